@@ -58,9 +58,18 @@ came back with old folders, logged that they had, and were elected from with the
 
 | Question | Chosen | Rejected, on paper |
 |---|---|---|
-| What is the evidence? | The log ends before the recorded position | Any failure to continue the record: so does a newer folder that ran elsewhere, or one with a single damaged partition. |
+| What is the evidence? | The log lacks the recorded sync of the recorded run | Any failure to keep the proofs: one damaged partition would make all the others lost. |
 | Where is it kept? | A journal entry, which the same repair clears as damage | The boot record: the next sync overwrites it, and a reboot loses it. |
 | Is it damage? | It has its own mark, which the election after `recover` ignores | The same mark: `recover` from restored folders would wait, or would have to ignore real damage. |
+
+**Wrong guess: "only a shorter log has gone back."** We compared lengths, to spare a newer folder that had run elsewhere. But a log that is refilled starts again from 0, and a start on a
+still older backup lowers the mark. In both cases two old folders then looked longer, and a test with real nodes sold seats twice. Now length proves nothing.
+
+- **The right folder must be able to return.** A start on wrong folders replaces the marks, so the right ones then counted as lost too, and the cluster needed `force-election`.
+  The record now also keeps the mark of the folder that was *set aside*, and one bit for each copy that has neither led nor followed since. Those copies are merely unproven when it returns.
+  One bit for the whole node would have been simpler. But among eight nodes, some partitions heal while others wait. The record keeps one such folder, the earliest that is still of use.
+- **A process that syncs nothing** could have let a checkpoint forget the recorded run. So a load that matches renews the mark at once. The simulator checks that no sound disk is ever taken for old.
+- **The simulator's fault** leaves out partitions that have never served. Seed 149 lost a committed branch record there. No copy counts as lost before then, or emptied folders could not be founded again on the same boot.
 
 ## Cost
 

@@ -106,22 +106,24 @@ fn sell_and_restore(site: &mut Site, nodes: Range<u32>) {
     folders.iter().for_each(|it| put_back(it));
 }
 
+/// Starts four of five nodes, which each hold every partition.
+fn assert_all_wait(site: &mut Site) {
+    site.start_each(0..MISSING);
+    let status = site.rig.wait_until(|status| {
+        let waiting = status.waiting.iter().filter(|it| it.reason.needs_operator());
+        let waiting: usize = waiting.map(|it| it.partitions.len()).sum();
+        let has_restarted = |id| status.node(id).is_some_and(|it| it.incarnation > 0);
+        (0..MISSING).all(has_restarted)
+            && !status.map.is_alive(MISSING)
+            && waiting == status.without_active
+    });
+    assert_eq!(status.without_active, status.partitions);
+}
+
 #[test]
 fn two_old_folders_of_five_wait_for_the_fifth_copy_even_after_a_reboot() {
     let mut site = Site { rig: Setup::nodes(5).edit(|config| config.copies = 5).start() };
     sell_and_restore(&mut site, 0..2);
-    let assert_all_wait = |site: &mut Site| {
-        site.start_each(0..MISSING);
-        let status = site.rig.wait_until(|status| {
-            let waiting = status.waiting.iter().filter(|it| it.reason.needs_operator());
-            let waiting: usize = waiting.map(|it| it.partitions.len()).sum();
-            let has_restarted = |id| status.node(id).is_some_and(|it| it.incarnation > 0);
-            (0..MISSING).all(has_restarted)
-                && !status.map.is_alive(MISSING)
-                && waiting == status.without_active
-        });
-        assert_eq!(status.without_active, status.partitions);
-    };
     assert_all_wait(&mut site);
     (0..MISSING).for_each(|node| site.pause(node).unwrap());
     site.power_off_all().unwrap();
@@ -144,6 +146,48 @@ fn folders_that_are_all_known_to_be_old_serve_once_the_loss_is_accepted() {
     });
     site.run(0, "force-election --accept-data-loss");
     site.await_seats(0);
+}
+
+#[test]
+fn two_folders_that_were_set_aside_for_a_refill_are_old_after_it() {
+    let mut site = Site { rig: Setup::nodes(5).edit(|config| config.copies = 5).start() };
+    let folders = [0, 1].map(|node| site.data_dir(node));
+    for (node, folder) in (0..).zip(&folders) {
+        site.kill(node).unwrap();
+        fs::rename(folder, aside(folder)).unwrap();
+        site.start(node).unwrap();
+        site.settle();
+    }
+    site.sell(0, "late");
+    site.rig.verify();
+    site.kill_all().unwrap();
+    folders.iter().for_each(|it| put_back(it));
+    assert_all_wait(&mut site);
+}
+
+#[test]
+fn the_latest_folders_serve_again_after_a_start_on_old_ones() {
+    let mut site = Site::running(3, 0);
+    let folders = [0, 1, 2].map(|node| site.data_dir(node));
+    let backup = |folder: &Path| folder.with_extension("backup");
+    site.kill_all().unwrap();
+    folders.iter().for_each(|it| copy(it, &backup(it)));
+    site.start_all().unwrap();
+    site.settle();
+    site.sell(0, "late");
+    site.kill_all().unwrap();
+    for folder in &folders {
+        fs::rename(folder, aside(folder)).unwrap();
+        fs::rename(backup(folder), folder).unwrap();
+    }
+    site.start_all().unwrap();
+    site.rig.wait_until(|it| it.waiting.iter().any(|it| it.reason == WaitReason::CopiesLost));
+
+    site.kill_all().unwrap();
+    folders.iter().for_each(|it| put_back(it));
+    site.start_all().unwrap();
+    site.wait_healthy(braidstream_rig::PATIENCE).unwrap();
+    site.assert_is_sold(0, "late");
 }
 
 #[test]

@@ -14,20 +14,19 @@ pub struct SyncMark {
 }
 
 impl<R> Loaded<R> {
-    /// Whether the folder has certainly gone back. A log that merely lacks the mark's run may
-    /// have moved on, on another machine.
-    pub fn ends_before(&self, mark: SyncMark) -> bool {
-        self.store.appended < mark.position
+    /// Whether this is the log that the mark is of, and reaches it. Any other may lack what was
+    /// acknowledged, however long it is.
+    pub fn reaches(&self, mark: SyncMark) -> bool {
+        self.run_ends.iter().any(|&(run, end)| run == mark.run && end >= mark.position)
     }
 
-    /// Keeps the mark's origin, if the log is undamaged and reaches the mark. Otherwise the new
-    /// run is its own origin.
+    /// The same, and keeps the mark's origin if the log is also undamaged. Otherwise the new run is
+    /// its own origin.
     pub fn continue_from(&mut self, mark: SyncMark) -> bool {
-        let reaches = |&(run, end): &(u64, Position)| run == mark.run && end >= mark.position;
-        let is_whole = self.damage.is_empty() && self.run_ends.iter().any(reaches);
-        if is_whole {
+        let is_same_log = self.reaches(mark);
+        if is_same_log && self.damage.is_empty() {
             (self.store.origin, self.log.origin) = (mark.origin, mark.origin);
         }
-        is_whole
+        is_same_log
     }
 }

@@ -29,6 +29,7 @@ mod reply_memory;
 mod request;
 mod restore;
 mod run_snapshot;
+mod set_aside;
 mod settings;
 mod shard;
 mod sizes;
@@ -51,6 +52,7 @@ pub use remote::RemoteTable;
 pub use reply_memory::{ReplyMemory, Reservation};
 pub use request::{Answer, Refusal, Replies, Reply, Request, RequestBatch, Ticket};
 pub use restore::Restored;
+pub use set_aside::{SetAside, copies_gone_back};
 pub use settings::Settings;
 pub use shard::{
     Budgets, Finished, Job, Load, Nanos, Shard, ShardHost, ShardInput, Workspace, shard_of,

@@ -12,6 +12,9 @@ pub struct Proofs {
     pub succession_origin: u64,
     /// One bit for each partition, from the lowest.
     pub bitmap: Vec<u8>,
+    /// The same for the copies that have neither led nor followed in this process. It is not passed
+    /// on, and serves to narrow a [`SetAside`](crate::SetAside).
+    pub idle: Vec<u8>,
 }
 
 impl Proofs {
@@ -29,17 +32,22 @@ impl Proofs {
     }
 
     pub(crate) fn contains(&self, partition: PartitionId) -> bool {
-        let byte = self.bitmap.get(usize::from(partition / 8));
-        byte.is_some_and(|byte| byte >> (partition % 8) & 1 == 1)
+        has_bit(&self.bitmap, partition)
     }
+}
 
-    /// `partitions` must rise.
-    pub(crate) fn set(&mut self, partitions: impl Iterator<Item = PartitionId>) {
-        self.bitmap.clear();
-        for partition in partitions {
-            let index = usize::from(partition / 8);
-            self.bitmap.resize(index + 1, 0);
-            self.bitmap[index] |= 1 << (partition % 8);
-        }
+pub(crate) fn has_bit(bitmap: &[u8], partition: PartitionId) -> bool {
+    let byte = bitmap.get(usize::from(partition / 8));
+    byte.is_some_and(|byte| byte >> (partition % 8) & 1 == 1)
+}
+
+/// `partitions` must rise.
+pub(crate) fn bitmap_of(partitions: impl Iterator<Item = PartitionId>) -> Vec<u8> {
+    let mut bitmap = Vec::new();
+    for partition in partitions {
+        let index = usize::from(partition / 8);
+        bitmap.resize(index + 1, 0);
+        bitmap[index] |= 1 << (partition % 8);
     }
+    bitmap
 }

@@ -20,6 +20,8 @@ pub(crate) struct Copy<S: State> {
     pub assignment: Assignment,
     /// Rule F3.
     pub is_proven: bool,
+    /// It has been an active, or had a stream accepted, in this incarnation.
+    pub has_taken_part: bool,
     /// It has committed whatever an earlier incarnation may have shown to a reader.
     pub is_readable: bool,
     /// The first and last epoch of this incarnation's latest run as active, in which no other

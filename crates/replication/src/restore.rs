@@ -26,7 +26,7 @@ impl<S> StoredCopy<S> {
         StoredCopy { log: log.map_state(convert), promised, damaged, gone_back, state_failed }
     }
 
-    /// Notes that the journal ends before a point that the host knows to have been synced.
+    /// Notes that the journal lacks a sync that the host knows of.
     pub fn mark_gone_back(&mut self) {
         self.gone_back = true;
     }

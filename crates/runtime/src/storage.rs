@@ -9,7 +9,7 @@ use braidstream_log::{
     Event, Folder, Identity, LoadProgress, Monitor, Options, Threads, Watch, load_with,
 };
 use braidstream_net::mailbox::Outbox;
-use braidstream_node::{Application, Input, Restored, Spools};
+use braidstream_node::{Application, Input, Restored, Spools, copies_gone_back};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -99,14 +99,18 @@ impl Storage {
         for damage in &loaded.damage {
             tracing::error!(%damage, "the data folder is damaged; repairing from the peers");
         }
-        let last_sync = self.record.sync_mark();
-        if last_sync.is_some_and(|mark| loaded.ends_before(mark)) {
-            copies.iter_mut().for_each(|(copy, _)| copy.mark_gone_back());
-        }
-        if last_sync.is_some_and(|mark| !loaded.continue_from(mark)) {
-            tracing::warn!(
-                "the data folder lacks some of what the last process here synced, so its copies are unproven"
-            );
+        if let Some(mark) = self.record.sync_mark() {
+            let mut set_aside = self.record.set_aside();
+            let gone_back = copies_gone_back(&mut loaded, copies.len(), mark, &mut set_aside);
+            self.record.save_set_aside(set_aside);
+            if gone_back.is_empty() {
+                self.record.save_sync_mark(loaded.log.sync_mark());
+            } else {
+                gone_back.into_iter().for_each(|partition| copies[partition].0.mark_gone_back());
+                tracing::warn!(
+                    "the data folder lacks some of what the last process here synced, so its copies count as lost until they have caught up"
+                );
+            }
         }
         let (bytes, millis) = (self.progress.bytes_total(), started.elapsed().as_millis() as u64);
         tracing::info!(bytes, millis, "loaded");

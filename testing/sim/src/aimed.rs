@@ -12,8 +12,12 @@ use crate::faults::Fault;
 use crate::machine::Death;
 use crate::world::{Event, World};
 
-pub const AIMED_FAULTS: [Fault; 3] =
-    [Fault::StrandedActive, Fault::CommitHoldersDie, Fault::CommitHolderForgets];
+pub const AIMED_FAULTS: [Fault; 4] = [
+    Fault::StrandedActive,
+    Fault::CommitHoldersDie,
+    Fault::CommitHolderForgets,
+    Fault::CommitHoldersGoBack,
+];
 
 const POLL_INTERVAL: Millis = 8;
 /// Enough for an election or a commit in most shapes.
@@ -27,6 +31,9 @@ pub struct Aim {
     step: Step,
 }
 
+/// The nodes that are to return without a commit.
+type Forgetful = [Option<NodeId>; 2];
+
 #[derive(Clone, Copy)]
 enum Step {
     /// Once an epoch after `epoch` takes requests, write to its active.
@@ -34,9 +41,11 @@ enum Step {
     /// Once that write is committed, read its key at the stranded active.
     ReadFromStranded { stranded: NodeId, after: Seqno },
     /// Write, while only a bare majority of the copies can hear of it.
-    WriteToMajority { forgetful: Option<NodeId> },
+    WriteToMajority { forgetful: Forgetful },
     /// Once that write is committed, kill all that have it.
-    KillHolders { forgetful: Option<NodeId>, after: Seqno },
+    KillHolders { forgetful: Forgetful, after: Seqno },
+    /// Once these have synced, restart them. Empty disks give way to old ones, whose logs are longer.
+    RestartTwo { nodes: [NodeId; 2], are_empty: bool },
 }
 
 impl<const DURABLE: bool> World<DURABLE> {
@@ -86,17 +95,19 @@ impl<const DURABLE: bool> World<DURABLE> {
         Some(())
     }
 
-    /// Leaves the next election with answers only from copies that lack a commit, and from one that
+    /// Leaves the next election with answers only from copies that lack a commit, and from some that
     /// may have forgotten it. Rule F4 must wait for the others.
-    pub fn aim_at_a_commit(&mut self, partition: PartitionId, one_forgets: bool) -> Option<()> {
+    pub fn aim_at_a_commit(&mut self, partition: PartitionId, forgetting: usize) -> Option<()> {
         let (active, mut holders) = self.active_and_shuffled_replicas(partition)?;
+        (forgetting < 2 || holders.len() >= 2 * forgetting).then_some(())?;
         let until = self.now + 2 * STEP_TIME;
         for left_out in holders.split_off(holders.len().div_ceil(2)) {
             self.cut(active, left_out, until);
         }
         holders.push(active);
-        let forgetful = one_forgets.then(|| self.dice.pick(&holders));
-        forgetful.into_iter().for_each(|node| self.back_up_disk(node));
+        self.dice.shuffle(&mut holders);
+        let forgetful = [0, 1].map(|index| holders[..forgetting].get(index).copied());
+        forgetful.into_iter().flatten().for_each(|node| self.back_up_disk(node));
         let step = Step::WriteToMajority { forgetful };
         self.schedule(0, Event::Aim(Aim { partition, give_up_at: until, step }));
         Some(())
@@ -132,7 +143,17 @@ impl<const DURABLE: bool> World<DURABLE> {
                 self.kill_holders(partition, forgetful);
                 return Ok(());
             }
-            Step::ReadFromStranded { .. } | Step::KillHolders { .. } => step,
+            Step::RestartTwo { nodes, are_empty }
+                if !nodes.iter().any(|&it| self.machine(it).is_disk_spoilt) =>
+            {
+                if !are_empty || self.swap_two_disks(nodes, Fault::OldDisk).is_none() {
+                    nodes.into_iter().for_each(|node| self.kill(node, Death::Exit, 0));
+                }
+                return Ok(());
+            }
+            Step::ReadFromStranded { .. } | Step::KillHolders { .. } | Step::RestartTwo { .. } => {
+                step
+            }
         };
         self.schedule(POLL_INTERVAL, Event::Aim(Aim { step, ..aim }));
         Ok(())
@@ -151,10 +172,31 @@ impl<const DURABLE: bool> World<DURABLE> {
         Ok(Some(last))
     }
 
-    /// Kills every copy that has the newest commit. The forgetful one mostly returns first.
-    fn kill_holders(&mut self, partition: PartitionId, forgetful: Option<NodeId>) {
-        let holders = self.ledgers[usize::from(partition)].holders_of_commit();
+    /// Kills every copy that has the newest commit. The forgetful ones mostly return first.
+    fn kill_holders(&mut self, partition: PartitionId, forgetful: Forgetful) {
+        let mut holders = self.ledgers[usize::from(partition)].holders_of_commit();
         trace!(self, "FAULT at nodes {holders:?}, which have p{partition}'s last commit");
+        if let [Some(one), Some(other)] = forgetful
+            && let loss = self.dice.pick(&[Fault::OldDisk, Fault::EmptyDisk, Fault::EmptyDisk])
+            && self.swap_two_disks([one, other], loss).is_some()
+        {
+            // With no proven copy left, only the boot records tell this from a power loss.
+            let copies =
+                self.control.map.partition(partition).expect("it is in range").all_copies();
+            for node in copies.into_iter().filter(|node| !holders.contains(node)) {
+                self.kill(node, Death::PowerLoss, 0);
+            }
+            holders.retain(|node| ![one, other].contains(node));
+            holders.into_iter().for_each(|node| self.kill(node, Death::Exit, 4 * STEP_TIME));
+            let step =
+                Step::RestartTwo { nodes: [one, other], are_empty: loss == Fault::EmptyDisk };
+            self.schedule(
+                0,
+                Event::Aim(Aim { partition, give_up_at: self.now + 2 * STEP_TIME, step }),
+            );
+            return;
+        }
+        let [forgetful, _] = forgetful;
         for node in holders {
             let loss = self.dice.pick(&[
                 Fault::OldDisk,

@@ -63,6 +63,7 @@ pub enum Reached {
     DamagedLoads,
     ProofsKept,
     ReturnsToAnOldMachine,
+    TwoOldDisks,
     DurableTablesLoaded,
     ReadsFromDisk,
     Merges,

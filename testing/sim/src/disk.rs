@@ -4,18 +4,19 @@ use std::cell::Cell;
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use braidstream_log::{
     Checkpointer, Disk, Error, FakeDisk, File, FileName, Intake, LoadProgress, Log, Monitor,
     Restore, load_with,
 };
-use braidstream_node::{Input, Restored};
+use braidstream_node::{Input, Restored, copies_gone_back};
 use braidstream_replication::journal::Replay;
 use braidstream_replication::{Malformed, Millis, NodeId};
 
 use crate::check::Outline;
 use crate::coverage::Reached;
 use crate::machine::{Death, Process, ProcessEvent, ProcessId};
+use crate::restarts::BootRecord;
 use crate::table::{Tables, WatchedTable};
 use crate::world::{Event, World};
 
@@ -82,18 +83,23 @@ impl<const DURABLE: bool> World<DURABLE> {
             Ok(loaded) => loaded,
             Err(error) => return self.stop_for(id, &error),
         };
-        let last_sync = self.machine(id.node).boot_record.sync_mark;
-        let has_gone_back = last_sync.is_some_and(|mark| loaded.ends_before(mark));
-        if let Some(mark) = last_sync {
-            loaded.continue_from(mark);
+        self.check_set_aside(id.node)?;
+        let (machine, mut gone_back) = (&mut self.machines[id.node as usize], Vec::new());
+        if let BootRecord { sync_mark: Some(mark), set_aside, .. } = &mut machine.boot_record {
+            gone_back = copies_gone_back(&mut loaded, self.shape.partitions, *mark, set_aside);
+            if gone_back.is_empty() {
+                *mark = loaded.log.sync_mark();
+            }
         }
+        ensure!(
+            machine.is_disk_spoilt || gone_back.is_empty(),
+            "a sound disk is taken for old (F9)"
+        );
         let (copies, outlines): (Vec<_>, Vec<_>) =
             loaded.copies.into_iter().map(|copy| (copy.0, copy.1)).unzip();
         let mut copies =
             copies.into_iter().map(Restored::finish).collect::<io::Result<Vec<_>>>()?;
-        if has_gone_back {
-            copies.iter_mut().for_each(|(copy, _)| copy.mark_gone_back());
-        }
+        gone_back.into_iter().for_each(|partition| copies[partition].0.mark_gone_back());
         copies[0].1.ballast_bytes = self.shape.ballast_bytes.filter(|_| !DURABLE).unwrap_or(0);
         for (partition, (_, table)) in self.partition_ids().zip(&copies) {
             self.note_table_size(id.node, partition, table.held_bytes())?;
@@ -173,6 +179,7 @@ impl<const DURABLE: bool> World<DURABLE> {
                 trace!(self, "node {} synced batch {batch}", id.node);
                 let mark = self.storage(id).log.sync_mark();
                 self.machine(id.node).boot_record.sync_mark = Some(mark);
+                self.machine(id.node).is_disk_spoilt = false;
                 self.handle_process_event(id, ProcessEvent::Synced(batch))?;
             }
             Ok(None) => {}

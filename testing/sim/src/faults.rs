@@ -56,6 +56,8 @@ pub enum Fault {
     CommitHoldersDie,
     /// The same, and one of them returns with a disk that lacks the write.
     CommitHolderForgets,
+    /// The same with five copies, and two return with older disks, which their boot records show.
+    CommitHoldersGoBack,
     Reset,
     LateReconnects,
     StreamViolation,
@@ -173,8 +175,9 @@ impl<const DURABLE: bool> World<DURABLE> {
             Fault::FalseSuspicion => self.suspect_the_active(partition)?,
             Fault::StrandedActive => self.strand_the_active(partition)?,
             Fault::WitnessesCutOff => self.cut_off_witnesses(partition)?,
-            Fault::CommitHoldersDie => self.aim_at_a_commit(partition, false)?,
-            Fault::CommitHolderForgets => self.aim_at_a_commit(partition, true)?,
+            Fault::CommitHoldersDie => self.aim_at_a_commit(partition, 0)?,
+            Fault::CommitHolderForgets => self.aim_at_a_commit(partition, 1)?,
+            Fault::CommitHoldersGoBack => self.aim_at_a_commit(partition, 2)?,
             Fault::Reset => self.reset_a_connection()?,
             Fault::LateReconnects => self.dial_twice(node.min(other), node.max(other), until)?,
             Fault::StreamViolation => self.network.violations_wanted = 1,
@@ -316,18 +319,43 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.forget_after(node, fault, Death::PowerLoss)
     }
 
-    /// The rules allow for one forgetful disk among a partition's copies at a time (F3).
     pub fn forget_after(&mut self, node: NodeId, fault: Fault, death: Death) -> Option<()> {
-        let held: Vec<PartitionId> =
-            self.partition_ids().filter(|&p| self.holds(node, p)).collect();
-        if held.iter().any(|&id| self.forgetful_copy(id).is_some_and(|other| other != node)) {
-            return None;
+        self.allow_to_forget(&[node])?;
+        self.machine(node).keeps_sync_mark = false;
+        self.spoil_disk(node, fault, death)
+    }
+
+    /// The rules allow for one forgetful disk among a partition's copies at a time (F3), or for a
+    /// minority whose nodes notice it (F4).
+    pub fn allow_to_forget(&mut self, nodes: &[NodeId]) -> Option<()> {
+        let mut changes = Vec::new();
+        for id in self.partition_ids() {
+            let holders = Vec::from_iter(nodes.iter().copied().filter(|&it| self.holds(it, id)));
+            let (earlier, map) = (self.forgetful_copies(id), &self.control.map);
+            let is_noticed = |&node: &NodeId| self.machines[node as usize].keeps_sync_mark;
+            let are_few = match holders.len() {
+                0 => continue,
+                1 => true,
+                // Until a partition has served, it has no write to lose, and no copy counts as lost.
+                _ if map.partition(id)?.established == 0 => false,
+                count => {
+                    earlier.iter().all(is_noticed) && 2 * count < map.assignment(id)?.copies.len()
+                }
+            };
+            (are_few && earlier.iter().all(|it| holders.contains(it))).then_some(())?;
+            changes.push((id, holders));
         }
-        held.iter().for_each(|&id| self.ledgers[usize::from(id)].forgetful = Some(node));
+        for (id, holders) in changes {
+            self.ledgers[usize::from(id)].forgetful = holders;
+        }
+        Some(())
+    }
+
+    pub fn spoil_disk(&mut self, node: NodeId, fault: Fault, death: Death) -> Option<()> {
         let (downtime, seed) = (self.draw_downtime() / 4, self.dice.bits());
         self.kill(node, death, downtime);
         let machine = &mut self.machines[node as usize];
-        machine.disk_watch.may_have_forgotten = true;
+        (machine.disk_watch.may_have_forgotten, machine.is_disk_spoilt) = (true, true);
         match fault {
             Fault::OldDisk => {
                 machine.disk = machine.backup.0.fork();
@@ -358,15 +386,17 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.control.map.assignment(partition).is_some_and(|entry| entry.is_held_by(node))
     }
 
-    /// The holder whose disk last forgot, unless its copy is proven again.
-    pub fn forgetful_copy(&mut self, partition: PartitionId) -> Option<NodeId> {
-        let node = self.ledgers[usize::from(partition)].forgetful?;
-        let is_proven = (self.machines[node as usize].node()).is_some_and(|it| {
-            let status = it.replicator().copy_status(partition);
-            status.position.proven && !status.state_failed
-        });
-        let forgetful = (!is_proven && self.holds(node, partition)).then_some(node);
-        self.ledgers[usize::from(partition)].forgetful = forgetful;
+    /// The holders whose disks last forgot, unless their copies are proven again.
+    fn forgetful_copies(&mut self, partition: PartitionId) -> Vec<NodeId> {
+        let is_proven = |node: NodeId| {
+            self.machines[node as usize].node().is_some_and(|it| {
+                let status = it.replicator().copy_status(partition);
+                status.position.proven && !status.state_failed
+            })
+        };
+        let mut forgetful = self.ledgers[usize::from(partition)].forgetful.clone();
+        forgetful.retain(|&node| !is_proven(node) && self.holds(node, partition));
+        self.ledgers[usize::from(partition)].forgetful.clone_from(&forgetful);
         forgetful
     }
 

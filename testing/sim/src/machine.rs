@@ -40,6 +40,11 @@ pub struct Machine<const DURABLE: bool> {
     /// If that disk is in a machine that the node has left, that machine's record.
     pub record_of_backup: Option<BootRecord>,
     pub boot_record: BootRecord,
+    /// Its disk went back together with another. Nothing is promised if it reboots before it has
+    /// noticed that, so the record's last sync outlasts its reboots.
+    pub keeps_sync_mark: bool,
+    /// It has been swapped or damaged since the last sync.
+    pub is_disk_spoilt: bool,
     /// By partition, as of the end of the last process that had registered and loaded.
     pub proven_copies: Vec<Option<ProvenCopy>>,
     pub sickness: Sickness,
@@ -63,6 +68,8 @@ impl<const DURABLE: bool> Machine<DURABLE> {
             backup: (FakeDisk::new(), TableDisk::new(partitions)),
             record_of_backup: None,
             boot_record: BootRecord::default(),
+            keeps_sync_mark: false,
+            is_disk_spoilt: false,
             proven_copies: vec![None; partitions],
             sickness: Sickness::default(),
             next_load_is_slow: false,
@@ -70,6 +77,11 @@ impl<const DURABLE: bool> Machine<DURABLE> {
             clock: MachineClock::default(),
             paused_until: 0,
         }
+    }
+
+    pub fn lose_boot_record(&mut self) -> BootRecord {
+        let sync_mark = self.boot_record.sync_mark.filter(|_| self.keeps_sync_mark);
+        std::mem::replace(&mut self.boot_record, BootRecord { sync_mark, ..BootRecord::default() })
     }
 
     pub fn node(&self) -> Option<&Node<WatchedTable<DURABLE>>> {
@@ -223,7 +235,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         if death == Death::PowerLoss {
             node.clock.reboot();
             node.disk.power_loss(seed);
-            node.boot_record = BootRecord::default();
+            node.lose_boot_record();
         }
     }
 

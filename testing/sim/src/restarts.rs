@@ -4,7 +4,7 @@
 use anyhow::{Context, Result, ensure};
 use braidstream_cluster::Succession;
 use braidstream_log::SyncMark;
-use braidstream_node::Proofs;
+use braidstream_node::{Proofs, SetAside};
 use braidstream_replication::{Millis, NodeId, Seqno};
 
 use crate::check::LogEnd;
@@ -18,6 +18,7 @@ use crate::world::World;
 pub struct BootRecord {
     pub succession: Succession,
     pub sync_mark: Option<SyncMark>,
+    pub set_aside: Option<SetAside>,
     pub proofs: Proofs,
 }
 
@@ -37,7 +38,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.back_up_disk(node);
         let machine = self.machine(node);
         machine.clock.reboot();
-        machine.record_of_backup = Some(std::mem::take(&mut machine.boot_record));
+        machine.record_of_backup = Some(machine.lose_boot_record());
     }
 
     /// The disk forgets, and the boot record stays.
@@ -45,6 +46,18 @@ impl<const DURABLE: bool> World<DURABLE> {
         let fault =
             self.dice.pick(&[Fault::OldDisk, Fault::OldDisk, Fault::EmptyDisk, Fault::CorruptDisk]);
         self.forget_after(node, fault, Death::Exit)
+    }
+
+    /// Both disks go back, with no reboot.
+    pub fn swap_two_disks(&mut self, nodes: [NodeId; 2], fault: Fault) -> Option<()> {
+        nodes.iter().all(|&it| self.machine(it).boot_record.sync_mark.is_some()).then_some(())?;
+        self.allow_to_forget(&nodes)?;
+        for node in nodes {
+            self.machine(node).keeps_sync_mark = true;
+            self.spoil_disk(node, fault, Death::Exit)?;
+        }
+        self.coverage.count(Reached::TwoOldDisks);
+        Some(())
     }
 
     pub fn return_to_old_machine(&mut self) -> Option<()> {
@@ -66,6 +79,18 @@ impl<const DURABLE: bool> World<DURABLE> {
                 ends: machine.disk_watch.ends(partition),
             })
         }));
+    }
+
+    /// A copy that was proven on a later disk has acknowledged more than the one that was set aside has.
+    pub fn check_set_aside(&self, node: NodeId) -> Result<()> {
+        let BootRecord { set_aside, proofs, .. } = &self.machines[node as usize].boot_record;
+        let earlier = set_aside.iter().filter(|it| it.last_sync.origin != proofs.log_origin);
+        let mut pairs = earlier.flat_map(|it| &it.current).zip(&proofs.bitmap);
+        ensure!(
+            pairs.all(|(current, proven)| current & proven == 0),
+            "a disk that was set aside still counts as current (F9)"
+        );
+        Ok(())
     }
 
     /// A copy that is proven as soon as it has loaded was so before, and has lost nothing since.

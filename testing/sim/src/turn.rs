@@ -52,7 +52,9 @@ impl<const DURABLE: bool> Host<WatchedTable<DURABLE>> for Turn<'_, DURABLE> {
     }
 
     fn save_proofs(&mut self, proofs: &Proofs) {
-        self.world.machine(self.process.id.node).boot_record.proofs = proofs.clone();
+        let record = &mut self.world.machine(self.process.id.node).boot_record;
+        record.proofs = proofs.clone();
+        record.set_aside = record.set_aside.take().and_then(|it| it.narrowed(proofs));
     }
 
     fn clocks(&mut self) -> Clocks {

@@ -20,6 +20,7 @@ use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
 use crate::meter::Meter;
 use crate::panics::contain;
+use crate::proofs::bitmap_of;
 use crate::remote::{ShardOutbox, SharedOutbox};
 use crate::shard::shard_of;
 use crate::stalls::Progress;
@@ -38,7 +39,8 @@ pub trait Host<T: Table> {
     fn clocks(&mut self) -> Clocks;
     /// Keeps this until the machine reboots, for [`ClusterClock::restore`] in the next process.
     fn save_clock(&mut self, clock: SavedClock);
-    /// The same, for [`Node::restore_proofs`].
+    /// The same, for [`Node::restore_proofs`]. It must also [narrow](crate::SetAside::narrowed) its
+    /// record of a folder that was set aside.
     fn save_proofs(&mut self, proofs: &Proofs);
     /// Passes on new connections, and the bytes that have arrived.
     fn receive(&mut self, replicator: &mut Replicator<RemoteTable<T>>);
@@ -199,8 +201,9 @@ impl<T: Table> Node<T> {
         self.answer();
         host.send_replies(&mut self.replies);
 
-        if let Some(proven) = self.replicator.poll_proofs() {
-            self.proofs.set(proven);
+        if let Some(proven) = self.replicator.poll_proofs().map(bitmap_of) {
+            self.proofs.bitmap = proven;
+            self.proofs.idle = bitmap_of(self.replicator.idle_copies());
             host.save_proofs(&self.proofs);
         }
         self.write_journal();

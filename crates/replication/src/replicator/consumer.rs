@@ -76,6 +76,7 @@ impl<S: State> Replicator<S> {
         match ToConsumer::read(part) {
             Ok(ToConsumer::Accept { log_end }) if is_opening => {
                 inbound.log_end = Some(log_end);
+                self.note_taking_part(partition);
                 // The active may never have heard what this copy synced before the stream opened.
                 self.note_received(partition, true);
             }

@@ -19,4 +19,20 @@ impl<S: State> Replicator<S> {
         std::mem::take(&mut self.have_proofs_changed)
             .then(|| self.partitions().filter(|&partition| self.copy(partition).is_proven))
     }
+
+    /// The copies that this incarnation has kept, and has acknowledged nothing of. When that ends
+    /// for one, `poll_proofs` says so before any frame shows it.
+    pub fn idle_copies(&self) -> impl Iterator<Item = PartitionId> {
+        self.partitions().filter(|&partition| {
+            let copy = self.copy(partition);
+            let is_kept =
+                copy.assignment.epoch == 0 || copy.assignment.is_held_by(self.identity.node);
+            is_kept && !copy.has_taken_part
+        })
+    }
+
+    pub(super) fn note_taking_part(&mut self, partition: PartitionId) {
+        let copy = &mut self.copies[usize::from(partition)];
+        self.have_proofs_changed |= !std::mem::replace(&mut copy.has_taken_part, true);
+    }
 }

@@ -120,6 +120,7 @@ impl<S: State> Replicator<S> {
         copy.is_proven |= !copy.stored.needs_repair();
         self.journal.mark_repaired(partition, &mut copy.stored);
         self.retire(abandoned);
+        self.note_taking_part(partition);
     }
 
     /// Takes a change of the map within the active's epoch.

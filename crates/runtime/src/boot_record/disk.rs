@@ -1,7 +1,7 @@
 //! The part of the boot record that shows that the disk has forgotten nothing (rule F9).
 //!
 //! It changes with every sync, so it has a file of its own, which stays open and is overwritten in
-//! place. Each thread that writes has its own [`Slot`]. A slot has a CRC-32C, the length of its
+//! place. A [`Slot`] has one writer at a time. A slot has a CRC-32C, the length of its
 //! contents in two bytes, and the contents. Numbers are little-endian.
 
 use std::fs::File;
@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use braidstream_cluster::MAX_PARTITIONS;
 use braidstream_config::Config;
 use braidstream_log::SyncMark;
-use braidstream_node::Proofs;
+use braidstream_node::{Proofs, SetAside};
 use rustix::fs::OFlags;
 
 use super::{BootRecords, ensure_private};
@@ -21,13 +21,15 @@ use super::{BootRecords, ensure_private};
 const VERSION: u32 = 1;
 const SLOT_BYTES: usize = 4096;
 const HEADER_BYTES: usize = 6;
-const _: () = assert!(HEADER_BYTES + 16 + MAX_PARTITIONS as usize / 8 <= SLOT_BYTES);
+const MARK_BYTES: usize = 24;
+const _: () = assert!(HEADER_BYTES + MARK_BYTES + MAX_PARTITIONS as usize / 8 <= SLOT_BYTES);
 
 #[derive(Clone, Copy)]
 enum Slot {
     Control,
     SyncMark,
     Proofs,
+    SetAside,
 }
 
 impl Slot {
@@ -72,14 +74,22 @@ impl DiskRecord {
     }
 
     pub fn sync_mark(&self) -> Option<SyncMark> {
-        let bytes = self.read_slot(Slot::SyncMark)?;
-        let [origin, run, position] = bytes.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
-        Some(SyncMark { origin, run, position })
+        decode_mark(&self.read_slot(Slot::SyncMark)?)
     }
 
-    pub fn save_sync_mark(&self, SyncMark { origin, run, position }: SyncMark) {
-        let words = [origin, run, position].map(u64::to_le_bytes);
-        self.write_slot(Slot::SyncMark, words.as_flattened());
+    pub fn save_sync_mark(&self, mark: SyncMark) {
+        self.write_slot(Slot::SyncMark, encode_mark(mark).as_flattened());
+    }
+
+    pub fn set_aside(&self) -> Option<SetAside> {
+        let bytes = self.read_slot(Slot::SetAside)?;
+        Some(SetAside { last_sync: decode_mark(&bytes)?, current: bytes[MARK_BYTES..].into() })
+    }
+
+    pub fn save_set_aside(&self, set_aside: Option<SetAside>) {
+        let encode =
+            |it: SetAside| [encode_mark(it.last_sync).as_flattened(), &it.current].concat();
+        self.write_slot(Slot::SetAside, &set_aside.map(encode).unwrap_or_default());
     }
 
     pub fn proofs(&self) -> Option<Proofs> {
@@ -90,12 +100,16 @@ impl DiskRecord {
             log_origin: u64::from_le_bytes(*log_origin),
             succession_origin: u64::from_le_bytes(*succession_origin),
             bitmap: bitmap.into(),
+            idle: Vec::new(),
         })
     }
 
     pub fn save_proofs(&self, proofs: &Proofs) {
         let origins = [proofs.log_origin, proofs.succession_origin].map(u64::to_le_bytes);
         self.write_slot(Slot::Proofs, &[origins.as_flattened(), &proofs.bitmap].concat());
+        if let Some(set_aside) = self.set_aside() {
+            self.save_set_aside(set_aside.narrowed(proofs));
+        }
     }
 
     fn read_slot(&self, slot: Slot) -> Option<Vec<u8>> {
@@ -121,6 +135,15 @@ impl DiskRecord {
     fn checksum(&self, contents: &[u8]) -> [u8; 4] {
         (crc_fast::crc32_iscsi(contents) ^ self.file_id).to_le_bytes()
     }
+}
+
+fn encode_mark(SyncMark { origin, run, position }: SyncMark) -> [[u8; 8]; 3] {
+    [origin, run, position].map(u64::to_le_bytes)
+}
+
+fn decode_mark(bytes: &[u8]) -> Option<SyncMark> {
+    let [origin, run, position] = bytes.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+    Some(SyncMark { origin, run, position })
 }
 
 impl braidstream_control::host::BootRecord for DiskRecord {
@@ -160,7 +183,8 @@ mod tests {
     #[test]
     fn only_the_next_process_at_the_same_address_gets_the_record() {
         let (folder, _) = saved();
-        let proofs = Proofs { log_origin: 1, succession_origin: 2, bitmap: vec![5; 2048] };
+        let proofs =
+            Proofs { log_origin: 1, succession_origin: 2, bitmap: vec![5; 2048], idle: vec![] };
         let first = open(&folder, 1);
         first.save_proofs(&proofs);
         let clone = open(&folder, 1);

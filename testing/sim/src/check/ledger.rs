@@ -30,8 +30,8 @@ pub struct Ledger {
     answers: BTreeMap<(Epoch, NodeId), Vote>,
     /// For each node, a seqno that its stale reads have reached.
     pub shown: Vec<Seqno>,
-    /// The holder whose disk last forgot.
-    pub forgetful: Option<NodeId>,
+    /// The holders whose disks last forgot.
+    pub forgetful: Vec<NodeId>,
 }
 
 struct Vote {
@@ -72,7 +72,7 @@ impl Ledger {
             actives: BTreeMap::new(),
             answers: BTreeMap::new(),
             shown: vec![0; nodes],
-            forgetful: None,
+            forgetful: Vec::new(),
         }
     }
 
