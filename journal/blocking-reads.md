@@ -27,6 +27,24 @@ The price is a second commit between a push and its pop, in which a plain `LPOP`
 
 A seeded simulation in `seats/src/blocking/tests.rs` reorders, drops, repeats and refuses attempts. `testing/mutations/blocking.toml` breaks five parts of the rule.
 
+## How many to wake
+
+Waking only the first waiter is the simplest way to keep order. But a worker that was served comes back behind the others, so a backlog never dissolves the queue,
+and every job waits for a question about the time of its own. Waking everybody makes one push cost an attempt for each waiter.
+So a write wakes as many as it can serve, up to 128, and each that leaves wakes the next.
+
+`scripts/blocked-workers` gave these rates for one list with 200 workers, on three nodes that shared a 32-core machine with the load. The runs alternated.
+
+| `WAKE_WINDOW` | Jobs/s, in three runs |
+|---|---|
+| 1 | 3,434, 3,389, 3,441 |
+| **128** | 26,130, 25,786, 24,437 |
+
+No other window was tried, and Valkey was not timed beside it.
+
+A table on which nobody has waited pays one test for each request. `scripts/yardstick --flat-out --duration 10` gave 658,000, 754,000 and 689,000 writes/s before the change,
+and 699,000, 752,000 and 709,000 after it. That shows no loss, but the spread is too wide to rule out one of 3%.
+
 ## A wrong guess
 
 We took a needless attempt to be harmless, and let it run the command. The comparison with Valkey, with eight clients, broke that within 80 requests.
