@@ -1,6 +1,8 @@
 # A node that returns with an empty disk is given waiting moves, and passes its limit
 
-Rank 2. Partly fixed.
+Rank 2. Fixed.
+
+The fix is [sizes in the map](sizes-in-the-map.md). The rest of this page is about the estimates that came before.
 
 If a node returns with an empty disk while moves wait for memory, and the other two copies of its partitions are down or loading, room is kept for copies of the mean size. If those partitions are much larger, it can be given the moves and pass its limit. So can a node whose disk is intact but lacks most of the data, also by rebuilds. Writes then get `OOM` until keys are deleted or the limit is raised.
 
@@ -34,7 +36,7 @@ A developer (a model) repeated the case on real nodes at 87%. The node ended at 
 That takes room only from the node with the empty copy, so other moves and rebuilds go on. To hold back all moves while a size is unknown [was tried, and undone](new-restart-frees-kept-room.md).
 
 **What remains.** No running node knows the size of such a partition, so too little is kept for one that is larger than the mean. A copy that came back old or partly filled counts at its own size.
-The first has been shown only in the controller's model, where `a_node_with_an_empty_disk_keeps_the_room_for_a_large_copy_while_the_others_load` is expected to fail. A third tester (a model) showed the second on real nodes: 100 to 104% in 3 runs of 3, with a node that had been down during the load, and the same before this change.
+The first has been shown only in the controller's model, where `a_node_with_an_empty_disk_keeps_the_room_for_a_large_copy_while_the_others_load` failed. A third tester (a model) showed the second on real nodes: 100 to 104% in 3 runs of 3, with a node that had been down during the load, and the same before this change.
 To keep the mean for every lone copy was not tried. After the loss of a site every copy is one, and we feared for the room that `force-election` needs. That case has no test of its own.
 
 The same tester saw the mean's cost. If the unknown partitions are tiny, rebuilds onto the emptied node wait until their nodes return, or an election is forced.

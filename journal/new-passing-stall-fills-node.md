@@ -1,6 +1,8 @@
 # A stall of a second makes a returning node pass its memory limit for good
 
-Rank 2. Partly fixed.
+Rank 2. Fixed.
+
+With [sizes in the map](sizes-in-the-map.md), partitions no longer outgrow the limit of a node that is away. The rest of this page still holds for a node that returns with too small a disk or a lower limit, or after `rebuild_delay`. The manual states that as a limit.
 
 While a returning node lacks the memory for a copy, a pause of about a second in another copy's process makes it take that copy all the same. It is then over its limit,
 and all its partitions refuse writes that take memory until keys are deleted or its limit is raised.
@@ -38,4 +40,4 @@ for it, and sends them with no offer. That is within the memory bound, but more 
 
 **Tests.** `a_copy_without_room_stays_behind_through_stalls_that_pass_but_not_one_that_lasts` in `crates/replication/tests/scenarios/offers.rs`, and
 `a_stall_of_another_copy_that_passes_does_not_fill_the_node` in `tests/memory/declined.rs`. Both fail without the fix.
-`a_pause_of_another_copy_that_passes_does_not_fill_the_node` is expected to fail.
+`partitions_stop_at_the_limit_of_a_node_that_is_away_so_that_no_later_fault_overfills_it` in `tests/memory/uncounted.rs` checks that nothing is left to decline.

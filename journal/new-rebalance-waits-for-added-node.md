@@ -1,8 +1,8 @@
 # `rebalance --add` waits for good if the new node fills
 
-Rank 3. Partly fixed.
+Rank 3. Fixed.
 
-If an added node has no room for its whole share, the remaining moves stay queued, and `rebalance` says so and exits with 1. Every partition keeps its copies. Make room, or run `rebalance --cancel` and then `rebalance`.
+If an added node had no room for its whole share, the remaining moves stayed queued for good.
 
 **Found by** a tester (a model). A node had declined one of two copies of 24 MiB, and a node with a limit of 32 MiB was added. The plan gave it both. When the other went first, the declined copy's move waited beside an empty node, and its partition stayed on two copies.
 
@@ -14,6 +14,6 @@ The command also used to wait for good. It now ends once no move runs, none has 
 
 **Cost.** That holds for removals and rebuilds too. A script that waited while keys expired now gets exit code 1, and must run `rebalance` again to follow the moves.
 
-**Still open.** A move that only evens out is neither redirected nor withdrawn. In the tester's case, that is the other copy's move when the declined one goes first. To withdraw it was considered and not tried: room may be short only for a while, and the command would need a way to say which moves it gave up.
+**Second fix.** With [sizes in the map](sizes-in-the-map.md), a move that only evens out is dropped if it has no room once no move has run for 5 s. The command says how many were, and names the node.
 
-**Tests.** `a_rebalance_ends_and_says_why_when_the_added_node_has_filled` in `tests/memory/moves.rs`, on real nodes. `a_declined_copy_goes_elsewhere_once_its_target_has_filled`, and for the open part `a_rebalance_ends_when_the_added_node_has_filled`, in `crates/cluster/tests/cluster/memory.rs`.
+**Tests.** `a_rebalance_ends_and_says_why_when_the_added_node_has_filled` in `tests/memory/moves.rs`, on real nodes. `a_declined_copy_goes_elsewhere_once_its_target_has_filled`, and `a_rebalance_ends_when_the_added_node_has_filled`, in `crates/cluster/tests/cluster/memory.rs`.

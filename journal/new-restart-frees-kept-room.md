@@ -1,6 +1,8 @@
 # A survivor's restart gives away some of the room kept for a forced election
 
-Rank 3. Open.
+Rank 3. Fixed.
+
+The fix is [sizes in the map](sizes-in-the-map.md). The rest of this page is about the estimates that came before.
 
 If a survivor restarts while partitions wait with one copy, third copies can take some of the room kept for their second copies, and the node can report less than it will hold. If the second copies barely fit, `force-election` can then take it past its limit, and writes get `OOM`.
 
@@ -25,4 +27,4 @@ To keep as much as that node last reported, and let the other moves go on, was n
 | Have the controller remember the last run's sizes | A new leader has none, as [before](new-restart-looks-empty.md), and it leaves 2. |
 | Count the log's unapplied tail in what the node reports | For 3, beside either of the others. |
 
-**Test.** `the_room_for_a_large_second_copy_is_kept_while_its_survivor_restarts` in `crates/cluster/tests/cluster/memory.rs` is expected to fail. It runs the real controller on modelled nodes. The restart lets 6 third copies be built if the waiting partition is ten times the others, and none if it is their size. So it does not show 2, and the model has no unapplied tail to show 3.
+**Test.** `the_room_for_a_large_second_copy_is_kept_while_its_survivor_restarts` in `crates/cluster/tests/cluster/memory.rs` failed. It runs the real controller on modelled nodes. The restart lets 6 third copies be built if the waiting partition is ten times the others, and none if it is their size. So it does not show 2, and the model has no unapplied tail to show 3.

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_cluster::{
-    CommandError, Map, NodeInfo, Partition, Placement, Plan, PlanError, Policy, Rebalance,
-    forecast, name_nodes, plan_rebalance,
+    CommandError, Map, NodeInfo, Partition, Placement, Plan, PlanError, Policy, Rebalance, Room,
+    forecast, name_nodes, plan_rebalance, plan_rebalance_within,
 };
 use braidstream_config::Address;
 use braidstream_control::node_info;
@@ -23,8 +23,10 @@ const STARTING_TIME: Duration = Duration::from_secs(3);
 /// How long after the last move to wait for its streams to be in step, and how long earlier moves
 /// may stand still before a request that could help them goes ahead.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
-/// How long moves may stand still for want of memory. That may last for good.
+/// How long moves may stand still for want of room. That may last for good.
 const TIME_TO_FIND_ROOM: Duration = Duration::from_secs(10);
+/// The same for any other reason, such as a dead node. It leaves the time for a restart.
+const STANDSTILL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -200,19 +202,30 @@ fn watch(
     is_done: impl Fn(&ClusterStatus, Duration) -> bool,
 ) -> Result<ClusterStatus> {
     let mut progress = Progress::new("moves");
+    let (mut last_activity, mut active_at) = (None, Instant::now());
     loop {
         let status = admin.status().context("lost sight of the moves, which go on regardless")?;
         progress.set(status.moves.done(), status.moves.total);
         if is_done(&status, progress.stalled_for()) {
             return Ok(status);
         }
-        check_room(&status, progress.stalled_for())?;
+        if last_activity.replace(activity(&status)) != last_activity {
+            active_at = Instant::now();
+        }
+        check_standstill(&status, active_at.elapsed())?;
         progress.explain(&status, || awaited(&status.map));
         std::thread::sleep(POLL_INTERVAL);
     }
 }
 
-fn check_room(status: &ClusterStatus, stalled_for: Duration) -> Result<()> {
+/// Changes for as long as any move gets further, however large its copy is.
+fn activity(status: &ClusterStatus) -> (usize, usize, u64) {
+    let filling = status.nodes.iter().filter(|node| node.learners > 0);
+    let received = filling.map(|node| node.counters.catch_up_bytes_received).sum();
+    (status.moves.done(), status.moves.running, received)
+}
+
+fn check_standstill(status: &ClusterStatus, stalled_for: Duration) -> Result<()> {
     ensure!(
         status.lacking_room.is_empty()
             || status.moves.running > 0
@@ -222,6 +235,12 @@ fn check_room(status: &ClusterStatus, stalled_for: Duration) -> Result<()> {
          `rebalance --cancel` drops all but rebuilds",
         status.moves.remaining(),
         name_nodes(&status.lacking_room)
+    );
+    ensure!(
+        stalled_for < STANDSTILL_TIMEOUT,
+        "nothing has moved for {STANDSTILL_TIMEOUT:?}: {}. The moves go on once they can, and \
+         `rebalance` then follows them again",
+        [awaited(&status.map), status.problems.clone()].concat().join("; ")
     );
     Ok(())
 }
@@ -289,7 +308,18 @@ fn check_outcome(plan: &Plan, before: &ClusterStatus, after: &ClusterStatus) -> 
     let undone = plan.moves.iter().filter(|(id, to)| !is_repaired(*id, to)).filter(|(id, to)| {
         after.map.assignment(*id).is_none_or(|now| !to.copies.iter().all(|&n| now.is_held_by(n)))
     });
+    let room = Room::for_moves(&after.map);
+    let copies = undone.clone().flat_map(|(id, to)| to.copies.iter().map(|&node| (*id, node)));
+    let full =
+        BTreeSet::from_iter(copies.filter(|&(id, node)| !room.fits(id, node)).map(|it| it.1));
     let (undone, planned) = (undone.count(), plan.moves.len());
+    ensure!(
+        full.is_empty(),
+        "{undone} of the {planned} moves were dropped, since there is no room for them on {}. Every \
+         partition keeps its copies. Delete keys, free disk space or raise `data_limit`, and run \
+         `rebalance` again",
+        name_nodes(&Vec::from_iter(full))
+    );
     ensure!(undone == 0, "{undone} of the {planned} moves were cancelled or replaced");
     let has_policy = plan.policy.as_ref().is_none_or(|it| it == after.map.policy());
     ensure!(has_policy, "the change was cancelled or replaced");
@@ -300,8 +330,9 @@ fn check_outcome(plan: &Plan, before: &ClusterStatus, after: &ClusterStatus) -> 
 
 fn summary(plan: &Plan, map: &Map, request: &Rebalance) -> String {
     if plan.moves.is_empty() {
-        let is_uneven = plan_rebalance(map, request).is_ok_and(|it| !it.moves.is_empty());
-        let even = if is_uneven { "as even as the nodes' memory allows" } else { "even" };
+        let is_uneven = plan_rebalance_within(map, Room::default(), request)
+            .is_ok_and(|it| !it.moves.is_empty());
+        let even = if is_uneven { "as even as the nodes' room allows" } else { "even" };
         return format!("placement is {even}; nothing to move");
     }
     format!(
@@ -335,6 +366,17 @@ mod tests {
         let mut status = ClusterStatus::default();
         status.map.apply(&Command::found(ids.map(info).to_vec(), 1)).unwrap();
         status
+    }
+
+    #[test]
+    fn moves_that_stand_still_end_the_command_with_what_they_wait_for() {
+        let mut status = on_nodes([0, 1, 2]);
+        let mut plan = Plan::default();
+        plan.moves.push((0, Placement { home: 1, copies: [0, 1, 2].into_iter().collect() }));
+        status.map.apply(&plan.into()).unwrap();
+        check_standstill(&status, STANDSTILL_TIMEOUT / 2).unwrap();
+        let said = check_standstill(&status, STANDSTILL_TIMEOUT).unwrap_err().to_string();
+        assert!(said.contains("1 moves need an election among nodes 0, 1"), "{said}");
     }
 
     #[test]

@@ -76,7 +76,7 @@ pub fn run(args: Args) -> Result<()> {
     print(&describe(&plan, &intent))?;
     if plan.with_minority > 0 && lacks_room(&admin.status()?, &plan) {
         print(
-            "their second copies will probably not fit in the survivors' memory, and the partitions \
+            "their second copies will probably not fit on the survivors, and the partitions \
              that keep too few would then go on waiting",
         )?;
     }
@@ -211,16 +211,9 @@ fn describe_partitions(plan: &RecoveryPlan) -> Vec<String> {
     outcomes.map(|(count, outcome)| format!("{count} partitions {outcome}")).collect()
 }
 
-/// An estimate, by the mean size of a copy. Survivors that have restarted have loaded none yet.
+/// It goes by the capacities on record, which survivors that have restarted may no longer have.
 fn lacks_room(status: &ClusterStatus, plan: &RecoveryPlan) -> bool {
-    let (mut used, mut limit, mut copies) = (0, 0, 0);
-    for node in plan.survivors.iter().filter_map(|&id| status.node(id)) {
-        used += node.usage.data_bytes;
-        limit += node.usage.data_capacity_bytes;
-        copies += status.map.partitions_using(node.id).count() as u64;
-    }
-    let needed = used.checked_div(copies).unwrap_or(0) * plan.with_minority as u64;
-    plan.survivors.len() > 1 && needed > limit.saturating_sub(used)
+    !braidstream_cluster::Room::has_majorities_on(&status.map, |id| plan.survivors.contains(&id))
 }
 
 /// Returns once every partition serves. It forces elections only if the plan warned of losses.

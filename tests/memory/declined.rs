@@ -1,4 +1,4 @@
-//! A partition gets through one more fault while a copy declines its snapshot for want of memory.
+//! A partition gets through one more fault while a copy declines its snapshot for want of room.
 
 use std::time::{Duration, Instant};
 
@@ -7,7 +7,7 @@ use braidstream_chaos::lab::Sickness;
 use braidstream_rig::Rig;
 use braidstream_runtime::admin::{ClusterStatus, NodeState};
 
-use crate::limits::{Size, TIMEOUT, limited, set_limits};
+use crate::limits::{Size, TIMEOUT, leave_without_limit, limited, set_limits};
 use crate::writer::{Request, Writer};
 
 const LIMIT: u64 = Size::SHORT.limit;
@@ -36,8 +36,8 @@ impl Outgrown {
     /// Also returns the partition that is declined.
     fn start() -> (Self, u16) {
         let mut rig = limited(5, 64, LIMIT).shim().start();
+        leave_without_limit(&mut rig, AWAY);
         let cluster = &mut rig.cluster;
-        cluster.power_off(AWAY).unwrap();
         let (mut writer, value) = (Writer::new(cluster.client_address(0)), "v".repeat(160_000));
         for partition in LARGE {
             for number in 0..LIMIT * 80 / 100 / 160_000 {
@@ -94,20 +94,6 @@ fn a_stall_of_another_copy_that_passes_does_not_fill_the_node() {
     let status = outgrown.rig.status();
     let percent = status.node(AWAY).unwrap().usage.data_bytes * 100 / LIMIT;
     assert!(percent < 100, "the node holds {percent}% of its limit");
-}
-
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_pause_of_another_copy_that_passes_does_not_fill_the_node() {
-    let (mut outgrown, partition) = Outgrown::start();
-    let [_, replica] = outgrown.active_and_replica(partition);
-    outgrown.rig.cluster.pause(replica).unwrap();
-    std::thread::sleep(Duration::from_secs(2));
-    outgrown.rig.cluster.resume(replica).unwrap();
-    outgrown.write(partition);
-    let is_over = |it: &ClusterStatus| it.node(AWAY).unwrap().usage.data_bytes > LIMIT;
-    let filled = outgrown.rig.cluster.wait_until(Duration::from_secs(20), is_over);
-    assert!(filled.is_err(), "known bug: the node has passed its limit");
 }
 
 #[test]

@@ -52,6 +52,18 @@ pub fn set_limits(config: &mut Config, limit: u64) {
     config.data_limit = config.memory_limit;
 }
 
+/// Switches off a node that has no `data_limit` on record, so that its partitions can outgrow the
+/// limit that it returns with. A smaller disk would do the same.
+pub fn leave_without_limit(rig: &mut Rig, node: u32) {
+    let limit = rig.cluster.config(node).data_limit;
+    rig.cluster.kill(node).unwrap();
+    rig.cluster.edit_config(node, |it| it.data_limit = None).unwrap();
+    rig.cluster.start(node).unwrap();
+    rig.wait_until(|it| it.healthy && it.map.capacity(node).is_some_and(|it| it.limit.is_none()));
+    rig.cluster.power_off(node).unwrap();
+    rig.cluster.edit_config(node, |it| it.data_limit = limit).unwrap();
+}
+
 pub fn limit_of(rig: &Rig) -> u64 {
     rig.cluster.config(0).memory_limit.unwrap().as_u64()
 }

@@ -64,12 +64,14 @@ fn a_rebalance_ends_and_says_why_when_the_added_node_has_filled() {
         output.status.code() == Some(1) && said.contains("no room for them on node 3"),
         "{said}"
     );
+    assert_eq!(rig.status().moves.remaining(), 0);
 
     let delete = |number| {
         let key = spread_key(&rig, "sold", number);
         Some(Request::new(&key, &["DEL", &key]))
     };
     assert_eq!(send_each(&rig, usage(&rig).iter().map(|it| it.keys).sum(), delete), 0);
+    rig.wait_until(|it| it.map.assigned_bytes()[&0] < SIZE.limit / 100);
     let output = rebalance(&[]);
     assert!(output.status.success(), "{output:?}");
     assert_eq!(rig.status().map.partitions_using(id).count(), 48);

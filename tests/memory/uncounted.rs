@@ -12,8 +12,8 @@ use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::{MAX_VALUE_BYTES, Value};
 
 use crate::limits::{
-    MIB, Size, TIMEOUT, check_peak_resident, fullest_percent, limited, limited_in_turn, most_bytes,
-    resident_bound, usage,
+    MIB, Size, TIMEOUT, check_peak_resident, fullest_percent, leave_without_limit, limited,
+    limited_in_turn, most_bytes, resident_bound, usage,
 };
 use crate::writer::{Request, Writer, send_each, spread_key};
 
@@ -110,8 +110,8 @@ const AWAY: u32 = 4;
 const A_FEW_OFFERS: Duration = Duration::from_secs(3);
 const TAG_BYTES: u64 = LIMIT * 80 / 100;
 
-/// Two partitions that meet only on one node each grow to most of the limit while that is down.
-fn outgrow_a_node() -> (Rig, [u16; 2]) {
+/// Has `AWAY` leave. Also returns two partitions that meet only there.
+fn without_a_node(leave: fn(&mut Rig, u32)) -> (Rig, [u16; 2]) {
     let mut rig = limited(5, 64, LIMIT).start();
     let copies = |partition| &rig.map.assignment(partition).unwrap().copies;
     let mut pairs = (0..64).flat_map(|one| (0..one).map(move |other| [one, other]));
@@ -119,11 +119,40 @@ fn outgrow_a_node() -> (Rig, [u16; 2]) {
         copies(one).iter().filter(|it| copies(other).contains(it)).eq([&AWAY])
     };
     let partitions = pairs.find(meet_only_there).unwrap();
-    rig.cluster.kill(AWAY).unwrap();
+    leave(&mut rig, AWAY);
     // Until then the actives keep records for it, which at this size would be the whole data.
     let is_left_out = |map: &Map, partition| !map.assignment(partition).unwrap().counts(AWAY);
     let is_away = |it: &ClusterStatus| partitions.iter().all(|&id| is_left_out(&it.map, id));
     rig.wait_until(is_away);
+    (rig, partitions)
+}
+
+#[test]
+fn partitions_stop_at_the_limit_of_a_node_that_is_away_so_that_no_later_fault_overfills_it() {
+    let (mut rig, partitions) = without_a_node(|rig, node| rig.cluster.kill(node).unwrap());
+    let tags = partitions.map(|it| rig.tags[usize::from(it)]);
+    assert_eq!(tags.map(|tag| fill_tag(&rig, tag, LIMIT * 48 / 100)), [0, 0]);
+    fill_tag(&rig, tags[0], LIMIT * 56 / 100);
+    for tag in tags {
+        within(TIMEOUT, "growth is refused", || fill_tag(&rig, tag, 20_000) > 0);
+        fill_tag(&rig, tag, TAG_BYTES);
+    }
+    rig.wait_until(|it| it.problems.concat().contains("have reached its `data_limit`"));
+
+    rig.cluster.start(AWAY).unwrap();
+    let counts = |map: &Map, partition| map.assignment(partition).unwrap().counts(AWAY);
+    let status = rig.wait_until(|it| {
+        partitions.iter().all(|&id| counts(&it.map, id)) && it.node(AWAY).unwrap().usage.is_full
+    });
+    let percent = status.node(AWAY).unwrap().usage.data_bytes * 100 / LIMIT;
+    assert!(percent <= 105, "with all its copies, the node holds {percent}% of its limit");
+    empty_partition(&rig, partitions[0]);
+    within(TIMEOUT, "there is room again", || fill_tag(&rig, tags[1], 20_000) == 0);
+}
+
+/// Two partitions each grow to most of the limit that `AWAY` will return with.
+fn outgrow_a_node() -> (Rig, [u16; 2]) {
+    let (rig, partitions) = without_a_node(leave_without_limit);
     for partition in partitions {
         assert_eq!(fill_tag(&rig, rig.tags[usize::from(partition)], TAG_BYTES), 0);
     }

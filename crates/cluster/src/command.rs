@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::placement::first_layout;
 use crate::{
-    ClockLeads, Lineage, MAX_PARTITIONS, MemberState, NodeInfo, Placement, Plan, Slowness, Step,
-    TimeBase,
+    ClockLeads, Lineage, MAX_PARTITIONS, MemberState, NodeInfo, Placement, Plan, SizeChanges,
+    Slowness, Step, TimeBase,
 };
 
 /// A change to the map. Each names the state it was made for, so a late or repeated one is
@@ -61,6 +61,8 @@ pub enum Command {
     Move(NodeInfo),
     /// Gives the map its lineage, unless it has one.
     SetLineage(Lineage),
+    /// Records sizes and capacities, unless newer ones are on record (D2).
+    SetSizes(SizeChanges),
 }
 
 impl From<Plan> for Command {

@@ -81,9 +81,12 @@ pub struct Heartbeat {
     /// Counts this incarnation's heartbeats, so that a lost or late one is noticed.
     pub sequence: u64,
     pub vitals: Vitals,
-    /// `reports` has every report, and not only those since the previous heartbeat.
+    /// `reports` and `sizes` have everything, and not only the changes since the previous heartbeat.
     pub complete: bool,
     pub reports: Vec<(PartitionId, Report)>,
+    /// The bytes of its copies.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sizes: Vec<(PartitionId, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +109,8 @@ pub struct Reporter {
     vitals_are_news: bool,
     latest: BTreeMap<PartitionId, Report>,
     unsent: BTreeSet<PartitionId>,
+    sizes: Vec<u64>,
+    sent_sizes: Vec<u64>,
     send_all: bool,
 }
 
@@ -119,6 +124,8 @@ impl Reporter {
             vitals_are_news: false,
             latest: BTreeMap::new(),
             unsent: BTreeSet::new(),
+            sizes: Vec::new(),
+            sent_sizes: Vec::new(),
             send_all: true,
         }
     }
@@ -133,7 +140,8 @@ impl Reporter {
     /// Any change but that of the lag, the clock, the delays, the space and the map is news. So are a
     /// stall of the process, which may not be running when its next heartbeat is due, and the end of
     /// its stalls.
-    pub fn set_vitals(&mut self, vitals: Vitals) {
+    pub fn set_vitals(&mut self, mut vitals: Vitals) {
+        self.sizes = std::mem::take(&mut vitals.space.sizes);
         self.vitals_are_news |=
             vitals.delays.process_ms.max(self.vitals.delays.process_ms) >= NEWSWORTHY_STALL;
         (self.vitals.lag_ms, self.vitals.clocks) = (vitals.lag_ms, vitals.clocks);
@@ -172,6 +180,14 @@ impl Reporter {
             vitals: self.vitals.clone(),
             complete,
             reports: partitions.into_iter().map(|id| (id, self.latest[&id].clone())).collect(),
+            sizes: self.take_changed_sizes(complete),
         }
+    }
+
+    /// A complete heartbeat leaves out only the copies that are empty.
+    fn take_changed_sizes(&mut self, complete: bool) -> Vec<(PartitionId, u64)> {
+        let sent = std::mem::replace(&mut self.sent_sizes, self.sizes.clone());
+        let known = |id| sent.get(usize::from(id)).copied().filter(|_| !complete).unwrap_or(0);
+        (0..).zip(self.sizes.iter().copied()).filter(|&(id, bytes)| bytes != known(id)).collect()
     }
 }

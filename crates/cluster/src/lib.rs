@@ -42,7 +42,7 @@ pub use policy::{COPIES, COPY_COUNTS, Policy};
 pub use racks::{Forecast, RackRisk, forecast, rack_risks};
 pub use settings::Settings;
 pub use slowness::{Overload, OverloadMeter, SlowCause, Slowness};
-pub use space::Space;
+pub use space::{Capacity, SizeChanges, Space};
 pub use succession::Succession;
 pub use time_base::{
     ClockLeads, ClockReport, LEASE, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD,

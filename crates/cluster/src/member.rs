@@ -109,6 +109,10 @@ impl Member {
         }
     }
 
+    pub(crate) fn takes_copies(&self) -> bool {
+        self.is_staying() && self.state == MemberState::Up
+    }
+
     /// Whether placement may count on this node.
     pub fn is_staying(&self) -> bool {
         !self.removing && self.state != MemberState::Lost

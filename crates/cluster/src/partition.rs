@@ -98,6 +98,8 @@ pub enum Step {
     FinishMove,
     /// Calls an election that `copies` decide by themselves, whatever they may have lost.
     Force { copies: NodeList },
+    /// Drops the move's learners. It is queued again.
+    StopMove,
 }
 
 pub(crate) fn majority_of(nodes: &[NodeId]) -> usize {
@@ -178,7 +180,7 @@ impl Partition {
     }
 
     /// The nodes of the destination that are not copies yet.
-    pub(crate) fn newcomers(&self) -> NodeList {
+    pub fn newcomers(&self) -> NodeList {
         nodes_where(&self.destination().copies, |node| !self.assignment.copies.contains(&node))
     }
 
@@ -241,6 +243,7 @@ impl Partition {
             Step::Raise | Step::MarkEstablished | Step::HandOver(None) => true,
             Step::Readmit(copy) => excluded.contains(&copy.node),
             Step::StartMove => !self.is_moving() && !self.newcomers().is_empty(),
+            Step::StopMove => !learners.is_empty() && self.assignment.handover_to.is_none(),
             Step::HandOver(Some(to)) => *to != active && self.assignment.is_held_by(*to),
             Step::EnterJoint => {
                 !self.is_joint()
@@ -266,6 +269,7 @@ impl Partition {
                 self.witnesses.nodes = self.counted_copies();
             }
             Step::StartMove => self.assignment.learners = self.newcomers(),
+            Step::StopMove => self.assignment.learners.clear(),
             Step::HandOver(to) => self.assignment.handover_to = *to,
             Step::EnterJoint => {
                 self.assignment.learners.clear();

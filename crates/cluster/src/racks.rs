@@ -63,11 +63,7 @@ pub fn rack_risks(map: &Map, voters: &[NodeId]) -> Vec<RackRisk> {
 
 /// The racks that should take a copy from a rack that has too many, unless any such copy fits.
 pub(crate) fn full_racks(map: &Map, room: impl FnOnce() -> Room) -> Vec<String> {
-    let room = LazyCell::new(|| {
-        let mut room = room();
-        room.close_declining_nodes();
-        room
-    });
+    let room = LazyCell::new(room);
     let (mut full, per_rack) = (BTreeSet::new(), map.policy().copies_per_rack());
     for (id, partition) in map.partitions() {
         let holders = partition.assignment.copies.iter().filter_map(|&node| map.member(node));
@@ -81,7 +77,7 @@ pub(crate) fn full_racks(map: &Map, room: impl FnOnce() -> Room) -> Vec<String> 
             for member in
                 map.members().filter(|it| it.is_staying() && in_rack_of(&it.info) < per_rack)
             {
-                if room.fits(id.into(), member.info.id, 0) {
+                if room.fits(id, member.info.id) {
                     return Vec::new();
                 }
                 full.extend(&member.info.rack);

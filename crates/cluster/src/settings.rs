@@ -32,6 +32,8 @@ pub struct Settings {
     pub stop_timeout: Millis,
     /// How long a node is dead, or keeps dying before it has caught up, until it is replaced.
     pub rebuild_delay: Millis,
+    /// A move that restores no copy is dropped if it still lacks room once none has run for this long.
+    pub room_timeout: Millis,
     /// Steps that no client waits for are gathered for this long into one map change.
     pub batch_interval: Millis,
     /// A proposal that has not changed the map after this long is made again.
@@ -63,6 +65,7 @@ impl Default for Settings {
             recovery_time: 7000,
             stop_timeout: 10_000,
             rebuild_delay: 600_000,
+            room_timeout: 5000,
             batch_interval: 20,
             proposal_timeout: 250,
             moves_per_node: 16,

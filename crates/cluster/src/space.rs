@@ -1,48 +1,45 @@
-//! What a node says of its memory, so that no move overfills it (rule D2).
+//! What a node says of its data and its room, and what the map records of that (rule D2).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_replication::PartitionId;
+use braidstream_replication::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
-/// A table is large if fewer than this many like it would fill the node.
-const MAX_LARGE_TABLES: u64 = 128;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Space {
-    /// The bytes that new copies may take.
-    pub room: u64,
-    /// The bytes that its tables take, and how many more they may, up to the limit itself.
-    #[serde(default)]
-    pub used: u64,
-    #[serde(default)]
-    pub headroom: u64,
-    /// The sizes of its large copies. To list them all would make heartbeats long.
-    pub large: BTreeMap<PartitionId, u64>,
-    pub largest_other: u64,
-    /// The copies that stay behind, because it has no memory for what they lack.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub capacity: Capacity,
+    /// The bytes of its copies, by partition. A heartbeat carries only [those that have
+    /// changed](crate::Heartbeat::sizes).
+    #[serde(skip)]
+    pub sizes: Vec<u64>,
+    /// Its process holds all the memory that it may, so no move to it starts for now.
+    pub is_short_of_memory: bool,
+    /// The copies that stay behind, because it has no room for what they lack.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub declined: BTreeSet<PartitionId>,
 }
 
-impl Space {
-    /// Takes the size of one copy, on a node with this memory `limit`.
-    pub fn note_size(&mut self, partition: PartitionId, bytes: u64, limit: u64) {
-        if bytes > limit / MAX_LARGE_TABLES {
-            self.large.insert(partition, bytes);
-        } else {
-            self.largest_other = self.largest_other.max(bytes);
-        }
-    }
+/// The most data that a node takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    /// What its disk has room for, or `limit` if that is less.
+    pub bytes: u64,
+    /// What its config allows. Only this holds writes back while the node is away: a disk's room is
+    /// an estimate, and a full disk may be the very reason why the node died.
+    pub limit: Option<u64>,
+}
 
-    /// The most that a copy of one of the node's actives takes.
-    pub(crate) fn size_of(&self, partition: PartitionId) -> u64 {
-        self.large.get(&partition).copied().unwrap_or(self.largest_other)
+impl Capacity {
+    pub fn of_disk(bytes: u64) -> Self {
+        Self { bytes, limit: None }
     }
+}
 
-    /// The mean size of those of its `copies` that are not large.
-    pub(crate) fn usual_size(&self, copies: usize) -> u64 {
-        let bytes = self.used.saturating_sub(self.large.values().sum());
-        bytes / copies.saturating_sub(self.large.len()).max(1) as u64
-    }
+/// The sizes and capacities that differ from those in version `as_of` of the map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SizeChanges {
+    pub as_of: u64,
+    pub sizes: Vec<(PartitionId, u64)>,
+    pub capacities: BTreeMap<NodeId, Capacity>,
 }

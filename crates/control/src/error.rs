@@ -108,6 +108,11 @@ pub enum RequestError {
     GivenUpNodeRuns { node: NodeId, address: String },
     #[error("the upgrade is not finished, so start the other nodes and run it again: the node {0}")]
     UpgradeUnfinished(String),
+    #[error(
+        "node {node} has `copies = {copies}` and the founders {differing:?} do not, so nothing was \
+         changed; make their configs agree, and restart them"
+    )]
+    CopiesDiffer { node: NodeId, copies: usize, differing: Vec<NodeId> },
 }
 
 impl From<Late> for RequestError {

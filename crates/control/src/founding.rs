@@ -96,15 +96,23 @@ async fn are_all_blank(node: &Node, founding: Option<LineageId>) -> Result<bool,
     if node.identity.knows_cluster() {
         return Ok(false);
     }
-    let mut silent = Vec::new();
+    let (mut silent, mut differing) = (Vec::new(), Vec::new());
     for (founder, reply) in ask_founders(node, Request::Found(founding)).await {
         match reply {
-            Ok(Reply::Blank(_)) => {}
+            Ok(Reply::Blank { copies }) => {
+                differing.extend((copies != node.config.copies).then_some(founder))
+            }
             Ok(_) => return Ok(false),
             Err(_) => silent.push(founder),
         }
     }
-    if silent.is_empty() { Ok(true) } else { Err(RequestError::FoundersMissing(silent)) }
+    if !silent.is_empty() {
+        Err(RequestError::FoundersMissing(silent))
+    } else if !differing.is_empty() {
+        Err(RequestError::CopiesDiffer { node: node.id, copies: node.config.copies, differing })
+    } else {
+        Ok(true)
+    }
 }
 
 pub async fn answer(node: &Node, founding: Option<LineageId>) -> Reply {
@@ -115,5 +123,9 @@ pub async fn answer(node: &Node, founding: Option<LineageId>) -> Reply {
         }
         node.voter.allow_founding();
     }
-    if node.identity.knows_cluster() { Reply::Nothing } else { Reply::Blank(node.run) }
+    if node.identity.knows_cluster() {
+        Reply::Nothing
+    } else {
+        Reply::Blank { copies: node.config.copies }
+    }
 }

@@ -24,7 +24,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::error::RequestError;
-use crate::guard::{RunId, Runs};
+use crate::guard::Runs;
 use crate::roster::Roster;
 use crate::tickets::Ticket;
 use crate::types::{Applied, Ballot, DurableState, Entry, LogId, Types, Vote};
@@ -92,8 +92,10 @@ pub enum Reply {
     Nothing,
     /// The node passed the question on, and got no answer.
     RelayFailed,
-    /// From a founder that knows of no cluster.
-    Blank(RunId),
+    /// From a founder that knows of no cluster, with the `copies` of its config.
+    Blank {
+        copies: usize,
+    },
     /// The request is from a later version.
     NotUnderstood,
     SilentFounders(Vec<NodeId>),

@@ -43,6 +43,8 @@ pub(crate) struct Memory {
     limit: u64,
     /// The most data that the node takes: its data limit, or less if memory or the disk bounds it.
     pub capacity: u64,
+    /// The bound on that which the config sets, whatever the disk.
+    pub data_limit: Option<u64>,
     /// See [`Table::READS_RUNS`](crate::Table::READS_RUNS).
     can_evict: bool,
     cache_bytes: u64,
@@ -81,11 +83,13 @@ enum Stage {
 
 impl Memory {
     pub fn new(limit: u64, data_limit: u64, can_evict: bool) -> Self {
+        let capacity = if can_evict { data_limit } else { limit.min(data_limit) };
         Self {
             fullness: Fullness::HasRoom,
             filled_at: None,
             limit,
-            capacity: if can_evict { data_limit } else { limit.min(data_limit) },
+            capacity,
+            data_limit: (capacity < u64::MAX).then_some(capacity),
             can_evict,
             cache_bytes: 0,
             last_under_limit: 0,
@@ -172,13 +176,7 @@ impl Memory {
         }
     }
 
-    /// What new copies may take. They leave a tenth of the capacity for writes.
-    pub fn room_for_copies(&self, usage: Usage) -> u64 {
-        let room = (self.capacity / 10 * 9).saturating_sub(usage.data_bytes);
-        if self.is_at_ceiling() { 0 } else { room }
-    }
-
-    fn is_at_ceiling(&self) -> bool {
+    pub fn is_at_ceiling(&self) -> bool {
         self.resident >= resident_ceiling(self.limit)
     }
 
@@ -269,7 +267,7 @@ mod tests {
         memory.note_resident(13 * GIB, data(GIB), 0);
         assert_eq!(fullness_at(&mut memory, GIB, 0), Fullness::MakingRoom);
         assert_eq!(fullness_at(&mut memory, GIB, 1_000), Fullness::Full);
-        assert_eq!(memory.room_for_copies(data(GIB)), 0);
+        assert!(memory.is_at_ceiling());
         memory.note_resident(12 * GIB, data(GIB), 0);
         assert_eq!(fullness_at(&mut memory, GIB, 1_001), Fullness::HasRoom);
     }

@@ -4,7 +4,6 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use braidstream_cluster::Space;
 use braidstream_log::run::Stack;
 use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
 
@@ -206,12 +205,10 @@ pub struct Results {
     pub(crate) wanted_round: Option<Wanted>,
     /// The weight of all the tasks that the shard has done.
     pub(crate) weight_done: u64,
-    /// The shard has its tables. Until then, `usage` and `sizes` leave them out.
+    /// The shard has its tables. Until then, `usage` leaves them out.
     pub(crate) is_loaded: bool,
     pub(crate) usage: Usage,
-    /// Comes with the answer to a ping.
-    pub(crate) sizes: Space,
-    /// So do the partitions whose tables are stuck in a job.
+    /// The partitions whose tables are stuck in a job. They come with the answer to a ping.
     pub(crate) stuck: Vec<PartitionId>,
 }
 

@@ -70,7 +70,8 @@ async fn set_vitals(process: Arc<Process>, control: Control) {
             .map(|member| &member.info)
             .filter(|it| it.id != process.node && !map.was_given_up(it.id));
         let links_up = peers.filter(|it| is_linked(&it.control_address)).map(|it| it.id).collect();
-        let space = braidstream_cluster::Space { room: 1 << 30, ..Default::default() };
+        let capacity = braidstream_cluster::Capacity::of_disk(1 << 30);
+        let space = braidstream_cluster::Space { capacity, ..Default::default() };
         let map_version = map.version();
         control.set_vitals(Vitals {
             loaded: true,

@@ -112,7 +112,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     /// Call it when the map or the set of full nodes changes.
     pub fn note_full_holders(&mut self) {
         let MemoryWatch { full_since, full_holders, was_any_full, .. } = &mut self.memory;
-        *was_any_full |= !full_since.is_empty();
+        *was_any_full |= !full_since.is_empty() || !self.control.map.outgrown().is_empty();
         let holds = |partition, node| {
             self.control.map.assignment(partition).is_some_and(|it| it.is_held_by(node))
         };

@@ -1,18 +1,16 @@
 //! The operator's way out for partitions that wait for copies which will not come back.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::fmt;
 
 use braidstream_replication::{NodeId, NodeList, PartitionId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::health::{name_nodes, wait_cause};
-use super::spares::Spares;
 use super::view::View;
 use super::votes::Votes;
 use crate::partition::{majority_of, nodes_where};
-use crate::{Command, Member, Partition, PartitionStep, Step};
+use crate::{Command, Map, Member, Partition, PartitionStep, Room, Step};
 
 /// The dry run of a forced election, and the command that carries it out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +38,8 @@ pub struct PossibleLoss {
 }
 
 pub(super) fn plan_force(view: &View) -> ForcePlan {
-    let (mut forced, mut undecided, mut spares) = (Vec::new(), 0, Spares::new(view));
+    let (mut forced, mut undecided, mut without_room) = (Vec::new(), 0, 0);
+    let mut room = Room::to_capacity(&view.map);
     for (id, partition) in view.map.partitions().filter(|(_, entry)| entry.active().is_none()) {
         let (reason, _) = wait_cause(view, id, partition);
         let votes = Votes::collect(view, id, partition);
@@ -54,7 +53,16 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
             partition.assignment.holders().into_iter().filter_map(answer).collect();
         present.sort_by_key(|(_, position)| Reverse(position.rank()));
         let holders = present.iter().map(|answer| answer.0);
-        let (copies, takes_room) = forced_copies(view, id, partition, holders, &mut spares);
+        let mut copies: NodeList = holders.take(partition.assignment.copies.len()).collect();
+        // Other nodes join with empty copies, so that later writes are still on two disks where that
+        // is possible. Any further copy is left to a move, which waits for room.
+        let Some(added) = room.complete_majority(id, &copies, Member::takes_copies) else {
+            without_room += 1;
+            continue;
+        };
+        let takes_room = !added.is_empty() && view.map.size(id) > 0;
+        copies.extend(added);
+        keep_absent_copies(&view.map, partition, &mut copies);
         if copies.is_empty() {
             continue;
         }
@@ -67,59 +75,20 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
         forced.push((loss, step, takes_room));
     }
     // To force as many as fit would fill the nodes, and stop the other partitions' writes too.
-    let waiting = forced.len();
-    forced.retain(|(.., takes_room)| !(*takes_room && spares.are_overfilled));
-    let without_room = waiting - forced.len();
+    if without_room > 0 {
+        without_room += forced.extract_if(.., |(.., takes_room)| *takes_room).count();
+    }
     let (losses, steps) = forced.into_iter().map(|(loss, step, _)| (loss, step)).unzip();
     ForcePlan { losses, undecided, without_room, command: Command::Steps(steps) }
 }
 
-/// What each node would give to second copies, if the partitions that lack a live majority were
-/// forced. It goes by the map and not by answers, which a new controller has yet to collect.
-pub(super) fn room_for_second_copies(view: &View) -> BTreeMap<NodeId, u64> {
-    let mut spares = None;
-    for (id, partition) in view.map.partitions().filter(|(_, entry)| entry.active().is_none()) {
-        let holders = partition.assignment.holders();
-        let mut alive = nodes_where(&holders, |node| view.map.is_alive(node));
-        if alive.is_empty() {
-            // Its last copy may only be restarting.
-            let stays = |&node: &NodeId| view.map.member(node).is_some_and(Member::is_staying);
-            alive.extend(holders.into_iter().find(stays));
-        }
-        if alive.len() < majority_of(&partition.assignment.copies) {
-            let spares = spares.get_or_insert_with(|| Spares::new(view));
-            forced_copies(view, id, partition, alive.into_iter(), spares);
-        }
-    }
-    spares.map(|it| it.taken).unwrap_or_default()
-}
-
-/// The holders that are present, best first. If they are no majority, other live nodes join them
-/// with empty copies, so that later writes are still on two disks where that is possible. Any
-/// further copy is left to a move, which waits for room. Also returns whether they take any.
-fn forced_copies(
-    view: &View,
-    id: PartitionId,
-    partition: &Partition,
-    present: impl Iterator<Item = NodeId>,
-    spares: &mut Spares,
-) -> (NodeList, bool) {
+/// Fills the places that are left with the old copies, if `copies` are a majority without them.
+fn keep_absent_copies(map: &Map, partition: &Partition, copies: &mut NodeList) {
     let old = &partition.assignment.copies;
-    let mut copies: NodeList = present.take(old.len()).collect();
-    let size = copies.first().map_or(0, |&best| spares.size_on(view, best, id));
-    let mut takes_room = false;
-    while copies.len() < majority_of(old)
-        && let Some(spare) = spares.take(id, size, &copies)
-    {
-        copies.push(spare);
-        takes_room = size > 0;
-    }
     if copies.len() >= majority_of(old) {
-        let absent =
-            nodes_where(old, |node| !copies.contains(&node) && !view.map.was_given_up(node));
+        let absent = nodes_where(old, |node| !copies.contains(&node) && !map.was_given_up(node));
         copies.extend(absent.into_iter().take(old.len() - copies.len()));
     }
-    (copies, takes_room)
 }
 
 /// Nothing here shows whether the missing nodes have been forced to go on by themselves.

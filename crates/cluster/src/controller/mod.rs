@@ -1,5 +1,6 @@
 //! The Raft leader's decisions.
 
+mod admission;
 mod clocks;
 mod distances;
 mod election;
@@ -12,10 +13,8 @@ mod liveness;
 mod moves;
 mod outliers;
 mod reconciler;
-mod refills;
-mod reservations;
 mod risk;
-mod spares;
+mod sizes;
 mod view;
 mod votes;
 
@@ -23,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
+use admission::MoveAdmission;
 use clocks::WallClocks;
 use distances::Distances;
 pub use force::{ForcePlan, PossibleLoss, nothing_is_lost_unless};
@@ -31,11 +31,10 @@ use leases::LeaseWait;
 use moves::Throttle;
 use outliers::OutlierDetector;
 use reconciler::{Decision, Reconciler, Timers};
-use reservations::Reservations;
 pub use risk::{Risk, no_write_is_lost_unless};
 use view::View;
 
-use crate::placement::{Room, plan_repair, plan_share};
+use crate::placement::{Room, plan_repair, plan_share, plan_withdrawals};
 use crate::{Command, Heartbeat, HeartbeatReply, Map, PartitionStep, Settings, Step};
 
 /// Turns heartbeats into commands. Make a new one whenever this node becomes the Raft leader.
@@ -47,7 +46,11 @@ pub struct Controller {
     outliers: OutlierDetector,
     wall_clocks: WallClocks,
     timers: Vec<Timers>,
-    reservations: Reservations,
+    /// The nodes that had no room for a move in the last batch.
+    lacking_room: BTreeSet<NodeId>,
+    /// When a move was last seen to run, or more were queued.
+    last_move: Millis,
+    next_sizes: Millis,
     /// Partitions to consider at the next poll.
     dirty: BTreeSet<PartitionId>,
     /// Partitions to consider in the next batch. All others cost nothing.
@@ -79,7 +82,9 @@ impl Controller {
             outliers: OutlierDetector::new(now),
             wall_clocks: WallClocks::default(),
             timers: Vec::new(),
-            reservations: Reservations::default(),
+            lacking_room: BTreeSet::new(),
+            last_move: now,
+            next_sizes: now,
             dirty: BTreeSet::new(),
             requeued: BTreeSet::new(),
             next_batch: now,
@@ -106,8 +111,8 @@ impl Controller {
         for (id, partition) in map.changed_since(&older) {
             self.timers[usize::from(id)].follow(older.partition(id), partition, self.view.now);
             self.dirty.insert(id);
-            if older.assignment(id).is_some_and(|it| partition.was_forced_after(it.epoch)) {
-                self.reservations.note_forcing(partition, self.view.now);
+            if older.partition(id).is_some_and(|it| it.movement != partition.movement) {
+                self.last_move = self.view.now;
             }
         }
         let changed = map.members().filter(|member| older.member(member.info.id) != Some(member));
@@ -122,6 +127,9 @@ impl Controller {
         self.view.advance_to(now);
         let Heartbeat { node, incarnation, .. } = heartbeat;
         let is_current = incarnation >= self.view.process(node).incarnation;
+        if self.view.vitals(node).is_some_and(|it| sizes::capacity_jumps(it, &heartbeat.vitals)) {
+            self.next_sizes = self.view.now;
+        }
         let Some(tracker) = self.view.nodes.get_mut(&node) else {
             return HeartbeatReply { wants_all: false };
         };
@@ -183,6 +191,10 @@ impl Controller {
         let mut commands = Vec::from_iter(self.wall_clocks.poll(&self.view));
         commands.extend(self.decide_members());
         commands.extend(self.outliers.poll(&self.view));
+        if self.view.now >= self.next_sizes {
+            self.next_sizes = self.view.now + self.view.settings.proposal_timeout;
+            commands.extend(sizes::record_sizes(&self.view));
+        }
         let steps = self.decide_partitions();
         if !steps.is_empty() {
             commands.push(Command::Steps(steps));
@@ -207,7 +219,7 @@ impl Controller {
 
     /// Which copies fit where, for [`plan_rebalance_within`](crate::plan_rebalance_within).
     pub fn room(&self) -> Room {
-        self.reservations.room(&self.view)
+        admission::room(&self.view)
     }
 
     /// What forcing the elections of all waiting partitions would do.
@@ -216,7 +228,7 @@ impl Controller {
     }
 
     fn lacking_room(&self) -> impl Iterator<Item = NodeId> {
-        self.reservations.lacking_room.iter().copied().filter(|_| !self.requeued.is_empty())
+        self.lacking_room.iter().copied().filter(|_| !self.requeued.is_empty())
     }
 
     /// Room may turn up elsewhere with no change of the map.
@@ -225,8 +237,7 @@ impl Controller {
     }
 
     fn is_any_declined(&self) -> bool {
-        let mut vitals = self.view.nodes.keys().filter_map(|&node| self.view.vitals(node));
-        vitals.any(|it| !it.space.declined.is_empty())
+        self.view.nodes.keys().any(|&node| self.view.declined_by(node).next().is_some())
     }
 
     fn decide_members(&mut self) -> Vec<Command> {
@@ -254,13 +265,12 @@ impl Controller {
 
     fn decide_partitions(&mut self) -> Vec<PartitionStep> {
         let view = &self.view;
-        self.reservations.note_refills(view, self.dirty.iter().copied());
+        let mut admission = MoveAdmission::new(view);
         let mut limits = None;
         if view.now >= self.next_batch && !(self.dirty.is_empty() && self.requeued.is_empty()) {
             self.next_batch = view.now + view.settings.batch_interval;
             limits = Some(throttle(view, &self.timers, self.requeued.union(&self.dirty)));
             self.dirty.append(&mut self.requeued);
-            self.reservations.renew(view, self.dirty.iter().copied());
         }
         let mut steps = Vec::new();
         for id in std::mem::take(&mut self.dirty) {
@@ -271,11 +281,15 @@ impl Controller {
             if !matches!(decision, Decision::Idle) || partition.is_moving() {
                 self.requeued.insert(id);
             }
+            if partition.is_moving() {
+                self.last_move = view.now;
+            }
+            let must_stop = limits.is_some() && admission.must_stop(id, partition);
             let step = match decision {
                 Decision::Urgent(step) => step,
-                Decision::Batched(Step::StartMove)
-                    if !self.reservations.has_room(view, id, partition) =>
-                {
+                _ if limits.is_none() || timers.proposal.is_some() => continue,
+                _ if must_stop && partition.allows(&Step::StopMove) => Step::StopMove,
+                Decision::Batched(Step::StartMove) if !admission.may_start(id, partition) => {
                     continue;
                 }
                 Decision::Batched(step)
@@ -286,10 +300,13 @@ impl Controller {
                 _ => continue,
             };
             if step == Step::StartMove {
-                self.reservations.reserve(view, id, partition);
+                admission.note_start(id, partition);
             }
             timers.proposal = Some((view.now, step.clone()));
             steps.push(PartitionStep { partition: id, epoch: partition.assignment.epoch, step });
+        }
+        if limits.is_some() {
+            self.lacking_room = admission.lacking_room;
         }
         steps
     }
@@ -307,6 +324,11 @@ impl Controller {
             |node| view.is_catching_up(node),
             self.is_any_declined(),
         );
+        // Until then, the moves that run or have just ended may yet free the room.
+        let has_waited = view.now - self.last_move >= view.settings.room_timeout;
+        if plan.is_none() && has_waited && self.waits_for_room() {
+            plan = plan_withdrawals(map, &self.room());
+        }
         let all_stable = map.members().all(|m| !m.is_staying() || view.is_stable(m.info.id));
         if plan.is_none() && map.is_share_owed() && all_stable {
             plan = plan_share(map, self.room());

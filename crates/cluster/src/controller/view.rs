@@ -33,6 +33,7 @@ pub(super) struct NodeTracker {
     /// `None` until a new controller gets the node's first heartbeat.
     pub vitals: Option<Vitals>,
     reports: BTreeMap<PartitionId, Report>,
+    sizes: BTreeMap<PartitionId, u64>,
     pub has_all_reports: bool,
     /// How long the node has been silent, while the controller was able to hear it.
     pub silent_for: Millis,
@@ -86,6 +87,10 @@ impl NodeTracker {
         self.connection_lost = false;
         let partitions = heartbeat.reports.iter().map(|(id, _)| *id).collect();
         self.reports.extend(heartbeat.reports);
+        if heartbeat.complete {
+            self.sizes.clear();
+        }
+        self.sizes.extend(heartbeat.sizes);
         partitions
     }
 
@@ -243,6 +248,17 @@ impl View {
 
     pub fn is_loaded(&self, node: NodeId) -> bool {
         self.vitals(node).is_some_and(|vitals| vitals.loaded)
+    }
+
+    /// The bytes that a node says its copy has.
+    pub fn size(&self, id: PartitionId, node: NodeId) -> Option<u64> {
+        let tracker = self.nodes.get(&node).filter(|it| it.has_all_reports)?;
+        Some(tracker.sizes.get(&id).copied().unwrap_or(0))
+    }
+
+    /// The copies that a live node has no room to catch up.
+    pub fn declined_by(&self, node: NodeId) -> impl Iterator<Item = PartitionId> {
+        self.vitals(node).into_iter().flat_map(|it| it.space.declined.iter().copied())
     }
 
     /// The stall of a former leader that has not run for long enough to send a heartbeat since.

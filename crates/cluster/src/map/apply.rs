@@ -12,7 +12,7 @@ use super::{CHUNK, MAX_PARTITIONS, Map};
 use crate::placement::ring_layout;
 use crate::{
     Command, CommandError, Member, MemberState, NodeInfo, Partition, PartitionStep, Placement,
-    Plan, Policy, Slowness, Step,
+    Plan, Policy, Room, Slowness, Step,
 };
 
 impl Map {
@@ -33,7 +33,8 @@ impl Map {
                 self.set_state(*node, *revision, *state)?
             }
             Command::Forget { node } => self.forget(*node)?,
-            Command::Steps(steps) => steps.iter().for_each(|step| self.take_step(step)),
+            Command::Steps(steps) => self.take_steps(steps),
+            Command::SetSizes(changes) => self.set_sizes(changes)?,
             Command::Rebalance(plan) => self.queue_moves(plan)?,
             Command::Grow(plan) => {
                 self.queue_moves(plan)?;
@@ -228,6 +229,7 @@ impl Map {
     }
 
     fn raise_epochs_of(&mut self, node: NodeId) {
+        Arc::make_mut(&mut self.behind).insert(node);
         self.change_where(|partition| partition.depends_on(node), Partition::raise);
     }
 
@@ -237,23 +239,39 @@ impl Map {
         }
         Arc::make_mut(&mut self.members).remove(&node);
         Arc::make_mut(&mut self.absences).remove(&node);
+        Arc::make_mut(&mut self.sizes).capacities.remove(&node);
+        Arc::make_mut(&mut self.behind).remove(&node);
         Arc::make_mut(&mut self.removed).insert(node);
         Ok(())
     }
 
-    fn take_step(&mut self, PartitionStep { partition: id, epoch, step }: &PartitionStep) {
-        let applies = self.partition(*id).is_some_and(|partition| {
-            partition.assignment.epoch == *epoch
-                && partition.allows(step)
-                && self.names_live_nodes(partition, step)
-        });
-        if !applies {
-            return;
+    fn take_steps(&mut self, steps: &[PartitionStep]) {
+        let mut room = None;
+        for &PartitionStep { partition: id, epoch, ref step } in steps {
+            let applies = |partition: &&Partition| {
+                partition.assignment.epoch == epoch
+                    && partition.allows(step)
+                    && self.names_live_nodes(partition, step)
+            };
+            let Some(partition) = self.partition(id).filter(applies) else { continue };
+            // The proposer may not have seen the sizes or the moves that were committed just before.
+            if *step == Step::StartMove {
+                let room = room.get_or_insert_with(|| Room::for_any_move(self));
+                if !room.fits_move(id, partition) {
+                    continue;
+                }
+                room.take_for_move(id, partition);
+            }
+            self.take_step(id, step);
         }
+        self.note_caught_up();
+    }
+
+    fn take_step(&mut self, id: PartitionId, step: &Step) {
         if matches!(step, Step::Force { .. }) {
             self.last_forced = self.version + 1;
         }
-        let partition = self.partition_mut(*id);
+        let partition = self.partition_mut(id);
         partition.take(step);
         for node in partition.all_copies() {
             if self.member(node).is_some_and(|member| member.is_new) {

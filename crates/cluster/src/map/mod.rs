@@ -3,6 +3,7 @@
 mod addresses;
 mod apply;
 mod recover;
+mod sizes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -57,6 +58,9 @@ pub struct Map {
     policy_before_moves: Arc<Policy>,
     clock_leads: Arc<ClockLeads>,
     last_forced: u64,
+    sizes: Arc<sizes::Sizes>,
+    /// The members that have died or restarted, and have not caught up since.
+    behind: Arc<BTreeSet<NodeId>>,
 }
 
 /// The progress of the current rebalance, or of the last one.

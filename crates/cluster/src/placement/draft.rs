@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use arrayvec::ArrayVec;
-use braidstream_replication::{MAX_COPIES, NodeId};
+use braidstream_replication::{MAX_COPIES, NodeId, PartitionId};
 
 use super::Room;
 use crate::{COPIES, Member, NodeInfo, Placement, Policy};
@@ -23,8 +23,6 @@ pub(super) struct DraftNode {
     pub stays: bool,
     /// It may be given more.
     pub receives: bool,
-    /// The bytes of the copies that were sent here because they did not fit elsewhere.
-    promised: u64,
     /// It held nothing when the draft began.
     is_new: bool,
     pub homes: usize,
@@ -43,6 +41,8 @@ pub(super) struct Draft {
     teams: Vec<Team>,
     policy: Policy,
     room: Room,
+    /// What is left of that beside the copies that [`Self::find_room`] has sent elsewhere.
+    room_left: Room,
     /// A small change to a large cluster: load is passed along between nodes that are peers already.
     keeps_peers: bool,
     /// No data exists yet, so a move costs nothing.
@@ -69,7 +69,6 @@ impl Draft {
             tier: policy.tier(&member.info),
             stays: stays(member),
             receives: stays(member),
-            promised: 0,
             is_new: false,
             homes: 0,
             copies: 0,
@@ -77,8 +76,9 @@ impl Draft {
             shared_with: vec![0; members.len()],
         };
         let nodes = members.iter().map(node_for).collect();
-        let (teams, policy, room) = (Vec::new(), policy.clone(), Room::default());
-        let mut draft = Self { nodes, teams, policy, room, keeps_peers: false, is_blank: false };
+        let (policy, (teams, room, room_left)) = (policy.clone(), Default::default());
+        let mut draft =
+            Self { nodes, teams, policy, room, room_left, keeps_peers: false, is_blank: false };
         for (partition, to) in layout.into_iter().enumerate() {
             let mut team: Team = to.copies.iter().filter_map(|&id| draft.slot_of(id)).collect();
             team.sort_by_key(|&slot| draft.nodes[slot].info.id != to.home);
@@ -97,19 +97,13 @@ impl Draft {
     }
 
     pub fn within(self, room: Room) -> Self {
-        Self { room, ..self }
+        Self { room_left: room.clone(), room, ..self }
     }
 
-    /// Whether `node` has the memory for this one copy. Sizes are upper bounds, so to add up a whole
-    /// plan's would rule out plans that fit.
+    /// Whether `node` has the room for this one copy. Data is smaller on a disk than it counts as,
+    /// so to add up a whole plan's copies would rule out plans that fit.
     pub fn fits(&self, partition: usize, node: Slot) -> bool {
-        self.room.fits(partition, self.nodes[node].info.id, 0)
-    }
-
-    /// Whether the draft takes this copy off a node that has no memory to catch it up.
-    pub fn relieves(&self, partition: usize, node: NodeId) -> bool {
-        self.room.is_declined(partition, node)
-            && self.teams[partition].iter().all(|&slot| self.nodes[slot].info.id != node)
+        self.room.fits(partition as PartitionId, self.nodes[node].info.id)
     }
 
     /// If the copy in place `index` does not fit on its node, gives it to one where it does. With
@@ -121,12 +115,11 @@ impl Draft {
         }
         let cost = |slot| self.rack_cost(partition, index, slot);
         let helps = |slot: Slot| {
-            let node = &self.nodes[slot];
-            self.room.fits(partition, node.info.id, node.promised)
+            self.room_left.fits(partition as PartitionId, self.nodes[slot].info.id)
                 && !(keeps_racks && cost(slot) > cost(from))
         };
         if let Some(to) = self.best_for(partition, index, helps) {
-            self.nodes[to].promised += self.room.needed(partition, self.nodes[to].info.id);
+            self.room_left.take(partition as PartitionId, self.nodes[to].info.id);
             self.put(partition, index, to);
         }
     }

@@ -74,9 +74,9 @@ pub enum PlanError {
     RepeatedRack(String),
 }
 
-/// As [`plan_rebalance_within`], if every node had room for everything.
+/// As [`plan_rebalance_within`], if no node declines a copy.
 pub fn plan_rebalance(map: &Map, request: &Rebalance) -> Result<Plan, PlanError> {
-    plan_rebalance_within(map, Room::default(), request)
+    plan_rebalance_within(map, Room::for_moves(map), request)
 }
 
 /// Works out the moves for an operator's request. Nothing changes until the plan is proposed.
@@ -89,11 +89,12 @@ pub fn plan_rebalance_within(
         return Err(CommandError::NotBootstrapped.into());
     }
     let is_emptying = map.members().any(|it| !it.is_staying() && map.uses(it.info.id));
+    let wants_nodes = is_emptying || map.partitions().any(|(id, it)| !room.fits_move(id, it));
     match (map.move_counts().remaining(), request) {
         (0, Rebalance::EvenOut { add, remove }) => plan_even_out(map, room, add, remove),
-        // The earlier moves may be waiting for the memory that these nodes bring, or for a dead node.
+        // The earlier moves may be waiting for the room that these nodes bring, or for a dead node.
         (_, Rebalance::EvenOut { add, remove })
-            if (is_emptying && !add.is_empty()) || remove.iter().any(|&it| !map.is_alive(it)) =>
+            if (wants_nodes && !add.is_empty()) || remove.iter().any(|&it| !map.is_alive(it)) =>
         {
             plan_even_out(map, room, add, remove)
         }
@@ -133,13 +134,12 @@ fn changed_policy(
     })
 }
 
-fn plan_policy(map: &Map, mut room: Room, policy: Policy) -> Result<Plan, PlanError> {
+fn plan_policy(map: &Map, room: Room, policy: Policy) -> Result<Plan, PlanError> {
     let (copies, left) = (policy.copies, map.members().filter(|it| it.is_staying()).count());
     let changes_copies = copies != map.policy().copies;
     if left == 0 || (changes_copies && left < copies) {
         return Err(PlanError::TooFewNodes { left, copies });
     }
-    room.close_declining_nodes();
     let mut draft =
         Draft::new(destinations(map), &policy, map.members(), Member::is_staying).within(room);
     let placements = match check_all_are_up(map, |_| false) {
@@ -159,7 +159,7 @@ fn plan_policy(map: &Map, mut room: Room, policy: Policy) -> Result<Plan, PlanEr
 
 fn plan_even_out(
     map: &Map,
-    mut room: Room,
+    room: Room,
     add: &[NodeInfo],
     remove: &[NodeId],
 ) -> Result<Plan, PlanError> {
@@ -180,7 +180,6 @@ fn plan_even_out(
     if left < copies {
         return Err(PlanError::TooFewNodes { left, copies });
     }
-    room.close_declining_nodes();
     // With so few nodes none can take a spare's place, and a copy that reached it could not leave.
     let is_withdrawn = |&node: &NodeId| left < wanted && map.member(node).is_some_and(is_spare);
     let layout = map.partitions().map(|(_, partition)| {
@@ -200,11 +199,10 @@ fn check_all_are_up(map: &Map, is_exempt: impl Fn(NodeId) -> bool) -> Result<(),
 }
 
 /// Gives a node that was lost its share back. Nobody asked for that, so it waits for no room.
-pub(crate) fn plan_share(map: &Map, mut room: Room) -> Option<Plan> {
+pub(crate) fn plan_share(map: &Map, room: Room) -> Option<Plan> {
     if map.move_counts().remaining() > 0 {
         return None;
     }
-    room.close_declining_nodes();
     let draft =
         Draft::new(destinations(map), map.policy(), map.members(), Member::is_staying).within(room);
     // Every member may be lost or leaving.
@@ -216,8 +214,8 @@ fn destinations(map: &Map) -> impl Iterator<Item = Placement> {
     map.partitions().map(|(_, partition)| partition.destination())
 }
 
-/// The moves that rebuild the copies of lost or leaving nodes, and any that are missing. They also
-/// drop those that a cancelled change of policy has left over.
+/// The moves that rebuild the copies of lost or leaving nodes, and any that are missing or declined.
+/// They also drop those that a cancelled change of policy has left over.
 ///
 /// When a lost node has returned and caught up, the moves that would still take copies off it are
 /// withdrawn. They may be waiting for room that no other node has, and its share is planned only
@@ -230,8 +228,8 @@ pub(crate) fn plan_repair(
 ) -> Option<Plan> {
     let wanted = map.policy().copies.min(map.members().count())..=map.policy().copies;
     let is_whole = map.partitions().all(|(_, it)| wanted.contains(&it.assignment.copies.len()));
-    let may_relieve = is_any_declined && map.move_counts().remaining() > 0;
-    if is_whole && !may_relieve && !map.is_share_owed() && map.members().all(Member::is_staying) {
+    if is_whole && !is_any_declined && !map.is_share_owed() && map.members().all(Member::is_staying)
+    {
         return None;
     }
     let layout = map.partitions().map(|(_, partition)| {
@@ -241,8 +239,9 @@ pub(crate) fn plan_repair(
         let is_needless = from.copies.iter().any(|&node| stays(node) && !to.copies.contains(&node));
         if map.is_share_owed() && is_needless && !partition.is_joint() { from } else { to }
     });
+    let room = room();
     let mut draft =
-        Draft::new(layout, map.policy(), map.members(), Member::is_staying).within(room());
+        Draft::new(layout, map.policy(), map.members(), Member::is_staying).within(room.clone());
     draft.avoid(|node| map.member(node).is_none_or(|member| member.state != MemberState::Up));
     for (id, partition) in map.partitions().filter(|(_, partition)| !partition.is_joint()) {
         draft.replace_leavers(id.into(), partition.last_active);
@@ -257,27 +256,56 @@ pub(crate) fn plan_repair(
     }
     draft.avoid_unknown_room();
     for (id, partition) in map.partitions().filter(|(_, partition)| !partition.is_joint()) {
-        redirect_repair(map, &mut draft, id.into(), partition);
+        redirect_repair(map, &room, &mut draft, id, partition);
     }
     Some(plan_for(map, draft.into_placements())).filter(|plan| !plan.moves.is_empty())
 }
 
-/// Takes a repair from a target that has no room for it to one that has. Nothing else changes its
+/// Takes a repair from a node that has no room for it to one that has. Nothing else changes its
 /// target, so plans cannot go round in circles.
-fn redirect_repair(map: &Map, draft: &mut Draft, id: usize, partition: &Partition) {
-    let copies = &partition.assignment.copies;
-    let leaves = |&node: &NodeId| map.member(node).is_none_or(|it| !it.is_staying());
-    // A copy that shares a rack is better than none, but not than one that is still there.
-    let lacks_a_copy = copies.len() < draft.team(id).len()
-        || copies.iter().any(|node| leaves(node) && !map.is_alive(*node));
-    let is_repair = copies.iter().any(|node| leaves(node) || draft.relieves(id, *node));
-    if partition.active().is_some() && (lacks_a_copy || is_repair) {
-        for index in 0..draft.team(id).len() {
-            if !copies.contains(&draft.nodes[draft.team(id)[index]].info.id) {
-                draft.find_room(id, index, !lacks_a_copy);
-            }
-        }
+fn redirect_repair(
+    map: &Map,
+    room: &Room,
+    draft: &mut Draft,
+    id: PartitionId,
+    partition: &Partition,
+) {
+    let places = draft.team(id.into()).len();
+    if let Some(repair) = repair_of(map, room, id, places).filter(|_| partition.active().is_some())
+    {
+        // A copy that shares a rack is better than none, but not than one that is still there.
+        (0..places).for_each(|index| draft.find_room(id.into(), index, repair == Repair::Replace));
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Repair {
+    /// A copy is missing.
+    Restore,
+    /// A copy is on a node that is leaving, or that declines it.
+    Replace,
+}
+
+/// Why a partition that should have `wanted` copies cannot stay as it is.
+fn repair_of(map: &Map, room: &Room, id: PartitionId, wanted: usize) -> Option<Repair> {
+    let copies = &map.assignment(id)?.copies;
+    let leaves = |node| map.member(node).is_none_or(|it| !it.is_staying());
+    if copies.len() < wanted || copies.iter().any(|&node| leaves(node) && !map.is_alive(node)) {
+        return Some(Repair::Restore);
+    }
+    copies.iter().any(|&node| leaves(node) || room.is_declined(id, node)).then_some(Repair::Replace)
+}
+
+/// Drops the queued moves that do not fit, unless they are repairs.
+pub(crate) fn plan_withdrawals(map: &Map, room: &Room) -> Option<Plan> {
+    let layout = map.partitions().map(|(id, partition)| {
+        let to = partition.destination();
+        let goes_on = partition.is_moving()
+            || room.fits_move(id, partition)
+            || repair_of(map, room, id, to.copies.len()).is_some();
+        if goes_on { to } else { partition.placement() }
+    });
+    Some(plan_for(map, layout.collect())).filter(|plan| !plan.moves.is_empty())
 }
 
 fn plan_for(map: &Map, placements: Vec<Placement>) -> Plan {

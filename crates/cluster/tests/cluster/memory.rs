@@ -1,7 +1,8 @@
-//! Plans put copies where there is memory for them.
+//! Plans put copies where there is room for them.
 
 use braidstream_cluster::{
-    Command, MemberState, NodeInfo, Partition, RackRisk, Rebalance, Settings, Space, rack_risks,
+    Capacity, Command, MemberState, NodeInfo, Partition, PartitionStep, RackRisk, Rebalance,
+    Settings, SizeChanges, Space, Step, rack_risks,
 };
 use braidstream_replication::NodeId;
 use rand::RngExt;
@@ -58,9 +59,8 @@ fn a_rebuild_or_a_removal_goes_elsewhere_once_its_target_has_filled() {
 
 #[test]
 fn a_new_copy_keeps_its_room_until_its_node_reports_it() {
-    for (are_copies_large, reported_after) in [(false, 500), (true, 5000)] {
+    for reported_after in [500, 5000] {
         let mut world = soon_rebuilding(4, 40);
-        world.are_copies_large = are_copies_large;
         world.limits.extend((1..4).map(|node| (node, 40)));
         world.run(200);
         world.stale_spaces = (1..4).map(|node| (node, world.space(node))).collect();
@@ -145,16 +145,14 @@ fn eight_full_nodes() -> World {
 
 #[test]
 fn a_node_with_an_empty_disk_keeps_its_room_while_the_other_copies_load() {
-    for (is_emptied, are_copies_large) in [(false, false), (true, false), (true, true)] {
-        let mut world = eight_full_nodes();
-        world.are_copies_large = are_copies_large;
+    for is_emptied in [false, true] {
+        let world = eight_full_nodes();
         let copies = copies_after_restart_beside_loading(world, is_emptied);
         assert_eq!(copies, 24, "moves took the room of its own copies");
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_with_an_empty_disk_keeps_the_room_for_a_large_copy_while_the_others_load() {
     let copies_after_restart = |is_emptied| {
         let mut world = eight_full_nodes();
@@ -165,7 +163,7 @@ fn a_node_with_an_empty_disk_keeps_the_room_for_a_large_copy_while_the_others_lo
         copies_after_restart_beside_loading(world, is_emptied)
     };
     assert_eq!(copies_after_restart(false), 24);
-    assert_eq!(copies_after_restart(true), 24, "known bug: the mean size kept too little room");
+    assert_eq!(copies_after_restart(true), 24, "moves took the room of its large copy");
 }
 
 #[test]
@@ -242,8 +240,8 @@ fn a_rebalance_moves_a_declined_copy_for_good_if_a_node_has_room() {
     for id in held {
         let mut world = World::running(5, 20);
         world.kill(4);
-        world.run(500);
         world.full.extend(0..5);
+        world.run(500);
         world.declined.insert((id, 4));
         world.start(4);
         world.run(500);
@@ -278,7 +276,6 @@ fn a_declined_copy_goes_elsewhere_once_its_target_has_filled() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_rebalance_ends_when_the_added_node_has_filled() {
     let mut world = World::running(5, 20);
     world.limits.insert(5, 5);
@@ -286,7 +283,7 @@ fn a_rebalance_ends_when_the_added_node_has_filled() {
     world.rebalance(even_out(&[5], &[]));
     world.run(20_000);
     assert!(world.copies_on(5) == 4 && world.all_serve());
-    assert_eq!(world.map.move_counts().remaining(), 0, "known bug: moves wait for good");
+    assert_eq!(world.map.move_counts().remaining(), 0, "moves wait for good");
 }
 
 #[test]
@@ -312,9 +309,8 @@ fn a_rack_is_called_full_while_a_rebalance_can_give_it_no_copy() {
 
 #[test]
 fn the_room_for_second_copies_is_kept_while_a_survivor_restarts() {
-    for (are_copies_large, node) in [false, true].into_iter().flat_map(|it| [(it, 1), (it, 4)]) {
+    for node in [1, 4] {
         let mut world = in_racks("aaaaabbbbb", 100);
-        world.are_copies_large = are_copies_large;
         world.limits.extend((0..10).map(|node| (node, 45)));
         world.run(200);
         (5..10).for_each(|node| world.kill(node));
@@ -325,7 +321,7 @@ fn the_room_for_second_copies_is_kept_while_a_survivor_restarts() {
         world.run(700);
         world.start_loading(node, 3000);
         world.run(8000);
-        assert_eq!(copies(&world), before, "node {node}, large: {are_copies_large}");
+        assert_eq!(copies(&world), before, "node {node}");
         let plan = world.controller.plan_force();
         assert_eq!(plan.without_room, 0);
         world.apply(plan.command);
@@ -334,7 +330,6 @@ fn the_room_for_second_copies_is_kept_while_a_survivor_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn the_room_for_a_large_second_copy_is_kept_while_its_survivor_restarts() {
     let built_over_restart = |weight| {
         let mut world = in_racks("aaaaabbbbb", 100);
@@ -360,7 +355,7 @@ fn the_room_for_a_large_second_copy_is_kept_while_its_survivor_restarts() {
         copies(&world) - before
     };
     assert_eq!(built_over_restart(1), 0);
-    assert_eq!(built_over_restart(10), 0, "known bug: third copies took the room that was kept");
+    assert_eq!(built_over_restart(10), 0, "third copies took the room that was kept");
 }
 
 /// Two copies of everything take 43 of the 48 that a survivor has memory for.
@@ -429,14 +424,130 @@ fn a_copy_that_was_last_reported_empty_does_not_move_to_a_full_node() {
     for is_removal in [true, false] {
         let mut world = World::running(5, 40);
         for node in 0..5 {
-            let room = if node == 4 { 0 } else { 1_000 };
-            world.stale_spaces.insert(node, Space { room, ..Space::default() });
+            let capacity = Capacity::of_disk(if node == 4 { 0 } else { 1_000 });
+            world
+                .stale_spaces
+                .insert(node, Space { capacity, sizes: vec![0; 40], ..Space::default() });
         }
         world.run(200);
-        // A removal may choose other targets. A shuffle keeps its own, and waits.
+        // A removal may choose other targets. A shuffle keeps its own, and those moves are dropped.
         world.rebalance(if is_removal { even_out(&[], &[0]) } else { Rebalance::Shuffle(40) });
-        world.run(10_000);
-        assert!(world.copies_on(4) <= 24);
+        world.run(4_000);
         assert_eq!(world.map.move_counts().remaining() == 0, is_removal);
+        world.run(6_000);
+        assert!(world.copies_on(4) <= 24);
+        assert_eq!(world.map.move_counts().remaining(), 0);
     }
+}
+
+#[test]
+fn running_moves_that_have_outgrown_their_target_are_stopped_and_dropped() {
+    let mut world = World::running(5, 20);
+    world.limits.insert(5, 20);
+    world.stalled.insert(5);
+    world.start(5);
+    world.rebalance(even_out(&[5], &[]));
+    world.run(1000);
+    assert_eq!(world.map.assigned_bytes()[&5], 10_000);
+    world.weights.extend((0..20).map(|id| (id, 4)));
+    world.run(1000);
+    world.stalled.clear();
+    world.run_until(10_000, |world| world.map.move_counts().remaining() == 0);
+    assert_eq!(world.copies_on(5), 5);
+}
+
+#[test]
+fn a_declined_copy_is_rebuilt_with_no_command_where_there_is_room() {
+    let mut world = World::running(5, 20);
+    let id = world.map.partitions_using(4).next().unwrap();
+    world.kill(4);
+    world.run(500);
+    world.declined.insert((id, 4));
+    world.start(4);
+    world.run_until(2000, |world| !world.partition(id).assignment.is_held_by(4));
+    world.settle();
+}
+
+#[test]
+fn the_limit_of_a_node_that_is_away_counts_until_it_has_caught_up_or_is_lost() {
+    let mut world = World::running(3, 10);
+    world.limits.insert(2, 15);
+    world.run(500);
+    world.kill(2);
+    world.weights.insert(0, 5);
+    world.run(2000);
+    assert_eq!(world.map.outgrown(), [] as [NodeId; 0]);
+    world.change_leader();
+    world.weights.insert(0, 6);
+    world.run_until(500, |world| world.map.outgrown() == [2]);
+    world.stalled.insert(2);
+    world.start(2);
+    world.run(1000);
+    assert_eq!(world.map.outgrown(), [2]);
+    world.stalled.clear();
+    world.run_until(500, |world| world.map.outgrown().is_empty());
+
+    world.settings.rebuild_delay = 3000;
+    world.change_leader();
+    world.kill(2);
+    world.run_until(2000, |world| world.map.outgrown() == [2]);
+    world.run_until(4000, |world| world.map.outgrown().is_empty());
+}
+
+#[test]
+fn a_node_that_dies_of_a_full_disk_holds_no_write_back() {
+    let mut world = World::running(3, 10);
+    world.full.insert(2);
+    world.run(500);
+    world.kill(2);
+    world.weights.insert(0, 5);
+    world.run(2000);
+    assert!(world.map.size(0) == 5000 && world.map.outgrown().is_empty());
+}
+
+#[test]
+fn the_map_starts_no_move_that_does_not_fit_whatever_is_proposed() {
+    let mut world = World::running(4, 40);
+    world.limits.extend((1..4).map(|node| (node, 40)));
+    world.run(500);
+    let late = SizeChanges { sizes: (0..40).map(|id| (id, 0)).collect(), ..SizeChanges::default() };
+    world.apply(Command::SetSizes(late));
+    world.rebalance(even_out(&[], &[0]));
+    let start = |(partition, it): (_, &Partition)| PartitionStep {
+        partition,
+        epoch: it.assignment.epoch,
+        step: Step::StartMove,
+    };
+    world.apply(Command::Steps(world.map.partitions().map(start).collect()));
+    assert_eq!([1, 2, 3].map(|node| world.map.assigned_bytes()[&node]), [36_000; 3]);
+}
+
+#[test]
+fn sizes_and_disks_that_change_a_little_leave_the_map_alone() {
+    let mut world = World::running(4, 40);
+    world.run(500);
+    world.applied.clear();
+    world.weights.extend((0..40).map(|id| (id, 100)));
+    let capacity = Capacity::of_disk(900 << 20);
+    world.stale_spaces.insert(0, Space { capacity, ..world.space(0) });
+    world.run(2000);
+    assert_eq!(world.applied, []);
+    world.weights.insert(0, 10_000);
+    world.run(2000);
+    assert!(world.applied.len() == 1 && world.map.size(1) == 100_000);
+}
+
+#[test]
+fn an_emptied_copy_does_not_lower_the_size_of_a_partition_that_waits() {
+    let mut world = World::running(3, 10);
+    world.limits.insert(0, 20);
+    world.run(500);
+    (0..3).for_each(|node| world.kill(node));
+    for node in 0..2 {
+        world.node(node).disk.clear();
+        world.start(node);
+    }
+    world.run(3000);
+    assert!(world.partition(0).is_stopped);
+    assert_eq!(world.map.size(0), 1000);
 }

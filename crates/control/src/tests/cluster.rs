@@ -134,7 +134,8 @@ impl Cluster {
         runtime.spawn(async move {
             loop {
                 let links_up = (0..others).filter(|&peer| peer != id).collect();
-                let space = braidstream_cluster::Space { room: 1 << 30, ..Default::default() };
+                let capacity = braidstream_cluster::Capacity::of_disk(1 << 30);
+                let space = braidstream_cluster::Space { capacity, ..Default::default() };
                 let map_version = ticked.maps().borrow().version();
                 ticked.set_vitals(Vitals {
                     loaded: true,

@@ -81,7 +81,7 @@ fn founders_that_have_taken_an_id_wait_for_the_opener() {
             let node = &control.node();
             let reply =
                 node.peers.call(id, Request::Found(Some(LineageId(node.run))), PATIENCE).await;
-            assert!(matches!(reply, Ok(Reply::Blank(_))));
+            assert!(matches!(reply, Ok(Reply::Blank { .. })));
         });
     }
     sleep(A_WHILE);

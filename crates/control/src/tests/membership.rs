@@ -203,3 +203,17 @@ fn a_refused_request_reaches_the_follower_that_asked() {
     let refusal = cluster.on(follower, async |to| to.rebalance(Rebalance::Shuffle(1), true).await);
     assert!(matches!(refusal, Err(RequestError::Plan(PlanError::CannotShuffle { .. }))));
 }
+
+#[test]
+fn founders_whose_copies_differ_found_nothing() {
+    let mut cluster = Cluster::new(5, 0);
+    cluster.configs[1].copies = 5;
+    (0..5).for_each(|id| cluster.start(id));
+    let answer = eventually("all the founders answer", || {
+        Some(cluster.found(0)).filter(|it| !matches!(it, Err(RequestError::FoundersMissing(_))))
+    });
+    assert_eq!(answer, Err(RequestError::CopiesDiffer { node: 0, copies: 3, differing: vec![1] }));
+    cluster.kill(1);
+    cluster.configs[1].copies = 3;
+    cluster.start_all([1]);
+}

@@ -1,6 +1,6 @@
 //! Tells the peers, the shards and the controller how much room there is (rule D2).
 
-use braidstream_cluster::Space;
+use braidstream_cluster::{Capacity, Space};
 use braidstream_replication::{Fullness, PartitionId};
 
 use super::Node;
@@ -58,8 +58,11 @@ impl<T: Table> Node<T> {
         self.memory.review(self.usage(), self.now);
         self.review_snapshots();
         self.replicator.set_fullness(self.memory.fullness);
-        if !self.replicator.full_peers().eq(self.full_peers.iter().copied()) {
-            self.full_peers = self.replicator.full_peers().collect();
+        // A node that is away cannot say that it is full, so the map does.
+        let outgrown = self.outgrown.iter().map(|&node| (node, Fullness::Full));
+        let full_peers = || self.replicator.full_peers().chain(outgrown.clone());
+        if !full_peers().eq(self.full_peers.iter().copied()) {
+            self.full_peers = full_peers().collect();
             (0..self.identity.partitions).for_each(|it| self.review_fullness(it as PartitionId));
         }
     }
@@ -86,16 +89,15 @@ impl<T: Table> Node<T> {
     }
 
     pub(super) fn space(&self) -> Space {
-        let mut space = Space { room: self.memory.room_for_copies(self.usage()), ..<_>::default() };
-        space.used = self.usage().data_bytes;
-        space.headroom = self.memory.capacity.saturating_sub(space.used);
-        for sizes in &self.sizes {
-            space.large.extend(&sizes.large);
-            space.largest_other = space.largest_other.max(sizes.largest_other);
-        }
         let partitions = (0..self.identity.partitions).map(|it| it as PartitionId);
-        let replicas = partitions.filter(|&it| !self.replicator.is_active(it));
-        space.declined.extend(replicas.filter(|&it| self.replicator.copy_status(it).lacks_room));
-        space
+        let replicas = partitions.clone().filter(|&it| !self.replicator.is_active(it));
+        let declined = replicas.filter(|&it| self.replicator.copy_status(it).lacks_room).collect();
+        let outbox = self.outbox.lock();
+        Space {
+            capacity: Capacity { bytes: self.memory.capacity, limit: self.memory.data_limit },
+            sizes: partitions.map(|it| outbox.sizes.present(it)).collect(),
+            is_short_of_memory: self.memory.is_at_ceiling(),
+            declined,
+        }
     }
 }

@@ -6,7 +6,7 @@ mod memory;
 use std::collections::BTreeSet;
 use std::io;
 
-use braidstream_cluster::{Map, MemberState, Space, Vitals};
+use braidstream_cluster::{Map, MemberState, Vitals};
 use braidstream_log::{Offer, Store, Wanted};
 use braidstream_replication::journal::Entry;
 use braidstream_replication::{
@@ -105,8 +105,8 @@ pub struct Node<T: Table> {
     tombstones: Tombstones,
 
     memory: Memory,
-    /// What each shard last said of its tables' sizes.
-    sizes: Vec<Space>,
+    /// See [`Map::outgrown`].
+    outgrown: Vec<NodeId>,
     full_peers: Vec<(NodeId, Fullness)>,
     /// What the shards were last told of each partition.
     fullest_peers: Vec<Fullness>,
@@ -159,7 +159,7 @@ impl<T: Table> Node<T> {
                 settings.data_limit_bytes,
                 T::READS_RUNS,
             ),
-            sizes: vec![Space::default(); settings.shards],
+            outgrown: Vec::new(),
             full_peers: Vec::new(),
             fullest_peers: vec![Fullness::HasRoom; identity.partitions],
             waiters: Waiters::new(identity.partitions),
@@ -262,6 +262,7 @@ impl<T: Table> Node<T> {
     fn handle_map(&mut self, map: &Map) {
         let older = std::mem::replace(&mut self.map, map.clone());
         self.time.handle_map(map);
+        self.outgrown = map.outgrown();
         self.replicator.set_lineage(map.lineage().map_or(0, |lineage| lineage.id.0));
         if map.last_forced() != older.last_forced() {
             self.replicator.require_map_version(map.last_forced());
@@ -289,8 +290,6 @@ impl<T: Table> Node<T> {
             let (memory_bytes, bytes) = (!has_failed).then(sizes).flatten().unwrap_or_default();
             self.usage[shard].memory_bytes += memory_bytes;
             self.usage[shard].data_bytes += bytes;
-            let limit = self.settings.memory_limit_bytes.min(self.settings.data_limit_bytes);
-            self.sizes[shard].note_size(partition, bytes, limit);
             self.outbox.lock().sizes.set_present(partition, bytes);
             self.outbox.lock().queue(partition, Order::Load { table, has_failed }, &[]);
             copy.map_state(|()| RemoteTable::new(&self.outbox, partition))

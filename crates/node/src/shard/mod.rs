@@ -23,7 +23,6 @@ mod time;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use braidstream_cluster::Space;
 use braidstream_replication::{Millis, PartitionId};
 
 pub use self::job::{Finished, Job, Workspace};
@@ -263,10 +262,9 @@ impl<T: Table> Shard<T> {
         (self.weight_reported, self.reported_memory_bytes) =
             (self.weight_done, self.usage.memory_bytes);
         let usage = Usage { compacted: self.compaction.finished(), ..self.usage };
-        let sizes = if results.answers_ping { self.sizes() } else { Space::default() };
         let (shard, weight_done) = (self.index, self.weight_done);
         let is_loaded = self.slots.iter().any(|slot| slot.is_loaded);
-        host.send_results(Results { shard, weight_done, is_loaded, usage, sizes, ..results });
+        host.send_results(Results { shard, weight_done, is_loaded, usage, ..results });
     }
 
     fn report_sizes(&mut self) {
@@ -292,17 +290,6 @@ impl<T: Table> Shard<T> {
                 self.charge_budget(index);
             }
         }
-    }
-
-    fn sizes(&self) -> Space {
-        let mut sizes = Space::default();
-        let Settings { memory_limit_bytes, data_limit_bytes, shards, .. } = self.settings;
-        let scale = memory_limit_bytes.max(self.usage.data_bytes * shards as u64);
-        let limit = if T::READS_RUNS { scale } else { memory_limit_bytes }.min(data_limit_bytes);
-        for (index, slot) in self.slots.iter().enumerate() {
-            sizes.note_size(self.partition_in(index), slot.data_bytes, limit);
-        }
-        sizes
     }
 
     /// The place of `batch` in the results, which keep it in case a request has to be redone.

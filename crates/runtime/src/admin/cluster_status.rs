@@ -213,6 +213,12 @@ impl ClusterStatus {
         if !self.map.is_bootstrapped() {
             problems.push("no node has a cluster map yet".into());
         }
+        for node in self.map.outgrown() {
+            problems.push(format!(
+                "node {node} is away or behind, and its partitions have reached its `data_limit`, so \
+                 they refuse to grow; delete keys, start it with a higher limit, or remove it"
+            ));
+        }
         if self.without_active > 0 {
             let electing = self.map.partitions().filter(|(_, entry)| entry.active().is_none());
             let absent: BTreeSet<_> = electing

@@ -1,7 +1,7 @@
-//! The nodes' memory. All copies are of one size, unless they are given a weight.
+//! The nodes' room. All copies are of one size, unless they are given a weight.
 
-use braidstream_cluster::Space;
-use braidstream_replication::NodeId;
+use braidstream_cluster::{Capacity, Space};
+use braidstream_replication::{NodeId, PartitionId};
 
 use super::World;
 
@@ -16,24 +16,22 @@ impl World {
         if let Some(stale) = self.stale_spaces.get(&node) {
             return stale.clone();
         }
-        let limit = self.limits.get(&node).unwrap_or(&(1 << 20)) * COPY_BYTES;
-        if self.process(node).is_some_and(|it| it.loaded_at > self.now) {
-            return Space { room: limit / 10 * 9, headroom: limit, ..Space::default() };
-        }
         let disk = &self.nodes[node as usize].disk;
-        let held = disk.iter().filter(|(_, copy)| !copy.log.is_empty());
-        let sizes = held.map(|(&id, _)| (id, self.weights.get(&id).unwrap_or(&1) * COPY_BYTES));
-        let used = sizes.clone().map(|(_, size)| size).sum();
-        let room =
-            if self.full.contains(&node) { 0 } else { (limit / 10 * 9).saturating_sub(used) };
+        let is_loaded = self.process(node).is_some_and(|it| it.loaded_at <= self.now);
+        let size = |id| match disk.get(&id) {
+            Some(copy) if is_loaded && !copy.log.is_empty() => {
+                self.weights.get(&id).unwrap_or(&1) * COPY_BYTES
+            }
+            _ => 0,
+        };
+        let sizes = Vec::from_iter((0..self.map.partition_count() as PartitionId).map(size));
+        let limit = self.limits.get(&node).map(|copies| copies * COPY_BYTES);
+        let on_disk: u64 = if self.full.contains(&node) { sizes.iter().sum() } else { 1 << 30 };
         let declined = self.declined.iter().filter(|(id, by)| *by == node && disk.contains_key(id));
-        let large = sizes.filter(|&(_, size)| self.are_copies_large || size > COPY_BYTES);
         Space {
-            room,
-            used,
-            headroom: limit.saturating_sub(used),
-            large: large.collect(),
-            largest_other: if self.are_copies_large { 0 } else { COPY_BYTES },
+            capacity: Capacity { bytes: on_disk.min(limit.unwrap_or(u64::MAX)), limit },
+            sizes,
+            is_short_of_memory: false,
             declined: declined.map(|(id, _)| *id).collect(),
         }
     }

@@ -44,10 +44,8 @@ pub struct World {
     pub full: BTreeSet<NodeId>,
     /// How many copies a node has memory for. The others have plenty.
     pub limits: BTreeMap<NodeId, u64>,
-    /// Partitions whose copies each take the memory of this many. Nodes list them as large.
+    /// Partitions whose copies each take the room of this many.
     pub weights: BTreeMap<PartitionId, u64>,
-    /// Whether nodes list all their copies as large.
-    pub are_copies_large: bool,
     /// What nodes go on saying of their memory, whatever they take.
     pub stale_spaces: BTreeMap<NodeId, Space>,
     /// Copies that take no records, for want of memory.
@@ -110,7 +108,6 @@ impl World {
             full: BTreeSet::new(),
             limits: BTreeMap::new(),
             weights: BTreeMap::new(),
-            are_copies_large: false,
             stale_spaces: BTreeMap::new(),
             declined: BTreeSet::new(),
             cluster_time: 0,
