@@ -32,11 +32,14 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(2);
 
 pub async fn maintain(node: &Node, leader: &Leader) -> Infallible {
-    let (raft, mut dead_since) = (&leader.raft, BTreeMap::new());
+    let (raft, mut dead_since) = (&leader.raft, BTreeMap::<NodeId, Instant>::new());
     let mut feed = node.feed.subscribe();
     loop {
+        let due = dead_since.values().map(|&since| since + DEMOTE_GONE_AFTER);
+        let due = due.filter(|&at| at > Instant::now());
+        let next_check = due.fold(next_beat(node, CHECK_INTERVAL), Instant::min);
         tokio::select! {
-            () = sleep_until(next_beat(node, CHECK_INTERVAL)) => {}
+            () = sleep_until(next_check) => {}
             _ = feed.changed() => {}
         }
         let membership = raft.server_metrics().borrow_watched().membership_config.clone();
@@ -44,7 +47,10 @@ pub async fn maintain(node: &Node, leader: &Leader) -> Infallible {
         let current = membership.get_joint_config().last().cloned().unwrap_or_default();
         dead_since.retain(|&voter, _| current.contains(&voter) && !map.is_alive(voter));
         let is_kept = |&voter: &NodeId| {
-            let is_gone = !map.is_alive(voter) && leader.controller.lock().is_disconnected(voter);
+            if map.is_alive(voter) {
+                return true;
+            }
+            let is_gone = leader.controller.lock().is_disconnected(voter);
             let delay =
                 if is_gone && current.len() == 3 { DEMOTE_GONE_AFTER } else { DEMOTE_AFTER };
             dead_since.entry(voter).or_insert_with(Instant::now).elapsed() < delay
