@@ -27,11 +27,25 @@ pub(crate) struct ReceiveWindow {
     /// How many of the received bytes are synced or dropped.
     pub freed: u64,
     size: u64,
+    /// The highest limit under an earlier size, which the producer may still use up.
+    earlier_limit: u64,
 }
 
 impl ReceiveWindow {
     pub fn new(size: u64) -> Self {
-        Self { received: 0, freed: 0, size }
+        Self { received: 0, freed: 0, size, earlier_limit: 0 }
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn resize(&mut self, size: u64) {
+        (self.earlier_limit, self.size) = (self.earlier_limit.max(self.limit()), size);
+    }
+
+    pub fn is_used_up(&self) -> bool {
+        self.received >= self.limit().max(self.earlier_limit)
     }
 
     pub fn limit(&self) -> u64 {
@@ -41,7 +55,7 @@ impl ReceiveWindow {
     /// Counts a message, and returns whether it had credit.
     #[must_use]
     pub fn charge(&mut self, bytes: u64) -> bool {
-        let had_credit = self.received < self.limit();
+        let had_credit = !self.is_used_up();
         self.received += bytes;
         had_credit
     }

@@ -48,6 +48,7 @@ pub use event::{Event, LinkError, LinkId, Side};
 pub use history::{Branch, History, HistoryId};
 pub use ids::{Epoch, FIRST_OBSERVER_ID, Incarnation, Millis, NodeId, PartitionId, Seqno};
 pub use overflow::DiskQueue;
+pub use pacer::MAX_STRETCH;
 pub use record::Changes;
 pub use replicator::{
     Admission, Checkpoint, CopyStatus, Counters, Fullness, LinkStatus, Outcome, ReadTicket,

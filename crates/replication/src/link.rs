@@ -56,6 +56,9 @@ pub(crate) struct Link {
     pub reassembly: Reassembly,
 
     pub send: SendWindow,
+    /// The size of the peer's window, and how much of `send` it has synced or dropped.
+    peer_window: u64,
+    peer_freed: u64,
     /// Snapshot messages that the peer has not freed: where each ends in `send`, and its size.
     catch_up_in_flight: VecDeque<(u64, u64)>,
     pub receive: ReceiveWindow,
@@ -121,6 +124,8 @@ impl Link {
             fragmented_snapshot: None,
             reassembly: Reassembly::default(),
             send: SendWindow::default(),
+            peer_window: 0,
+            peer_freed: 0,
             catch_up_in_flight: VecDeque::new(),
             receive: ReceiveWindow::new(own_hello.credit),
             announced_limit: own_hello.credit,
@@ -188,28 +193,45 @@ impl Link {
     }
 
     pub fn is_overspent(&self) -> bool {
-        self.was_overspent && self.receive.received >= self.receive.limit()
+        self.was_overspent && self.receive.is_used_up()
     }
 
-    fn peer_window(&self) -> u64 {
-        self.peer.map_or(0, |hello| hello.credit)
+    /// An observer's windows stay as they are, since a node holds what it has sent to a stuck one.
+    pub fn stretch(&self) -> u64 {
+        let has_observer = self.is_observer() || self.own_hello.node >= FIRST_OBSERVER_ID;
+        if has_observer { 1 } else { self.pacer.stretch() }
+    }
+
+    /// Fits this side's window to the link's distance, and tells the peer if that changes it.
+    pub fn fit_window(&mut self) {
+        let (before, size) = (self.receive.size(), self.stretch() * self.own_hello.credit);
+        if size != before {
+            self.receive.resize(size);
+            self.announced_limit = self.announced_limit - before + size;
+            LinkMessage::Window(size).put(&mut self.control);
+        }
+    }
+
+    pub fn set_peer_window(&mut self, size: u64) {
+        self.peer_window = size;
+        self.send.raise(self.peer_freed.saturating_add(size));
     }
 
     /// What has been sent, and is not known to be synced or dropped.
     pub fn unreturned_credit(&self) -> u64 {
-        self.peer_window().saturating_sub(self.send.available())
+        self.peer_window.min(self.send.sent.saturating_sub(self.peer_freed))
     }
 
     /// While a snapshot waits, live changes leave it an eighth of the window (rule S7).
     pub fn has_credit_for_live(&self) -> bool {
-        let reserved = if self.catching_up.is_empty() { 0 } else { self.peer_window() / 8 };
+        let reserved = if self.catching_up.is_empty() { 0 } else { self.peer_window / 8 };
         self.send.available() > reserved
     }
 
     /// Bulk leaves another eighth to the small writes that commits wait for.
     pub fn has_credit_for_bulk(&self) -> bool {
         let eighths = u64::from(!self.catching_up.is_empty()) + u64::from(!self.is_observer());
-        self.send.available() > eighths * (self.peer_window() / 8)
+        self.send.available() > eighths * (self.peer_window / 8)
     }
 
     pub fn has_bulk_to_send(&self) -> bool {
@@ -261,7 +283,8 @@ impl Link {
     pub fn raise_credit(&mut self, limit: u64) {
         self.is_left_behind &= limit <= self.send.limit;
         self.send.raise(limit);
-        let freed = self.send.limit - self.peer_window();
+        self.peer_freed = self.peer_freed.max(limit.saturating_sub(self.peer_window));
+        let freed = self.peer_freed;
         while self.catch_up_in_flight.pop_front_if(|&mut (end, _)| end <= freed).is_some() {}
     }
 }

@@ -20,6 +20,13 @@ const SMALLEST_BURST_BYTES: u64 = 2 << 10;
 /// A peer that leaves more pings than this unanswered is timed by the oldest ones.
 const MAX_TIMED_PINGS: usize = 4096;
 
+/// A link's windows grow by their own size for each round trip of this length, up to `MAX_STRETCH` times it.
+const ROUND_TRIP_PER_WINDOW: Millis = 20;
+/// This bounds the memory that a peer's data can take while the disk is stuck.
+pub const MAX_STRETCH: u64 = 4;
+/// A link's first pings wait behind the opens of all its streams, which would pass for distance.
+const PONGS_TO_JUDGE_DISTANCE: u64 = 8;
+
 /// How often the line's width is probed while there is data to do it with, and how long a result lasts.
 const PROBE_INTERVAL: Millis = 100;
 const WIDTH_MEMORY: Millis = 1_000;
@@ -43,6 +50,7 @@ pub(crate) struct Pacer {
     pings: VecDeque<(Millis, Mark)>,
     last_round_trip: Millis,
     shortest_round_trip: Millis,
+    pongs: u64,
 
     burst_bytes: u64,
     largest_burst: u64,
@@ -69,6 +77,7 @@ impl Pacer {
             pings: VecDeque::new(),
             last_round_trip: 0,
             shortest_round_trip: Millis::MAX,
+            pongs: 0,
             burst_bytes,
             largest_burst: burst_bytes.max(settings.link_window_bytes),
             sent: None,
@@ -95,7 +104,7 @@ impl Pacer {
 
     pub fn note_pong(&mut self, now: Millis) {
         let Some((sent_at, mark)) = self.pings.pop_front() else { return };
-        self.last_round_trip = now - sent_at;
+        (self.last_round_trip, self.pongs) = (now - sent_at, self.pongs + 1);
         self.shortest_round_trip = self.shortest_round_trip.min(self.last_round_trip);
         if sent_at >= self.small_since {
             (self.small_bytes, self.small_since) = (0, now);
@@ -132,7 +141,7 @@ impl Pacer {
             false if met_a_queue => fitting.clamp(self.burst_bytes / 2, self.burst_bytes),
             false => self.burst_bytes,
         };
-        self.burst_bytes = resized.clamp(SMALLEST_BURST_BYTES, self.largest_burst);
+        self.burst_bytes = resized.clamp(SMALLEST_BURST_BYTES, self.stretch() * self.largest_burst);
     }
 
     /// How long the last ping took, or the oldest unanswered one has taken if that is longer.
@@ -143,6 +152,15 @@ impl Pacer {
     /// The shortest round trip so far, which has the least of any queue in it.
     pub fn distance(&self) -> Option<Millis> {
         Some(self.shortest_round_trip).filter(|&it| it != Millis::MAX)
+    }
+
+    /// What this link's windows are multiplied by. A window passes once in a round trip, so a far
+    /// link needs larger ones for the same rate.
+    pub fn stretch(&self) -> u64 {
+        match self.pongs < PONGS_TO_JUDGE_DISTANCE {
+            true => 1,
+            false => MAX_STRETCH.min(1 + self.shortest_round_trip / ROUND_TRIP_PER_WINDOW),
+        }
     }
 
     /// The bytes a millisecond that the line has lately shown that it carries. It may carry far more.

@@ -20,7 +20,8 @@ pub struct Identity {
 /// The defaults suit a real network. Tests shrink them to reach the limits with little data.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// Unsynced data that a peer may send on one link.
+    /// Unsynced data that a peer may send on one link. On a far link, this window and the next two
+    /// are up to [`MAX_STRETCH`](crate::MAX_STRETCH) times as large.
     pub link_window_bytes: u64,
     /// How much of that one stream may hold.
     pub stream_window_bytes: u64,

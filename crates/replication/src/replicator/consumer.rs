@@ -300,6 +300,7 @@ impl<S: State> Replicator<S> {
         }
         inbound.window.free_through(received);
         let link = self.links.get_mut(&inbound.link).expect("a stream has a link");
+        inbound.window.resize(link.stretch() * self.settings.stream_window_bytes);
         let ack = ToProducer::Ack { synced, credit: inbound.window.limit() };
         ack.put(&mut link.control, partition, stream);
         if inbound.log_end.is_some_and(|log_end| synced >= log_end) {

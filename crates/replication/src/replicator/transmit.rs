@@ -270,7 +270,7 @@ impl<S: State> Replicator<S> {
                 true => self.settings.catch_up_window_bytes,
                 false => catch_up_window(&self.settings, log, link.pacer.distance().unwrap_or(0)),
             };
-            if !link.has_credit_for_catch_up(window) {
+            if !link.has_credit_for_catch_up(link.stretch() * window) {
                 break;
             }
             if let Some(mut part) = link.fragmented_snapshot.take() {

@@ -19,6 +19,7 @@ const READING: u8 = 0x08;
 const TIME_BOUND: u8 = 0x09;
 const OFFER: u8 = 0x0a;
 const MAP_VERSION: u8 = 0x0b;
+const WINDOW: u8 = 0x0c;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -92,6 +93,8 @@ pub enum LinkMessage {
     /// Raises the link's credit limit.
     Credit(u64),
     Memory(Fullness),
+    /// The new size of the sender's window for the link, which was the hello's `credit` at first.
+    Window(u64),
     /// The version of the sender's cluster map.
     MapVersion(u64),
     Time(TimeMessage),
@@ -179,6 +182,7 @@ impl LinkMessage {
             Self::Offer(Offer { partition, stream, bytes, is_needed }) => {
                 put(OFFER, &[partition.into(), stream, bytes, is_needed.into()], &[]);
             }
+            Self::Window(size) => put(WINDOW, &[size], &[]),
             Self::MapVersion(version) => put(MAP_VERSION, &[version], &[]),
             Self::Memory(fullness) => put(MEMORY, &[fullness as u64], &[]),
             Self::Time(TimeMessage::Question(TimeQuestion { round, asked_at })) => {
@@ -228,6 +232,7 @@ impl LinkMessage {
                 bytes: reader.varint()?,
                 is_needed: reader.varint()? > 0,
             }),
+            WINDOW => Self::Window(reader.varint()?),
             MAP_VERSION => Self::MapVersion(reader.varint()?),
             MEMORY => Self::Memory(match reader.varint()? {
                 0 => Fullness::HasRoom,

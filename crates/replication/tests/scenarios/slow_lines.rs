@@ -2,7 +2,7 @@
 
 use braidstream_replication::{Millis, PartitionId, Settings};
 
-use crate::harness::{Cluster, Message};
+use crate::harness::{Cluster, Message, small_settings};
 
 /// Round trips that stay over this get a node called slow.
 const SLOW_ROUND_TRIP: Millis = 35;
@@ -141,6 +141,46 @@ fn a_distant_peer_gets_most_of_the_line() {
     [1, 2].into_iter().for_each(|peer| cluster.connect(0, peer));
     let seen = watch(&mut cluster, writing(100_000, 40));
     assert!(seen.percent_of_line >= 80 && seen.round_trip < 4 * 60, "{seen:?}");
+}
+
+/// What node 1 takes in a second from one busy partition, on a wide line with small windows.
+fn rate_at(round_trip: Millis) -> (u64, Cluster) {
+    let mut cluster = Cluster::new(2);
+    (cluster.node(0).uplink.bytes_per_milli, cluster.node(0).uplink.delay) = (1 << 20, round_trip);
+    cluster.cut(0, 1);
+    cluster.cut(0, 2);
+    cluster.connect(0, 1);
+    let mut load = writing(100, 100);
+    let [before, after] = [3_000, 1_000].map(|time| {
+        for _ in 0..time {
+            load(&mut cluster);
+            cluster.turn();
+        }
+        cluster.link(1, 0).credit_received
+    });
+    (after - before, cluster)
+}
+
+#[test]
+fn a_far_link_carries_nearly_as_much_as_one_of_a_quarter_of_its_length() {
+    let [near, far] = [15, 65].map(|round_trip| rate_at(round_trip).0);
+    println!("{near} and {far} bytes a second");
+    assert!(far > near * 3 / 4);
+}
+
+#[test]
+fn windows_shrink_under_load_when_the_peer_turns_out_to_be_near() {
+    let (_, mut cluster) = rate_at(65);
+    let (stream, mut load) = (cluster.stream(1, HOT), writing(100, 100));
+    cluster.node(0).uplink.delay = 0;
+    for _ in 0..1_000 {
+        load(&mut cluster);
+        cluster.turn();
+    }
+    cluster.run(500);
+    let link = cluster.link(0, 1);
+    assert_eq!(link.credit_limit - link.credit_spent, small_settings().link_window_bytes);
+    assert_eq!(cluster.stream(1, HOT), stream);
 }
 
 #[test]

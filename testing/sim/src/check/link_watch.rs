@@ -8,7 +8,9 @@ use braidstream_replication::wire::{
     Data, Direction, EndReason, FRAME_HEADER_BYTES, Fragment, Lane, LinkMessage, Part, Reassembly,
     StreamId, ToConsumer, ToProducer,
 };
-use braidstream_replication::{LinkError, LinkStatus, NodeId, Replicator, Settings, Side, State};
+use braidstream_replication::{
+    LinkError, LinkStatus, MAX_STRETCH, NodeId, Replicator, Settings, Side, State,
+};
 
 use super::stream_watch::StreamWatch;
 use super::{Ledger, SnapshotWatch};
@@ -32,6 +34,8 @@ struct Flow {
     spent: u64,
     delivered: u64,
     limit: u64,
+    window: u64,
+    freed: u64,
     /// Snapshot messages whose credit is not back: where each ends in `spent`, and its size.
     catch_up: VecDeque<(u64, u64)>,
     reassembly: Reassembly,
@@ -144,15 +148,20 @@ impl LinkWatch {
         part: Part,
         contents: &mut Contents,
     ) -> Result<()> {
-        let (flow, window) = (&mut self.flows[1 - side], self.settings.link_window_bytes);
+        let flow = &mut self.flows[1 - side];
         match LinkMessage::read(part)? {
             Some(LinkMessage::Hello(hello)) => {
-                (flow.limit, contents.is_hello) = (hello.credit, true)
+                (flow.limit, flow.window, contents.is_hello) = (hello.credit, hello.credit, true)
+            }
+            Some(LinkMessage::Window(size)) => {
+                let largest = MAX_STRETCH * self.settings.link_window_bytes;
+                ensure!(size <= largest, "a link's window is past its bound (S6)");
+                (flow.limit, flow.window) = (flow.limit.max(flow.freed + size), size);
             }
             Some(LinkMessage::Credit(limit)) => {
-                ensure!(limit <= flow.delivered + window, "a link got unspent credit back (S6)");
-                flow.limit = limit;
-                flow.catch_up.retain(|&(end, _)| end + window > limit);
+                (flow.limit, flow.freed) = (flow.limit.max(limit), limit - flow.window);
+                ensure!(flow.freed <= flow.delivered, "a link got unspent credit back (S6)");
+                flow.catch_up.retain(|&(end, _)| end > flow.freed);
             }
             _ => {}
         }
@@ -177,7 +186,8 @@ impl LinkWatch {
             message => {
                 contents.asks_for_rebuild |= matches!(message, ToProducer::Rebuild);
                 let ledger = &ledgers[usize::from(part.partition)];
-                flow.stream(part)?.check_from_consumer(&message, self.nodes[side], ledger)
+                let stretch = flow.window / self.settings.link_window_bytes;
+                flow.stream(part)?.check_from_consumer(&message, self.nodes[side], ledger, stretch)
             }
         }
     }
@@ -190,6 +200,8 @@ impl LinkWatch {
         snapshots: &mut SnapshotWatch,
         coverage: &mut Coverage,
     ) -> Result<Priority> {
+        // A sender's own window shows how far away it takes its peer to be.
+        let stretch = self.flows[1 - side].window / self.settings.link_window_bytes;
         let flow = &mut self.flows[side];
         ensure!(flow.spent < flow.limit, "data was sent without the link's credit (S6)");
         flow.spent += bytes;
@@ -220,7 +232,8 @@ impl LinkWatch {
             return Ok(Priority::Live);
         }
         let in_flight: u64 = flow.catch_up.iter().map(|&(_, bytes)| bytes).sum();
-        ensure!(in_flight < self.settings.catch_up_window_bytes, "too much catch-up is out (S7)");
+        let window = stretch * self.settings.catch_up_window_bytes;
+        ensure!(in_flight < window, "too much catch-up is out (S7)");
         flow.catch_up.push_back((flow.spent, bytes));
         Ok(Priority::CatchUp)
     }

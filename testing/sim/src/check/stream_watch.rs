@@ -84,6 +84,7 @@ impl StreamWatch {
         message: &ToProducer,
         consumer: NodeId,
         ledger: &Ledger,
+        stretch: u64,
     ) -> Result<()> {
         ensure!(!self.is_closed, "{message:?} follows the close (W1)");
         match *message {
@@ -96,10 +97,10 @@ impl StreamWatch {
                     .is_none_or(|epoch| ledger.has_synced(consumer, epoch, synced));
                 ensure!(is_durable, "{synced} was acknowledged before it was synced (W1)");
                 ensure!(
-                    credit <= self.spent + self.window,
+                    credit <= self.spent + stretch * self.window,
                     "a stream got unspent credit back (S6)"
                 );
-                self.limit = credit;
+                self.limit = self.limit.max(credit);
             }
         }
         Ok(())
