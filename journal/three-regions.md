@@ -24,10 +24,30 @@ no acknowledged write and under 10 s. We gave the simulator sites, wrote `script
 - We blamed the real outage on Raft, whose pre-votes are repeated sooner than 65 ms. The logs showed a prompt failover. The simulator's clients always know the map, so it could not show the fault.
 - We expected handovers to need longer than their 300 ms. In the simulator they succeed at 90, 150 and 210 ms, so that limit stays.
 
-## Credit stays fixed
+## Credit follows the round trip
 
-A link's 8 MiB allow 129 MB a second at 65 ms. Linux's default send buffer ends at 4 MiB, so it should be the limit first.
-A larger window would also raise each node's bound on memory. This is from arithmetic: no line with real delay was measured.
+A link's 8 MiB allowed 129 MB a second at 65 ms, and a partition's 4 MiB half of that.
+
+| Option | Judgement |
+|---|---|
+| Larger windows on all links | A stuck disk would cost more memory on every link, and near ones would gain nothing. Not built. |
+| The sender overspends on a far link | It needs no new message, but the receiver could no longer check credit. Not built. |
+| The receiver multiplies its windows, by up to 4 | Built. They can shrink again, since a busy start looks like distance. |
+
+In a model with small windows, one partition's stream carried 63 KB a second at 15 ms, where nothing changes, and 65 KB at 65 ms.
+No line with real delay was measured. Linux's default send buffer of 4 MiB should be the limit there until an operator raises it.
+
+## Raft's timeouts stay fixed
+
+We meant to add a measured round trip to the election's 150 ms and the pre-vote's 40 ms. First we gave the control plane's simulator regions, and lost the leader's.
+
+| Longest round trip, ms | 2 | 65 | 210 | 300 |
+|---|---|---|---|---|
+| Until all follow a new leader, ms: median of 20 seeds | 510 | 570 | 560 | 1,100 |
+| Worst | 600 | 740 | 1,050 | 1,350 |
+
+The worst time grows by 2.5 round trips, which is what a pre-vote, a vote and an announcement must take. So there was nothing to gain. Heartbeats do not wait for each other's answers,
+a late answer to one pre-vote counts for the next, and an election's time doubles when it fails. Distance alone changed no leader and no map. Those seeds are now a test.
 
 ## Results
 

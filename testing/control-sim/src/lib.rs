@@ -16,6 +16,7 @@ mod names;
 mod network;
 mod process;
 mod recover;
+mod regions;
 mod restarts;
 mod settle;
 mod story;
@@ -25,5 +26,6 @@ mod workload;
 mod world;
 
 pub use five_copies::FIRST_FIVE_COPY_SEED;
+pub use regions::FIRST_REGION_SEED;
 pub use story::run;
 pub use tally::{Event, Tally};

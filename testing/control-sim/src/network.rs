@@ -50,6 +50,8 @@ struct State {
     usual_delay_ms: u64,
     /// The machines whose packets are later than that.
     delays_ms: BTreeMap<MachineId, u64>,
+    /// Machine `n` is in region `n % 3`. These are from 0 to 1, from 0 to 2, and from 1 to 2.
+    round_trips_ms: [u64; 3],
     ports: BTreeMap<MachineId, Port>,
     /// From and to, and the earlier process that such a dial still reaches.
     stale_names: BTreeMap<(MachineId, MachineId), Port>,
@@ -109,6 +111,11 @@ impl State {
         up_to(*self.delays_ms.get(&from).unwrap_or(&self.usual_delay_ms))
     }
 
+    fn round_trip(&self, from: MachineId, to: MachineId) -> Duration {
+        let (from, to) = (from % 3, to % 3);
+        Duration::from_millis(if from == to { 0 } else { self.round_trips_ms[from + to - 1] })
+    }
+
     fn joins(&self, a: MachineId, b: MachineId) -> bool {
         !self.cuts.contains_key(&(a, b)) && !self.cuts.contains_key(&(b, a))
     }
@@ -140,6 +147,7 @@ impl Network {
             start: Instant::now(),
             usual_delay_ms: pick(&[1, 1, 3, 20]),
             delays_ms: BTreeMap::new(),
+            round_trips_ms: [0; 3],
             ports: BTreeMap::new(),
             stale_names: BTreeMap::new(),
             cuts: BTreeMap::new(),
@@ -191,6 +199,10 @@ impl Network {
         state.delays_ms.insert(from, most_ms);
     }
 
+    pub fn set_round_trips(&self, round_trips_ms: [u64; 3]) {
+        self.0.lock().round_trips_ms = round_trips_ms;
+    }
+
     /// The process that runs at `to`, if nothing is in the way.
     pub fn reach(&self, from: MachineId, to: MachineId) -> Option<Arc<Process>> {
         let state = self.0.lock();
@@ -222,7 +234,9 @@ impl Network {
                 sleep(SYN_RETRY).await;
             }
             let delay = self.0.lock().delay(from);
-            sleep(delay + Duration::from_millis(1)).await;
+            // One round trip is TCP's, and one is TLS's.
+            let handshakes = 2 * self.0.lock().round_trip(from, to);
+            sleep(delay + handshakes + Duration::from_millis(1)).await;
         };
         timeout(HANDSHAKE_TIMEOUT, round_trip).await?;
         let port = self.0.lock().resolve(from, to).ok_or(ErrorKind::ConnectionRefused)?;
@@ -280,7 +294,8 @@ impl End {
         let (from, to, now) = (pipe.from, pipe.to, Instant::now());
         tally::note_traffic((now - state.start, from, to, bytes));
         tracing::trace!("{from} > {to}: {}", describe(bytes));
-        pipe.packets.push_back((now + state.delay(from), bytes.to_vec().into()));
+        let arrival = now + state.round_trip(from, to) / 2 + state.delay(from);
+        pipe.packets.push_back((arrival, bytes.to_vec().into()));
         pipe.wake();
         let mut incoming = self.incoming.lock();
         if incoming.is_half_open && state.joins(from, to) {

@@ -9,9 +9,13 @@ use crate::five_copies::{FIRST_FIVE_COPY_SEED, change_copy_count, outlast_failur
 use crate::history::Site::Main;
 use crate::tally::{self, Tally};
 use crate::world::{CHECK_INTERVAL, World};
-use crate::{disasters, names, restarts};
+use crate::{disasters, names, regions, restarts};
 
 pub async fn run(seed: u64) -> Tally {
+    if seed >= regions::FIRST_REGION_SEED {
+        regions::lose_the_leaders_region(seed).await;
+        return tally::take();
+    }
     let draws_copies = seed >= FIRST_FIVE_COPY_SEED;
     let mut world = match draws_copies {
         true => found(pick(&[5, 5, 6, 7]), pick(&[3, 5, 5])).await,

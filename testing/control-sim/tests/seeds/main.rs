@@ -3,7 +3,7 @@
 mod child;
 mod search;
 
-use braidstream_control_sim::FIRST_FIVE_COPY_SEED;
+use braidstream_control_sim::{FIRST_FIVE_COPY_SEED, FIRST_REGION_SEED};
 use search::{run_seed, search};
 
 #[test]
@@ -21,6 +21,12 @@ fn five_copies_keep_every_promise_and_outlast_two_failures() {
     let summary = search(FIRST_FIVE_COPY_SEED..FIRST_FIVE_COPY_SEED + 80);
     let kinds = ["CopyCountChanged", "TwoKilled", "TwoPaused", "AllButOneRebooted"];
     assert!(summary.has_passed_through(&kinds), "{summary}");
+}
+
+#[test]
+fn far_regions_keep_their_leader_and_replace_a_lost_one_in_time() {
+    let summary = search(FIRST_REGION_SEED..FIRST_REGION_SEED + 80);
+    assert!(summary.has_passed_through(&[]), "{summary}");
 }
 
 #[test]
