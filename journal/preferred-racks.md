@@ -33,10 +33,16 @@ These are plans for 4,096 partitions that prefer two racks.
 | 9 in 3 racks | 5 | 0 | 1,365 to 1,366 | 50 | 91 |
 | 48 in 3 racks | 3 | 0 | 256 | 113 | 191 |
 | 48 in 3 racks | 5 | 0 | 251 to 262 | 141 | 241 |
-| 10 in 5 racks | 3 | 3,431 | 2,048 | 841 | 575 |
+| 10 in 5 racks | 3 | 3,439 | 2,048 | 83 | 119 |
+| 12 in 4 racks | 3 | 2,632 | 1,365 to 1,366 | 62 | 114 |
+| 14 in 7 racks | 5 | 2,718 | 2,048 | 73 | 148 |
+| 48 in 6 racks | 3 | 4,365 | 502 to 522 | 117 | 411 |
 
 A plan first trades homes among the copies that exist. That builds nothing when every partition has a copy in each rack, and costs a longer
-slot map than the one range a node of a new cluster. With more racks than copies the map gets long, and that is not solved.
+slot map than the one range a node of a new cluster.
+
+With more racks than copies, the maps for 10, 12 and 14 nodes at first had 841, 703 and 624 ranges. The preferred racks' nodes were all over their share, so each new copy
+went to whichever had one fewer. Now they take turns by the block. For 48 nodes that gave 104 ranges, but 456 to 552 actives a node, so large clusters do without it.
 
 With five copies, a partition may have only one in the first rack. If that node dies, its active goes to the second rack.
 Two there would cost that rack's nodes a fifth more memory, so the balance decides.

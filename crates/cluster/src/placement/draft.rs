@@ -243,6 +243,8 @@ impl Draft {
             (
                 self.rack_cost(partition, index, slot),
                 !self.keeps_peers_few(partition, index, slot),
+                !(node.copies >= fair_share
+                    && self.prolongs_preferred_block(partition, index, slot)),
                 node.copies.saturating_sub(fair_share - 1),
                 self.new_peers(partition, index, slot),
                 !self.prolongs_block(partition, slot),
@@ -260,6 +262,13 @@ impl Draft {
         self.policy != Policy::default()
             && !partition.is_multiple_of(block)
             && self.teams[partition - 1].contains(&node)
+    }
+
+    /// A preferred rack needs a copy of every partition, even if that is over its nodes' share. They
+    /// then take turns by the block. Where peers are kept few, that makes long runs already.
+    fn prolongs_preferred_block(&self, partition: usize, index: usize, node: Slot) -> bool {
+        let is_needed = self.rack_cost(partition, index, node) < self.policy.preferred_racks.len();
+        is_needed && !self.keeps_peers && self.prolongs_block(partition, node)
     }
 
     /// The copies per receiving node, rounded up.

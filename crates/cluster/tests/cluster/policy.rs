@@ -182,6 +182,20 @@ fn homes_stay_in_the_preferred_rack_through_changes_of_members() {
     }
 }
 
+#[test]
+fn a_preference_keeps_the_slot_map_short_with_more_racks_than_copies() {
+    for (layout, count) in [("abcde".repeat(2), 3), ("abcd".repeat(3), 3), ("abcdefg".repeat(2), 5)]
+    {
+        let mut map = founded(nodes(&layout), 4096, count);
+        for racks in ["ab", ""] {
+            carry_out(&mut map, prefer(racks));
+            let homes = Vec::from_iter(map.partitions().map(|(_, it)| it.home));
+            let ranges = homes.chunk_by(|one, other| one == other).count();
+            assert!(ranges <= 16 * layout.len(), "{layout} preferring {racks:?}: {ranges}");
+        }
+    }
+}
+
 fn preferring(racks: &str) -> World {
     let mut world = World::running_on(nodes("abcabc"), 8, Settings::default());
     world.rebalance(prefer(racks));
