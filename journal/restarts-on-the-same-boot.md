@@ -97,5 +97,14 @@ Whatever a paused process could do wrong, a restarted one now can too.
 `tests/identity/restarts.rs`, `restarts.rs` in each simulator, and the chaos kinds `kill-all` and `kill-all-old-disk`. `scripts/mutations F9` breaks each part.
 At first the control simulator missed a voter that resumes before it has caught up: its story kept that voter from hearing enough others to get so far.
 
-Two of three nodes also came back when each process had new mount, process and IPC namespaces, with the record's folder mounted in. With only a new `/dev/shm`, they waited, as after a reboot.
-Nothing has been run under systemd or Docker themselves.
+Nothing has been run under systemd or Docker themselves. We made their conditions with `unshare` and `setpriv`: at each start new mount, process, IPC and host name namespaces, a read-only root
+and `/proc/sys`, a private `/tmp` and `/dev`, no capabilities, and a user of its own. Three nodes were killed under load, and two restarted. One run each:
+
+| The record's folder | 200 sold seats were read back |
+|---|---|
+| Mounted from the host's memory, with mode 700, as by the unit or the manual's `docker run` | Yes |
+| A new folder inside a mounted one of mode 777 | Yes |
+| That mounted folder itself, or another user's | No: the nodes wait, and their logs name the folder |
+| The container's own `/dev/shm`, or any folder with a new boot id | No: the nodes wait, as after a reboot |
+
+The unit needed no change. The manual's `docker run` lacked `--user`.
