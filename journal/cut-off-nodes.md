@@ -28,14 +28,24 @@ first 8 s into a cut of one node, and then 12 s after a 4 s cut of all three had
 | `CLUSTERDOWN` | 16+5, **0+0** | 16+6, 16+6 | 16+6, **16+0** | 10+0, 16+6 |
 | `MOVED` if sharded, else `CLUSTERDOWN` | 16+5, **7+0** | 16+6, **0+6** | 16+6, **16+0** | 16+0, 16+6 |
 | Close the connection again | 16+5, 16+6 | 16+6, 16+6 | 16+6, 16+6 | 10+0, **16+4** |
-| Built: close it, but `MOVED` for valkey-glide | 16+5, 16+6 | 16+6, 16+6 | 16+6, 16+6 | 16+0, 16+6 |
+| Close it, but `MOVED` for valkey-glide if sharded | 16+5, 16+6 | 16+6, 16+6 | 16+6, 16+6 | 16+0, 16+6 |
 
 Libraries are written to outlast a dead node, and take an error as final.
 
 **Wrong guesses.** We had rejected closing on paper, since a library would come back to the same node. It does, but it fetches the map as well.
 And redis-py at first seemed never to follow. Our script's main thread had ended, and the library's background work with it.
 
-**Left.** Plain subscribers of redis-py and valkey-glide stay with the cut-off node until the cut ends. A cut of all nodes now costs every subscriber its connection.
+valkey-glide follows `MOVED` for a plain `SUBSCRIBE` too, so it now gets that for all. These are of 9 plain subscribers, 8 s after one of three nodes failed:
+
+| | The node is dead | It is cut off: before | Now |
+|---|---|---|---|
+| valkey-glide | 9 | 7 | 9 |
+| redis-py | 7 | 7 | 7 |
+| redis-py, with a new client at each error | 9 | 9 | 9 |
+
+The last column had two runs, and the others one. After a 6 s cut of all three nodes, all 9 heard again in each row.
+
+**Left.** redis-py's plain subscriber keeps its first node's connection pool for good, so neither a close nor an error moves it. It does raise `ConnectionError`. A cut of all nodes now costs every subscriber its connection.
 
 **Tests.** Two earlier tests asked a node to keep its subscriber in one cut and to send `sunsubscribe` in another, which it cannot tell apart.
 Their successors in `tests/routing/maps.rs` ask for the close in both. The scenario `a_node_that_gets_no_maps_sends_its_clients_away_whether_or_not_its_links_return` bounds the time.

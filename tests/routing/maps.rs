@@ -135,7 +135,7 @@ fn a_subscriber_is_given_no_reason_to_give_up_in_a_time_with_no_majority() {
     let mut glide = connect();
     assert_eq!(glide.call("client setinfo lib-name GlidePy"), "OK");
     assert!(glide.call(&format!("ssubscribe {channel}")).starts_with("-MOVED"));
-    assert!(glide.call(&format!("subscribe {channel}")).starts_with("-CLUSTERDOWN"));
+    assert!(glide.call(&format!("subscribe {channel}")).starts_with("-MOVED"));
     lab.network.heal();
     until("it takes subscribers again", || connect().0.call(&["SUBSCRIBE", &channel]).is_ok());
 }

@@ -144,10 +144,8 @@ impl Session {
         let view = shared.view();
         let other = shared.cut_off_from().iter().copied().find(|&id| view.is_alive(id));
         match other.and_then(|id| view.member(id)) {
-            Some(other) if kind_of(&args[0], "subscribe") == Kind::Shard => {
-                Err(moved(key_slot(&args[1]), other))
-            }
-            _ => Err(CUT_OFF.into()),
+            Some(other) => Err(moved(key_slot(&args[1]), other)),
+            None => Err(CUT_OFF.into()),
         }
     }
 
