@@ -27,7 +27,9 @@ elections after E's death. A map that goes back can forget a move, and with it t
 
 - gives silent voters 1 s to answer, and asks the non-voters meanwhile;
 - votes for no log that is older than that of a voter which still answers, since that one can lead;
-- votes for no log that lacks an entry which any answer knows to be committed. Non-voters keep the map, so they know of such entries.
+- votes for no log that lacks an entry which any answer knows to be committed. Non-voters keep the map, so they know of such entries;
+- with five copies, takes no other rebooted voter's word in place of a silent one's, if some voter has not rebooted. Our first fix lacked this rule.
+  With three copies it would turn a partial power loss into a `recover`, and two old disks would still lose their writes.
 
 ## Why the last row has no fix
 
@@ -50,10 +52,8 @@ Three copies have the same limit when both holders of a write go back.
 ## Cost
 
 - If three or four of five copies lose power at once and one of them stays dead, the partition now waits for an operator, though a power loss on all five would not.
-  That is odd, but here refusing is possible. `status` says that nothing is lost unless a disk was restored.
+  That is odd, but here refusing is possible. `status` says that nothing is lost unless a disk was restored. If they are voters, the way on is `recover`.
 - After a power loss, a partition waits for its slowest copy to load. With a voter missing, the first leader comes 1 s later.
-
-The voters still go on without E when C and D have not rebooted. If that leaves an old map, the partitions on A, B and E wait by the rule above, but a move that only the lost entries had is forgotten.
 
 ## Tests
 

@@ -77,6 +77,8 @@ pub enum Reply {
         /// Has the addresses of the voters that `durable_state` names.
         roster: Arc<Roster>,
         runs: Runs,
+        #[serde(default)]
+        is_proven: bool,
     },
     Raft(RaftReply, Runs),
     Entries(Vec<Entry>),

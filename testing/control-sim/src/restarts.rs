@@ -75,21 +75,24 @@ fn are_too_few_voters(world: &World, machines: &[MachineId]) -> bool {
     })
 }
 
-/// After a power loss, two of the three voters that had some entries have old disks. The third starts
-/// a moment late, or much later if a non-voter has seen those entries. None may be lost.
+/// After a power loss, two of the three voters that had some entries have old disks. None may be lost.
+/// The third starts a moment late, or much later if the others can tell that they must wait for it.
 pub async fn reboot_with_two_old_disks(world: &mut World) {
     let Some(voters) = settled_voters(world).await else { return };
     let (&[first, second, holder, a, b], all) = (&voters[..], world.members(Main)) else { return };
     tally::count(Event::TwoOldVoters);
     let old_disks = [first, second].map(|it| (it, world.machines[it].disk.copy()));
     let all_but = |some: &[_]| Vec::from_iter(all.iter().copied().filter(|it| !some.contains(it)));
-    [a, b].into_iter().for_each(|it| world.reboot(it));
+    let has_five_copies = world.history.newest(Main).policy().copies == 5;
+    let spared = &[a, b][..if has_five_copies { pick(&[0, 1, 2]) } else { 0 }];
+    [a, b].into_iter().for_each(|it| world.kill(it));
     commit_for(world, &all_but(&[a, b]), Duration::from_millis(2500)).await;
-    all.iter().for_each(|&it| world.reboot(it));
+    all_but(spared).into_iter().for_each(|it| world.reboot(it));
     old_disks.into_iter().for_each(|(it, disk)| world.machines[it].disk = disk);
     world.may_need_force = true;
     world.start_all(&all_but(&[holder]));
-    sleep(up_to(if all.len() > voters.len() { 5000 } else { 700 })).await;
+    let can_tell = all.len() > voters.len() || !spared.is_empty();
+    sleep(up_to(if can_tell { 5000 } else { 700 })).await;
     world.settle(Main).await;
 }
 

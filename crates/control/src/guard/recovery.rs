@@ -27,11 +27,13 @@ pub struct Recovery<B, L> {
     answers: BTreeMap<NodeId, DurableState<B, L>>,
     /// The nodes that did not answer when they were last asked.
     silent: BTreeSet<NodeId>,
+    /// The nodes that are sure to have forgotten nothing, with the oldest log that each had then.
+    proven: BTreeMap<NodeId, L>,
 }
 
 impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
     pub fn new(me: NodeId, own: DurableState<B, L>) -> Self {
-        Self { me, own, answers: BTreeMap::new(), silent: BTreeSet::new() }
+        Self { me, own, answers: BTreeMap::new(), silent: BTreeSet::new(), proven: BTreeMap::new() }
     }
 
     /// Any answer since this run began is good enough, so the one that asks least of candidates is
@@ -46,6 +48,10 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
 
     pub fn note_silence(&mut self, node: NodeId) {
         self.silent.insert(node);
+    }
+
+    pub fn note_proven(&mut self, node: NodeId, last_log: L) {
+        self.proven.entry(node).and_modify(|it| *it = last_log.min(*it)).or_insert(last_log);
     }
 
     pub fn has_heard_all(&self) -> bool {
@@ -108,6 +114,19 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
                 && !self.silent.contains(node)
                 && answer.voter_sets.iter().any(|voters| voters.contains(node));
             answer.committed > Some(last_log) || (could_lead && answer.last_log > last_log)
+        })
+    }
+
+    /// Whether going on from `last_log` without some voter would rest on a second rebooted disk,
+    /// though not all have lost power. Only a power loss on all must be outlasted so (as in F4).
+    pub fn lacks_proven_witnesses(&self, last_log: L) -> bool {
+        let agrees = |voter| self.answers.get(voter).is_some_and(|it| it.last_log <= last_log);
+        self.newest(self.answers.values()).voter_sets.iter().any(|voters| {
+            let proven = || voters.iter().filter_map(|voter| self.proven.get(voter));
+            let witnesses = proven().filter(|&&it| it <= last_log).count();
+            proven().next().is_some()
+                && (voters.len() - witnesses) * 2 > voters.len()
+                && !voters.iter().all(|voter| *voter == self.me || agrees(voter))
         })
     }
 
@@ -188,6 +207,17 @@ mod tests {
         assert!(recovery.knows_better_than(3) && !recovery.knows_better_than(4));
         recovery.note_silence(1);
         assert!(!recovery.knows_better_than(3));
+    }
+
+    #[test]
+    fn beside_a_proven_voter_a_rebooted_one_is_no_witness() {
+        let mut recovery = Recovery::new(0, durable_state(3, &[&[0, 1, 2, 3, 4]]));
+        (1..4).for_each(|node| recovery.hear(node, durable_state(3, &[&[0, 1, 2, 3, 4]])));
+        assert!(!recovery.lacks_proven_witnesses(3));
+        for node in 1..4 {
+            recovery.note_proven(node, 3);
+            assert_eq!(recovery.lacks_proven_witnesses(3), node < 3);
+        }
     }
 
     #[test]

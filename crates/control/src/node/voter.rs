@@ -96,7 +96,11 @@ impl Voter {
 
     pub fn allows(&self, last_log: Option<LogId>) -> bool {
         let is_resumed = self.is_resumed.load(Ordering::Relaxed);
-        let is_enough = |it: &Recovery| it.allows(last_log) && !it.knows_better_than(last_log);
+        let is_enough = |it: &Recovery| {
+            it.allows(last_log)
+                && !it.knows_better_than(last_log)
+                && !it.lacks_proven_witnesses(last_log)
+        };
         let allows =
             |it: &Recovery| self.may_build_on(it, last_log) && (is_resumed || is_enough(it));
         self.recovery.borrow().as_ref().is_some_and(allows)

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use braidstream_cluster::COPIES;
 use braidstream_replication::NodeId;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
@@ -35,7 +36,17 @@ pub async fn answer(node: &Node, asker: NodeId, runs: &Runs) -> Reply {
     }
     let durable_state = node.store.state().durable_state();
     let roster = node.admission.directory.roster();
-    Reply::Recovery { durable_state, roster, runs: node.runs.known() }
+    Reply::Recovery { durable_state, roster, runs: node.runs.known(), is_proven: is_proven(node) }
+}
+
+/// Whether this voter has caught up since its machine booted, other than just now after a power loss.
+/// Three copies allow only one old disk anyway, so there it would cost service and gain nothing.
+fn is_proven(node: &Node) -> bool {
+    let Some(recovered) = node.process.inheritance.facts().recovered else { return false };
+    let map = node.identity.newest_map();
+    let has_served =
+        recovered.run.id != node.run || map.incarnation_of(node.id, node.run).is_some();
+    map.policy().copies > COPIES && has_served && recovered.can_resume(&node.store.state())
 }
 
 /// Goes on as the run of the last process, if the boot record allows it (F9). That is as safe as
@@ -118,7 +129,10 @@ async fn gather(node: &Node, earliest_end: Instant) -> Ballot {
         let enough = async {
             sleep_until(earliest_end).await;
             let ballot = |recovery: &Option<Recovery>| {
-                let usable = |it: &&Recovery| node.voter.may_build_on(it, it.newest_log());
+                let usable = |it: &&Recovery| {
+                    node.voter.may_build_on(it, it.newest_log())
+                        && !it.lacks_proven_witnesses(it.newest_log())
+                };
                 recovery.as_ref().filter(usable)?.ballot_to_promise()
             };
             ballot(&*answers.wait_for(|recovery| ballot(recovery).is_some()).await.ok()?)
@@ -140,7 +154,10 @@ async fn ask_everyone(node: &Node) {
             if !asked.contains(&peer) {
                 asked.push(peer);
                 asking.push(async move {
-                    while !ask(node, peer).await || missing(node).contains(&peer) {
+                    while !ask(node, peer).await
+                        || missing(node).contains(&peer)
+                        || awaits_proofs(node)
+                    {
                         sleep(RETRY_DELAY).await;
                     }
                 });
@@ -159,12 +176,18 @@ async fn ask_everyone(node: &Node) {
 pub async fn complete(node: Arc<Node>) {
     let own_log = || node.store.state().last_log();
     while !node.voter.allows(own_log()) {
-        if node.route.fresh_leader().is_none() {
+        if node.route.fresh_leader().is_none() || awaits_proofs(&node) {
             let peers = node.peers.known().into_iter().filter(|&peer| peer != node.id);
             join_all(peers.map(|peer| ask(&node, peer))).await;
         }
         sleep(LATE_RETRY_DELAY).await;
     }
+}
+
+/// The voters that have answered may yet become proven.
+fn awaits_proofs(node: &Node) -> bool {
+    let recovery = node.voter.recovery.borrow();
+    recovery.as_ref().is_some_and(|it| it.lacks_proven_witnesses(it.newest_log()))
 }
 
 pub fn missing(node: &Node) -> Vec<NodeId> {
@@ -174,7 +197,7 @@ pub fn missing(node: &Node) -> Vec<NodeId> {
 /// Returns whether `peer` answered.
 async fn ask(node: &Node, peer: NodeId) -> bool {
     let reply = node.peers.call(peer, Request::Recovery(node.runs.known()), PATIENCE).await;
-    let Ok(Reply::Recovery { durable_state, roster, runs }) = reply else {
+    let Ok(Reply::Recovery { durable_state, roster, runs, is_proven }) = reply else {
         node.voter.recovery.send_modify(|it| it.iter_mut().for_each(|it| it.note_silence(peer)));
         return false;
     };
@@ -185,6 +208,9 @@ async fn ask(node: &Node, peer: NodeId) -> bool {
     node.admission.directory.learn(&roster);
     node.voter.recovery.send_modify(|recovery| {
         if let Some(recovery) = recovery {
+            if is_proven {
+                recovery.note_proven(peer, durable_state.last_log);
+            }
             recovery.hear(peer, durable_state);
         }
     });
