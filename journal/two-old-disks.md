@@ -31,6 +31,9 @@ elections after E's death. A map that goes back can forget a move, and with it t
 - with five copies, takes no other rebooted voter's word in place of a silent one's, if some voter has not rebooted. Our first fix lacked this rule.
   With three copies it would turn a partial power loss into a `recover`, and two old disks would still lose their writes.
 
+That rule by itself would have opened another hole, which a failing test pointed to. Copies are opened, and marked as gone back, only under a leader. With none, a reboot would erase
+the evidence. So a Raft file that the boot record shows to be old now notes that itself, and is no witness until its voter has recovered.
+
 ## Why the last row has no fix
 
 | | Run 1 | Run 2 |

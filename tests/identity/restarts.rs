@@ -33,6 +33,14 @@ fn put_back(folder: &Path) {
     fs::rename(aside(folder), folder).unwrap();
 }
 
+/// Keeps the Raft file, so that the voters elect a leader and the copies are judged.
+fn put_back_copies(folder: &Path) {
+    let old_raft = aside(folder).join("raft");
+    fs::remove_dir_all(&old_raft).unwrap();
+    fs::rename(folder.join("raft"), old_raft).unwrap();
+    put_back(folder);
+}
+
 /// Copies the folders while the suspect runs, and puts them back once it has taken more writes.
 fn go_back(site: &mut Site, folders: &[PathBuf]) {
     site.pause(SUSPECT).unwrap();
@@ -93,7 +101,7 @@ fn a_machine_whose_node_has_run_elsewhere_is_not_believed() {
 }
 
 /// Kills all, and gives `nodes` the folders that they had before the seat "late" was sold.
-fn sell_and_restore(site: &mut Site, nodes: Range<u32>) {
+fn sell_and_restore(site: &mut Site, nodes: Range<u32>, put_back: fn(&Path)) {
     let folders = Vec::from_iter(nodes.map(|node| site.data_dir(node)));
     site.rig.verify();
     site.kill_all().unwrap();
@@ -123,7 +131,7 @@ fn assert_all_wait(site: &mut Site) {
 #[test]
 fn two_old_folders_of_five_wait_for_the_fifth_copy_even_after_a_reboot() {
     let mut site = Site { rig: Setup::nodes(5).edit(|config| config.copies = 5).start() };
-    sell_and_restore(&mut site, 0..2);
+    sell_and_restore(&mut site, 0..2, put_back_copies);
     assert_all_wait(&mut site);
     (0..MISSING).for_each(|node| site.pause(node).unwrap());
     site.power_off_all().unwrap();
@@ -135,9 +143,25 @@ fn two_old_folders_of_five_wait_for_the_fifth_copy_even_after_a_reboot() {
 }
 
 #[test]
+fn two_old_raft_files_of_five_elect_no_leader_without_the_fifth_even_after_a_reboot() {
+    let mut site = Site { rig: Setup::nodes(5).edit(|config| config.copies = 5).start() };
+    sell_and_restore(&mut site, 0..2, put_back);
+    for _ in 0..2 {
+        (0..2).for_each(|node| site.rig.clear_log(node));
+        site.start_each(0..MISSING);
+        site.rig.wait_for_log(0, "waits to hear from the Raft voters [1, 4]");
+        site.rig.wait_for_log(1, "waits to hear from the Raft voters [0, 4]");
+        site.assert_stay_out(0..MISSING);
+        site.power_off_all().unwrap();
+    }
+    site.rig.start_all();
+    assert_eq!(site.rig.ask_until_served(&["GET", "late"]).as_str(), Some("1"));
+}
+
+#[test]
 fn folders_that_are_all_known_to_be_old_serve_once_the_loss_is_accepted() {
     let mut site = Site::running(3, 0);
-    sell_and_restore(&mut site, 0..3);
+    sell_and_restore(&mut site, 0..3, put_back);
     site.start_all().unwrap();
     site.rig.wait_until(|status| {
         let lost = status.waiting.iter().filter(|it| it.reason == WaitReason::CopiesLost);
@@ -161,7 +185,7 @@ fn two_folders_that_were_set_aside_for_a_refill_are_old_after_it() {
     site.sell(0, "late");
     site.rig.verify();
     site.kill_all().unwrap();
-    folders.iter().for_each(|it| put_back(it));
+    folders.iter().for_each(|it| put_back_copies(it));
     assert_all_wait(&mut site);
 }
 

@@ -19,6 +19,8 @@ pub struct Facts {
     pub raft_file: Vec<u64>,
     /// Cleared if the Raft file has lost anything since.
     pub recovered: Option<Recovered>,
+    /// The Raft file has lost something, and does not say so itself yet.
+    pub has_gone_back: bool,
 }
 
 /// A voter's run that has finished its recovery (F5).

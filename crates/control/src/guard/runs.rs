@@ -20,6 +20,9 @@ pub struct Run {
 }
 
 impl Run {
+    /// Older than any run that a process claims.
+    pub const ZERO: Self = Self { number: 0, id: 0 };
+
     pub fn after(earlier: Option<Self>, id: RunId) -> Self {
         Self { number: earlier.map_or(1, |it| it.number.saturating_add(1)), id }
     }

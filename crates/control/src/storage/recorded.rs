@@ -37,7 +37,10 @@ impl Disk for RecordedDisk {
             is_whole |= recorded.contains(&self.checksum);
         }
         if !is_whole {
-            self.inheritance.update(|it| it.recovered = None);
+            self.inheritance.update(|it| {
+                it.recovered = None;
+                it.has_gone_back |= !recorded.is_empty();
+            });
         }
         Ok(frames)
     }

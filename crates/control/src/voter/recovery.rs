@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::guard::Runs;
+use crate::guard::{Run, Runs};
 use crate::inheritance::Recovered;
 use crate::node::Node;
 use crate::storage::Change;
@@ -72,6 +72,11 @@ pub async fn resume(node: &Node) -> bool {
 
 /// Begins a new run, as a voter that may have forgotten.
 pub async fn recover(node: &Node) -> io::Result<()> {
+    if node.process.inheritance.facts().has_gone_back {
+        // The file then counts as one that has missed a run, even after a reboot.
+        node.store.change_and_sync(Change::OwnRun(Run::ZERO)).await?;
+        node.process.inheritance.update(|it| it.has_gone_back = false);
+    }
     let ballot = hold(node).await?;
     if ballot > node.store.state().vote.leader_id {
         let promise = Change::Vote(Vote::new(ballot.term, ballot.node_id));
