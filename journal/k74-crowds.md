@@ -2,7 +2,7 @@
 
 Rank 3. Partly fixed.
 
-Under a crowd a node may keep only half of its best rate. A crowd of new connections with costly scripts also makes another new connection wait up to 1.5 s, or get `TRYAGAIN`.
+Under a crowd a node may keep only half of its best rate. A crowd of new connections with costly scripts also makes a new connection in its midst wait up to 1.5 s, or get `TRYAGAIN`.
 
 **Found by** the project's own ignored tests, in one run of a release build: crowds kept 49% and 78% of the best rate, where 80% is asked, and two noisy clients made others wait 280 ms,
 where 250 is allowed. Also, with one core a node, 400 connections that pipelined 1,000 `SET`s stopped others for 2 s.
@@ -45,5 +45,5 @@ The noisy clients failed, with waits of up to 774 ms, but so did that run's case
 **The long pipeline** is now held to the promised 2 s in CI too, where it had 3 s. In 10 runs of a debug build on two and four busy cores, its last answer came after 1.34 to 1.46 s.
 
 **Tests.** `thousands_of_pipelines_do_not_shut_a_buyer_out`, in `seats/tests/port/crowds.rs`, fails without the fix. It counts requests in front of a paused engine, and times nothing.
-`a_crowd_of_new_costly_connections_does_not_delay_a_newcomer`, in `tests/isolation/overload.rs`, is expected to fail. A connection's cost is unknown until it has run once, so the newcomer stands in line behind
+`a_crowd_of_new_costly_connections_does_not_delay_a_newcomer`, in `tests/isolation/overload.rs`, passes now that [the newest goes first](request-age.md#cost). A connection's cost is unknown until it has run once, so the newcomer used to stand in line behind
 the crowd, for 1.3 s in each of 12 runs. The crowd's scripts run until their time limit, so a faster machine does not shorten that. The shares show only in the ignored tests.

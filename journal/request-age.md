@@ -9,7 +9,7 @@ they concern three queues and one eviction. What they share is a rule. Take the 
 |---|---|---|
 | [Fresh requests get a burst's date](new-fresh-requests-get-a-bursts-date.md), [a pipeline stalls twice](new-pipeline-stalls-twice.md) | Unread input is as old as its backlog | It is read, so its date is known |
 | [A long request waits behind uploads](new-long-request-waits-behind-uploads.md) | All long requests are alike | Its header says how long it is |
-| [A crowd delays a newcomer](k74-crowds.md) | The new connections ahead are cheap | Still open |
+| [A crowd delays a newcomer](k74-crowds.md) | The new connections ahead are cheap | The newest goes first |
 | [A steady reader is closed](new-steady-reader-is-closed.md) | A socket that takes nothing for 0.5 s has stopped | Still open |
 
 ## Age
@@ -29,8 +29,9 @@ Shortest first would starve long uploads. The length is that of the argument bei
 
 ## Cost
 
-Nobody knows what a new connection's script costs until it has run. Newest first would serve whoever comes after a crowd at once, as with [TLS handshakes](tls-handshakes.md).
-With that order in `Flows::enter`, the newcomer's test passed. It is not in yet: the new order leads simulator seed 1379 to a change whose time is 109 ms early, after many freezes.
+Nobody knows what a new connection's script costs until it has run. Newest first serves whoever comes after a crowd at once, as with [TLS handshakes](tls-handshakes.md).
+With that order in `Flows::enter`, the newcomer's test passes. One that comes in the midst of a crowd still waits for the rest of it.
+The order went in late, since it led simulator seed 1379 to [a fault of the clocks](freezes-add-up.md).
 
 ## What is left
 

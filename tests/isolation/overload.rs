@@ -243,7 +243,6 @@ fn three_times_the_capacity(trial: &mut Trial) {
 
 /// Each script runs until its time limit, so the queue is as long on any machine.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_crowd_of_new_costly_connections_does_not_delay_a_newcomer() {
     let rig = start_with(1, Turn::shared(), Disk::Private, |it| it.table_threads = Some(1));
     // A machine that stalls the test for a second can let one newcomer come after the crowd.
@@ -265,5 +264,5 @@ fn check_a_newcomer_behind_a_crowd(rig: &Rig) {
     crowd.iter_mut().for_each(|it| assert!(matches!(it.receive().unwrap(), Value::Error(_))));
     until("it is served", || matches!(newcomer.call(&["INCR", own]).unwrap(), Value::Integer(_)));
     let is_served = matches!(reply, Value::Integer(_)) && waited <= Duration::from_millis(250);
-    assert!(is_served, "known bug: it got {reply:?} after {waited:?}");
+    assert!(is_served, "it got {reply:?} after {waited:?}");
 }

@@ -186,10 +186,15 @@ impl Flows {
     #[inline]
     fn enter(&mut self, id: FlowId, lane: Lane, partition: PartitionId) {
         let (ring, slot) = (&mut self.rings[lane as usize], slot_of(partition, self.shards));
+        // Nobody knows what the new connections ahead will cost, so the newest does not wait for them.
+        let push = |line: &mut VecDeque<_>, item| match lane {
+            Lane::New => line.push_front(item),
+            _ => line.push_back(item),
+        };
         if ring.flows[slot].is_empty() {
-            ring.slots.push_back(slot);
+            push(&mut ring.slots, slot);
         }
-        ring.flows[slot].push_back(id);
+        push(&mut ring.flows[slot], id);
     }
 
     /// Keeps the flow until that slot is unblocked.
