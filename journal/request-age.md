@@ -31,6 +31,8 @@ Shortest first would starve long uploads. The length is that of the argument bei
 
 Nobody knows what a new connection's script costs until it has run. Newest first serves whoever comes after a crowd at once, as with [TLS handshakes](tls-handshakes.md).
 With that order in `Flows::enter`, the newcomer's test passes. One that comes in the midst of a crowd still waits for the rest of it.
+The order alone failed 2 runs of 10. In a traced one, the newcomer had the number of a closed connection that had sent one costly script, and inherited its lane. That is fixed.
+It can still happen if the newcomer's first request to the shard comes later in its connection than the old one's last did.
 The order went in late, since it led simulator seed 1379 to [a fault of the clocks](freezes-add-up.md).
 
 ## What is left

@@ -129,7 +129,8 @@ impl Lanes {
     #[inline]
     pub fn note_arrival(&mut self, ticket: Ticket) {
         let cost = self.cost_of(ticket.client());
-        if ticket.precedes(Ticket { sequence: cost.last_sequence, ..ticket }) {
+        let repeats_the_first = cost.jobs == 1 && ticket.sequence == cost.last_sequence;
+        if repeats_the_first || ticket.precedes(Ticket { sequence: cost.last_sequence, ..ticket }) {
             *cost = Cost::default();
         }
         cost.last_sequence = ticket.sequence;
@@ -175,6 +176,13 @@ mod tests {
             lanes.note_cost(ticket(sequence), time);
         }
         lanes
+    }
+
+    #[test]
+    fn a_connection_inherits_no_cost_from_one_that_sent_a_single_request() {
+        let mut lanes = after([LONG]);
+        lanes.note_arrival(ticket(0));
+        assert_eq!(lanes.lane_of((0, 0)), Lane::New);
     }
 
     #[test]
