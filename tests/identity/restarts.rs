@@ -83,6 +83,22 @@ fn a_folder_from_earlier_in_the_same_run_is_not_believed() {
     assert_is_not_believed(|site| go_back(site, &folders(site)[..1]));
 }
 
+/// That process may have loaded a last write that no mark covers, and acknowledged it.
+#[test]
+fn a_folder_from_before_a_process_that_synced_nothing_is_not_believed() {
+    let mut site = Site::running(3, 0);
+    let folder = site.data_dir(SUSPECT);
+    site.kill_all().unwrap();
+    copy(&folder, &aside(&folder));
+    site.rig.clear_log(SUSPECT);
+    site.start(SUSPECT).unwrap();
+    site.rig.wait_for_log(SUSPECT, "loaded");
+    site.kill(SUSPECT).unwrap();
+    put_back(&folder);
+    site.start(SUSPECT).unwrap();
+    site.rig.wait_for_log(SUSPECT, "lacks some of what the last process here synced");
+}
+
 #[test]
 fn a_folder_that_was_restored_with_its_boot_record_is_not_believed() {
     assert_is_not_believed(|site| go_back(site, &folders(site)));
