@@ -82,6 +82,7 @@ Why this ends no hold early:
 **A change's time also keeps to the wall clocks.** It may be at most 70 ms before most of them, which leaves 30 ms for a right clock's error. It need never be after the request's start,
 so this only narrows the 60 ms that it had, and one fast wall clock cannot hold up a write for longer. On slow links it can cost another round of questions.
 So steady clocks that trail, for whatever reason, no longer add their loss to those 60 ms.
+At first that made writes wait out a gap between steady clocks after any large step, and seeds 10,458 and 11,142 had them refused. A lead of over 130 ms comes from no freeze, so that gap is then allowed.
 
 ## What is left
 
@@ -91,4 +92,4 @@ So steady clocks that trail, for whatever reason, no longer add their loss to th
 
 ## Tests
 
-`keeper/tests/freezes.rs` has four, each with a mutation. The simulator's seeds from 3,000,000,000 are these storms, and the first 600 pass. Its checks are unchanged.
+`keeper/tests/freezes.rs` has five, four of them with a mutation. The simulator's seeds from 3,000,000,000 are these storms, and the first 600 pass. Its checks are unchanged.

@@ -26,6 +26,18 @@ pub(crate) struct Bounds {
     pub is_lag_in_doubt: bool,
 }
 
+impl Bounds {
+    /// How far a change's time may be before `upper`. Freezes that are too short to notice leave the
+    /// steady clocks behind the wall clocks, and use some of that up.
+    #[inline]
+    fn max_stamp_age(&self, steady_gap: u64) -> u64 {
+        let lead = self.wall_upper - self.upper;
+        // The lag rises before freezes lose this much, so no write need wait out the steady clocks' gap.
+        let is_step = lead > MAX_RIGHT_LEAD + TOLERANCE as Time;
+        if is_step { steady_gap } else { (MAX_RIGHT_LEAD - lead).max(0) as u64 }
+    }
+}
+
 /// The latest estimate, and what is still of use from earlier ones.
 #[derive(Default)]
 pub(crate) struct Timeline {
@@ -90,9 +102,7 @@ impl Timeline {
             [bounds.passed, bounds.reached, upper].map(|it| it.max(0) as u64);
         let (lag, is_split) = (self.estimate.lag, self.estimate.steady_gap > TOLERANCE);
         let (is_lag_in_doubt, now) = (bounds.is_lag_in_doubt, upper.max(passed));
-        // Freezes that are too short to notice leave the steady clocks behind the wall clocks.
-        let spare = (MAX_RIGHT_LEAD + bounds.upper - bounds.wall_upper).max(0);
-        let earliest_stamp = upper.saturating_sub(spare as u64);
+        let earliest_stamp = upper.saturating_sub(bounds.max_stamp_age(self.estimate.steady_gap));
         Some(Moment {
             passed,
             reached,

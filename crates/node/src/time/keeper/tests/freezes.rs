@@ -98,3 +98,10 @@ fn a_change_waits_for_a_time_near_most_wall_clocks_when_the_steady_ones_trail_th
     }
     assert_eq!(asker.stamp(1), Some(Some(60)));
 }
+
+#[test]
+fn a_step_makes_no_change_wait_for_steady_clocks_that_differ() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, -40, MINUTE);
+    assert_eq!(asker.stamp(1), Some(Some(-40)));
+}
