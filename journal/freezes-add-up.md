@@ -1,6 +1,6 @@
 # On slow links, freezes took cluster time down for good
 
-Fixed. A model did this work.
+Partly fixed. A model did this work.
 
 ## The problem
 
@@ -92,4 +92,6 @@ At first that made writes wait out a gap between steady clocks after any large s
 
 ## Tests
 
-`keeper/tests/freezes.rs` has five, four of them with a mutation. The simulator's seeds from 3,000,000,000 are these storms, and the first 600 pass. Its checks are unchanged.
+`keeper/tests/freezes.rs` has five, four of them with a mutation. The simulator's seeds from 3,000,000,000 are these storms. Its checks are unchanged.
+The first 600 passed with the fix. Later changes gave them other runs, and then three failed: 3,000,000,068, 3,000,000,418 and 3,000,000,503.
+In each the lag rose, by 15 or 77 ms, though only a minority of clocks was wrong at a time. That is open, and not traced. None of the 1,200 runs showed a wrong time on a change, or a hold that ended early.
