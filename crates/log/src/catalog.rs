@@ -65,7 +65,10 @@ impl Catalog {
         let depths = slots.iter().map(|slot| slot.runs.len() as u64);
         let (runs, deepest_stack) = (depths.clone().sum(), depths.max().unwrap_or(0));
         let whole_bytes = self.manifest.whole_bytes();
+        let index_bytes =
+            slots.iter().flat_map(|slot| &slot.runs).map(|run| run.memory_bytes() as u64).sum();
         let mut state = self.shared.state.lock();
+        state.stats.index_bytes = index_bytes;
         (state.stats.runs, state.stats.deepest_stack) = (runs, deepest_stack);
         state.peak_data_bytes = state.peak_data_bytes.max(whole_bytes);
         drop(state);

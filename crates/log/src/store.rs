@@ -66,6 +66,8 @@ pub struct Stats {
     /// How many runs the tables read from disk, and the most that one has.
     pub runs: u64,
     pub deepest_stack: u64,
+    /// What their indexes and filters take in memory.
+    pub index_bytes: u64,
     pub cache_bytes: u64,
     /// How many blocks lookups have not found in the cache.
     pub block_reads: u64,

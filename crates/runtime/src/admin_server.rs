@@ -182,6 +182,7 @@ impl<T: Table> Admin<T> {
             status.usage.log_bytes = stats.log_bytes;
             status.usage.checkpoint_bytes = stats.checkpoint_bytes;
             status.usage.disk_room_bytes = stats.disk_room;
+            status.usage.index_bytes = stats.index_bytes;
             (status.usage.runs, status.usage.deepest_stack) = (stats.runs, stats.deepest_stack);
             status.usage.block_cache_bytes = stats.cache_bytes;
             status.counters.merge_written_bytes = stats.merge_written_bytes;

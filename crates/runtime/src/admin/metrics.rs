@@ -155,6 +155,7 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
         ("checkpoint_bytes", "Size of the checkpoints on disk", usage.checkpoint_bytes),
         ("disk_room_bytes", "What the data may still take of the disk", usage.disk_room_bytes),
         ("runs", "Sorted runs that are read from disk", usage.runs),
+        ("index_bytes", "Memory that the runs' indexes and filters take", usage.index_bytes),
         ("deepest_stack_runs", "The most runs that one copy has", usage.deepest_stack),
         ("block_cache_bytes", "Blocks of runs that are cached", usage.block_cache_bytes),
         (

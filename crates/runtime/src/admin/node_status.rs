@@ -194,6 +194,7 @@ pub struct Usage {
     pub runs: u64,
     /// The most runs that one copy has.
     pub deepest_stack: u64,
+    pub index_bytes: u64,
     pub block_cache_bytes: u64,
     pub client_connections: u64,
 }
