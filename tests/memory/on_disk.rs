@@ -169,14 +169,9 @@ fn holds_on_new_seats_do_not_read_the_disk() {
     assert!(reads() - before > 1_000.0);
 }
 
-#[test]
-fn a_copy_with_a_bad_block_serves_none_of_it_and_is_rebuilt() {
-    let mut rig = start(3);
-    sell(&rig, "sold");
-    rig.cluster.kill(0).unwrap();
-    let is_here = |&seat: &u64| rig.map.partition(seat as u16).unwrap().active() == Some(0);
-    let (seat, mut spoilt) = ((0..).find(is_here).unwrap(), 0);
-    for file in std::fs::read_dir(rig.cluster.data_dir(0)).unwrap().map(Result::unwrap) {
+fn spoil(rig: &Rig, node: u32, seat: u64) {
+    let mut spoilt = 0;
+    for file in std::fs::read_dir(rig.cluster.data_dir(node)).unwrap().map(Result::unwrap) {
         if file.file_name().to_string_lossy().starts_with("checkpoint") {
             let mut bytes = std::fs::read(file.path()).unwrap();
             for at in Vec::from_iter(memchr::memmem::find_iter(&bytes, &buyer(seat))) {
@@ -186,6 +181,46 @@ fn a_copy_with_a_bad_block_serves_none_of_it_and_is_rebuilt() {
         }
     }
     assert!(spoilt > 0);
+}
+
+/// Leaves node 0 running alone, with a bad block. Node 2 lacks only the key `last`.
+fn with_a_bad_block_in_the_only_current_copy() -> Rig {
+    let mut rig = limited(3, 1, LIMIT).open();
+    rig.edit_configs(|config| config.data_limit = None);
+    rig.start_all();
+    write_each(&rig, SEATS / 4, |seat| Request::set(&format!("seat:{seat}"), &buyer(seat)));
+    rig.settle();
+    rig.cluster.kill(2).unwrap();
+    rig.disconnect();
+    assert_eq!(show(&rig.ask_until_served(&["SET", "last", "ada"])), "OK");
+    [0, 1].into_iter().for_each(|node| rig.cluster.kill(node).unwrap());
+    rig.disconnect();
+    spoil(&rig, 0, 0);
+    rig.cluster.start(0).unwrap();
+    rig.wait_for_log(0, "the data folder is damaged");
+    rig
+}
+
+#[test]
+fn the_only_current_copy_passes_on_what_is_not_in_its_bad_block() {
+    let mut rig = with_a_bad_block_in_the_only_current_copy();
+    std::fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
+    rig.start_all();
+    assert_eq!(
+        ["seat:0", "last"].map(|key| show(&rig.ask_until_served(&["GET", key]))),
+        [buyer(0), "ada".into()]
+    );
+    rig.verify();
+}
+
+#[test]
+fn a_copy_with_a_bad_block_serves_none_of_it_and_is_rebuilt() {
+    let mut rig = start(3);
+    sell(&rig, "sold");
+    rig.cluster.kill(0).unwrap();
+    let is_here = |&seat: &u64| rig.map.partition(seat as u16).unwrap().active() == Some(0);
+    let seat = (0..).find(is_here).unwrap();
+    spoil(&rig, 0, seat);
     rig.start_all();
     let key = spread_key(&rig, "sold", seat);
     within(TIMEOUT, "the seat is served", || match rig.call(&["GET", &key]) {

@@ -64,7 +64,7 @@ impl Merge {
     /// nothing yet. A head starts its collection only if all of the rows follow it.
     pub fn new(runs: &[Arc<Run>], since: Seqno) -> Self {
         let newer = runs.iter().filter(|run| run.footer().seqno > since);
-        Self::of(newer.map(|run| Box::new(Sequential::new(run)) as _), since)
+        Self::of(newer.map(|run| Box::new(Sequential::new(run, since)) as _), since)
     }
 
     pub(super) fn of(runs: impl Iterator<Item = Box<dyn Blocks>>, since: Seqno) -> Self {

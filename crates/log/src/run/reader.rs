@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::{fmt, io};
 
-use braidstream_replication::Malformed;
+use braidstream_replication::{Malformed, Seqno};
 
 use super::index::Index;
 use super::{DataBlock, Footer, Line};
@@ -235,13 +235,27 @@ pub(super) struct Sequential {
     /// The part of the file that `buffer` holds, from `held_at` on.
     held: Range<u64>,
     held_at: usize,
+    since: Seqno,
+    /// What is left of the blocks that it has entered. No key has entries both in and after them.
     unread: Range<usize>,
 }
 
 impl Sequential {
-    pub fn new(run: &Arc<Run>) -> Self {
+    /// It may leave out keys that have not changed after `since`, with all their rows.
+    pub fn new(run: &Arc<Run>, since: Seqno) -> Self {
         let (buffer, held, held_at) = Default::default();
-        Self { run: Arc::clone(run), buffer, held, held_at, unread: 0..run.block_count() }
+        Self { run: Arc::clone(run), buffer, held, held_at, since, unread: 0..0 }
+    }
+
+    fn next_block(&mut self) -> Option<usize> {
+        let (run, count) = (&self.run, self.run.block_count());
+        while self.unread.is_empty() && self.unread.end < count {
+            let start = self.unread.end;
+            let end = (start + 1..count).find(|&it| run.line(it).subkey.is_none()).unwrap_or(count);
+            let has_news = (start..end).any(|it| run.line(it).newest > self.since);
+            self.unread = if has_news { start..end } else { end..end };
+        }
+        self.unread.next()
     }
 
     fn read(&mut self, index: usize) -> io::Result<&[u8]> {
@@ -259,7 +273,7 @@ impl Sequential {
 
 impl Blocks for Sequential {
     fn decode_next(&mut self, block: &mut DataBlock) -> Result<bool, BadBlock> {
-        let Some(index) = self.unread.next() else { return Ok(false) };
+        let Some(index) = self.next_block() else { return Ok(false) };
         let decoded = self.read(index).and_then(|bytes| block.decode(bytes).map_err(invalid));
         decoded.map(|()| true).map_err(|error| self.run.fail(error))
     }

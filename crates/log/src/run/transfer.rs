@@ -39,7 +39,7 @@ impl Outgoing {
         whole_bytes: u64,
     ) -> Self {
         let stored =
-            stack.runs().iter().map(|run| Box::new(Sequential::new(run)) as Box<dyn Blocks>);
+            stack.runs().iter().map(|run| Box::new(Sequential::new(run, 0)) as Box<dyn Blocks>);
         let merge = Merge::of([Box::new(Unwritten(top)) as _].into_iter().chain(stored), 0);
         let merged = MergedRun::of(merge, footer, &[]);
         Self { merged, footer, whole_bytes, has_entries: true }

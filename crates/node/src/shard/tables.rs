@@ -19,6 +19,9 @@ pub(super) struct Tables<T> {
     frozen: FrozenList,
     /// A panic or a bad block may have left `current` half changed (rule I7).
     pub has_failed: bool,
+    /// It failed by a bad block that no change needed. So it still follows the log, and can give other
+    /// copies what they lack, unless that is in the block (rule D4).
+    is_salvageable: bool,
     /// What the shard has yet to tell the node.
     pub unreported: Option<TableCondition>,
 }
@@ -52,6 +55,13 @@ enum Access {
 }
 
 impl<T: Table> Task<T> {
+    fn is_needed_for_salvage(&self) -> bool {
+        matches!(
+            self,
+            Self::Apply(_) | Self::DiscardStaged | Self::Freeze { purpose: Purpose::Copy(_), .. }
+        )
+    }
+
     fn access(&self) -> Access {
         match self {
             Self::ReadChunk(_) | Self::Spool(_) | Self::Release(_) | Self::DropSuccessor => {
@@ -78,6 +88,7 @@ impl<T: Table> Tables<T> {
             successor: None,
             frozen: FrozenList::default(),
             has_failed: false,
+            is_salvageable: false,
             unreported: None,
         })
     }
@@ -85,7 +96,12 @@ impl<T: Table> Tables<T> {
     #[cold]
     pub fn fail(&mut self) {
         (self.has_failed, self.unreported) = (true, Some(TableCondition::Failed));
+        self.is_salvageable = false;
         _ = contain(|| self.successor = None);
+    }
+
+    fn follows_log(&self) -> bool {
+        !self.has_failed || self.is_salvageable
     }
 
     /// A change is half staged. What is applied is whole, so the copy need not fail: if it did, the
@@ -152,7 +168,9 @@ impl<T: Table> Tables<T> {
         let has_failed = has_bad_block(self.reads())
             || has_bad_block(self.successor.as_mut().and_then(|it| it.0.reads()));
         if has_failed {
+            let follows_log = self.follows_log();
             self.fail();
+            self.is_salvageable = follows_log;
         }
         has_failed
     }
@@ -185,14 +203,24 @@ impl<T: Table> Tables<T> {
             Task::TakeStack(_) => Effect::TookStack,
             _ => Effect::None,
         };
-        let access = task.access();
+        let (access, adds_changes) =
+            (task.access(), matches!(task, Task::Apply(_) | Task::Install(_)));
         if self.has_failed && matches!(access, Access::Reads | Access::Changes) {
-            return Ok(effect);
+            if !(self.is_salvageable && task.is_needed_for_salvage()) {
+                return Ok(effect);
+            }
+            self.current.reads().map(std::mem::take);
         }
         match contain(|| self.perform(task, bytes, mark, spools, &mut effect)) {
             Ok(result) => result?,
             Err(Panicked) if matches!(access, Access::None | Access::Reads) => {}
             Err(Panicked) => self.fail(),
+        }
+        if adds_changes
+            && self.follows_log()
+            && self.current.reads().is_some_and(|it| it.has_failed())
+        {
+            self.fail();
         }
         Ok(effect)
     }

@@ -34,8 +34,8 @@ impl RebuildBackOff {
 }
 
 impl<S: State> Replicator<S> {
-    /// The state no longer follows from the log. It must ignore changes and give no snapshot, until a
-    /// whole snapshot [replaces](State::replace) it. Call this again if that fails too.
+    /// The state cannot serve until a whole snapshot [replaces](State::replace) it. Unless it still
+    /// follows the log, it must give no snapshot. Call this again if the replacement fails too.
     pub fn handle_state_failed(&mut self, partition: PartitionId) {
         let copy = &mut self.copies[usize::from(partition)];
         copy.stored.state_failed = true;

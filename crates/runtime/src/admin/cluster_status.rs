@@ -162,11 +162,17 @@ impl ClusterStatus {
                     failed_copies.len()
                 ));
             }
-            // A copy that is behind can get no snapshot from it, so no other restart need help.
+            // A copy that is behind may get no snapshot from it, so no other restart need help.
             let is_active = |it| self.map.partition(it).is_some_and(|it| it.active() == Some(*id));
             if let Some(stopped) = failed_copies.iter().find(|&&it| is_active(it)) {
+                let remedy = match counters.damaged_runs {
+                    0 => format!("restart node {id}"),
+                    _ => format!(
+                        "no other copy has what is in a bad block of its disk: stop node {id}, and `braidstream force-election` lists what would be lost without it, or restore a backup"
+                    ),
+                };
                 self.problems.push(format!(
-                    "partition {stopped} serves nothing, since its active has failed; if that lasts, restart node {id}"
+                    "partition {stopped} serves nothing, since its active has failed; if that lasts, {remedy}"
                 ));
             }
             if let panics @ 1.. = counters.panics {
