@@ -23,6 +23,8 @@ use crate::table::{MAX_ROW_BYTES, Row};
 
 /// Walking past this many takes about as long as finding a row by its rank.
 const MAX_WALKED_TOMBSTONES: usize = 256;
+/// A walk that starts with this many is likely at the end of a queue.
+const FIRST_WALKED_TOMBSTONES: usize = 4;
 /// A row that is further from where the last search ended is found sooner by another search.
 const MAX_ROWS_FROM_HINT: usize = 128;
 
@@ -131,11 +133,7 @@ impl<'a> Collection<'a> {
 
     /// How many rows are before this subkey, which need not exist. It takes logarithmic time.
     pub fn rank(self, subkey: &[u8]) -> usize {
-        self.ranks_on_disk().and_then(|on_disk| self.rank_over(&on_disk, subkey)).unwrap_or(0)
-    }
-
-    fn ranks_on_disk(self) -> Option<Option<StoredRanks<'a>>> {
-        self.on_disk.map_or(Some(None), |rows| rows.ranks().map(Some))
+        self.rank_over(&self.on_disk.map(StoredRows::ranks), subkey).unwrap_or(0)
     }
 
     /// `None` if a block is not at hand.
@@ -151,14 +149,22 @@ impl<'a> Collection<'a> {
 
     /// The row that has this many before it.
     pub fn at_rank(self, rank: usize) -> Option<Element<'a>> {
-        let on_disk = self.ranks_on_disk()?;
-        let Some(ranks) = &on_disk else { return self.bisect(&on_disk, rank) };
-        let hints = ranks.hints();
-        let near =
-            hints.iter().find_map(|hint| Some((self.near(&on_disk, hint, rank)?, Some(&hint[..]))));
-        let (element, hint) = near.or_else(|| Some((self.bisect(&on_disk, rank)?, None)))?;
-        ranks.add_hint(element.0, hint);
-        Some(element)
+        self.near_hints(rank).or_else(|| {
+            let on_disk = self.on_disk.map(StoredRows::ranks);
+            let element = self.bisect(&on_disk, rank)?;
+            on_disk.inspect(|ranks| ranks.add_hint(element.0, None));
+            Some(element)
+        })
+    }
+
+    /// The row with this rank, if it is close to where a search on disk has lately ended.
+    fn near_hints(self, rank: usize) -> Option<Element<'a>> {
+        let on_disk = self.on_disk.map(StoredRows::ranks);
+        let ranks = on_disk.as_ref()?;
+        ranks.hints().iter().find_map(|hint| {
+            self.near(&on_disk, hint, rank)
+                .inspect(|(subkey, _)| ranks.add_hint(subkey, Some(hint)))
+        })
     }
 
     /// The row with this rank, if a short walk from the subkey reaches it.
@@ -205,30 +211,44 @@ impl<'a> Collection<'a> {
     }
 
     /// A queue leaves any number of deleted rows before its first live one, until they are merged
-    /// away. So a walk that meets many searches for the next live row by its rank.
+    /// away. So a walk that meets many searches for the next live row by its rank. One that starts with
+    /// some first looks where the last such search ended.
     fn walk(
         self,
         direction: Direction,
         from: &[u8],
     ) -> impl Iterator<Item = Element<'a>> + use<'a> {
         let (mut rows, is_forward) =
-            (self.merged(direction, from), direction == Direction::Forward);
+            (Ok(self.merged(direction, from)), direction == Direction::Forward);
+        let mut is_first = true;
+        // After a search `rows` is only what it found, since most walks end there.
         std::iter::from_fn(move || {
-            let mut passed = &[][..];
-            for _ in 0..MAX_WALKED_TOMBSTONES {
-                let row = rows.next()?;
-                if let Some(value) = row.value {
-                    return Some((row.subkey, value));
-                }
-                passed = row.subkey;
+            if let Err(found) = rows {
+                rows = Ok(self
+                    .merged(direction, &[found, if is_forward { &[0][..] } else { &[] }].concat()));
             }
-            let next = self.at_rank(self.rank(passed).checked_sub((!is_forward).into())?);
-            // Ranks are wrong while a block is missing, and must not lead the walk in a circle.
-            let (subkey, value) =
-                next.filter(|it| it.0 != passed && (it.0 > passed) == is_forward)?;
-            rows = self.merged(direction, &[subkey, if is_forward { &[0] } else { &[] }].concat());
-            Some((subkey, value))
+            let is_first = std::mem::take(&mut is_first);
+            for (passed, Row { subkey, value, .. }) in (1..).zip(rows.as_mut().ok()?) {
+                if let Some(value) = value {
+                    return Some((subkey, value));
+                }
+                let rank = || self.rank(subkey).checked_sub((!is_forward).into());
+                let next = match passed {
+                    FIRST_WALKED_TOMBSTONES if is_first && self.on_disk.is_some() => {
+                        self.near_hints(rank()?)
+                    }
+                    MAX_WALKED_TOMBSTONES => Some(self.at_rank(rank()?)?),
+                    _ => None,
+                };
+                if let Some((found, _)) = next {
+                    rows = Err(found);
+                    // Ranks are wrong while a block is missing, and must not lead the walk in a circle.
+                    return next.filter(|_| found != subkey && (found > subkey) == is_forward);
+                }
+            }
+            None
         })
+        .fuse()
     }
 
     fn merged(self, direction: Direction, from: &[u8]) -> impl Iterator<Item = Row<'a>> + use<'a> {

@@ -39,7 +39,11 @@ impl<'a> StoredRows<'a> {
 
     pub fn get(self, subkey: &[u8]) -> Option<Row<'a>> {
         let (depth, entry) = self.disk.versions(self.key, Some(subkey)).next()?;
-        self.row_in(entry).filter(|_| self.depths().any(|it| it == depth))
+        let counts = match self.known_extents() {
+            Some(extents) => extents.iter().any(|it| it.depth == depth),
+            None => self.heads().any(|(it, _)| it == depth),
+        };
+        self.row_in(entry).filter(|_| counts)
     }
 
     /// Each run's rows, the newest run first, going away from the place just before this subkey.
@@ -48,32 +52,60 @@ impl<'a> StoredRows<'a> {
         direction: Direction,
         from: &[u8],
     ) -> impl Iterator<Item = impl Iterator<Item = Row<'a>> + use<'a>> {
-        self.runs().map(move |run| {
-            let (source, from) = ((&self.disk.reads, run), (self.key, Some(from)));
-            Cursor::new(source, direction, from, self.blocks(run))
-                .map_while(move |entry| self.row_in(entry))
+        let extents = self.extents();
+        (0..extents.len()).map(move |index| {
+            let (extent, from) = (&extents[index], (self.key, Some(from)));
+            Cursor::new(
+                (&self.disk.reads, self.run(extent)),
+                direction,
+                from,
+                extent.blocks.clone(),
+            )
+            .map_while(move |entry| self.row_in(entry))
         })
     }
 
-    /// `None` if a block is not at hand.
-    pub fn ranks(self) -> Option<StoredRanks<'a>> {
-        let runs =
-            Vec::from_iter(self.runs().map(|run| Some((run, self.net_rows_before(run, None)?))));
-        Some(StoredRanks { rows: self, runs: runs.into_iter().collect::<Option<_>>()? })
+    pub fn ranks(self) -> StoredRanks<'a> {
+        StoredRanks { rows: self, extents: self.extents() }
     }
 
-    /// The places in the stack of the runs that have its head, down to the one that starts it.
-    fn depths(self) -> impl Iterator<Item = usize> {
+    /// The places in the stack of the runs that have its head, down to the one that starts it. Each
+    /// comes with whether it is that one.
+    fn heads(self) -> impl Iterator<Item = (usize, bool)> {
         let (mut heads, mut has_started) = (self.disk.versions(self.key, None), false);
         std::iter::from_fn(move || {
             let (depth, head) = if has_started { None } else { heads.next() }?;
             has_started = RawRecord::from(head).row_edits()?.is_new();
-            Some(depth)
+            Some((depth, has_started))
         })
     }
 
-    fn runs(self) -> impl Iterator<Item = &'a Arc<Run>> {
-        self.depths().map(move |depth| &self.disk.stack.runs()[depth])
+    /// Newest first. They end early at a head that is not at hand.
+    fn extents(self) -> Extents {
+        self.known_extents().unwrap_or_else(|| {
+            let mut is_complete = false;
+            let extents = Extents::from_iter(self.heads().map_while(|(depth, is_start)| {
+                let run = &self.disk.stack.runs()[depth];
+                let rows_before = self.net_rows_before(run, None)?;
+                is_complete = is_start;
+                Some(Extent { depth, blocks: self.blocks(run), rows_before })
+            }));
+            if is_complete && self.key.len() <= MAX_HINT_BYTES {
+                let mut known = self.disk.hints.extents.borrow_mut();
+                known.truncate(MAX_HINTS - 1);
+                known.push_front((self.key.to_vec(), Arc::clone(&extents)));
+            }
+            extents
+        })
+    }
+
+    fn known_extents(self) -> Option<Extents> {
+        let known = self.disk.hints.extents.borrow();
+        known.iter().find(|(key, _)| key == self.key).map(|(_, extents)| Arc::clone(extents))
+    }
+
+    fn run(self, extent: &Extent) -> &'a Arc<Run> {
+        &self.disk.stack.runs()[extent.depth]
     }
 
     /// Those that may have its rows.
@@ -96,20 +128,30 @@ impl<'a> StoredRows<'a> {
     }
 }
 
+/// Where a collection is in one run.
+struct Extent {
+    /// The run's place in the stack.
+    depth: usize,
+    blocks: RangeInclusive<usize>,
+    /// The net number of other keys' rows before the collection's.
+    rows_before: i64,
+}
+
+type Extents = Arc<[Extent]>;
+
 /// Counts a collection's rows in the runs. Each method gives `None` if a block is not at hand.
 pub struct StoredRanks<'a> {
     rows: StoredRows<'a>,
-    /// Each with the net number of other keys' rows before the collection's.
-    runs: Vec<(&'a Arc<Run>, i64)>,
+    extents: Extents,
 }
 
 impl<'a> StoredRanks<'a> {
     /// How many live rows are before this subkey. It asks every run for its block, even if one lacks it.
     pub fn count_before(&self, subkey: &[u8]) -> Option<usize> {
         let mut sum = Some(0);
-        for (run, others) in &self.runs {
-            let all = self.rows.net_rows_before(run, Some(subkey));
-            sum = sum.zip(all).map(|(sum, all)| sum + all - others);
+        for extent in self.extents.iter() {
+            let all = self.rows.net_rows_before(self.rows.run(extent), Some(subkey));
+            sum = sum.zip(all).map(|(sum, all)| sum + all - extent.rows_before);
         }
         usize::try_from(sum?).ok()
     }
@@ -123,8 +165,9 @@ impl<'a> StoredRanks<'a> {
             _ => Some(key <= own),
         };
         let mut blocks = Vec::new();
-        for &(run, _) in self.runs.iter().rev() {
-            let index = last_that(self.rows.blocks(run), |index| {
+        for extent in self.extents.iter().rev() {
+            let run = self.rows.run(extent);
+            let index = last_that(extent.blocks.clone(), |index| {
                 let line = run.line(index);
                 is_before(line.key, line.subkey)
             });
@@ -141,12 +184,12 @@ impl<'a> StoredRanks<'a> {
 
     /// Where the last few searches of this collection ended, the latest first.
     pub fn hints(&self) -> Vec<Vec<u8>> {
-        let hints = self.rows.disk.hints.0.borrow();
+        let hints = self.rows.disk.hints.places.borrow();
         hints.iter().filter(|[key, _]| key == self.rows.key).map(|[_, it]| it.clone()).collect()
     }
 
     pub fn add_hint(&self, subkey: &[u8], replaced: Option<&[u8]>) {
-        let (mut hints, own) = (self.rows.disk.hints.0.borrow_mut(), self.rows.key);
+        let (mut hints, own) = (self.rows.disk.hints.places.borrow_mut(), self.rows.key);
         if own.len() + subkey.len() <= MAX_HINT_BYTES {
             hints.retain(|[key, it]| key != own || Some(&it[..]) != replaced);
             hints.truncate(MAX_HINTS - 1);
@@ -155,9 +198,13 @@ impl<'a> StoredRanks<'a> {
     }
 }
 
-/// Keys and subkeys. A queue is searched for its ends again and again, and they move little.
+/// What the last few searches of a stack found, the latest first.
 #[derive(Default)]
-pub(super) struct Hints(RefCell<VecDeque<[Vec<u8>; 2]>>);
+pub(super) struct Hints {
+    /// Keys and subkeys. A queue is searched for its ends again and again, and they move little.
+    places: RefCell<VecDeque<[Vec<u8>; 2]>>,
+    extents: RefCell<VecDeque<(Vec<u8>, Extents)>>,
+}
 
 /// A binary search, which takes the first index to hold.
 fn last_that(
