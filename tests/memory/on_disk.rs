@@ -1,9 +1,11 @@
 //! Data of several times the memory limit (rules D2 and D4).
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use braidstream_chaos::lab::Knob;
 use braidstream_config::ByteSize;
-use braidstream_rig::{Rig, show, within};
+use braidstream_rig::{Rig, assert_ok, show, within};
 use braidstream_seats::resp::Value;
 
 use crate::limits::{MIB, TIMEOUT, limited, usage};
@@ -183,34 +185,95 @@ fn spoil(rig: &Rig, node: u32, seat: u64) {
     assert!(spoilt > 0);
 }
 
-/// Leaves node 0 running alone, with a bad block. Node 2 lacks only the key `last`.
-fn with_a_bad_block_in_the_only_current_copy() -> Rig {
+/// Node 0 has a bad block with seat 0 in it, node 1 is empty, and node 2 lacks the `later` writes.
+fn with_a_bad_block_in_the_only_current_copy(earlier: fn(&Rig), later: fn(&Rig)) -> Rig {
     let mut rig = limited(3, 1, LIMIT).open();
     rig.edit_configs(|config| config.data_limit = None);
     rig.start_all();
-    write_each(&rig, SEATS / 4, |seat| Request::set(&format!("seat:{seat}"), &buyer(seat)));
-    rig.settle();
+    earlier(&rig);
+    rig.verify();
     rig.cluster.kill(2).unwrap();
     rig.disconnect();
-    assert_eq!(show(&rig.ask_until_served(&["SET", "last", "ada"])), "OK");
+    rig.ask_until_served(&["GET", "note"]);
+    later(&rig);
+    let is_written = || rig.node_status(0).usage.runs > 0;
+    within(TIMEOUT, "seat 0 is on disk", is_written);
     [0, 1].into_iter().for_each(|node| rig.cluster.kill(node).unwrap());
     rig.disconnect();
     spoil(&rig, 0, 0);
+    std::fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
     rig.cluster.start(0).unwrap();
     rig.wait_for_log(0, "the data folder is damaged");
+    [1, 2].into_iter().for_each(|node| rig.cluster.start(node).unwrap());
     rig
+}
+
+fn write_note(rig: &Rig) {
+    assert_ok(rig.ask_until_served(&["SET", "note", "ada"]));
+}
+
+/// Enough for a checkpoint to follow.
+fn write_seats(rig: &Rig) {
+    for seat in 0..40 {
+        assert_ok(rig.ask_until_served(&[
+            "SET",
+            &format!("seat:{seat}"),
+            &buyer(seat).repeat(250),
+        ]));
+    }
 }
 
 #[test]
 fn the_only_current_copy_passes_on_what_is_not_in_its_bad_block() {
-    let mut rig = with_a_bad_block_in_the_only_current_copy();
-    std::fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
-    rig.start_all();
-    assert_eq!(
-        ["seat:0", "last"].map(|key| show(&rig.ask_until_served(&["GET", key]))),
-        [buyer(0), "ada".into()]
-    );
+    let mut rig = with_a_bad_block_in_the_only_current_copy(write_seats, write_note);
+    rig.settle();
+    let read = |key| show(&rig.ask_until_served(&["GET", key]));
+    assert!(read("seat:0") == buyer(0).repeat(250) && read("note") == "ada");
     rig.verify();
+}
+
+#[test]
+fn status_says_what_to_do_if_only_a_bad_block_has_a_write() {
+    let mut rig = with_a_bad_block_in_the_only_current_copy(write_note, write_seats);
+    rig.wait_until(|it| {
+        it.problems.concat().contains("stop node 0, and `braidstream force-election`")
+    });
+    rig.wait_until(|it| {
+        it.nodes.iter().filter(|node| node.incarnation > 0 && node.raft_leader.is_some()).count()
+            == 3
+    });
+    rig.cluster.kill(0).unwrap();
+    let force = || rig.command_to(2, "force-election --accept-data-loss").output().unwrap();
+    within(TIMEOUT, "the partition goes on from node 2", || {
+        force();
+        rig.try_say("GET note").is_some_and(|reply| reply == "ada")
+    });
+    rig.start_all();
+    assert_eq!(rig.ask_until_served(&["EXISTS", "seat:0"]), Value::Integer(0));
+    rig.verify();
+}
+
+#[test]
+fn a_refill_waits_for_a_slow_disk_and_does_not_pile_up_in_memory() {
+    let mut rig = limited(3, 64, 4 * LIMIT).shim().open();
+    rig.edit_configs(|config| config.data_limit = None);
+    rig.start_all();
+    let chart = "v".repeat(MIB as usize / 4);
+    write_each(&rig, 4 * 224, |it| Request::set(&rig.key(it as u16 % 64, it), &chart));
+    rig.cluster.kill(2).unwrap();
+    std::fs::remove_dir_all(rig.cluster.data_dir(2)).unwrap();
+    rig.turn(2, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
+    let sent =
+        |rig: &Rig| (0..2).map(|it| rig.node_status(it).counters.catch_up_bytes_sent).sum::<u64>();
+    let (before, mut taken) = (sent(&rig), 0);
+    rig.cluster.start(2).unwrap();
+    within(TIMEOUT, "the refill stands still", || {
+        std::thread::sleep(Duration::from_millis(500));
+        std::mem::replace(&mut taken, sent(&rig) - before) == taken && taken > 64 * MIB
+    });
+    assert!(taken < 160 * MIB, "it has taken {} MiB, and written none", taken / MIB);
+    rig.turn(2, Knob::CheckpointWriteMillis, 0).unwrap();
+    rig.settle();
 }
 
 #[test]

@@ -58,6 +58,24 @@ fn check_block(run: &Run, index: usize, number: &mut u64, rows: &mut i64) {
 }
 
 #[test]
+fn a_merge_that_skips_old_blocks_gives_no_row_without_its_head() {
+    const SINCE: u64 = 5;
+    let is_new = |number: u64| number % 10_000 == 1_000;
+    let blocks = blocks(Footer { seqno: SINCE + 1, ..Footer::default() }, |run| {
+        for number in 0..ENTRIES {
+            let seqno = SINCE + u64::from(is_new(number));
+            with_entry(number, |entry| run.push(&Entry { seqno, ..entry }));
+        }
+    });
+    let mut merge = Merge::new(Stack::default().with_run(blocks).runs(), SINCE);
+    for number in (0..ENTRIES).filter(|&it| is_new(it)) {
+        with_entry(number, |new| assert_eq!(merge.peek().unwrap().unwrap().name(), new.name()));
+        merge.advance();
+    }
+    assert_eq!(merge.peek(), Ok(None));
+}
+
+#[test]
 fn the_footer_index_and_filter_lead_to_every_entry() {
     let footer =
         Footer { since: 9, seqno: 50_000, purged: 3, key_count: 5, seed: SEED, table_id: 4 };
