@@ -76,6 +76,11 @@ fn between<T>(
     set.between(edge(min, false), edge(max, true))
 }
 
+/// Takes a member out of the order alone.
+pub fn unindex(set: &mut CollectionMut, member: &[u8], score: f64) {
+    set.put(&subkey(ORDER_SPACE, &[&score_bytes(score), member]), None);
+}
+
 pub(super) fn edit(set: &mut CollectionMut, edit @ (member, score): Edit) -> bool {
     if let Some(old) = set.rows().element(member) {
         set.put(&subkey(ORDER_SPACE, &[old, member]), None);

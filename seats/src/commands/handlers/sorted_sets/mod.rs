@@ -232,16 +232,23 @@ fn pop(call: &mut Call, key: &[u8], (count, is_max): (usize, bool), shape: Shape
     let mut scores = Vec::new();
     let taken = all.slice(0..count, is_max).map(scored).inspect(|it| scores.push(it.1));
     let members = copied(reply.limits, taken.map(|(member, _)| member))?;
-    let pairs = members.args().iter().zip(scores);
+    let pairs = || members.args().iter().zip(scores.iter().copied());
     if shape == Shape::Bare {
-        for (member, score) in pairs {
+        for (member, score) in pairs() {
             reply.bulk(member)?;
             reply.score(Some(score));
         }
     } else {
-        reply.scored(pairs.len(), pairs, shape == Shape::Nested)?;
+        reply.scored(scores.len(), pairs(), shape == Shape::Nested)?;
     }
     let count = collections::remove(call, (key, SortedSet), members.args())?;
+    if count < scores.len() {
+        // Some members' blocks are missing, so this attempt will be dropped. A script's later pops
+        // must still move on, or each attempt would ask for only one block.
+        call.txn.edit_collection(key, SortedSet, |set| {
+            pairs().for_each(|(member, score)| sorted_set::unindex(set, member, score));
+        })?;
+    }
     notify_removal(call.txn, if is_max { Event::ZPopMax } else { Event::ZPopMin }, key, count);
     Ok(())
 }
