@@ -16,7 +16,7 @@ And a full disk stopped the node, which was bearable only while memory filled fi
 | **Six of one size at a time** | About 8 | About 3 | Kept. Six was not tuned. |
 | None during a peak, with one index over 64 young runs | About 5, plus that index | About 2 | Not built. It is a second index of up to 4 GB, and needs a notion of a quiet node. |
 
-- **Merges share the checkpoint thread**, in bounded steps. One owner of the manifest needs no locks, and the fake disk can cut the power between any two operations.
+- **Merges go in bounded steps**, so the fake disk can cut the power between any two operations. They shared the checkpoint thread [at first](#a-fill-of-30-gb).
 - **There are two lanes.** With one, a merge of 20 GB would let all other stacks deepen for minutes.
 - **Garbage is sampled.** A replica overwrites cold keys without reading them, so no table knows how much of its runs is dead. The index has each block's first key, and the newer filters say whether that is hidden.
   Merging whole at every doubling needs no estimate, but rewrites sold seats for nothing, and misses the deletion of a large hash.
@@ -39,6 +39,22 @@ All three were about a full disk, and the design on paper missed each.
 
    Punching holes in files would free each run by itself. It was not tried: not every file system can, and freeing blocks [stalls the log's syncs](store-io.md).
 3. **A round can be far larger than its log**, since a new expiry rewrites the whole value. A round now waits for running merges when space is short. No test aims at that.
+
+## A fill of 30 GB
+
+It did not end in 270 s, though a tenth took 10 s. We feared a wedge. The node's metrics showed that it was only slow: from the 40th second on, the log took exactly its slowest rate of 16 MiB/s, while merges wrote 32 MB/s.
+
+Rounds and merges drew on one allowance, which grew with the *compressed* log. That was enough when deltas were compressed too, and nothing else drew on it. Now each round took longer than the last, since
+what is logged during one round is the next one's work. The rule that should have hurried them compares the folder with the data, and a log of 3 GB hardly shows beside 10 GB. So the log was slowed for the sake of a round that was being held back.
+
+`931e248d` gives merges their own thread and allowance, and a round goes at the full pace once the log has grown by half since it began. Rounds then shrink at any size of data. We did not time these changes apart.
+
+| One run each | Data after 60 s | After 120 s | After 270 s | Longest log seen | Refused requests |
+|---|---|---|---|---|---|
+| `5e9e2ae4`, on an idle machine | 9.2 GB | 11.5 GB | Stopped at 202 s, with 18.2 GB | 3.7 GB, and full for 8 s | 3,840 |
+| `931e248d`, beside a second node's fill, on a host that withheld over a fifth of the CPU | 5.9 GB | 12.2 GB | 35.2 GB | 1.3 GB | None |
+
+Data is as the node counts it, with 50 bytes a key. The machines differed too much to compare the rates. The log's length and the refusals are the result.
 
 ## What a write costs the disk
 

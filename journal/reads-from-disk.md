@@ -65,7 +65,7 @@ Each of these others is one run too:
 - At 100,000 writes/s for 10 s, the p99 was 22.7 ms straight after the fill, and then 5.0 ms beside 10,000 cold reads a second. So the fill's aftermath outweighs the reads, and this does not show what they cost.
 - Refilling an empty node took 23 s by items (`dad1959`, 5,995 MiB of files), and 19 s by files (`2c11b37`, 4,859 MiB). In the second run a node reached 3,235 MiB, far past its bound of 1,843. A smaller run showed that to be the receiver.
   Chunks that waited for its disk were bounded for each partition, but not in sum. They now count in the node's backlog. With a limit of 128 MiB and 1.3 GB in 256 partitions, a test build on a busy machine then peaked at 540 MiB, against 1,159 and 1,142 before and a bound of 678.
-- **30 GB on one node was not reached.** The script was cut off after 190 s and after 270 s, with no output. A tenth of that took 10 s to fill. We have not found out whether it was slow or stuck.
+- **30 GB on one node was not reached.** The script was cut off after 190 s and after 270 s, with no output. A tenth of that took 10 s to fill. It was [slow, and is fixed](merges.md#a-fill-of-30-gb).
 
 ## What went wrong
 
@@ -77,8 +77,20 @@ Each of these others is one run too:
 - **One step of the search for overdue keys** read the newer version of every key in eight blocks. With large values that passed the budget for pinned blocks each time, and the partition stopped expiring.
 - **Writes that outran the checkpoints got `OOM`** after 750 ms, by a rule that was made for memory that nothing would free. They now wait.
 
+## A bad block in the only current copy
+
+A failed copy gave no snapshot, by a rule that was made for panics. So a partition waited for ever, though another copy lacked only one write, and the bad block held last year's sales.
+
+| Option | Verdict |
+|---|---|
+| Fetch that block's keys from a peer | It would also mend two copies with different bad blocks. But it needs a new message, and proof that the peer's versions are the right ones. Not built. |
+| Go on serving the other keys | Each command would need an answer for a key that cannot be read, and the copy could never be moved. Not built. |
+| **Fail, but go on applying changes and giving snapshots** | Kept. A read harms nothing in a table. The snapshot skips blocks with nothing new, and the handover and the rebuild are the usual ones. |
+
+A change that needed the bad block does harm the table, which then gives nothing. Blocks are skipped only between keys: a row without its head would be taken for part of the key before it.
+
 ## Limits
 
-- A bad block is found only when something reads it. If that is on the only copy that is up to date, the partition waits. Simulator seeds show it after faults of two disks.
+- A bad block is found only when something reads it. If no other copy has what is in it, or the others need a whole snapshot, the partition waits for an operator.
 - Each run costs a new key one probe of a filter. In one profile of the on-sale over 14 million sold seats, that was about 3% of the node's CPU.
 - Replicas still apply their changes. Folding them at a checkpoint was not tried.
