@@ -246,7 +246,7 @@ fn status_says_what_to_do_if_only_a_bad_block_has_a_write() {
     let force = || rig.command_to(2, "force-election --accept-data-loss").output().unwrap();
     within(TIMEOUT, "the partition goes on from node 2", || {
         force();
-        rig.try_say("GET note").is_some_and(|reply| reply == "ada")
+        (1..3).filter_map(|node| rig.ask(node, &["GET", "note"])).any(|reply| show(&reply) == "ada")
     });
     rig.start_all();
     assert_eq!(rig.ask_until_served(&["EXISTS", "seat:0"]), Value::Integer(0));

@@ -65,3 +65,17 @@ fn the_ends_of_a_drained_queue_are_found_without_reading_its_deleted_rows() {
         assert!(session.disk_reads < 80, "{pop} made {} reads", session.disk_reads);
     }
 }
+
+#[test]
+fn many_pops_in_one_request_find_their_missing_blocks_together() {
+    let (mut session, mut stack) = <(Session, Stack)>::default();
+    let fans = (0..30_000).flat_map(|place| [place.to_string(), format!("fan{place}")]);
+    session.send(["ZADD".into(), "line".into()].into_iter().chain(fans));
+    spill(&mut session, &mut stack);
+    session.table = Table::open(stack);
+    session.expect("MULTI => OK");
+    (0..100).for_each(|_| session.expect("ZPOPMIN line => QUEUED"));
+    assert!(session.say("EXEC").contains("fan99"));
+    assert!(session.dropped_attempts < 10, "{} attempts", session.dropped_attempts);
+    session.expect("ZCARD line => 29900\nZRANK line fan100 => 0");
+}

@@ -23,6 +23,8 @@ pub struct Session {
     /// How many of the latest changes stay staged.
     pub in_flight: usize,
     pub disk_reads: usize,
+    /// How many evaluations have lacked a block.
+    pub dropped_attempts: usize,
     staged: VecDeque<(Seqno, Vec<u8>)>,
     pub last_program: Vec<u8>,
     scratch: Scratch,
@@ -79,6 +81,7 @@ impl Session {
             let mut txn = self.table.begin(self.now, &mut self.scratch);
             self.executor.execute(program, &mut txn, self.protocol, &mut Vec::new());
             let Some(lack) = self.table.reads()?.resume() else { return Some(pins) };
+            self.dropped_attempts += 1;
             for read in pins.extend(0, *lack) {
                 read.run();
                 self.disk_reads += 1;

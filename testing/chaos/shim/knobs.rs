@@ -34,7 +34,7 @@ pub enum Knob {
     LookupMillis,
     /// Syncs take this much longer.
     SyncMillis,
-    /// Each write of the checkpoint thread waits this long.
+    /// Each write to a checkpoint file waits this long.
     CheckpointWriteMillis,
     /// How far the wall clock is off even when it is right. No repair changes this or a later knob.
     OffsetMicros,

@@ -139,7 +139,7 @@ fn wait_for_throttle(bytes: usize) {
 fn wait_if_checkpointing() {
     let (started, delay) = (Instant::now(), || knob(Knob::CheckpointWriteMillis) as u128);
     let name = || std::fs::read("/proc/thread-self/comm").unwrap_or_default();
-    if delay() > 0 && name() == b"checkpoint\n" {
+    if delay() > 0 && matches!(&name()[..], b"checkpoint\n" | b"merge\n" | b"intake\n") {
         wait_while(|| started.elapsed().as_millis() < delay());
     }
 }
