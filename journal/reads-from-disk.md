@@ -89,6 +89,24 @@ A failed copy gave no snapshot, by a rule that was made for panics. So a partiti
 
 A change that needed the bad block does harm the table, which then gives nothing. Blocks are skipped only between keys: a row without its head would be taken for part of the key before it.
 
+Seed 19462 of that day showed a second cause, with five copies. An election came between a failure and its handover, and the failed copy won the tie as the last active. Three others needed snapshots, so it never had the majority
+that a handover needs, though a good copy was in step. A good copy now wins such a tie, and a failed active with no majority calls an election once one is in step.
+
+## Scripts that pop
+
+A script of 500 `ZPOPMIN` on a cold set timed out. We took it for slow searches, and mended those first. Each pop passed up to 256 tombstones, and looked the collection's head up in every run several times.
+That cured `LPOP`, and did nothing for `ZPOPMIN`. A pop whose member's block was missing removed nothing, so the next popped the same member, and each attempt asked for one more block.
+
+These are only hints: ten scripts each, on 600,000 elements under a limit of 32 MiB, on a busy machine. The last column is of a slower test build.
+
+| 500 times | Before | With remembered heads and ends | And pops that move on |
+|---|---|---|---|
+| `LPOP` | Nine passed the time limit | All done, 13 to 589 ms | All done |
+| `ZPOPMIN` | All timed out after 1.5 s | The same | All done, 107 to 1,177 ms |
+| `SPOP` | All passed the time limit | The same | Still none done |
+
+Each `SPOP` bisects by rank through every run. Bounds from the indexes alone could spare most of its blocks. That was not tried. All in memory, these scripts took 26 to 81 ms there, and 4 of 30 passed the limit too.
+
 ## Limits
 
 - A bad block is found only when something reads it. If no other copy has what is in it, or the others need a whole snapshot, the partition waits for an operator.

@@ -96,6 +96,9 @@ pub struct Position {
     /// Its disk is known to have gone back to an older state, and it has not been proven since.
     #[serde(default)]
     pub gone_back: bool,
+    /// Its log counts as any other, but it could not serve.
+    #[serde(default)]
+    pub state_failed: bool,
 }
 
 impl Position {

@@ -204,6 +204,7 @@ impl<S: State> Copy<S> {
             proven: self.is_proven,
             damaged: self.stored.damaged,
             gone_back: self.stored.gone_back,
+            state_failed: self.stored.state_failed,
         }
     }
 

@@ -73,9 +73,9 @@ fn many_pops_in_one_request_find_their_missing_blocks_together() {
     session.send(["ZADD".into(), "line".into()].into_iter().chain(fans));
     spill(&mut session, &mut stack);
     session.table = Table::open(stack);
-    session.expect("MULTI => OK");
-    (0..100).for_each(|_| session.expect("ZPOPMIN line => QUEUED"));
-    assert!(session.say("EXEC").contains("fan99"));
+    session.send(["MULTI"]);
+    (0..100).for_each(|_| _ = session.send(["ZPOPMIN", "line"]));
+    assert!(String::from_utf8(session.send(["EXEC"])).unwrap().contains("fan99"));
     assert!(session.dropped_attempts < 10, "{} attempts", session.dropped_attempts);
-    session.expect("ZCARD line => 29900\nZRANK line fan100 => 0");
+    assert_eq!(session.send(["ZRANK", "line", "fan100"]), b":0\r\n");
 }

@@ -18,7 +18,14 @@ pub fn advance(process: &Process) {
                 let (branch_epoch, proven) = (process.disk.branch(id), process.is_proven(id));
                 Report::Position(
                     epoch,
-                    Position { branch_epoch, seqno: 1, proven, damaged: false, gone_back: false },
+                    Position {
+                        branch_epoch,
+                        seqno: 1,
+                        proven,
+                        damaged: false,
+                        gone_back: false,
+                        state_failed: false,
+                    },
                 )
             }
             Some(active) if active == process.node => {

@@ -95,6 +95,7 @@ impl Reconciler<'_> {
         let best = votes.answers.iter().rev().max_by_key(|&&(node, position)| {
             (
                 position.rank(),
+                !position.state_failed,
                 !position.damaged,
                 position.proven,
                 follows_a_cut && view.reaches_majority(partition, node),

@@ -31,15 +31,18 @@ impl Reconciler<'_> {
         // Once an epoch is marked, an election takes every empty copy for one that has lost its data.
         let awaits_copies =
             partition.is_new() && !assignment.copies.iter().all(|it| in_step.contains(it));
+        let has_failed = view.progress(id, partition).is_some_and(|progress| progress.state_failed);
+        let others = || nodes_where(&partition.all_copies(), |it| it != active);
         if !view.progress(id, partition).is_some_and(|progress| progress.established) {
-            Decision::Idle
+            // A handover needs a majority in step, and a failed active may have no snapshots to give.
+            match has_failed && self.successor_among(&others(), &in_step).is_some() {
+                true => self.replace_active(),
+                false => Decision::Idle,
+            }
         } else if partition.established < assignment.epoch && !awaits_copies {
             Decision::Batched(Step::MarkEstablished)
-        } else if view.progress(id, partition).is_some_and(|progress| progress.state_failed) {
-            self.hand_over_within(
-                &nodes_where(&partition.all_copies(), |it| it != active),
-                &in_step,
-            )
+        } else if has_failed {
+            self.hand_over_within(&others(), &in_step)
         } else if !view.is_up(active) {
             self.hand_over_within(&partition.all_copies(), &in_step)
         } else if let Some(decision) = self.step_down(active, &in_step) {

@@ -1,6 +1,8 @@
 //! When an election is decided, for whom, and when it waits.
 
-use braidstream_cluster::{LEASE, Lineage, LineageId, Rebalance, Settings, WaitReason};
+use braidstream_cluster::{
+    Command, LEASE, Lineage, LineageId, PartitionStep, Rebalance, Settings, Step, WaitReason,
+};
 use braidstream_replication::NodeId;
 
 use crate::model::{LEADER, World, info};
@@ -491,4 +493,19 @@ fn a_recovery_waits_for_a_lease_if_it_leaves_members_out() {
         world.run_until(2 * LEASE, World::all_serve)
     };
     assert!(wait(5) > LEASE && wait(10) < 500);
+}
+
+#[test]
+fn a_failed_active_that_has_no_majority_in_step_gives_way_to_a_good_copy() {
+    let mut world = World::with_five_copies(5, 1);
+    let active = world.partition(0).active().unwrap();
+    let good = (active + 1) % 5;
+    world.stalled.extend((0..5).filter(|node| ![active, good].contains(node)));
+    world.run(500);
+    let epoch = world.partition(0).assignment.epoch;
+    world.apply(Command::Steps(vec![PartitionStep { partition: 0, epoch, step: Step::Raise }]));
+    world.run(500);
+    assert!(world.partition(0).active() == Some(active) && !world.serves(0));
+    world.node(active).disk.get_mut(&0).unwrap().state_failed = true;
+    world.run_until(3_000, |world| world.partition(0).active() == Some(good));
 }

@@ -17,6 +17,7 @@ pub struct Copy {
     pub log: Log,
     pub proven: bool,
     pub damaged: bool,
+    pub state_failed: bool,
 }
 
 #[derive(Default)]
@@ -56,6 +57,7 @@ impl Copy {
             proven: self.proven,
             damaged: self.damaged,
             gone_back: false,
+            state_failed: self.state_failed,
         }
     }
 

@@ -1,7 +1,7 @@
 //! One tick of the model.
 
 use braidstream_cluster::{Command, Delays, Reporter, Vitals};
-use braidstream_replication::{Assignment, NodeId, PartitionId, Report};
+use braidstream_replication::{Assignment, NodeId, PartitionId, Progress, Report};
 use rand::RngExt;
 
 use super::{LEADER, TICK, World};
@@ -138,7 +138,8 @@ impl World {
                 }
             }
         }
-        let progress = term.advance(assignment, log.len());
+        let state_failed = self.node(node).disk[&id].state_failed;
+        let progress = Progress { state_failed, ..term.advance(assignment, log.len()) };
         self.check(id, &log, term.committed, assignment.epoch);
 
         let process = self.node(node).process.as_mut().unwrap();
