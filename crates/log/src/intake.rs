@@ -140,11 +140,12 @@ pub(crate) fn open_receipt(files: &Arc<Files>, receipt: &[u8]) -> io::Result<Sta
     Ok(Stack { runs: [run].into(), whole_bytes })
 }
 
-/// Checks and writes the chunks. Its failures stop the log too.
+/// Checks and writes the chunks. Its failures stop the log too. Clones share the work.
+#[derive(Clone)]
 pub struct Intake {
     pub(crate) shared: Arc<Shared>,
-    /// They take turns.
-    files: VecDeque<ArrivingFile>,
+    /// Those that no step is working on. They take turns.
+    files: Arc<Mutex<VecDeque<Box<ArrivingFile>>>>,
 }
 
 struct ArrivingFile {
@@ -158,7 +159,7 @@ struct ArrivingFile {
 
 impl Intake {
     pub(crate) fn new(shared: &Arc<Shared>) -> Self {
-        Self { shared: Arc::clone(shared), files: VecDeque::new() }
+        Self { shared: Arc::clone(shared), files: Arc::default() }
     }
 
     /// Deals with one chunk. Returns `false` if there is none, or the disk has no room for it.
@@ -169,34 +170,37 @@ impl Intake {
 
     /// Whether any run is arriving, or has left a file to remove.
     pub fn is_busy(&self) -> bool {
-        !self.files.is_empty() || !self.shared.state.lock().begun_transfers.is_empty()
+        !self.files.lock().is_empty() || !self.shared.state.lock().begun_transfers.is_empty()
     }
 
     fn try_step(&mut self, shared: &Shared) -> io::Result<bool> {
         let mut state = shared.state.lock();
-        state.arriving_bytes = self.files.iter().map(|file| file.writer.written_bytes()).sum();
         state.has_chunks = false;
         let (begun, owed) =
             (std::mem::take(&mut state.begun_transfers), state.owed_to_merges.unwrap_or(0));
         drop(state);
-        self.files.extend(begun.into_iter().map(|it| ArrivingFile::new(&shared.files, it)));
-        for _ in 0..self.files.len() {
-            let mut file = self.files.pop_front().expect("they were counted");
-            let Some(transfer) = file.transfer.upgrade() else {
-                file.writer.abandon()?;
-                continue;
-            };
-            let file = self.files.push_back_mut(file);
-            let Some(bytes) = transfer.progress.lock().chunks.front().map(|it| it.bytes.len())
-            else {
-                continue;
-            };
-            let needed = owed + (bytes + file.writer.unwritten_bytes()) as u64;
-            if shared.measure_space()?.lets_log_grow(needed, &shared.files.options) {
-                return file.take_next(shared, &transfer).map(|()| true);
-            }
+        let mut files = self.files.lock();
+        files.extend(begun.into_iter().map(|it| Box::new(ArrivingFile::new(&shared.files, it))));
+        // Removing a file may make the room that the others wait for.
+        let dropped = files.iter().position(|file| file.transfer.strong_count() == 0);
+        let due = dropped.or_else(|| files.iter().position(|file| file.has_work()));
+        let Some(mut file) = due.and_then(|index| files.remove(index)) else { return Ok(false) };
+        drop(files);
+        let written = file.writer.written_bytes();
+        let Some(transfer) = file.transfer.upgrade() else {
+            shared.state.lock().arriving_bytes -= written;
+            return file.writer.abandon().map(|()| true);
+        };
+        let bytes = transfer.progress.lock().chunks[0].bytes.len();
+        let needed = owed + (bytes + file.writer.unwritten_bytes()) as u64;
+        let has_room = shared.measure_space()?.lets_log_grow(needed, &shared.files.options);
+        if has_room {
+            file.take_next(shared, &transfer)?;
+            let arriving_bytes = &mut shared.state.lock().arriving_bytes;
+            *arriving_bytes = *arriving_bytes - written + file.writer.written_bytes();
         }
-        Ok(false)
+        self.files.lock().push_back(file);
+        Ok(has_room)
     }
 }
 
@@ -204,6 +208,11 @@ impl ArrivingFile {
     fn new(files: &Arc<Files>, transfer: Weak<Transfer>) -> Self {
         let writer = ImageWriter::new(files);
         Self { transfer, layer: writer.end(), writer, assembler: None, has_ended: false }
+    }
+
+    /// Whether it has a chunk to write, or is to be dropped.
+    fn has_work(&self) -> bool {
+        self.transfer.upgrade().is_none_or(|it| !it.progress.lock().chunks.is_empty())
     }
 
     fn take_next(&mut self, shared: &Shared, transfer: &Transfer) -> io::Result<()> {

@@ -14,6 +14,8 @@ use crate::pacer::{
 use crate::store::{Shared, State};
 use crate::{Cause, Checkpointer, Damage, Error, FileName, Intake, Log, Stats, SyncMark};
 
+/// Each waits for the disk about half the time, and several peers send at once.
+const INTAKE_THREADS: usize = 4;
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
 const IDLE_WAIT: Duration = Duration::from_millis(200);
 const PACING_WAIT: Duration = Duration::from_millis(2);
@@ -57,8 +59,9 @@ impl Threads {
         let mut threads = Self { shared: Arc::clone(&log.shared), handles: Vec::new() };
         let notify: Notify = Arc::new(notify);
         threads.start("log", Arc::clone(&notify), |notify| run_log(log, notify))?;
-        let intake = checkpointer.intake();
-        threads.start("intake", Arc::clone(&notify), |notify| run_intake(intake, notify))?;
+        for intake in std::iter::repeat_n(checkpointer.intake(), INTAKE_THREADS) {
+            threads.start("intake", Arc::clone(&notify), |notify| run_intake(intake, notify))?;
+        }
         let merger = checkpointer.merger.take().expect("only the threads take it");
         threads.start("merge", Arc::clone(&notify), |notify| run_merger(merger, notify))?;
         threads.start("checkpoint", notify, |notify| run_checkpointer(checkpointer, notify))?;
@@ -82,7 +85,7 @@ impl Drop for Threads {
         self.shared.state.lock().stopping = true;
         self.shared.log_has_work.notify_one();
         self.shared.checkpointer_has_work.notify_one();
-        self.shared.wake_intake();
+        self.shared.intake_has_work.notify_all();
         self.shared.wake_merger();
         for handle in self.handles.drain(..) {
             // The panic hook has already reported a thread that panicked.
@@ -251,7 +254,7 @@ fn run_intake(mut intake: Intake, notify: &Notify) -> Result<(), Error> {
         if intake.step()? {
             notify(Event::ImageWanted);
         } else {
-            let is_idle = |state: &mut State| !state.has_chunks;
+            let is_idle = |state: &mut State| !state.has_chunks && !state.stopping;
             shared.intake_has_work.wait_while_for(&mut shared.state.lock(), is_idle, IDLE_WAIT);
         }
     }
