@@ -64,7 +64,10 @@ fn a_merge_that_skips_old_blocks_gives_no_row_without_its_head() {
     let blocks = blocks(Footer { seqno: SINCE + 1, ..Footer::default() }, |run| {
         for number in 0..ENTRIES {
             let seqno = SINCE + u64::from(is_new(number));
-            with_entry(number, |entry| run.push(&Entry { seqno, ..entry }));
+            with_entry(number, |entry| match number % 10_000 {
+                0 => run.push(&Entry { seqno, kind: 3, value: &[1, 1, 0], ..entry }),
+                _ => run.push(&Entry { seqno, ..entry }),
+            });
         }
     });
     let mut merge = Merge::new(Stack::default().with_run(blocks).runs(), SINCE);
