@@ -45,4 +45,13 @@ These are only hints: one run each, on four shared cores, and the new build had 
 | 0.5.0 | 6.9 | 2 | 340 |
 | `d6d54c13` | 5.8 | 1 | 246 |
 
-The aim of refilling four times as fast is not shown, and nothing was tuned. A snapshot still has only about 512 KiB in flight, which is the first thing to try.
+`scripts/on-disk --rate 100000 --duration 15 --refill` refills one of three nodes, with 28 million seats in 1,024 partitions. These are single runs on an idle 32-core AMD EPYC, whose one disk took 1.9 GB/s from `dd`.
+The load ended about 14 s into each refill. The p99 is that of the median second.
+
+| | Healthy after, s | p99 before, ms | During it | In its worst second |
+|---|---|---|---|---|
+| 0.5.0, all in memory | 26.4 | 3.5 | 5.2 | 6.0 |
+| One thread writes the arriving runs (`2c11b37`, an earlier run with no load) | 19 | | | |
+| **Four threads do** | 12.0 | 6.5 | 7.2 | 8.1 |
+
+**The aim of four times as fast is missed.** The four threads were each a quarter busy, and each link carried about 240 MB/s. That is what 512 KiB in flight give if credit returns in 2 ms, so the window is the next suspect.
