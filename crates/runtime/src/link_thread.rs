@@ -23,7 +23,7 @@ use crate::gauges::RecentDelays;
 use crate::pace::Pace;
 use crate::port::{ClientPort, Traffic, deliver};
 use crate::table_threads::ShardQueue;
-use crate::timing::{Timing, read_clocks};
+use crate::timing::{Timing, distance_to_most, read_clocks};
 
 type Work<T> = Box<dyn FnOnce(&mut Node<T>, &Wiring<T>) + Send>;
 
@@ -62,6 +62,8 @@ pub struct Wiring<T: Table> {
     pace: Pace,
     /// The node's, after its last step.
     confirmation_time: Duration,
+    /// The round trip within which most members are.
+    distance: Duration,
     /// `None` until the node has registered.
     clock_store: Option<ClockStore>,
     record: Arc<DiskRecord>,
@@ -95,6 +97,7 @@ impl<T: Table> Wiring<T> {
             timing,
             pace: Pace::new(),
             confirmation_time: Duration::ZERO,
+            distance: Duration::ZERO,
             clock_store: None,
             record,
             inputs,
@@ -163,7 +166,7 @@ impl<T: Table> Wiring<T> {
         let now = self.timing.millis(Instant::now());
         node.step(now, self)?;
         self.confirmation_time = node.confirmation_time();
-        self.timing.set_confirmation_time(self.confirmation_time);
+        self.timing.set_confirmation_time(self.confirmation_time, self.distance);
         self.shards.iter().for_each(|shard| shard.replace_stuck_leader());
         self.event_log.summarise(now);
         self.event_log.watch_clock(now, || node.clock_status(read_clocks()).problem);
@@ -228,6 +231,7 @@ impl<T: Table> Host<T> for Wiring<T> {
         vitals.delays.client_sent_bytes = self.traffic.sent_bytes - before.sent_bytes;
         vitals.delays.client_received_bytes = self.traffic.received_bytes - before.received_bytes;
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
+        self.distance = distance_to_most(&vitals.delays.distances_ms);
         self.timing.set_period(self.pace.review(vitals.delays.requests, self.confirmation_time));
         self.control.set_vitals(vitals);
     }

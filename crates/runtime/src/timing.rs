@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use braidstream_node::{Clocks, KernelClocks};
-use braidstream_replication::Millis;
+use braidstream_replication::{Millis, NodeId};
 use nix::time::ClockId;
 
 pub fn read_clocks() -> Clocks {
@@ -30,6 +30,16 @@ pub struct Timing {
 const SENDS_PER_CONFIRMATION: u32 = 8;
 /// Past this, a longer period saves little more.
 const MAX_SEND_PERIOD: Duration = Duration::from_millis(2);
+/// Distance past this is between regions. It says nothing of the load, and every send that is held
+/// back for it would add to a wait that is long already.
+const MAX_COUNTED_DISTANCE: Duration = Duration::from_millis(2);
+
+/// Given the round trips to its peers, that within which a node has most members, counting itself.
+pub fn distance_to_most(distances_ms: &[(NodeId, Millis)]) -> Duration {
+    let mut distances = Vec::from_iter(distances_ms.iter().map(|it| it.1).chain([0]));
+    distances.sort_unstable();
+    Duration::from_millis(distances[distances.len() / 2])
+}
 
 impl Timing {
     pub fn new() -> Self {
@@ -81,8 +91,28 @@ impl Timing {
 
     /// A fraction of the time that replies wait for the other copies. So it follows the network and
     /// the load, and never delays a client that waits for each reply.
-    pub fn set_confirmation_time(&self, time: Duration) {
+    pub fn set_confirmation_time(&self, time: Duration, distance: Duration) {
+        let time = time.min(time.saturating_sub(distance) + MAX_COUNTED_DISTANCE);
         let period = (time / SENDS_PER_CONFIRMATION).min(MAX_SEND_PERIOD);
         self.send_period_nanos.store(period.as_nanos() as u64, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sends_are_held_back_for_load_but_hardly_for_distance() {
+        let period_micros = |wait_ms, distances: [Millis; 2]| {
+            let (timing, distances) = (Timing::new(), distances.map(|it| (0, it)));
+            timing.set_confirmation_time(
+                Duration::from_millis(wait_ms),
+                distance_to_most(&distances),
+            );
+            timing.send_period().as_micros()
+        };
+        assert_eq!([period_micros(12, [0, 55]), period_micros(12, [2, 2])], [1_500; 2]);
+        assert_eq!([period_micros(12, [12, 55]), period_micros(18, [55, 12])], [250, 1_000]);
     }
 }
