@@ -54,9 +54,20 @@ a late answer to one pre-vote counts for the next, and an election's time double
 The simulator's median is 27 ms, with a p99 of 30, on three nodes or nine. Two round trips, or 24 ms, are the floor while the time is asked first.
 Losing the site while the far one is 0.6 s behind stops writes for 1.4 to 1.5 s, and losing one of three zones for 0.95 s.
 
-[Real processes](../docs/operations.md#three-regions) met the bounds on the gaps, but **clients' medians were 34, 39 and 41 ms**. That includes four passes through Python relays,
-on a machine whose cores often waited: with 1 ms between racks, the same load took 9 to 27 ms. How much of it was inside the cluster is not known.
-One part is ours. A socket holds sends back for an eighth of the time that replies wait for copies, which here is mostly distance, and a write passes several such sockets. Leaving distance out of that was not tried.
+[Real processes](../docs/operations.md#three-regions) meet the bounds on the gaps. **Their clients' median is 31 ms, which still misses 30.** That includes four passes through Python relays.
+These are medians in ms of three runs each, with nine nodes and 20,000 writes a second for 5 s. All but the first row had a 32-core AMD EPYC virtual machine to themselves.
+
+| Each on top of the one before | Median | CPU of the whole run, s | Judgement |
+|---|---|---|---|
+| A machine whose cores often waited | 34, 39, 41 | | |
+| A quiet one | 31.8, 31.8, 32.5 | 53, 41, 46 | Most of the gap was the machine. |
+| The relays' timers no longer round up to 1 ms | 32.3, 31.4, 33.9 | 46, 45, 47 | No gain, where we had expected 2 ms. |
+| Sends are not held back for distance | 31.2, 30.3, 30.9 | 47, 45, 48 | Kept. |
+| Questions about the time are 1 ms apart, not 2 | 31.7, 31.2, 31.2 | 50, 49, 50 | Worse, so not kept. |
+
+A socket holds sends back for an eighth of the time that replies wait for copies, which here was mostly distance. Now at most 2 ms of distance count, so nothing changes between zones.
+
+About 7 ms are left above the floor, and we have not traced them. One Python process relays all nine links between two racks, and more messages made things slower, so it may be a queue of its own.
 
 While a zone caught up, the worst second's p99 was 47, 88 and 67 ms, against a usual 47, 12 and 28 before the loss. The aim was 1.5 times, and two runs of three missed it.
 Seconds before the loss reached 71 ms too, so these runs are too noisy to say why.
