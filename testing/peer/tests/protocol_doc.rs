@@ -117,6 +117,7 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| LinkMessage::Time(TimeMessage::Bound(bound)).put(out)),
         frame(|out| LinkMessage::TakesFragments.put(out)),
         frame(|out| fragment.put(out, PARTITION, 3)),
+        frame(|out| LinkMessage::Window(32 << 20).put(out)),
         frame(|out| LinkMessage::Reading.put(out)),
         frame(|out| {
             let (partition, stream, bytes, is_needed) = (PARTITION, 3, 1_000_000, false);
