@@ -1,5 +1,7 @@
 //! With no bug added, no request causes a panic. Test builds also panic on an overflow.
 
+use std::thread;
+
 use braidstream_rig::{call, show};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -23,8 +25,10 @@ fn no_command_panics_on_odd_arguments() {
     let names = Vec::from_iter(names.split(' ').filter(|name| *name != "quit"));
     let kinds = [KEYS, NUMBERS, OPTIONS].map(|words| Vec::from_iter(words.split(' ')));
     let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut other = rig.connect(0);
     for _ in 0..200 {
         let mut client = rig.connect(0);
+        let unblock = format!("CLIENT UNBLOCK {}", show(&call(&mut client, "CLIENT ID")));
         for count in 1..=500 {
             let mut request = vec![*names.choose(&mut random).unwrap()];
             for _ in 0..random.random_range(0..6) {
@@ -40,7 +44,14 @@ fn no_command_panics_on_odd_arguments() {
             }
         }
         client.send(&["ECHO", "the end"]).unwrap();
-        while client.receive().unwrap().as_str() != Some("the end") {}
+        thread::scope(|scope| {
+            let reader =
+                scope.spawn(|| while client.receive().unwrap().as_str() != Some("the end") {});
+            // A blocking read may ask to wait for ever.
+            while !reader.is_finished() {
+                call(&mut other, &unblock);
+            }
+        });
     }
     let counters = rig.node_status(0).counters;
     assert!(counters.writes > 1_000);
