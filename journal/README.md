@@ -28,6 +28,9 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [recover-command](recover-command.md) | What `move` and `recover` confirm, and how backups follow a lineage |
 | | [upgrade-command](upgrade-command.md) | Why folders of earlier releases serve only after a command |
 | | [restarts-on-the-same-boot](restarts-on-the-same-boot.md) | A restart with no reboot is like a pause |
+| | [forced-leases](forced-leases.md) | A forced election outwaits the old active |
+| | [old-machines](old-machines.md), [two-old-disks](two-old-disks.md) | What no node can tell apart, and what it can |
+| | [sizes-in-the-map](sizes-in-the-map.md) | One rule for what fits |
 | | [five-copies](five-copies.md), [preferred-racks](preferred-racks.md), [three-regions](three-regions.md) | Surviving two nodes or a region, and what it costs |
 | | [stopped-partitions](stopped-partitions.md), [cut-off-nodes](cut-off-nodes.md) | Who tells a node that waiting is useless |
 | | [name-addresses](name-addresses.md) | Trying all of a name's addresses |
@@ -66,6 +69,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [reads-from-disk](reads-from-disk.md) | Tables over runs: eviction, repeated jobs, ranks, scans and expiry |
 | | [merges](merges.md), [copies-as-files](copies-as-files.md) | Merging runs, a full disk, and catch-up from files |
 | | [collection-types](collection-types.md) | Sorted sets, sets, lists and streams as rows |
+| | [blocking-reads](blocking-reads.md) | A blocking read is a series of ordinary requests |
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node, since undone |
 | | [events](events.md) | Messages ride on replies, and the copy that staged a change tells of it |
@@ -104,10 +108,10 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 |---|---|---|
 | 2 | Partly fixed | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
 | 1 | No fix exists | [phpredis runs half of a transaction when its node fails](new-phpredis-splits-a-transaction.md) |
-| 2 | Open | [Many freezes on slow links leave cluster time behind](freezes-add-up.md) |
+| 2 | Partly fixed | [Many freezes on slow links leave cluster time behind](freezes-add-up.md) |
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
-| 2 | Partly fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
+| 2 | Fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
 | 2 | Partly fixed | [A hot key's readers get a healthy node called slow](new-hot-reads-called-slow.md) |
 | 2 | Open | [A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile](new-live-voter-demoted.md) |
@@ -131,12 +135,13 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Open | [phpredis shuns a node that has restarted](new-phpredis-shuns-a-restarted-node.md) |
 | 3 | Open | [Pipelines of node-redis and valkey-glide can raise `MOVED`](new-pipelines-raise-moved.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
-| 3 | Partly fixed | [`rebalance --add` waits for good if the new node fills](new-rebalance-waits-for-added-node.md) |
-| 3 | Open | [A survivor's restart gives away some of the room kept for a forced election](new-restart-frees-kept-room.md) |
+| 3 | Fixed | [`rebalance --add` waits for good if the new node fills](new-rebalance-waits-for-added-node.md) |
+| 3 | Fixed | [A survivor's restart gives away some of the room kept for a forced election](new-restart-frees-kept-room.md) |
 | 3 | Open | [A slow but steady reader is closed while memory for replies is short](new-steady-reader-is-closed.md) |
 | 3 | Partly fixed | [Sharded subscribers of valkey-py and iovalkey do not follow a move](new-subscribers-that-do-not-follow.md) |
 | 3 | Partly fixed | [Tests of the crates failed on a machine that stalls](new-tests-on-a-stalled-machine.md) |
 | 3 | Partly fixed | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
+| 1 | Fixed | [A copy stayed proven though it had lost a write that it had loaded](load-counts-as-a-sync.md) |
 | 1 | Fixed | [Two processes behind one host name both voted](new-displaced-process-votes.md) |
 | 1 | Fixed | [Setting slow clocks right in a rolling restart, beside a dead node, ends holds early](new-restarts-beside-a-dead-node-end-holds.md) |
 | 1 | Fixed | [After a takeover, the old log could win the new era's term](new-old-log-takes-the-new-term.md) |
