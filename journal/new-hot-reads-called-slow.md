@@ -1,6 +1,6 @@
 # A hot key's readers get a healthy node called slow
 
-Rank 2. Partly fixed.
+Rank 2. Fixed by [weights](weights.md), which replaced these rules and their tests. The rest describes 0.5.0.
 
 When many readers of a large value begin to fill a node's uplink, the node may be called slow, and lose its actives for a while. That happened once in 7 runs.
 

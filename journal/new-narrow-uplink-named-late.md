@@ -1,6 +1,6 @@
 # A narrowed uplink is named late under large writes
 
-Rank 2. Open.
+Rank 2. Fixed by [weights](weights.md), which replaced these rules and their tests. The rest describes 0.5.0.
 
 If a node's uplink narrows to about half of what an even load of large writes needs, it may take 10 to 20 s or more to be called slow, where 0.3.0 took under 5 s. Meanwhile nearly half of its writes get `TRYAGAIN`. Drain it.
 

@@ -1,6 +1,6 @@
 # A node with a narrow uplink is not named if clients wait for their answers
 
-Rank 2. Partly fixed.
+Rank 2. Fixed by [weights](weights.md), which replaced these rules and their tests. The rest describes 0.5.0.
 
 If a node's uplink is already narrow when a pool of waiting clients starts large writes, and the node also has a third more to send than its peers, or their lines do not show four times its width,
 it may not be called slow. It keeps its actives, and the whole pool runs at its speed.

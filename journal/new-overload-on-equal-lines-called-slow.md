@@ -1,6 +1,6 @@
 # When all lines are equal and full, the loader's node is called slow
 
-Rank 2. Open.
+Rank 2. Fixed by [weights](weights.md), which replaced these rules and their tests. The rest describes 0.5.0.
 
 If clients fill every node's line, a healthy node that also takes a bulk load may be called slow, and lose its actives for a while. Its writes in flight may get `AMBIGUOUS`.
 

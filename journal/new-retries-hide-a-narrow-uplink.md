@@ -1,6 +1,6 @@
 # Clients that retry hide a narrow uplink
 
-Rank 2. Open.
+Rank 2. Fixed by [weights](weights.md), which replaced these rules and their tests. The rest describes 0.5.0.
 
 If a node's uplink narrows while clients keep resending large writes that it refuses, it may be called slow only once. It then gets its actives back and keeps them, and their writes fail for as long as the line is narrow. Drain it.
 

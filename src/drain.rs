@@ -49,7 +49,7 @@ fn watch_drain(admin: &Admin, id: u32) -> Result<String> {
 
 fn watch_return(admin: &Admin, id: u32) -> Result<String> {
     let left = watch(admin, id, false, |partition| {
-        partition.home == id && partition.active() != Some(id)
+        partition.preferred_active() == id && partition.active() != Some(id)
     })?;
     Ok(match left {
         0 => format!("node {id} is not drained, and has its actives"),

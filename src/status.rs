@@ -16,9 +16,9 @@ use crate::terminal::{bytes, print};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-pub const NODE_COLUMNS: [&str; 12] = [
-    "node", "address", "state", "raft", "actives", "replicas", "links", "streams", "lag ms",
-    "keys", "memory", "disk",
+pub const NODE_COLUMNS: [&str; 14] = [
+    "node", "address", "state", "raft", "actives", "load", "weight", "replicas", "links",
+    "streams", "lag ms", "keys", "memory", "disk",
 ];
 /// The columns after these hold numbers.
 pub const TEXT_COLUMNS: usize = 4;
@@ -142,6 +142,7 @@ pub fn notes(status: &ClusterStatus) -> Vec<String> {
             node.id
         ));
     }
+    notes.extend(status.nodes.iter().filter_map(|node| describe_relief(status, node)));
     let moves = status.moves;
     if moves.remaining() > 0 {
         let (done, total, running) = (moves.done(), moves.total, moves.running);
@@ -155,9 +156,27 @@ pub fn notes(status: &ClusterStatus) -> Vec<String> {
     notes
 }
 
+/// What the balancer has taken off a node, and why.
+fn describe_relief(status: &ClusterStatus, node: &NodeStatus) -> Option<String> {
+    let (id, partitions) = (node.id, status.map.partitions());
+    let lent = partitions.filter(|(_, it)| it.home == id && it.lent_to.is_some()).count();
+    match node.low_weight.filter(|low| low.percent == node.weight_percent) {
+        Some(why) => Some(format!(
+            "node {id} has a weight of {}%, and has lent {lent} actives to other nodes: {why}",
+            why.percent
+        )),
+        None => (lent > 0).then(|| {
+            format!("node {id} has lent {lent} actives to other nodes, to even out the load")
+        }),
+    }
+}
+
 /// The nodes that lack some of their actives, though the cluster is healthy.
 fn kept_waiting(status: &ClusterStatus) -> BTreeSet<u32> {
-    let away = status.map.partitions().filter(|(_, it)| it.active() != Some(it.home));
+    let away = status
+        .map
+        .partitions()
+        .filter(|(_, it)| it.active() != Some(it.home) && it.lent_to.is_none());
     away.map(|(_, it)| it.home)
         .filter(|&home| status.healthy && !status.map.is_drained(home))
         .collect()
@@ -175,6 +194,8 @@ pub fn node_cells(status: &ClusterStatus, node: &NodeStatus) -> Vec<String> {
     cells.extend([
         raft_role(status, node).into(),
         node.actives.to_string(),
+        format!("{:.1}%", node.load_percent),
+        format!("{}%", node.weight_percent),
         format!("{}{learners}", node.replicas),
         format!("{}/{}", node.links_up(), node.links.len()),
         streams.to_string(),

@@ -246,11 +246,6 @@ impl ClientPort for Buggy<Port> {
         self.0.connections()
     }
 
-    fn traffic(&self) -> braidstream_runtime::Traffic {
-        Bug::LinkThread.reach();
-        self.0.traffic()
-    }
-
     fn activity(&self) -> ClientActivity {
         Bug::Metrics.reach();
         self.0.activity()

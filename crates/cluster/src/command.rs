@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::placement::first_layout;
 use crate::{
-    ClockLeads, Lineage, MAX_PARTITIONS, MemberState, NodeInfo, Placement, Plan, SizeChanges,
-    Slowness, Step, TimeBase,
+    ClockLeads, Lineage, LowWeight, MAX_PARTITIONS, MemberState, NodeInfo, Placement, Plan,
+    SizeChanges, Slowness, Step, TimeBase,
 };
 
 /// A change to the map. Each names the state it was made for, so a late or repeated one is
@@ -36,6 +36,8 @@ pub enum Command {
     CancelMoves { plan_id: u64 },
     /// Marks a member as slow, or with `None` as recovered, unless it has restarted since (H2).
     SetSlow { node: NodeId, incarnation: Incarnation, slow: Option<Slowness> },
+    /// Sets a member's weight, or with `None` gives it the full one (H6).
+    SetWeight { node: NodeId, low: Option<LowWeight> },
     /// Keeps actives off a member, or lets it have them again.
     SetDrained { node: NodeId, drained: bool },
     /// Raises the lag. Only earlier releases wrote it, in place of [`Self::SetTimeBase`].

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::{Incarnation, Millis, NodeId, PartitionId, Report};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockReport, Space};
+use crate::{ClockReport, LoadReport, Space};
 
 const NEWSWORTHY_STALL: Millis = 100;
 
@@ -29,6 +29,9 @@ pub struct Vitals {
     /// The version of the map that its data path goes by.
     #[serde(default)]
     pub map_version: u64,
+    /// Only some vitals have one, and only one heartbeat carries it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load: Option<LoadReport>,
 }
 
 /// How long a node's work has taken since its last vitals (rule H1). Work that is still not done
@@ -51,27 +54,6 @@ pub struct Delays {
     pub distances_ms: Vec<(NodeId, Millis)>,
     /// The requests that the node's actives answered.
     pub requests: u64,
-    /// What the node sent on all its links. Pings wait behind it.
-    #[serde(default)]
-    pub sent_bytes: u64,
-    /// For how long most of its links have had more changes than their line carries. Pings pass those.
-    #[serde(default)]
-    pub backlog_ms: Millis,
-    /// What its line could have sent instead of `sent_bytes`, at the least. 0 if nothing has shown it.
-    #[serde(default)]
-    pub line_bytes: u64,
-    /// What arrived on all its links.
-    #[serde(default)]
-    pub received_bytes: u64,
-    /// For each peer whose link has more changes than the line carries, for how long it has.
-    #[serde(default)]
-    pub backlogs_ms: Vec<(NodeId, Millis)>,
-    /// What it sent to its clients, which may or may not use the links' line.
-    #[serde(default)]
-    pub client_sent_bytes: u64,
-    /// What arrived from its clients.
-    #[serde(default)]
-    pub client_received_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,10 +119,11 @@ impl Reporter {
         }
     }
 
-    /// Any change but that of the lag, the clock, the delays, the space and the map is news. So are a
-    /// stall of the process, which may not be running when its next heartbeat is due, and the end of
-    /// its stalls.
+    /// Any change but that of the lag, the clock, the delays, the load, the space and the map is news.
+    /// So are a stall of the process, which may not be running when its next heartbeat is due, and
+    /// the end of its stalls.
     pub fn set_vitals(&mut self, mut vitals: Vitals) {
+        let load = vitals.load.take().or(self.vitals.load.take());
         self.sizes = std::mem::take(&mut vitals.space.sizes);
         self.vitals_are_news |=
             vitals.delays.process_ms.max(self.vitals.delays.process_ms) >= NEWSWORTHY_STALL;
@@ -149,7 +132,7 @@ impl Reporter {
         self.vitals.delays.clone_from(&vitals.delays);
         self.vitals.space.clone_from(&vitals.space);
         self.vitals_are_news |= self.vitals != vitals;
-        self.vitals = vitals;
+        self.vitals = Vitals { load, ..vitals };
     }
 
     /// Call this when the Raft leader changes: it saves the new one a round trip.
@@ -177,7 +160,7 @@ impl Reporter {
             node: self.node,
             incarnation: self.incarnation,
             sequence: self.sequence,
-            vitals: self.vitals.clone(),
+            vitals: Vitals { load: self.vitals.load.take(), ..self.vitals.clone() },
             complete,
             reports: partitions.into_iter().map(|id| (id, self.latest[&id].clone())).collect(),
             sizes: self.take_changed_sizes(complete),

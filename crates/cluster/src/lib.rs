@@ -7,10 +7,12 @@
 //!
 //! Nothing here reads a clock or draws a random number, so a simulation replays exactly.
 
+mod balance;
 mod command;
 mod controller;
 mod heartbeat;
 mod lineage;
+mod load;
 mod map;
 mod member;
 mod partition;
@@ -25,6 +27,7 @@ mod time_base;
 mod tolerance;
 mod voters;
 
+pub use balance::{LoadRole, Loads, NodeLoad, PartitionLoad};
 pub use command::{Command, CommandError, PartitionStep};
 pub use controller::{
     Controller, ForcePlan, Health, PossibleLoss, Risk, WaitReason, Waiting, name_nodes,
@@ -32,6 +35,9 @@ pub use controller::{
 };
 pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use lineage::{Lineage, LineageId};
+pub use load::{
+    FULL_LOAD, FULL_WEIGHT, Load, LoadReport, LowWeight, VITALS_PER_LOAD_REPORT, WeightCause,
+};
 pub use map::{CLUSTER_VERSION, MAX_PARTITIONS, Map, MoveCounts};
 pub use member::{Member, MemberState, NodeInfo};
 pub use partition::{Move, Partition, Placement, Step, is_majority};

@@ -3,7 +3,7 @@
 use braidstream_replication::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Slowness;
+use crate::{LowWeight, Slowness};
 
 /// What a node's config says about it. Addresses are `host:port`, or empty for a given-up node
 /// whose addresses another has taken.
@@ -88,6 +88,9 @@ pub struct Member {
     pub drained: bool,
     /// It is much slower than its peers, or was a moment ago. A restart clears this.
     pub slow: Option<Slowness>,
+    /// It should have less load than its peers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub low_weight: Option<LowWeight>,
     /// It was added, and has never been given a copy. See [`Map::counts`](crate::Map::counts).
     #[serde(default)]
     pub is_new: bool,
@@ -105,12 +108,17 @@ impl Member {
             removing: false,
             drained: false,
             slow: None,
+            low_weight: None,
             is_new: false,
         }
     }
 
     pub(crate) fn takes_copies(&self) -> bool {
         self.is_staying() && self.state == MemberState::Up
+    }
+
+    pub fn takes_actives(&self) -> bool {
+        self.state == MemberState::Up && self.slow.is_none() && !self.drained
     }
 
     /// Whether placement may count on this node.

@@ -29,8 +29,11 @@ pub(crate) struct Witnesses {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partition {
     pub assignment: Assignment,
-    /// The copy that should be the active.
+    /// The copy that should be the active, unless the partition is lent.
     pub home: NodeId,
+    /// The copy that should be the active while the home has too much load (H6).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lent_to: Option<NodeId>,
     /// The active, or during an election the one before it.
     pub last_active: Option<NodeId>,
     pub movement: Option<Move>,
@@ -100,6 +103,8 @@ pub enum Step {
     Force { copies: NodeList },
     /// Drops the move's learners. It is queued again.
     StopMove,
+    /// Sets [`Partition::lent_to`]. A handover follows.
+    Lend(Option<NodeId>),
 }
 
 pub(crate) fn majority_of(nodes: &[NodeId]) -> usize {
@@ -124,6 +129,7 @@ impl Partition {
             witnesses: Witnesses { since: 1, nodes: placement.copies.clone() },
             assignment: Assignment { epoch: 1, copies: placement.copies, ..Assignment::default() },
             home: placement.home,
+            lent_to: None,
             last_active: None,
             movement: None,
             established: 0,
@@ -135,6 +141,10 @@ impl Partition {
 
     pub fn active(&self) -> Option<NodeId> {
         self.assignment.active.map(|appointment| appointment.node)
+    }
+
+    pub fn preferred_active(&self) -> NodeId {
+        self.lent_to.unwrap_or(self.home)
     }
 
     /// A new partition serves nothing until the map knows that all its copies exist (F8). A forced
@@ -241,6 +251,7 @@ impl Partition {
         };
         match step {
             Step::Raise | Step::MarkEstablished | Step::HandOver(None) => true,
+            Step::Lend(to) => !self.is_joint() && to.is_none_or(|to| copies.contains(&to)),
             Step::Readmit(copy) => excluded.contains(&copy.node),
             Step::StartMove => !self.is_moving() && !self.newcomers().is_empty(),
             Step::StopMove => !learners.is_empty() && self.assignment.handover_to.is_none(),
@@ -272,6 +283,7 @@ impl Partition {
             Step::StopMove => self.assignment.learners.clear(),
             Step::HandOver(to) => self.assignment.handover_to = *to,
             Step::EnterJoint => {
+                self.lent_to = None;
                 self.assignment.learners.clear();
                 self.assignment.next_copies = self.destination().copies;
                 self.raise();
@@ -283,8 +295,9 @@ impl Partition {
             }
             Step::FinishMove => {
                 self.home = self.destination().home;
-                self.movement = None;
+                (self.movement, self.lent_to) = (None, None);
             }
+            Step::Lend(to) => self.lent_to = *to,
             Step::Force { copies } => self.force(copies),
         }
     }
@@ -321,7 +334,7 @@ impl Partition {
     }
 
     fn force(&mut self, copies: &NodeList) {
-        self.movement = None;
+        (self.movement, self.lent_to) = (None, None);
         self.keep_only(copies.clone());
         self.raise();
         if !copies.contains(&self.home) {

@@ -2,6 +2,8 @@
 
 use braidstream_replication::Millis;
 
+use crate::{FULL_LOAD, Load, VITALS_PER_LOAD_REPORT};
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// How often a node with no news sends a heartbeat.
@@ -20,6 +22,9 @@ pub struct Settings {
     pub replacement_damping: Millis,
     /// A handover that has not drained after this long is withdrawn.
     pub handover_timeout: Millis,
+    /// One from a node with a low weight gets this long, since its last changes wait in that node's
+    /// queue. It must end before the requests that it holds are refused.
+    pub relief_timeout: Millis,
     /// The least time between the starts of two handovers in one partition.
     pub handover_damping: Millis,
     /// How long a returned node stays up before it gets its actives back. Flapping doubles it.
@@ -46,6 +51,19 @@ pub struct Settings {
     pub returns_per_node: usize,
     /// Each multiple of this in the worst live lag halves `moves_per_node`, down to one.
     pub lag_step: Millis,
+    /// Less load than this explains no delay.
+    pub noticeable_load: Load,
+    /// A node with less than this has room to spare, unless its requests wait.
+    pub busy_load: Load,
+    /// No node sheds load.
+    pub pin_actives: bool,
+}
+
+impl Settings {
+    /// How often nodes report their load, and the balancer has a round.
+    pub(crate) fn load_interval(&self) -> Millis {
+        self.heartbeat_interval * VITALS_PER_LOAD_REPORT as Millis
+    }
 }
 
 impl Default for Settings {
@@ -59,6 +77,7 @@ impl Default for Settings {
             cut_off_timeout: 400,
             replacement_damping: 3000,
             handover_timeout: 300,
+            relief_timeout: 1000,
             handover_damping: 1000,
             return_delay: 2000,
             catch_up_cooldown: 500,
@@ -72,6 +91,9 @@ impl Default for Settings {
             handovers_per_node: 32,
             returns_per_node: 4,
             lag_step: 100,
+            noticeable_load: FULL_LOAD / 100,
+            busy_load: FULL_LOAD / 5,
+            pin_actives: false,
         }
     }
 }

@@ -66,7 +66,7 @@ impl Delays {
         }
     }
 
-    fn overload(&self) -> Option<Overload> {
+    pub(crate) fn overload(&self) -> Option<Overload> {
         let own = SlowCause::ALL.into_iter().filter_map(|cause| Some((cause, self.own(cause)?)));
         let is_heavy = self.requests >= HEAVY_LOAD_REQUESTS;
         let limit = if is_heavy { STANDING_QUEUE_MS } else { LONG_QUEUE_MS };

@@ -85,6 +85,11 @@ pub struct Config {
     /// How long a node stays dead before its copies are rebuilt elsewhere.
     #[serde(default = "default_rebuild_delay", with = "duration")]
     pub rebuild_delay: Duration,
+    /// Keeps actives at home however uneven the load is, so that load alone causes no `MOVED`. It is
+    /// off, since one busy or weak node then sets every client's p99. Turn it on for clients that
+    /// cannot follow `MOVED`, or to measure one node. `journal/weights.md` has the figures.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pin_actives: bool,
     pub client_threads: Option<usize>,
     pub table_threads: Option<usize>,
     #[serde(default = "default_max_connections")]
@@ -219,6 +224,7 @@ impl Config {
             memory_limit: None,
             data_limit: None,
             rebuild_delay: default_rebuild_delay(),
+            pin_actives: false,
             client_threads: None,
             table_threads: None,
             max_connections: default_max_connections(),

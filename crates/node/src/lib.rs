@@ -17,6 +17,7 @@ mod disk_queue;
 mod frozen;
 mod gates;
 mod isolation;
+mod load_meter;
 mod memory;
 mod messages;
 mod meter;

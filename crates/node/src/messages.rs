@@ -11,7 +11,7 @@ use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
 use crate::run_snapshot::RunPolicy;
 use crate::time::Wanted;
-use crate::{Eviction, Reply, Request, RequestBatch, Table};
+use crate::{Eviction, Nanos, Reply, Request, RequestBatch, Table};
 
 /// What applying a change is taken to cost beside its bytes, so that a backlog of small ones counts.
 const TASK_WEIGHT: u64 = 256;
@@ -210,6 +210,8 @@ pub struct Results {
     pub(crate) usage: Usage,
     /// The partitions whose tables are stuck in a job. They come with the answer to a ping.
     pub(crate) stuck: Vec<PartitionId>,
+    /// And what each partition has cost since the last such answer.
+    pub(crate) costs: Vec<(PartitionId, Nanos)>,
 }
 
 impl Results {

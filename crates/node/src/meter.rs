@@ -1,10 +1,10 @@
 //! Measures how long the node's own work takes, for the controller to judge (rule H1).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use braidstream_cluster::Delays;
-use braidstream_replication::{LinkId, LinkStatus, Millis};
+use braidstream_replication::{LinkStatus, Millis};
 
 use crate::Request;
 
@@ -26,10 +26,6 @@ pub(crate) struct Meter {
     queueing: Queueing,
     pub confirmation_time: Duration,
     requests_reported: u64,
-    bytes_reported: u64,
-    /// What each link had received by then.
-    received: BTreeMap<LinkId, u64>,
-    reported_at: Millis,
 }
 
 impl Meter {
@@ -43,9 +39,6 @@ impl Meter {
             queueing: Queueing::new(),
             confirmation_time,
             requests_reported: 0,
-            bytes_reported: 0,
-            received: BTreeMap::new(),
-            reported_at: 0,
         }
     }
 
@@ -92,34 +85,16 @@ impl Meter {
         self.worst.process_ms = self.worst.process_ms.max(now.saturating_sub(deadline));
     }
 
-    /// The delays since the last call. `requests` and `sent_bytes` are running totals.
-    pub fn take(
-        &mut self,
-        links: &[LinkStatus],
-        requests: u64,
-        sent_bytes: u64,
-        now: Millis,
-    ) -> Delays {
+    /// The delays since the last call. `requests` is a running total.
+    pub fn take(&mut self, links: &[LinkStatus], requests: u64, now: Millis) -> Delays {
         self.note_oldest_unsynced(now);
         let (count, waits) = std::mem::take(&mut self.confirmed);
         self.confirmation_time = Duration::from_millis(waits) / count.max(1);
-        let mut backlogs = Vec::from_iter(links.iter().map(|link| link.backlogged_for));
-        backlogs.sort_unstable();
-        let width = links.iter().map(|link| link.width).max().unwrap_or(0);
-        let received = links.iter().map(|link| (link.link, link.bytes_received)).collect();
-        let before = std::mem::replace(&mut self.received, received);
-        let arrived = |link: &LinkStatus| Some(link.bytes_received - before.get(&link.link)?);
-        let backlogged = links.iter().filter(|link| link.backlogged_for > 0);
         Delays {
             distances_ms: links.iter().filter_map(|it| Some((it.peer, it.distance?))).collect(),
-            received_bytes: links.iter().filter_map(arrived).sum(),
-            backlogs_ms: backlogged.map(|link| (link.peer, link.backlogged_for)).collect(),
-            line_bytes: width * (now - std::mem::replace(&mut self.reported_at, now)),
-            backlog_ms: if links.len() > 1 { backlogs[(links.len() - 1) / 2] } else { 0 },
             queue_ms: self.queueing.take_median(),
             round_trips_ms: links.iter().map(|link| (link.peer, link.round_trip)).collect(),
             requests: requests - std::mem::replace(&mut self.requests_reported, requests),
-            sent_bytes: sent_bytes - std::mem::replace(&mut self.bytes_reported, sent_bytes),
             ..std::mem::take(&mut self.worst)
         }
     }

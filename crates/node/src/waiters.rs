@@ -81,6 +81,12 @@ impl Waiters {
         self.queues[usize::from(partition)].waiters.front()
     }
 
+    /// The first waiter of each partition that has any.
+    pub fn firsts(&self) -> impl Iterator<Item = (PartitionId, &Waiter)> {
+        let queues = (0..=PartitionId::MAX).zip(&self.queues).take_while(|_| self.count > 0);
+        queues.filter_map(|(partition, queue)| Some((partition, queue.waiters.front()?)))
+    }
+
     /// A hint that the partition's first waiters are looked at soon.
     #[inline]
     pub fn prefetch_first(&self, partition: PartitionId) {

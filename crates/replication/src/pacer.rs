@@ -27,22 +27,12 @@ pub const MAX_STRETCH: u64 = 4;
 /// A link's first pings wait behind the opens of all its streams, which would pass for distance.
 const PONGS_TO_JUDGE_DISTANCE: u64 = 8;
 
-/// How often the line's width is probed while there is data to do it with, and how long a result lasts.
-const PROBE_INTERVAL: Millis = 100;
-const WIDTH_MEMORY: Millis = 1_000;
-
 /// What a ping says of a burst.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Mark {
     Nothing,
     Start,
-    End {
-        bytes: u64,
-    },
-    /// It left together with this much data, and behind it.
-    Probe {
-        bytes: u64,
-    },
+    End { bytes: u64 },
 }
 
 pub(crate) struct Pacer {
@@ -64,10 +54,6 @@ pub(crate) struct Pacer {
     small_bytes: u64,
     small_since: Millis,
     smallest_reserve: u64,
-
-    probe_due: Millis,
-    /// The best recent probe's bytes a millisecond, and when it was answered.
-    width: (u64, Millis),
 }
 
 impl Pacer {
@@ -86,8 +72,6 @@ impl Pacer {
             small_bytes: 0,
             small_since: 0,
             smallest_reserve: 4 * settings.small_write_bytes() as u64,
-            probe_due: 0,
-            width: (0, 0),
         }
     }
 
@@ -95,7 +79,6 @@ impl Pacer {
         match mark {
             Mark::Start => (self.sent, self.awaits_start) = (Some(0), true),
             Mark::End { .. } => self.sent = None,
-            Mark::Probe { .. } => self.probe_due = Millis::MAX,
             Mark::Nothing if self.pings.len() >= MAX_TIMED_PINGS => return,
             Mark::Nothing => {}
         }
@@ -113,14 +96,6 @@ impl Pacer {
             Mark::Nothing => {}
             Mark::Start => (self.started, self.awaits_start) = ((now, self.last_round_trip), false),
             Mark::End { bytes } => self.resize_bursts(bytes, now),
-            Mark::Probe { bytes } => {
-                // The clock drops fractions of a millisecond.
-                let width = bytes / (self.last_round_trip + 1);
-                if width >= self.width(now) {
-                    self.width = (width, now);
-                }
-                self.probe_due = now + PROBE_INTERVAL;
-            }
         }
     }
 
@@ -161,16 +136,6 @@ impl Pacer {
             true => 1,
             false => MAX_STRETCH.min(1 + self.shortest_round_trip / ROUND_TRIP_PER_WINDOW),
         }
-    }
-
-    /// The bytes a millisecond that the line has lately shown that it carries. It may carry far more.
-    pub fn width(&self, now: Millis) -> u64 {
-        let (width, measured_at) = self.width;
-        if now < measured_at + WIDTH_MEMORY { width } else { 0 }
-    }
-
-    pub fn is_probe_due(&self, now: Millis) -> bool {
-        now >= self.probe_due
     }
 
     pub fn burst_bytes(&self) -> u64 {

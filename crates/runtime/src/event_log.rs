@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use braidstream_cluster::Map;
+use braidstream_cluster::{Map, Member};
 use braidstream_replication::wire::EndReason;
 use braidstream_replication::{Event, LinkError, Millis, NodeId, PartitionId, Seqno, Side};
 use tracing::{error, info, warn};
@@ -132,7 +132,16 @@ pub fn log_member_changes(map: &Map, older: &Map) {
     for member in map.members().filter(|member| older.member(member.info.id) != Some(member)) {
         let (node, state, incarnation) = (member.info.id, member.state.name(), member.incarnation);
         let (removing, drained) = (member.removing, member.drained);
-        tracing::info!(node, state, incarnation, removing, drained, "a member changed");
+        // A weight changes twice a second while it falls or rises.
+        let but_for_weight = |it: &Member| Member { low_weight: None, ..it.clone() };
+        if older.member(node).map(but_for_weight) != Some(but_for_weight(member)) {
+            tracing::info!(node, state, incarnation, removing, drained, "a member changed");
+        }
+        match (older.low_weight(node), member.low_weight) {
+            (None, Some(why)) => tracing::warn!(node, %why, "a node's weight falls"),
+            (Some(_), None) => tracing::info!(node, "a node has its full weight again"),
+            _ => {}
+        }
         match (older.slowness(node), member.slow) {
             (before, Some(why)) if before != Some(why) => {
                 tracing::warn!(node, %why, "a node is slow")

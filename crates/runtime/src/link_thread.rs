@@ -21,7 +21,7 @@ use crate::clock_store::ClockStore;
 use crate::event_log::EventLog;
 use crate::gauges::RecentDelays;
 use crate::pace::Pace;
-use crate::port::{ClientPort, Traffic, deliver};
+use crate::port::{ClientPort, deliver};
 use crate::table_threads::ShardQueue;
 use crate::timing::{Timing, distance_to_most, read_clocks};
 
@@ -72,8 +72,6 @@ pub struct Wiring<T: Table> {
     reports: Vec<(PartitionId, Report)>,
     /// What the port was last told.
     cut_off_from: Vec<NodeId>,
-    /// The port's, at the last vitals.
-    traffic: Traffic,
 }
 
 impl<T: Table> Wiring<T> {
@@ -104,7 +102,6 @@ impl<T: Table> Wiring<T> {
             connections,
             reports,
             cut_off_from: Vec::new(),
-            traffic: Traffic::default(),
         }
     }
 
@@ -226,10 +223,7 @@ impl<T: Table> Host<T> for Wiring<T> {
         }
     }
 
-    fn set_vitals(&mut self, mut vitals: Vitals) {
-        let before = std::mem::replace(&mut self.traffic, self.port.traffic());
-        vitals.delays.client_sent_bytes = self.traffic.sent_bytes - before.sent_bytes;
-        vitals.delays.client_received_bytes = self.traffic.received_bytes - before.received_bytes;
+    fn set_vitals(&mut self, vitals: Vitals) {
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.distance = distance_to_most(&vitals.delays.distances_ms);
         self.timing.set_period(self.pace.review(vitals.delays.requests, self.confirmation_time));

@@ -30,7 +30,7 @@ pub trait ClientPort: Send + Sync + 'static {
     /// passes on no broadcast.
     fn set_fenced(&self, _is_fenced: bool) {}
     fn connections(&self) -> u64;
-    /// Without it, a node whose clients fill its line may be taken for one with a narrow line.
+    /// Nothing calls this. It is here so that ports that were written for 0.5.0 compile.
     fn traffic(&self) -> Traffic {
         Traffic::default()
     }

@@ -11,7 +11,7 @@ use braidstream_config::DefaultWatchMode;
 use braidstream_net::{ClientAccess, Door, Poller};
 use braidstream_node::{Answer, Request};
 use braidstream_runtime::admin::ClientActivity;
-use braidstream_runtime::{ClientPort, Gateway, PortContext, Traffic};
+use braidstream_runtime::{ClientPort, Gateway, PortContext};
 
 use crate::commands::summarise;
 use crate::port::shared::{Shared, ThreadShare};
@@ -122,11 +122,6 @@ impl ClientPort for Port {
 
     fn connections(&self) -> u64 {
         self.shared.connections() as u64
-    }
-
-    fn traffic(&self) -> Traffic {
-        let counters = self.counters();
-        Traffic { sent_bytes: counters.bytes_written, received_bytes: counters.bytes_read }
     }
 
     fn activity(&self) -> ClientActivity {

@@ -96,6 +96,11 @@ pub struct Options {
     #[arg(long, default_value_t = 32_768, value_parser = value_parser!(u32).range(1..=1_000_000))]
     pub in_flight: u32,
 
+    /// On-sale: spread all the buyers evenly over the sections that are nearest to these slots
+    #[arg(long, value_name = "SLOTS", value_delimiter = ',')]
+    #[arg(value_parser = value_parser!(u16).range(..16384))]
+    pub hot_slots: Vec<u16>,
+
     /// For Valkey: follow each batch with WAITAOF 1 1, and count its writes when that returns
     #[arg(long)]
     pub waitaof: bool,

@@ -151,7 +151,8 @@ impl<const DURABLE: bool> World<DURABLE> {
             Ok(true) => {
                 let is_slow = self.now < self.machine(id.node).sickness.slow_disk;
                 let most = if is_slow { 2_500 / self.shape.pace } else { self.shape.sync_delay };
-                let delay = self.time_to_write(id) + self.dice.up_to(most);
+                let least = self.machine(id.node).hardware.handicap.sync_ms;
+                let delay = self.time_to_write(id) + least + self.dice.up_to(most);
                 self.schedule(delay, Event::Process(id, ProcessEvent::SyncLog));
             }
             Ok(false) => self.storage(id).is_log_busy = false,

@@ -11,6 +11,9 @@ const NANOS_PER_SECOND: u64 = 1_000 * NANOS_PER_MILLI;
 /// A wait this long counts as a delay in the coverage.
 const LONG_WAIT: Millis = 50;
 
+/// TCP resends a lost frame once later ones show the gap, or else after its shortest timeout.
+const RESEND_DELAYS: [Millis; 4] = [5, 5, 5, 200];
+
 /// What one machine can move, in bytes a second.
 #[derive(Clone, Copy, Debug)]
 pub struct Rates {
@@ -32,7 +35,19 @@ impl Rates {
     }
 }
 
+/// What makes a machine slower than its rates say. The default is nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Handicap {
+    /// Added to each sync of the log.
+    pub sync_ms: Millis,
+    /// Added to each request's time on its shard. It must be under a millisecond.
+    pub request_nanos: u64,
+    /// Of the frames that it sends or receives.
+    pub loss_percent: u64,
+}
+
 pub struct Hardware {
+    pub handicap: Handicap,
     pub rates: Rates,
     uplink: Queue,
     downlink: Queue,
@@ -41,8 +56,8 @@ pub struct Hardware {
 
 impl Default for Hardware {
     fn default() -> Self {
-        let (uplink, downlink, disk) = Default::default();
-        Self { rates: Rates::UNLIMITED, uplink, downlink, disk }
+        let (handicap, uplink, downlink, disk) = Default::default();
+        Self { handicap, rates: Rates::UNLIMITED, uplink, downlink, disk }
     }
 }
 
@@ -79,7 +94,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         let down = receiver.downlink.push(bytes, receiver.rates.downlink, now);
         self.coverage.count_if(up >= LONG_WAIT, Reached::FramesDelayedByAnUplink);
         self.coverage.count_if(down >= LONG_WAIT, Reached::FramesDelayedByADownlink);
-        up.max(down)
+        let loss_percent = [from, to].map(|it| self.machine(it).hardware.handicap.loss_percent);
+        let is_lost = loss_percent.into_iter().any(|it| it > 0 && self.dice.percent(it));
+        up.max(down) + if is_lost { self.dice.pick(&RESEND_DELAYS) } else { 0 }
     }
 
     /// Queues a write, and returns how long the disk takes to finish it.

@@ -9,7 +9,7 @@ use crate::check::Command;
 use crate::control::ControlEvent;
 use crate::coverage::Reached;
 use crate::disk::Storage;
-use crate::hardware::Rates;
+use crate::hardware::{Handicap, Rates};
 use crate::sickness::Sickness;
 use crate::world::{Event, World};
 
@@ -34,7 +34,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             node.sickness =
                 Sickness { stuck_shard: (shard, until.min(now)), ..Sickness::default() };
             node.control_is_cut_until = 0;
-            node.hardware.rates = Rates::UNLIMITED;
+            (node.hardware.rates, node.hardware.handicap) = (Rates::UNLIMITED, Handicap::default());
             node.disk.fail_after(None);
             self.set_clock_right(id);
             self.wake(id, self.now);

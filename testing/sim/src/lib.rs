@@ -46,7 +46,7 @@ mod world;
 
 pub use coverage::Coverage;
 pub use faults::Fault;
-pub use hardware::Rates;
+pub use hardware::{Handicap, Rates};
 pub use scenario::{Load, Outcome, Scenario, Traffic};
 pub use search::{Summary, current_seed, search};
 pub use shape::FREEZE_SEEDS;

@@ -399,6 +399,7 @@ fn draw_controller_settings(
         cut_off_timeout: usual.cut_off_timeout / pace,
         replacement_damping: usual.replacement_damping / pace,
         handover_timeout: usual.handover_timeout / pace,
+        relief_timeout: usual.relief_timeout / pace,
         handover_damping: dice.pick(&[20, 100]) / pace,
         return_delay: dice.pick(&[20, 80]) / pace,
         catch_up_cooldown: 20 / pace,

@@ -192,7 +192,9 @@ impl<const DURABLE: bool> World<DURABLE> {
                 threads.slow_jobs.push(SlowJob { job, ends_at: now + time });
                 continue;
             }
-            let time = self.dice.spread(&[1_000, 20_000, self.shape.quick_job_nanos]);
+            let added =
+                job.request().map_or(0, |_| self.machine(node).hardware.handicap.request_nanos);
+            let time = added + self.dice.spread(&[1_000, 20_000, self.shape.quick_job_nanos]);
             threads.clock = last_nano.min(threads.clock + time);
             threads.busy_until = now + u64::from(threads.clock == last_nano);
             self.finish_job(node, threads, job)?;

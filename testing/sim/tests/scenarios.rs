@@ -3,7 +3,7 @@
 use braidstream_cluster::SlowCause;
 use braidstream_node::Refusal;
 use braidstream_replication::Millis;
-use braidstream_sim::{Fault, Load, Outcome, Rates, Scenario};
+use braidstream_sim::{Fault, Handicap, Load, Outcome, Rates, Scenario};
 
 const FAULT_AT: Millis = 1_000;
 const DURATION: Millis = 6_000;
@@ -127,45 +127,90 @@ fn narrowed_to(rates: Rates) -> Scenario {
     writers.fold(Scenario::new(3, 12).rates(FAULT_AT, 0, rates), Scenario::load)
 }
 
+/// Node 0 alone is blamed, for its network, and from `by` on no write is slow.
+fn assert_network_is_spared(outcome: &Outcome, by: Millis) {
+    let (slow, lightened) = (&outcome.called_slow, &outcome.lightened);
+    assert!(slow.iter().all(|(&node, &(_, cause))| (node, cause) == (0, SlowCause::Network)));
+    assert!(lightened.keys().all(|&node| node == 0) && slow.len() + lightened.len() > 0);
+    assert!(outcome.loads.iter().all(|it| it.longest_gap() < 1_500 && it.latency(99, by) < 20));
+}
+
 #[test]
 fn a_node_with_a_narrow_downlink_gives_up_its_actives() {
     for outcome in outcomes(narrowed_to(Rates { downlink: 1_000_000, ..Rates::UNLIMITED })) {
-        assert_relieved(&outcome, SlowCause::Network, 3_000);
-        assert!(outcome.loads.iter().all(|traffic| traffic.longest_gap() < 1_500));
+        assert_network_is_spared(&outcome, FAULT_AT + 3_000);
+        assert!(outcome.relieved_at.keys().eq([&0]) && outcome.relieved_at[&0] < FAULT_AT + 3_000);
     }
 }
 
-/// Whether each seed names the narrow uplink. If it does, the node must be relieved in time.
-fn narrow_uplink_is_named(seeds: u64) -> impl Iterator<Item = bool> {
-    let scenario = narrowed_to(Rates { uplink: 500_000, ..Rates::UNLIMITED });
-    outcomes_of_seeds(scenario, seeds).map(|outcome| {
-        assert!(outcome.loads.iter().all(|traffic| traffic.longest_gap() < 1_500));
-        let is_named = !outcome.called_slow.is_empty();
-        if is_named {
-            assert_relieved(&outcome, SlowCause::Network, 3_000);
-        }
-        is_named
-    })
-}
-
 #[test]
-fn a_node_whose_narrow_uplink_is_named_gives_up_its_actives() {
-    assert_eq!(narrow_uplink_is_named(8).filter(|&is_named| is_named).take(3).count(), 3);
-}
-
-/// About one seed in six does not name it. The test ends at the first of those.
-#[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_with_a_narrow_uplink_always_gives_up_its_actives() {
-    assert!(narrow_uplink_is_named(40).all(|it| it), "known bug: the narrow uplink is not named");
+    let scenario = narrowed_to(Rates { uplink: 500_000, ..Rates::UNLIMITED });
+    for outcome in outcomes_of_seeds(scenario, 8) {
+        assert_network_is_spared(&outcome, FAULT_AT + 3_000);
+        assert!(outcome.relieved_at.keys().eq([&0]) && outcome.relieved_at[&0] < FAULT_AT + 3_000);
+    }
 }
 
-/// Its writers get a sixth of the others' rate, but its queues stay near the detector's floor.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn an_uplink_that_makes_writes_fifty_times_slower_is_always_named() {
     for outcome in outcomes(narrowed_to(Rates { uplink: 1_000_000, ..Rates::UNLIMITED })) {
-        assert!(outcome.called_slow.contains_key(&0), "known bug: the narrow uplink is not named");
+        assert!(outcome.lightened.keys().eq([&0]));
+        // One writer by itself takes 60 ms there.
+        assert!(outcome.loads.iter().all(|it| it.failures() == 0 && it.latency(99, 5_000) < 100));
+    }
+}
+
+/// The uplink carries a tenth of what they send.
+#[test]
+fn a_narrow_uplink_is_relieved_though_its_clients_never_slow_down() {
+    let writes = Load { interval: 100, value_bytes: 16_000, ..Load::writes(0..48) };
+    let narrow = Rates { uplink: 500_000, ..Rates::UNLIMITED };
+    for outcome in outcomes(Scenario::new(3, 48).load(writes).rates(FAULT_AT, 0, narrow)) {
+        let traffic = &outcome.loads[0];
+        assert!(traffic.longest_gap() < 2_000 && traffic.latency(99, FAULT_AT + 3_000) < 20);
+    }
+}
+
+/// In some seeds one link takes most of the uplink, and the other's replicas fall seconds behind.
+#[test]
+fn no_partition_is_paused_for_a_successor_that_lags() {
+    let scenario = narrowed_to(Rates { uplink: 2_000_000, ..Rates::UNLIMITED });
+    for outcome in outcomes_of_seeds(scenario, 4) {
+        assert!(outcome.handovers > 1 && outcome.handovers <= outcome.elections + 1);
+        assert!(outcome.loads.iter().all(|it| it.failures() == 0 && it.longest_gap() < 400));
+    }
+}
+
+#[test]
+fn uplinks_that_are_all_full_move_nothing() {
+    let rates = Rates { uplink: 500_000, ..Rates::UNLIMITED };
+    let scenario = (1..3).fold(narrowed_to(rates), |it, node| it.rates(FAULT_AT, node, rates));
+    for outcome in outcomes(scenario) {
+        assert!(outcome.loads[0].latency(50, FAULT_AT) > 250, "the uplinks are not full");
+        assert_eq!((outcome.handovers, outcome.called_slow.len()), (0, 0));
+    }
+}
+
+#[test]
+fn a_sync_of_45_ms_or_a_loss_of_2_percent_costs_no_error_and_no_long_gap() {
+    let none = Handicap::default();
+    for handicap in [Handicap { sync_ms: 45, ..none }, Handicap { loss_percent: 2, ..none }] {
+        for outcome in outcomes(eight_busy_nodes().handicap(FAULT_AT, 0, handicap)) {
+            assert!(outcome.loads[0].failures() == 0 && outcome.loads[0].longest_gap() < 1_000);
+        }
+    }
+}
+
+/// Node 0 can evaluate three quarters of its requests.
+#[test]
+fn a_node_that_lacks_cpu_sheds_load_with_no_error() {
+    let handicap = Handicap { request_nanos: 999_000, ..Handicap::default() };
+    let scenario =
+        Scenario::new(3, 12).load(Load { interval: 2, connections: 16, ..Load::writes(0..12) });
+    for outcome in outcomes_of_seeds(scenario.handicap(0, 0, handicap), 1) {
+        assert!(outcome.lightened.keys().eq([&0]) && outcome.called_slow.is_empty());
+        assert!(outcome.loads[0].failures() == 0 && outcome.loads[0].latency(99, 5_000) < 20);
     }
 }
 
@@ -181,10 +226,11 @@ fn a_loader_that_outruns_the_uplink_delays_only_itself() {
     let capacity = (rates.uplink * DURATION / 1_000) as usize / VALUE_BYTES / 2;
     for outcome in outcomes(scenario.load(loader).load(buyers)) {
         let (loader, buyers) = (&outcome.loads[0], &outcome.loads[1]);
-        assert_eq!((buyers.failures(), outcome.elections), (0, 0));
+        assert_eq!((buyers.failures(), outcome.called_slow.len()), (0, 0));
         assert!(buyers.latency(99, 0) < 250);
         assert_eq!(loader.refusals(|it| it == Refusal::Ambiguous), 0);
-        assert!((capacity / 2..capacity * 2).contains(&loader.successes()));
+        // Its partitions are soon spread over the three uplinks.
+        assert!((capacity..3 * capacity * 2).contains(&loader.successes()));
     }
 }
 

@@ -40,6 +40,12 @@ impl Distances {
         self.round_trips.values().copied().max().unwrap_or(0)
     }
 
+    pub fn longest_from(&self, node: NodeId) -> Millis {
+        let is_own = |rack| self.rack_of.get(&node) == Some(rack);
+        let own = self.round_trips.iter().filter(|((a, b), _)| is_own(a) || is_own(b));
+        own.map(|(_, &round_trip)| round_trip).max().unwrap_or(0)
+    }
+
     fn racks_of(&self, a: NodeId, b: NodeId) -> Option<(NodeId, NodeId)> {
         let (&a, &b) = self.rack_of.get(&a).zip(self.rack_of.get(&b))?;
         (a != b).then_some((a.min(b), a.max(b)))

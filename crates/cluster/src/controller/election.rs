@@ -91,7 +91,7 @@ impl Reconciler<'_> {
     fn winner(&self, votes: &Votes) -> Option<NodeId> {
         let Reconciler { view, partition, .. } = *self;
         let follows_a_cut = self.cut_off_active().is_some();
-        let home = partition.destination().home;
+        let home = partition.lent_to.unwrap_or(partition.destination().home);
         let best = votes.answers.iter().rev().max_by_key(|&&(node, position)| {
             (
                 position.rank(),
@@ -105,7 +105,7 @@ impl Reconciler<'_> {
                 Some(node) == partition.last_active,
                 view.is_up(node),
                 node == home,
-                Reverse(view.map.tier(node)),
+                (Reverse(view.map.tier(node)), view.map.weight(node)),
             )
         });
         best.map(|&(node, _)| node)

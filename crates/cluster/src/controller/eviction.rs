@@ -6,15 +6,23 @@ use super::reconciler::{Decision, Reconciler};
 use crate::{SlowCause, Step};
 
 impl Reconciler<'_> {
-    /// Whether the active is slow, and the other copies could elect and commit without it.
     pub(super) fn can_evict(&self, active: NodeId) -> bool {
+        self.view.is_slow(active) && self.can_do_without(active)
+    }
+
+    /// Whether the other copies could elect and commit without the active.
+    pub(super) fn can_do_without(&self, active: NodeId) -> bool {
         let Reconciler { view, partition, .. } = *self;
-        let is_well =
-            |copy| partition.assignment.counts(copy) && view.is_loaded(copy) && !view.is_slow(copy);
+        let is_well = |copy| {
+            copy != active
+                && partition.assignment.counts(copy)
+                && view.is_loaded(copy)
+                && !view.is_slow(copy)
+        };
         let could_lead = |&copy: &NodeId| {
             is_well(copy) && partition.has_majority(|to| is_well(to) && view.are_linked(copy, to))
         };
-        view.is_slow(active) && partition.all_copies().iter().any(could_lead)
+        partition.all_copies().iter().any(could_lead)
     }
 
     /// A handover leaves no write in doubt, and needs no sync on the active, so it is tried first,

@@ -21,7 +21,7 @@ pub struct Health {
     pub degraded: usize,
     /// Partitions that have no active, grouped by cause.
     pub waiting: Vec<Waiting>,
-    /// Partitions whose active is not their home.
+    /// Partitions whose active is not their home, or the copy that they are lent to.
     pub away_from_home: usize,
     /// Nodes that are up but still loading.
     pub loading: Vec<NodeId>,
@@ -79,7 +79,7 @@ pub(super) fn health(view: &View) -> Health {
         let is_established = view.progress(id, partition).is_some_and(|p| p.established);
         let is_whole = is_established && partition.assignment.copies.iter().all(is_well);
         health.degraded += usize::from(!is_whole || partition.is_new());
-        health.away_from_home += usize::from(active != partition.home);
+        health.away_from_home += usize::from(active != partition.preferred_active());
     }
     for ((reason, nodes), partitions) in waiting {
         let risk = Risk::of(view, if reason.needs_operator() { &partitions } else { &[] });

@@ -1,11 +1,13 @@
 //! Decisions about a partition that has an active: cuts, readmissions and handovers.
 
+use std::cmp::Reverse;
+
 use braidstream_replication::NodeId;
 
 use super::reconciler::{Decision, Reconciler};
 use super::view::backed_off;
-use crate::Step;
 use crate::partition::nodes_where;
+use crate::{LowWeight, Settings, Step};
 
 impl Reconciler<'_> {
     pub(super) fn decide_with_active(&mut self, active: NodeId) -> Decision {
@@ -54,9 +56,12 @@ impl Reconciler<'_> {
 
     /// A better rack comes first, since a move may wait for long, and the home may be dead.
     fn improve_placement(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
-        let as_planned = match self.partition.movement {
-            Some(_) => self.advance_move(active, in_step),
-            None => self.return_home(active, in_step),
+        let to_preferred = || self.hand_over_to_preferred(active, in_step);
+        let as_planned = match (&self.partition.movement, self.partition.lent_to) {
+            (None, _) => to_preferred(),
+            // A move may be queued for long, and the node cannot wait that long for relief.
+            (Some(_), Some(_)) if matches!(to_preferred(), Decision::Batched(_)) => to_preferred(),
+            (Some(_), _) => self.advance_move(active, in_step),
         };
         match (self.hand_over_to_better_tier(active, in_step), as_planned) {
             (decision @ Decision::Batched(_), _) | (decision, Decision::Idle) | (_, decision) => {
@@ -69,8 +74,8 @@ impl Reconciler<'_> {
     fn hand_over_to_better_tier(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
         let Reconciler { view, partition, .. } = *self;
         let to = partition.destination();
-        // A home in a worse tier would take the partition back, again and again.
-        if active == to.home || partition.is_joint() {
+        // A home or a borrower in a worse tier would take the partition back, again and again.
+        if active == to.home || partition.lent_to.is_some() || partition.is_joint() {
             return Decision::Idle;
         }
         let is_better =
@@ -111,10 +116,10 @@ impl Reconciler<'_> {
         Decision::Urgent(Step::Raise)
     }
 
-    fn return_home(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
-        match self.partition.home {
-            home if home == active => Decision::Idle,
-            home => self.hand_over_once_stable(&[home], in_step),
+    fn hand_over_to_preferred(&self, active: NodeId, in_step: &[NodeId]) -> Decision {
+        match self.partition.preferred_active() {
+            preferred if preferred == active => Decision::Idle,
+            preferred => self.hand_over_once_stable(&[preferred], in_step),
         }
     }
 
@@ -142,16 +147,18 @@ impl Reconciler<'_> {
             && self.view.reaches_majority(self.partition, node)
     }
 
-    /// The partition's future home if possible, or else the best tier. A drained node is the last resort.
+    /// The partition's borrower or future home if possible, or else the best tier and the highest
+    /// weight. A drained node is the last resort.
     pub(super) fn successor_among(
         &self,
         candidates: &[NodeId],
         in_step: &[NodeId],
     ) -> Option<NodeId> {
-        let home = self.partition.destination().home;
+        let (partition, map) = (self.partition, &self.view.map);
+        let home = partition.lent_to.unwrap_or(partition.destination().home);
         let fit = candidates.iter().copied().filter(|&node| self.can_take_over(node, in_step));
         fit.min_by_key(|&node| {
-            (self.view.map.is_drained(node), node != home, self.view.map.tier(node))
+            (map.is_drained(node), node != home, map.tier(node), Reverse(map.weight(node)))
         })
     }
 
@@ -175,7 +182,11 @@ impl Reconciler<'_> {
     ) -> Decision {
         let Reconciler { view, id, partition, .. } = *self;
         let is_drained = view.progress(id, partition).is_some_and(|p| p.drained_at.is_some());
-        let is_late = |started| view.now - started >= view.settings.handover_timeout;
+        let is_relief = view.is_relieving(partition);
+        let is_urgent = is_relief && view.map.low_weight(active).is_some_and(LowWeight::is_urgent);
+        let Settings { handover_timeout, relief_timeout, .. } = view.settings;
+        let timeout = if is_relief && !is_urgent { relief_timeout } else { handover_timeout };
+        let is_late = |started| view.now - started >= timeout;
         if is_drained && view.is_up(successor) {
             if partition.destination().copies.contains(&successor) && self.can_enter_joint(in_step)
             {
@@ -186,7 +197,7 @@ impl Reconciler<'_> {
             }
         }
         if !view.is_up(successor) || self.timers.last_handover.is_none_or(is_late) {
-            if self.can_evict(active)
+            if (self.can_evict(active) || (is_urgent && self.can_do_without(active)))
                 && let urgent @ Decision::Urgent(_) = self.replace_active()
             {
                 return urgent;

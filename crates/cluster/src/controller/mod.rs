@@ -1,6 +1,7 @@
 //! The Raft leader's decisions.
 
 mod admission;
+mod balancer;
 mod clocks;
 mod distances;
 mod election;
@@ -17,12 +18,14 @@ mod risk;
 mod sizes;
 mod view;
 mod votes;
+mod weights;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use admission::MoveAdmission;
+use balancer::Balancer;
 use clocks::WallClocks;
 use distances::Distances;
 pub use force::{ForcePlan, PossibleLoss, nothing_is_lost_unless};
@@ -35,7 +38,7 @@ pub use risk::{Risk, no_write_is_lost_unless};
 use view::View;
 
 use crate::placement::{Room, plan_repair, plan_share, plan_withdrawals};
-use crate::{Command, Heartbeat, HeartbeatReply, Map, PartitionStep, Settings, Step};
+use crate::{Command, Heartbeat, HeartbeatReply, Map, Partition, PartitionStep, Settings, Step};
 
 /// Turns heartbeats into commands. Make a new one whenever this node becomes the Raft leader.
 ///
@@ -44,6 +47,7 @@ use crate::{Command, Heartbeat, HeartbeatReply, Map, PartitionStep, Settings, St
 pub struct Controller {
     view: View,
     outliers: OutlierDetector,
+    balancer: Balancer,
     wall_clocks: WallClocks,
     timers: Vec<Timers>,
     /// The nodes that had no room for a move in the last batch.
@@ -80,6 +84,7 @@ impl Controller {
                 lease_wait: LeaseWait::default(),
             },
             outliers: OutlierDetector::new(now),
+            balancer: Balancer::default(),
             wall_clocks: WallClocks::default(),
             timers: Vec::new(),
             lacking_room: BTreeSet::new(),
@@ -137,10 +142,16 @@ impl Controller {
         let condition = tracker.condition();
         self.dirty.extend(tracker.take(heartbeat));
         if tracker.condition() != condition {
+            tracker.history.note_change_of_links(self.view.now);
             self.dirty.extend(self.view.map.partitions_using(node));
             self.links_changed = true;
         }
-        HeartbeatReply { wants_all: is_current && !tracker.has_all_reports }
+        let reply = HeartbeatReply { wants_all: is_current && !tracker.has_all_reports };
+        if let Some(report) = tracker.vitals.as_mut().and_then(|vitals| vitals.load.take()) {
+            self.balancer.note_report(&self.view.map, node, &report);
+            tracker.load = Some((self.view.now, report));
+        }
+        reply
     }
 
     /// A control connection with `node` was reset or refused.
@@ -195,7 +206,9 @@ impl Controller {
             self.next_sizes = self.view.now + self.view.settings.proposal_timeout;
             commands.extend(sizes::record_sizes(&self.view));
         }
+        commands.extend(self.balancer.poll(&self.view));
         let steps = self.decide_partitions();
+        steps.iter().for_each(|step| self.note_in_history(step));
         if !steps.is_empty() {
             commands.push(Command::Steps(steps));
         }
@@ -309,6 +322,21 @@ impl Controller {
             self.lacking_room = admission.lacking_room;
         }
         steps
+    }
+
+    /// A node whose links keep failing gets its actives back later each time (H2).
+    fn note_in_history(&mut self, PartitionStep { partition, step, .. }: &PartitionStep) {
+        let View { nodes, map, now, .. } = &mut self.view;
+        let is_cut_off = self.timers[usize::from(*partition)].cut_off_since.is_some();
+        match (step, map.partition(*partition).and_then(Partition::active)) {
+            (Step::Raise, Some(active)) if is_cut_off => {
+                nodes.entry(active).and_modify(|it| it.history.note_cut(*now));
+            }
+            (&Step::HandOver(Some(to)), _) => {
+                nodes.entry(to).and_modify(|it| it.history.note_handover());
+            }
+            _ => {}
+        }
     }
 
     /// Rebuilds lost copies, drops removed nodes, and gives a node that was lost its share back.

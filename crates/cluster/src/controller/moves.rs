@@ -14,7 +14,9 @@ impl Reconciler<'_> {
         let Reconciler { view, partition, .. } = *self;
         let to = partition.destination();
         let newcomers = partition.newcomers();
-        let home_can_take_over = active != to.home && self.is_ready_to_lead(to.home, in_step);
+        let home_can_take_over = active != to.home
+            && partition.lent_to.is_none()
+            && self.is_ready_to_lead(to.home, in_step);
         if partition.is_joint() {
             self.leave_joint(active, in_step)
         } else if same_nodes(&to.copies, &partition.assignment.copies) {
@@ -120,8 +122,11 @@ impl<'a> Throttle<'a> {
 
     /// Counts `step` and returns true, unless that would pass a limit.
     pub fn admit(&mut self, partition: &Partition, step: &Step) -> bool {
+        // Each such handover takes as long as the node's queue, which only they can shorten.
+        let is_relief = self.view.is_relieving(partition);
         let fits = self.work_for(partition, step).all(|need| {
             let limit = match need.0 {
+                Work::Handover if is_relief => usize::MAX,
                 Work::Handover => self.view.settings.handovers_per_node,
                 Work::Return => self.view.settings.returns_per_node,
                 Work::Sending | Work::Receiving => self.moves_per_node,

@@ -10,15 +10,15 @@ use braidstream_replication::{
 use super::distances::Distances;
 use super::leases::LeaseWait;
 use crate::partition::nodes_where;
-use crate::{Heartbeat, Map, MemberState, Partition, Settings, Vitals};
+use crate::{Heartbeat, LoadReport, Map, Member, MemberState, Partition, Settings, Vitals};
 
 /// A delay that doubles with each failure does so at most this many times.
 const MAX_DOUBLINGS: u32 = 5;
 
-/// The same for the wait of a node that keeps dying or turning slow. Its actives are due back within
-/// a minute of its repair.
+/// The same for the wait of a node that keeps dying, turning slow or losing its links. Its actives
+/// are due back within a minute of its repair.
 const MAX_RETURN_DOUBLINGS: u32 = 4;
-/// A node that turns slow again within this time has relapsed.
+/// A node that is in trouble again within this time has relapsed.
 const PROBATION: Millis = 30 * 60 * 1000;
 
 pub(super) fn backed_off(delay: Millis, failures: u32) -> Millis {
@@ -35,6 +35,8 @@ pub(super) struct NodeTracker {
     reports: BTreeMap<PartitionId, Report>,
     sizes: BTreeMap<PartitionId, u64>,
     pub has_all_reports: bool,
+    /// Its latest report, and when that came.
+    pub load: Option<(Millis, LoadReport)>,
     /// How long the node has been silent, while the controller was able to hear it.
     pub silent_for: Millis,
     /// The stall for which it lost the Raft leadership to this controller's node.
@@ -57,10 +59,14 @@ pub(super) struct History {
     absent_since: Option<Millis>,
     /// How much of that absence earlier controllers had counted.
     absent_before: Millis,
-    /// How many times in a row it turned slow soon after recovering.
+    /// How many times in a row it turned slow or lost its links soon after recovering.
     relapses: u32,
     /// When it last stopped being slow.
     recovered_at: Option<Millis>,
+    /// It has lost actives for lack of links, and has been handed none since.
+    is_cut_off: bool,
+    /// When its links last changed while that was so.
+    relinked_at: Option<Millis>,
 }
 
 impl History {
@@ -68,9 +74,32 @@ impl History {
         self.absent_since.map_or(0, |since| now - since + self.absent_before)
     }
 
-    fn is_on_probation(&self, now: Millis) -> bool {
-        self.recovered_at.is_some_and(|at| now - at < PROBATION)
+    fn note_trouble(&mut self, now: Millis) {
+        let is_relapse = is_recent(self.recovered_at.max(self.relinked_at), now);
+        self.relapses = if is_relapse { self.relapses + 1 } else { 0 };
     }
+
+    pub fn note_cut(&mut self, now: Millis) {
+        if !std::mem::replace(&mut self.is_cut_off, true) {
+            self.note_trouble(now);
+        }
+        self.note_change_of_links(now);
+    }
+
+    pub fn note_change_of_links(&mut self, now: Millis) {
+        if self.is_cut_off {
+            self.relinked_at = Some(now);
+        }
+    }
+
+    pub fn note_handover(&mut self) {
+        self.is_cut_off = false;
+    }
+}
+
+/// Whether trouble that comes now is a relapse, if the last ended at `time`.
+pub(super) fn is_recent(time: Option<Millis>, now: Millis) -> bool {
+    time.is_some_and(|at| now - at < PROBATION)
 }
 
 impl NodeTracker {
@@ -158,8 +187,7 @@ impl View {
     fn note_slowness(&mut self, older: &Map) {
         for (&node, NodeTracker { history, .. }) in &mut self.nodes {
             match (older.slowness(node), self.map.slowness(node)) {
-                (None, Some(_)) if history.is_on_probation(self.now) => history.relapses += 1,
-                (None, Some(_)) => history.relapses = 0,
+                (None, Some(_)) => history.note_trouble(self.now),
                 (Some(_), None) => history.recovered_at = Some(self.now),
                 _ => {}
             }
@@ -228,8 +256,14 @@ impl View {
         self.map.slowness(node).is_some()
     }
 
+    /// Whether the partition has been lent away from an active that cannot keep up.
+    pub fn is_relieving(&self, partition: &Partition) -> bool {
+        let nodes = partition.active().zip(partition.lent_to);
+        nodes.is_some_and(|(active, to)| active != to && self.map.low_weight(active).is_some())
+    }
+
     pub fn takes_actives(&self, node: NodeId) -> bool {
-        self.is_up(node) && !self.is_slow(node) && !self.map.is_drained(node)
+        self.map.member(node).is_some_and(Member::takes_actives)
     }
 
     pub fn is_catching_up(&self, node: NodeId) -> bool {
@@ -238,12 +272,30 @@ impl View {
 
     /// Whether a node was slow lately.
     pub fn is_on_probation(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|tracker| tracker.history.is_on_probation(self.now))
+        self.nodes
+            .get(&node)
+            .is_some_and(|tracker| is_recent(tracker.history.recovered_at, self.now))
     }
 
     /// What a live node last said about itself.
     pub fn vitals(&self, node: NodeId) -> Option<&Vitals> {
         self.nodes.get(&node)?.vitals.as_ref().filter(|_| self.map.is_alive(node))
+    }
+
+    /// A live node's latest report of its load, unless the next two are overdue.
+    pub fn load(&self, node: NodeId) -> Option<&LoadReport> {
+        let (at, report) = self.nodes.get(&node)?.load.as_ref()?;
+        (self.map.is_alive(node) && self.now - at < 3 * self.settings.load_interval())
+            .then_some(report)
+    }
+
+    pub fn is_overloaded(&self, node: NodeId) -> bool {
+        self.vitals(node).is_some_and(|vitals| vitals.delays.overload().is_some())
+    }
+
+    /// How long a node must stay well to be given work back, after this many relapses.
+    pub fn return_delay(&self, relapses: u32) -> Millis {
+        self.settings.return_delay << relapses.min(MAX_RETURN_DOUBLINGS)
     }
 
     pub fn is_loaded(&self, node: NodeId) -> bool {
@@ -274,14 +326,15 @@ impl View {
     /// Whether a node has been up and well for long enough to be given work back.
     pub fn is_stable(&self, node: NodeId) -> bool {
         let Some(tracker) = self.nodes.get(&node) else { return false };
-        let History { flaps, relapses, recovered_at, .. } = tracker.history;
-        let wait = |faults: u32| self.settings.return_delay << faults.min(MAX_RETURN_DOUBLINGS);
+        let History { flaps, relapses, recovered_at, relinked_at, .. } = tracker.history;
         self.is_up(node)
             && self.is_loaded(node)
             && !self.is_slow(node)
             && self.now >= tracker.busy_until
-            && self.now - tracker.state_since >= wait(flaps.saturating_sub(1))
-            && recovered_at.is_none_or(|at| self.now - at >= wait(relapses))
+            && self.now - tracker.state_since >= self.return_delay(flaps.saturating_sub(1))
+            && recovered_at
+                .max(relinked_at)
+                .is_none_or(|at| self.now - at >= self.return_delay(relapses))
     }
 
     /// Whether two live nodes have a link, unless either says that they have not.

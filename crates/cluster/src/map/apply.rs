@@ -46,6 +46,7 @@ impl Map {
             Command::SetSlow { node, incarnation, slow } => {
                 self.set_slow(*node, *incarnation, *slow)?
             }
+            Command::SetWeight { node, low } => self.member_mut(*node)?.low_weight = *low,
             Command::SetDrained { node, drained } => self.set_drained(*node, *drained)?,
             Command::SetAbsence { node, revision, absence } => {
                 self.set_absence(*node, *revision, *absence)?

@@ -11,7 +11,9 @@ use std::sync::Arc;
 use braidstream_replication::{Assignment, Incarnation, Millis, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockLeads, Lineage, Member, MemberState, Partition, Policy, Slowness};
+use crate::{
+    ClockLeads, FULL_WEIGHT, Lineage, LowWeight, Member, MemberState, Partition, Policy, Slowness,
+};
 
 /// The latest [`Map::cluster_version`] that this build can take part in.
 ///
@@ -203,6 +205,17 @@ impl Map {
     /// Why `node` counts as slow, if it does.
     pub fn slowness(&self, node: NodeId) -> Option<Slowness> {
         self.member(node)?.slow
+    }
+
+    pub fn low_weight(&self, node: NodeId) -> Option<LowWeight> {
+        self.member(node)?.low_weight
+    }
+
+    /// How much load `node` should have, in percent of what a node with no trouble has (H6).
+    /// It is 0 for one that should have no actives.
+    pub fn weight(&self, node: NodeId) -> u8 {
+        let member = self.member(node).filter(|it| it.takes_actives());
+        member.map_or(0, |it| it.low_weight.map_or(FULL_WEIGHT, |low| low.percent))
     }
 
     /// The incarnation of the process that registered with `token`, while it is the node's latest.

@@ -3,6 +3,7 @@
 mod detection;
 mod drain;
 mod elections;
+mod load;
 mod map;
 mod members;
 mod memory;

@@ -1,6 +1,8 @@
 //! Which nodes count as slow, and what becomes of their actives (rules H1, H2 and H4).
 
-use braidstream_cluster::{Command, Delays, MemberState, Rebalance, Settings, SlowCause, Step};
+use braidstream_cluster::{
+    Command, Delays, FULL_LOAD, MemberState, Rebalance, Settings, SlowCause, Step,
+};
 use braidstream_replication::{Millis, NodeId};
 use rand::RngExt;
 
@@ -197,7 +199,8 @@ fn slow_disks_move_nothing_if_they_are_all_slow_or_share_a_partition() {
 #[test]
 fn a_node_with_the_hot_partition_may_be_slower_but_not_stuck() {
     let mut world = World::running(8, 8);
-    world.delays.insert(SICK, Delays { requests: 20_000, tables_ms: 600, ..Delays::default() });
+    world.delays.insert(SICK, Delays { tables_ms: 600, ..Delays::default() });
+    world.loads.insert(world.actives_of(SICK)[0], FULL_LOAD);
     world.late_ms.insert(SICK, 60);
     world.run(10_000);
     assert_eq!(world.applied, []);
@@ -205,11 +208,11 @@ fn a_node_with_the_hot_partition_may_be_slower_but_not_stuck() {
     world.run_until(1200, is_evicted);
 }
 
-/// The nodes' pings wait for `queue_ms` behind what they send.
+/// The nodes' pings wait for `queue_ms` behind what a hot partition sends between two vitals.
 fn send_bulk(nodes: NodeId, senders: &[NodeId], sent_bytes: u64, queue_ms: Millis) -> World {
     let mut world = World::running(nodes, 16);
     for &sender in senders {
-        world.delays.insert(sender, Delays { sent_bytes, ..Delays::default() });
+        world.loads.insert(world.actives_of(sender)[0], sent_bytes * FULL_LOAD / 12_500_000);
         world.late_ms.insert(sender, queue_ms);
     }
     world.run(10_000);
@@ -234,229 +237,6 @@ fn a_late_node_that_sends_as_much_as_its_peers_is_slow() {
     let mut world = send_bulk(3, &[0, 1, 2], 12_500_000, 0);
     world.late_ms.insert(SICK, 50);
     world.run_until(1200, is_evicted);
-}
-
-/// What each node sends between two vitals, and for how long its line has been full.
-fn slow_nodes_on_lines(lines: &[(u64, Millis)]) -> Vec<(NodeId, SlowCause)> {
-    slow_nodes_after(&[lines])
-}
-
-fn slow_nodes_after(phases: &[&[(u64, Millis)]]) -> Vec<(NodeId, SlowCause)> {
-    slow_nodes_with_probes(phases, 0)
-}
-
-/// Each phase lasts 3 s. The probes of a line that is not full show `width`.
-fn slow_nodes_with_probes(phases: &[&[(u64, Millis)]], width: u64) -> Vec<(NodeId, SlowCause)> {
-    let mut world = World::running(phases[0].len() as NodeId, 16);
-    for &lines in phases {
-        for (node, &(sent_bytes, backlog_ms)) in (0..).zip(lines) {
-            let line_bytes = width.min(if backlog_ms > 0 { sent_bytes } else { u64::MAX });
-            world
-                .delays
-                .insert(node, Delays { sent_bytes, backlog_ms, line_bytes, ..Delays::default() });
-        }
-        world.run(3_000);
-    }
-    slow_nodes(&world)
-}
-
-#[test]
-fn a_line_that_its_own_load_fills_moves_nothing() {
-    let (full, idle) = ((250_000, 5_000), (1_000, 0));
-    for lines in [
-        [full, idle, idle],
-        [full, (200_000, 0), (200_000, 0)],
-        [full, (260_000, 4_000), idle],
-        [full, (260_000, 4_000), (270_000, 0)],
-    ] {
-        assert_eq!(slow_nodes_on_lines(&lines), [], "{lines:?}");
-    }
-}
-
-#[test]
-fn a_line_that_is_full_with_less_than_its_peers_carry_is_slow() {
-    let lines = [(250_000, 5_000), (400_000, 0), (400_000, 10)];
-    assert_eq!(slow_nodes_on_lines(&lines), [(SICK, SlowCause::Network)]);
-}
-
-#[test]
-fn a_narrow_line_is_slow_though_waiting_clients_leave_its_peers_as_little_to_send() {
-    let (busy, idle) = ([(2_000_000, 0); 3], [(1_000, 0); 3]);
-    let in_step = [(250_000, 5_000), (240_000, 0), (200_000, 0)];
-    assert_eq!(slow_nodes_after(&[&busy, &in_step]), [(SICK, SlowCause::Network)]);
-    // Every line may have narrowed, whether one of them is in use or all are.
-    assert_eq!(slow_nodes_after(&[&busy, &[in_step[0], idle[1], idle[2]]]), []);
-    assert_eq!(slow_nodes_after(&[&busy, &[in_step[0]; 3]]), []);
-}
-
-#[test]
-fn a_line_that_was_narrow_before_the_waiting_clients_came_is_slow() {
-    let in_step = [(250_000, 5_000), (240_000, 0), (200_000, 0)];
-    let slow = |lines: &[_], width| slow_nodes_with_probes(&[&[(1_000, 0); 3], lines], width);
-    assert_eq!(slow(&in_step, 2_000_000), [(SICK, SlowCause::Network)]);
-    // Equal lines, with and without a shaper's bursts.
-    assert_eq!(slow(&in_step, 250_000), []);
-    assert_eq!(slow(&in_step, 750_000), []);
-    // More of the load on equal lines with deep buckets, and one line that is wider than the other two.
-    assert_eq!(slow(&[in_step[0], (170_000, 0), (170_000, 0)], 2_000_000), []);
-    assert_eq!(slow(&[in_step[0], in_step[0], in_step[1]], 2_000_000), []);
-}
-
-/// The peers' lines are a hundred times as wide.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_narrow_line_that_also_has_more_of_the_load_is_slow() {
-    let lines = [(250_000, 5_000), (170_000, 0), (170_000, 0)];
-    let slow = slow_nodes_with_probes(&[&[(1_000, 0); 3], &lines], 25_000_000);
-    assert_eq!(slow, [(SICK, SlowCause::Network)], "known bug: the narrow line is not named");
-}
-
-#[test]
-fn a_node_that_sends_little_while_uploads_fill_its_downlink_is_not_slow() {
-    let slow = |own_received| {
-        let mut world = World::running(3, 16);
-        let peer = (300_000, 0, 450_000);
-        for (node, line) in (0..).zip([(120_000, 5_000, own_received), peer, peer]) {
-            let (sent_bytes, backlog_ms, received_bytes) = line;
-            let delays = Delays { sent_bytes, backlog_ms, received_bytes, ..Delays::default() };
-            world.delays.insert(node, delays);
-        }
-        world.run(3_000);
-        slow_nodes(&world)
-    };
-    assert_eq!(slow(1_250_000), []);
-    assert_eq!(slow(500_000), [(SICK, SlowCause::Network)]);
-}
-
-/// The slow nodes, if the first node reports `own` and the other two `peers`.
-fn slow_nodes_with(own: Delays, peers: Delays) -> Vec<(NodeId, SlowCause)> {
-    let mut world = World::running(3, 16);
-    world.delays.extend([(SICK, own), (1, peers.clone()), (2, peers)]);
-    world.run(3_000);
-    slow_nodes(&world)
-}
-
-#[test]
-fn replies_excuse_a_full_uplink_and_never_show_that_a_peers_is_wider() {
-    let slow = |own: (u64, u64), peers: (u64, u64)| {
-        let line = |(sent_bytes, client_sent_bytes), backlog_ms| Delays {
-            sent_bytes,
-            client_sent_bytes,
-            backlog_ms,
-            ..Delays::default()
-        };
-        slow_nodes_with(line(own, 5_000), line(peers, 0))
-    };
-    assert_eq!(slow((1_200_000, 0), (10_000, 5_000_000)), []);
-    assert_eq!(slow((200_000, 1_000_000), (300_000, 0)), []);
-    assert_eq!(slow((200_000, 1_000_000), (300_000, 5_000_000)), []);
-    assert_eq!(slow((200_000, 20_000), (300_000, 20_000)), [(SICK, SlowCause::Network)]);
-}
-
-#[test]
-fn requests_never_get_a_downlink_called_narrow_that_the_links_bytes_would_not() {
-    let slow = |own: (u64, u64), peers: (u64, u64)| {
-        let line = |(received_bytes, client_received_bytes), backlogs_ms| Delays {
-            received_bytes,
-            client_received_bytes,
-            backlogs_ms,
-            ..Delays::default()
-        };
-        slow_nodes_with(line(own, vec![]), line(peers, vec![(SICK, 5_000)]))
-    };
-    assert_eq!(slow((1_200_000, 0), (600_000, 5_000_000)), []);
-    assert_eq!(slow((200_000, 1_000_000), (320_000, 160_000)), []);
-    // Evenly spread writes.
-    assert_eq!(slow((240_000, 160_000), (320_000, 160_000)), [(SICK, SlowCause::Network)]);
-}
-
-/// Its uplink is narrow, so its clients are refused, and send their writes again.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_narrow_uplink_is_named_though_its_clients_retry() {
-    let peers = Delays { sent_bytes: 300_000, received_bytes: 450_000, ..Delays::default() };
-    let own = |client_received_bytes| Delays {
-        sent_bytes: 120_000,
-        backlog_ms: 5_000,
-        client_received_bytes,
-        ..peers.clone()
-    };
-    let named = [(SICK, SlowCause::Network)];
-    assert_eq!(slow_nodes_with(own(0), peers.clone()), named);
-    let slow = slow_nodes_with(own(6_000_000), peers.clone());
-    assert_eq!(slow, named, "known bug: the retries excuse it");
-}
-
-/// The peers send as much on average either way, but a sample holds only a few large writes.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_narrow_uplink_is_named_though_its_peers_send_in_lumps() {
-    let slow = |samples: [u64; 2]| {
-        let mut world = World::running(3, 16);
-        let own = Delays { sent_bytes: 300_000, backlog_ms: 5_000, ..Delays::default() };
-        world.delays.insert(SICK, own);
-        for turn in 0..50 {
-            for peer in [1, 2] {
-                let sent_bytes = samples[(turn + peer as usize) % 2];
-                world.delays.insert(peer, Delays { sent_bytes, ..Delays::default() });
-            }
-            world.run(100);
-        }
-        slow_nodes(&world)
-    };
-    let named = [(SICK, SlowCause::Network)];
-    assert_eq!(slow([384_000; 2]), named);
-    assert_eq!(slow([256_000, 512_000]), named, "known bug: each small sample excuses it");
-}
-
-/// Every line is full, and the peers' counts are 1% higher by chance.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn equal_lines_that_are_all_full_move_nothing() {
-    let slow = slow_nodes_on_lines(&[(600_000, 800), (606_000, 20), (606_000, 20)]);
-    assert_eq!(slow, [], "known bug: a well node is called slow");
-}
-
-/// Sockets take the replies at once, and the line then carries them for 1.5 s.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_line_that_is_full_of_replies_that_were_counted_earlier_is_not_slow() {
-    let mut world = World::running(3, 16);
-    let mut slow_after = |time, own: (u64, Millis)| {
-        for (node, (sent_bytes, backlog_ms)) in (0..).zip([own, (300_000, 0), (300_000, 0)]) {
-            world.delays.insert(node, Delays { sent_bytes, backlog_ms, ..Delays::default() });
-        }
-        world.run(time);
-        slow_nodes(&world)
-    };
-    assert_eq!(slow_after(3_000, (300_000, 0)), []);
-    assert_eq!(slow_after(100, (16_000_000, 100)), []);
-    assert_eq!(slow_after(1_500, (200_000, 1_000)), [], "known bug: a well node is called slow");
-}
-
-/// What each node receives between two vitals, and the peers to which its changes queue.
-fn slow_nodes_on_downlinks(lines: [(u64, &[NodeId]); 3]) -> Vec<(NodeId, SlowCause)> {
-    let mut world = World::running(3, 16);
-    for (node, (received_bytes, queued_for)) in (0..).zip(lines) {
-        let backlogs_ms = Vec::from_iter(queued_for.iter().map(|&peer| (peer, 5_000)));
-        let backlog_ms = if queued_for.len() > 1 { 5_000 } else { 0 };
-        let delays = Delays { received_bytes, backlogs_ms, backlog_ms, ..Delays::default() };
-        world.delays.insert(node, delays);
-    }
-    world.run(3_000);
-    slow_nodes(&world)
-}
-
-#[test]
-fn a_downlink_that_is_full_with_less_than_its_peers_receive_is_slow() {
-    let slow = |own_bytes, second: &[_], third: &[_]| {
-        slow_nodes_on_downlinks([(own_bytes, &[]), (320_000, second), (320_000, third)])
-    };
-    assert_eq!(slow(240_000, &[SICK], &[SICK]), [(SICK, SlowCause::Network)]);
-    // It receives the most, or one link is bad, or the senders' own lines are full.
-    assert_eq!(slow(400_000, &[SICK], &[SICK]), []);
-    assert_eq!(slow(240_000, &[SICK], &[]), []);
-    assert_eq!(slow(240_000, &[SICK, 2], &[SICK, 1]), []);
 }
 
 #[test]
@@ -530,4 +310,17 @@ fn a_node_whose_disk_hangs_can_be_removed() {
     world.run_until(1200, is_evicted);
     world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![SICK] });
     world.run_until(10_000, |world| world.map.member(SICK).is_none() && world.all_serve());
+}
+
+#[test]
+fn a_node_whose_links_keep_failing_gets_its_actives_back_later_each_time() {
+    let mut world = World::running(3, 6);
+    let waits = [(); 6].map(|()| {
+        world.cuts.extend([(SICK, 1), (SICK, 2)]);
+        world.run(3000);
+        assert!(is_evicted(&world));
+        world.cuts.clear();
+        world.settle() / 1000
+    });
+    assert_eq!(waits, [2, 4, 8, 16, 32, 32]);
 }

@@ -71,7 +71,11 @@ impl Node {
             id,
             run: process.run,
             host: process.host.clone(),
-            settings: Settings { rebuild_delay, ..Settings::default() },
+            settings: Settings {
+                rebuild_delay,
+                pin_actives: config.pin_actives,
+                ..Settings::default()
+            },
             route: Route::default(),
             broadcasts: Arc::new(Broadcasts::new(id, peers.clone())),
             voter: Voter::new(founders),

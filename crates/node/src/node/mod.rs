@@ -16,6 +16,7 @@ use braidstream_replication::{
 
 use crate::gates::{Gates, Review};
 use crate::isolation::Isolation;
+use crate::load_meter::LoadMeter;
 use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
 use crate::meter::Meter;
@@ -117,6 +118,7 @@ pub struct Node<T: Table> {
     timeouts_due: Millis,
 
     meter: Meter,
+    load_meter: LoadMeter,
     vitals_due: Millis,
     /// When the last step said that the next was due.
     deadline: Millis,
@@ -167,6 +169,7 @@ impl<T: Table> Node<T> {
             counters: Counters::default(),
             timeouts_due: now,
             meter: Meter::new(settings.shards),
+            load_meter: LoadMeter::new(identity.partitions, now),
             vitals_due: now,
             deadline: now,
         };
@@ -427,6 +430,10 @@ impl<T: Table> Node<T> {
         self.tombstones.visit_due(&self.replicator, &self.outbox, &settings, supply, now);
         let requests = self.counters.writes + self.counters.reads;
         let sent_bytes = self.replicator.counters().wire_bytes_sent;
+        let delays = self.meter.take(&links, requests, now);
+        for (partition, waiter) in self.waiters.firsts() {
+            self.load_meter.note_wait(partition, now.saturating_sub(waiter.arrived_at));
+        }
         host.set_vitals(Vitals {
             loaded: self.replicator.is_loaded(),
             stopping: self.is_stopping,
@@ -436,7 +443,8 @@ impl<T: Table> Node<T> {
             map_version: self.map.version(),
             clock_is_unconfirmed: self.time.is_unconfirmed(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
-            delays: self.meter.take(&links, requests, sent_bytes, now),
+            load: self.load_meter.sample(&links, sent_bytes, delays.process_ms, now),
+            delays,
         });
     }
 
@@ -480,6 +488,11 @@ impl<T: Table> Node<T> {
             self.replicator.apply(partition);
             self.outbox.lock().queue_task(partition, Task::Visit(Box::new(visit)));
         }
+    }
+
+    /// The recent load of this node's actives.
+    pub fn load(&self) -> braidstream_cluster::Load {
+        self.load_meter.load
     }
 
     /// How long replies have lately waited for the other copies. Zero if there were none.

@@ -19,7 +19,7 @@ impl<T: Table> Shard<T> {
         let Finished { partition, tables, position, change, latest_time, outcome } = finished;
         let index = self.slot_of(partition);
         self.now = self.now.max(now);
-        let was_given_up = self.charge(partition, cpu_time);
+        let (time, was_given_up) = self.charge(partition, cpu_time);
         self.slots[index].tables = Some(tables);
         let keys_before = self.slots[index].keys;
         self.count_usage(index);
@@ -45,6 +45,7 @@ impl<T: Table> Shard<T> {
             }
             Ok(Outcome::Evaluated { queued, reply, tells_time, permit, .. }) => match position {
                 Some(position) => {
+                    self.slots[index].cost.count(time, change, &reply.bytes);
                     let (request, index) = (queued.request(), queued.index as u32);
                     let batch = self.keep_batch(queued.batch);
                     self.propose(
@@ -100,9 +101,9 @@ impl<T: Table> Shard<T> {
         }
     }
 
-    /// Returns whether the job's request has had its answer meanwhile.
+    /// Returns the job's time, and whether its request has had its answer meanwhile.
     #[inline]
-    fn charge(&mut self, partition: PartitionId, cpu_time: Option<Nanos>) -> bool {
+    fn charge(&mut self, partition: PartitionId, cpu_time: Option<Nanos>) -> (Nanos, bool) {
         let place = self.running.iter().rposition(|job| job.partition == partition);
         let Running { lane, ticket, unanswered, started, was_overtaken, .. } =
             self.running.swap_remove(place.expect("it began"));
@@ -117,7 +118,7 @@ impl<T: Table> Shard<T> {
         if was_overtaken {
             self.unblock(index);
         }
-        ticket.is_some() && unanswered.is_none()
+        (time, ticket.is_some() && unanswered.is_none())
     }
 
     #[inline]

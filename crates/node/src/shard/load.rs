@@ -1,9 +1,11 @@
-//! What requests have taken of a shard, for monitoring.
+//! What requests have taken of a shard, for monitoring and for the balancer.
 
+use braidstream_cluster::COPIES;
 use braidstream_replication::PartitionId;
 
 use super::job::{Finished, Outcome};
 use super::{Nanos, Shard};
+use crate::load_meter::BYTE_COST;
 use crate::{Request, Table};
 
 /// One partition's requests.
@@ -20,7 +22,30 @@ impl Load {
     }
 }
 
+/// About what the port and link threads spend on a request, which nothing times.
+const REQUEST_COST: Nanos = 2_000;
+
+/// What a partition's requests have cost because its active is here.
+#[derive(Default)]
+pub(super) struct Cost(Nanos);
+
+impl Cost {
+    #[inline]
+    pub fn count(&mut self, time: Nanos, change: &[u8], reply: &[u8]) {
+        let sent_bytes = change.len() * (COPIES - 1) + reply.len();
+        self.0 += time + REQUEST_COST + sent_bytes as u64 * BYTE_COST;
+    }
+}
+
 impl<T: Table> Shard<T> {
+    pub(super) fn report_costs(&mut self) {
+        for index in 0..self.slots.len() {
+            if let Cost(cost @ 1..) = std::mem::take(&mut self.slots[index].cost) {
+                self.results.costs.push((self.partition_in(index), cost));
+            }
+        }
+    }
+
     /// The partitions that have evaluated requests since the last call.
     pub fn take_loads(&mut self) -> Vec<(PartitionId, Load)> {
         let loads =

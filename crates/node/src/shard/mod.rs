@@ -256,6 +256,7 @@ impl<T: Table> Shard<T> {
         if self.results.answers_ping {
             self.report_sizes();
             self.report_stuck();
+            self.report_costs();
         }
         let next = self.results.of_like_size();
         let results = std::mem::replace(&mut self.results, next);

@@ -6,7 +6,7 @@ use braidstream_replication::{Fullness, Millis, Seqno};
 
 use super::expiry::Readiness;
 use super::job::TaskWithBytes;
-use super::load::Load;
+use super::load::{Cost, Load};
 use super::tables::Tables;
 use crate::messages::{Admission, Gate, Pressure, StaleReads, Tenure};
 use crate::time::Round;
@@ -61,6 +61,7 @@ pub(super) struct Slot<T: Table> {
     pub weight_done: u64,
     pub weight_reported: u64,
     pub load: Load,
+    pub cost: Cost,
     /// Its part of the shard's usage.
     pub memory_bytes: u64,
     pub data_bytes: u64,
@@ -111,6 +112,7 @@ impl<T: Table> Slot<T> {
             weight_done: 0,
             weight_reported: 0,
             load: Load::default(),
+            cost: Cost::default(),
             memory_bytes: 0,
             data_bytes: 0,
             reported_bytes: None,

@@ -66,8 +66,6 @@ pub struct LinkStatus {
     pub distance: Option<Millis>,
     /// How long changes have been waiting for the line to carry those before them.
     pub backlogged_for: Millis,
-    /// The bytes a millisecond that the line has just shown that it carries. It may carry far more.
-    pub width: u64,
     pub inbound_streams: usize,
     pub outbound_streams: usize,
     pub bytes_sent: u64,
@@ -186,7 +184,6 @@ impl<S: State> Replicator<S> {
                 round_trip: link.pacer.round_trip(self.now),
                 distance: link.pacer.distance(),
                 backlogged_for: link.backlogged_since.map_or(0, |since| self.now - since),
-                width: link.pacer.width(self.now),
                 inbound_streams: link.inbound_streams,
                 outbound_streams: link.outbound_streams,
                 bytes_sent: link.bytes_sent,

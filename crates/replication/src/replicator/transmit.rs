@@ -49,10 +49,8 @@ impl<S: State> Replicator<S> {
             }
             // The largest record must still fit, so a flood of control messages travels alone.
             let full = start + self.settings.frame_bytes;
-            let sent_before = self.links[&id].send.sent;
             self.put_live(id, out, full);
             self.put_burst(id, out, full);
-            self.put_probe(id, out, sent_before);
             self.put_link_credit(id, out, start);
         }
         if out.len() == start {
@@ -93,18 +91,6 @@ impl<S: State> Replicator<S> {
         let (round, now) = (self.round, self.now);
         self.link(id).put_ping(out, round, mark, now);
         self.is_round_sent = true;
-    }
-
-    /// Times the frame's data, which shows how wide a line is even if little uses it (rule H1).
-    fn put_probe(&mut self, id: LinkId, out: &mut Vec<u8>, sent_before: u64) {
-        let link = &self.links[&id];
-        let bytes = link.send.sent - sent_before;
-        if bytes > self.settings.small_write_bytes() as u64
-            && link.pacer.is_probe_due(self.now)
-            && !link.is_observer()
-        {
-            self.put_ping(id, out, Mark::Probe { bytes });
-        }
     }
 
     /// Credit travels with other messages, unless the peer may be running short.

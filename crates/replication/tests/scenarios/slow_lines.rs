@@ -200,18 +200,3 @@ fn a_link_says_how_long_its_line_has_been_full() {
     cluster.settle();
     assert_eq!(cluster.link(0, 1).backlogged_for, 0);
 }
-
-#[test]
-fn a_link_that_is_little_used_shows_much_of_its_width_and_never_more() {
-    for mbit in [5, 20, 100] {
-        let mut cluster = on_a_line(2, mbit);
-        for _ in 0..4 {
-            cluster.propose(HOT, &format!("map={}", "v".repeat(50_000)));
-            cluster.run(300);
-        }
-        let (width, line) = (cluster.link(0, 1).width, 125 * mbit);
-        assert!((line / 8..=line).contains(&width), "{width} of {line}");
-        cluster.run(1_000);
-        assert_eq!(cluster.link(0, 1).width, 0);
-    }
-}

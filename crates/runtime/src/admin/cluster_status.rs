@@ -40,6 +40,8 @@ pub struct ClusterStatus {
     pub waiting: Vec<Waiting>,
     /// Partitions whose active is not on the node where it belongs, unless that is drained.
     pub away_from_home: usize,
+    /// Partitions that the balancer has lent to another copy. They belong there for now.
+    pub lent: usize,
     pub moves: MoveCounts,
     /// Links that are up at both ends.
     pub links: usize,
@@ -75,8 +77,10 @@ impl ClusterStatus {
             partitions: map.partition_count(),
             without_active: count(&map, |entry| entry.active().is_none()),
             away_from_home: count(&map, |entry| {
-                entry.active().is_some_and(|id| id != entry.home) && !map.is_drained(entry.home)
+                let preferred = entry.preferred_active();
+                entry.active().is_some_and(|id| id != preferred) && !map.is_drained(preferred)
             }),
+            lent: count(&map, |entry| entry.lent_to.is_some()),
             moves: map.move_counts(),
             map_version: map.version(),
             map,

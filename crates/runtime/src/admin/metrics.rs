@@ -28,6 +28,8 @@ pub fn metrics(status: &NodeStatus) -> String {
     }
     let skew = ConstGauge::new(status.clock_skew_ms);
     registry.register("clock_skew_milliseconds", "The wall clock minus cluster time", skew);
+    let load = ConstGauge::new(status.load_percent);
+    registry.register("load_percent", "The work of the node's actives", load);
     if let Some(end) = status.credentials.certificate_expires_at {
         let help = "When the first of the node's certificates ends, or their CA";
         registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(end));
@@ -125,6 +127,7 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
         ("loading", "Whether the node is loading", (status.state == NodeState::Loading).into()),
         ("overloaded", "Whether the node's work waits long", status.overload.is_some().into()),
         ("drained", "Whether an operator keeps actives off the node", status.drained.into()),
+        ("weight_percent", "How much load the node should have", status.weight_percent.into()),
         ("fenced", "Whether the node has stopped serving after a recovery", status.fenced.into()),
         ("misplaced", "Whether the node waits at an unrecorded address", status.misplaced.into()),
         ("loaded_bytes", "Bytes loaded from disk at the start", status.loaded_bytes),

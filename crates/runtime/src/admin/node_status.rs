@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use braidstream_cluster::{Lineage, LineageId, Map, Overload, Slowness};
+use braidstream_cluster::{Lineage, LineageId, LowWeight, Map, Overload, Slowness};
 use braidstream_config::{Config, Member};
 use braidstream_control::Standing;
 use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId, Seqno};
@@ -65,6 +65,12 @@ pub struct NodeStatus {
     /// Set while its work waits long, even if its peers' does too.
     pub overload: Option<Overload>,
     pub drained: bool,
+    /// The work of its actives. 100 would fill one thread, or a network of 1 Gbit/s.
+    pub load_percent: f64,
+    /// How much load it should have, beside a node with no trouble. It is 0 if slow or drained.
+    pub weight_percent: u8,
+    /// Why the balancer has lowered its weight.
+    pub low_weight: Option<LowWeight>,
     /// How long its map says that it has been away. It stays set until just after it has caught up.
     pub absence_ms: u64,
     /// The worst lag that is this node's fault. The asker works it out from all the nodes' links.
@@ -263,6 +269,7 @@ impl NodeStatus {
 
     pub fn take_marks_from(&mut self, map: &Map) {
         (self.slow, self.drained) = (map.slowness(self.id), map.is_drained(self.id));
+        (self.weight_percent, self.low_weight) = (map.weight(self.id), map.low_weight(self.id));
     }
 
     /// The worst lag of any replica that an active here feeds.

@@ -7,8 +7,6 @@ use std::time::{Duration, Instant};
 use braidstream_net::{Login, Place, Stream};
 use braidstream_node::Reply;
 
-use crate::Traffic;
-
 const READ_BYTES: usize = 64 << 10;
 /// How long a request may take to arrive, or a reply to be taken.
 const TRANSFER_LIMIT: Duration = Duration::from_secs(10);
@@ -59,14 +57,12 @@ impl Connection {
 
     /// Reads or writes once. `WouldBlock` means that an event or an answer must come first, and any
     /// other error that the connection is over.
-    pub fn transfer(&mut self, traffic: &mut Traffic) -> io::Result<()> {
+    pub fn transfer(&mut self) -> io::Result<()> {
         match &mut self.state {
             State::Awaiting(_) => Err(ErrorKind::WouldBlock.into()),
-            State::Reading => self.read(traffic),
+            State::Reading => self.read(),
             State::Writing { reply, sent } if *sent < reply.bytes.len() => {
-                let count = self.stream.write(&reply.bytes[*sent..])?;
-                *sent += count;
-                traffic.sent_bytes += count as u64;
+                *sent += self.stream.write(&reply.bytes[*sent..])?;
                 Ok(())
             }
             State::Writing { .. } => {
@@ -80,12 +76,11 @@ impl Connection {
         }
     }
 
-    fn read(&mut self, traffic: &mut Traffic) -> io::Result<()> {
+    fn read(&mut self) -> io::Result<()> {
         // A TLS handshake may owe the peer some bytes.
         self.stream.flush()?;
         let mut buffer = [0; READ_BYTES];
         let count = self.stream.read(&mut buffer)?;
-        traffic.received_bytes += count as u64;
         if count == 0 {
             return Err(ErrorKind::UnexpectedEof.into());
         }

@@ -1,6 +1,5 @@
 //! What the port measures, for `status` and the metrics.
 
-use crate::Traffic;
 use crate::admin::ClientActivity;
 
 /// The port's own codes. An application's count as `OTHER`, since they become metrics' labels.
@@ -10,7 +9,6 @@ const ERROR_KINDS: [&str; 7] =
 #[derive(Default)]
 pub struct Counters {
     pub connections: u64,
-    pub traffic: Traffic,
     pub activity: ClientActivity,
 }
 

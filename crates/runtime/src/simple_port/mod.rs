@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use self::counters::Counters;
 use self::server::{Message, Server};
 use crate::admin::ClientActivity;
-use crate::{ClientPort, PortContext, Traffic};
+use crate::{ClientPort, PortContext};
 
 /// Where a request goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,10 +92,6 @@ impl ClientPort for SimplePort {
 
     fn connections(&self) -> u64 {
         self.counters.lock().connections
-    }
-
-    fn traffic(&self) -> Traffic {
-        self.counters.lock().traffic
     }
 
     fn activity(&self) -> ClientActivity {

@@ -18,7 +18,7 @@ use super::connection::{Connection, State};
 use super::counters::Counters;
 use super::{Route, Router};
 use crate::admin::framing::{MAX_WORDS, ParseError, parse_request, put_error, put_string};
-use crate::{AdminAnswer, Gateway, PortContext, Traffic};
+use crate::{AdminAnswer, Gateway, PortContext};
 
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The longest request before logging in, and while the port holds [`MAX_HELD_BYTES`].
@@ -45,7 +45,6 @@ pub struct Server {
     map: Map,
     connections: Slab<Connection>,
     counters: Arc<Mutex<Counters>>,
-    traffic: Traffic,
     /// The connections that may have something to do.
     ready: BTreeSet<usize>,
     /// The sum of the connections' `request_bytes`.
@@ -69,7 +68,6 @@ impl Server {
             map: Map::default(),
             connections: Slab::new(),
             counters,
-            traffic: Traffic::default(),
             ready: BTreeSet::new(),
             held_bytes: 0,
             stop_by: None,
@@ -90,9 +88,7 @@ impl Server {
                 self.held_bytes = self.connections.iter().map(|(_, it)| it.request_bytes()).sum();
             }
             std::mem::take(&mut self.ready).into_iter().for_each(|id| self.take_turn(id));
-            let mut counters = self.counters.lock();
-            (counters.connections, counters.traffic) =
-                (self.connections.len() as u64, self.traffic);
+            self.counters.lock().connections = self.connections.len() as u64;
         }
         Ok(())
     }
@@ -148,7 +144,7 @@ impl Server {
         let result = match matches!(connection.state, State::Reading) {
             true if self.stop_by.is_some() => Err(ErrorKind::ConnectionAborted.into()),
             true if self.start_request(id) => Ok(()),
-            _ => self.connections[id].transfer(&mut self.traffic),
+            _ => self.connections[id].transfer(),
         };
         match result {
             Ok(()) => drop(self.ready.insert(id)),

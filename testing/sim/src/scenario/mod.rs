@@ -18,7 +18,7 @@ use crate::control::Control;
 use crate::coverage::Reached;
 use crate::dice::Dice;
 use crate::faults::Fault;
-use crate::hardware::Rates;
+use crate::hardware::{Handicap, Rates};
 use crate::shape::Shape;
 use crate::sites::Sites;
 use crate::world::World;
@@ -48,6 +48,7 @@ pub struct Scenario {
 enum Action {
     Strike(Fault, Millis),
     SetRates(Rates),
+    SetHandicap(Handicap),
     Cut { to: NodeId, duration: Millis },
 }
 
@@ -115,6 +116,11 @@ impl Scenario {
     /// Changes a node's bandwidth and disk rate, which are unlimited at first.
     pub fn rates(mut self, at: Millis, node: NodeId, rates: Rates) -> Self {
         self.script.push((at, node, Action::SetRates(rates)));
+        self
+    }
+
+    pub fn handicap(mut self, at: Millis, node: NodeId, handicap: Handicap) -> Self {
+        self.script.push((at, node, Action::SetHandicap(handicap)));
         self
     }
 
@@ -190,6 +196,7 @@ impl Scenario {
 fn act(world: &mut World<false>, node: NodeId, action: Action) -> Result<()> {
     match action {
         Action::SetRates(rates) => world.machine(node).hardware.rates = rates,
+        Action::SetHandicap(handicap) => world.machine(node).hardware.handicap = handicap,
         Action::Cut { to, duration } => world.cut(node, to, world.now + duration),
         Action::Strike(fault, duration) => {
             let partition = first_active_on(&world.control.map, node).unwrap_or(0);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
-use braidstream_cluster::{Map, SlowCause};
+use braidstream_cluster::{Map, SlowCause, WeightCause};
 use braidstream_node::Refusal;
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
@@ -21,6 +21,12 @@ pub struct Outcome {
     pub elections: u64,
     /// When each node was first called slow, and why.
     pub called_slow: BTreeMap<NodeId, (Millis, SlowCause)>,
+    /// When each node's weight first fell, and why.
+    pub lightened: BTreeMap<NodeId, (Millis, WeightCause)>,
+    /// Each time at which some partitions changed their active.
+    pub moved_at: Vec<Millis>,
+    /// Each partition's active at the end.
+    pub actives: Vec<Option<NodeId>>,
     /// When each node first had no active left.
     pub relieved_at: BTreeMap<NodeId, Millis>,
     /// The last time at which each node had a copy that counted in no majority.
@@ -59,11 +65,17 @@ impl Outcome {
     }
 
     pub(super) fn note_map(&mut self, map: &Map, time: Millis) {
+        let actives = Vec::from_iter(map.partitions().map(|(_, it)| it.last_active));
+        self.moved_at.extend((time > 0 && actives != self.actives).then_some(time));
+        self.actives = actives;
         let excluded = map.partitions().flat_map(|(_, it)| &it.assignment.excluded);
         self.excluded_until.extend(excluded.map(|&node| (node, time)));
         for node in map.members().map(|member| member.info.id) {
             if let Some(slowness) = map.slowness(node) {
                 self.called_slow.entry(node).or_insert((time, slowness.cause));
+            }
+            if let Some(low) = map.low_weight(node) {
+                self.lightened.entry(node).or_insert((time, low.cause));
             }
             if first_active_on(map, node).is_none() {
                 self.relieved_at.entry(node).or_insert(time);

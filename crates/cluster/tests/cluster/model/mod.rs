@@ -1,5 +1,6 @@
 //! A cluster in which only the controller is real. It panics if a committed record is ever lost.
 
+mod load;
 mod memory;
 mod node;
 mod step;
@@ -7,8 +8,8 @@ mod step;
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
-    Command, Controller, Delays, Map, MemberState, NodeInfo, Partition, Plan, Rebalance, Settings,
-    Space, plan_rebalance_within,
+    Command, Controller, Delays, Load, Map, MemberState, NodeInfo, Partition, Plan, Rebalance,
+    Settings, Space, WeightCause, plan_rebalance_within,
 };
 use braidstream_replication::{Epoch, Millis, NodeId, PartitionId};
 use rand::SeedableRng;
@@ -39,6 +40,10 @@ pub struct World {
     pub delays: BTreeMap<NodeId, Delays>,
     /// What a node adds to the round trip of each of its links.
     pub late_ms: BTreeMap<NodeId, Millis>,
+    /// Each partition's load, wherever its active is.
+    pub loads: BTreeMap<PartitionId, Load>,
+    /// The load that each node can carry, and what runs out first. The others have plenty of room.
+    pub capacities: BTreeMap<NodeId, (Load, WeightCause)>,
     pub lag_ms: Millis,
     /// Nodes that have no room for another copy.
     pub full: BTreeSet<NodeId>,
@@ -104,6 +109,8 @@ impl World {
             hung: BTreeSet::new(),
             delays: BTreeMap::new(),
             late_ms: BTreeMap::new(),
+            loads: BTreeMap::new(),
+            capacities: BTreeMap::new(),
             lag_ms: 0,
             full: BTreeSet::new(),
             limits: BTreeMap::new(),

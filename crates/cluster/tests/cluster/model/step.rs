@@ -84,6 +84,7 @@ impl World {
             ..self.delays.get(&node).cloned().unwrap_or_default()
         };
         let (loaded, space) = (self.is_loaded(node), self.space(node));
+        let load = self.load_report(node, &links_up);
         let arrives = self.can_talk(node, LEADER) && !self.has_trouble();
         let Some(process) = &mut self.nodes[node as usize].process else { return };
         let Some(reporter) = &mut process.reporter else { return };
@@ -95,6 +96,7 @@ impl World {
             links_up,
             lag_ms,
             delays,
+            load,
             space,
             clocks: Some(braidstream_cluster::ClockReport {
                 wall: self.cluster_time + lead,

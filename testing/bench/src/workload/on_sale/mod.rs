@@ -12,6 +12,7 @@ use std::ops::RangeInclusive;
 
 use braidstream_seats::resp::Value;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::weighted::WeightedAliasIndex;
 
@@ -96,6 +97,8 @@ pub(crate) struct OnSale {
     rng: SmallRng,
     events: WeightedAliasIndex<f64>,
     sections: WeightedAliasIndex<f64>,
+    /// If there are any, every buyer wants one of these.
+    hot_sections: Vec<u16>,
     venue: Venue,
     tickets: Tickets,
     next_serial: u32,
@@ -117,13 +120,15 @@ impl OnSale {
             WeightedAliasIndex::new((0..items).map(zipf_weight).collect())
                 .expect("the weights are positive")
         };
+        let venue = Venue::new();
         let mass_holds = if workload == WorkloadName::MassExpiry { MASS_HOLDS } else { 0 };
         Self {
             workload,
             rng: SmallRng::seed_from_u64(tickets.salt),
             events: zipf(EVENTS),
             sections: zipf(SECTIONS_PER_EVENT),
-            venue: Venue::new(),
+            hot_sections: plan.options.hot_slots.iter().map(|&it| venue.section_near(it)).collect(),
+            venue,
             tickets,
             next_serial: 0,
             deciding: Calendar::new(),
@@ -136,6 +141,9 @@ impl OnSale {
     }
 
     fn pick_section(&mut self) -> u16 {
+        if let Some(&section) = self.hot_sections.choose(&mut self.rng) {
+            return section;
+        }
         let section = if self.workload == WorkloadName::HotPartitions && self.chance(HOT_SHARE) {
             self.rng.random_range(0..HOT_SECTIONS)
         } else {

@@ -91,6 +91,11 @@ impl Venue {
         self.sections[usize::from(section)].slot
     }
 
+    pub fn section_near(&self, slot: u16) -> u16 {
+        let sections = 0..self.sections.len() as u16;
+        sections.min_by_key(|&it| self.slot(it).abs_diff(slot)).expect("there are sections")
+    }
+
     pub fn rows(&self) -> u32 {
         self.rows
     }

@@ -1,14 +1,11 @@
 //! Finds the nodes that are much slower than their peers, and says when they have recovered (H1, H4).
 
-mod lines;
-
 use std::collections::BTreeMap;
 
 use braidstream_replication::{Incarnation, Millis, NodeId};
 
-use self::lines::Lines;
 use super::view::View;
-use crate::{COPIES, Command, Delays, Member, SlowCause, Slowness};
+use crate::{COPIES, Command, Load, LoadReport, Member, SlowCause, Slowness};
 
 /// When one kind of delay makes a node slow.
 struct Limit {
@@ -33,11 +30,8 @@ fn limit(cause: SlowCause) -> Limit {
 const RECOVERY_RATIO: u64 = 2;
 /// A node that has much more to do than its peers may take this many times longer.
 const BUSY_ALLOWANCE: u64 = 4;
-/// A node is busy if it has this many times its peers' requests, or bytes to send...
+/// A node is busy if it has this many times its peers' load.
 const BUSY_RATIO: u64 = 2;
-/// ...and at least this many between two vitals.
-const BUSY_REQUESTS: u64 = 1000;
-const BUSY_BYTES: u64 = 128 << 10;
 /// Time within the limits cancels this many times as much outside them, so noise adds up to nothing.
 const FORGIVENESS: u64 = 2;
 /// What a former leader's two stalls count for. The rest is time to hear whether its peers stalled too.
@@ -45,7 +39,6 @@ const EARLIER_STALLS_MS: Millis = 400;
 
 pub(super) struct OutlierDetector {
     scores: BTreeMap<NodeId, Score>,
-    lines: Lines,
     sampled_at: Millis,
 }
 
@@ -62,7 +55,7 @@ struct Score {
 
 impl OutlierDetector {
     pub fn new(now: Millis) -> Self {
-        Self { scores: BTreeMap::new(), lines: Lines::default(), sampled_at: now }
+        Self { scores: BTreeMap::new(), sampled_at: now }
     }
 
     /// Samples the nodes' latest delays, and returns the changes that the map needs.
@@ -109,7 +102,6 @@ impl OutlierDetector {
         self.scores.retain(|&node, score| {
             is_judged(node) && view.process(node).incarnation == score.incarnation
         });
-        self.lines.sample(view);
         let delays = SlowCause::ALL.map(|cause| delays(view, cause));
         for &node in view.nodes.keys().filter(|&&node| is_judged(node)) {
             let score = self.scores.entry(node).or_insert_with(|| Score {
@@ -122,10 +114,8 @@ impl OutlierDetector {
                 well_since: view.now,
                 proposed_at: None,
             });
-            let mut over =
+            let over =
                 SlowCause::ALL.map(|cause| excess(view, node, cause, &delays[cause as usize]));
-            let network = &mut over[SlowCause::Network as usize];
-            *network = network.or_else(|| self.lines.narrowness(view, node));
             score.add(over, elapsed);
             if score.is_suspect() {
                 score.well_since = view.now;
@@ -213,9 +203,7 @@ fn excess(
     let &(_, peers_ms) = peers.take(COPIES - 1).last()?;
     let threshold = if view.is_slow(node) {
         peers_ms.saturating_mul(RECOVERY_RATIO)
-    } else if (cause != SlowCause::Process && is_busy(view, node))
-        || (cause == SlowCause::Network && sends_bulk(view, node))
-    {
+    } else if cause != SlowCause::Process && has_extra_work(view, node) {
         peers_ms.saturating_mul(ratio).max(floor_ms * BUSY_ALLOWANCE)
     } else {
         peers_ms.saturating_mul(ratio)
@@ -223,29 +211,19 @@ fn excess(
     (delay_ms >= threshold).then_some(Slowness { cause, delay_ms, peers_ms })
 }
 
-/// Whether the node is being filled with copies, or has the hot partitions.
-fn is_busy(view: &View, node: NodeId) -> bool {
-    let requests = |node| view.vitals(node).map_or(0, |vitals| vitals.delays.requests);
-    let busiest_peer = view.nodes.keys().filter(|&&peer| peer != node).map(|&peer| requests(peer));
-    let usual = busiest_peer.max().unwrap_or(0).saturating_mul(BUSY_RATIO);
-    requests(node) >= usual.max(BUSY_REQUESTS)
+/// Whether the node is being filled with copies, or has far more to do or to send than its second busiest peer.
+/// The balancer deals with load, and would leave a hot partition where it is.
+fn has_extra_work(view: &View, node: NodeId) -> bool {
+    let has_far_more = |measure: fn(&LoadReport) -> Load, least: Load| {
+        let load = |node| view.load(node).map_or(0, measure);
+        let peers = view.nodes.keys().filter(|&&peer| peer != node && !view.is_slow(peer));
+        let mut loads = Vec::from_iter(peers.map(|&peer| load(peer)));
+        loads.sort_unstable();
+        let usual = loads.into_iter().rev().take(COPIES - 1).min().unwrap_or(0);
+        load(node) >= usual.saturating_mul(BUSY_RATIO).max(least)
+    };
+    has_far_more(LoadReport::total, view.settings.busy_load / 2)
+        || has_far_more(|report| report.sent, view.settings.noticeable_load)
         || view.is_catching_up(node)
         || view.map.partitions().any(|(_, entry)| entry.assignment.learners.contains(&node))
-}
-
-/// Whether the node sends far more than its peers, as it does a snapshot or large values. Its pings
-/// then wait behind a burst or two for each link, and another active's would too. Two nodes may do so at once, and
-/// three are as slow as each other.
-fn sends_bulk(view: &View, node: NodeId) -> bool {
-    sends_far_more(view, node, |it| it.sent_bytes)
-        || sends_far_more(view, node, |it| it.sent_bytes.saturating_add(it.client_sent_bytes))
-}
-
-fn sends_far_more(view: &View, node: NodeId, bytes: fn(&Delays) -> u64) -> bool {
-    let sent = |node| Some(bytes(&view.vitals(node)?.delays));
-    let peers = view.nodes.keys().filter(|&&peer| peer != node && !view.is_slow(peer));
-    let mut peers_bytes = Vec::from_iter(peers.filter_map(|&peer| sent(peer)));
-    peers_bytes.sort_unstable();
-    let usual = peers_bytes.into_iter().rev().take(COPIES - 1).min().unwrap_or(0);
-    sent(node).is_some_and(|bytes| bytes >= usual.saturating_mul(BUSY_RATIO).max(BUSY_BYTES))
 }

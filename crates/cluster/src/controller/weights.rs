@@ -1,0 +1,195 @@
+//! Lowers the weight of a node whose requests wait while its peers' do not, and raises it again (H6).
+//!
+//! A weak node and a busy one need the same remedy, so nothing here tells them apart.
+
+use braidstream_replication::{Millis, NodeId};
+
+use super::view::{View, backed_off, is_recent};
+use crate::balance::{Standing, UNEVEN};
+use crate::{FULL_WEIGHT, LoadReport, LoadRole, LowWeight, Settings, WeightCause};
+
+/// A node is behind if its requests wait for this long, and this many times as long as its peers'.
+const LONG_WAIT_MS: Millis = 8;
+const WAIT_RATIO: f64 = 3.0;
+/// A busy node's wait is measured on thousands of requests, so a smaller difference is no chance.
+const BUSY_RATIO: f64 = 1.6;
+/// Peers whose own requests wait this long have little room, so the difference must be larger.
+const CROWDED_WAIT_MS: Millis = 30;
+const CROWDED_RATIO: f64 = 10.0;
+/// For how many rounds a node must be behind, or busy, before it sheds. Queues on the network hardly
+/// come about by chance, and soon cost clients errors.
+const NETWORK_ROUNDS: u32 = 2;
+const OTHER_ROUNDS: u32 = 6;
+/// What is left of a weight after a fall, by the wait from which that applies.
+const FALLS: [(Millis, f64); 3] = [(LowWeight::URGENT_WAIT_MS, 0.0), (100, 0.3), (0, GENTLE_FALL)];
+const GENTLE_FALL: f64 = 0.7;
+/// A weight rises by this in every other round, so that each rise shows before the next.
+const RISE: u8 = 5;
+
+/// What the controller remembers about one node's load.
+#[derive(Default)]
+pub(super) struct Trend {
+    /// The rounds in which it has lately been behind, less those in which it was not.
+    behind_rounds: u32,
+    /// For how many rounds in a row it has been busy with more than its share.
+    busy_rounds: u32,
+    /// For how many rounds in a row its wait has been short.
+    calm_rounds: u64,
+    shed_at: Option<Millis>,
+    /// How many times in a row it had to shed again soon after it could take load.
+    relapses: u32,
+}
+
+/// A node's wait beside that of a typical peer.
+#[derive(Clone, Copy)]
+pub(super) struct Waits {
+    own_ms: Millis,
+    peers_ms: Millis,
+    cause: WeightCause,
+    is_busy: bool,
+}
+
+impl Waits {
+    /// `None` unless the node and two peers have reported lately.
+    pub fn measure(view: &View, node: NodeId) -> Option<Self> {
+        // A request takes one round trip to learn the time, and one to commit.
+        let wait = |node| {
+            Some(view.load(node)?.wait_ms.saturating_sub(2 * view.distances.longest_from(node)))
+        };
+        let peers = view.nodes.keys().filter(|&&peer| peer != node && view.takes_actives(peer));
+        let mut waits = Vec::from_iter(peers.filter_map(|&peer| wait(peer)));
+        waits.sort_unstable();
+        let peers_ms = *waits.get(waits.len() / 2).filter(|_| waits.len() > 1)?;
+        let cause = match is_network_full(view, node) {
+            true => WeightCause::Network,
+            false => WeightCause::Requests,
+        };
+        let is_busy = view.load(node)?.total() >= view.settings.busy_load;
+        Some(Self { own_ms: wait(node)?, peers_ms, cause, is_busy })
+    }
+
+    fn is_crowded(self) -> bool {
+        self.peers_ms >= CROWDED_WAIT_MS
+    }
+
+    fn is_long(self) -> bool {
+        self.own_ms >= LONG_WAIT_MS && self.is_at_least(self.long_ratio())
+    }
+
+    /// Between short and long a weight stays as it is, which is where a weak node comes to rest.
+    fn is_short(self) -> bool {
+        self.own_ms <= LONG_WAIT_MS / 2 || !self.is_at_least(self.long_ratio().cbrt())
+    }
+
+    fn long_ratio(self) -> f64 {
+        match () {
+            _ if self.is_crowded() => CROWDED_RATIO,
+            _ if self.is_busy => BUSY_RATIO,
+            _ => WAIT_RATIO,
+        }
+    }
+
+    fn is_at_least(self, ratio: f64) -> bool {
+        self.own_ms as f64 >= ratio * self.peers_ms as f64
+    }
+}
+
+fn is_network_full(view: &View, node: NodeId) -> bool {
+    let queues = |from, to| view.load(from).is_some_and(|it| it.queued_for.contains(&to));
+    view.vitals(node).is_some_and(|vitals| {
+        let full = vitals.links_up.iter().filter(|&&it| queues(node, it) || queues(it, node));
+        2 * full.count() >= vitals.links_up.len().max(1)
+    })
+}
+
+impl Trend {
+    /// Takes one round's figures. Returns the node's new weight, and its part in this round.
+    pub fn review(
+        &mut self,
+        view: &View,
+        node: NodeId,
+        waits: Waits,
+        standing: Standing,
+    ) -> (Option<LowWeight>, LoadRole) {
+        let (weight, settings) = (view.map.low_weight(node), &view.settings);
+        if settings.pin_actives {
+            return (None, LoadRole::Takes);
+        }
+        // Under a light load, waits are the machine's noise, and less load would not shorten them.
+        let is_loaded = waits.cause == WeightCause::Network
+            || view.load(node).map_or(0, LoadReport::total) >= settings.noticeable_load;
+        let is_behind = waits.is_long() && is_loaded && standing.movable > 0;
+        let is_busy = !waits.is_crowded()
+            && standing.level > UNEVEN
+            && standing.movable >= settings.busy_load;
+        self.behind_rounds =
+            if is_behind { self.behind_rounds + 1 } else { self.behind_rounds.saturating_sub(1) };
+        self.busy_rounds = if is_busy { self.busy_rounds + 1 } else { 0 };
+        self.calm_rounds = if waits.is_short() || !is_loaded { self.calm_rounds + 1 } else { 0 };
+        // A few lucky rounds would raise the weight, bit by bit, until it had to fall again.
+        let is_calm =
+            self.calm_rounds * settings.load_interval() >= view.return_delay(self.relapses + 1);
+
+        let rounds_needed = match waits.cause {
+            WeightCause::Requests if weight.is_none() => OTHER_ROUNDS,
+            _ => NETWORK_ROUNDS,
+        };
+        if is_behind && self.behind_rounds >= rounds_needed {
+            // The next report is mostly from before the handovers.
+            self.behind_rounds = 0;
+            self.note_shedding(view, node);
+            (Some(lowered(weight, waits, standing)), LoadRole::Sheds)
+        } else if self.busy_rounds >= OTHER_ROUNDS {
+            self.note_shedding(view, node);
+            (weight, LoadRole::Sheds)
+        } else if is_behind && weight.is_some() {
+            (weight, LoadRole::Sheds)
+        } else if self.is_resting(view, node) || is_behind {
+            (weight, LoadRole::Keeps)
+        } else if is_calm && self.calm_rounds.is_multiple_of(2) {
+            (weight.and_then(raised), LoadRole::Takes)
+        } else {
+            (weight, if weight.is_some() { LoadRole::Keeps } else { LoadRole::Takes })
+        }
+    }
+
+    /// An overload shows in only some rounds, and explains the others too.
+    pub fn forget_rounds(&mut self) {
+        (self.behind_rounds, self.busy_rounds) = (0, 0);
+    }
+
+    /// A node that has shed takes nothing for as long as one that was slow. One that was only busy, and
+    /// still is, has no fault to be repaired, so it can wait longer.
+    fn is_resting(&self, view: &View, node: NodeId) -> bool {
+        let Settings { recovery_time, busy_load, .. } = view.settings;
+        let is_only_busy = view.map.low_weight(node).is_none()
+            && view.load(node).is_some_and(|it| it.total() >= busy_load / 2);
+        let relapses = if is_only_busy { 2 * self.relapses } else { 0 };
+        let rest = backed_off(recovery_time, relapses) + view.return_delay(self.relapses);
+        self.shed_at.is_some_and(|at| view.now - at < rest)
+    }
+
+    fn note_shedding(&mut self, view: &View, node: NodeId) {
+        if !self.is_resting(view, node) {
+            self.relapses = if is_recent(self.shed_at, view.now) { self.relapses + 1 } else { 0 };
+        }
+        self.shed_at = Some(view.now);
+    }
+}
+
+/// Clients that await their answers send a weak node less than its share, so the fall starts from
+/// what the node really carries.
+fn lowered(weight: Option<LowWeight>, waits: Waits, standing: Standing) -> LowWeight {
+    let Waits { own_ms, peers_ms, cause, .. } = waits;
+    let before = f64::from(weight.map_or(FULL_WEIGHT, |it| it.percent));
+    let fall = FALLS.iter().find(|&&(from_ms, _)| own_ms >= from_ms).map_or(1.0, |it| it.1);
+    // A node with far more than its share sheds much anyway, and may be as strong as any.
+    let fall = if weight.is_none() && standing.level >= 2.0 { GENTLE_FALL } else { fall };
+    let percent = (before.min(standing.fitting_weight) * fall) as u8;
+    LowWeight { percent, cause, wait_ms: own_ms, peers_ms }
+}
+
+fn raised(weight: LowWeight) -> Option<LowWeight> {
+    let percent = weight.percent.saturating_add(RISE);
+    (percent < FULL_WEIGHT).then_some(LowWeight { percent, ..weight })
+}

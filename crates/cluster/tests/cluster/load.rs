@@ -1,0 +1,233 @@
+//! Where actives go when load is uneven or a node is weak, and when they come back (rule H6).
+
+use braidstream_cluster::{
+    Command, FULL_LOAD, FULL_WEIGHT, Load, LoadRole, Loads, NodeLoad, PartitionLoad, Rebalance,
+    WeightCause,
+};
+use braidstream_replication::{Millis, NodeId, PartitionId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::model::{World, info, new_map};
+
+const WEAK: NodeId = 0;
+const BUSY: Load = FULL_LOAD / 2;
+
+/// Each node has `load`, spread evenly over its partitions.
+fn evenly_loaded(nodes: NodeId, partitions: PartitionId, load: Load) -> World {
+    let mut world = World::running(nodes, partitions.into());
+    load_evenly(&mut world, load * Load::from(nodes));
+    world
+}
+
+fn load_evenly(world: &mut World, total: Load) {
+    let partitions = world.map.partition_count() as PartitionId;
+    world.write_rate = 0.001;
+    world.loads = (0..partitions).map(|id| (id, total / Load::from(partitions))).collect();
+    world.run(3_000);
+}
+
+fn lent(world: &World) -> usize {
+    world.map.partitions().filter(|(_, it)| it.lent_to.is_some()).count()
+}
+
+fn is_all_home(world: &World) -> bool {
+    lent(world) == 0 && world.map.partitions().all(|(_, it)| it.active() == Some(it.home))
+}
+
+#[track_caller]
+fn assert_nothing_moves(world: &mut World, duration: Millis) {
+    world.applied.clear();
+    world.run(duration);
+    assert_eq!(world.applied.iter().find(|it| matches!(it, Command::Steps(_))), None);
+}
+
+/// Its network carries a third of its load.
+fn with_a_narrow_node(nodes: NodeId, partitions: PartitionId) -> World {
+    let mut world = evenly_loaded(nodes, partitions, 3_000);
+    world.capacities.insert(WEAK, (1_000, WeightCause::Network));
+    world.run_until(3_000, |world| world.load_on(WEAK) < 1_000 && world.all_serve());
+    world
+}
+
+#[test]
+fn even_load_moves_nothing_and_nor_does_uneven_load_with_room_to_spare() {
+    let mut world = evenly_loaded(4, 32, BUSY);
+    assert_nothing_moves(&mut world, 10_000);
+    world.loads = world.actives_of(0).into_iter().map(|id| (id, FULL_LOAD / 50)).collect();
+    assert_nothing_moves(&mut world, 10_000);
+}
+
+#[test]
+fn waits_under_a_light_load_move_nothing_and_nor_do_waits_that_all_nodes_have() {
+    let mut world = evenly_loaded(4, 32, FULL_LOAD / 200);
+    world.capacities.insert(WEAK, (1_000, WeightCause::Requests));
+    assert_nothing_moves(&mut world, 10_000);
+    for cause in [WeightCause::Requests, WeightCause::Network] {
+        let mut world = evenly_loaded(4, 32, BUSY);
+        // Waits of 200 ms, and of 42 ms on the peers.
+        world.capacities = (0..4).map(|node| (node, (BUSY + BUSY / 20, cause))).collect();
+        world.capacities.insert(WEAK, (BUSY, cause));
+        assert_nothing_moves(&mut world, 10_000);
+    }
+}
+
+#[test]
+fn a_weak_node_comes_to_rest_with_the_load_that_it_can_carry() {
+    let mut world = evenly_loaded(4, 128, BUSY);
+    world.capacities.insert(WEAK, (BUSY / 2, WeightCause::Requests));
+    world.run_until(5_000, |world| world.wait_on(WEAK) < 10);
+    world.run(30_000);
+    assert_nothing_moves(&mut world, 90_000);
+    assert!(world.wait_on(WEAK) < 10 && world.load_on(WEAK) > BUSY / 4);
+    world.capacities.clear();
+    world.run_until(25_000, is_all_home);
+    assert_eq!(world.map.weight(WEAK), FULL_WEIGHT);
+}
+
+#[test]
+fn a_narrow_node_is_relieved_whether_it_has_less_load_than_its_peers_or_more() {
+    for own_load in [300, 3_000] {
+        let mut world = evenly_loaded(3, 24, 8_000);
+        world.loads.extend(world.actives_of(WEAK).into_iter().map(|id| (id, own_load)));
+        world.run(3_000);
+        world.capacities.insert(WEAK, (4 * own_load, WeightCause::Network));
+        world.run_until(2_000, |world| world.wait_on(WEAK) < 10);
+        assert_eq!(world.map.low_weight(WEAK).unwrap().cause, WeightCause::Network);
+    }
+}
+
+#[test]
+fn hot_partitions_on_two_nodes_are_spread_and_come_home_when_they_cool() {
+    let mut world = evenly_loaded(8, 256, FULL_LOAD / 10);
+    let usual = world.loads.clone();
+    for (node, count) in [(0, 10), (1, 10), (2, 2), (3, 2)] {
+        let hot = world.actives_of(node).into_iter().step_by(3).take(count);
+        world.loads.extend(hot.map(|id| (id, FULL_LOAD / 10)));
+    }
+    world.run(5_000);
+    let loads = Vec::from_iter((0..8).map(|node| world.load_on(node)));
+    assert!(loads.iter().all(|load| 80 * load < 13 * loads.iter().sum::<Load>()), "{loads:?}");
+    assert_nothing_moves(&mut world, 15_000);
+    world.loads = usual;
+    world.run_until(10_000, is_all_home);
+}
+
+#[test]
+fn a_hot_partition_stays_and_its_neighbours_leave_once() {
+    let mut world = evenly_loaded(3, 12, FULL_LOAD / 100);
+    let hot = world.actives_of(0)[1];
+    let epoch = world.partition(hot).assignment.epoch;
+    world.capacities = (0..3).map(|node| (node, (BUSY, WeightCause::Network))).collect();
+    world.loads.insert(hot, BUSY);
+    world.run(5_000);
+    assert_nothing_moves(&mut world, 60_000);
+    assert_eq!((world.actives_of(0), world.partition(hot).assignment.epoch), (vec![hot], epoch));
+}
+
+#[test]
+fn a_node_that_cannot_carry_one_partition_is_tried_ever_more_rarely() {
+    let mut world = evenly_loaded(3, 12, BUSY);
+    world.capacities.insert(WEAK, (BUSY / 8, WeightCause::Network));
+    let pauses = [(); 6].map(|()| {
+        world.run_until(10_000, |world| world.actives_of(WEAK).is_empty());
+        world.run_until(60_000, |world| !world.actives_of(WEAK).is_empty()) / 1000
+    });
+    assert!(pauses[..5].is_sorted() && pauses[0] < 16 && pauses[5] >= 39, "{pauses:?}");
+}
+
+#[test]
+fn a_new_controller_keeps_the_weights_and_the_loans() {
+    let mut world = evenly_loaded(4, 64, BUSY);
+    world.capacities.insert(WEAK, (BUSY / 2, WeightCause::Requests));
+    world.run(30_000);
+    world.change_leader();
+    assert_nothing_moves(&mut world, 10_000);
+    assert!(lent(&world) > 0);
+}
+
+#[test]
+fn a_borrower_that_dies_or_is_drained_passes_nothing_to_the_weak_home() {
+    for dies in [false, true] {
+        let mut world = with_a_narrow_node(3, 24);
+        let own = |world: &World| {
+            let actives = world.actives_of(WEAK).into_iter();
+            actives.filter(|&id| world.partition(id).home == WEAK).count()
+        };
+        let before = own(&world);
+        match dies {
+            true => world.kill(1),
+            false => world.apply(Command::SetDrained { node: 1, drained: true }),
+        }
+        world.run(4_000);
+        assert!(world.actives_of(1).is_empty() && world.all_serve() && own(&world) <= before);
+    }
+}
+
+#[test]
+fn a_weak_node_and_a_borrower_can_each_be_removed() {
+    for node in [WEAK, 1] {
+        let mut world = with_a_narrow_node(5, 40);
+        world.rebalance(Rebalance::EvenOut { add: vec![], remove: vec![node] });
+        world.settle();
+        assert!(world.map.member(node).is_none());
+        world.capacities.clear();
+        world.run_until(60_000, is_all_home);
+    }
+}
+
+/// 8 nodes and 4,096 partitions with Zipf-like loads. Node 0 sheds, and has `weight`.
+fn full_size(seed: u64, weight: u8, tier_of: fn(NodeId) -> usize) -> Loads {
+    let (map, mut rng) =
+        (new_map((0..8).map(info).collect(), 4096), ChaCha8Rng::seed_from_u64(seed));
+    let node = |id| match id {
+        WEAK => NodeLoad { weight, tier: tier_of(id), role: LoadRole::Sheds },
+        _ => NodeLoad { weight: FULL_WEIGHT, tier: tier_of(id), role: LoadRole::Takes },
+    };
+    let partitions = map.partitions().map(|(_, it)| PartitionLoad {
+        load: FULL_LOAD / rng.random_range(50..4096),
+        home: it.home,
+        active: it.home,
+        candidates: it.assignment.copies.clone(),
+    });
+    let nodes = (0..8).map(|id| (id, node(id))).collect();
+    Loads { nodes, partitions: partitions.collect(), light_load: 0 }
+}
+
+#[test]
+fn half_of_a_nodes_load_leaves_in_a_few_ranges_of_slots() {
+    for seed in 0..5 {
+        let mut loads = full_size(seed, 45, |_| 0);
+        for (id, to) in loads.balance() {
+            loads.partitions[usize::from(id)].active = to;
+        }
+        let on = |node| loads.partitions.iter().filter(move |it| it.active == node);
+        let totals = Vec::from_iter((0..8).map(|node| on(node).map(|it| it.load).sum::<Load>()));
+        assert!(totals[0] * 15 < totals.iter().sum(), "{totals:?}");
+        let ranges = loads.partitions.chunk_by(|a, b| a.active == b.active).count();
+        assert!(ranges <= 24, "{ranges} ranges");
+        assert_eq!(loads.balance(), []);
+    }
+}
+
+#[test]
+fn a_busy_node_sheds_its_heavy_partitions_and_few_others() {
+    for seed in 0..5 {
+        let mut loads = full_size(seed, FULL_WEIGHT, |_| 0);
+        loads.partitions.iter_mut().step_by(50).take(10).for_each(|it| it.load = FULL_LOAD / 8);
+        let moved = loads.balance().len();
+        assert!((7..50).contains(&moved), "{moved} of 512 moved");
+    }
+}
+
+#[test]
+fn only_a_node_that_cannot_keep_up_sheds_to_a_rack_that_is_not_preferred() {
+    let takers = |weight, tier_of| {
+        let mut loads = full_size(0, weight, tier_of);
+        loads.partitions.iter_mut().filter(|it| it.home != WEAK).for_each(|it| it.load = 0);
+        std::collections::BTreeSet::from_iter(loads.balance().into_iter().map(|(_, to)| to))
+    };
+    assert_eq!(takers(FULL_WEIGHT, |node| usize::from(node > 2)), [1, 2].into());
+    assert_eq!(takers(FULL_WEIGHT, |node| usize::from(node > 0)), [].into());
+    assert!(!takers(30, |node| usize::from(node > 0)).is_empty());
+}

@@ -1,0 +1,47 @@
+//! What nodes report of their load. Requests wait as in one queue with random arrivals.
+
+use braidstream_cluster::{Load, LoadReport, VITALS_PER_LOAD_REPORT, WeightCause};
+use braidstream_replication::{Millis, NodeId, PartitionId};
+
+use super::World;
+
+const SHORTEST_WAIT: Millis = 2;
+const LONGEST_WAIT: Millis = 200;
+
+impl World {
+    pub fn actives_of(&self, node: NodeId) -> Vec<PartitionId> {
+        let own = self.map.partitions().filter(|(_, it)| it.last_active == Some(node));
+        own.map(|(id, _)| id).collect()
+    }
+
+    fn loads_of(&self, node: NodeId) -> impl Iterator<Item = (PartitionId, Load)> {
+        self.actives_of(node).into_iter().filter_map(|id| Some((id, *self.loads.get(&id)?)))
+    }
+
+    pub fn load_on(&self, node: NodeId) -> Load {
+        self.loads_of(node).map(|(_, load)| load).sum()
+    }
+
+    pub fn wait_on(&self, node: NodeId) -> Millis {
+        self.capacities.get(&node).map_or(SHORTEST_WAIT, |&(capacity, _)| {
+            let spare = capacity.saturating_sub(self.load_on(node)).max(1);
+            (SHORTEST_WAIT * capacity / spare).min(LONGEST_WAIT)
+        })
+    }
+
+    pub(super) fn load_report(&self, node: NodeId, peers: &[NodeId]) -> Option<LoadReport> {
+        let interval = self.settings.heartbeat_interval * VITALS_PER_LOAD_REPORT as Millis;
+        self.now.is_multiple_of(interval).then(|| {
+            let is_network_full = self.capacities.get(&node).is_some_and(|&(capacity, cause)| {
+                cause == WeightCause::Network && self.load_on(node) >= capacity
+            });
+            LoadReport {
+                partitions: self.loads_of(node).collect(),
+                sent: self.load_on(node),
+                lags_ms: peers.iter().map(|&peer| (peer, self.lag_ms)).collect(),
+                wait_ms: self.wait_on(node),
+                queued_for: if is_network_full { peers.to_vec() } else { Vec::new() },
+            }
+        })
+    }
+}

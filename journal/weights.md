@@ -1,0 +1,63 @@
+# One weight for each node
+
+[Node health](../docs/health.md#load-and-weight) says what was built. This entry says why.
+
+## The problem
+
+Actives were spread by count, though the busiest node sets every client's p99. And a node had all its actives or none.
+A wrong verdict was therefore dear, so the controller had to tell a narrow network from one that its load fills. It tried that with byte counts,
+probes of each link's width, and seven heartbeat fields. Each rule broke the opposite case. Five such bugs were open:
+
+| Known issue | Now | Test |
+|---|---|---|
+| [Not named when clients wait](new-narrow-uplink-not-named.md) | Waits decide, not bytes | `a_narrow_line_with_more_of_a_pools_writes_is_always_named`, `a_node_with_a_narrow_uplink_always_gives_up_its_actives` |
+| [Named late under large writes](new-narrow-uplink-named-late.md) | The same | `a_narrow_node_is_relieved_whether_it_has_less_load_than_its_peers_or_more` |
+| [Hidden by retries](new-retries-hide-a-narrow-uplink.md) | Received bytes excuse nothing | `a_narrow_uplink_is_relieved_though_its_clients_never_slow_down` |
+| [Hot reads called slow](new-hot-reads-called-slow.md) | A queue makes no node slow. The hot partition stays. | `a_hot_partition_stays_and_its_neighbours_leave_once` |
+| [Equal full networks called slow](new-overload-on-equal-lines-called-slow.md) | The same | `uplinks_that_are_all_full_move_nothing` |
+
+A narrow node and a busy one need the same remedy: less to do, while others have room. So nothing tells them apart any more.
+The verdict "slow" stays for late probes of the process, disk, tables and pings, since falling step by step could not keep a gap under 1.5 s.
+
+## Choices
+
+Only the last of each was built.
+
+| Question | Options |
+|---|---|
+| What is load? | CPU use grows far less than the rate, since batches grow: 20,000 reads a second already take most of 8 cores. Shares of the cluster's total cannot say that there is room to spare. **Table time plus a fixed cost for each request and byte** is absolute, and adds up. |
+| What lowers a weight? | A rule for each queue would be the old detectors again. **The time until the answer** shows every queue. It is the median over partitions, and then over five samples, so one costly partition or one stall does not show. |
+| Where is the decision kept? | In the leader's memory, each change of leader would send everything home. Changing the home would mix with the planner, and forget the short slot map. **A loan beside the home**, in the map, does neither. |
+| What stops a hot key from circling? | A timer for each partition only slows the circle. **A hot partition is never lent, and a node that has shed takes nothing for a while.** |
+
+## What the simulator corrected
+
+We ran 26 scenarios, four seeds each, on the first version, and the ones below again after each change.
+They have 3 nodes, and node 0's uplink narrows. The figures are the worst seed's.
+
+| Version | 16 kB writes, ten times what it carries | Twice what it carries | A pool of 24 waiting writers |
+|---|---|---|---|
+| Ordinary handovers, withdrawn after 300 ms | Gap 6.5 s. No active left. | 548 errors. 15 of 16 actives stayed. | Gap 2.5 s |
+| They get 800 ms, and then an election ends them | Gap 2.6 s | 122 errors | Gap 1.5 s |
+| From a wait of 400 ms the weight goes to 0, with an election after 300 ms. Other handovers get 1 s, and no election. | Gap 1.7 s | 128 errors, and 39 in the others | Gap 2.0 s |
+
+- **We guessed that a handover from a narrow node is like any other.** But its last changes wait in the very queue that it should shorten.
+- **An election for every late handover was quickest, and we dropped it.** It gives `AMBIGUOUS` to a loader on a cluster with no fault.
+- **One replica can be seconds behind.** Commits need only the other, and one link may take most of the uplink. A handover to it never ended, and each try paused the partition: p99 stayed at 615 ms in one seed of four.
+  Reports now have each link's lag, and such a replica is passed over.
+- **A fall outran its own evidence.** Falling every half second, a node with 40% of its peers' CPU lost all 16 actives. A fall now waits for a report from after the handovers.
+- **On equal full uplinks, a pool of writers piles up at one node by chance.** Actives moved in 3 seeds of 4. None do since the ratio is 10 beside peers that wait too.
+- **A rise outran its evidence too.** In the controller's model a weak node relapsed twice in 30 s. A weight now rises every other round, and only after a run of short waits.
+
+## What real nodes corrected
+
+We logged the balancer's commands through 157 tests of real nodes, five at a time on four cores of a busy machine.
+It acted in five, each of which overloads one node on purpose. None of the lightly loaded clusters moved anything.
+
+- With all load on one node, and waits of 878 ms, the weight went to 0 and all 1,366 actives left. A node with twice its share now falls gently at first.
+- Three tests measure one overloaded node, with clients that ignore `MOVED`. They need `pin_actives`.
+
+## Lost links
+
+A node whose links kept failing got its actives back at once each time, and each cut cost 1.4 s. Counting every change of links would
+punish each start, when they come up one by one. So a relapse is counted when the controller takes an active from a node for lack of links.
