@@ -202,6 +202,8 @@ fn with_a_bad_block_in_the_only_current_copy(earlier: fn(&Rig), later: fn(&Rig))
     rig.disconnect();
     spoil(&rig, 0, 0);
     std::fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
+    // Changes of over half the limit would be sent as a whole copy.
+    rig.edit_configs(|config| config.memory_limit = Some(ByteSize::b(8 * LIMIT)));
     rig.cluster.start(0).unwrap();
     rig.wait_for_log(0, "the data folder is damaged");
     [1, 2].into_iter().for_each(|node| rig.cluster.start(node).unwrap());
@@ -212,9 +214,13 @@ fn write_note(rig: &Rig) {
     assert_ok(rig.ask_until_served(&["SET", "note", "ada"]));
 }
 
-/// Enough for a checkpoint to follow.
 fn write_seats(rig: &Rig) {
-    for seat in 0..40 {
+    outgrow_memory(rig, 0);
+}
+
+/// The first of these seats are then in a run, and no longer in the log.
+fn outgrow_memory(rig: &Rig, first: u64) {
+    for seat in first..first + 40 {
         assert_ok(rig.ask_until_served(&[
             "SET",
             &format!("seat:{seat}"),
@@ -225,7 +231,10 @@ fn write_seats(rig: &Rig) {
 
 #[test]
 fn the_only_current_copy_passes_on_what_is_not_in_its_bad_block() {
-    let mut rig = with_a_bad_block_in_the_only_current_copy(write_seats, write_note);
+    let mut rig = with_a_bad_block_in_the_only_current_copy(write_seats, |rig| {
+        write_note(rig);
+        outgrow_memory(rig, 100);
+    });
     rig.settle();
     let read = |key| show(&rig.ask_until_served(&["GET", key]));
     assert!(read("seat:0") == buyer(0).repeat(250) && read("note") == "ada");

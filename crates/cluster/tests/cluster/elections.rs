@@ -509,3 +509,14 @@ fn a_failed_active_that_has_no_majority_in_step_gives_way_to_a_good_copy() {
     world.node(active).disk.get_mut(&0).unwrap().state_failed = true;
     world.run_until(3_000, |world| world.partition(0).active() == Some(good));
 }
+
+#[test]
+fn a_failed_copy_loses_a_tie_though_it_was_the_active() {
+    let mut world = World::running(3, 1);
+    let (active, epoch) =
+        (world.partition(0).active().unwrap(), world.partition(0).assignment.epoch);
+    world.node(active).disk.get_mut(&0).unwrap().state_failed = true;
+    world.apply(Command::Steps(vec![PartitionStep { partition: 0, epoch, step: Step::Raise }]));
+    world.run_until(500, |world| world.partition(0).active().is_some());
+    assert_ne!(world.partition(0).active(), Some(active));
+}
