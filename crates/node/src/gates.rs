@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::Map;
+use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{self as replication, Millis, NodeId, PartitionId, Replicator};
 
 use crate::messages::{Admission, Gate, StaleReads, Task, Tenure};
@@ -78,6 +79,12 @@ impl Gates {
     #[inline]
     pub fn tenure(&self, partition: PartitionId) -> Option<Tenure> {
         self.entries[usize::from(partition)].gate.tenure()
+    }
+
+    /// A hint that the partition's tenure is asked for soon.
+    #[inline]
+    pub fn prefetch(&self, partition: PartitionId) {
+        prefetch_all(&self.entries[usize::from(partition)].gate.admission);
     }
 
     pub fn lacks_members(&self) -> bool {

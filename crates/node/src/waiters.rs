@@ -87,6 +87,12 @@ impl Waiters {
         queues.filter_map(|(partition, queue)| Some((partition, queue.waiters.front()?)))
     }
 
+    /// A hint that one of the next two follows, each of which reads the queue.
+    #[inline]
+    pub fn prefetch_queue(&self, partition: PartitionId) {
+        prefetch_all(&self.queues[usize::from(partition)]);
+    }
+
     /// A hint that the partition's first waiters are looked at soon.
     #[inline]
     pub fn prefetch_first(&self, partition: PartitionId) {

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use crate::credit::ReceiveWindow;
 use crate::log::Log;
 use crate::outbound::Outbound;
+use crate::prefetch::{prefetch, prefetch_all, prefetch_before};
 use crate::replicator::RebuildBackOff;
 use crate::sending::Interrupted;
 use crate::wire::{Resume, StreamId};
@@ -13,17 +14,23 @@ use crate::{
 };
 
 /// A node has one of these for every partition. Those that it does not hold are empty and idle.
+/// What every record needs comes first, so that it is prefetched as a few lines in a row.
 #[derive(Default)]
+#[repr(C, align(64))]
 pub(crate) struct Copy<S: State> {
-    pub role: Role<S>,
-    pub stored: StoredCopy<S>,
-    pub assignment: Assignment,
     /// Rule F3.
     pub is_proven: bool,
     /// It has been an active, or had a stream accepted, in this incarnation.
     pub has_taken_part: bool,
     /// It has committed whatever an earlier incarnation may have shown to a reader.
     pub is_readable: bool,
+    /// Its state is still busy with a snapshot that has ended.
+    pub is_installing: bool,
+    /// Set while it stays behind for want of memory.
+    pub declined: Option<Declined>,
+    pub role: Role<S>,
+    pub stored: StoredCopy<S>,
+    pub assignment: Assignment,
     /// The first and last epoch of this incarnation's latest run as active, in which no other
     /// node's records came between its own.
     pub reign: (Epoch, Epoch),
@@ -37,10 +44,6 @@ pub(crate) struct Copy<S: State> {
     pub generation_end: Seqno,
     /// How much it has of the snapshot that is arriving, if one is, and when the last of that came.
     pub arrived: Option<(Resume, Millis)>,
-    /// Its state is still busy with a snapshot that has ended.
-    pub is_installing: bool,
-    /// Set while it stays behind for want of memory.
-    pub declined: Option<Declined>,
     /// The snapshots that it was sending when their streams ended.
     pub interrupted: Vec<Interrupted<S>>,
     pub rebuild_back_off: RebuildBackOff,
@@ -129,6 +132,24 @@ impl<S: State> Copy<S> {
         match &self.role {
             Role::Active(active) => Some(active),
             _ => None,
+        }
+    }
+
+    /// The first step of a prefetch, which reads nothing.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_before(self, self.stored.log.history());
+    }
+
+    /// The second, for what only an active needs.
+    #[inline]
+    pub fn prefetch_streams(&self) {
+        if let Some(active) = self.active() {
+            active.streams.iter().for_each(Outbound::prefetch);
+            let Assignment { copies, next_copies, excluded, .. } = &self.assignment;
+            prefetch_all(copies);
+            prefetch(next_copies);
+            prefetch(excluded);
         }
     }
 

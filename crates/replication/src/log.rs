@@ -14,7 +14,9 @@ const MAX_SEQNO: Seqno = 1 << 62;
 const GROUP_RECORDS: u64 = 64;
 const GROUP_BYTES: usize = 32 << 10;
 
+/// The fields before `history` are prefetched for each record.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct Log<S> {
     /// Holds at least every record after `applied`.
     pub tail: Tail,
@@ -26,10 +28,10 @@ pub(crate) struct Log<S> {
     /// The prepares that each abort in `tail` cancels. A range ends at its abort's own seqno.
     aborted: Vec<Range<Seqno>>,
     pub state: S,
+    arriving: Option<Box<ArrivingSnapshot<S>>>,
+    history: History,
     /// The commit point in the last checkpoint, or 0 if `state` no longer follows from that.
     pub checkpointed: Seqno,
-    history: History,
-    arriving: Option<Box<ArrivingSnapshot<S>>>,
 }
 
 /// Assembled beside the state, so that readers see all of it or none (rule S3).
@@ -154,9 +156,10 @@ impl<S: State> Log<S> {
         self.applied == self.commit
     }
 
+    #[inline]
     pub fn has_a_full_group(&self) -> bool {
         self.commit - self.applied >= GROUP_RECORDS
-            || self.tail.bytes_after(self.applied) >= GROUP_BYTES
+            || self.tail.has_more_after(self.applied, GROUP_BYTES)
     }
 
     /// Applies the committed records, in runs that hold no aborted one.

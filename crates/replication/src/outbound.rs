@@ -6,6 +6,7 @@ use crate::credit::SendWindow;
 use crate::link::Link;
 use crate::log::Log;
 use crate::overflow::Overflow;
+use crate::prefetch::prefetch_before;
 use crate::sending::SendingSnapshot;
 use crate::tail::Tail;
 use crate::throttle::{Throttle, Totals};
@@ -31,6 +32,8 @@ enum Rebuild {
     Due,
 }
 
+/// The fields before `throttle` are prefetched for each record.
+#[repr(C, align(64))]
 pub(crate) struct Outbound<T> {
     pub link: LinkId,
     pub id: StreamId,
@@ -45,6 +48,9 @@ pub(crate) struct Outbound<T> {
     pub is_queued: bool,
     pub is_notice_queued: bool,
     pub is_in_step: bool,
+    rebuild: Option<Rebuild>,
+    /// A snapshot has begun since it was last in step.
+    has_had_snapshot: bool,
     /// Acknowledging this puts the stream in step.
     pub step_target: Seqno,
     pub sending: Option<Box<SendingSnapshot<T>>>,
@@ -53,9 +59,6 @@ pub(crate) struct Outbound<T> {
     snapshots_started: u64,
     /// The records that it needs next, if memory had no room for them.
     overflow: Option<Box<Overflow>>,
-    rebuild: Option<Rebuild>,
-    /// A snapshot has begun since it was last in step.
-    has_had_snapshot: bool,
     /// From when the partition's writes have outrun a snapshot, until it is in step.
     throttle: Option<Box<Throttle>>,
     /// Commit points that the consumer has not reached, and when each was seen.
@@ -85,6 +88,11 @@ impl<T: Snapshot> Outbound<T> {
             throttle: None,
             lag_samples: VecDeque::new(),
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_before(self, &self.throttle);
     }
 
     /// Whether the records that it needs next have left a tail that starts after `base`, or it

@@ -26,6 +26,13 @@ pub fn prefetch_at<T>(target: *const T) {
     prefetch_lines(target.cast(), size_of::<T>());
 }
 
+/// The same for the fields of a `repr(C)` value that lie before `end`.
+#[inline]
+pub(crate) fn prefetch_before<T, F>(target: &T, end: &F) {
+    let start: *const T = target;
+    prefetch_lines(start.cast(), std::ptr::from_ref(end).addr() - start.addr());
+}
+
 /// The same for a run that is read in steps too irregular to foresee, as far as the cache has room.
 #[inline]
 pub fn prefetch_slice<T>(items: &[T]) {

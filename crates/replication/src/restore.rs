@@ -10,13 +10,14 @@ use crate::{Epoch, History, Malformed, Seqno, Snapshot, State};
 
 /// The part of a copy that outlives its process.
 #[derive(Default)]
+#[repr(C)]
 pub struct StoredCopy<S> {
-    pub(crate) log: Log<S>,
     pub(crate) promised: Epoch,
     pub(crate) damaged: bool,
     pub(crate) gone_back: bool,
     /// It is not journaled, since the next start builds the state again from the log.
     pub(crate) state_failed: bool,
+    pub(crate) log: Log<S>,
 }
 
 impl<S> StoredCopy<S> {

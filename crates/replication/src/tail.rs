@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 
 use crate::Seqno;
-use crate::prefetch::{prefetch_all, prefetch_at};
+use crate::prefetch::{prefetch, prefetch_at, prefetch_slice};
 use crate::record::Record;
 
+/// Most records are shorter, so this much is prefetched for one.
+pub(crate) const USUAL_RECORD_BYTES: usize = 320;
 /// A buffer up to this size is kept for reuse, however little it holds.
 const KEPT_CAPACITY: usize = 8 << 10;
 /// One over this size goes as soon as it is empty. Large changes in turn to many partitions would
@@ -39,8 +41,10 @@ impl Tail {
         self.base + self.ends.len() as u64
     }
 
-    pub fn bytes_after(&self, seqno: Seqno) -> usize {
-        self.bytes.len() - self.end_of(seqno)
+    /// Whether the records after `seqno` take over `bytes`. A short tail need not look them up.
+    #[inline]
+    pub fn has_more_after(&self, seqno: Seqno, bytes: usize) -> bool {
+        self.bytes.len() - self.start > bytes && self.bytes.len() - self.end_of(seqno) > bytes
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -49,11 +53,21 @@ impl Tail {
 
     /// Where the next push writes a record of a usual size.
     #[inline]
-    pub fn prefetch(&self) {
-        prefetch_at(self.bytes.as_ptr_range().end.cast::<[u8; 256]>());
-        self.ends.back().inspect(|&end| prefetch_all(end));
+    pub fn prefetch_end(&self) {
+        prefetch_at(self.bytes.as_ptr_range().end.cast::<[u8; USUAL_RECORD_BYTES]>());
+        let (first, second) = self.ends.as_slices();
+        let next = if second.is_empty() { first } else { second }.as_ptr_range().end;
+        prefetch_at(next.wrapping_sub(1).cast::<[usize; 2]>());
     }
 
+    /// The newest records, up to about this many bytes of them.
+    #[inline]
+    pub fn prefetch_newest(&self, bytes: usize) {
+        prefetch_slice(&self.bytes[self.bytes.len().saturating_sub(bytes).max(self.start)..]);
+        self.ends.front().into_iter().chain(self.ends.back()).for_each(|end| prefetch(end));
+    }
+
+    #[inline]
     pub fn push(&mut self, record: Record) {
         let start = self.bytes.len();
         record.put(&mut self.bytes);
@@ -62,11 +76,13 @@ impl Tail {
     }
 
     /// The records after `after`, up to and including `to`.
+    #[inline]
     pub fn range(&self, after: Seqno, to: Seqno) -> &[u8] {
         &self.bytes[self.end_of(after)..self.end_of(to)]
     }
 
     /// Where a batch that follows `after` ends: within `max_bytes`, or after its first record.
+    #[inline]
     pub fn batch_end(&self, after: Seqno, max_bytes: usize) -> Seqno {
         let limit = self.end_of(after) + max_bytes;
         if self.bytes.len() <= limit {
@@ -82,6 +98,7 @@ impl Tail {
     }
 
     /// Drops the records up to and including `base`.
+    #[inline]
     pub fn trim(&mut self, base: Seqno) {
         if base <= self.base {
             return;
@@ -108,6 +125,7 @@ impl Tail {
         }
     }
 
+    #[inline]
     fn end_of(&self, seqno: Seqno) -> usize {
         match (seqno - self.base).checked_sub(1) {
             Some(index) => self.ends[index as usize],

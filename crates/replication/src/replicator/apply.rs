@@ -7,6 +7,10 @@ use super::Replicator;
 use crate::copy::Role;
 use crate::{PartitionId, State};
 
+/// So many groups, and so much of each, fit in the nearest cache together.
+const PREFETCHED_GROUPS: usize = 8;
+const PREFETCHED_BYTES: usize = 2 << 10;
+
 impl<S: State> Replicator<S> {
     /// Applies what the copy has committed, without waiting for the rest of
     /// [`apply_delay`](crate::Settings::apply_delay).
@@ -41,7 +45,15 @@ impl<S: State> Replicator<S> {
     }
 
     pub(super) fn apply_gathered(&mut self) {
-        while let Some((_, partition)) = self.gathering.pop_front_if(|(due, _)| *due <= self.now) {
+        for done in 0.. {
+            if done % PREFETCHED_GROUPS == 0 {
+                let due = self.gathering.iter().take_while(|(due, _)| *due <= self.now);
+                self.prefetch_records(due.take(PREFETCHED_GROUPS).map(|it| it.1), PREFETCHED_BYTES);
+            }
+            let Some((_, partition)) = self.gathering.pop_front_if(|(due, _)| *due <= self.now)
+            else {
+                break;
+            };
             self.copies[usize::from(partition)].stored.log.is_gathering = false;
             self.apply(partition);
         }

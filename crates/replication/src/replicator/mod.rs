@@ -28,14 +28,13 @@ pub use links::{MAX_HELLO_FRAME_BYTES, dials, read_hello};
 
 use crate::copy::Copy;
 use crate::link::{Link, LinkName};
-use crate::prefetch::prefetch_all;
 use crate::wire::StreamId;
 use crate::{Event, Identity, LinkId, Millis, NodeId, PartitionId, Report, Settings, State};
 use journaling::Journal;
 pub(crate) use rebuild::RebuildBackOff;
 
 /// How many partitions are prefetched together.
-const PREFETCHED: usize = 16;
+const PREFETCHED: usize = 32;
 
 /// Keeps one node's copies in step with its peers'. It has no sockets, files, clocks or threads.
 ///
@@ -176,7 +175,7 @@ impl<S: State> Replicator<S> {
         self.became_readable.pop_first()
     }
 
-    /// A hint that these partitions, a dozen or two, are worked on next. Most get one change at a
+    /// A hint that these partitions, a few dozen, are worked on next. Most get one change at a
     /// time, so without it each would wait for memory several times in a row.
     #[inline]
     pub fn prefetch(&self, partitions: impl Iterator<Item = PartitionId> + Clone) {
@@ -187,22 +186,25 @@ impl<S: State> Replicator<S> {
     #[inline]
     fn prefetch_tails(&self, partitions: impl Iterator<Item = PartitionId>) {
         let copies = partitions.filter_map(|partition| self.copies.get(usize::from(partition)));
-        copies.for_each(|copy| copy.stored.log.tail.prefetch());
+        copies.for_each(|copy| copy.stored.log.tail.prefetch_end());
+    }
+
+    /// The copies, and up to `bytes` of each one's newest records.
+    #[inline]
+    fn prefetch_records(
+        &self,
+        partitions: impl Iterator<Item = PartitionId> + Clone,
+        bytes: usize,
+    ) {
+        self.prefetch_copies(partitions.clone());
+        partitions.for_each(|it| self.copy(it).stored.log.tail.prefetch_newest(bytes));
     }
 
     #[inline]
     fn prefetch_copies(&self, partitions: impl Iterator<Item = PartitionId> + Clone) {
         let copies = partitions.filter_map(|partition| self.copies.get(usize::from(partition)));
-        for copy in copies.clone() {
-            prefetch_all(&copy.role);
-            prefetch_all(&copy.stored);
-        }
-        for copy in copies {
-            if let Some(active) = copy.active() {
-                prefetch_all(&copy.assignment);
-                active.streams.iter().for_each(prefetch_all);
-            }
-        }
+        copies.clone().for_each(Copy::prefetch);
+        copies.for_each(Copy::prefetch_streams);
     }
 
     fn copy(&self, partition: PartitionId) -> &Copy<S> {

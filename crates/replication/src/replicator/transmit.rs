@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use super::Replicator;
 use super::offers::offer_snapshot;
+use super::{PREFETCHED, Replicator};
 use crate::copy::{Copy, Role};
 use crate::link::{Link, QueuedStream};
 use crate::log::Log;
 use crate::outbound::Outbound;
 use crate::pacer::Mark;
+use crate::tail::USUAL_RECORD_BYTES;
 use crate::wire::{
     FRAME_HEADER_BYTES, Fragmented, Lane, LinkMessage, TimeMessage, begin_frame, finish_frame,
 };
@@ -105,8 +106,16 @@ impl<S: State> Replicator<S> {
 
     /// Sends what the streams with little news have, until `out` is `full` bytes long.
     fn put_live(&mut self, id: LinkId, out: &mut Vec<u8>, full: usize) {
-        let link = self.links.get_mut(&id).expect("it is being served");
-        while out.len() < full && link.has_credit_for_live() {
+        let mut link = self.links.get_mut(&id).expect("it is being served");
+        for done in 0.. {
+            if out.len() >= full || !link.has_credit_for_live() {
+                break;
+            }
+            if done % PREFETCHED == 0 {
+                let next = self.links[&id].live.iter().take(PREFETCHED);
+                self.prefetch_records(next.map(|it| it.0), USUAL_RECORD_BYTES);
+                link = self.links.get_mut(&id).expect("it is being served");
+            }
             let Some(queued @ (partition, _)) = link.live.pop_front() else { break };
             let Some((stream, log)) = find_stream(&mut self.copies, id, queued) else { continue };
             if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
@@ -115,7 +124,7 @@ impl<S: State> Replicator<S> {
                 continue;
             }
             let is_small = !stream.is_replaying()
-                && log.tail.bytes_after(stream.sent) <= self.settings.small_write_bytes();
+                && !log.tail.has_more_after(stream.sent, self.settings.small_write_bytes());
             if !(is_small && link.pacer.has_room_for_small()) {
                 link.bulk.push_back(queued);
                 continue;
