@@ -225,6 +225,16 @@ impl<T: Table> ShardOutbox<T> {
         self.shards.iter().map(of_shard).sum()
     }
 
+    fn has_room(&self, partition: PartitionId, incoming_bytes: u64) -> bool {
+        let table = &self.tables[usize::from(partition)];
+        let is_held =
+            self.holds_snapshots && !table.has_successor && self.sizes.awaits_snapshot(partition);
+        table.installs == 0
+            && !is_held
+            && table.weight_queued - table.weight_done + incoming_bytes
+                < self.settings.table_backlog_bytes
+    }
+
     pub fn note_stuck(&mut self, shard: usize, partitions: Vec<PartitionId>) {
         self.shards[shard].stuck = partitions;
     }
@@ -258,6 +268,9 @@ pub struct RemoteTable<T: Table> {
     /// `Some` if this stands for the table's successor.
     generation: Option<Generation>,
     absorbed: Absorbed,
+    /// It had room after its last changes, and no snapshot has been offered or installed since.
+    /// This spares each record that arrives the outbox's lock, and a cache miss behind it.
+    is_known_to_have_room: bool,
 }
 
 /// What a successor has been given.
@@ -271,7 +284,13 @@ enum Absorbed {
 
 impl<T: Table> Default for RemoteTable<T> {
     fn default() -> Self {
-        Self { outbox: None, partition: 0, generation: None, absorbed: Absorbed::Nothing }
+        Self {
+            outbox: None,
+            partition: 0,
+            generation: None,
+            absorbed: Absorbed::Nothing,
+            is_known_to_have_room: false,
+        }
     }
 }
 
@@ -282,6 +301,7 @@ impl<T: Table> RemoteTable<T> {
             partition,
             generation: None,
             absorbed: Absorbed::Nothing,
+            is_known_to_have_room: false,
         }
     }
 
@@ -305,6 +325,7 @@ impl<T: Table> RemoteTable<T> {
             partition: self.partition,
             generation: Some(table.generation),
             absorbed: Absorbed::Nothing,
+            is_known_to_have_room: false,
         }
     }
 
@@ -366,7 +387,11 @@ impl<T: Table> State for RemoteTable<T> {
 
     /// One copy of bytes that this thread does not look into (rule P1).
     fn apply_all(&mut self, Changes { after, records }: Changes) {
-        self.outbox().lock().queue(self.partition, Order::Work(Task::Apply(after)), records);
+        self.is_known_to_have_room = {
+            let mut outbox = self.outbox().lock();
+            outbox.queue(self.partition, Order::Work(Task::Apply(after)), records);
+            outbox.has_room(self.partition, 0) && outbox.sizes.reserved == 0
+        };
     }
 
     fn snapshot(&self, since: Seqno) -> RemoteSnapshot<T> {
@@ -437,20 +462,14 @@ impl<T: Table> State for RemoteTable<T> {
             self.outbox().lock().queue_task(self.partition, Task::AbsorbStack(incoming.install()));
         }
         new.end_successor(Task::Install(seqno));
+        self.is_known_to_have_room = false;
         new
     }
 
     #[inline]
     fn has_room(&self) -> bool {
-        let outbox = self.outbox().lock();
-        let table = &outbox.tables[usize::from(self.partition)];
-        let is_held = outbox.holds_snapshots
-            && !table.has_successor
-            && outbox.sizes.awaits_snapshot(self.partition);
-        table.installs == 0
-            && !is_held
-            && table.weight_queued - table.weight_done + self.incoming_bytes()
-                < outbox.settings.table_backlog_bytes
+        self.is_known_to_have_room
+            || self.outbox().lock().has_room(self.partition, self.incoming_bytes())
     }
 
     fn memory_bytes(&self) -> u64 {
@@ -458,6 +477,7 @@ impl<T: Table> State for RemoteTable<T> {
     }
 
     fn reserve(&mut self, bytes: u64, is_forced: bool) -> bool {
+        self.is_known_to_have_room = false;
         self.outbox().lock().sizes.reserve(self.partition, bytes, is_forced)
     }
 
