@@ -65,12 +65,17 @@ impl Assignment {
     }
 
     /// The highest value that a majority has reached, in both memberships during a move.
+    #[inline]
     pub fn majority_value(&self, value_of: impl Fn(NodeId) -> u64) -> u64 {
         let reached_by = |members: &NodeList| {
-            let mut values: ArrayVec<u64, MAX_COPIES> = members
-                .iter()
-                .map(|&node| if self.excluded.contains(&node) { 0 } else { value_of(node) })
-                .collect();
+            let counted = |node| if self.excluded.contains(&node) { 0 } else { value_of(node) };
+            // Each record asks this two or three times, and sorting would mispredict branches.
+            if let [a, b, c] = members[..] {
+                let (a, b, c) = (counted(a), counted(b), counted(c));
+                return a.min(b).max(a.max(b).min(c));
+            }
+            let mut values: ArrayVec<u64, MAX_COPIES> =
+                members.iter().copied().map(counted).collect();
             values.sort_unstable();
             values.get(members.len().saturating_sub(1) / 2).copied().unwrap_or(0)
         };

@@ -8,11 +8,17 @@ pub struct Malformed;
 /// Appends an unsigned LEB128 integer.
 #[inline]
 pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
+    while value >= 1 << 28 {
         out.push(value as u8 | 0x80);
         value >>= 7;
     }
-    out.push(value as u8);
+    // Lengths vary too much for a branch to be predicted, so four bytes are written and cut short.
+    let (length, value) = (varint_len(value), value as u32);
+    let halves = value & 0x3fff | (value & !0x3fff) << 2;
+    let digits = halves & 0x007f_007f | (halves & !0x007f_007f) << 1;
+    let end = out.len() + length;
+    out.extend_from_slice(&(digits | 0x0080_8080 >> (32 - 8 * length)).to_le_bytes());
+    out.truncate(end);
 }
 
 /// How many bytes [`put_varint`] appends.
@@ -33,14 +39,16 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
 pub(crate) struct Body<'a>(pub &'a [u64], pub &'a [u8]);
 
 impl Body<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn len(self) -> usize {
         self.0.iter().map(|&number| varint_len(number)).sum::<usize>() + self.1.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn put(self, out: &mut Vec<u8>) {
-        self.0.iter().for_each(|&number| put_varint(out, number));
+        for &number in self.0 {
+            put_varint(out, number);
+        }
         out.extend_from_slice(self.1);
     }
 }

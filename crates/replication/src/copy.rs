@@ -104,10 +104,12 @@ pub(crate) struct Active<S: State> {
 }
 
 impl<S: State> Active<S> {
+    #[inline]
     pub fn stream_to(&self, node: NodeId) -> Option<&Outbound<S::Snapshot>> {
         self.streams.iter().find(|stream| stream.peer == node)
     }
 
+    #[inline]
     pub fn stream(&mut self, link: LinkId, id: StreamId) -> Option<&mut Outbound<S::Snapshot>> {
         self.streams.iter_mut().find(|stream| stream.id == id && stream.link == link)
     }

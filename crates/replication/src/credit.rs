@@ -53,6 +53,7 @@ impl ReceiveWindow {
     }
 
     /// Counts a message, and returns whether it had credit.
+    #[inline]
     #[must_use]
     pub fn charge(&mut self, bytes: u64) -> bool {
         let had_credit = !self.is_used_up();
@@ -61,6 +62,7 @@ impl ReceiveWindow {
     }
 
     /// Returns the credit for what had been received up to this count.
+    #[inline]
     pub fn free_through(&mut self, received: u64) {
         assert!((self.freed..=self.received).contains(&received), "credit is returned in order");
         self.freed = received;

@@ -44,7 +44,7 @@ pub enum Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
-    #[inline]
+    #[inline(always)]
     fn encode(&self, put: impl FnOnce(u8, Body)) {
         match *self {
             Self::Data(ref data) => data.encode(put),

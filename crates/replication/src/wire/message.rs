@@ -43,6 +43,7 @@ pub enum Direction {
 }
 
 impl Part<'_> {
+    #[inline]
     pub fn direction(&self) -> Direction {
         match self.kind >> 4 {
             1 => Direction::ToProducer,
@@ -53,7 +54,7 @@ impl Part<'_> {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn put_part(
     out: &mut Vec<u8>,
     kind: u8,
@@ -320,7 +321,9 @@ impl ToProducer {
                 resume.inspect(|resume| resume.put(&mut rest));
                 put(OPEN, Body(&[epoch, last, commit, credit], &rest));
             }
-            Self::Ack { synced, credit } => put(ACK, Body(&[synced, credit], &[])),
+            Self::Ack { synced, credit } => {
+                put_part(out, ACK, partition, stream, Body(&[synced, credit], &[]))
+            }
             Self::Rebuild => put(REBUILD, Body(&[], &[])),
             Self::Close(reason) => put(CLOSE, Body(&[reason as u64], &[])),
         }
@@ -405,7 +408,7 @@ pub enum Data<'a> {
 
 impl<'a> Data<'a> {
     /// Passes the message's kind and body to `put`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn encode(&self, put: impl FnOnce(u8, Body)) {
         match *self {
             Self::Changes { after, commit, records } => {
