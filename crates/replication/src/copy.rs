@@ -137,15 +137,15 @@ impl<S: State> Copy<S> {
         }
     }
 
-    /// The first step of a prefetch, which reads nothing.
+    /// In two passes, since finding a copy's streams waits for the copy.
     #[inline]
-    pub fn prefetch(&self) {
-        prefetch_before(self, self.stored.log.history());
+    pub fn prefetch_each<'a>(copies: impl Iterator<Item = &'a Self> + Clone) {
+        copies.clone().for_each(|copy| prefetch_before(copy, copy.stored.log.history()));
+        copies.for_each(Self::prefetch_streams);
     }
 
-    /// The second, for what only an active needs.
     #[inline]
-    pub fn prefetch_streams(&self) {
+    fn prefetch_streams(&self) {
         if let Some(active) = self.active() {
             active.streams.iter().for_each(Outbound::prefetch);
             let Assignment { copies, next_copies, excluded, .. } = &self.assignment;

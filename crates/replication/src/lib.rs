@@ -26,6 +26,7 @@ mod ids;
 pub mod journal;
 mod link;
 mod log;
+mod notices;
 mod outbound;
 mod overflow;
 mod pacer;
