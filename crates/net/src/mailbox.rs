@@ -56,14 +56,18 @@ impl<T> Inbox<T> {
         self.receiver.try_recv().ok()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.receiver.is_empty()
+    }
+
     /// Asks senders to wake the thread. False if a message is waiting already.
-    pub(crate) fn try_sleep(&self) -> bool {
+    pub fn try_sleep(&self) -> bool {
         self.doorbell.asleep.store(true, Ordering::Relaxed);
         fence(Ordering::SeqCst);
         self.receiver.is_empty()
     }
 
-    pub(crate) fn mark_awake(&self) {
+    pub fn mark_awake(&self) {
         self.doorbell.asleep.store(false, Ordering::Relaxed);
     }
 }

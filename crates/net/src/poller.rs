@@ -1,7 +1,7 @@
 //! Waits for sockets, with a deadline that may be less than a millisecond away.
 
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -49,11 +49,15 @@ impl<M> Poller<M> {
         &self.inbox
     }
 
-    /// Lets work gather until `tick`, unless the last wait left some sockets over.
-    pub fn rest_until(&self, tick: Instant) {
-        if self.events.iter().count() < EVENTS_PER_POLL {
-            std::thread::sleep(tick.saturating_duration_since(Instant::now()));
-        }
+    /// It is readable while a wait would find something. So one thread can wait for several pollers.
+    pub fn descriptor(&self) -> io::Result<OwnedFd> {
+        self.poll.registry().as_fd().try_clone_to_owned()
+    }
+
+    /// In place of a wait, for a caller that has looked whether the descriptor `is_readable`.
+    pub fn collect(&mut self, is_readable: bool) -> io::Result<()> {
+        self.events.clear();
+        if is_readable { self.poll_for(Duration::ZERO) } else { Ok(()) }
     }
 
     /// Returns when a socket is ready or a message waits, and at the latest at `deadline`, give or
@@ -68,7 +72,10 @@ impl<M> Poller<M> {
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
             self.timer_set_for = Some(release);
         }
-        let timeout = if may_sleep { deadline - now } else { Duration::ZERO };
+        self.poll_for(if may_sleep { deadline - now } else { Duration::ZERO })
+    }
+
+    fn poll_for(&mut self, timeout: Duration) -> io::Result<()> {
         let polled = self.poll.poll(&mut self.events, Some(timeout));
         self.inbox.mark_awake();
         polled.or_else(

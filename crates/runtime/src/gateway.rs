@@ -15,7 +15,7 @@ use crate::client_fence::ClientFence;
 use crate::link_thread::Message;
 use crate::table_threads::ShardQueue;
 use crate::timing::{Timing, read_clocks};
-use crate::{AdminAnswer, Gateway};
+use crate::{AdminAnswer, AnyLoop, Gateway};
 
 pub struct NodeGateway<T: Table> {
     pub shards: Vec<Arc<ShardQueue<T>>>,
@@ -32,8 +32,9 @@ impl<T: Table> Gateway for NodeGateway<T> {
         self.shards.len()
     }
 
-    fn submit(&self, shard: usize, batch: RequestBatch) {
+    fn submit(&self, shard: usize, mut batch: RequestBatch) {
         if !self.fence.refuses(&batch) {
+            self.clock.note_round(&mut batch);
             self.shards[shard].send(ShardInput::Requests(batch));
         }
     }
@@ -62,11 +63,11 @@ impl<T: Table> Gateway for NodeGateway<T> {
         self.link.send(Message::Call(Box::new(move |node, _| node.ask_time(arrived_at, reply))));
     }
 
-    fn next_tick(&self) -> Option<Instant> {
-        self.timing.next_port_tick()
+    fn run(&self, event_loop: Box<dyn AnyLoop>) -> std::io::Result<()> {
+        self.shards[0].run(|it| &it.port, event_loop)
     }
 
     fn send_period(&self) -> Duration {
-        self.timing.send_period()
+        self.timing.send_period() * braidstream_replication::knob!("K_PORT", 1) as u32
     }
 }

@@ -12,6 +12,7 @@ mod cpu_clock;
 mod credentials;
 mod dialer;
 mod event_log;
+mod event_loop;
 mod gateway;
 mod gauges;
 mod holes;
@@ -19,8 +20,8 @@ mod link_admission;
 mod link_thread;
 pub mod logging;
 pub mod memory;
+mod one_loop;
 mod owner;
-mod pace;
 mod port;
 mod process;
 mod read_threads;
@@ -50,9 +51,11 @@ use crate::boot_record::{DiskRecord, runtime_dir};
 use crate::client_fence::ClientFence;
 pub use crate::credentials::Credentials;
 use crate::dialer::Dialer;
+pub use crate::event_loop::{AnyLoop, EventLoop};
 use crate::gateway::NodeGateway;
 use crate::gauges::Gauges;
 use crate::link_thread::{Message, Wiring};
+use crate::one_loop::OneLoop;
 pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST, Traffic};
 pub use crate::process::{NodeArgs, exit_code};
 pub use crate::simple_port::{Route, Router, SimplePort};
@@ -100,7 +103,12 @@ async fn serve<A: Application, P: ClientPort>(
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control = Control::start(&config, A::NAME, transport.clone(), record.clone()).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
-    let shards: Vec<_> = (0..settings.shards).map(|_| ShardQueue::new(timing.clone())).collect();
+    let mut one_loop = (config.table_threads()
+        < braidstream_replication::knob!("K_ONE", 1) as usize)
+        .then(OneLoop::new)
+        .transpose()?;
+    let new_queue = |_| ShardQueue::new(timing.clone(), one_loop.take());
+    let shards: Vec<_> = (0..settings.shards).map(new_queue).collect();
     let clock = ClusterClock::new(timing::read_clocks());
     let fence = Arc::<ClientFence>::default();
     let gateway = Arc::new(NodeGateway {

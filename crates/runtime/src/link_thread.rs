@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use braidstream_cluster::Vitals;
+use braidstream_cluster::{LineageId, Vitals};
 use braidstream_control::Control;
 use braidstream_net::Poller;
 use braidstream_net::links::{Connection, Sockets};
@@ -19,8 +20,8 @@ use braidstream_replication::{Event, Identity, NodeId, PartitionId, Replicator, 
 use crate::boot_record::DiskRecord;
 use crate::clock_store::ClockStore;
 use crate::event_log::EventLog;
+use crate::event_loop::EventLoop;
 use crate::gauges::RecentDelays;
-use crate::pace::Pace;
 use crate::port::{ClientPort, deliver};
 use crate::table_threads::ShardQueue;
 use crate::timing::{Timing, distance_to_most, read_clocks};
@@ -59,9 +60,6 @@ pub struct Wiring<T: Table> {
     port: Arc<dyn ClientPort>,
     control: Control,
     timing: Arc<Timing>,
-    pace: Pace,
-    /// The node's, after its last step.
-    confirmation_time: Duration,
     /// The round trip within which most members are.
     distance: Duration,
     /// `None` until the node has registered.
@@ -93,8 +91,6 @@ impl<T: Table> Wiring<T> {
             port,
             control,
             timing,
-            pace: Pace::new(),
-            confirmation_time: Duration::ZERO,
             distance: Duration::ZERO,
             clock_store: None,
             record,
@@ -106,64 +102,24 @@ impl<T: Table> Wiring<T> {
     }
 
     /// Runs until [`Message::Exit`].
-    pub fn run(mut self, settings: Settings, clock: ClusterClock) -> io::Result<()> {
-        let mut node: Option<Node<T>> = None;
+    pub fn run(self, settings: Settings, clock: ClusterClock) -> io::Result<()> {
         let first_lineage = self.control.standing().lineage().map(|it| it.id);
-        loop {
-            let now = self.timing.millis(Instant::now());
-            let deadline = match &node {
-                Some(node) if self.sockets.has_work(node.replicator()) => now,
-                Some(node) => node.next_deadline(),
-                None => now + settings.vitals_interval,
-            };
-            self.poller.wait(self.timing.instant(deadline), self.sockets.release())?;
-            self.poller.events().for_each(|event| self.sockets.handle_event(event));
-            while let Some(message) = self.poller.inbox().receive() {
-                match message {
-                    Message::Start(identity, map) => {
-                        let store = ClockStore::new(&map, identity.node);
-                        clock.restore(self.clock_store.insert(store).load(first_lineage));
-                        let node = node.insert(Node::new(
-                            identity,
-                            settings,
-                            &map,
-                            self.timing.millis(Instant::now()),
-                            (clock.clone(), read_clocks()),
-                        ));
-                        let proofs = self.record.proofs().unwrap_or_default();
-                        node.restore_proofs(proofs.inherited_by(self.control.succession_origin()));
-                    }
-                    Message::Input(input) => {
-                        if let (Input::Map(map), Some(store)) = (&input, &mut self.clock_store) {
-                            store.handle_map(map);
-                        }
-                        self.inputs.push_back(input);
-                    }
-                    Message::Connected(connection) => self.connections.push(connection),
-                    Message::Call(work) => drop(node.as_mut().map(|node| work(node, &self))),
-                    Message::Wake => {}
-                    Message::Exit => return Ok(()),
-                }
-            }
-            if let Some(node) = &mut node {
-                let (tick, now) =
-                    (self.timing.next_link_tick(), self.timing.millis(Instant::now()));
-                self.step(node)?;
-                if let Some(tick) = tick
-                    && !self.sockets.has_work(node.replicator())
-                    && node.next_deadline() > now
-                {
-                    self.poller.rest_until(tick);
-                }
-            }
-        }
+        let shard = Arc::clone(&self.shards[0]);
+        let links = LinkLoop {
+            wiring: self,
+            node: None,
+            settings,
+            clock,
+            first_lineage,
+            needs_step: false,
+        };
+        shard.run(|it| &it.links, Box::new(links))
     }
 
     fn step(&mut self, node: &mut Node<T>) -> io::Result<()> {
         let now = self.timing.millis(Instant::now());
         node.step(now, self)?;
-        self.confirmation_time = node.confirmation_time();
-        self.timing.set_confirmation_time(self.confirmation_time, self.distance);
+        self.timing.set_confirmation_time(node.confirmation_time(), self.distance);
         self.shards.iter().for_each(|shard| shard.replace_stuck_leader());
         self.event_log.summarise(now);
         self.event_log.watch_clock(now, || node.clock_status(read_clocks()).problem);
@@ -175,6 +131,88 @@ impl<T: Table> Wiring<T> {
             self.control.report(self.reports.drain(..));
         }
         Ok(())
+    }
+}
+
+struct LinkLoop<T: Table> {
+    wiring: Wiring<T>,
+    /// `None` until it has registered.
+    node: Option<Node<T>>,
+    settings: Settings,
+    clock: ClusterClock,
+    first_lineage: Option<LineageId>,
+    /// The node has taken input since its last step.
+    needs_step: bool,
+}
+
+impl<T: Table> EventLoop for LinkLoop<T> {
+    type Message = Message<T>;
+
+    fn poller(&mut self) -> &mut Poller<Message<T>> {
+        &mut self.wiring.poller
+    }
+
+    fn deadlines(&mut self) -> (Instant, Option<Instant>) {
+        let Wiring { sockets, timing, .. } = &self.wiring;
+        let deadline = match &self.node {
+            Some(node) if self.needs_step || sockets.has_work(node.replicator()) => 0,
+            Some(node) => node.next_deadline(),
+            None => timing.millis(Instant::now()) + self.settings.vitals_interval,
+        };
+        (timing.instant(deadline), sockets.release())
+    }
+
+    fn take_turn(&mut self) -> io::Result<ControlFlow<()>> {
+        let flow = self.take_messages();
+        if let Some(node) = self.node.as_mut().filter(|_| flow.is_continue()) {
+            self.needs_step = false;
+            self.wiring.step(node)?;
+        }
+        Ok(flow)
+    }
+
+    fn take_input(&mut self) -> io::Result<ControlFlow<()>> {
+        let flow = self.take_messages();
+        if let Some(node) = self.node.as_mut().filter(|_| flow.is_continue()) {
+            self.needs_step = true;
+            node.take_input(self.wiring.timing.millis(Instant::now()), &mut self.wiring)?;
+        }
+        Ok(flow)
+    }
+}
+
+impl<T: Table> LinkLoop<T> {
+    fn take_messages(&mut self) -> ControlFlow<()> {
+        let Self { wiring, node, settings, clock, first_lineage, .. } = self;
+        wiring.poller.events().for_each(|event| wiring.sockets.handle_event(event));
+        while let Some(message) = wiring.poller.inbox().receive() {
+            match message {
+                Message::Start(identity, map) => {
+                    let store = ClockStore::new(&map, identity.node);
+                    clock.restore(wiring.clock_store.insert(store).load(*first_lineage));
+                    let node = node.insert(Node::new(
+                        identity,
+                        *settings,
+                        &map,
+                        wiring.timing.millis(Instant::now()),
+                        (clock.clone(), read_clocks()),
+                    ));
+                    let proofs = wiring.record.proofs().unwrap_or_default();
+                    node.restore_proofs(proofs.inherited_by(wiring.control.succession_origin()));
+                }
+                Message::Input(input) => {
+                    if let (Input::Map(map), Some(store)) = (&input, &mut wiring.clock_store) {
+                        store.handle_map(map);
+                    }
+                    wiring.inputs.push_back(input);
+                }
+                Message::Connected(connection) => wiring.connections.push(connection),
+                Message::Call(work) => drop(node.as_mut().map(|node| work(node, wiring))),
+                Message::Wake => {}
+                Message::Exit => return ControlFlow::Break(()),
+            }
+        }
+        ControlFlow::Continue(())
     }
 }
 
@@ -226,7 +264,6 @@ impl<T: Table> Host<T> for Wiring<T> {
     fn set_vitals(&mut self, vitals: Vitals) {
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.distance = distance_to_most(&vitals.delays.distances_ms);
-        self.timing.set_period(self.pace.review(vitals.delays.requests, self.confirmation_time));
         self.control.set_vitals(vitals);
     }
 }

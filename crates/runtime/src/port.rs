@@ -9,6 +9,7 @@ use braidstream_net::{ClientAccess, Login};
 use braidstream_node::{Answer, Replies, Request, RequestBatch, TimeReply, UnixMillis};
 use braidstream_replication::{Millis, NodeId};
 
+use crate::AnyLoop;
 use crate::admin::ClientActivity;
 
 /// A request whose evaluation takes this long is slow. It is Valkey's default too.
@@ -73,9 +74,10 @@ pub trait Gateway: Send + Sync + 'static {
     }
     /// The period for a [`Holdback`](braidstream_net::Holdback).
     fn send_period(&self) -> Duration;
-    /// While the node keeps a pace, when a port thread should begin its next turn.
-    fn next_tick(&self) -> Option<Instant> {
-        None
+    /// Runs a port thread's loop until it ends, so this one call waits. A node with one core takes the
+    /// loop's turns on the thread that runs its tables.
+    fn run(&self, mut event_loop: Box<dyn AnyLoop>) -> std::io::Result<()> {
+        event_loop.run()
     }
 }
 

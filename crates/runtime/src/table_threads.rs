@@ -9,8 +9,9 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 use std::time::Duration;
 
 use braidstream_net::mailbox::Outbox;
@@ -19,11 +20,13 @@ use braidstream_node::{
     Budgets, Clocks, Input, Load, Nanos, Read, Replies, Results, Settings, Shard, ShardHost,
     ShardInput, Spools, Table, Workspace,
 };
-use braidstream_replication::PartitionId;
+use braidstream_replication::{Millis, PartitionId, knob};
 use parking_lot::{Condvar, Mutex};
 
 use crate::cpu_clock::CpuClock;
+use crate::event_loop::{AnyLoop, Turn};
 use crate::link_thread::Message;
+use crate::one_loop::{Guest, OneLoop};
 use crate::port::{ClientPort, SLOW_REQUEST, deliver};
 use crate::read_threads::ReadThreads;
 use crate::timing::{Timing, read_clocks};
@@ -33,6 +36,7 @@ const TAKEOVER_AFTER: Nanos = 5_000_000;
 const MAX_THREADS: usize = 32;
 /// Further ones give up their caches. None exits: on a busy machine, starting them again costs more.
 const WARM_SPARES: usize = 3;
+const WATCH_INTERVAL: Duration = Duration::from_millis(3);
 const NO_JOB: Nanos = Nanos::MAX;
 
 /// What waits for a shard. It needs no bound: the port and the node bound what they send.
@@ -46,12 +50,18 @@ pub struct ShardQueue<T: Table> {
     crew: Mutex<Crew>,
     needs_leader: Condvar,
     timing: Arc<Timing>,
+    /// If the leader also takes the links' and the port's turns.
+    one_loop: Option<OneLoop>,
+    /// It then needs a thread that notices when it is stuck, since no other sends it anything.
+    watchdog: OnceLock<Thread>,
 }
 
 struct Inputs<T: Table> {
     queue: VecDeque<ShardInput<T>>,
     /// A job has finished on another thread than the leader's.
     is_rung: bool,
+    /// The leader waits in its [`OneLoop`].
+    is_polling: bool,
 }
 
 struct Crew {
@@ -61,21 +71,59 @@ struct Crew {
 }
 
 impl<T: Table> ShardQueue<T> {
-    pub fn new(timing: Arc<Timing>) -> Arc<Self> {
+    pub fn new(timing: Arc<Timing>, one_loop: Option<OneLoop>) -> Arc<Self> {
         Arc::new(Self {
-            inputs: Mutex::new(Inputs { queue: VecDeque::new(), is_rung: false }),
+            inputs: Mutex::new(Inputs {
+                queue: VecDeque::new(),
+                is_rung: false,
+                is_polling: false,
+            }),
             has_input: Condvar::new(),
             job_began: AtomicU64::new(NO_JOB),
             cpu: Mutex::new(None),
             crew: Mutex::new(Crew { needs_leader: true, threads: 1, spares: 1 }),
             needs_leader: Condvar::new(),
             timing,
+            one_loop,
+            watchdog: OnceLock::new(),
         })
     }
 
     pub fn send(&self, input: ShardInput<T>) {
-        self.inputs.lock().queue.push_back(input);
-        if !self.has_input.notify_one() {
+        let mut inputs = self.inputs.lock();
+        inputs.queue.push_back(input);
+        let is_polling = std::mem::take(&mut inputs.is_polling);
+        drop(inputs);
+        match &self.one_loop {
+            Some(one_loop) if is_polling => one_loop.ring(),
+            None if !self.has_input.notify_one() => self.replace_stuck_leader(),
+            _ => {}
+        }
+    }
+
+    /// Runs a loop until it ends: in its `place` in the leader's loop if there is one, or else here.
+    pub fn run(
+        &self,
+        place: fn(&OneLoop) -> &Guest,
+        mut guest: Box<dyn AnyLoop>,
+    ) -> io::Result<()> {
+        match &self.one_loop {
+            Some(one_loop) => one_loop.run(place(one_loop), guest),
+            None => guest.run(),
+        }
+    }
+
+    #[inline]
+    fn alert_watchdog(&self) {
+        self.watchdog.get().inspect(|it| it.unpark());
+    }
+
+    fn watch_leader(&self) {
+        loop {
+            if self.job_began.load(Relaxed) == NO_JOB {
+                std::thread::park();
+            }
+            std::thread::sleep(WATCH_INTERVAL);
             self.replace_stuck_leader();
         }
     }
@@ -144,6 +192,12 @@ impl<T: Table> TableThreads<T> {
         budgets: Budgets,
         settings: Settings,
     ) -> io::Result<Arc<Self>> {
+        if surroundings.queue.one_loop.is_some() {
+            let queue = Arc::clone(&surroundings.queue);
+            let builder = std::thread::Builder::new().name("watchdog".into());
+            let watchdog = builder.spawn(move || queue.watch_leader())?;
+            surroundings.queue.watchdog.get_or_init(|| watchdog.thread().clone());
+        }
         let this =
             Arc::new(Self { shard: Mutex::new((shard, 0)), surroundings, budgets, settings });
         Arc::clone(&this).spawn().map(|()| this)
@@ -204,10 +258,12 @@ impl<T: Table> TableThreads<T> {
         let (leader, mut now) = (state.1, queue.timing.nanos());
         let mut cpu = CpuClock::of_this_thread(now);
         *queue.cpu.lock() = Some(cpu);
+        let mut pause_at = if queue.one_loop.is_some() { now } else { Nanos::MAX };
         while state.1 == leader {
-            let job = state.0.next_job(now, &mut host);
+            let job = if now < pause_at { state.0.next_job(now, &mut host) } else { None };
             queue.job_began.store(if job.is_some() { now } else { NO_JOB }, Relaxed);
             if let Some(job) = job {
+                queue.alert_watchdog();
                 drop(state);
                 let (began, finished) = (now, job.run(workspace));
                 (state, now) = (self.shard.lock(), queue.timing.nanos().max(began));
@@ -223,6 +279,21 @@ impl<T: Table> TableThreads<T> {
                 }
                 // A table on disk also takes the shard's time by waiting for that.
                 state.0.finish(finished, now, cpu_time.filter(|_| !T::IS_DURABLE));
+            } else if let Some(one_loop) = &queue.one_loop {
+                let deadline = if now < pause_at { state.0.next_deadline() } else { 0 };
+                state.0.flush(&mut host);
+                drop(state);
+                if deadline > 0 {
+                    workspace.shrink();
+                }
+                let time = self.take_turns(one_loop, deadline);
+                (state, now) = (self.shard.lock(), queue.timing.nanos());
+                pause_at = now
+                    + (time * knob!("K_SHARE", 2))
+                        .clamp(knob!("K_MINJ", 300) * 1000, knob!("K_MAXJ", 3000) * 1000);
+                if cpu.read_if_due(now).is_some() && state.1 == leader {
+                    *queue.cpu.lock() = Some(cpu);
+                }
             } else {
                 let deadline = state.0.next_deadline();
                 drop(state);
@@ -234,6 +305,50 @@ impl<T: Table> TableThreads<T> {
         drop(state);
         queue.inputs.lock().is_rung = true;
         queue.has_input.notify_all();
+        queue.one_loop.iter().for_each(OneLoop::ring);
+    }
+
+    /// Sends what the jobs have made, waits for work until `deadline`, and takes that in. Returns how
+    /// long that took, apart from the wait.
+    fn take_turns(&self, one_loop: &OneLoop, deadline: Millis) -> Nanos {
+        let (queue, OneLoop { links, port, .. }) = (&self.surroundings.queue, one_loop);
+        let began = queue.timing.nanos();
+        trace(0);
+        if links.is_due() {
+            links.take(Turn::Whole, false);
+        }
+        trace(1);
+        let mut inputs = queue.inputs.lock();
+        inputs.is_polling = inputs.queue.is_empty();
+        let deadline = if inputs.is_polling { deadline } else { 0 };
+        drop(inputs);
+        let sent = queue.timing.nanos();
+        if knob!("K_YIELD", 0) > 0 {
+            std::thread::yield_now();
+        }
+        if knob!("K_PACE", 0) > 0 && deadline > 0 && queue.timing.send_period().as_micros() > 100 {
+            std::thread::sleep(Duration::from_nanos(
+                (WOKE.load(Relaxed) + knob!("K_PACE", 0) * 1000).saturating_sub(sent),
+            ));
+        }
+        let readable = one_loop.wait(queue.timing.instant(deadline));
+        let woke = queue.timing.nanos();
+        WOKE.store(woke, Relaxed);
+        queue.inputs.lock().is_polling = false;
+        trace(2);
+        if readable.links || links.is_due() {
+            links.take(Turn::Input, readable.links);
+        }
+        trace(3);
+        if readable.port || port.is_due() {
+            let began = queue.timing.nanos();
+            queue.job_began.store(began, Relaxed);
+            queue.alert_watchdog();
+            port.take(Turn::Whole, readable.port);
+            _ = queue.job_began.compare_exchange(began, NO_JOB, Relaxed, Relaxed);
+        }
+        trace(4);
+        (sent - began) + (queue.timing.nanos() - woke)
     }
 
     fn sleep(&self, deadline: u64) {
@@ -247,4 +362,42 @@ impl<T: Table> TableThreads<T> {
         }
         inputs.is_rung = false;
     }
+}
+
+// TRIAL
+static WOKE: AtomicU64 = AtomicU64::new(0);
+fn trace(phase: usize) {
+    use std::io::Write;
+    if knob!("K_TRACE", 0) == 0 {
+        return;
+    }
+    static LAST: Mutex<(u64, u64, [u64; 7])> = Mutex::new((0, 0, [0; 7]));
+    let read = |c: nix::time::ClockId| Duration::from(c.now().unwrap()).as_micros() as u64;
+    let (wall, cpu) = (
+        read(nix::time::ClockId::CLOCK_MONOTONIC),
+        read(nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID),
+    );
+    let mut last = LAST.lock();
+    let (w, c) = (wall - last.0, cpu.saturating_sub(last.1));
+    let put = |s: String| {
+        std::fs::File::options()
+            .append(true)
+            .create(true)
+            .open(std::env::temp_dir().join("trace"))
+            .unwrap()
+            .write_all(s.as_bytes())
+            .unwrap()
+    };
+    if w > 3000 {
+        put(format!("L {wall} {phase} {w} {c}\n"));
+    }
+    last.2[phase] += c;
+    last.2[5] += u64::from(phase == 0);
+    if wall / 1_000_000 != last.0 / 1_000_000 {
+        put(format!(
+            "S {wall} {}\n",
+            std::mem::take(&mut last.2).map(|it| it.to_string()).join(" ")
+        ));
+    }
+    (last.0, last.1) = (wall, cpu);
 }

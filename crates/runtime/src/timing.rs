@@ -1,4 +1,4 @@
-//! The node's monotonic clock, its pace, and how long its sockets hold sends back.
+//! The node's monotonic clock, and how long its sockets hold sends back.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -23,8 +23,6 @@ pub fn read_clocks() -> Clocks {
 pub struct Timing {
     started: Instant,
     send_period_nanos: AtomicU64,
-    /// 0 while the node keeps no [pace](crate::pace).
-    period_nanos: AtomicU64,
 }
 
 const SENDS_PER_CONFIRMATION: u32 = 8;
@@ -43,11 +41,7 @@ pub fn distance_to_most(distances_ms: &[(NodeId, Millis)]) -> Duration {
 
 impl Timing {
     pub fn new() -> Self {
-        Self {
-            started: Instant::now(),
-            send_period_nanos: AtomicU64::new(0),
-            period_nanos: AtomicU64::new(0),
-        }
+        Self { started: Instant::now(), send_period_nanos: AtomicU64::new(0) }
     }
 
     pub fn nanos(&self) -> u64 {
@@ -62,38 +56,15 @@ impl Timing {
         self.started + Duration::from_millis(millis)
     }
 
-    pub fn set_period(&self, period: Duration) {
-        self.period_nanos.store(period.as_nanos() as u64, Relaxed);
-    }
-
-    /// While the node keeps a pace, when the link thread's next turn begins.
-    pub fn next_link_tick(&self) -> Option<Instant> {
-        self.next_tick(self.period_nanos.load(Relaxed), 0)
-    }
-
-    /// A write passes the port twice and the links six times, so the port's turns can be rarer.
-    /// They fall between the link thread's, which has released its replies by then.
-    pub fn next_port_tick(&self) -> Option<Instant> {
-        let period = self.period_nanos.load(Relaxed);
-        self.next_tick(2 * period, period / 2)
-    }
-
-    fn next_tick(&self, interval: u64, lead: u64) -> Option<Instant> {
-        let nanos = || (self.nanos() + lead).next_multiple_of(interval) - lead;
-        (interval > 0).then(|| self.started + Duration::from_nanos(nanos()))
-    }
-
-    /// A pace already holds sends back for its own period.
     pub fn send_period(&self) -> Duration {
-        let nanos = self.send_period_nanos.load(Relaxed);
-        Duration::from_nanos(nanos.saturating_sub(self.period_nanos.load(Relaxed)))
+        Duration::from_nanos(self.send_period_nanos.load(Relaxed))
     }
 
     /// A fraction of the time that replies wait for the other copies. So it follows the network and
     /// the load, and never delays a client that waits for each reply.
     pub fn set_confirmation_time(&self, time: Duration, distance: Duration) {
         let time = time.min(time.saturating_sub(distance) + MAX_COUNTED_DISTANCE);
-        let period = (time / SENDS_PER_CONFIRMATION).min(MAX_SEND_PERIOD);
+        let period = (time / braidstream_replication::knob!("K_SENDS", SENDS_PER_CONFIRMATION.into()) as u32).min(MAX_SEND_PERIOD);
         self.send_period_nanos.store(period.as_nanos() as u64, Relaxed);
     }
 }

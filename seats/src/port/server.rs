@@ -76,7 +76,9 @@ impl Port {
         for (index, (_, poller)) in loops.into_iter().enumerate() {
             let worker = Worker::new(index, shared.clone(), poller);
             let thread = thread::Builder::new().name(format!("port-{index}"));
-            threads.push(thread.spawn(move || worker.run())?);
+            let gateway = shared.gateway.clone();
+            let run = move || gateway.run(Box::new(worker)).expect("cannot poll the clients");
+            threads.push(thread.spawn(run)?);
         }
         *door = Some(acceptor::accept(listener, shared)?);
         Ok(port)

@@ -3,12 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use braidstream_net::{Poller, Stream};
 use braidstream_node::panics::contain;
 use braidstream_node::{Answer, Refusal, Reply, Ticket};
+use braidstream_runtime::EventLoop;
 use mio::{Interest, Token};
 use slab::Slab;
 
@@ -112,6 +114,57 @@ pub(crate) struct Worker {
     stop_by: Option<Instant>,
 }
 
+impl EventLoop for Worker {
+    type Message = Message;
+
+    fn poller(&mut self) -> &mut Poller<Message> {
+        &mut self.poller
+    }
+
+    fn deadlines(&mut self) -> (Instant, Option<Instant>) {
+        let has_work =
+            !self.ready.is_empty() || (!self.starved.is_empty() && self.dispatch.has_room());
+        let deadline = match (has_work, self.overspent.is_empty()) {
+            (true, _) => self.dispatch.now,
+            (false, true) if self.stalled.is_empty() => self.next_sweep,
+            (false, true) => self.next_sweep.min(self.next_stall_check),
+            (false, false) => self.next_long_turn,
+        };
+        let has_plenty = self.dispatch.shared.budget.has_plenty();
+        let long_turn = self.long_requests.next_turn(has_plenty, self.dispatch.now);
+        let deadline = [long_turn, self.dispatch.next_timeout()]
+            .into_iter()
+            .flatten()
+            .fold(deadline, Ord::min);
+        (deadline, self.dispatch.holdback.release())
+    }
+
+    fn take_turn(&mut self) -> io::Result<ControlFlow<()>> {
+        self.dispatch.now = Instant::now();
+        self.handle_events();
+        self.handle_messages();
+        self.give_turns();
+        self.give_long_requests_turns();
+        self.release_held();
+        self.dispatch.time_out_waiters();
+        self.dispatch.send_batches_if_due();
+        if self.dispatch.now >= self.next_sweep {
+            self.sweep();
+        }
+        if self.dispatch.now >= self.next_stall_check {
+            self.check_stalls();
+        }
+        self.settle_touched();
+        self.dispatch.report();
+        Ok(match self.stop_by {
+            Some(by) if self.dispatch.now >= by || self.entries.is_empty() => {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        })
+    }
+}
+
 impl Worker {
     pub fn new(thread: usize, shared: Arc<Shared>, poller: Poller<Message>) -> Self {
         Self {
@@ -134,52 +187,6 @@ impl Worker {
             next_sweep: Instant::now(),
             stop_by: None,
         }
-    }
-
-    pub fn run(mut self) {
-        while self.stop_by.is_none_or(|by| self.dispatch.now < by && !self.entries.is_empty()) {
-            self.wait();
-            let tick = self.dispatch.shared.gateway.next_tick();
-            self.handle_events();
-            self.handle_messages();
-            self.give_turns();
-            self.give_long_requests_turns();
-            self.release_held();
-            self.dispatch.time_out_waiters();
-            self.dispatch.send_batches_if_due();
-            if self.dispatch.now >= self.next_sweep {
-                self.sweep();
-            }
-            if self.dispatch.now >= self.next_stall_check {
-                self.check_stalls();
-            }
-            self.settle_touched();
-            self.dispatch.report();
-            if let Some(tick) = tick.filter(|_| self.ready.is_empty()) {
-                self.poller.rest_until(tick);
-            }
-        }
-    }
-
-    fn wait(&mut self) {
-        let has_work =
-            !self.ready.is_empty() || (!self.starved.is_empty() && self.dispatch.has_room());
-        let deadline = match (has_work, self.overspent.is_empty()) {
-            (true, _) => self.dispatch.now,
-            (false, true) if self.stalled.is_empty() => self.next_sweep,
-            (false, true) => self.next_sweep.min(self.next_stall_check),
-            (false, false) => self.next_long_turn,
-        };
-        let has_plenty = self.dispatch.shared.budget.has_plenty();
-        let long_turn = self.long_requests.next_turn(has_plenty, self.dispatch.now);
-        let deadline = [long_turn, self.dispatch.next_timeout()]
-            .into_iter()
-            .flatten()
-            .fold(deadline, Ord::min);
-        self.poller
-            .wait(deadline, self.dispatch.holdback.release())
-            .expect("cannot poll the clients");
-        self.dispatch.now = Instant::now();
     }
 
     fn handle_events(&mut self) {

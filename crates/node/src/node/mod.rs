@@ -185,6 +185,39 @@ impl<T: Table> Node<T> {
     /// Deals with all that has happened. Call it whenever the host has something new, and at
     /// [`next_deadline`](Self::next_deadline). An error is a table's, and must stop the process.
     pub fn step(&mut self, now: Millis, host: &mut impl Host<T>) -> io::Result<()> {
+        self.receive(now, host)?;
+        self.time.ask(&mut self.replicator, || host.clocks());
+        if self.time_queries.answer(now, self.gates.lacks_members()) {
+            self.time.ask_all();
+        }
+        // Before any answer leaves, so that a restart undoes no correction that a peer has seen.
+        if let Some(clock) = self.time.take_unsaved() {
+            host.save_clock(clock);
+        }
+        host.transmit(&mut self.replicator);
+        self.answer_committed();
+        host.send_replies(&mut self.replies);
+
+        self.handle_events(host);
+        if now >= self.vitals_due {
+            self.do_upkeep(host);
+        }
+        self.review_throttles();
+        self.send_tasks(host);
+        self.deadline = self.next_deadline().max(now);
+        Ok(())
+    }
+
+    /// The first half of a step, for a host whose one thread also runs the shard. It sends no frame,
+    /// so what the shard makes of the input can leave in the same packets. A whole step must follow.
+    pub fn take_input(&mut self, now: Millis, host: &mut impl Host<T>) -> io::Result<()> {
+        self.receive(now, host)?;
+        self.handle_events(host);
+        self.send_tasks(host);
+        Ok(())
+    }
+
+    fn receive(&mut self, now: Millis, host: &mut impl Host<T>) -> io::Result<()> {
         // No deadline is further off than the vitals, so a stall inside a step shows here too.
         self.meter.note_step(self.deadline, now);
         self.now = now;
@@ -210,25 +243,6 @@ impl<T: Table> Node<T> {
             host.save_proofs(&self.proofs);
         }
         self.write_journal();
-        self.time.ask(&mut self.replicator, || host.clocks());
-        if self.time_queries.answer(now, self.gates.lacks_members()) {
-            self.time.ask_all();
-        }
-        // Before any answer leaves, so that a restart undoes no correction that a peer has seen.
-        if let Some(clock) = self.time.take_unsaved() {
-            host.save_clock(clock);
-        }
-        host.transmit(&mut self.replicator);
-        self.answer_committed();
-        host.send_replies(&mut self.replies);
-
-        self.handle_events(host);
-        if now >= self.vitals_due {
-            self.do_upkeep(host);
-        }
-        self.review_throttles();
-        self.send_tasks(host);
-        self.deadline = self.next_deadline().max(now);
         Ok(())
     }
 

@@ -34,7 +34,7 @@ impl<T: Table> Shard<T> {
         {
             match input {
                 ShardInput::Requests(mut batch) => {
-                    batch.round = self.time.next_round();
+                    self.time.note_round(&mut batch);
                     items += batch.len();
                     self.take_requests(batch);
                 }

@@ -236,8 +236,8 @@ impl<T: Table> Shard<T> {
         self.now / NANOS_PER_MILLI
     }
 
-    /// Sends what others are waiting for.
-    fn flush(&mut self, host: &mut impl ShardHost<T>) {
+    /// Sends what others are waiting for. A host need call it only if it pauses while there are jobs.
+    pub fn flush(&mut self, host: &mut impl ShardHost<T>) {
         self.flushed_at = self.now;
         host.send_replies(&mut self.replies);
         self.reads.drain(..).for_each(|read| host.start_read(read));

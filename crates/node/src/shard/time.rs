@@ -3,7 +3,7 @@
 use braidstream_replication::{Millis, PartitionId};
 
 use crate::time::{Round, Timeline, Wanted};
-use crate::{Clocks, ClusterClock, Moment, UnixMillis};
+use crate::{Clocks, ClusterClock, Moment, RequestBatch, UnixMillis};
 
 pub(super) struct ShardTime {
     clock: ClusterClock,
@@ -47,9 +47,8 @@ impl ShardTime {
         self.timeline.estimate().answered_by_most()
     }
 
-    /// The first round that has yet to be asked.
-    pub fn next_round(&self) -> Round {
-        self.clock.next_round()
+    pub fn note_round(&self, batch: &mut RequestBatch) {
+        self.clock.note_round(batch);
     }
 
     #[inline]
@@ -64,7 +63,7 @@ impl ShardTime {
 
     /// Has all members asked, in the round that it returns or a later one.
     pub fn ask_all(&mut self) -> Round {
-        let round = self.next_round();
+        let round = self.clock.next_round();
         self.has_news |= std::mem::replace(&mut self.wanted.round_to_all, round) < round;
         round
     }

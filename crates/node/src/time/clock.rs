@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::{Bounds, Clocks, Round, Time};
-use crate::UnixMillis;
+use crate::{RequestBatch, UnixMillis};
 
 /// A steady clock that most members have agreed with. It means nothing after a reboot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +82,13 @@ impl ClusterClock {
 
     pub(super) fn publish(&self, estimate: &Estimate) {
         self.0.estimate.lock().clone_from(estimate);
+    }
+
+    /// Has a finished batch wait for the next round that begins (rule T2). Only the first call counts.
+    pub fn note_round(&self, batch: &mut RequestBatch) {
+        if batch.round == 0 {
+            batch.round = self.next_round();
+        }
     }
 
     /// No clock has been read for this round yet, here or on any member.
