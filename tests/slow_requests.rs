@@ -7,7 +7,19 @@ const REQUESTS: usize = 1_500;
 
 #[test]
 fn a_pipeline_of_runaway_scripts_causes_no_failover_and_keeps_its_order() {
-    let rig = Setup::nodes(3).partitions(1).edit(|it| it.table_threads = Some(1)).start();
+    run_away(1);
+}
+
+#[test]
+fn nor_does_it_where_one_thread_runs_the_links_and_the_tables() {
+    run_away(0);
+}
+
+fn run_away(table_threads: usize) {
+    let rig = Setup::nodes(3)
+        .partitions(1)
+        .edit(move |it| it.table_threads = Some(table_threads))
+        .start();
     let assignment = || rig.status().map.assignment(0).unwrap().clone();
     let before = assignment();
 

@@ -11,6 +11,7 @@ use crate::merges::Merger;
 use crate::pacer::{
     Pacer, Work, bounding_bytes, braking_range, folder_limit, log_limit, log_pause,
 };
+use crate::priority::Priority;
 use crate::store::{Shared, State};
 use crate::{Cause, Checkpointer, Damage, Error, FileName, Intake, Log, Stats, SyncMark};
 
@@ -97,6 +98,7 @@ impl Drop for Threads {
 type Notify = Arc<dyn Fn(Event) + Send + Sync>;
 
 fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
+    Priority::Log.apply();
     let shared = Arc::clone(&log.shared);
     let floor_bytes = log.options().log_floor_bytes;
     let (mut state, mut looked_at) = (shared.state.lock(), Instant::now());
@@ -180,6 +182,7 @@ fn is_log_full(state: &State, shared: &Shared) -> bool {
 }
 
 fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(), Error> {
+    Priority::Background.apply();
     let shared = Arc::clone(&checkpointer.shared);
     let mut pacer = Pacer::new(Work::Rounds, Instant::now());
     let mut image_wait = FIRST_IMAGE_WAIT;
@@ -215,6 +218,7 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
 }
 
 fn run_merger(mut merger: Merger, notify: &Notify) -> Result<(), Error> {
+    Priority::Background.apply();
     let (shared, mut pacer) =
         (Arc::clone(&merger.shared), Pacer::new(Work::Merges, Instant::now()));
     let mut merges_done = 0;

@@ -68,6 +68,6 @@ impl<T: Table> Gateway for NodeGateway<T> {
     }
 
     fn send_period(&self) -> Duration {
-        self.timing.send_period() * braidstream_replication::knob!("K_PORT", 1) as u32
+        self.timing.send_period()
     }
 }

@@ -1,7 +1,8 @@
 //! The threads, sockets and files that drive one node.
 //!
 //! The link thread steps the node. The shards, the store and the application's client port have
-//! threads of their own. Everything that is not on a request's path runs on a small tokio runtime.
+//! threads of their own, unless the node has only one core. Everything that is not on a request's
+//! path runs on a small tokio runtime.
 
 pub mod admin;
 mod admin_server;
@@ -74,6 +75,7 @@ pub fn run<A: Application, P: ClientPort>(
     open_port: impl FnOnce(PortContext) -> std::io::Result<P>,
 ) -> anyhow::Result<()> {
     process::handle_panics();
+    braidstream_log::Priority::Requests.apply();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(2).thread_name("control").enable_all().build()?;
     let result = runtime.block_on(serve(path, Arc::new(config), application, open_port));
@@ -103,10 +105,7 @@ async fn serve<A: Application, P: ClientPort>(
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control = Control::start(&config, A::NAME, transport.clone(), record.clone()).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
-    let mut one_loop = (config.table_threads()
-        < braidstream_replication::knob!("K_ONE", 1) as usize)
-        .then(OneLoop::new)
-        .transpose()?;
+    let mut one_loop = (config.table_threads() == 0).then(OneLoop::new).transpose()?;
     let new_queue = |_| ShardQueue::new(timing.clone(), one_loop.take());
     let shards: Vec<_> = (0..settings.shards).map(new_queue).collect();
     let clock = ClusterClock::new(timing::read_clocks());

@@ -4,6 +4,9 @@
 //! and finds that the leader has been in one job for too long, wakes the spare to lead in its place.
 //! So a slow job keeps only its own thread and table, whatever makes it slow (rule I3).
 //!
+//! On a node with one core, the leader also takes the links' and the port's turns, between its jobs.
+//! A watchdog then looks at it, in place of those that send it something.
+//!
 //! A wait for a core does not count. If it did, a busy machine would make every client look costly,
 //! and more and more threads would take the few cores (rule P4).
 
@@ -20,7 +23,7 @@ use braidstream_node::{
     Budgets, Clocks, Input, Load, Nanos, Read, Replies, Results, Settings, Shard, ShardHost,
     ShardInput, Spools, Table, Workspace,
 };
-use braidstream_replication::{Millis, PartitionId, knob};
+use braidstream_replication::{Millis, PartitionId};
 use parking_lot::{Condvar, Mutex};
 
 use crate::cpu_clock::CpuClock;
@@ -38,6 +41,12 @@ const MAX_THREADS: usize = 32;
 const WARM_SPARES: usize = 3;
 const WATCH_INTERVAL: Duration = Duration::from_millis(3);
 const NO_JOB: Nanos = Nanos::MAX;
+
+/// How long a [`OneLoop`] runs jobs, after its other turns took `turn_time`. A backlog thus makes the
+/// batches grow, until the tables keep up or the links have waited long enough.
+fn time_for_jobs(turn_time: Nanos) -> Nanos {
+    (2 * turn_time).clamp(300_000, 3_000_000)
+}
 
 /// What waits for a shard. It needs no bound: the port and the node bound what they send.
 pub struct ShardQueue<T: Table> {
@@ -288,9 +297,7 @@ impl<T: Table> TableThreads<T> {
                 }
                 let time = self.take_turns(one_loop, deadline);
                 (state, now) = (self.shard.lock(), queue.timing.nanos());
-                pause_at = now
-                    + (time * knob!("K_SHARE", 2))
-                        .clamp(knob!("K_MINJ", 300) * 1000, knob!("K_MAXJ", 3000) * 1000);
+                pause_at = now + time_for_jobs(time);
                 if cpu.read_if_due(now).is_some() && state.1 == leader {
                     *queue.cpu.lock() = Some(cpu);
                 }
@@ -313,41 +320,28 @@ impl<T: Table> TableThreads<T> {
     fn take_turns(&self, one_loop: &OneLoop, deadline: Millis) -> Nanos {
         let (queue, OneLoop { links, port, .. }) = (&self.surroundings.queue, one_loop);
         let began = queue.timing.nanos();
-        trace(0);
         if links.is_due() {
             links.take(Turn::Whole, false);
         }
-        trace(1);
         let mut inputs = queue.inputs.lock();
         inputs.is_polling = inputs.queue.is_empty();
         let deadline = if inputs.is_polling { deadline } else { 0 };
         drop(inputs);
         let sent = queue.timing.nanos();
-        if knob!("K_YIELD", 0) > 0 {
-            std::thread::yield_now();
-        }
-        if knob!("K_PACE", 0) > 0 && deadline > 0 && queue.timing.send_period().as_micros() > 100 {
-            std::thread::sleep(Duration::from_nanos(
-                (WOKE.load(Relaxed) + knob!("K_PACE", 0) * 1000).saturating_sub(sent),
-            ));
-        }
         let readable = one_loop.wait(queue.timing.instant(deadline));
         let woke = queue.timing.nanos();
-        WOKE.store(woke, Relaxed);
         queue.inputs.lock().is_polling = false;
-        trace(2);
         if readable.links || links.is_due() {
             links.take(Turn::Input, readable.links);
         }
-        trace(3);
         if readable.port || port.is_due() {
             let began = queue.timing.nanos();
-            queue.job_began.store(began, Relaxed);
+            // This thread may have been replaced, and must not hide the new leader's job.
+            _ = queue.job_began.compare_exchange(NO_JOB, began, Relaxed, Relaxed);
             queue.alert_watchdog();
             port.take(Turn::Whole, readable.port);
             _ = queue.job_began.compare_exchange(began, NO_JOB, Relaxed, Relaxed);
         }
-        trace(4);
         (sent - began) + (queue.timing.nanos() - woke)
     }
 
@@ -362,42 +356,4 @@ impl<T: Table> TableThreads<T> {
         }
         inputs.is_rung = false;
     }
-}
-
-// TRIAL
-static WOKE: AtomicU64 = AtomicU64::new(0);
-fn trace(phase: usize) {
-    use std::io::Write;
-    if knob!("K_TRACE", 0) == 0 {
-        return;
-    }
-    static LAST: Mutex<(u64, u64, [u64; 7])> = Mutex::new((0, 0, [0; 7]));
-    let read = |c: nix::time::ClockId| Duration::from(c.now().unwrap()).as_micros() as u64;
-    let (wall, cpu) = (
-        read(nix::time::ClockId::CLOCK_MONOTONIC),
-        read(nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID),
-    );
-    let mut last = LAST.lock();
-    let (w, c) = (wall - last.0, cpu.saturating_sub(last.1));
-    let put = |s: String| {
-        std::fs::File::options()
-            .append(true)
-            .create(true)
-            .open(std::env::temp_dir().join("trace"))
-            .unwrap()
-            .write_all(s.as_bytes())
-            .unwrap()
-    };
-    if w > 3000 {
-        put(format!("L {wall} {phase} {w} {c}\n"));
-    }
-    last.2[phase] += c;
-    last.2[5] += u64::from(phase == 0);
-    if wall / 1_000_000 != last.0 / 1_000_000 {
-        put(format!(
-            "S {wall} {}\n",
-            std::mem::take(&mut last.2).map(|it| it.to_string()).join(" ")
-        ));
-    }
-    (last.0, last.1) = (wall, cpu);
 }

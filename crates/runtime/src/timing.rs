@@ -64,7 +64,7 @@ impl Timing {
     /// the load, and never delays a client that waits for each reply.
     pub fn set_confirmation_time(&self, time: Duration, distance: Duration) {
         let time = time.min(time.saturating_sub(distance) + MAX_COUNTED_DISTANCE);
-        let period = (time / braidstream_replication::knob!("K_SENDS", SENDS_PER_CONFIRMATION.into()) as u32).min(MAX_SEND_PERIOD);
+        let period = (time / SENDS_PER_CONFIRMATION).min(MAX_SEND_PERIOD);
         self.send_period_nanos.store(period.as_nanos() as u64, Relaxed);
     }
 }

@@ -140,11 +140,11 @@ struct Node {
 
 impl Node {
     fn start() -> Self {
-        Self::start_with(1, false)
+        Self::start_with(1, false, None)
     }
 
     /// Runs the calling test again as the node. In that copy it does not return.
-    fn start_with(partitions: u32, is_durable: bool) -> Self {
+    fn start_with(partitions: u32, is_durable: bool, table_threads: Option<usize>) -> Self {
         if let Some(path) = env::var_os(CONFIG_VARIABLE) {
             match env::var_os(DURABLE_VARIABLE) {
                 Some(_) => run_node::<true>(path.as_ref()),
@@ -156,7 +156,9 @@ impl Node {
         let (path, log) = (folder.path().join("config.toml"), folder.path().join("log"));
         let address = Address::loopback(ports.hand_over());
         let members = vec![Member::at(0, address.clone()).unwrap()];
-        Config { partitions, ..Config::new(ClusterId(1), 0, members) }.save(&path).unwrap();
+        Config { partitions, table_threads, ..Config::new(ClusterId(1), 0, members) }
+            .save(&path)
+            .unwrap();
         let mut node = Command::new(env::current_exe().unwrap());
         node.args(["--nocapture", "--test-threads=1"]);
         node.env(CONFIG_VARIABLE, &path).current_dir(&folder);
@@ -219,7 +221,16 @@ fn threads_that_sleep_keep_nothing_of_a_large_change() {
 /// Four are as far behind as all of a node's durable tables may be.
 #[test]
 fn stuck_tables_hold_up_no_other_partition() {
-    let mut node = Node::start_with(8, true);
+    stick_four_tables(None);
+}
+
+#[test]
+fn stuck_tables_hold_up_no_link_that_shares_their_thread() {
+    stick_four_tables(Some(0));
+}
+
+fn stick_four_tables(table_threads: Option<usize>) {
+    let mut node = Node::start_with(8, true, table_threads);
     let (folder, is_stored) = (node.folder.path().to_owned(), |it: &str| it.parse::<u64>().is_ok());
     fs::write(folder.join(GLUE), "").unwrap();
     for partition in 1..=4 {

@@ -38,6 +38,7 @@ pub(crate) struct Dispatch {
     thread: usize,
     pub holdback: Holdback,
     /// One for each shard. Waking one costs about as much as a send, so they are held back too.
+    /// A lone shard's is not: it may run on this very thread.
     batches: Vec<RequestBatch>,
     batched: usize,
     last_send: LastSend,
@@ -129,9 +130,7 @@ impl Dispatch {
     }
 
     pub fn send_batches_if_due(&mut self) {
-        if self.batched > 0
-            && (braidstream_replication::knob!("K_HOLD", 0) == 0
-                || self.holdback.admit(&mut self.last_send))
+        if self.batched > 0 && (self.batches.len() == 1 || self.holdback.admit(&mut self.last_send))
         {
             self.send_batches();
         }
