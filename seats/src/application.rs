@@ -217,6 +217,7 @@ impl braidstream_node::Table for Table {
                 }
             };
             decode_change(expired.change, note_key).expect("it was just encoded");
+            let events = events.map(|of_keys| expired.events.unwrap_or(of_keys));
             self.events.note_evaluated(expired.change, events);
         }
         Expired { change: expired.change, keys, more: expired.more }
@@ -273,7 +274,7 @@ impl braidstream_node::Table for Table {
                 bytes += STAGED_ITEM_BYTES + effect.key().map_or(0, <[u8]>::len);
                 match effect {
                     Effect::Put { entry, .. } => bytes += entry.value.bytes().len(),
-                    Effect::EditRows { edits, .. } => bytes += edits.0.len(),
+                    Effect::EditRows { edits, .. } => bytes += edits.bytes.len(),
                     _ => {}
                 }
             };

@@ -74,7 +74,7 @@ impl<'a> Reader<'a> {
         for keys in pipelines(&collections) {
             for collection in self.read_collections(keys)? {
                 let (key, kind, mut bytes) = (collection.key, collection.kind, 0);
-                let add = |part: &Collection| {
+                let add = |_: &mut Self, part: &Collection| {
                     bytes += part.bytes;
                     Ok(())
                 };
@@ -172,10 +172,17 @@ impl<'a> Reader<'a> {
             let Expiry::At(time) = expiry else { continue };
             let kind = collection.kind;
             let mut copy = OpenCollection::new(collection.key, kind, time);
-            if self.pass_on(collection, |part| writer.add_elements(&mut copy, part.elements()))? {
+            let mut is_lasting = time.is_none();
+            let add = |reader: &mut Self, part: &Collection| {
+                let deadlines = reader.field_deadlines(part)?;
+                is_lasting &= deadlines.is_empty();
+                writer.add_elements(&mut copy, part.elements())?;
+                writer.add_deadlines(&mut copy, deadlines)
+            };
+            if self.pass_on(collection, add)? {
                 writer.end(copy)?;
                 self.tally.count(kind);
-                self.tally.lasting += u64::from(time.is_none());
+                self.tally.lasting += u64::from(is_lasting);
             }
         }
         Ok(())
@@ -204,21 +211,17 @@ impl<'a> Reader<'a> {
     fn pass_on(
         &mut self,
         mut collection: Collection,
-        mut take: impl FnMut(&Collection) -> Result<()>,
+        mut take: impl FnMut(&mut Self, &Collection) -> Result<()>,
     ) -> Result<bool> {
         let (key, exists) = (collection.key, collection.bytes > 0);
-        let may_expire = collection.kind == Kind::Hash && self.primary.has_expiring_fields();
         loop {
             if collection.elements().any(|it| packed_size(it) > collection.kind.max_element_bytes())
             {
                 let part = if collection.kind == Kind::Hash { "field" } else { "member or entry" };
                 self.refuse_size(key, part, collection.kind.max_element_bytes());
                 return Ok(false);
-            } else if may_expire && self.has_expiring_field(&collection)? {
-                self.tally.refuse(key, "with hash fields that expire".into());
-                return Ok(false);
             }
-            take(&collection)?;
+            take(self, &collection)?;
             if collection.is_read() {
                 return Ok(exists);
             }
@@ -227,18 +230,27 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn has_expiring_field(&mut self, hash: &Collection) -> Result<bool> {
-        let names = Vec::from_iter(hash.elements().map(|(name, _)| name));
+    /// In Unix time, for those that expire among the fields that have been read of a hash.
+    fn field_deadlines<'c>(&mut self, part: &'c Collection) -> Result<Vec<(&'c [u8], UnixMillis)>> {
+        let mut deadlines = Vec::new();
+        if part.kind != Kind::Hash || !self.primary.has_expiring_fields() {
+            return Ok(deadlines);
+        }
+        let names = Vec::from_iter(part.elements().map(|(name, _)| name));
         for names in names.chunks(FIELDS_PER_QUESTION) {
             let count = names.len().to_string();
-            let words = [&[b"HPTTL", hash.key, b"FIELDS", count.as_bytes()], names].concat();
+            let words = [&[b"HPEXPIRETIME", part.key, b"FIELDS", count.as_bytes()], names].concat();
             let reply = self.server.call(&words)?;
-            let times = reply.as_array().ok_or_else(|| self.server.malformed())?;
-            if times.iter().any(|time| time.as_integer() >= Some(0)) {
-                return Ok(true);
+            let times = reply.as_array().filter(|times| times.len() == names.len());
+            for (&name, time) in names.iter().zip(times.ok_or_else(|| self.server.malformed())?) {
+                match time.as_integer().ok_or_else(|| self.server.malformed())? {
+                    -1 => {}
+                    // A field that has expired since it was read gives -2, and must not last for ever.
+                    time => deadlines.push((name, time.max(0) as u64)),
+                }
             }
         }
-        Ok(false)
+        Ok(deadlines)
     }
 
     fn ask_expiries(&mut self, keys: &[&[u8]]) {

@@ -12,7 +12,6 @@ use crate::valkey::Valkey;
 fn every_kind_of_valkey_key_that_cannot_be_taken_is_named_and_skipped_only_on_request() {
     let (mut valkey, rig) = (Valkey::single(&[]), start(1));
     let lines = "SET seat ada;HSET order a 1;\
-                 HSET cart a 1 b 2;HEXPIRE cart 3600 FIELDS 1 b;\
                  SETRANGE huge 8388608 x;SELECT 3;SET elsewhere 1;SELECT 0";
     lines.split(';').for_each(|line| drop(valkey.say(line)));
     let half = vec![b'k'; 4 << 20];
@@ -24,7 +23,6 @@ fn every_kind_of_valkey_key_that_cannot_be_taken_is_named_and_skipped_only_on_re
     assert_eq!(key_count(&rig), 0);
     let report = run_import(&rig, &format!("{} --skip-unsupported", valkey.flags())).unwrap();
     for line in [
-        "1 with hash fields that expire, such as \"cart\"",
         "1 with a value over 8.0 MiB",
         "1 with a field over 8.0 MiB",
         "1 with a name over 64.0 KiB",
@@ -84,18 +82,13 @@ fn a_valkey_that_is_locked_resharding_or_on_another_time_is_refused_with_the_cau
 #[ignore = "needs valkey-server"]
 fn a_valkey_hash_that_is_left_out_stays_as_it_is_in_the_cluster() {
     let (mut valkey, rig) = (Valkey::single(&[]), start(1));
-    for line in ["SET seat ada", "HSET cart a 1", "HEXPIRE cart 3600 FIELDS 1 a"] {
-        valkey.say(line);
-    }
+    valkey.say("SET seat ada");
     let half = vec![b'k'; 4 << 20];
     valkey.call(&[b"HSET", b"bulky", &half, &half]);
-    let keys = ["cart", "bulky"];
-    keys.into_iter().for_each(|key| drop(rig.say(&format!("HSET {key} own 1"))));
+    rig.say("HSET bulky own 1");
     run_import(&rig, &format!("{} --skip-unsupported --overwrite", valkey.flags())).unwrap();
     assert_copied(&rig, &mut valkey, b"seat");
-    for key in keys {
-        assert_eq!(rig.say(&format!("HGET {key} own")), "1", "{key}");
-    }
+    assert_eq!(rig.say("HGET bulky own"), "1");
 }
 
 #[test]

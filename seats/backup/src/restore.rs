@@ -164,7 +164,7 @@ fn write(
                     expired_keys += u64::from(expires_at.is_some_and(|time| time <= now.0));
                     bytes += effect.key().map_or(0, <[u8]>::len);
                 }
-                bytes += write_item(&mut writer, &mut open, effect, expires_at)?;
+                bytes += write_item(&mut writer, &mut open, effect, expires_at, clock_lag)?;
             }
             let mut total = total.lock().expect("no holder panics");
             total.keys += keys;
@@ -192,6 +192,7 @@ fn write_item(
     open: &mut Option<OpenCollection>,
     effect: Effect,
     expires_at: Option<u64>,
+    clock_lag: i64,
 ) -> Result<usize> {
     match effect {
         Effect::Put { key, entry: Entry { value: Value::String(string), .. } } => {
@@ -209,7 +210,10 @@ fn write_item(
             }
             let open = open.as_mut().context("a collection's rows came before its start")?;
             let elements = edits.elements().filter_map(|(name, value)| Some((name, value?)));
-            writer.add_elements(open, elements.clone()).map(|()| elements.map(packed_size).sum())
+            writer.add_elements(open, elements.clone())?;
+            let deadlines = edits.in_unix_time(clock_lag).deadlines();
+            writer.add_deadlines(open, deadlines.filter_map(|(name, time)| Some((name, time?))))?;
+            Ok(elements.map(packed_size).sum())
         }
         _ => bail!("a snapshot has an item that is no value"),
     }

@@ -16,6 +16,8 @@ use crate::resp::Connection;
 
 /// The bulk commands may change in any release, so both sides must be of one.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// Starts the kind of a hash that `BULKSET` gets with deadlines for its fields.
+pub(crate) const WITH_DEADLINES: &str = "expiring-";
 /// Longer than a node takes to answer, even with `AMBIGUOUS`.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use braidstream_replication::codec::put_bytes;
 
-use super::Run;
 use super::pipeline::Pipeline;
+use super::{Run, WITH_DEADLINES};
 use crate::resp::{key_slot, write};
 use crate::table::{Kind, UnixMillis, packed_size, put_field};
 
@@ -41,12 +42,14 @@ pub struct OpenCollection {
     expires_at: Option<UnixMillis>,
     /// Packed, and not yet sent.
     elements: Vec<u8>,
+    deadlines: Vec<u8>,
     has_parts: bool,
 }
 
 impl OpenCollection {
     pub fn new(key: &[u8], kind: Kind, expires_at: Option<UnixMillis>) -> Self {
-        Self { key: key.into(), kind, expires_at, elements: Vec::new(), has_parts: false }
+        let (elements, deadlines) = Default::default();
+        Self { key: key.into(), kind, expires_at, elements, deadlines, has_parts: false }
     }
 }
 
@@ -67,15 +70,35 @@ impl<'a> BulkWriter<'a> {
         elements: impl IntoIterator<Item = (&'e [u8], &'e [u8])>,
     ) -> Result<()> {
         for element in elements {
-            if open.elements.len() + packed_size(element) > PART_BYTES && !open.elements.is_empty()
-            {
-                self.add_part(open, if open.has_parts { "-middle" } else { "-first" })?;
-                // Commands that are sent together may take effect in any order.
-                self.flush()?;
-                open.elements.clear();
-                open.has_parts = true;
-            }
+            self.make_room(open, packed_size(element))?;
             put_field(&mut open.elements, element);
+        }
+        Ok(())
+    }
+
+    /// Gives deadlines, in Unix time, to fields of a hash that have been added.
+    pub fn add_deadlines<'e>(
+        &mut self,
+        open: &mut OpenCollection,
+        deadlines: impl IntoIterator<Item = (&'e [u8], UnixMillis)>,
+    ) -> Result<()> {
+        for (name, time) in deadlines {
+            let pair = (name, &time.min(i64::MAX as u64).to_be_bytes()[..]);
+            self.make_room(open, packed_size(pair))?;
+            put_field(&mut open.deadlines, pair);
+        }
+        Ok(())
+    }
+
+    fn make_room(&mut self, open: &mut OpenCollection, bytes: usize) -> Result<()> {
+        let gathered = open.elements.len() + open.deadlines.len();
+        if gathered + bytes > PART_BYTES && gathered > 0 {
+            self.add_part(open, if open.has_parts { "-middle" } else { "-first" })?;
+            // Commands that are sent together may take effect in any order.
+            self.flush()?;
+            open.elements.clear();
+            open.deadlines.clear();
+            open.has_parts = true;
         }
         Ok(())
     }
@@ -90,7 +113,14 @@ impl<'a> BulkWriter<'a> {
         if open.elements.len() > PART_BYTES {
             self.end_command();
         }
-        self.add(&open.key, &[open.kind.name(), part].concat(), &open.elements, open.expires_at)
+        let kind = [open.kind.name(), part].concat();
+        if open.deadlines.is_empty() {
+            return self.add(&open.key, &kind, &open.elements, open.expires_at);
+        }
+        let mut value = Vec::new();
+        put_bytes(&mut value, &open.elements);
+        value.extend_from_slice(&open.deadlines);
+        self.add(&open.key, &[WITH_DEADLINES, &kind].concat(), &value, open.expires_at)
     }
 
     /// Returns once everything so far is acknowledged.

@@ -48,6 +48,7 @@ impl From<WriteError> for Failure {
     fn from(error: WriteError) -> Self {
         match error {
             WriteError::WrongType => WRONG_TYPE,
+            WriteError::OverdueFields => Self::Program(format!("TRYAGAIN {error}").into()),
             _ => Self::Program(format!("ERR {error}").into()),
         }
     }

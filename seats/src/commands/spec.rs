@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use crate::commands::blocking::Blocking::{self, Move, MultiPop, Pop, Streams};
 use crate::commands::call::Handler;
 use crate::commands::handlers::{
-    bit_fields, bits, bulk, expiry, float_counters, hashes, keys, lists, publish, ranges, renaming,
-    sets, sorted_sets, streams, strings,
+    bit_fields, bits, bulk, expiry, field_expiry, float_counters, hashes, keys, lists, publish,
+    ranges, renaming, sets, sorted_sets, streams, strings,
 };
 use crate::commands::{CommandInfo, Keys};
 use crate::resp::Args;
@@ -208,17 +208,17 @@ pub static COMMANDS: &[Spec] = &[
     grow("hincrbyfloat", 4, KEY, float_counters::hincrbyfloat),
     change("hgetdel", -5, KEY, hashes::hgetdel),
     read("hrandfield", -2, KEY, hashes::hrandfield).random(),
-    change("hexpire", -2, KEY, hashes::field_expiry),
-    change("hpexpire", -2, KEY, hashes::field_expiry),
-    change("hexpireat", -2, KEY, hashes::field_expiry),
-    change("hpexpireat", -2, KEY, hashes::field_expiry),
-    change("hpersist", -2, KEY, hashes::field_expiry),
-    change("hgetex", -2, KEY, hashes::field_expiry),
-    change("hsetex", -2, KEY, hashes::field_expiry),
-    read("httl", -2, KEY, hashes::field_expiry),
-    read("hpttl", -2, KEY, hashes::field_expiry),
-    read("hexpiretime", -2, KEY, hashes::field_expiry),
-    read("hpexpiretime", -2, KEY, hashes::field_expiry),
+    change("hexpire", -6, KEY, field_expiry::hexpire),
+    change("hpexpire", -6, KEY, field_expiry::hpexpire),
+    change("hexpireat", -6, KEY, field_expiry::hexpireat),
+    change("hpexpireat", -6, KEY, field_expiry::hpexpireat),
+    change("hpersist", -5, KEY, field_expiry::hpersist),
+    change("hgetex", -5, KEY, field_expiry::hgetex),
+    grow("hsetex", -6, KEY, field_expiry::hsetex),
+    read("httl", -5, KEY, field_expiry::httl),
+    read("hpttl", -5, KEY, field_expiry::hpttl),
+    read("hexpiretime", -5, KEY, field_expiry::hexpiretime),
+    read("hpexpiretime", -5, KEY, field_expiry::hpexpiretime),
     grow("zadd", -4, KEY, sorted_sets::zadd),
     grow("zincrby", 4, KEY, sorted_sets::zincrby),
     change("zrem", -3, KEY, sorted_sets::zrem),

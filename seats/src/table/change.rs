@@ -169,7 +169,7 @@ impl<'a> Encoder<'a> {
                 (PUT_HASH, key, entry.expires_at, Some(entry.value.bytes()))
             }
             Effect::EditRows { key, edits, expires_at } => {
-                (EDIT_ROWS, key, expires_at, Some(edits.0))
+                (EDIT_ROWS, key, expires_at, Some(edits.bytes))
             }
             Effect::Delete { key } => (DELETE, key, None, None),
             Effect::SetExpiry { key, expires_at } => (SET_EXPIRY, key, expires_at, None),

@@ -16,10 +16,11 @@ use braidstream_replication::{Malformed, Seqno};
 use either::Either;
 
 use crate::table::disk::{StoredRanks, StoredRows};
+use crate::table::kinds::deadlines;
 use crate::table::large::Rows;
 use crate::table::sink::Sink;
 use crate::table::tree::{Direction, Summary, Tree};
-use crate::table::{MAX_ROW_BYTES, Row};
+use crate::table::{FieldDeadlines, MAX_ROW_BYTES, Row, UnixMillis};
 
 /// Walking past this many takes about as long as finding a row by its rank.
 const MAX_WALKED_TOMBSTONES: usize = 256;
@@ -59,23 +60,49 @@ pub enum Kind {
     UnfinishedStream = 10,
 }
 
-/// Its bytes are the kind and then the length, as a varint. Another kind may have more after that.
+/// Its bytes are the kind, the length, and the deadlines if the kind's top bit is set. Numbers are varints.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Head {
     pub kind: Kind,
     /// The number of elements.
     pub len: u64,
+    pub deadlines: FieldDeadlines,
 }
 
 impl Head {
+    pub(crate) const MAX_BYTES: usize = 41;
+    const HAS_DEADLINES: u8 = 1 << 7;
+
+    #[inline]
+    pub fn empty(kind: Kind) -> Self {
+        Self { kind, ..Self::default() }
+    }
+
+    /// Whether the head at the start of these bytes has deadlines.
+    #[inline]
+    pub(crate) fn has_deadlines(bytes: &[u8]) -> bool {
+        bytes.first().is_some_and(|kind| kind & Self::HAS_DEADLINES != 0)
+    }
+
     pub(crate) fn read(reader: &mut Reader) -> Result<Self, Malformed> {
-        let kind = Kind::from_repr(reader.byte()?).ok_or(Malformed)?;
-        Ok(Self { kind, len: reader.varint()? })
+        let has_deadlines = Self::has_deadlines(reader.0);
+        let kind = Kind::from_repr(reader.byte()? & !Self::HAS_DEADLINES).ok_or(Malformed)?;
+        let len = reader.varint()?;
+        let deadlines = match (has_deadlines, kind.finished()) {
+            (false, _) => FieldDeadlines::default(),
+            (true, Kind::Hash) => FieldDeadlines::read(reader)?,
+            (true, _) => return Err(Malformed),
+        };
+        Ok(Self { kind, len, deadlines })
     }
 
     pub(crate) fn write(self, out: &mut impl Sink) {
-        out.put(&[self.kind as u8]);
+        let has_deadlines = !self.deadlines.is_empty();
+        out.put(&[self.kind as u8 | if has_deadlines { Self::HAS_DEADLINES } else { 0 }]);
         out.put_varint(self.len);
+        if has_deadlines {
+            self.deadlines.write(out);
+        }
     }
 }
 
@@ -301,6 +328,8 @@ pub struct CollectionMut<'a> {
     /// As it was before the transaction.
     pub(super) below: Collection<'a>,
     pub(super) written: &'a mut Tree,
+    /// The head's first or last deadline may be one that no field has any more.
+    pub(super) has_loose_deadlines: bool,
 }
 
 impl CollectionMut<'_> {
@@ -331,20 +360,44 @@ impl CollectionMut<'_> {
 /// `start` is 0 if the rows are laid over those that the key has. Otherwise the collection was
 /// created `start - 1` seqnos before this head was written, and earlier rows are gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RowEdits<'a>(pub(crate) &'a [u8]);
+pub struct RowEdits<'a> {
+    pub(crate) bytes: &'a [u8],
+    /// Added to the deadlines that it gives.
+    clock_lag: i64,
+}
 
 impl<'a> RowEdits<'a> {
+    #[inline]
+    pub(crate) fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, clock_lag: 0 }
+    }
+
+    /// Has [`Self::deadlines`] give Unix time, and not cluster time.
+    pub fn in_unix_time(self, clock_lag: i64) -> Self {
+        Self { clock_lag, ..self }
+    }
+
+    /// Each field of a hash whose deadline is set, or `None` if it is cleared.
+    pub fn deadlines(self) -> impl Iterator<Item = (&'a [u8], Option<UnixMillis>)> {
+        let is_hash = self.head().kind.finished() == Kind::Hash;
+        let edits = self.rows().take_while(move |_| is_hash);
+        edits.filter_map(move |row| {
+            let (name, deadline) = deadlines::edit_in(row.subkey, row.value)?;
+            Some((name, deadline.map(|time| time.saturating_add_signed(self.clock_lag))))
+        })
+    }
+
     /// `age` is how many seqnos before its head the collection was created, if it is new.
     pub(crate) fn put_start(out: &mut Vec<u8>, age: Option<u64>) {
         put_varint(out, age.map_or(0, |age| age + 1));
     }
 
     pub(crate) fn checked(bytes: &'a [u8]) -> Result<Self, Malformed> {
-        let (.., mut rows) = Self(bytes).parse()?;
+        let (.., mut rows) = Self::new(bytes).parse()?;
         while !rows.is_empty() {
             Row::read(&mut rows)?.checked()?;
         }
-        Ok(Self(bytes))
+        Ok(Self::new(bytes))
     }
 
     pub fn head(self) -> Head {
@@ -371,7 +424,7 @@ impl<'a> RowEdits<'a> {
     }
 
     fn parse(self) -> Result<(Head, u64, Reader<'a>), Malformed> {
-        let mut reader = Reader(self.0);
+        let mut reader = Reader(self.bytes);
         Ok((Head::read(&mut reader)?, reader.varint()?, reader))
     }
 }

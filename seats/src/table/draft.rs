@@ -13,7 +13,7 @@ use crate::table::{
 /// A buffer that has grown past this size is freed and not reused.
 pub const MAX_KEPT_BYTES: usize = 64 << 10;
 /// More than [`RowEdits`] take beside their rows.
-const ROW_EDITS_OVERHEAD_BYTES: usize = 16;
+pub const ROW_EDITS_OVERHEAD_BYTES: usize = Head::MAX_BYTES + 5;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Content {
@@ -60,6 +60,18 @@ impl Draft {
                 Some(Value::Collection(rows))
             }
         }
+    }
+
+    /// Only the rows that it has written.
+    pub fn own_rows(&self) -> Collection<'_> {
+        Collection::without_rows(self.head).with_transaction(self.head, &self.rows)
+    }
+
+    /// The hash's last deadline, if the edits have left it only fields with deadlines from before.
+    #[inline]
+    pub fn last_inherited_deadline(&self) -> Option<UnixMillis> {
+        let last = (self.content == Content::EditedRows).then(|| self.head.last_deadline())?;
+        last.filter(|_| self.own_rows().deadlines().next().is_none())
     }
 
     /// The most that it takes in a change.
@@ -134,7 +146,7 @@ impl Draft {
         kind: Kind,
         edit: impl FnOnce(&mut CollectionMut) -> T,
     ) -> T {
-        let empty = Head { kind, len: 0 };
+        let empty = Head::empty(kind);
         let (content, head, packed) = match self.value(|| before) {
             Some(Value::Collection(old)) if self.content == Content::NewRows => {
                 (Content::NewRows, old.head, Vec::new())
@@ -146,12 +158,13 @@ impl Draft {
         self.content = content;
         refill(&mut self.bytes, &[]);
         refill(&mut self.edits, &[]);
-        let mut rows = CollectionMut { head, below: self.below(before), written: &mut self.rows };
+        let (below, written) = (self.below(before), &mut self.rows);
+        let mut rows = CollectionMut { head, below, written, has_loose_deadlines: false };
         for (name, value) in Fields(&packed).iter() {
             rows.edit_field((name, Some(value)));
         }
         let result = edit(&mut rows);
-        self.head = rows.head;
+        self.head = rows.finish();
         if self.head.len == 0 && self.head.kind.finished() != Kind::Stream {
             self.replace(Content::Deleted, &[]);
         }
@@ -195,7 +208,7 @@ impl Draft {
                 Effect::EditFields { key, edits: FieldEdits(&self.edits), expires_at }
             }
             Content::NewRows | Content::EditedRows => {
-                Effect::EditRows { key, edits: RowEdits(&self.edits), expires_at }
+                Effect::EditRows { key, edits: RowEdits::new(&self.edits), expires_at }
             }
         }
     }

@@ -8,9 +8,9 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::table::fields::{Edit, Field};
-use crate::table::{Collection, CollectionMut, Fields, Head, Kind, Value};
+use crate::table::{Collection, CollectionMut, Fields, Head, Kind, UnixMillis, Value};
 
-/// A hash becomes a collection when it grows past this size, and stays one.
+/// A hash becomes a collection when it grows past this size or a field gets a deadline, and stays one.
 pub const MAX_PACKED_BYTES: usize = 2 << 10;
 /// More than a field takes as a row of a change, beside its packed size.
 pub const FIELD_OVERHEAD_BYTES: usize = 8;
@@ -47,6 +47,14 @@ impl<'a> Hash<'a> {
         match self {
             Self::Packed(fields) => fields.get(name),
             Self::Rows(rows) => rows.get(&subkey(position(name), name)),
+        }
+    }
+
+    #[inline]
+    pub fn deadline(self, name: &[u8]) -> Option<UnixMillis> {
+        match self {
+            Self::Packed(_) => None,
+            Self::Rows(rows) => rows.deadline(name),
         }
     }
 
@@ -104,13 +112,17 @@ impl Fields<'_> {
     /// Visits the subkeys and values that the hash would have as a collection, and returns its head.
     pub(super) fn as_rows(self, mut visit: impl FnMut(&[u8], &[u8])) -> Head {
         self.iter().for_each(|(name, value)| visit(&subkey(position(name), name), value));
-        Head { kind: Kind::Hash, len: self.len() as u64 }
+        Head { len: self.len() as u64, ..Head::empty(Kind::Hash) }
     }
 }
 
 impl CollectionMut<'_> {
     /// Sets or deletes a hash's field. Returns whether that created or removed it.
+    /// A new value keeps the field's deadline.
     pub(super) fn edit_field(&mut self, (name, value): Edit) -> bool {
+        if value.is_none() {
+            self.set_deadline(name, None);
+        }
         self.put_counted(&subkey(position(name), name), value)
     }
 }

@@ -133,7 +133,8 @@ fn write_rows(
     // A tombstone that is purged may still have to hide a row in the runs below.
     let purged = if is_new { purged } else { 0 };
     if from.is_none() {
-        writer.push(&entry_of(RawRecord { value: &rows.start_edits(head, is_new), ..head }));
+        let value = &rows.start_edits(head, is_new);
+        writer.push(&RawRecord { value, ..head }.head_in_run(&mut Vec::new()));
     }
     for Row { subkey, value, existed, seqno } in
         rows.changed_since(since, purged, &from.unwrap_or_default())
@@ -229,7 +230,7 @@ fn absorb_entries(
 ) -> Result<(), Malformed> {
     // Each key's rows, gathered so that its item is rebuilt only once.
     let mut collections = Vec::<(Vec<u8>, Vec<u8>)>::new();
-    entries.try_for_each(|Entry { key, subkey, seqno, deadline, kind, value, existed }| {
+    entries.try_for_each(|entry @ Entry { key, subkey, seqno, kind, value, existed, .. }| {
         if seqno == 0 {
             return Err(Malformed);
         } else if let Some(subkey) = subkey {
@@ -240,7 +241,7 @@ fn absorb_entries(
             let row = Row { subkey, value: (kind != 0).then_some(value), existed, seqno };
             row.checked()?.write(rows);
         } else {
-            let effect = RawRecord { kind, key, seqno, expires_at: deadline, value }.effect()?;
+            let effect = RawRecord::from(entry).effect()?;
             writer.reach(seqno);
             Outcome { key: hasher.key(key), seqno }.absorb(effect, writer);
         }

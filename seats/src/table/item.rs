@@ -29,8 +29,8 @@ const KIND_MASK: u8 = 3;
 const HAS_EXPIRY: u8 = 4;
 const KEY_LEN_SHIFT: u8 = 3;
 const LONG_KEY: usize = 31;
-/// A kind and a varint.
-const MAX_HEAD_BYTES: usize = 11;
+/// No head starts with it, since it is no [`Kind`].
+const OWN_EXPIRY: u8 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Value<'a> {
@@ -76,6 +76,19 @@ pub struct Entry<'a> {
     pub expires_at: Option<UnixMillis>,
 }
 
+impl Entry<'_> {
+    /// The earliest deadline of the key or of a field.
+    #[inline]
+    pub(crate) fn first_deadline(self) -> Option<UnixMillis> {
+        match self.value {
+            Value::Collection(rows) => {
+                rows.head.first_deadline().into_iter().chain(self.expires_at).min()
+            }
+            _ => self.expires_at,
+        }
+    }
+}
+
 /// A key as its last change left it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Record<'a> {
@@ -109,7 +122,8 @@ impl<'a> Record<'a> {
     /// A collection's rows are left out.
     #[inline(always)]
     pub(crate) fn encode(self) -> SharedBytes {
-        let (Self { key, seqno, entry }, mut head) = (self, ArrayVec::<u8, MAX_HEAD_BYTES>::new());
+        let (Self { key, seqno, entry }, mut head) =
+            (self, ArrayVec::<u8, { Head::MAX_BYTES }>::new());
         let (kind, value) = match self.value() {
             None => (TOMBSTONE, &[][..]),
             Some(Value::String(bytes)) => (STRING, bytes),
@@ -130,9 +144,18 @@ fn stored_head(bytes: &[u8]) -> Head {
     Head::read(&mut Reader(bytes)).expect("written by Record::encode")
 }
 
+/// An entry's deadline is the first of its key and its fields, so that the run's index leads to either.
+/// A head with deadlines therefore follows [`OWN_EXPIRY`] and the key's own: 8 bytes, all ones for none.
 impl<'a> From<run::Entry<'a>> for RawRecord<'a> {
     #[inline]
     fn from(run::Entry { key, seqno, deadline, kind, value, .. }: run::Entry<'a>) -> Self {
+        if kind == COLLECTION
+            && let [OWN_EXPIRY, rest @ ..] = value
+            && let Some((own, value)) = rest.split_first_chunk()
+        {
+            let expires_at = Some(u64::from_be_bytes(*own)).filter(|&time| time != u64::MAX);
+            return Self { kind, key, seqno, expires_at, value };
+        }
         Self { kind, key, seqno, expires_at: deadline, value }
     }
 }
@@ -145,6 +168,18 @@ impl<'a> RawRecord<'a> {
         edits: &'a [u8],
     ) -> Self {
         Self { kind: COLLECTION, key, seqno, expires_at, value: edits }
+    }
+
+    /// A collection's head as a run has it. `buffer` holds its value if that differs.
+    pub fn head_in_run(self, buffer: &'a mut Vec<u8>) -> run::Entry<'a> {
+        let Self { kind, key, seqno, expires_at, mut value } = self;
+        if Head::has_deadlines(value) {
+            *buffer =
+                [&[OWN_EXPIRY][..], &expires_at.unwrap_or(u64::MAX).to_be_bytes(), value].concat();
+            value = buffer;
+        }
+        let deadline = self.record().entry.and_then(Entry::first_deadline);
+        run::Entry { key, subkey: None, seqno, deadline, kind, value, existed: false }
     }
 
     /// For one that this node has written. A collection's rows are left out.
@@ -162,7 +197,7 @@ impl<'a> RawRecord<'a> {
 
     /// For one from a run of this node, if it is a collection's head.
     pub fn row_edits(self) -> Option<RowEdits<'a>> {
-        (self.kind == COLLECTION).then_some(RowEdits(self.value))
+        (self.kind == COLLECTION).then_some(RowEdits::new(self.value))
     }
 
     #[inline(always)]

@@ -390,7 +390,7 @@ impl Items {
         &'a mut self,
         now: UnixMillis,
         mut work: usize,
-        mut offer: impl FnMut(Key<'a>, &mut usize),
+        mut offer: impl FnMut(&'a Slot, &mut usize),
     ) -> bool {
         let now = tick(now);
         if self.expiry_at == 0 && self.first_due >= now {
@@ -412,7 +412,7 @@ impl Items {
                         (self.expiry_at, self.first_due) = (index, first_due);
                         return true;
                     }
-                    offer(slot.key().expect("an empty slot is never due"), &mut work);
+                    offer(slot, &mut work);
                 }
             }
             let cost = usize::from(is_due) * WORK_UNITS_PER_PAGE

@@ -34,6 +34,8 @@ pub(crate) struct Write {
     pub expires_at: Option<UnixMillis>,
     /// What the key held before the transaction was overdue.
     pub had_expired: bool,
+    /// The fields that were deleted because they were overdue.
+    pub expired_fields: Vec<Box<[u8]>>,
 }
 
 impl Write {
@@ -94,6 +96,7 @@ impl Scratch {
         self.bytes += key.bytes.len() + EFFECT_OVERHEAD_BYTES;
         let write = &mut self.writes[at];
         (write.hash, write.had_expired) = (key.hash, false);
+        write.expired_fields.clear();
         refill(&mut write.key, key.bytes);
         write.draft.replace(Content::Unchanged, &[]);
         write

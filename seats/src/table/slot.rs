@@ -23,7 +23,7 @@ pub fn tick(time: UnixMillis) -> Tick {
 #[derive(Clone)]
 pub struct Slot {
     /// From the top: the key's hash, the tombstone bit, and a stamp. That is the tick of a live
-    /// item's expiry, or the low bits of a tombstone's seqno.
+    /// item's first deadline, or the low bits of a tombstone's seqno.
     word: u64,
     item: Option<Item>,
 }
@@ -50,7 +50,7 @@ impl Slot {
     #[inline]
     fn word(hash: u32, record: Record) -> u64 {
         let stamp = match record.entry {
-            Some(entry) => entry.expires_at.map_or(NEVER, tick),
+            Some(entry) => entry.first_deadline().map_or(NEVER, tick),
             None => TOMBSTONE | record.seqno & STAMP_MASK,
         };
         u64::from(hash) << (64 - HASH_BITS) | stamp

@@ -5,11 +5,13 @@ use braidstream_node::Moment;
 use braidstream_replication::{Malformed, Seqno, State};
 
 use crate::blocking::WaitQueues;
-use crate::pubsub::key_events::StagedEvents;
+use crate::pubsub::key_events::{KeyEvents, StagedEvents};
 use crate::table::change::{Encoder, is_valid};
 use crate::table::disk::Deadlines;
+use crate::table::field_expiry::DueHashes;
 use crate::table::hasher::{Key, KeyHasher};
 use crate::table::image::{TableImage, absorb_block};
+use crate::table::item::RawRecord;
 use crate::table::items::Items;
 use crate::table::outcome::{Outcome, builds_on_old_value};
 use crate::table::pending::Pending;
@@ -36,6 +38,7 @@ pub struct Table {
     pub(crate) events: StagedEvents,
     pub(crate) wait_queues: WaitQueues,
     pub(super) deadlines: Box<Deadlines>,
+    pub(super) due_hashes: Box<DueHashes>,
     pub(super) hand: EvictionHand,
 }
 
@@ -53,6 +56,8 @@ pub struct Expired<'a> {
     pub change: &'a [u8],
     /// Whether the budget ran out, so that another call should follow soon.
     pub more: bool,
+    /// `None` if each effect is the expiry of a key.
+    pub events: Option<KeyEvents>,
 }
 
 impl Table {
@@ -123,42 +128,57 @@ impl Table {
         self.pending = Pending::default();
     }
 
-    /// Builds a change that deletes overdue keys which have no pending change. It finds a key
-    /// from at most 256 ms after its expiry, and takes constant time when none is due.
+    /// Builds a change that deletes overdue keys which have no pending change, or overdue fields.
+    /// It finds each from at most 256 ms after its expiry, and takes constant time when none is due.
     ///
     /// `budget` bounds the keys, and the search counts against it. Keys whose deletion is not
     /// staged, or is discarded, are found again.
-    pub fn expire_due<'a>(
-        &mut self,
+    pub fn expire_due<'a, 'k>(
+        &'k mut self,
         now: UnixMillis,
         budget: usize,
         scratch: &'a mut Scratch,
     ) -> Expired<'a> {
+        let mut work = budget.min(MAX_EXPIRY_BUDGET);
+        if !self.due_hashes.keys.is_empty() {
+            return self.expire_due_fields(now, work, scratch);
+        }
         scratch.clear();
         let mut encoder = Encoder::new(now);
-        let Self { hasher, items, pending, deadlines, .. } = self;
-        let (change, mut work) = (&mut scratch.change, budget.min(MAX_EXPIRY_BUDGET));
-        let mut delete = |key, work: &mut usize| {
-            if pending.get(key).is_none() {
+        let Self { hasher, items, pending, deadlines, due_hashes, .. } = self;
+        let change = &mut scratch.change;
+        let mut delete = |key: Key<'k>, is_key_overdue: bool, work: &mut usize| {
+            if !is_key_overdue {
+                due_hashes.keys.push(key.into());
+            } else if pending.get(key).is_none() {
                 let Key { bytes: key, .. } = key;
                 encoder.push(change, Effect::Delete { key }, true, true);
-                *work = work.saturating_sub(1 + key.len() / KEY_BYTES_PER_WORK_UNIT);
+                *work = work.saturating_sub(work_units(key));
             }
         };
+        let is_overdue = |record: RawRecord| record.expires_at.is_some_and(|last| last < now);
         // The runs are searched first, if any block is due, and then memory.
         let more =
             if items.residency.cold().is_some_and(|it| deadlines.is_searching(it.stack(), now)) {
                 let disk = items.residency.cold().expect("it is being searched");
                 let in_memory = |key: &[u8]| Some(items.get(hasher.key(key))?.raw().seqno);
-                let offer = |key| (work > 0).then(|| delete(hasher.key(key), &mut work)).is_some();
+                let offer = |entry: run::Entry<'k>| {
+                    let (key, is_key_overdue) = (hasher.key(entry.key), is_overdue(entry.into()));
+                    (work > 0).then(|| delete(key, is_key_overdue, &mut work)).is_some()
+                };
                 deadlines.search((disk, now), in_memory, offer);
                 true
             } else {
-                let more = items.search_overdue(now, work, delete);
+                let more = items.search_overdue(now, work, |slot, work| {
+                    let (key, item) =
+                        slot.key().zip(slot.item()).expect("an empty slot is never due");
+                    delete(key, item.rows().is_none() || is_overdue(item.raw()), work);
+                });
                 deadlines.set_waiting(more);
                 more
             };
-        Expired { change: &scratch.change, more }
+        due_hashes.is_search_unfinished = more;
+        Expired { change: &scratch.change, more: more || !due_hashes.keys.is_empty(), events: None }
     }
 
     /// Gives up the tombstones up to a seqno: a snapshot since an earlier one is a full image.
@@ -268,6 +288,12 @@ impl State for Table {
         }
         Ok(())
     }
+}
+
+/// What expiring a key or a field with this name takes from a budget.
+#[inline]
+pub(super) fn work_units(name: &[u8]) -> usize {
+    1 + name.len() / KEY_BYTES_PER_WORK_UNIT
 }
 
 /// Visits the effects of a change that has passed [`State::is_valid_change`]. Of any other, every

@@ -8,6 +8,7 @@ use braidstream_replication::{MAX_CHANGE_BYTES, Seqno};
 use crate::blocking::WaitQueues;
 use crate::table::change::{EFFECT_OVERHEAD_BYTES, UNVOUCHED};
 use crate::table::draft::Content;
+use crate::table::field_expiry::check_names;
 use crate::table::fields::{Edit, packed_size};
 use crate::table::hash::FIELD_OVERHEAD_BYTES;
 use crate::table::hasher::Key;
@@ -24,6 +25,10 @@ use crate::{Event, KeyEvents};
 pub enum WriteError {
     #[error("key is longer than {MAX_KEY_BYTES} bytes")]
     KeyTooLong,
+    #[error("the name of a field that expires may have at most {MAX_KEY_BYTES} bytes")]
+    FieldTooLong,
+    #[error("many fields of this hash have just expired, and are still being deleted")]
+    OverdueFields,
     #[error("value is larger than {MAX_VALUE_BYTES} bytes")]
     ValueTooLarge,
     #[error("one command, transaction or script may write at most {MAX_CHANGE_BYTES} bytes")]
@@ -89,7 +94,12 @@ impl<'a> Base<'a> {
         }
     }
 
-    fn value(self, key: Key) -> Option<Value<'a>> {
+    #[inline]
+    pub fn is_stale(self) -> bool {
+        self.pending.is_none()
+    }
+
+    pub fn value(self, key: Key) -> Option<Value<'a>> {
         self.record(key)?.value()
     }
 
@@ -132,6 +142,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         }
     }
 
+    /// A hash may still have overdue fields: see [`Self::expire_fields`].
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Option<Entry<'_>> {
         self.touch(self.key(key))
@@ -140,14 +151,16 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     /// Reads several keys, to be used side by side.
     pub fn get_all<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) -> Vec<Option<Entry<'_>>> {
         let found = Vec::from_iter(keys.map(|key| self.get(key).map(|_| key)));
-        let entry = |key: Option<&[u8]>| {
-            let key = self.key(key?);
-            match self.scratch.position(key) {
-                Some(at) => self.scratch.writes()[at].entry(|| self.base.entry(key)),
-                None => self.base.entry(key),
-            }
-        };
-        found.into_iter().map(entry).collect()
+        found.into_iter().map(|key| self.peek(self.key(key?))).collect()
+    }
+
+    /// Reads a key that has been touched.
+    #[inline]
+    pub(super) fn peek(&self, key: Key) -> Option<Entry<'_>> {
+        match self.scratch.position(key) {
+            Some(at) => self.scratch.writes()[at].entry(|| self.base.entry(key)),
+            None => self.base.entry(key),
+        }
     }
 
     /// Replaces whatever the key held with a string. An expiry in the past deletes it.
@@ -190,14 +203,17 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     /// replaces whatever the key held, and it is [unfinished](Kind::unfinished) until the last.
     ///
     /// A later part fails with [`WriteError::WrongType`] unless the key holds an unfinished one.
+    /// The `deadlines` are for a hash's fields in this part or an earlier one, and may have passed.
     pub fn set_part(
         &mut self,
         key: &[u8],
         (kind, part, fields): (Kind, Part, Fields),
+        deadlines: &[(&[u8], UnixMillis)],
         expires_at: Option<UnixMillis>,
     ) -> Result<(), WriteError> {
         let (key, edits) = (self.key(key), fields.iter().map(|(name, value)| (name, Some(value))));
         self.check_room_for_fields(key, edits.clone())?;
+        check_names(deadlines.iter().map(|&(name, _)| name))?;
         if matches!(part, Part::First | Part::Only) {
             self.bury(key);
         } else if self.touch_even_if_hidden(key).and_then(|it| it.value.kind())
@@ -210,6 +226,11 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.scratch.edit(key, expires_at, |draft| {
             draft.edit_rows(before, kind, |rows| {
                 edits.for_each(|edit| _ = rows.edit_element(edit));
+                for &(name, deadline) in deadlines {
+                    if rows.rows().element(name).is_some() {
+                        rows.set_deadline(name, Some(deadline));
+                    }
+                }
                 rows.head.kind = kind;
             });
         });
@@ -304,8 +325,8 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
 
     /// What `WATCH` remembers of a key. Compare it only through [`Self::changed_since`].
     pub fn version(&mut self, key: &[u8]) -> u64 {
-        let key = self.key(key);
-        self.touch(key);
+        // Overdue fields that are left will count as a change.
+        let (_, key) = (self.expire_all_fields(key), self.key(key));
         if self.scratch.position(key).is_some() {
             // The lowest seqno that this transaction can get.
             return self.base.newest().saturating_add(1);
@@ -313,13 +334,13 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.base.record(key).map_or(0, |record| record.seqno).max(self.base.table.items.seqno)
     }
 
-    /// Whether the key was written, deleted or expired after [`Self::version`] was taken. It errs
-    /// only towards yes, for an absent key if tombstones that recent have been purged.
+    /// Whether the key or a field was written, deleted or expired after [`Self::version`] was taken.
+    /// It errs only towards yes, for an absent key if tombstones that recent have been purged.
     pub fn changed_since(&mut self, key: &[u8], version: u64) -> bool {
-        let key = self.key(key);
-        self.touch(key);
-        let purged = self.base.table.items.purged;
-        self.scratch.position(key).is_some()
+        let has_overdue_fields = self.expire_all_fields(key).is_err();
+        let (key, purged) = (self.key(key), self.base.table.items.purged);
+        has_overdue_fields
+            || self.scratch.position(key).is_some()
             || self.base.record(key).map_or(purged, |record| record.seqno) > version
     }
 
@@ -365,14 +386,15 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.scratch.bytes
     }
 
-    /// Undoes every write, but keys that were found overdue stay deleted (W7), as many as fit in
-    /// one change. [`Self::finish`] then succeeds.
+    /// Undoes every write, but keys and fields that were found overdue stay deleted (W7), as many as
+    /// fit in one change. [`Self::finish`] then succeeds.
     pub fn rollback(&mut self) {
         self.events.as_mut().map(take);
         for write in take(self.scratch).writes() {
             let key = write.key();
             if self.scratch.bytes + key.bytes.len() + EFFECT_OVERHEAD_BYTES <= MAX_CHANGE_BYTES {
                 self.touch(key);
+                self.keep_fields_expired(key, &write.expired_fields);
             }
         }
     }
@@ -388,7 +410,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     }
 
     #[inline]
-    fn key<'a>(&self, key: &'a [u8]) -> Key<'a> {
+    pub(super) fn key<'a>(&self, key: &'a [u8]) -> Key<'a> {
         self.base.table.hasher.key(key)
     }
 
@@ -413,14 +435,26 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     fn touch_even_if_hidden(&mut self, key: Key) -> Option<Entry<'_>> {
         let base = self.base;
         if let Some(at) = self.scratch.position(key) {
+            // A command has deleted a hash's last live field, and will tell that the key is gone.
+            if self.is_overdue(self.scratch.writes()[at].draft.last_inherited_deadline()) {
+                self.bury(key);
+                self.notify(Event::HExpired, key.bytes);
+            }
             return self.scratch.writes()[at].entry(|| base.entry(key));
         }
         let record = base.record(key)?;
         self.depends_on = self.depends_on.max(record.seqno);
-        if base.pending.is_none() || !self.is_overdue(record.entry?.expires_at) {
+        if base.is_stale() {
+            return record.entry;
+        } else if self.is_overdue(record.entry?.expires_at) {
+            self.expire(key);
+        } else if let Some(Entry { value: Value::Collection(rows), .. }) = &record.entry
+            && self.is_overdue(rows.head.last_deadline())
+        {
+            self.expire_as(key, &[Event::HExpired, Event::Del]);
+        } else {
             return record.entry;
         }
-        self.expire(key);
         None
     }
 
@@ -431,9 +465,13 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     }
 
     fn expire(&mut self, key: Key) {
+        self.expire_as(key, &[Event::Expired]);
+    }
+
+    fn expire_as(&mut self, key: Key, events: &[Event]) {
         self.bury(key);
         self.scratch.write(key).had_expired = true;
-        self.notify(Event::Expired, key.bytes);
+        events.iter().for_each(|&event| self.notify(event, key.bytes));
     }
 
     fn bury(&mut self, key: Key) {

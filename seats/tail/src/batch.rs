@@ -107,6 +107,9 @@ impl View<'_> {
         {
             *time = time.saturating_add_signed(self.clock_lag);
         }
+        if let Effect::EditRows { edits, .. } = &mut effect {
+            *edits = edits.in_unix_time(self.clock_lag);
+        }
         let is_wanted = self.prefixes.iter().any(|prefix| key.starts_with(prefix));
         (is_wanted || self.prefixes.is_empty()).then_some(effect)
     }

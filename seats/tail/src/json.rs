@@ -41,8 +41,8 @@ impl Serialize for Score {
 #[serde(tag = "op", rename_all = "snake_case")]
 enum Op<'a> {
     Set { key: Bytes<'a>, value: Bytes<'a>, expires_at: Expiry },
-    SetHash { key: Bytes<'a>, fields: Vec<(Bytes<'a>, Option<Bytes<'a>>)>, expires_at: Expiry },
-    EditHash { key: Bytes<'a>, fields: Vec<(Bytes<'a>, Option<Bytes<'a>>)>, expires_at: Expiry },
+    SetHash(HashOp<'a>),
+    EditHash(HashOp<'a>),
     SetZset { key: Bytes<'a>, members: Vec<(Bytes<'a>, Option<Score>)>, expires_at: Expiry },
     EditZset { key: Bytes<'a>, members: Vec<(Bytes<'a>, Option<Score>)>, expires_at: Expiry },
     SetSet { key: Bytes<'a>, members: Vec<Bytes<'a>>, expires_at: Expiry },
@@ -53,6 +53,15 @@ enum Op<'a> {
     EditStream(StreamOp<'a>),
     SetExpiry { key: Bytes<'a>, expires_at: Expiry },
     Delete { key: Bytes<'a> },
+}
+
+#[derive(Serialize)]
+struct HashOp<'a> {
+    key: Bytes<'a>,
+    fields: Vec<(Bytes<'a>, Option<Bytes<'a>>)>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    field_expiries: Vec<(Bytes<'a>, Expiry)>,
+    expires_at: Expiry,
 }
 
 #[derive(Serialize)]
@@ -74,11 +83,11 @@ fn op(effect: Effect<'_>) -> Option<Op<'_>> {
         Effect::Put { entry: Entry { value: Value::Hash(fields), expires_at }, .. } => {
             let fields =
                 fields.iter().map(|(name, value)| (Bytes(name), Some(Bytes(value)))).collect();
-            Op::SetHash { key, fields, expires_at }
+            Op::SetHash(HashOp { key, fields, field_expiries: Vec::new(), expires_at })
         }
         Effect::EditFields { edits, expires_at, .. } => {
             let fields = edits.iter().map(|(name, new)| (Bytes(name), new.map(Bytes))).collect();
-            Op::EditHash { key, fields, expires_at }
+            Op::EditHash(HashOp { key, fields, field_expiries: Vec::new(), expires_at })
         }
         Effect::EditRows { edits, expires_at, .. } => collection_op(key, edits, expires_at),
         Effect::SetExpiry { expires_at, .. } => Op::SetExpiry { key, expires_at },
@@ -126,10 +135,10 @@ fn collection_op<'a>(key: Bytes<'a>, edits: RowEdits<'a>, expires_at: Expiry) ->
         }
         _ => {
             let fields = elements.map(|(name, new)| (Bytes(name), new.map(Bytes))).collect();
-            match is_new {
-                true => Op::SetHash { key, fields, expires_at },
-                false => Op::EditHash { key, fields, expires_at },
-            }
+            let deadlines = edits.deadlines().filter(|(_, time)| time.is_some() || !is_new);
+            let field_expiries = deadlines.map(|(name, time)| (Bytes(name), time)).collect();
+            let op = HashOp { key, fields, field_expiries, expires_at };
+            if is_new { Op::SetHash(op) } else { Op::EditHash(op) }
         }
     }
 }

@@ -3,6 +3,7 @@
 mod bulk;
 mod collections;
 mod commands;
+mod field_expiry;
 mod limits;
 mod programs;
 mod sandbox;

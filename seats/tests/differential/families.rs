@@ -174,6 +174,42 @@ pub const RENAMES: Family = Family {
     placeholders: &[("how", "REPLACE|REPLACE|DB 0|DB 99|DB x|DB")],
 };
 
+/// Its times are absolute, so they can be read back exactly.
+#[rustfmt::skip]
+pub const FIELD_EXPIRY: Family = Family {
+    templates: &[
+        "HSETEX key set FIELDS 1 field value", "HSETEX key set set FIELDS 2 field value field value",
+        "HSETEX key future FIELDS 2 field value field value", "HSETEX key FIELDS count field value",
+        // With a time in the past, Valkey sends events even if there is no field to delete.
+        "HSETEX key FXX until FIELDS 1 field value",
+        "HGETEX key fields", "HGETEX key get fields", "HGETEX key get get fields",
+        "HEXPIREAT key unix-seconds fields", "HPEXPIREAT key unix-millis when fields",
+        "HEXPIREAT key unix-seconds when when fields", "HPERSIST key fields", "HEXPIRETIME key fields",
+        "HPEXPIRETIME key FIELDS 5 a b ab ba- ]", "HSET key field value", "HSETNX key field value",
+        "HINCRBY key field 1", "HINCRBYFLOAT key field 0.5", "HDEL key field", "HGETDEL key fields",
+        "HLEN key", "COPY key key REPLACE", "RENAME key key",
+    ],
+    loose: &["HGETALL key", "HTTL key fields", "HPTTL key fields"],
+    placeholders: &[
+        ("fields", "FIELDS 1 field|FIELDS 3 field field field|FIELDS 2 field field|FIELDS count field"),
+        ("until", "EXAT unix-seconds|PXAT unix-millis"),
+        ("future", "EXAT 4050000000|PXAT 4020000000499|PXAT 4070000000500|EXAT -1|PXAT x"),
+        ("set", "future|future|NX|XX|FNX|fnx|FXX|KEEPTTL|PERSIST"),
+        ("get", "until|until|PERSIST|KEEPTTL"),
+    ],
+};
+
+#[rustfmt::skip]
+pub const FIELD_LIFETIMES: Family = Family {
+    templates: &[
+        "HSETEX key FXX lasts FIELDS 1 field value", "HGETEX key lasts fields", "HSET key many",
+        "HSET key field value field value",
+        "HEXPIRE key seconds fields", "HPEXPIRE key millis when fields", "HPERSIST key fields",
+    ],
+    loose: &["HGETALL key", "HTTL key fields", "HPTTL key fields"],
+    placeholders: &[("fields", "FIELDS 3 field field numbered"), ("lasts", "EX seconds|PX millis")],
+};
+
 #[rustfmt::skip]
 pub const NUMBERS: Family = Family {
     templates: &[

@@ -3,9 +3,11 @@
 use braidstream_log::run::Stack;
 use braidstream_node::Eviction;
 use braidstream_replication::Snapshot;
-use braidstream_seats::table::Table;
+use braidstream_seats::table::{Scratch, Table};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::families::{BLOCKING, LISTS, RENAMES, SETS, SORTED_SETS, STREAMS};
+use crate::families::{BLOCKING, FIELD_EXPIRY, LISTS, RENAMES, SETS, SORTED_SETS, STREAMS};
 use crate::generator::Generator;
 use crate::support::Session;
 
@@ -25,7 +27,9 @@ fn spill(session: &mut Session, stack: &mut Stack) {
 
 #[test]
 fn collections_that_are_partly_staged_and_partly_on_disk_answer_as_in_memory() {
-    for (seed, family) in (0..).zip([&SORTED_SETS, &SETS, &LISTS, &STREAMS, &RENAMES, &BLOCKING]) {
+    for (seed, family) in
+        (0..).zip([&SORTED_SETS, &SETS, &LISTS, &STREAMS, &RENAMES, &BLOCKING, &FIELD_EXPIRY])
+    {
         let (mut plain, mut layered, mut stack) = <(Session, Session, Stack)>::default();
         let mut generator = Generator::new(seed);
         (generator.family, layered.in_flight) = (Some(family), 3);
@@ -45,6 +49,56 @@ fn collections_that_are_partly_staged_and_partly_on_disk_answer_as_in_memory() {
         }
         assert!(layered.disk_reads > 50, "only {} reads went to the disk", layered.disk_reads);
     }
+}
+
+/// Each gives the same for a seat that is a key, and for one that is a field. `s` is the seat, `t` a time.
+const SEAT_SCRIPTS: [(&str, &str); 11] = [
+    (
+        "c('set', k, t, 'nx', 'px', t) and 1 or 0",
+        "c('hsetex', h, 'fnx', 'px', t, 'fields', 1, s, t)",
+    ),
+    ("c('psetex', k, t, t) and 1", "c('hsetex', h, 'px', t, 'fields', 1, s, t)"),
+    ("c('set', k, 0, 'xx') and 1 or 0", "c('hsetex', h, 'fxx', 'fields', 1, s, 0)"),
+    ("c('pexpire', k, t, 'lt') == 1", "c('hpexpire', h, t, 'lt', 'fields', 1, s)[1] == 1"),
+    ("c('getex', k, 'px', t)", "c('hgetex', h, 'px', t, 'fields', 1, s)[1]"),
+    ("c('exists', k) == 1 and c('incr', k)", "c('hexists', h, s) == 1 and c('hincrby', h, s, 1)"),
+    ("c('del', k)", "c('hdel', h, s)"),
+    ("c('pttl', k)", "c('hpttl', h, 'fields', 1, s)[1]"),
+    ("c('exists', h..0, h..1, h..2, h..3, h..4, h..5)", "c('hlen', h)"),
+    ("c('exists', h..0, h..1, h..2, h..3, h..4, h..5) > 0", "c('expire', h, 9999) == 1"),
+    ("true", "c('ttl', h) < 0 or c('ttl', h) > 9000"),
+];
+
+#[test]
+fn fields_expire_as_keys_do_whether_staged_or_on_disk() {
+    let (mut keys, mut fields, mut stack) = <(Session, Session, Stack)>::default();
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    for step in 0..10_000 {
+        keys.now += rng.random_range(0..60);
+        (fields.now, fields.in_flight) = (keys.now, 3);
+        let (for_key, for_field) = SEAT_SCRIPTS[rng.random_range(0..SEAT_SCRIPTS.len())];
+        let [seat, time] = [0..6, 1..1_500].map(|range| rng.random_range(range).to_string());
+        let run = |session: &mut Session, script| {
+            let names = "local c, h, k, s, t = redis.call, KEYS[1], KEYS[1]..ARGV[1], unpack(ARGV)";
+            let words = ["EVAL", &format!("{names} return {script}"), "1", "{s}", &seat, &time];
+            String::from_utf8(session.send(words)).unwrap()
+        };
+        assert_eq!(run(&mut fields, for_field), run(&mut keys, for_key), "{step}: {for_field}");
+        if rng.random_ratio(1, 10) {
+            spill(&mut fields, &mut stack);
+        }
+        if rng.random_ratio(1, 20) {
+            // The search in memory goes by ticks of 256 ms.
+            keys.now = keys.now.next_multiple_of(256);
+            (fields.now, fields.in_flight) = (keys.now, 0);
+            (0..2).for_each(|_| [&mut keys, &mut fields].into_iter().for_each(Session::sweep));
+            let mut scratch = Scratch::default();
+            let mut stale = fields.table.begin_stale(u64::MAX, &mut scratch);
+            let left = stale.get(b"{s}").map_or(0, |it| it.value.as_hash().unwrap().len());
+            assert_eq!(left, keys.table.len(), "{step}: after the search");
+        }
+    }
+    assert!(fields.disk_reads > 50, "only {} reads went to the disk", fields.disk_reads);
 }
 
 #[test]

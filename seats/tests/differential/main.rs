@@ -69,6 +69,13 @@ fn streams_behave_as_in_valkey() {
 
 #[test]
 #[ignore = "needs valkey-server"]
+fn the_expiry_of_fields_behaves_as_in_valkey() {
+    compare_family(&families::FIELD_EXPIRY);
+    compare_family(&families::FIELD_LIFETIMES);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
 fn renames_and_small_jobs_behave_as_in_valkey() {
     compare_family(&families::RENAMES);
     compare_family(&families::NUMBERS);
@@ -195,8 +202,16 @@ fn agree(command: &str, expected: &[u8], actual: &[u8]) -> bool {
 fn agree_loosely(command: &str, expected: &[u8], actual: &[u8]) -> bool {
     let essence = |reply| loosely::essence(command, reply);
     agree(command, expected, actual)
+        || matches!(command, "HTTL" | "HPTTL") && each_agrees(&command[1..], expected, actual)
         || without_negative_zero(expected).as_bytes() == actual
         || essence(expected).is_some_and(|it| Some(it) == essence(actual))
+}
+
+/// For arrays of the integers that `command` gives.
+fn each_agrees(command: &str, expected: &[u8], actual: &[u8]) -> bool {
+    let [expected, actual] =
+        [expected, actual].map(|it| Vec::from_iter(it.split_inclusive(|&byte| byte == b'\n')));
+    expected.len() == actual.len() && expected.iter().zip(actual).all(|(a, b)| agree(command, a, b))
 }
 
 /// Braidstream names the unknown command that a script calls, which in `scripts.txt` is `nope`.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use braidstream_node::{PinBudget, Pins, Settings};
+use braidstream_node::{PinBudget, Pins, Reads, Settings};
 use braidstream_replication::{Seqno, State};
 use braidstream_seats::commands::{
     Executor, Refusal, Route, Script, ScriptSource, Transaction, encode, lookup,
@@ -51,25 +51,51 @@ impl Session {
         txn.events = self.events.as_ref().map(|_| Default::default());
         self.executor.execute(program, &mut txn, self.protocol, &mut reply);
         if let Some((all, new)) = self.events.as_mut().zip(txn.events.take()) {
-            all.extend(new.iter().map(|(name, key)| (key.escape_ascii().to_string(), name.into())));
+            all.extend(new.iter().map(key_and_name));
             assert!(
                 txn.change_bytes() > 0 || new.iter().count() == 0,
                 "events leave with a change"
             );
         }
-        let change = txn.finish().expect("the executor keeps changes within the limit");
+        let change = txn.finish().expect("the executor keeps changes within the limit").to_vec();
+        self.commit(change);
+        let parsed = parse_reply(&reply).expect("replies are RESP");
+        assert_eq!(parsed.map(|(_, length)| length), Some(reply.len()), "exactly one reply");
+        reply
+    }
+
+    /// Lets the search for what is overdue run to its end.
+    pub fn sweep(&mut self) {
+        let mut more = true;
+        while more {
+            let pins = Pins::new(&PinBudget::new(&Settings::default()));
+            self.table.reads().map(Reads::release);
+            let (change, events) = loop {
+                self.table.reads().map(Reads::defer);
+                let step = self.table.expire_due(self.now, 256, &mut self.scratch);
+                more = step.more;
+                match self.table.reads().and_then(Reads::resume) {
+                    Some(lack) => pins.extend(0, *lack).into_iter().for_each(|read| _ = read.run()),
+                    None => break (step.change.to_vec(), step.events),
+                }
+            };
+            if let Some((all, new)) = self.events.as_mut().zip(events) {
+                all.extend(new.iter().map(key_and_name));
+            }
+            self.commit(change);
+        }
+    }
+
+    fn commit(&mut self, change: Vec<u8>) {
         if !change.is_empty() {
             self.seqno += 1;
-            self.table.stage(self.seqno, change);
-            self.staged.push_back((self.seqno, change.into()));
+            self.table.stage(self.seqno, &change);
+            self.staged.push_back((self.seqno, change));
         }
         for (seqno, change) in self.staged.drain(..self.staged.len().saturating_sub(self.in_flight))
         {
             self.table.apply(seqno, &change);
         }
-        let parsed = parse_reply(&reply).expect("replies are RESP");
-        assert_eq!(parsed.map(|(_, length)| length), Some(reply.len()), "exactly one reply");
-        reply
     }
 
     /// Evaluates a program and drops the result, as a node does, until it lacks no block.
@@ -122,4 +148,8 @@ impl Session {
         encode::command(spec, args, script.as_ref(), &mut program)?;
         Ok(self.execute(&program))
     }
+}
+
+fn key_and_name((name, key): (&str, &[u8])) -> (String, String) {
+    (key.escape_ascii().to_string(), name.into())
 }

@@ -2,10 +2,15 @@
 //!
 //! A fence is an ordinary string that names a run, so it outlasts whatever a key outlasts.
 
+use std::collections::HashSet;
+
+use braidstream_node::Moment;
+use braidstream_replication::codec::Reader;
+
 use crate::Event;
-use crate::bulk::RELEASE;
+use crate::bulk::{RELEASE, WITH_DEADLINES};
 use crate::resp::{Args, write};
-use crate::table::{Fields, Kind, Part, Value, WriteError};
+use crate::table::{Fields, Kind, Part, UnixMillis, Value, WriteError};
 
 use super::SYNTAX;
 use super::expiry::{Unit, notify_replaced};
@@ -50,7 +55,8 @@ pub(super) fn other_release() -> Failure {
 /// `BULKSET fence run numkeys (key kind unix-ms|0 value)... version` replaces whole keys, while
 /// `fence` is in their partition and holds `run`. The kind is a name that `TYPE` gives. A collection's
 /// value is its elements, packed like a hash's fields. A large one comes in parts, such as
-/// `hash-first`, any number of `hash-middle`, and `hash-last`.
+/// `hash-first`, any number of `hash-middle`, and `hash-last`. A hash or a part whose kind starts with
+/// [`WITH_DEADLINES`] has the length of its elements, those, and packed names with Unix times.
 ///
 /// If a key may have been deleted since both the fence and `version`, it only gives the present
 /// version. A run that is alive sends that back, and one that was killed cannot.
@@ -81,7 +87,7 @@ fn set_all(call: &mut Call, args: Args) -> Outcome {
         match call.txn.stored(key).filter(|&(_, seqno)| seqno > opened_at) {
             Some((newer, _)) if newer.is_hidden() => {
                 // A first part that is sent again must keep the parts that followed it.
-                if let Content::Elements(_, part @ Part::First, _) = &mut content {
+                if let Content::Elements(_, part @ Part::First, ..) = &mut content {
                     *part = Part::Middle;
                 }
                 write_key(call, key, content, expiry)?;
@@ -106,10 +112,10 @@ fn write_key(call: &mut Call, key: &[u8], mut content: Content, expiry: &[u8]) -
     };
     let mut expires_at = deadline.map(|deadline| deadline.expires_at(call.txn));
     // Any part of a collection whose time is up deletes the key, as the whole would.
-    if let (Content::Elements(_, part, _), Some(0)) = (&mut content, expires_at) {
+    if let (Content::Elements(_, part, ..), Some(0)) = (&mut content, expires_at) {
         *part = Part::Only;
     }
-    let is_unfinished = matches!(content, Content::Elements(_, Part::First | Part::Middle, _));
+    let is_unfinished = matches!(content, Content::Elements(_, Part::First | Part::Middle, ..));
     if is_unfinished {
         expires_at = Some(call.txn.time().start() + UNFINISHED_LIFETIME_MS);
     }
@@ -117,9 +123,12 @@ fn write_key(call: &mut Call, key: &[u8], mut content: Content, expiry: &[u8]) -
     let written = match content {
         Content::String(bytes) => call.txn.set(key, bytes, expires_at),
         Content::Elements(..) if expires_at == Some(0) => call.txn.set(key, &[], expires_at),
-        Content::Elements(Kind::Hash, Part::Only, all) => call.txn.set_hash(key, all, expires_at),
-        Content::Elements(kind, part, some) => {
-            call.txn.set_part(key, (kind, part, some), expires_at)
+        Content::Elements(Kind::Hash, Part::Only, all, deadlines) if deadlines.is_empty() => {
+            call.txn.set_hash(key, all, expires_at)
+        }
+        Content::Elements(kind, part, some, deadlines) => {
+            let deadlines = in_cluster_time(deadlines, call.txn.time()).ok_or(SYNTAX)?;
+            call.txn.set_part(key, (kind, part, some), &deadlines, expires_at)
         }
     };
     if written == Err(WriteError::WrongType) {
@@ -132,10 +141,16 @@ fn write_key(call: &mut Call, key: &[u8], mut content: Content, expiry: &[u8]) -
     Ok(())
 }
 
+fn in_cluster_time<'a>(deadlines: Fields<'a>, now: &Moment) -> Option<Vec<(&'a [u8], UnixMillis)>> {
+    let convert = |time: &[u8]| now.deadline_at(i64::from_be_bytes(time.try_into().ok()?));
+    deadlines.iter().map(|(name, time)| Some((name, convert(time)?.max(0) as u64))).collect()
+}
+
 #[derive(Clone, Copy)]
 enum Content<'a> {
     String(&'a [u8]),
-    Elements(Kind, Part, Fields<'a>),
+    /// The elements are followed by the deadlines of a hash's fields.
+    Elements(Kind, Part, Fields<'a>, Fields<'a>),
 }
 
 impl<'a> Content<'a> {
@@ -143,8 +158,17 @@ impl<'a> Content<'a> {
         if kind == b"string" {
             return Some(Self::String(bytes));
         }
+        let (kind, elements, deadlines) = match kind.strip_prefix(WITH_DEADLINES.as_bytes()) {
+            Some(kind) if kind.starts_with(Kind::Hash.name().as_bytes()) => {
+                let mut reader = Reader(bytes);
+                let elements = Some(reader.bytes().ok()?).filter(|it| !it.is_empty());
+                let elements = elements.map_or(Ok(Fields::default()), Fields::checked);
+                (kind, elements.ok()?, Fields::checked(reader.rest()).ok()?)
+            }
+            _ => (kind, Fields::checked(bytes).ok()?, Fields::default()),
+        };
         let mut words = kind.splitn(2, |&byte| byte == b'-');
-        let (kind, elements) = (Kind::from_name(words.next()?)?, Fields::checked(bytes).ok()?);
+        let kind = Kind::from_name(words.next()?)?;
         let part = match words.next() {
             None => Part::Only,
             Some(b"first") => Part::First,
@@ -152,7 +176,10 @@ impl<'a> Content<'a> {
             Some(b"last") => Part::Last,
             Some(_) => return None,
         };
-        elements.iter().all(|it| kind.accepts(it)).then_some(Self::Elements(kind, part, elements))
+        elements
+            .iter()
+            .all(|it| kind.accepts(it))
+            .then_some(Self::Elements(kind, part, elements, deadlines))
     }
 
     /// The order of the elements does not count, since a source may give them in another.
@@ -163,8 +190,12 @@ impl<'a> Content<'a> {
         };
         match self {
             Self::String(bytes) => whole == Value::String(bytes),
-            Self::Elements(kind, _, some) => {
-                whole.kind() == Some(kind) && some.iter().all(|it| element(it.0) == Some(it.1))
+            Self::Elements(kind, _, some, deadlines) => {
+                let expiring = HashSet::<_>::from_iter(deadlines.iter().map(|(name, _)| name));
+                let is_written = |(name, value)| {
+                    element(name).map_or_else(|| expiring.contains(name), |found| found == value)
+                };
+                whole.kind() == Some(kind) && some.iter().all(is_written)
             }
         }
     }

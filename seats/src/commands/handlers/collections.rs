@@ -36,7 +36,7 @@ pub fn read<'a>(txn: &'a mut Txn, key: &[u8], kind: Kind) -> Outcome<Collection<
 
 pub fn collection_in<'a>(entry: Option<Entry<'a>>, kinds: &[Kind]) -> Outcome<Collection<'a>> {
     match entry.map(|entry| entry.value) {
-        None => Ok(Collection::without_rows(Head { kind: kinds[0], len: 0 })),
+        None => Ok(Collection::without_rows(Head::empty(kinds[0]))),
         Some(Value::Collection(rows)) if kinds.contains(&rows.head.kind) => Ok(rows),
         Some(_) => Err(WRONG_TYPE),
     }

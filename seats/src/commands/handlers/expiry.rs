@@ -39,6 +39,27 @@ impl Unit {
         }
     }
 
+    /// A field's time may be 0, but not negative.
+    pub fn field_deadline(self, word: &[u8], now: &Moment, command: &str) -> Outcome<Deadline> {
+        match integer(word)? {
+            amount @ 0.. => self.deadline(amount, now, command),
+            _ => Err(invalid_time(command)),
+        }
+    }
+
+    /// The answer of `TTL` and its kin. `expiry` is `None` if there is no such key or field.
+    pub fn tell(self, expiry: Option<Option<UnixMillis>>, now: &Moment) -> i64 {
+        match expiry {
+            None => -2,
+            Some(None) => -1,
+            Some(Some(time)) => {
+                let millis = self.millis as u64;
+                let shift = if self.from_now { -(now.present() as i64) } else { now.lag() };
+                (time.saturating_add_signed(shift).saturating_add(millis / 2) / millis) as i64
+            }
+        }
+    }
+
     #[inline]
     fn deadline(self, amount: i64, now: &Moment, command: &str) -> Outcome<Deadline> {
         let deadline = amount.checked_mul(self.millis.into()).and_then(|millis| match millis {
@@ -84,14 +105,10 @@ pub fn pexpireat(call: &mut Call, args: Args) -> Outcome {
 }
 
 fn set_expiry(call: &mut Call, args: Args, unit: Unit, command: &str) -> Outcome {
-    let [nx, xx, gt, lt] = conditions(args.skip(2))?;
+    let conditions = Conditions::parse(args.skip(2))?;
     let deadline = unit.deadline(integer(&args[1])?, call.txn.time(), command)?;
-    let allowed = call.txn.get(&args[0]).is_some_and(|entry| match entry.expires_at {
-        None => !xx && !gt,
-        Some(old) => {
-            !nx && (!gt || deadline.time > old as i64) && (!lt || deadline.time < old as i64)
-        }
-    });
+    let allowed =
+        call.txn.get(&args[0]).is_some_and(|entry| conditions.allow(entry.expires_at, deadline));
     if allowed {
         give_deadline(call.txn, &args[0], deadline);
     }
@@ -116,21 +133,34 @@ pub(super) fn notify_replaced(txn: &mut Txn, event: Event, key: &[u8], stated: O
 }
 
 /// Which of `NX`, `XX`, `GT` and `LT` are given.
-fn conditions(words: Args) -> Outcome<[bool; 4]> {
-    let mut given = [false; 4];
-    for word in words.iter() {
-        let index = ["nx", "xx", "gt", "lt"].iter().position(|option| is_option(word, option));
-        let unsupported = || format!("ERR Unsupported option {}", quoted(word)).into();
-        given[index.ok_or_else(|| Failure::Command(unsupported()))?] = true;
-    }
-    match given {
-        [true, xx, gt, lt] if xx || gt || lt => Err(Failure::text(
-            "ERR NX and XX, GT or LT options at the same time are not compatible",
-        )),
-        [_, _, true, true] => {
-            Err(Failure::text("ERR GT and LT options at the same time are not compatible"))
+#[derive(Clone, Copy)]
+pub(super) struct Conditions([bool; 4]);
+
+impl Conditions {
+    pub fn allow(self, old: Option<UnixMillis>, new: Deadline) -> bool {
+        let Self([nx, xx, gt, lt]) = self;
+        match old {
+            None => !xx && !gt,
+            Some(old) => !nx && (!gt || new.time > old as i64) && (!lt || new.time < old as i64),
         }
-        _ => Ok(given),
+    }
+
+    pub fn parse(words: Args) -> Outcome<Self> {
+        let mut given = [false; 4];
+        for word in words.iter() {
+            let index = ["nx", "xx", "gt", "lt"].iter().position(|option| is_option(word, option));
+            let unsupported = || format!("ERR Unsupported option {}", quoted(word)).into();
+            given[index.ok_or_else(|| Failure::Command(unsupported()))?] = true;
+        }
+        match given {
+            [true, xx, gt, lt] if xx || gt || lt => Err(Failure::text(
+                "ERR NX and XX, GT or LT options at the same time are not compatible",
+            )),
+            [_, _, true, true] => {
+                Err(Failure::text("ERR GT and LT options at the same time are not compatible"))
+            }
+            _ => Ok(Self(given)),
+        }
     }
 }
 
@@ -166,14 +196,6 @@ pub fn pexpiretime(call: &mut Call, args: Args) -> Outcome {
 }
 
 fn read_expiry(call: &mut Call, args: Args, unit: Unit) -> Outcome {
-    let answer = match call.txn.get(&args[0]).map(|entry| entry.expires_at) {
-        None => -2,
-        Some(None) => -1,
-        Some(Some(time)) => {
-            let (now, millis) = (call.txn.time(), unit.millis as u64);
-            let shift = if unit.from_now { -(now.present() as i64) } else { now.lag() };
-            (time.saturating_add_signed(shift).saturating_add(millis / 2) / millis) as i64
-        }
-    };
-    call.reply_integer(answer)
+    let expiry = call.txn.get(&args[0]).map(|entry| entry.expires_at);
+    call.reply_integer(unit.tell(expiry, call.txn.time()))
 }

@@ -2,9 +2,9 @@
 
 use crate::Event;
 use crate::resp::{Args, Protocol, parse_integer, write};
-use crate::table::{Hash, Kind, Txn};
+use crate::table::{Hash, Kind, Txn, UnixMillis};
 
-use super::collections::{LOOKUP_WORK, notify_removal};
+use super::collections::{LOOKUP_WORK, WRITE_WORK, notify_removal};
 use super::sampling::Sample;
 use super::scan_options::scan_elements;
 use super::{OVERFLOW, SYNTAX, ensure, pairs};
@@ -12,19 +12,51 @@ use crate::commands::call::{
     Call, Failure, Limits, Outcome, WRONG_TYPE, check_reply_size, integer, is_option,
 };
 
-/// The key's fields. A missing key has none.
-pub(super) fn fields<'a>(txn: &'a mut Txn, key: &[u8]) -> Outcome<Hash<'a>> {
+pub(super) const FIELD_COUNT: &str =
+    "ERR numfields should be greater than 0 and match the provided number of fields";
+
+/// The key's fields, with any that are overdue. A missing key has none.
+pub(super) fn as_stored<'a>(txn: &'a mut Txn, key: &[u8]) -> Outcome<Hash<'a>> {
     txn.get(key).map_or(Ok(Hash::default()), |entry| entry.value.as_hash().ok_or(WRONG_TYPE))
 }
 
-/// The fields of the hash `args[0]`, charged for a lookup with each further word.
-fn searched_fields<'a>(txn: &'a mut Txn, limits: &mut Limits, args: Args) -> Outcome<Hash<'a>> {
-    let hash = fields(txn, &args[0])?;
+/// The key's fields, none of which is overdue.
+pub(super) fn all_fields<'a>(
+    txn: &'a mut Txn,
+    limits: &mut Limits,
+    key: &[u8],
+) -> Outcome<Hash<'a>> {
+    limits.charge(txn.expire_all_fields(key)? * WRITE_WORK)?;
+    as_stored(txn, key)
+}
+
+/// The key's fields, of which those with these names are not overdue. Each is charged as a lookup.
+pub(super) fn searched_fields<'a, 'n>(
+    txn: &'a mut Txn,
+    limits: &mut Limits,
+    key: &[u8],
+    names: impl ExactSizeIterator<Item = &'n [u8]>,
+) -> Outcome<Hash<'a>> {
+    let (count, expired) = (names.len(), txn.expire_fields(key, names));
+    let hash = as_stored(txn, key)?;
     let lookup_bytes = match hash {
         Hash::Packed(fields) => fields.byte_len().min(LOOKUP_WORK),
         Hash::Rows(_) => LOOKUP_WORK,
     };
-    limits.charge((args.len() - 1) * lookup_bytes).map(|()| hash)
+    limits.charge(count * lookup_bytes + expired * WRITE_WORK).map(|()| hash)
+}
+
+/// Sets or clears the deadlines of fields that exist.
+pub(super) fn give_deadlines<'n>(
+    call: &mut Call,
+    key: &[u8],
+    edits: impl Iterator<Item = (&'n [u8], Option<UnixMillis>)>,
+) -> Outcome {
+    // Clearing no deadline must leave a packed hash packed.
+    let hash = as_stored(call.txn, key)?;
+    let edits = Vec::from_iter(edits.filter(|it| it.1.or_else(|| hash.deadline(it.0)).is_some()));
+    call.limits.charge(edits.iter().map(|(name, _)| WRITE_WORK + name.len()).sum())?;
+    Ok(call.txn.set_field_deadlines(key, edits.iter().copied())?)
 }
 
 /// The value of the field `args[1]` of the hash `args[0]`.
@@ -33,7 +65,7 @@ pub(super) fn field<'a>(
     limits: &mut Limits,
     args: Args,
 ) -> Outcome<Option<&'a [u8]>> {
-    Ok(searched_fields(txn, limits, args.take(2))?.get(&args[1]))
+    Ok(searched_fields(txn, limits, &args[0], [&args[1]].into_iter())?.get(&args[1]))
 }
 
 pub fn hset(call: &mut Call, args: Args) -> Outcome {
@@ -48,8 +80,10 @@ pub fn hmset(call: &mut Call, args: Args) -> Outcome {
 
 fn set_fields(call: &mut Call, args: Args, command: &'static str) -> Outcome<usize> {
     let pairs = pairs(args.skip(1), command)?;
-    searched_fields(call.txn, call.limits, args)?;
+    let names = args.skip(1).iter().step_by(2);
+    searched_fields(call.txn, call.limits, &args[0], names.clone())?;
     let added = call.txn.hash_set(&args[0], pairs)?;
+    give_deadlines(call, &args[0], names.map(|name| (name, None)))?;
     call.txn.notify(Event::HSet, &args[0]);
     Ok(added)
 }
@@ -74,7 +108,7 @@ pub fn hincrby(call: &mut Call, args: Args) -> Outcome {
 }
 
 pub fn hdel(call: &mut Call, args: Args) -> Outcome {
-    searched_fields(call.txn, call.limits, args)?;
+    searched_fields(call.txn, call.limits, &args[0], args.skip(1).iter())?;
     let deleted = call.txn.hash_delete(&args[0], args.skip(1).iter())?;
     notify_removal(call.txn, Event::HDel, &args[0], deleted);
     call.reply_count(deleted)
@@ -90,16 +124,14 @@ pub fn hgetdel(call: &mut Call, args: Args) -> Outcome {
         return Err(SYNTAX);
     }
     let names = args.skip(3);
-    ensure(
-        integer(&args[2])? == names.len() as i64,
-        "ERR numfields should be greater than 0 and match the provided number of fields",
-    )?;
+    ensure(integer(&args[2])? == names.len() as i64, FIELD_COUNT)?;
+    searched_fields(call.txn, call.limits, &args[0], names.iter())?;
     write::array(call.out, names.len());
     let mut deleted = 0;
     for name in names.iter() {
         let (txn, mut reply) = call.split();
         reply.limits.charge(LOOKUP_WORK)?;
-        reply.bulk_or_null(fields(txn, &args[0])?.get(name))?;
+        reply.bulk_or_null(as_stored(txn, &args[0])?.get(name))?;
         deleted += call.txn.hash_delete(&args[0], [name])?;
     }
     notify_removal(call.txn, Event::HDel, &args[0], deleted);
@@ -110,7 +142,7 @@ pub fn hrandfield(call: &mut Call, args: Args) -> Outcome {
     let asked = (args.len() > 1).then(|| Sample::parse(args.skip(1), "withvalues")).transpose()?;
     let ((sample, with_values), (txn, mut reply)) =
         (asked.unwrap_or((Sample::distinct(1), false)), call.split());
-    let picked = match fields(txn, &args[0])? {
+    let picked = match all_fields(txn, reply.limits, &args[0])? {
         Hash::Rows(rows) => sample.of(rows, reply.limits)?,
         Hash::Packed(fields) => sample.among(&Vec::from_iter(fields.iter()), reply.limits)?,
     };
@@ -126,12 +158,9 @@ pub fn hrandfield(call: &mut Call, args: Args) -> Outcome {
     }
 }
 
-pub fn field_expiry(_: &mut Call, _: Args) -> Outcome {
-    Err(Failure::text("ERR expiry of hash fields is not supported yet"))
-}
-
 pub fn hmget(call: &mut Call, args: Args) -> Outcome {
-    let (fields, wanted) = (searched_fields(call.txn, call.limits, args)?, args.skip(1));
+    let wanted = args.skip(1);
+    let fields = searched_fields(call.txn, call.limits, &args[0], wanted.iter())?;
     write::array(call.out, wanted.len());
     for name in wanted.iter() {
         write::bulk_or_null(call.out, call.protocol, fields.get(name));
@@ -151,7 +180,7 @@ pub fn hstrlen(call: &mut Call, args: Args) -> Outcome {
 }
 
 pub fn hlen(call: &mut Call, args: Args) -> Outcome {
-    let count = fields(call.txn, &args[0])?.len();
+    let count = all_fields(call.txn, call.limits, &args[0])?.len();
     call.reply_count(count)
 }
 
@@ -181,7 +210,7 @@ fn list_fields<const N: usize>(
     words: impl for<'a> Fn(&'a [u8], &'a [u8]) -> [&'a [u8]; N],
 ) -> Outcome {
     let (txn, mut reply) = call.split();
-    let hash = fields(txn, key)?;
+    let hash = all_fields(txn, reply.limits, key)?;
     reply.expect(N * hash.len())?;
     header(reply.out, hash.len());
     hash.iter().flat_map(|(name, value)| words(name, value)).try_for_each(|word| reply.bulk(word))

@@ -6,6 +6,7 @@ pub(crate) mod bits;
 pub(crate) mod bulk;
 pub(crate) mod collections;
 pub(crate) mod expiry;
+pub(crate) mod field_expiry;
 pub(crate) mod float_counters;
 pub(crate) mod hashes;
 pub(crate) mod keys;

@@ -1,6 +1,6 @@
 //! `RENAME` and `COPY`. A row belongs to its key's name, so both write every element anew.
 
-use super::collections::{COPY_WORK, copied, replace};
+use super::collections::{COPY_WORK, WRITE_WORK, copied, replace};
 use super::keys::NO_SUCH_KEY;
 use super::{SYNTAX, ensure};
 use crate::Event;
@@ -50,6 +50,7 @@ pub fn copy(call: &mut Call, args: Args) -> Outcome {
 /// Returns whether it wrote the target.
 fn duplicate(call: &mut Call, source: &[u8], target: &[u8], may_replace: bool) -> Outcome<bool> {
     let is_free = call.txn.get(target).is_none() || may_replace;
+    call.limits.charge(call.txn.expire_all_fields(source)? * WRITE_WORK)?;
     let Some(Entry { value, expires_at }) = call.txn.get(source).filter(|_| is_free) else {
         return Ok(false);
     };
@@ -61,7 +62,12 @@ fn duplicate(call: &mut Call, source: &[u8], target: &[u8], may_replace: bool) -
         Value::Collection(rows) => {
             let words = copied(call.limits, rows.elements().flat_map(<[_; 2]>::from))?;
             let kind = rows.head.kind;
+            let deadlines =
+                Vec::from_iter(rows.deadlines().map(|(name, time)| (name.to_vec(), time)));
             replace(call, (target, kind), words.args(), expires_at)?;
+            call.limits.charge(deadlines.len() * WRITE_WORK)?;
+            let edits = deadlines.iter().map(|(name, time)| (&name[..], Some(*time)));
+            call.txn.set_field_deadlines(target, edits)?;
         }
     }
     Ok(true)

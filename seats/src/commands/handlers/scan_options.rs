@@ -71,7 +71,7 @@ pub(super) fn scan_elements(call: &mut Call, args: Args, kind: Kind) -> Outcome 
     let cursor = str::from_utf8(&args[1]).ok().and_then(|text| text.parse::<u64>().ok());
     let cursor = cursor.ok_or(Failure::text("ERR invalid cursor"))?;
     let elements = match kind {
-        Kind::Hash => hashes::fields(call.txn, &args[0])?,
+        Kind::Hash => hashes::all_fields(call.txn, call.limits, &args[0])?,
         _ => Hash::Rows(read(call.txn, &args[0], kind)?),
     };
     let words = if elements.is_empty() { args.take(0) } else { args.skip(2) };

@@ -1,4 +1,4 @@
-//! The options that `SET`, `MSETEX` and `GETEX` share.
+//! The options that `SET`, `MSETEX`, `GETEX` and their kin for fields share.
 
 use braidstream_node::Moment;
 
@@ -17,6 +17,23 @@ pub(super) enum Condition<'a> {
     Equals(&'a [u8]),
 }
 
+impl Condition<'_> {
+    /// For a condition that compares no value.
+    pub fn allows(self, exists: bool) -> bool {
+        self != if exists { Self::Absent } else { Self::Present }
+    }
+
+    /// `NX` and `XX` may be repeated, but no two conditions may be mixed.
+    fn require(&mut self, condition: Self) -> Outcome {
+        match (std::mem::replace(self, condition), condition) {
+            (Self::Always, _) | (Self::Absent, Self::Absent) | (Self::Present, Self::Present) => {
+                Ok(())
+            }
+            _ => Err(SYNTAX),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Lifetime<'a> {
     #[default]
@@ -31,11 +48,14 @@ pub(super) enum Syntax {
     Set,
     MSetEx,
     GetEx,
+    HSetEx,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct SetOptions<'a> {
     pub condition: Condition<'a>,
+    /// What `HSETEX` asks of each field.
+    pub field_condition: Condition<'a>,
     pub lifetime: Lifetime<'a>,
     pub get: bool,
 }
@@ -45,6 +65,7 @@ const LONGEST_OPTION: usize = "keepttl".len();
 impl<'a> SetOptions<'a> {
     #[inline]
     pub fn parse(words: Args<'a>, syntax: Syntax) -> Outcome<Self> {
+        use Syntax::{GetEx, HSetEx, MSetEx, Set};
         let mut options = Self::default();
         let mut words = words.iter();
         while let Some(word) = words.next() {
@@ -53,12 +74,14 @@ impl<'a> SetOptions<'a> {
             name.iter_mut().zip(word).for_each(|(lower, byte)| *lower = byte.to_ascii_lowercase());
             let mut value = || words.next().ok_or(SYNTAX);
             match (&*name, syntax) {
-                (b"nx", Syntax::Set | Syntax::MSetEx) => options.require(Condition::Absent)?,
-                (b"xx", Syntax::Set | Syntax::MSetEx) => options.require(Condition::Present)?,
-                (b"ifeq", Syntax::Set) => options.require(Condition::Equals(value()?))?,
-                (b"get", Syntax::Set) => options.get = true,
-                (b"keepttl", Syntax::Set | Syntax::MSetEx) => options.live(Lifetime::Keep)?,
-                (b"persist", Syntax::GetEx) => options.live(Lifetime::Persist)?,
+                (b"nx", Set | MSetEx | HSetEx) => options.condition.require(Condition::Absent)?,
+                (b"xx", Set | MSetEx | HSetEx) => options.condition.require(Condition::Present)?,
+                (b"ifeq", Set) => options.condition.require(Condition::Equals(value()?))?,
+                (b"fnx", HSetEx) => options.field_condition.require(Condition::Absent)?,
+                (b"fxx", HSetEx) => options.field_condition.require(Condition::Present)?,
+                (b"get", Set) => options.get = true,
+                (b"keepttl", Set | MSetEx | HSetEx) => options.live(Lifetime::Keep)?,
+                (b"persist", GetEx) => options.live(Lifetime::Persist)?,
                 (b"ex", _) => options.live(Lifetime::Until(Unit::SECONDS, value()?))?,
                 (b"px", _) => options.live(Lifetime::Until(Unit::MILLIS, value()?))?,
                 (b"exat", _) => options.live(Lifetime::Until(Unit::UNIX_SECONDS, value()?))?,
@@ -75,16 +98,6 @@ impl<'a> SetOptions<'a> {
         match self.lifetime {
             Lifetime::Until(unit, amount) => unit.positive_deadline(amount, now, command).map(Some),
             _ => Ok(None),
-        }
-    }
-
-    /// `NX` and `XX` may be repeated, but no two conditions may be mixed.
-    fn require(&mut self, condition: Condition<'a>) -> Outcome {
-        match (std::mem::replace(&mut self.condition, condition), condition) {
-            (Condition::Always, _)
-            | (Condition::Absent, Condition::Absent)
-            | (Condition::Present, Condition::Present) => Ok(()),
-            _ => Err(SYNTAX),
         }
     }
 

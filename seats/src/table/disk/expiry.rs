@@ -89,7 +89,7 @@ impl Deadlines {
         &mut self,
         (disk, now): (&'a Disk, UnixMillis),
         seqno_in_memory: impl Fn(&[u8]) -> Option<Seqno>,
-        mut offer: impl FnMut(&'a [u8]) -> bool,
+        mut offer: impl FnMut(Entry<'a>) -> bool,
     ) {
         let (mut next, mut visited) = (None, Vec::new());
         let (first, mut visit) = self.next.unwrap_or((0, Visit::START));
@@ -126,7 +126,7 @@ impl Block {
         visit: &mut Visit,
         (disk, now, max_reads): (&'a Disk, UnixMillis, usize),
         seqno_in_memory: impl Fn(&[u8]) -> Option<Seqno>,
-        mut offer: impl FnMut(&'a [u8]) -> bool,
+        mut offer: impl FnMut(Entry<'a>) -> bool,
     ) -> bool {
         if disk.reads.count() >= max_reads {
             return false;
@@ -138,7 +138,8 @@ impl Block {
         };
         for index in visit.entry..block.len() {
             visit.entry = index;
-            let Entry { key, seqno, deadline: Some(deadline), .. } = block.entry(index) else {
+            let entry @ Entry { key, seqno, deadline: Some(deadline), .. } = block.entry(index)
+            else {
                 continue;
             };
             if disk.reads.count() > max_reads {
@@ -147,7 +148,7 @@ impl Block {
                 let in_memory = seqno_in_memory(key);
                 if in_memory.or_else(|| Some(disk.record(key)?.seqno)) != Some(seqno) {
                     continue;
-                } else if in_memory.is_none() && !offer(key) {
+                } else if in_memory.is_none() && !offer(entry) {
                     return false;
                 }
             }

@@ -2,6 +2,7 @@
 //!
 //! An **element** is a name and a value, and has one row. Any other row is an index that follows
 //! from the elements. So `tail`, `restore`, `import` and `COPY` can treat all kinds alike.
+//! Only the [`deadlines`] of a hash's fields need to be carried beside them.
 //!
 //! | Kind | Name | Value |
 //! |---|---|---|
@@ -11,6 +12,7 @@
 //! | List | A [position](list) | The element |
 //! | Stream | A [`stream::Name`] | An entry, or some of its bookkeeping |
 
+pub(super) mod deadlines;
 pub mod list;
 pub mod sorted_set;
 pub mod stream;
@@ -18,6 +20,7 @@ mod stretch;
 
 use smallvec::SmallVec;
 
+pub use self::deadlines::FieldDeadlines;
 pub use self::stretch::Stretch;
 use crate::table::fields::{Edit, Field};
 use crate::table::{Collection, CollectionMut, Hash, Kind, MAX_VALUE_BYTES, RowEdits, hash};
