@@ -110,6 +110,7 @@ pub(crate) enum Task<T: Table> {
         token: u64,
         tenure: Tenure,
     },
+    DropMark,
     TakeStack(Stack),
     Visit(Box<dyn FnOnce(&mut T) + Send>),
 
@@ -274,6 +275,8 @@ pub struct Usage {
     /// See [`Table::data_bytes`].
     pub data_bytes: u64,
     pub tombstone_bytes: u64,
+    /// See [`Table::deferred_bytes`].
+    pub deferred_bytes: u64,
     /// The last compaction that is finished.
     pub compacted: u32,
     /// In the partitions that are open to requests.

@@ -58,8 +58,7 @@ impl Tombstones {
                 let old = old.min(replicator.checkpointed(partition).unwrap_or(old));
                 *age = Age { sampled: commit, sampled_at: now, old, ..*age };
                 // A mark that nobody came for pins memory.
-                let drop_mark = Box::new(|table: &mut T| drop(table.take_digest()));
-                outbox.lock().queue_task(partition, Task::Visit(drop_mark));
+                outbox.lock().queue_task(partition, Task::DropMark);
             }
             // The newest stay even then, since requests and live streams may be using them.
             let visited = std::mem::replace(&mut age.visited, commit);

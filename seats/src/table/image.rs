@@ -1,28 +1,29 @@
 //! A table's image for a checkpoint, which is a [sorted run](braidstream_log::run), and loading one.
 
-use std::ops::Range;
+use std::cmp::Ordering;
 
 use braidstream_log::run::{Block, Entries, Entry, Footer, Outgoing, RunWriter, Stack};
 use braidstream_replication::{Malformed, Seqno, Snapshot};
 
+use crate::table::deferred::Deferred;
+use crate::table::fold::Fold;
 use crate::table::hasher::KeyHasher;
 use crate::table::item::{Item, RawRecord};
-use crate::table::items::Items;
+use crate::table::items::{Items, Tally};
 use crate::table::large::Rows;
 use crate::table::outcome::Outcome;
 use crate::table::snapshot::FrozenPages;
+use crate::table::sort::{PREFETCH_ITEMS, digit, sort_backwards};
 use crate::table::writer::Writer;
 use crate::table::{Effect, Row};
-
-/// How far ahead of the item being read its successors are prefetched.
-const PREFETCH_ITEMS: usize = 8;
-/// How many bytes of the keys one pass of the sort orders them by.
-const DIGIT_BYTES: usize = 7;
 
 /// It is sorted by the thread that reads it out, and lets go of each item once that is written.
 pub struct TableImage {
     footer: Footer,
     whole_bytes: u64,
+    /// The live keys without the deferred changes, and those changes.
+    applied: Tally,
+    fold: Fold,
     /// See [`Self::new`].
     restarts_collections: bool,
     /// `None` once it has been sorted.
@@ -49,6 +50,8 @@ impl TableImage {
         Self {
             footer,
             whole_bytes: items.live_encoded_bytes(),
+            applied: items.total(),
+            fold: Fold::default(),
             restarts_collections: residency.imaged > Some(since),
             unsorted: Some(snapshot),
             items: Vec::new(),
@@ -56,6 +59,19 @@ impl TableImage {
             writer: RunWriter::new(footer),
             is_finished: false,
         }
+    }
+
+    /// Lays the table's deferred changes over it.
+    pub(crate) fn folding(self, deferred: &mut Deferred) -> Self {
+        let (chunks, keys) = (deferred.share(), deferred.keys_after(self.applied));
+        let Some(seqno) = chunks.last().map(|chunk| chunk.last) else { return self };
+        let footer = Footer { seqno, key_count: keys.count as u64, ..self.footer };
+        let (fold, writer) = (Fold::new(chunks), RunWriter::new(footer));
+        Self { footer, whole_bytes: keys.encoded_bytes(), fold, writer, ..self }
+    }
+
+    pub(crate) fn seqno(&self) -> Seqno {
+        self.footer.seqno
     }
 
     /// The whole table, given the runs that this lies on.
@@ -72,6 +88,16 @@ impl TableImage {
     /// Writes the next item, or as many of its rows as complete a block.
     #[inline]
     fn write_some(&mut self) {
+        if let Some(folded) = self.fold.peek() {
+            match self.items.last().map_or(Ordering::Less, |(_, item)| folded.key.cmp(item.key())) {
+                Ordering::Less => {
+                    self.writer.push(&entry_of(folded));
+                    return self.fold.advance();
+                }
+                Ordering::Equal => return drop(self.items.pop()),
+                Ordering::Greater => {}
+            }
+        }
         let Some((_, item)) = self.items.last() else {
             self.is_finished = true;
             return self.writer.finish();
@@ -107,6 +133,7 @@ impl Snapshot for TableImage {
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
         if let Some(snapshot) = self.unsorted.take() {
             self.items = sorted_backwards(snapshot);
+            self.fold.sort(self.applied);
         }
         while !self.writer.has_block() && !self.is_finished {
             self.write_some();
@@ -159,41 +186,8 @@ fn write_rows(
 pub(super) fn sorted_backwards(pages: FrozenPages) -> Vec<(u64, Item)> {
     let mut items = Vec::new();
     pages.for_each_item(|item| items.push((0, item.clone())));
-    sort_by_key(&mut items);
-    items.reverse();
+    sort_backwards(&mut items, |item, depth| digit(&item.key()[depth..]), Item::prefetch);
     items
-}
-
-/// Orders the items by a few bytes of their keys at a time, which are kept beside them. So a pass
-/// reads each key once, where comparing the keys themselves would miss the cache at every step.
-fn sort_by_key(items: &mut [(u64, Item)]) {
-    let mut unsorted: Vec<(Range<usize>, usize)> = vec![(0..items.len(), 0)];
-    while let Some((range, depth)) = unsorted.pop() {
-        let (mut start, part) = (range.start, &mut items[range]);
-        for index in 0..part.len() {
-            part.get(index + PREFETCH_ITEMS).inspect(|(_, later)| later.prefetch());
-            part[index].0 = digit(&part[index].1.key()[depth..]);
-        }
-        part.sort_unstable_by_key(|&(digit, _)| digit);
-        // No two keys are equal, so those with equal digits go on past them.
-        for ties in part.chunk_by(|a, b| a.0 == b.0) {
-            if ties.len() > 1 {
-                unsorted.push((start..start + ties.len(), depth + DIGIT_BYTES));
-            }
-            start += ties.len();
-        }
-    }
-}
-
-/// The first few bytes, and then how many there are, or one more if others follow.
-#[inline]
-fn digit(bytes: &[u8]) -> u64 {
-    let mut digit = bytes
-        .first_chunk()
-        .copied()
-        .unwrap_or_else(|| std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0)));
-    digit[DIGIT_BYTES] = bytes.len().min(DIGIT_BYTES + 1) as u8;
-    u64::from_be_bytes(digit)
 }
 
 /// Whether a table could have written this entry of a run.

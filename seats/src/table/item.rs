@@ -124,18 +124,27 @@ impl<'a> Record<'a> {
     pub(crate) fn encode(self) -> SharedBytes {
         let (Self { key, seqno, entry }, mut head) =
             (self, ArrayVec::<u8, { Head::MAX_BYTES }>::new());
-        let (kind, value) = match self.value() {
-            None => (TOMBSTONE, &[][..]),
-            Some(Value::String(bytes)) => (STRING, bytes),
-            Some(Value::Hash(Fields(bytes))) => (HASH, bytes),
+        let value = match self.value() {
+            None => &[][..],
+            Some(Value::String(bytes) | Value::Hash(Fields(bytes))) => bytes,
             Some(Value::Collection(collection)) => {
                 collection.head.write(&mut head);
-                (COLLECTION, &head[..])
+                &head[..]
             }
         };
         let expires_at = entry.and_then(|entry| entry.expires_at);
-        let raw = RawRecord { kind, key, seqno, expires_at, value };
+        let raw = RawRecord { kind: kind_of(self.value()), key, seqno, expires_at, value };
         SharedBytes::new(raw.byte_len(), |out| raw.write(out))
+    }
+}
+
+#[inline(always)]
+pub(crate) fn kind_of(value: Option<Value>) -> u8 {
+    match value {
+        None => TOMBSTONE,
+        Some(Value::String(_)) => STRING,
+        Some(Value::Hash(_)) => HASH,
+        Some(Value::Collection(_)) => COLLECTION,
     }
 }
 

@@ -42,6 +42,21 @@ pub struct Tally {
     pub bytes: usize,
 }
 
+impl Tally {
+    /// About what these keys take in a snapshot.
+    pub fn encoded_bytes(self) -> u64 {
+        self.bytes.saturating_sub(self.count * (ITEM_OVERHEAD_BYTES - 1)) as u64
+    }
+
+    /// Takes away so many keys of the mean size.
+    #[inline]
+    pub fn without(self, count: usize) -> Self {
+        let left = self.count.saturating_sub(count);
+        let gone = self.bytes / self.count.max(1) * count;
+        Self { count: left, bytes: if left == 0 { 0 } else { self.bytes - gone } }
+    }
+}
+
 #[derive(Clone)]
 pub struct Items {
     /// Never empty.
@@ -240,8 +255,7 @@ impl Items {
 
     /// About what the live keys take in a snapshot.
     pub fn live_encoded_bytes(&self) -> u64 {
-        let Tally { count, bytes } = self.total();
-        bytes.saturating_sub(count * (ITEM_OVERHEAD_BYTES - 1)) as u64
+        self.total().encoded_bytes()
     }
 
     /// Tombstones up to here can be freed.

@@ -22,11 +22,14 @@
 
 mod change;
 mod collection;
+mod deferred;
 mod digest;
 mod disk;
 mod draft;
 mod field_expiry;
 mod fields;
+mod fold;
+mod free;
 mod hash;
 mod hasher;
 mod image;
@@ -47,6 +50,7 @@ mod scratch;
 mod sink;
 mod slot;
 mod snapshot;
+mod sort;
 mod state;
 mod tree;
 mod txn;

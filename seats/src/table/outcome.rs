@@ -34,7 +34,7 @@ enum Resolved<'a> {
 
 /// What replaces the key's value, if the effect can be stored as it is.
 #[inline(always)]
-fn replacement(effect: Effect<'_>) -> Option<Option<Entry<'_>>> {
+pub fn replacement(effect: Effect<'_>) -> Option<Option<Entry<'_>>> {
     match effect {
         Effect::Put { entry: Entry { value: Value::Hash(fields), .. }, .. }
             if fields.byte_len() > MAX_PACKED_BYTES =>

@@ -3,6 +3,8 @@
 //! Memory has the newest version of every key that it has at all, and it has every key that has changed
 //! since the newest run, even as a tombstone. Any other item may be evicted. A table is **cold** once
 //! memory may lack a key. Until then no lookup goes to the runs.
+//!
+//! That holds for what is applied. [Deferred](super::deferred) changes lie on top of it.
 
 use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -29,14 +31,14 @@ const PAGES_PER_EVICTION_STEP: usize = 8;
 
 #[derive(Clone)]
 pub struct Residency {
-    is_cold: bool,
+    pub is_cold: bool,
     disk: Option<Box<Disk>>,
     /// What the runs' indexes and filters take.
     pub index_bytes: usize,
     /// The live keys that are only on disk. Their number is always exact.
     pub evicted: Tally,
     /// See [`Table::set_exact_size`].
-    has_exact_size: bool,
+    pub has_exact_size: bool,
     /// Tells this table's runs from those of the tables that it has replaced.
     pub table_id: u64,
     /// The highest that any of the partition's tables has had.
@@ -153,6 +155,8 @@ impl Table {
             *residency = residency.of_replacement();
             return;
         }
+        self.skip_folded(footer);
+        let residency = &mut self.items.residency;
         let loaded_bytes: u64 = runs.iter().map(|run| run.loaded_bytes()).sum();
         let Tally { count, bytes } = &mut residency.evicted;
         *bytes = (*bytes).min(loaded_bytes as usize + *count * ITEM_OVERHEAD_BYTES);

@@ -7,6 +7,7 @@ use braidstream_replication::{Malformed, Seqno, State};
 use crate::blocking::WaitQueues;
 use crate::pubsub::key_events::{KeyEvents, StagedEvents};
 use crate::table::change::{Encoder, is_valid};
+use crate::table::deferred::Deferred;
 use crate::table::disk::Deadlines;
 use crate::table::field_expiry::DueHashes;
 use crate::table::hasher::{Key, KeyHasher};
@@ -40,6 +41,7 @@ pub struct Table {
     pub(super) deadlines: Box<Deadlines>,
     pub(super) due_hashes: Box<DueHashes>,
     pub(super) hand: EvictionHand,
+    pub(super) deferred: Deferred,
 }
 
 /// The state at which a [`digest_mark`](crate::table::digest_mark) was applied.
@@ -196,10 +198,11 @@ impl Table {
         self.items.spares_tombstones = is_spared;
     }
 
-    /// Freezes what its runs lack as one more, or everything if it has none.
+    /// Freezes what its runs lack as one more, or everything if it has none. That includes the
+    /// deferred changes.
     pub fn sorted_run(&mut self, seed: u64) -> TableImage {
-        let image = TableImage::new(&self.items, seed);
-        self.items.residency.note_image(self.items.seqno);
+        let image = TableImage::new(&self.items, seed).folding(&mut self.deferred);
+        self.items.residency.note_image(image.seqno());
         image
     }
 
@@ -217,9 +220,13 @@ impl Table {
         self.len() == 0
     }
 
-    /// An estimate of the memory that committed items and tombstones take, with the runs' indexes.
+    /// An estimate of the memory that committed items and tombstones take, with the runs' indexes
+    /// and the deferred changes.
     pub fn memory_bytes(&self) -> usize {
-        self.items.live.bytes + self.items.tombstones.bytes + self.index_bytes()
+        self.items.live.bytes
+            + self.items.tombstones.bytes
+            + self.index_bytes()
+            + self.deferred.memory_bytes()
     }
 
     /// The tombstones' part of that.
@@ -234,7 +241,7 @@ impl Table {
 
     /// About what the live keys would take if they were all in memory.
     pub fn data_bytes(&self) -> usize {
-        self.items.total().bytes
+        self.deferred.keys_after(self.items.total()).bytes
     }
 
     /// An empty table to take this one's place.

@@ -8,7 +8,7 @@ use braidstream_node::Eviction;
 use braidstream_replication::{Seqno, Snapshot, State};
 use braidstream_seats::table::{
     Effect, Entry, Hash, Scratch, Table, TableSnapshot, Txn, Value, WriteError, decode_change,
-    decode_change_with_priors, packed_size,
+    decode_change_with_priors, decode_chunk, packed_size,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -106,6 +106,10 @@ enum Step {
         is_active: bool,
         step: StoreStep,
     },
+    /// A step of the store of a third copy, which defers whatever it can.
+    Fold(StoreStep),
+    /// That copy takes this many steps to catch up.
+    CatchUp(usize),
     /// The replica is loaded from its runs and half of its log, and catches up by a snapshot from this far before them.
     Restart(u64),
 }
@@ -171,9 +175,20 @@ fn field_value(number: u8) -> Vec<u8> {
     vec![number; [16, 16, 16, 0, 127][usize::from(number)]]
 }
 
-fn step(store_weight: u32) -> impl Strategy<Value = Step> {
+/// Mostly those that a replica can defer.
+fn blind_op() -> impl Strategy<Value = Op> {
+    let (key, run) = (|| prop_oneof![9 => 0..20u16, 1 => 896..900u16], || 1..5u16);
+    let ttl = proptest::option::of(0..3_000u64);
     prop_oneof![
-        12 => (vec(op(), 1..6), proptest::bool::weighted(0.1))
+        12 => (key(), run(), 0..3u8, ttl).prop_map(|(k, n, v, ttl)| Op::Set(k, n, v, ttl)),
+        6 => (key(), run()).prop_map(|(k, n)| Op::Delete(k, n)),
+        1 => op(),
+    ]
+}
+
+fn step(op: impl Strategy<Value = Op> + 'static, store_weight: u32) -> impl Strategy<Value = Step> {
+    prop_oneof![
+        12 => (vec(op, 1..6), proptest::bool::weighted(0.1))
             .prop_map(|(ops, is_dropped)| Step::Txn { ops, is_dropped }),
         6 => (1..5usize).prop_map(Step::Commit),
         1 => Just(Step::Abort),
@@ -188,6 +203,8 @@ fn step(store_weight: u32) -> impl Strategy<Value = Step> {
         1 => Just(Step::Swap),
         store_weight => (any::<bool>(), store_step()).prop_map(|(is_active, step)| Step::Store { is_active, step }),
         1 => (0..4u64).prop_map(Step::Restart),
+        store_weight => store_step().prop_map(Step::Fold),
+        1 => (1..4usize).prop_map(Step::CatchUp),
     ]
 }
 
@@ -302,6 +319,14 @@ fn check_rows(effect: Effect, before: Option<&Stored>) {
     }
 }
 
+/// Returns whether nothing is deferred after at most so many steps.
+fn catch_up(table: &mut Table, steps: usize) -> bool {
+    (0..steps).any(|_| {
+        table.catch_up();
+        table.deferred_bytes() == 0
+    })
+}
+
 #[derive(Default)]
 struct World {
     active: Table,
@@ -320,6 +345,8 @@ struct World {
     log: Vec<(Seqno, Vec<u8>)>,
     active_runs: Runs,
     runs: Runs,
+    folder: Table,
+    folder_runs: Runs,
 }
 
 impl World {
@@ -373,6 +400,12 @@ impl World {
         let group = Vec::from_iter(self.pending.drain(..count.min(self.pending.len())));
         for table in [&mut self.active, &mut self.replica] {
             table.apply_all(group.iter().map(|(seqno, change, _)| (*seqno, &change[..])));
+        }
+        for (seqno, change, _) in &group {
+            if !self.folder.defer(*seqno, change) {
+                catch_up(&mut self.folder, usize::MAX);
+                self.folder.apply(*seqno, change);
+            }
         }
         self.log.extend(group.iter().map(|(seqno, change, _)| (*seqno, change.clone())));
         if let Some((seqno, _, model)) = group.into_iter().next_back() {
@@ -464,6 +497,68 @@ impl World {
         assert_eq!(table.len(), self.committed.len());
     }
 
+    fn fold(&mut self, step: StoreStep) {
+        let (table, runs) = (&mut self.folder, &mut self.folder_runs);
+        match step {
+            StoreStep::Freeze => runs.freeze_as(self.active.snapshot(0).digest().unwrap(), table),
+            StoreStep::Publish => runs.publish(table),
+            StoreStep::Checkpoint => {
+                self.fold(StoreStep::Freeze);
+                self.fold(StoreStep::Publish);
+            }
+            StoreStep::Merge(first, more) => runs.merge(table, (first, more)),
+            StoreStep::Evict(eviction) => while table.evict(eviction) {},
+        }
+    }
+
+    /// Once it has caught up, it must have each key and tombstone at the seqno of its last change.
+    fn catch_up(&mut self, steps: usize) {
+        if !catch_up(&mut self.folder, steps) {
+            return;
+        }
+        assert_eq!(
+            (&contents(&self.folder), self.folder.len()),
+            (&self.committed, self.committed.len())
+        );
+        let (mut snapshot, mut found) = (self.folder.snapshot(self.applied / 2), BTreeMap::new());
+        let (mut since, mut has_more, mut expected) = (snapshot.since(), true, BTreeMap::new());
+        while has_more {
+            let mut chunk = Vec::new();
+            has_more = snapshot.next_chunk(&mut chunk);
+            let header = decode_chunk(&chunk, |item| {
+                found.insert(item.effect.key().unwrap().to_vec(), item.seqno);
+            });
+            since = since.max(header.unwrap().purged);
+        }
+        found.retain(|_, seqno| *seqno > since);
+        for (seqno, change) in self.log.iter().filter(|(seqno, _)| *seqno > since) {
+            decode_change(change, |it| _ = expected.insert(it.key().unwrap().to_vec(), *seqno))
+                .unwrap();
+        }
+        assert_eq!(found, expected);
+    }
+
+    /// If the third copy took over, its search would find every key that has a deadline.
+    fn expire_all_in_folder(&mut self) {
+        let mut left = self.committed.clone();
+        // A search of the runs follows one of memory, which may have been under way.
+        for _ in 0..2 {
+            let mut more = true;
+            while more {
+                let expired = self.folder.expire_due(self.now + 60_000, 1_000, &mut self.scratch);
+                let change = expired.change.to_vec();
+                more = expired.more;
+                if decode_change(&change, |it| drop(left.remove(it.key().unwrap()).unwrap()))
+                    .is_ok()
+                {
+                    self.seqno += 1;
+                    self.folder.apply(self.seqno, &change);
+                }
+            }
+        }
+        assert!(left.values().all(|stored| stored.1.is_none()));
+    }
+
     /// The new active is loaded from the replica's image, and inherits the prepares.
     fn promote(&mut self) {
         self.active = self.active.replacement();
@@ -495,6 +590,8 @@ impl World {
             Step::Promote => self.promote(),
             Step::Swap => self.swap(),
             Step::Store { is_active, step } => self.store(is_active, step),
+            Step::Fold(step) => self.fold(step),
+            Step::CatchUp(steps) => self.catch_up(steps),
             Step::Restart(back) => self.restart(back),
         }
         let mut txn = self.active.begin(0, &mut self.scratch);
@@ -509,12 +606,19 @@ proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn active_replica_and_snapshots_agree_with_a_map(steps in vec(step(3), 1..120)) {
+    fn active_replica_and_snapshots_agree_with_a_map(steps in vec(step(op(), 3), 1..135)) {
         run_history(&steps);
     }
 
     #[test]
-    fn they_agree_while_their_keys_move_to_disk(steps in vec(step(20), 1..160)) {
+    fn they_agree_while_their_keys_move_to_disk(steps in vec(step(op(), 20), 1..220)) {
+        run_history(&steps);
+    }
+
+    #[test]
+    fn a_copy_that_folds_its_changes_agrees_with_those_that_apply_them(
+        steps in vec(step(blind_op(), 6), 1..160),
+    ) {
         run_history(&steps);
     }
 }
@@ -528,4 +632,6 @@ fn run_history(steps: &[Step]) {
         world.active.snapshot(0).digest().unwrap(),
         world.replica.snapshot(0).digest().unwrap()
     );
+    world.catch_up(usize::MAX);
+    world.expire_all_in_folder();
 }

@@ -237,9 +237,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             return Ok(());
         };
         self.coverage.count_if(table.seats.is_cold(), Reached::JobsOnAColdTable);
+        table.reached.take().inspect(|&kind| self.coverage.count(kind));
         self.note_table_size(node, partition, table.held_bytes())?;
         let ledger = &self.ledgers[usize::from(partition)];
-        (table.visited_at.take().into_iter().chain([table.applied]))
+        (table.visited_at.take().into_iter().chain([table.readable()]))
             .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno, was_corrupted))
             .with_context(|| format!("partition {partition}"))
     }

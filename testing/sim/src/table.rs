@@ -10,13 +10,16 @@ use braidstream_replication::{PartitionId, Seqno};
 use braidstream_seats::table::Table as SeatTable;
 use parking_lot::Mutex;
 
+use crate::coverage::Reached;
 use crate::dice::Dice;
 use crate::split::SplitSnapshot;
 
 pub struct WatchedTable<const DURABLE: bool> {
     pub seats: SeatTable,
-    /// The seqno that its contents stand at.
+    /// The seqno that it stands at with its deferred changes.
     pub applied: Seqno,
+    /// What the latest job did that the coverage counts.
+    pub reached: Cell<Option<Reached>>,
     /// The commit point at which the latest job, if it was a visit, was asked for.
     pub visited_at: Cell<Option<Seqno>>,
     /// See [`Shape::ballast_bytes`](crate::shape::Shape::ballast_bytes).
@@ -83,15 +86,28 @@ impl<const DURABLE: bool> Application for Tables<DURABLE> {
 
 impl<const DURABLE: bool> WatchedTable<DURABLE> {
     fn new(seats: SeatTable, applied: Seqno, file: &TableFile) -> Self {
-        let (visited_at, absorbed_bytes, successor_bytes) = Default::default();
+        let (reached, visited_at, absorbed_bytes, successor_bytes) = Default::default();
         Self {
             seats,
             applied,
+            reached,
             visited_at,
             ballast_bytes: 0,
             file: Arc::clone(file),
             absorbed_bytes,
             successor_bytes,
+        }
+    }
+
+    /// The seqno that its keys stand at.
+    pub fn readable(&self) -> Seqno {
+        if self.deferred_bytes() > 0 { self.seats.applied_seqno() } else { self.applied }
+    }
+
+    fn check_caught_up(&self) -> io::Result<()> {
+        match self.deferred_bytes() {
+            0 => Ok(()),
+            _ => Err(io::Error::other("a table is used without its deferred changes (P5)")),
         }
     }
 
@@ -105,6 +121,7 @@ impl<const DURABLE: bool> WatchedTable<DURABLE> {
         &mut self,
         changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
     ) -> io::Result<()> {
+        self.check_caught_up()?;
         let mut last = self.applied;
         for (seqno, _) in changes.clone() {
             if seqno <= last {
@@ -143,10 +160,14 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         workspace: &'w mut Self::Workspace,
         reply: &mut Vec<u8>,
     ) -> io::Result<&'w [u8]> {
+        if !call.request.is_keyless {
+            self.check_caught_up()?;
+        }
         self.seats.evaluate(call, workspace, reply)
     }
 
     fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
+        self.check_caught_up()?;
         Table::stage(&mut self.seats, seqno, change)
     }
 
@@ -169,7 +190,26 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         }
     }
 
+    fn defer(&mut self, seqno: Seqno, change: &[u8]) -> bool {
+        // Applying one that is out of order reports that.
+        let is_deferred = !DURABLE && seqno > self.applied && self.seats.defer(seqno, change);
+        if is_deferred {
+            self.applied = seqno;
+        }
+        is_deferred
+    }
+
+    fn deferred_bytes(&self) -> u64 {
+        Table::deferred_bytes(&self.seats)
+    }
+
+    fn catch_up(&mut self) -> io::Result<()> {
+        self.reached.set(Some(Reached::StepsOfCatchingUp));
+        Table::catch_up(&mut self.seats)
+    }
+
     fn snapshot(&self, since: Seqno) -> io::Result<Self::Snapshot> {
+        self.check_caught_up()?;
         Ok(SplitSnapshot::new(self.seats.snapshot(since)?, self.applied % 2 == 1))
     }
 
@@ -178,6 +218,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         since: Seqno,
         seed: u64,
     ) -> io::Result<Box<dyn braidstream_node::TableSnapshot>> {
+        self.reached.set((self.deferred_bytes() > 0).then_some(Reached::FoldsBegun));
         Table::image(&mut self.seats, since, seed)
     }
 
@@ -194,7 +235,9 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     }
 
     fn take_stack(&mut self, stack: Stack) {
+        let before = self.seats.applied_seqno();
         self.seats.take_stack(stack);
+        self.reached.set((self.seats.applied_seqno() > before).then_some(Reached::FoldsPublished));
     }
 
     fn reads(&mut self) -> Option<&mut Reads> {

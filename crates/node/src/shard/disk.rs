@@ -32,16 +32,16 @@ impl<T: Table> Shard<T> {
                 self.set_aside(queued).awaits = Some(Blocker::Blocks(pins))
             }
             Work::Task(task) => {
-                slot.tasks.push_front(task);
-                // A gate may have come while the job ran.
-                slot.tasks_before_gate += 1;
+                slot.put_back(task);
                 slot.task_pins = Some(pins);
             }
             Work::Expire => {
                 slot.expiry_pins = Some(pins);
                 self.expiry.come_back_to(index);
             }
-            Work::Compact | Work::Evict(_) => unreachable!("it reads nothing"),
+            Work::Compact | Work::Evict(_) | Work::Defer(_) | Work::CatchUp => {
+                unreachable!("it reads nothing")
+            }
         }
     }
 

@@ -99,6 +99,9 @@ impl<T: Table> Shard<T> {
             self.sweep_soon();
         }
         self.compaction.request(tasks.pressure.compaction, self.slots.len());
+        if tasks.is_ping {
+            self.review_deferred();
+        }
         let buffer = Arc::new(tasks.bytes);
         for (partition, order, bytes) in tasks.orders {
             self.take_order(partition, order, &buffer, bytes);
@@ -163,6 +166,7 @@ impl<T: Table> Shard<T> {
         }
         self.count_usage(index);
         self.charge_budget(index);
+        self.offer_tasks(index);
         self.unblock(index);
     }
 

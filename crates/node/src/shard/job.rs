@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use braidstream_replication::{MAX_CHANGE_BYTES, PartitionId, Seqno};
+use braidstream_replication::{Changes, MAX_CHANGE_BYTES, PartitionId, Seqno};
 use smallvec::SmallVec;
 
 use super::tables::{Effect, Tables};
@@ -71,11 +71,18 @@ pub struct Job<T: Table> {
 }
 
 pub(super) enum Work<T: Table> {
-    Request { queued: Queued, is_stale_read: bool, is_latest: bool },
+    Request {
+        queued: Queued,
+        is_stale_read: bool,
+        is_latest: bool,
+    },
     Expire,
     Compact,
     Evict(Eviction),
     Task(TaskWithBytes<T>),
+    /// Changes to apply, which the table may keep for later.
+    Defer(TaskWithBytes<T>),
+    CatchUp,
 }
 
 pub(super) struct TaskWithBytes<T: Table> {
@@ -136,6 +143,9 @@ pub(super) enum Outcome<T: Table> {
         eviction: Eviction,
         more: bool,
     },
+    /// The table deferred only so many bytes of the task, which now has the rest.
+    NotDeferred(TaskWithBytes<T>, u64),
+    CaughtUpSome,
     TaskDone {
         weight: u64,
         effect: Effect,
@@ -195,6 +205,11 @@ impl<T: Table> Job<T> {
                     tables.unless_failed(|it| it.compact(&workspace.spools)).unwrap_or(Ok(false));
                 more.map(|more| (Outcome::Compacted { more }, &[][..]))
             }
+            Work::Defer(task) => Ok((defer(&mut tables, task), &[][..])),
+            Work::CatchUp => {
+                let done = tables.if_following(|it| it.current.catch_up()).unwrap_or(Ok(()));
+                done.map(|()| (Outcome::CaughtUpSome, &[][..]))
+            }
             // Upkeep cannot be refused. If it has no room to pin its blocks, it waits for each in turn.
             Work::Task(ref it)
                 if can_pin
@@ -251,6 +266,21 @@ impl<T: Table> Outcome<T> {
             // Another search would find the same. The next round may, too.
             Self::Expired { .. } => Self::Expired { keys: 0, more: false },
             other => other,
+        }
+    }
+}
+
+#[inline(never)]
+fn defer<T: Table>(tables: &mut Tables<T>, mut task: TaskWithBytes<T>) -> Outcome<T> {
+    let Task::Apply(after) = task.task else { unreachable!("only changes are deferred") };
+    let all = Changes { after, records: &task.buffer[task.bytes.clone()] };
+    let effect = Effect::of_applying(all.clone());
+    match tables.defer(all) {
+        None => Outcome::TaskDone { weight: weight(task.bytes.len()), effect },
+        Some(Changes { after, records }) => {
+            let deferred = task.bytes.len() - records.len();
+            (task.task, task.bytes.start) = (Task::Apply(after), task.bytes.start + deferred);
+            Outcome::NotDeferred(task, deferred as u64)
         }
     }
 }

@@ -7,6 +7,7 @@
 
 mod commit_time;
 mod compaction;
+mod deferral;
 mod disk;
 mod expiry;
 mod finish;
@@ -29,8 +30,8 @@ pub use self::job::{Finished, Job, Workspace};
 use self::lanes::{Lane, Lanes};
 pub use self::load::Load;
 use self::{
-    commit_time::CommitTime, compaction::Compaction, disk::EvictionHand, expiry::Expiry,
-    flows::Flows, schedule::Turn, slot::Slot, time::ShardTime,
+    commit_time::CommitTime, compaction::Compaction, deferral::Traffic, disk::EvictionHand,
+    expiry::Expiry, flows::Flows, schedule::Turn, slot::Slot, time::ShardTime,
 };
 use crate::messages::{Pressure, Report};
 use crate::write_budget::Holdings;
@@ -132,6 +133,7 @@ pub struct Shard<T: Table> {
     expiry: Expiry,
     compaction: Compaction,
     eviction: EvictionHand,
+    traffic: Traffic,
     running: Vec<Running>,
 
     results: Results,
@@ -175,6 +177,7 @@ impl<T: Table> Shard<T> {
             expiry: Expiry::new(slots.len(), &settings),
             compaction: Compaction::default(),
             eviction: EvictionHand::default(),
+            traffic: Traffic::default(),
             flows: Flows::new(slots.len(), settings.shards),
             slots,
             pressure: Pressure::default(),

@@ -146,8 +146,11 @@ impl<T: Table> Shard<T> {
                 self.flows.block(id, self.slot_of(job.partition));
                 return None;
             }
+            let Request { partition, allows_stale, .. } = self.flows[id].requests[0].request();
+            if allows_stale {
+                self.stop_deferring(self.slot_of(partition), self.settings.deferral_pause);
+            }
             let first = &self.flows[id].requests[0];
-            let partition = first.request().partition;
             let slot = &self.slots[self.slot_of(partition)];
             let round = slot.round_for(&first.batch);
             if matches!(verdict, Verdict::Run { is_stale_read } if needs_round(first.request(), is_stale_read))
@@ -244,8 +247,13 @@ impl<T: Table> Shard<T> {
             let slot = &mut self.slots[index];
             slot.has_offered_tasks = false;
             if slot.tables.is_some() && !is_reading(&slot.task_pins) {
+                if slot.must_catch_up() {
+                    return Some((index, Work::CatchUp));
+                }
+                let Some(task) = slot.tasks.pop_front() else { continue };
                 slot.tasks_before_gate = slot.tasks_before_gate.saturating_sub(1);
-                return Some((index, Work::Task(slot.tasks.pop_front()?)));
+                let defers = matches!(task.task, Task::Apply(_)) && slot.may_defer(&self.traffic);
+                return Some((index, if defers { Work::Defer(task) } else { Work::Task(task) }));
             }
         }
     }
@@ -254,7 +262,8 @@ impl<T: Table> Shard<T> {
     #[inline]
     pub(super) fn offer_tasks(&mut self, index: usize) {
         let slot = &mut self.slots[index];
-        if !slot.tasks.is_empty() && !std::mem::replace(&mut slot.has_offered_tasks, true) {
+        let has_work = !slot.tasks.is_empty() || slot.must_catch_up();
+        if has_work && !std::mem::replace(&mut slot.has_offered_tasks, true) {
             self.with_tasks.push_back(index);
         }
     }

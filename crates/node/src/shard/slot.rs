@@ -55,6 +55,10 @@ pub(super) struct Slot<T: Table> {
     /// The blocks that the first task waits for, and those that the search for overdue keys does.
     pub task_pins: Option<Pins>,
     pub expiry_pins: Option<Pins>,
+    /// See [`Table::deferred_bytes`]. No request with a key is run until it is 0.
+    pub deferred_bytes: u64,
+    /// It must catch up, and may defer nothing before this time.
+    pub applies_until: Option<Millis>,
     /// It has nothing more to evict at this level.
     pub evicted: Option<Eviction>,
     /// The weight of the tasks that are done, and how much of that the node knows of.
@@ -108,6 +112,8 @@ impl<T: Table> Slot<T> {
             has_offered_tasks: false,
             task_pins: None,
             expiry_pins: None,
+            deferred_bytes: 0,
+            applies_until: None,
             evicted: None,
             weight_done: 0,
             weight_reported: 0,
@@ -125,6 +131,13 @@ impl<T: Table> Slot<T> {
     #[inline]
     pub fn is_current(&self) -> bool {
         self.tables.is_some() && self.tasks_before_gate == 0
+    }
+
+    /// For a task that its job did not finish.
+    pub fn put_back(&mut self, task: TaskWithBytes<T>) {
+        self.tasks.push_front(task);
+        // A gate may have come while the job ran.
+        self.tasks_before_gate += 1;
     }
 
     #[inline]
@@ -183,6 +196,7 @@ impl<T: Table> Slot<T> {
         {
             Readiness::NotActive
         } else if self.is_current()
+            && self.deferred_bytes == 0
             && has_room
             && !is_reading(&self.expiry_pins)
             && self.opened_before <= answered
@@ -239,6 +253,7 @@ impl<T: Table> Slot<T> {
                 Verdict::Refuse(Refusal::Overloaded)
             }
             None if is_full || awaits_memory || !self.is_current() => Verdict::Wait,
+            None if self.deferred_bytes > 0 && !request.is_keyless => Verdict::Wait,
             None if self.is_throttled && request.may_write => Verdict::Wait,
             None => Verdict::Run { is_stale_read },
         }

@@ -29,8 +29,9 @@ pub(super) struct Tables<T> {
 /// What the shard must know of a task.
 pub(super) enum Effect {
     None,
-    /// Changes up to this one, which weighed this much when they were staged.
+    /// So many changes up to this one, which weighed this much when they were staged.
     Applied {
+        count: u64,
         last: Seqno,
         weight: u64,
     },
@@ -43,6 +44,18 @@ pub(super) enum Effect {
     ChunkRead,
     /// The task is left to a thread that may wait for the disk.
     HandedOff(What),
+}
+
+impl Effect {
+    #[inline]
+    pub fn of_applying(changes: Changes) -> Self {
+        prefetch_slice(changes.records);
+        let add = |(count, _, sum), (seqno, change): (_, &[u8])| {
+            (count + 1, seqno, sum + weight(change.len()))
+        };
+        let (count, last, weight) = changes.fold((0, 0, 0), add);
+        Self::Applied { count, last, weight }
+    }
 }
 
 /// What a task does with the applied contents of the table. It decides what a panic in it costs.
@@ -62,12 +75,23 @@ impl<T: Table> Task<T> {
         )
     }
 
+    /// Whether the table must first apply the changes that it has deferred.
+    pub(super) fn reads_keys(&self) -> bool {
+        match self {
+            Self::Freeze { purpose, .. } => !matches!(purpose, Purpose::Checkpoint(_)),
+            Self::BeginSuccessor { is_partial } => *is_partial,
+            _ => matches!(self, Self::Mark { .. } | Self::Visit(_) | Self::Sync { .. }),
+        }
+    }
+
     fn access(&self) -> Access {
         match self {
             Self::ReadChunk(_) | Self::Spool(_) | Self::Release(_) | Self::DropSuccessor => {
                 Access::None
             }
-            Self::Mark { .. } | Self::Visit(_) | Self::Freeze { .. } => Access::Reads,
+            Self::Mark { .. } | Self::DropMark | Self::Visit(_) | Self::Freeze { .. } => {
+                Access::Reads
+            }
             Self::Apply(_)
             | Self::DiscardStaged
             | Self::Forget { .. }
@@ -116,7 +140,12 @@ impl<T: Table> Tables<T> {
 
     /// Runs work in which a panic fails the table. `None` if it has failed, before or in that work.
     pub fn unless_failed<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> Option<R> {
-        if self.has_failed {
+        if self.has_failed { None } else { self.if_following(work) }
+    }
+
+    /// The same, but also on a table that is kept for salvage, which must miss no change.
+    pub fn if_following<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> Option<R> {
+        if !self.follows_log() {
             return None;
         }
         contain(|| work(self)).inspect_err(|Panicked| self.fail()).ok()
@@ -175,6 +204,20 @@ impl<T: Table> Tables<T> {
         has_failed
     }
 
+    /// Offers the table each change in turn. Returns the first that it refuses, with those that follow.
+    #[inline]
+    pub fn defer<'a>(&mut self, mut changes: Changes<'a>) -> Option<Changes<'a>> {
+        self.if_following(|tables| {
+            loop {
+                let rest = changes.clone();
+                let (seqno, change) = changes.next()?;
+                if !tables.current.defer(seqno, change) {
+                    return Some(rest);
+                }
+            }
+        })?
+    }
+
     /// Snapshots go first, since they keep old values and what they share cannot move. A durable
     /// table's keep no memory. Returns whether more is left.
     pub fn compact(&mut self, spools: &Spools) -> io::Result<bool> {
@@ -191,13 +234,7 @@ impl<T: Table> Tables<T> {
         spools: &Spools,
     ) -> io::Result<Effect> {
         let mut effect = match task {
-            Task::Apply(after) => {
-                prefetch_slice(bytes);
-                let add =
-                    |(_, sum), (seqno, change): (_, &[u8])| (seqno, sum + weight(change.len()));
-                let (last, weight) = Changes { after, records: bytes }.fold((0, 0), add);
-                Effect::Applied { last, weight }
-            }
+            Task::Apply(after) => Effect::of_applying(Changes { after, records: bytes }),
             Task::Absorb(generation) => Effect::Absorbed { generation, is_good: false },
             Task::Install(_) => Effect::Installed,
             Task::TakeStack(_) => Effect::TookStack,
@@ -243,6 +280,7 @@ impl<T: Table> Tables<T> {
                 self.successor.iter_mut().for_each(|it| it.0.take_stack(stack.clone()));
                 table.take_stack(stack);
             }
+            Task::DropMark => drop(table.take_digest()),
             Task::Visit(visit) => visit(table),
 
             Task::Freeze { since, purpose, into } => {

@@ -6,15 +6,13 @@
 mod node;
 mod walk;
 
-use std::sync::LazyLock;
-use std::sync::mpsc::{Sender, channel};
-
 use braidstream_replication::Seqno;
 
 use self::node::{Node, Split};
 pub use self::walk::Direction;
 use self::walk::Walk;
 use crate::table::Row;
+use crate::table::free::free_in_background;
 
 /// Freeing more than this would keep a table's thread from its requests.
 const MAX_BYTES_FREED_AT_ONCE: usize = 4 << 20;
@@ -131,18 +129,6 @@ impl Drop for Tree {
             free_in_background(root);
         }
     }
-}
-
-#[cold]
-fn free_in_background(root: Box<Node>) {
-    static QUEUE: LazyLock<Sender<Box<Node>>> = LazyLock::new(|| {
-        let (sender, receiver) = channel();
-        let thread = std::thread::Builder::new().name("free".into());
-        // Without the thread, sending fails and the caller frees the tree itself.
-        _ = thread.spawn(|| receiver.into_iter().for_each(drop));
-        sender
-    });
-    _ = QUEUE.send(root);
 }
 
 impl Summary {

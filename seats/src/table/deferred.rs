@@ -1,0 +1,214 @@
+//! Committed changes that a busy replica keeps as bytes, in place of applying them (rule P5).
+//!
+//! The items stay as they were before the first of them. An image [folds](super::fold) the changes
+//! over the items, and once that run is on disk the table drops both.
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::sync::OnceLock;
+
+use braidstream_log::run::Footer;
+use braidstream_replication::Seqno;
+use braidstream_replication::codec::{Reader, put_bytes, put_varint};
+use triomphe::Arc;
+
+use crate::table::free::free_in_background;
+use crate::table::items::Tally;
+use crate::table::outcome::replacement;
+use crate::table::{Entry, ITEM_OVERHEAD_BYTES, Table, decode_change_with_priors};
+
+/// A chunk is also one step of catching up.
+const CHUNK_BYTES: usize = 16 << 10;
+/// A longer change costs more to copy once again than to apply.
+const MAX_CHANGE_BYTES: usize = 4 << 10;
+/// The most that a change's seqno and length take in a chunk.
+const CHANGE_OVERHEAD_BYTES: usize = 12;
+/// About what an item's tag and seqno take.
+const RECORD_OVERHEAD_BYTES: usize = 4;
+
+#[derive(Default)]
+pub struct Deferred {
+    /// Oldest first. Images share them.
+    sealed: VecDeque<Arc<Chunk>>,
+    open: Chunk,
+    total: Summary,
+}
+
+#[derive(Default)]
+pub struct Chunk {
+    /// Each change follows its seqno and its length.
+    pub bytes: Vec<u8>,
+    pub last: Seqno,
+    summary: Summary,
+    /// The size of the table's data after these changes, once a fold has ended here.
+    pub data_bytes: OnceLock<usize>,
+}
+
+/// What some changes take and do.
+#[derive(Clone, Copy, Default)]
+struct Summary {
+    held_bytes: usize,
+    /// Of all the items and tombstones that applying them would make.
+    item_bytes: usize,
+    created: Tally,
+    deleted: usize,
+}
+
+/// About what an item with this key takes.
+#[inline]
+pub fn item_bytes(key: &[u8], value_len: usize) -> usize {
+    key.len() + value_len + RECORD_OVERHEAD_BYTES + ITEM_OVERHEAD_BYTES
+}
+
+impl Summary {
+    /// Returns whether the change can be folded: it must say all that its keys hold afterwards, and
+    /// whether they existed.
+    #[inline]
+    fn add_change(&mut self, change: &[u8]) -> bool {
+        let mut can_fold = true;
+        let decoded = decode_change_with_priors(change, |effect, prior| {
+            let (Some(key), Some(entry), Some(existed)) =
+                (effect.key(), replacement(effect), prior.existed)
+            else {
+                can_fold = false;
+                return;
+            };
+            let bytes = item_bytes(key, entry.map_or(0, |Entry { value, .. }| value.bytes().len()));
+            let is_created = usize::from(entry.is_some() && !existed);
+            self.item_bytes += bytes;
+            self.created.count += is_created;
+            self.created.bytes += is_created * bytes;
+            self.deleted += usize::from(entry.is_none() && existed);
+        });
+        decoded.is_ok() && can_fold
+    }
+
+    #[inline]
+    fn combine(&mut self, other: Self, operation: fn(usize, usize) -> usize) {
+        self.held_bytes = operation(self.held_bytes, other.held_bytes);
+        self.item_bytes = operation(self.item_bytes, other.item_bytes);
+        self.created.count = operation(self.created.count, other.created.count);
+        self.created.bytes = operation(self.created.bytes, other.created.bytes);
+        self.deleted = operation(self.deleted, other.deleted);
+    }
+}
+
+impl Chunk {
+    pub fn changes(&self) -> impl Iterator<Item = (Seqno, &[u8])> + Clone {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || {
+            let mut reader = Reader(rest);
+            let change = (reader.varint().ok()?, reader.bytes().ok()?);
+            rest = reader.0;
+            Some(change)
+        })
+    }
+}
+
+impl Deferred {
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.total.held_bytes
+    }
+
+    /// The live keys after these changes. Their number is exact. Until a fold knows better, an
+    /// overwrite is taken to keep its key's size, and a deleted key to have had the mean size.
+    #[inline]
+    pub fn keys_after(&self, before: Tally) -> Tally {
+        let Summary { created, deleted, .. } = self.total;
+        let most =
+            Tally { count: before.count + created.count, bytes: before.bytes + created.bytes };
+        if deleted == 0 { most } else { most.without(deleted) }
+    }
+
+    #[inline]
+    fn push(&mut self, seqno: Seqno, change: &[u8], mut summary: Summary) {
+        let room = self.open.bytes.capacity() - self.open.bytes.len();
+        if change.len() + CHANGE_OVERHEAD_BYTES > room {
+            self.seal();
+            // Most of a node's thousands of tables get few changes, so their first chunks are small.
+            let bytes = self.total.held_bytes.max(2 * (change.len() + CHANGE_OVERHEAD_BYTES));
+            summary.held_bytes = bytes.next_power_of_two().min(CHUNK_BYTES);
+            self.open.bytes.reserve_exact(summary.held_bytes);
+        }
+        put_varint(&mut self.open.bytes, seqno);
+        put_bytes(&mut self.open.bytes, change);
+        self.open.last = seqno;
+        self.open.summary.combine(summary, usize::strict_add);
+        self.total.combine(summary, usize::strict_add);
+    }
+
+    fn seal(&mut self) {
+        if !self.open.bytes.is_empty() {
+            self.sealed.push_back(Arc::new(take(&mut self.open)));
+        }
+    }
+
+    /// All the changes so far, for an image. Later ones go in other chunks.
+    pub fn share(&mut self) -> Vec<Arc<Chunk>> {
+        self.seal();
+        self.sealed.iter().cloned().collect()
+    }
+
+    /// Takes the first chunk, unless it ends after `limit`.
+    fn pop(&mut self, limit: Seqno) -> Option<Arc<Chunk>> {
+        let chunk = self.sealed.pop_front_if(|chunk| chunk.last <= limit)?;
+        self.total.combine(chunk.summary, usize::strict_sub);
+        Some(chunk)
+    }
+}
+
+impl Table {
+    /// Keeps a committed change without applying it, and returns whether it has. Until it has
+    /// [caught up](Self::catch_up), only its images and its sizes show that change.
+    #[inline]
+    pub fn defer(&mut self, seqno: Seqno, change: &[u8]) -> bool {
+        let mut summary = Summary::default();
+        let can_defer = change.len() <= MAX_CHANGE_BYTES
+            && self.pending.memory_bytes() + self.events.memory_bytes() == 0
+            && !self.items.residency.has_exact_size
+            && summary.add_change(change);
+        if can_defer {
+            self.deferred.push(seqno, change, summary);
+        }
+        can_defer
+    }
+
+    /// The most that applying the deferred changes could add to its memory. It is 0 only if there are none.
+    #[inline]
+    pub fn deferred_bytes(&self) -> usize {
+        self.deferred.total.item_bytes
+    }
+
+    /// Applies the first few of the deferred changes.
+    pub fn catch_up(&mut self) {
+        self.deferred.seal();
+        if let Some(chunk) = self.deferred.pop(Seqno::MAX) {
+            self.apply_all(chunk.changes());
+        }
+    }
+
+    /// The seqno of the last change that reads see.
+    pub fn applied_seqno(&self) -> Seqno {
+        self.items.seqno
+    }
+
+    /// If its newest run has changes that were never applied, any item in memory may be out of date.
+    /// So it drops them all, with those changes, and goes on from the runs alone.
+    pub(super) fn skip_folded(&mut self, footer: Footer) {
+        let folded = std::iter::from_fn(|| self.deferred.pop(footer.seqno));
+        let Some(last) = folded.last() else { return };
+        let bytes = last.data_bytes.get().filter(|_| last.last == footer.seqno);
+        let bytes = *bytes.expect("the run is a fold of these changes");
+        let mut old = take(&mut self.items);
+        std::mem::swap(&mut self.items.residency, &mut old.residency);
+        (self.items.seqno, self.items.purged) = (footer.seqno, old.purged);
+        self.items.spares_tombstones = old.spares_tombstones;
+        self.items.residency.is_cold = true;
+        self.items.residency.evicted = Tally { count: footer.key_count as usize, bytes };
+        self.deadlines.note_evicted(footer.seqno);
+        if old.pages.len() > 1 {
+            free_in_background(Box::new(old.pages));
+        }
+    }
+}

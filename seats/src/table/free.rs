@@ -1,0 +1,16 @@
+//! A thread that frees what would keep a table's thread too long.
+
+use std::sync::LazyLock;
+use std::sync::mpsc::{Sender, channel};
+
+#[cold]
+pub fn free_in_background(garbage: Box<dyn Send>) {
+    static QUEUE: LazyLock<Sender<Box<dyn Send>>> = LazyLock::new(|| {
+        let (sender, receiver) = channel();
+        let thread = std::thread::Builder::new().name("free".into());
+        // Without the thread, sending fails and the caller frees it itself.
+        _ = thread.spawn(|| receiver.into_iter().for_each(drop));
+        sender
+    });
+    _ = QUEUE.send(garbage);
+}
