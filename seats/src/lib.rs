@@ -1,5 +1,6 @@
 //! The seat-hold store: RESP, tables, commands, Lua and the client port.
 
+pub mod acl;
 mod application;
 mod blocking;
 pub mod bulk;

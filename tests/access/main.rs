@@ -9,3 +9,7 @@ mod rotation;
 mod secrets;
 mod secured;
 mod seeds;
+mod users;
+#[path = "../import/valkey.rs"]
+#[allow(dead_code, reason = "the import's tests use the rest")]
+mod valkey;

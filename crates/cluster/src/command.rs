@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::placement::first_layout;
 use crate::{
-    ClockLeads, Lineage, LowWeight, MAX_PARTITIONS, MemberState, NodeInfo, Placement, Plan,
-    SizeChanges, Slowness, Step, TimeBase,
+    ClockLeads, Lineage, LowWeight, MAX_PARTITIONS, MAX_USERS_BYTES, MemberState, NodeInfo,
+    Placement, Plan, SizeChanges, Slowness, Step, TimeBase, UserChanges,
 };
 
 /// A change to the map. Each names the state it was made for, so a late or repeated one is
@@ -65,6 +65,8 @@ pub enum Command {
     SetLineage(Lineage),
     /// Records sizes and capacities, unless newer ones are on record (D2).
     SetSizes(SizeChanges),
+    /// Sets or deletes users, unless any user has changed meanwhile.
+    SetUsers(UserChanges),
 }
 
 impl From<Plan> for Command {
@@ -122,4 +124,6 @@ pub enum CommandError {
     StillVotes(NodeId),
     #[error("node {0} is recorded at other addresses")]
     WrongAddress(NodeId),
+    #[error("all users' rules together may take {MAX_USERS_BYTES} bytes at most")]
+    UsersTooLarge,
 }

@@ -38,7 +38,10 @@ pub use lineage::{Lineage, LineageId};
 pub use load::{
     FULL_LOAD, FULL_WEIGHT, Load, LoadReport, LowWeight, VITALS_PER_LOAD_REPORT, WeightCause,
 };
-pub use map::{CLUSTER_VERSION, MAX_PARTITIONS, Map, MoveCounts};
+pub use map::{
+    CLUSTER_VERSION, MAX_PARTITIONS, MAX_USERS_BYTES, Map, MoveCounts, UserChanges, UserRecord,
+    Users,
+};
 pub use member::{Member, MemberState, NodeInfo};
 pub use partition::{Move, Partition, Placement, Step, is_majority};
 pub use placement::{

@@ -55,7 +55,9 @@ mod wire;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use braidstream_cluster::{Health, LineageId, Map, NodeInfo, Overload, Plan, Rebalance, Vitals};
+use braidstream_cluster::{
+    Health, LineageId, Map, NodeInfo, Overload, Plan, Rebalance, UserChanges, Vitals,
+};
 use braidstream_config::Config;
 use braidstream_net::Transport;
 use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
@@ -290,6 +292,10 @@ impl Control {
     /// Keeps actives off `node`, or lets it have them again. It does not wait for them to move.
     pub async fn set_drained(&self, node: NodeId, drained: bool) -> Result<(), RequestError> {
         self.order(Order::Drain { node, drained }).await.map(drop)
+    }
+
+    pub async fn set_users(&self, changes: UserChanges) -> Result<(), RequestError> {
+        self.order(Order::SetUsers(changes)).await.map(drop)
     }
 
     /// Records a stopped node's new addresses (N2). It is refused until the node has lost its vote,

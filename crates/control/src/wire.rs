@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use braidstream_cluster::{
     Health, Heartbeat, HeartbeatReply, LineageId, NodeInfo, Plan, PossibleLoss, Rebalance,
+    UserChanges,
 };
 use braidstream_replication::{Incarnation, NodeId};
 use openraft::raft::{
@@ -147,6 +148,7 @@ pub enum Order {
     Force(Forcing),
     Drain { node: NodeId, drained: bool },
     Move(NodeInfo),
+    SetUsers(UserChanges),
 }
 
 #[derive(Serialize, Deserialize)]

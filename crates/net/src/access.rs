@@ -31,6 +31,13 @@ pub struct ClientCredentials {
 #[derive(Clone, Debug)]
 pub struct Login(Option<Arc<Secret>>);
 
+impl Login {
+    /// For a connection that the port has let in by itself, with none of the config's passwords.
+    pub fn without_password() -> Self {
+        Self(None)
+    }
+}
+
 /// Where the password that a connection gave stands now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PasswordAge {

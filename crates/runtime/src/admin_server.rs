@@ -72,7 +72,7 @@ impl<T: Table> Admin<T> {
             Request::Status { partitions } => {
                 Response::Status(Box::new(self.status(partitions).await))
             }
-            Request::Map => Response::Map(self.control.maps().borrow().clone()),
+            Request::Map => Response::Map(self.control.maps().borrow().without_users()),
             Request::Found { dry_run } => Response::Founded(self.control.found(dry_run).await?),
             Request::Upgrade => Response::Upgraded(self.control.upgrade().await?),
             Request::Members => Response::Members(self.control.known_members()),

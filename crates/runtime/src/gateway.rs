@@ -8,6 +8,7 @@ use braidstream_net::Login;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, TimeReply, UnixMillis};
 use braidstream_replication::Millis;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::admin_server::Command;
@@ -15,13 +16,16 @@ use crate::client_fence::ClientFence;
 use crate::link_thread::Message;
 use crate::table_threads::ShardQueue;
 use crate::timing::{Timing, read_clocks};
-use crate::{AdminAnswer, AnyLoop, Gateway};
+use crate::user_edits::UserEditor;
+use crate::{AdminAnswer, AnyLoop, Gateway, UserEdit};
 
 pub struct NodeGateway<T: Table> {
     pub shards: Vec<Arc<ShardQueue<T>>>,
     pub commands: mpsc::Sender<Command>,
     pub link: Outbox<Message<T>>,
     pub control: Control,
+    pub users: Arc<UserEditor>,
+    pub runtime: Handle,
     pub fence: Arc<ClientFence>,
     pub timing: Arc<Timing>,
     pub clock: ClusterClock,
@@ -44,6 +48,14 @@ impl<T: Table> Gateway for NodeGateway<T> {
             Ok(place) => place.send((json.to_vec(), login.clone(), answer)),
             Err(_) => answer.send(Err("too many admin requests are in progress".into())),
         }
+    }
+
+    fn edit_users(&self, mut edit: Box<dyn UserEdit>) {
+        let users = self.users.clone();
+        self.runtime.spawn(async move {
+            let outcome = users.commit(&mut *edit).await;
+            edit.finish(outcome);
+        });
     }
 
     fn broadcast(&self, note: Vec<u8>) {

@@ -32,6 +32,7 @@ mod stopping;
 mod storage;
 mod table_threads;
 mod timing;
+mod user_edits;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -57,7 +58,9 @@ use crate::gateway::NodeGateway;
 use crate::gauges::Gauges;
 use crate::link_thread::{Message, Wiring};
 use crate::one_loop::OneLoop;
-pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST, Traffic};
+pub use crate::port::{
+    AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST, Traffic, UserEdit,
+};
 pub use crate::process::{NodeArgs, exit_code};
 pub use crate::simple_port::{Route, Router, SimplePort};
 use crate::stopping::Signals;
@@ -111,6 +114,8 @@ async fn serve<A: Application, P: ClientPort>(
     let clock = ClusterClock::new(timing::read_clocks());
     let fence = Arc::<ClientFence>::default();
     let gateway = Arc::new(NodeGateway {
+        users: Arc::new(user_edits::UserEditor::new(control.clone())),
+        runtime: tokio::runtime::Handle::current(),
         shards: shards.clone(),
         commands: command_sender,
         link: outbox.clone(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use braidstream_cluster::Map;
+use braidstream_cluster::{Map, UserChanges, Users};
 use braidstream_config::Config;
 use braidstream_net::{ClientAccess, Login};
 use braidstream_node::{Answer, Replies, Request, RequestBatch, TimeReply, UnixMillis};
@@ -62,6 +62,10 @@ pub trait Gateway: Send + Sync + 'static {
     fn submit(&self, shard: usize, batch: RequestBatch);
     /// Takes the JSON of an admin request.
     fn ask_admin(&self, json: &[u8], login: &Login, answer: AdminAnswer);
+    /// Changes [`Map::users`]. The port decides who may.
+    fn edit_users(&self, edit: Box<dyn UserEdit>) {
+        edit.finish(Err("this node keeps no users".into()));
+    }
     /// Sends a note of up to about 1 MiB to the other live nodes' ports, in order and at most once.
     fn broadcast(&self, _note: Vec<u8>) {}
     /// The reading to date a batch with.
@@ -79,6 +83,14 @@ pub trait Gateway: Send + Sync + 'static {
     fn run(&self, mut event_loop: Box<dyn AnyLoop>) -> std::io::Result<()> {
         event_loop.run()
     }
+}
+
+/// A change to the cluster's users.
+pub trait UserEdit: Send {
+    /// It is asked again whenever another change has come first.
+    fn changes(&mut self, users: &Users) -> Result<UserChanges, String>;
+    /// Takes a map that has the change, perhaps before [`ClientPort::publish`] does, or an error.
+    fn finish(self: Box<Self>, outcome: Result<Map, String>);
 }
 
 type Respond = Box<dyn FnOnce(Result<Vec<u8>, String>) + Send>;

@@ -45,6 +45,8 @@ pub fn command(
         put_varint(out, slot.unwrap_or(NO_SLOT).into());
         out.extend_from_slice(script.sha().as_bytes());
         put_bytes(out, script.body());
+        put_bytes(out, script.caller.as_ref().map_or(&[], |caller| caller.name.as_bytes()));
+        script.caller.iter().for_each(|caller| put_bytes(out, caller.permissions().0));
         put_words(out, args.skip(3));
     } else {
         put_head(out, spec, key_count);

@@ -120,7 +120,7 @@ impl Executor {
             seed: call.limits.random.u64(..),
         };
         call.limits.script_budget.get_or_insert_with(|| self.scripts.start_budget());
-        let mut host = ScriptHost::new(call.txn, call.limits, script.slot);
+        let mut host = ScriptHost::new(call.txn, call.limits, &script);
         let outcome = self.scripts.run(&invocation, &mut host, call.out);
         host.finish()?;
         outcome.map_err(Failure::Program)

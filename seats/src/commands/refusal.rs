@@ -23,6 +23,8 @@ pub enum Refusal {
     Compile(String),
     #[error("EXECABORT Transaction discarded because of previous errors.")]
     ExecAbort,
+    #[error("NOPERM the user's rules have changed since MULTI, so nothing was applied")]
+    RulesChanged,
     #[error("{0}")]
     Syntax(&'static str),
 }

@@ -1,7 +1,9 @@
 //! Scripts as the client port holds them.
 
 use std::fmt;
+use std::sync::Arc;
 
+use crate::acl::Grant;
 use crate::commands::{Refusal, lua};
 
 /// The longest script. Compiling happens on a table thread.
@@ -35,10 +37,11 @@ impl fmt::Display for Sha {
 }
 
 /// A script in which no compile error was found.
-#[derive(Debug)]
 pub struct Script {
     sha: Sha,
-    body: Box<[u8]>,
+    body: Arc<[u8]>,
+    /// The named user whose rules hold for its calls.
+    pub(super) caller: Option<Arc<Grant>>,
 }
 
 impl Script {
@@ -46,7 +49,11 @@ impl Script {
     pub fn new(body: &[u8]) -> Result<Self, Refusal> {
         Self::check_length(body)?;
         lua::check(body)?;
-        Ok(Self { sha: Sha::of(body), body: body.into() })
+        Ok(Self { sha: Sha::of(body), body: body.into(), caller: None })
+    }
+
+    pub(crate) fn called_by(&self, caller: Arc<Grant>) -> Self {
+        Self { sha: self.sha, body: self.body.clone(), caller: Some(caller) }
     }
 
     pub fn check_length(body: &[u8]) -> Result<(), Refusal> {

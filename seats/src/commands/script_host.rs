@@ -5,19 +5,24 @@ use crate::table::Txn;
 
 use crate::commands::call::{Call, Failure, Limits, Outcome, is_option, quoted};
 use crate::commands::lua::Host;
-use crate::commands::{Spec, lookup};
+use crate::commands::program::ScriptHead;
+use crate::commands::{CommandInfo, Keys, Spec, lookup};
 
 pub(crate) struct ScriptHost<'a, 'table, 'scratch> {
     txn: &'a mut Txn<'table, 'scratch>,
     limits: &'a mut Limits,
-    slot: u16,
+    script: &'a ScriptHead<'a>,
     /// A failure that undoes the script even if `redis.pcall` caught it.
     fatal: Option<Failure>,
 }
 
 impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
-    pub fn new(txn: &'a mut Txn<'table, 'scratch>, limits: &'a mut Limits, slot: u16) -> Self {
-        Self { txn, limits, slot, fatal: None }
+    pub fn new(
+        txn: &'a mut Txn<'table, 'scratch>,
+        limits: &'a mut Limits,
+        script: &'a ScriptHead<'a>,
+    ) -> Self {
+        Self { txn, limits, script, fatal: None }
     }
 
     pub fn finish(self) -> Outcome {
@@ -27,7 +32,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
     fn try_call(&mut self, args: Args<'_>, may_write: bool, out: &mut Vec<u8>) -> Outcome {
         let name = args.get(0).ok_or(NO_ARGUMENTS)?;
         let Some(spec) = lookup(name) else {
-            return if is_option(name, "time") { self.time(out) } else { Err(unknown(name)) };
+            return if is_option(name, "time") { self.time(args, out) } else { Err(unknown(name)) };
         };
         self.check(spec, args, may_write)?;
         let (txn, limits) = (&mut *self.txn, &mut *self.limits);
@@ -39,16 +44,30 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
             Err(WRONG_ARITY)
         } else if spec.script.is_some() {
             Err(NOT_ALLOWED)
+        } else if let denied @ Err(_) = self.authorize(&spec.info, args) {
+            denied
         } else if spec.writes && !may_write {
             Err(READ_ONLY)
-        } else if spec.info.keys(args)?.any(|key| key_slot(key) != self.slot) {
+        } else if spec.info.keys(args)?.any(|key| key_slot(key) != self.script.slot) {
             Err(OTHER_SLOT)
         } else {
             Ok(())
         }
     }
 
-    fn time(&self, out: &mut Vec<u8>) -> Outcome {
+    fn authorize(&self, info: &CommandInfo, args: Args<'_>) -> Outcome {
+        let Some((user, permissions)) = self.script.caller else { return Ok(()) };
+        permissions.check(info, args).map_err(|denial| {
+            let text = format!("ERR ACL failure in script: {}", denial.describe(&quoted(user)));
+            Failure::Command(text.into())
+        })
+    }
+
+    fn time(&self, args: Args<'_>, out: &mut Vec<u8>) -> Outcome {
+        self.authorize(
+            &CommandInfo { name: "time", arity: 1, flags: &[], keys: Keys::None },
+            args,
+        )?;
         write::time(out, self.txn.time().unix_time());
         Ok(())
     }

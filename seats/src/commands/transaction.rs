@@ -102,6 +102,10 @@ impl Transaction {
         self.failure = Some(Refusal::ExecAbort);
     }
 
+    pub(crate) fn abort_for_new_rules(&mut self) {
+        self.failure = Some(Refusal::RulesChanged);
+    }
+
     /// Appends the program for `EXEC`. Either way, the transaction is empty afterwards.
     pub fn finish(&mut self, out: &mut Vec<u8>) -> Result<Route, Refusal> {
         let route = Route { slot: self.slot.take(), writes: std::mem::take(&mut self.writes) };

@@ -392,6 +392,7 @@ impl Connection {
             && dispatch.now - self.session.usage.last_request > IDLE_WHEN_FULL;
         match self.phase {
             Phase::Lingering(since) if dispatch.now - since >= linger => self.close(),
+            _ if self.session.has_lost_access() => self.close(),
             _ if is_stalled
                 && (self.phase == Phase::Closing
                     || self.is_output_full()

@@ -5,7 +5,7 @@ use std::ops::Add;
 use braidstream_runtime::admin::Histogram;
 
 /// The codes that are counted apart. A script can make up any other.
-const ERROR_KINDS: [&str; 13] = [
+const ERROR_KINDS: [&str; 14] = [
     "MOVED",
     "TRYAGAIN",
     "AMBIGUOUS",
@@ -13,6 +13,7 @@ const ERROR_KINDS: [&str; 13] = [
     "OOM",
     "NOSCRIPT",
     "NOAUTH",
+    "NOPERM",
     "WRONGPASS",
     "WRONGTYPE",
     "CROSSSLOT",

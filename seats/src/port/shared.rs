@@ -9,6 +9,7 @@ use braidstream_net::mailbox::Outbox;
 use braidstream_runtime::Gateway;
 use braidstream_runtime::admin::ClientActivity;
 
+use crate::acl::Accounts;
 use crate::port::budget::Budget;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::{self, HotKeys};
@@ -26,6 +27,7 @@ pub(crate) struct Shared {
     pub started: Instant,
     pub clients: ClientList,
     pub budget: Budget,
+    pub accounts: Accounts,
     slow_log: Mutex<SlowLog>,
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
@@ -75,6 +77,7 @@ impl Shared {
             threads,
             started: Instant::now(),
             clients: ClientList::start()?,
+            accounts: Accounts::default(),
             slow_log: Mutex::default(),
             scripts: Mutex::default(),
             view: Mutex::default(),
@@ -90,6 +93,9 @@ impl Shared {
     }
 
     pub fn publish(&self, topology: Topology) {
+        if !topology.placements.is_empty() {
+            self.accounts.follow(&topology.users);
+        }
         let mut view = lock(&self.view);
         *view = Arc::new(view.succeed(topology));
     }

@@ -1,8 +1,9 @@
 //! The cluster as clients are told about it.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use braidstream_cluster::Map;
+use braidstream_cluster::{Map, Users};
 
 use crate::resp::SLOT_COUNT;
 
@@ -29,6 +30,7 @@ pub struct Topology {
     pub placements: Vec<Placement>,
     /// The actives are kept in one rack.
     pub prefers_racks: bool,
+    pub users: Arc<Users>,
 }
 
 /// A node of the cluster.
@@ -68,6 +70,13 @@ impl Topology {
         });
         let (members, placements) = (members.collect(), placements.collect());
         let prefers_racks = !map.policy().preferred_racks.is_empty();
-        Self { myself, version: map.version(), members, placements, prefers_racks }
+        Self {
+            myself,
+            version: map.version(),
+            members,
+            placements,
+            prefers_racks,
+            users: map.users().clone(),
+        }
     }
 }

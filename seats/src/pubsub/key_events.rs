@@ -135,6 +135,11 @@ impl KeyEvents {
     }
 }
 
+/// The key that a message tells of, if its channel is one for events.
+pub(crate) fn key_in<'a>(channel: &'a [u8], payload: Option<&'a [u8]>) -> Option<&'a [u8]> {
+    channel.strip_prefix(KEYSPACE).or(payload.filter(|_| channel.starts_with(KEYEVENT)))
+}
+
 /// The events of the changes that one table has evaluated, and not yet applied.
 ///
 /// They outlast the discarding of staged changes, which a handover does before the last ones are

@@ -1,12 +1,15 @@
 //! One subscriber's messages, encoded, until its port thread takes them.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
 use super::Kind;
 use super::board::Topic;
+use super::key_events::key_in;
 use super::messages::Message;
+use crate::acl::{Account, Permissions};
 use crate::resp::{Protocol, write};
 
 /// In all the mailboxes.
@@ -18,6 +21,8 @@ pub fn waiting_bytes() -> usize {
 
 pub struct Mailbox {
     protocol: Protocol,
+    /// Set if its owner is a named user.
+    account: Option<Arc<Account>>,
     /// `None` once it is closed.
     mail: Mutex<Option<Mail>>,
     wake: Box<dyn Fn() + Send + Sync>,
@@ -38,12 +43,23 @@ impl Drop for Mail {
 
 impl Mailbox {
     /// `wake` must lead to a call of [`Self::take`].
-    pub fn new(protocol: Protocol, wake: impl Fn() + Send + Sync + 'static) -> Self {
-        Self { protocol, mail: Mutex::new(Some(Mail::default())), wake: Box::new(wake) }
+    pub fn new(
+        protocol: Protocol,
+        account: Option<Arc<Account>>,
+        wake: impl Fn() + Send + Sync + 'static,
+    ) -> Self {
+        Self { protocol, account, mail: Mutex::new(Some(Mail::default())), wake: Box::new(wake) }
     }
 
     /// Returns whether it was empty, so that its owner has to be woken.
     pub fn put(&self, topic: &Topic, message: Message) -> bool {
+        let may_hear = |it: Permissions| {
+            it.may_subscribe(topic.kind, &topic.name)
+                && key_in(message.channel, Some(message.payload)).is_none_or(|key| it.may_read(key))
+        };
+        if self.account.as_ref().is_some_and(|account| !account.may(may_hear)) {
+            return false;
+        }
         let Some(Mail { bytes: mail, counted }) = &mut *self.mail.lock() else { return false };
         let (before, is_pattern) = (mail.len(), topic.kind == Kind::Pattern);
         write::push(mail, self.protocol, 3 + usize::from(is_pattern));
@@ -80,7 +96,7 @@ mod tests {
     /// If the count wrapped, the courier would wait for room for ever.
     #[test]
     fn a_half_written_message_is_not_taken_off_the_waiting_bytes() {
-        let mailbox = Mailbox::new(Protocol::Resp2, || {});
+        let mailbox = Mailbox::new(Protocol::Resp2, None, || {});
         mailbox.mail.lock().as_mut().unwrap().bytes.resize(1 << 20, 0);
         mailbox.close();
         assert!(waiting_bytes() < usize::MAX / 2);

@@ -4,6 +4,7 @@ mod addresses;
 mod apply;
 mod recover;
 mod sizes;
+mod users;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use braidstream_replication::{Assignment, Incarnation, Millis, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
+pub use self::users::{MAX_USERS_BYTES, UserChanges, UserRecord, Users};
 use crate::{
     ClockLeads, FULL_WEIGHT, Lineage, LowWeight, Member, MemberState, Partition, Policy, Slowness,
 };
@@ -63,6 +65,7 @@ pub struct Map {
     sizes: Arc<sizes::Sizes>,
     /// The members that have died or restarted, and have not caught up since.
     behind: Arc<BTreeSet<NodeId>>,
+    users: Arc<Users>,
 }
 
 /// The progress of the current rebalance, or of the last one.

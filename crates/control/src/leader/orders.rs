@@ -41,6 +41,7 @@ impl Leader {
                 node.feed.latest().execute(&command)?;
                 (command, Answer::Done)
             }
+            Order::SetUsers(changes) => (Command::SetUsers(changes), Answer::Done),
             Order::Force(accepted) => return self.force(node, ticket, accepted).await,
         };
         self.commit_in_turn(ticket, vec![command]).await??;

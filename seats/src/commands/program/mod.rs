@@ -7,12 +7,14 @@
 //! program := step
 //! step    := EXEC bytes(watches) count (length step)* | WATCH words | SCAN cursor words | COUNT
 //!          | FLUSH cursor | REPLY reply | TIME | ATTEMPT waiter command | command
-//! command := command-id key-count [seed] [slot sha bytes(body)] words
+//! command := command-id key-count [seed] [slot sha bytes(body) caller] words
+//! caller  := bytes(user) [bytes(permissions)]
 //! words   := bytes(word)*
 //! ```
 //!
 //! A `length` takes four bytes. `words` and `reply` run to the end of their step. The words leave
-//! out the command's name and, for a script, its source and key count.
+//! out the command's name and, for a script, its source and key count. The default user has an empty
+//! name, and no permissions follow it.
 
 #[cfg(test)]
 mod tests;
@@ -23,6 +25,7 @@ use std::ops::ControlFlow;
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::Reader;
 
+use crate::acl::Permissions;
 use crate::commands::{COMMANDS, Sha, Spec};
 use crate::resp::{Args, Span};
 
@@ -82,6 +85,8 @@ pub(super) struct ScriptHead<'a> {
     pub slot: u16,
     pub sha: Sha,
     pub body: &'a [u8],
+    /// A named user, and what it may do.
+    pub caller: Option<(&'a [u8], Permissions<'a>)>,
 }
 
 impl<'a> Step<'a> {
@@ -120,6 +125,10 @@ impl<'a> Command<'a> {
                 slot: reader.narrow()?,
                 sha: Sha(reader.take(40)?.try_into().map_err(|_| Malformed)?),
                 body: reader.bytes()?,
+                caller: match reader.bytes()? {
+                    [] => None,
+                    user => Some((user, Permissions(reader.bytes()?))),
+                },
             }),
         };
         Ok(Self { spec, key_count, seed, script, words: Words(reader.0) })

@@ -9,11 +9,12 @@ use super::{Failure, Session};
 use crate::blocking::{Cancellation, STILL_WAITING, Waiter};
 use crate::commands::{Spec, encode};
 use crate::port::dispatch::{Dispatch, Sink};
-use crate::resp::Args;
+use crate::resp::{Args, ArgsBuf};
 
 /// About what a place in one key's queue takes, if nobody else waits there.
 const BYTES_PER_KEY: usize = 1024;
 const CLOSING: &str = "TRYAGAIN the connection is closing; nothing was applied";
+const NO_LONGER_ALLOWED: &[u8] = b"-NOPERM the user may no longer run this command\r\n";
 
 /// No later request of the connection starts while it has this.
 pub(super) struct Wait {
@@ -41,7 +42,7 @@ pub(crate) enum Progress {
 impl Session {
     pub(super) fn start_wait(
         &mut self,
-        spec: &Spec,
+        spec: &'static Spec,
         args: Args,
         timeout: Duration,
         sink: &mut Sink,
@@ -51,7 +52,16 @@ impl Session {
         // Only the active sees a write as it is evaluated, so this is never a stale read.
         let request = sink.request(route, self.protocol, false);
         let (gateway, program) = (sink.dispatch.shared.gateway.clone(), &sink.dispatch.program);
+        let guard = self.account().map(|it| (it.clone(), ArgsBuf::from_iter(args.iter())));
+        let copies = 2 + usize::from(guard.is_some());
         let submit = move |program: &[u8], arrival| {
+            let mut refusal = Vec::new();
+            if let Some((account, words)) = &guard
+                && !account.may(|it| it.check(&spec.info, words.args()).is_ok())
+            {
+                encode::reply(NO_LONGER_ALLOWED, &mut refusal);
+            }
+            let program = if refusal.is_empty() { program } else { &refusal };
             let mut batch = RequestBatch::default();
             batch.arrived_at = gateway.millis(arrival);
             batch.push(request, program);
@@ -62,7 +72,7 @@ impl Session {
             sequence: request.ticket.sequence,
             deadline: Instant::now().checked_add(timeout).filter(|_| !timeout.is_zero()),
             is_blocked: false,
-            bytes: 2 * program.len() + keys * BYTES_PER_KEY,
+            bytes: copies * program.len() + keys * BYTES_PER_KEY,
         }));
         sink.dispatch.send(request);
         Ok(())

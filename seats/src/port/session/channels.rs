@@ -3,6 +3,7 @@
 use super::{Failure, Session, Subcommand};
 use crate::commands::{MAX_REPLY_BYTES, glob};
 use crate::port::dispatch::Dispatch;
+use crate::pubsub::key_events::key_in;
 use crate::pubsub::{Kind, board};
 use crate::resp::{Args, write};
 
@@ -15,17 +16,22 @@ const HELP: [&str; 5] = [
 ];
 
 pub(super) fn pubsub(
-    _: &mut Session,
+    session: &mut Session,
     args: Args,
     _: &mut Dispatch,
     out: &mut Vec<u8>,
 ) -> Result<(), Failure> {
     let subcommand = Subcommand::of(args);
     let kind = if subcommand.name().starts_with("shard") { Kind::Shard } else { Kind::Channel };
+    // A channel's name may hold a key's.
+    let may_know = |name: &[u8]| {
+        session.account().is_none_or(|account| account.may(|it| it.may_subscribe(kind, name)))
+            && key_in(name, None).is_none_or(|key| session.may_see(key))
+    };
     match (subcommand.name(), args.len()) {
         ("channels" | "shardchannels", 2 | 3) => {
             let topics = board::topics_of(kind);
-            let names = topics.iter().map(|topic| &topic.name[..]);
+            let names = topics.iter().map(|topic| &topic.name[..]).filter(|name| may_know(name));
             let names = glob::filter(args.get(2).unwrap_or(b"*"), names)
                 .filter(|names| names.iter().map(|it| it.len()).sum::<usize>() <= MAX_REPLY_BYTES);
             write::request(out, &names.ok_or("ERR there are too many channels to list")?);
@@ -34,7 +40,9 @@ pub(super) fn pubsub(
             write::array(out, 2 * (args.len() - 2));
             for channel in args.skip(2).iter() {
                 write::bulk(out, channel);
-                write::integer(out, board::subscriber_count(kind, channel) as i64);
+                let count =
+                    if may_know(channel) { board::subscriber_count(kind, channel) } else { 0 };
+                write::integer(out, count as i64);
             }
         }
         ("numpat", 2) => write::integer(out, board::topics_of(Kind::Pattern).len() as i64),

@@ -2,20 +2,26 @@
 
 use std::sync::Arc;
 
+use braidstream_net::Login;
+
+use crate::acl::WatchMode;
 use crate::commands::Refusal;
 use crate::resp::{Args, Protocol, parse_integer, write};
 
+use super::access::{DEFAULT_USER, NamedUser};
 use super::server::{COMPATIBLE_VERSION, integer};
-use super::watches::WatchMode;
 use super::{Failure, Session, Subcommand, client_list, quoted};
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::NAME_BYTES;
+use crate::port::shared::Shared;
 
-const ONLY_USER: &[u8] = b"default";
-/// The same user, in the mode in which a transaction needs its watch.
+/// The default user, in the mode in which a transaction needs its watch.
 const WATCH_USER: &[u8] = b"watch";
-/// It has no way to name itself but to log in as this. It is still the one user.
+/// It has no way to name itself but to log in as this. It is still the default user.
 pub(super) const PHPREDIS: &str = "phpredis";
+/// What phpredis puts before a named user's name.
+const PHPREDIS_PREFIX: &[u8] = b"phpredis:";
+pub(super) const NO_USERS_YET: &str = "LOADING the node has not learnt the cluster's users yet";
 
 /// What a client has said about itself.
 #[derive(Clone, Default)]
@@ -112,6 +118,7 @@ pub(super) fn reset(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(
     session.protocol = Protocol::default();
     session.reads_stale = false;
     session.login = sink.dispatch.shared.config.access.anonymous();
+    session.user = None;
     session.watch_mode = sink.dispatch.shared.config.watch.into();
     sink.output.push_with(|out| write::simple(out, "RESET"));
     Ok(())
@@ -129,7 +136,7 @@ pub(super) fn auth(
                         default user. Are you sure your configuration is correct?"
                 .into());
         }
-        2 => log_in(session, ONLY_USER, &args[1], dispatch)?,
+        2 => log_in(session, DEFAULT_USER.as_bytes(), &args[1], dispatch)?,
         3 => log_in(session, &args[1], &args[2], dispatch)?,
         _ => return Err("ERR syntax error".into()),
     }
@@ -143,23 +150,49 @@ fn log_in(
     password: &[u8],
     dispatch: &mut Dispatch,
 ) -> Result<(), Failure> {
-    let access = &dispatch.shared.config.access;
-    let is_phpredis = user == PHPREDIS.as_bytes();
-    let is_alias = is_phpredis || user == WATCH_USER;
-    // Where only admins have a password, a client must still be able to give one of these names.
-    let login = access.log_in(password, session.address.ip());
-    let login = login.or_else(|| access.anonymous().filter(|_| is_alias));
-    if (user != ONLY_USER && !is_alias) || login.is_none() {
+    let Shared { config, accounts, .. } = &*dispatch.shared;
+    let name = user.strip_prefix(PHPREDIS_PREFIX).unwrap_or(user);
+    let (login, named) = if is_default_login(user) {
+        // Where only admins have a password, a client must still be able to give the other names.
+        let anonymous = || config.access.anonymous().filter(|_| user != DEFAULT_USER.as_bytes());
+        (config.access.log_in(password, session.address.ip()).or_else(anonymous), None)
+    } else if accounts.are_known() {
+        let named = accounts.find(name).and_then(|account| {
+            let grant = account.grant().filter(|grant| grant.user.accepts(password))?;
+            Some(NamedUser { account, grant })
+        });
+        (named.is_some().then(Login::without_password), named)
+    } else {
+        return Err(NO_USERS_YET.into());
+    };
+    if login.is_none() {
         dispatch.counters.auth_failures += 1;
         return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
     }
-    if is_phpredis {
+    // Its subscriptions are held to the rules of the user who made them.
+    let account = named.as_ref().map(|named| Arc::as_ptr(&named.account));
+    if session.is_subscriber() && account != session.account().map(Arc::as_ptr) {
+        return Err("ERR a subscriber cannot change its user".into());
+    }
+    if user == PHPREDIS.as_bytes() || name != user {
         Arc::make_mut(&mut session.identity).library = PHPREDIS.into();
     }
-    session.login = login;
-    session.watch_mode =
-        if user == WATCH_USER { WatchMode::Required } else { dispatch.shared.config.watch.into() };
+    session.watch_mode = match &named {
+        Some(named) => named.grant.user.watch_mode,
+        None if user == WATCH_USER => WatchMode::Required,
+        None => config.watch.into(),
+    };
+    (session.login, session.user) = (login, named);
     Ok(())
+}
+
+fn is_default_login(name: &[u8]) -> bool {
+    [DEFAULT_USER.as_bytes(), WATCH_USER, PHPREDIS.as_bytes()].contains(&name)
+}
+
+/// Whether no named user may be called this.
+pub(super) fn is_built_in(name: &[u8]) -> bool {
+    is_default_login(name) || name.starts_with(PHPREDIS_PREFIX)
 }
 
 pub(super) fn hello(

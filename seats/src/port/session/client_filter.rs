@@ -5,8 +5,10 @@ use std::time::Instant;
 
 use braidstream_net::{ClientAccess, PasswordAge};
 
+use crate::acl::Accounts;
 use crate::resp::{Args, parse_integer};
 
+use super::access::DEFAULT_USER;
 use super::client_list::Client;
 use super::{Failure, quoted};
 
@@ -21,6 +23,7 @@ enum Test {
     Address(String),
     LocalAddress(String),
     Name(String),
+    User(String),
     MinAgeSeconds(u64),
     IsSubscriber(bool),
     Password(PasswordAge),
@@ -28,7 +31,12 @@ enum Test {
 
 impl Filter {
     /// `own_id` is the asker's. It is left out if `skips_own`, unless `SKIPME` says otherwise.
-    pub fn parse(mut words: Args, own_id: u64, mut skips_own: bool) -> Result<Self, Failure> {
+    pub fn parse(
+        mut words: Args,
+        own_id: u64,
+        mut skips_own: bool,
+        accounts: &Accounts,
+    ) -> Result<Self, Failure> {
         let mut tests = Vec::new();
         while let Some(kind) = words.get(0) {
             let value = words.get(1).ok_or(SYNTAX_ERROR)?;
@@ -58,7 +66,10 @@ impl Filter {
                         age.ok_or("ERR PASSWORD takes current, old, withdrawn or none")?,
                     ));
                 }
-                ("user", "default") => {}
+                ("user", _) if text != DEFAULT_USER && accounts.find(value).is_none() => {
+                    return Err(Failure(format!("ERR No such user '{}'", quoted(value))));
+                }
+                ("user", _) => tests.push(Test::User(text)),
                 ("type", kind @ ("normal" | "pubsub")) => {
                     tests.push(Test::IsSubscriber(kind == "pubsub"))
                 }
@@ -67,9 +78,6 @@ impl Filter {
                 }
                 ("type", _) => {
                     return Err(Failure(format!("ERR Unknown client type '{}'", quoted(value))));
-                }
-                ("user", _) => {
-                    return Err(Failure(format!("ERR No such user '{}'", quoted(value))));
                 }
                 ("skipme", answer @ ("yes" | "no")) => skips_own = answer == "yes",
                 _ => return Err(SYNTAX_ERROR.into()),
@@ -92,6 +100,7 @@ impl Filter {
                 Test::Address(address) => *address == client.address.to_string(),
                 Test::LocalAddress(address) => *address == client.local_address.to_string(),
                 Test::Name(name) => client.has_name(name),
+                Test::User(name) => client.has_user(name),
                 Test::MinAgeSeconds(seconds) => (now - client.opened).as_secs() >= *seconds,
                 Test::IsSubscriber(wanted) => client.is_subscriber() == *wanted,
                 Test::Password(age) => client.password_age(access) == *age,

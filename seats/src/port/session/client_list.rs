@@ -15,9 +15,11 @@ use braidstream_net::{ClientAccess, Login, PasswordAge};
 use braidstream_node::panics::contain;
 use mio::net::TcpStream;
 
+use crate::acl::Account;
 use crate::blocking::{Cancellation, Waiter};
 use crate::resp::{Args, Protocol, write};
 
+use super::access::DEFAULT_USER;
 use super::client::{Identity, protocol_number};
 use super::client_filter::Filter;
 use super::server::integer;
@@ -49,6 +51,7 @@ pub(super) struct Client {
 pub(super) struct Shown {
     identity: Arc<Identity>,
     login: Option<Login>,
+    account: Option<Arc<Account>>,
     protocol: Protocol,
     reads_stale: bool,
     /// The commands of an open transaction.
@@ -57,6 +60,12 @@ pub(super) struct Shown {
     subscriptions: [usize; 3],
     blocked: Option<Arc<Waiter>>,
     usage: Usage,
+}
+
+impl Shown {
+    fn user_name(&self) -> &str {
+        self.account.as_ref().map_or(DEFAULT_USER, |account| &account.name)
+    }
 }
 
 /// What a connection has done, and what it holds.
@@ -114,6 +123,7 @@ impl Session {
         *lock(&client.shown) = Some(Shown {
             identity: Arc::clone(&self.identity),
             login: self.login.clone(),
+            account: self.account().cloned(),
             protocol: self.protocol,
             reads_stale: self.reads_stale,
             queued: self.is_queueing.then(|| self.transaction.step_count()),
@@ -170,6 +180,10 @@ impl Client {
         lock(&self.shown).as_ref().is_some_and(|shown| shown.identity.name == name)
     }
 
+    pub fn has_user(&self, name: &str) -> bool {
+        lock(&self.shown).as_ref().is_some_and(|shown| shown.user_name() == name)
+    }
+
     pub fn is_subscriber(&self) -> bool {
         lock(&self.shown).as_ref().is_some_and(|shown| shown.subscriptions != [0; 3])
     }
@@ -216,6 +230,7 @@ impl Client {
         let (multi, multi_bytes) =
             (shown.queued.map_or(-1, |it| it as i64), shown.transaction_bytes);
         let (resp, password) = (protocol_number(shown.protocol), self.password_age(access).name());
+        let user = shown.user_name();
         let [channels, patterns, sharded] = shown.subscriptions;
         let _ = writeln!(
             text,
@@ -224,7 +239,7 @@ impl Client {
              multi={multi} qbuf={input_bytes} \
              qbuf-free={free_input_bytes} argv-mem=0 multi-mem={multi_bytes} obl=0 \
              oll={open_requests} omem={unsent_bytes} tot-mem={allocated_bytes} events=r \
-             cmd={last_command} user=default redir=-1 resp={resp} lib-name={library} \
+             cmd={last_command} user={user} redir=-1 resp={resp} lib-name={library} \
              lib-ver={library_version} tot-net-in={bytes_read} tot-net-out={bytes_written} \
              tot-cmds={requests} password={password}"
         );
@@ -232,7 +247,8 @@ impl Client {
 }
 
 pub(super) fn list(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    let (filter, protocol) = (Filter::parse(args.skip(2), session.id, false)?, session.protocol);
+    let filter = Filter::parse(args.skip(2), session.id, false, &sink.dispatch.shared.accounts)?;
+    let protocol = session.protocol;
     answer_from_list(session, filter, sink, move |clients, access, reply| {
         let (now, mut text) = (Instant::now(), String::new());
         clients.iter().for_each(|client| client.describe(access, now, &mut text));
@@ -247,7 +263,7 @@ pub(super) fn kill(session: &mut Session, args: Args, sink: &mut Sink) -> Result
     let is_one_address = args.len() == 3;
     let filter = match is_one_address {
         true => Filter::address(&args[2]),
-        false => Filter::parse(args.skip(2), session.id, true)?,
+        false => Filter::parse(args.skip(2), session.id, true, &sink.dispatch.shared.accounts)?,
     };
     // Its own socket stays open for the reply.
     let own = session.client().filter(|own| filter.admits(own, access, sink.dispatch.now));

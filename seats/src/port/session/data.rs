@@ -1,5 +1,7 @@
 //! Commands that a partition runs, singly or as a transaction.
 
+use std::sync::Arc;
+
 use crate::commands::{Refusal, Route, Spec, encode};
 use crate::resp::{Args, key_slot, write};
 
@@ -10,7 +12,7 @@ use crate::port::dispatch::{Dispatch, Sink};
 impl Session {
     pub(super) fn data_command(
         &mut self,
-        spec: &Spec,
+        spec: &'static Spec,
         args: Args,
         sink: &mut Sink,
     ) -> Result<(), Failure> {
@@ -22,6 +24,10 @@ impl Session {
                 return Ok(());
             }
             script => script?,
+        };
+        let script = match &self.user {
+            Some(user) => script.map(|it| Arc::new(it.called_by(user.grant.clone()))),
+            None => script,
         };
         if sink.dispatch.keys.is_due() {
             sink.dispatch.keys.sample(spec.info.keys(args).into_iter().flatten());

@@ -101,8 +101,10 @@ impl Sweep {
             (Err(Failure(text)), _) => sink.fail(text),
             (Ok(()), _) if !self.left.is_empty() => self.ask(session, sink),
             (Ok(()), Goal::List { keys, .. }) => sink.output.push_with(|out| {
-                write::array(out, keys.len());
-                keys.iter().for_each(|key| write::bulk(out, key));
+                write::request(
+                    out,
+                    &Vec::from_iter(keys.iter().filter(|key| session.may_see(key))),
+                );
             }),
             (Ok(()), _) => sink.output.push_with(write::ok),
         }

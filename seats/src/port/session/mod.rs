@@ -1,5 +1,7 @@
 //! What a connection's commands mean, and the state that they leave on it.
 
+mod access;
+mod acl;
 mod blocking;
 mod channels;
 mod client;
@@ -26,9 +28,11 @@ use std::time::Instant;
 use braidstream_net::{Login, Place};
 use mio::net::TcpStream;
 
+use crate::acl::WatchMode;
 use crate::commands::{Refusal, Transaction, lookup};
 use crate::resp::{Args, Protocol, write};
 
+use self::access::NamedUser;
 pub(crate) use self::blocking::Progress;
 use self::blocking::Wait;
 use self::client::Identity;
@@ -39,7 +43,7 @@ use self::own::{Action, Own};
 pub(crate) use self::slow_log::SlowLog;
 use self::subscriptions::Subscriptions;
 use self::tracking::Tracking;
-use self::watches::{WatchMode, WatchedExecs, Watches};
+use self::watches::{WatchedExecs, Watches};
 use crate::port::dispatch::Sink;
 use crate::port::shared::Shared;
 
@@ -92,6 +96,8 @@ pub(crate) struct Session {
     identity: Arc<Identity>,
     protocol: Protocol,
     login: Option<Login>,
+    /// `None` for the default user, who has no rules to check.
+    user: Option<NamedUser>,
     reads_stale: bool,
     /// Between `MULTI` and `EXEC`.
     is_queueing: bool,
@@ -124,6 +130,7 @@ impl Session {
             identity: Arc::default(),
             protocol: Protocol::default(),
             login: shared.config.access.anonymous(),
+            user: None,
             reads_stale: false,
             is_queueing: false,
             is_watching: false,
@@ -181,12 +188,9 @@ impl Session {
     }
 
     fn execute(&mut self, args: Args, sink: &mut Sink) -> Flow {
-        let outcome = match lookup(&args[0]) {
-            Some(spec) if self.is_authenticated() && !self.only_listens() => {
-                self.usage.last_command = spec.info.name;
-                self.data_command(spec, args, sink).map(|()| Flow::Continue)
-            }
-            _ => self.own_command(args, sink),
+        let outcome = match self.user.is_some().then(|| self.authorize(args)) {
+            None | Some(Ok(Flow::Continue)) => self.dispatch(args, sink),
+            Some(refused) => refused,
         };
         let flow = outcome.unwrap_or_else(|Failure(text)| {
             if self.is_queueing {
@@ -199,6 +203,17 @@ impl Session {
             self.invalidate_if_cached(sink.output);
         }
         flow
+    }
+
+    #[inline]
+    fn dispatch(&mut self, args: Args, sink: &mut Sink) -> Result<Flow, Failure> {
+        match lookup(&args[0]) {
+            Some(spec) if self.is_authenticated() && !self.only_listens() => {
+                self.usage.last_command = spec.info.name;
+                self.data_command(spec, args, sink).map(|()| Flow::Continue)
+            }
+            _ => self.own_command(args, sink),
+        }
     }
 
     pub fn end_transaction(&mut self) {

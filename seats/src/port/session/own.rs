@@ -1,11 +1,11 @@
 //! The table of the commands that the port handles itself, and `COMMAND`, which describes it.
 
-use crate::commands::{COMMANDS, CommandInfo, Keys};
+use crate::commands::{self, COMMANDS, CommandInfo, Keys};
 use crate::resp::{Args, write};
 
 use super::{
-    Failure, Session, Subcommand, channels, client, cluster, data, gather, keyspace, scan, script,
-    server, slow_log, subscriptions,
+    Failure, Session, Subcommand, acl, channels, client, cluster, data, gather, keyspace, scan,
+    script, server, slow_log, subscriptions,
 };
 use crate::port::dispatch::{Dispatch, Sink};
 
@@ -73,6 +73,7 @@ static OWN: &[Own] = &[
     own("hello", -1, LOGIN, Action::Reply(client::hello)),
     own("auth", -2, LOGIN, Action::Reply(client::auth)),
     own("client", -2, NO_MULTI, Action::Control(client::client)),
+    own("acl", -2, NO_MULTI, Action::Control(acl::acl)),
     own("select", 2, ANYWHERE, Action::Reply(client::select)),
     own("asking", 1, ANYWHERE, Action::Reply(client::asking)),
     own("readonly", -1, NO_MULTI, Action::Reply(client::read_only)),
@@ -110,8 +111,8 @@ fn all() -> impl Iterator<Item = &'static CommandInfo> {
     COMMANDS.iter().map(|spec| &spec.info).chain(OWN.iter().map(|own| &own.info))
 }
 
-fn find(name: &[u8]) -> Option<&'static CommandInfo> {
-    all().find(|info| info.name.as_bytes().eq_ignore_ascii_case(name))
+pub(super) fn find(name: &[u8]) -> Option<&'static CommandInfo> {
+    commands::lookup(name).map(|spec| &spec.info).or_else(|| lookup(name).map(|own| &own.info))
 }
 
 fn command(

@@ -155,7 +155,12 @@ impl Step {
         session.await_parts(Purpose::Scan(self), asked, sink);
     }
 
-    pub fn finish(&self, parts: &[Vec<u8>], out: &mut Vec<u8>) -> Result<(), Failure> {
+    pub fn finish(
+        &self,
+        parts: &[Vec<u8>],
+        session: &Session,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Failure> {
         let (mut keys, mut next) = (Vec::new(), None);
         for (index, part) in parts.iter().enumerate() {
             match self.scope {
@@ -173,6 +178,7 @@ impl Step {
         if let Scope::Slot(slot) = self.scope {
             keys.retain(|key| key_slot(key) == slot);
         }
+        keys.retain(|key| session.may_see(key));
         let cursor = next.map_or("0".into(), |(slot, position)| self.cursor(slot, position));
         write_page(out, &cursor, &keys);
         Ok(())

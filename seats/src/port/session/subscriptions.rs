@@ -76,9 +76,10 @@ pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> R
     } else if sink.dispatch.shared.is_fenced() {
         return Err("CLUSTERDOWN this node is fenced, so subscribe at another".into());
     }
+    let account = session.account().cloned();
     let outcome = args.skip(1).iter().try_for_each(|name| {
         let subscriptions = session.subscriptions.get_or_insert_with(|| {
-            let mailbox = Arc::new(Mailbox::new(session.protocol, sink.waker()));
+            let mailbox = Arc::new(Mailbox::new(session.protocol, account.clone(), sink.waker()));
             Box::new(Subscriptions { mailbox, names: <_>::default(), bytes: 0, reshuffles: None })
         });
         subscriptions.add(kind, name)?;
@@ -164,6 +165,11 @@ impl Session {
             "ERR Can't execute '{name}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / \
              RESET are allowed in this context"
         )))
+    }
+
+    pub(super) fn topics(&self) -> impl Iterator<Item = (Kind, &[u8])> {
+        let kinds = self.subscriptions.iter().flat_map(|it| Kind::ALL.into_iter().zip(&it.names));
+        kinds.flat_map(|(kind, names)| names.iter().map(move |name| (kind, &name[..])))
     }
 
     /// For each kind.

@@ -7,10 +7,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use braidstream_config::DefaultWatchMode;
-
 use super::client::PHPREDIS;
 use super::{Failure, Session, quoted};
+use crate::acl::WatchMode;
 use crate::commands::Spec;
 use crate::resp::{Args, Protocol, write};
 
@@ -19,31 +18,17 @@ const RETRYABLE: [&[u8]; 4] = [b"-MOVED ", b"-TRYAGAIN ", b"-LOADING ", b"-CLUST
 const WATCH_REFUSED: &str = "ERR WATCH is refused, since a library can lose a watch in silence. \
     Watch through a client with the user name 'watch' and the same password, or use a script or \
     SET IFEQ. To take that risk instead, add the line watch = \"unguarded\" to every node's config";
+const NAMED_WATCH_REFUSED: &str = "ERR WATCH is refused, since a library can lose a watch in \
+    silence. Watch as a user with the rule watch=required, or use a script or SET IFEQ. To take \
+    that risk instead, give this user the rule watch=unguarded";
+const NAMED_WRITE_REFUSED: &str = "ERR a user with watch=required writes only in watched \
+    transactions; send other writes as another user";
 const PLAIN_WRITE_REFUSED: &str = "ERR the user 'watch' writes only in watched transactions; \
     send other writes through a client with the default login";
 const MOVED_SINCE_WATCH: &str =
     "ERR keys have moved since WATCH; start again, after UNWATCH if this repeats";
 /// About what a set spends on a key, beside its bytes.
 const KEY_OVERHEAD_BYTES: usize = 48;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum WatchMode {
-    /// Nothing can be watched, so no watch can be lost.
-    Refused,
-    /// A transaction may write only keys that its connection watches.
-    Required,
-    /// As on Valkey: a transaction whose watch was lost runs without it.
-    Unguarded,
-}
-
-impl From<DefaultWatchMode> for WatchMode {
-    fn from(mode: DefaultWatchMode) -> Self {
-        match mode {
-            DefaultWatchMode::Refused => Self::Refused,
-            DefaultWatchMode::Unguarded => Self::Unguarded,
-        }
-    }
-}
 
 /// What a connection has asked to watch since its last transaction ended.
 #[derive(Default)]
@@ -70,6 +55,12 @@ pub(super) enum ExecVerdict {
 impl Watches {
     pub fn note_failure(&mut self, slot: Option<u16>) {
         self.failed_slots.insert(slot);
+    }
+
+    /// The `WATCH` would be refused on any node.
+    pub fn note_refusal(&mut self) {
+        self.hides_moved = true;
+        self.note_failure(None);
     }
 
     pub fn allocated_bytes(&self) -> usize {
@@ -130,8 +121,8 @@ impl Session {
     ) -> Result<(), Failure> {
         match self.watch_mode {
             WatchMode::Refused => {
-                self.watches.hides_moved = true;
-                return Err(WATCH_REFUSED.into());
+                self.watches.note_refusal();
+                return Err(self.account().map_or(WATCH_REFUSED, |_| NAMED_WATCH_REFUSED).into());
             }
             WatchMode::Required => {
                 for key in keys {
@@ -156,7 +147,7 @@ impl Session {
     /// node, where they would run at once. So a login that needs a watch writes only by `EXEC`.
     pub(super) fn check_plain_command(&self, spec: &Spec, args: Args) -> Result<(), Failure> {
         if self.watch_mode == WatchMode::Required && spec.written_keys(args).next().is_some() {
-            return Err(PLAIN_WRITE_REFUSED.into());
+            return Err(self.account().map_or(PLAIN_WRITE_REFUSED, |_| NAMED_WRITE_REFUSED).into());
         }
         Ok(())
     }
@@ -169,8 +160,9 @@ impl Session {
             // It may be a plain transaction after all, whose sender does not look for nil.
             "a WATCH was refused".to_owned()
         } else if let Some(key) = &self.watches.unwatched_write {
+            let user = self.account().map_or("watch", |account| &account.name);
             format!(
-                "this connection does not watch '{key}', and the user 'watch' must watch every \
+                "this connection does not watch '{key}', and the user '{user}' must watch every \
                  key that a transaction writes. The library may have reconnected; start again \
                  from WATCH"
             )

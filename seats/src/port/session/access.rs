@@ -1,0 +1,77 @@
+//! Holds a connection that has logged in as a named user to that user's rules.
+
+use std::sync::Arc;
+
+use super::{Failure, Flow, Session, own};
+use crate::acl::{Account, Grant};
+use crate::resp::Args;
+
+pub(super) const DEFAULT_USER: &str = "default";
+
+pub(super) struct NamedUser {
+    pub account: Arc<Account>,
+    /// The rules that its last request was checked against.
+    pub grant: Arc<Grant>,
+}
+
+impl Session {
+    /// Every request of a named user passes here, before any handler sees it.
+    #[inline(never)]
+    pub(super) fn authorize(&mut self, args: Args) -> Result<Flow, Failure> {
+        if self.follow_rules() == Flow::Close {
+            return Ok(Flow::Close);
+        }
+        let (Some(info), Some(NamedUser { grant, .. })) = (own::find(&args[0]), &self.user) else {
+            return Ok(Flow::Continue);
+        };
+        let Err(denial) = grant.permissions().check(info, args) else { return Ok(Flow::Continue) };
+        let mut text = format!("NOPERM {}", denial.describe(&grant.name));
+        match info.name {
+            // Some libraries hide the error, and go on to `EXEC`.
+            "watch" => self.watches.note_refusal(),
+            "exec" => {
+                self.end_transaction();
+                text.insert_str(0, "EXECABORT Transaction discarded because of: ");
+            }
+            _ => {}
+        }
+        info.check_arity(args.len())?;
+        Err(Failure(text))
+    }
+
+    /// Takes up a change of the user's rules. A deleted user's connection must close.
+    fn follow_rules(&mut self) -> Flow {
+        let Some(user) = self.user.as_mut().filter(|user| user.grant.is_outdated()) else {
+            return Flow::Continue;
+        };
+        let Some(grant) = user.account.grant() else { return Flow::Close };
+        let is_same = grant.permissions() == user.grant.permissions()
+            && grant.user.watch_mode == self.watch_mode;
+        // What is queued was checked against the old rules.
+        if self.is_queueing && !is_same {
+            self.transaction.abort_for_new_rules();
+        }
+        (self.watch_mode, user.grant) = (grant.user.watch_mode, grant);
+        Flow::Continue
+    }
+
+    /// Whether its user has been deleted, or may no longer have one of its subscriptions.
+    pub fn has_lost_access(&self) -> bool {
+        self.account().is_some_and(|account| {
+            !account.may(|it| self.topics().all(|(kind, name)| it.may_subscribe(kind, name)))
+        })
+    }
+
+    /// Whether a list of keys may show this one.
+    pub(super) fn may_see(&self, key: &[u8]) -> bool {
+        self.account().is_none_or(|account| account.may(|it| it.may_read(key)))
+    }
+
+    pub(super) fn account(&self) -> Option<&Arc<Account>> {
+        self.user.as_ref().map(|user| &user.account)
+    }
+
+    pub(super) fn user_name(&self) -> &str {
+        self.account().map_or(DEFAULT_USER, |account| &account.name)
+    }
+}

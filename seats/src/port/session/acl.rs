@@ -1,0 +1,252 @@
+//! `ACL`, which shows and changes the cluster's users.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use braidstream_cluster::{Map, UserChanges, Users};
+use braidstream_net::NotAdmin;
+use braidstream_runtime::UserEdit;
+
+use super::access::DEFAULT_USER;
+use super::client::{NO_USERS_YET, is_built_in};
+use super::server::integer;
+use super::{Failure, Session, Subcommand, own, quoted};
+use crate::acl::{Denial, Grant, Selector, User, catalog};
+use crate::port::dispatch::Sink;
+use crate::port::limits::NAME_BYTES;
+use crate::port::shared::Shared;
+use crate::resp::{Args, Protocol, write};
+
+const HELP: [&str; 10] = [
+    "ACL SETUSER name [rule ...]",
+    "ACL DELUSER name [name ...]",
+    "ACL GETUSER name",
+    "ACL LIST",
+    "ACL USERS",
+    "ACL WHOAMI",
+    "ACL CAT [category]",
+    "ACL DRYRUN name command [arg ...]",
+    "ACL GENPASS [bits]",
+    "ACL HELP",
+];
+const DEFAULT_PASSWORD_BITS: i64 = 256;
+const MAX_PASSWORD_BITS: i64 = 4096;
+
+pub(super) fn acl(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    let subcommand = Subcommand::of(args);
+    if matches!((subcommand.name(), args.len()), ("setuser" | "deluser", 3..)) {
+        return change(session, &subcommand, sink);
+    }
+    let mut outcome = Ok(());
+    sink.output.push_with(|out| outcome = show(session, &subcommand, &sink.dispatch.shared, out));
+    outcome
+}
+
+fn show(
+    session: &Session,
+    subcommand: &Subcommand,
+    shared: &Shared,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    let args = subcommand.args;
+    let named =
+        || Ok::<_, Failure>(grants(shared)?.into_iter().find(|it| *it.name.as_bytes() == args[2]));
+    match (subcommand.name(), args.len()) {
+        ("whoami", 2) => write::bulk(out, session.user_name()),
+        ("users", 2) => {
+            write::request(out, &Vec::from_iter(grants(shared)?.iter().map(|it| &it.name)));
+        }
+        ("list", 2) => {
+            let line = |it: Arc<Grant>| format!("user {} {}", it.name, it.user.rules().join(" "));
+            write::request(out, &Vec::from_iter(grants(shared)?.into_iter().map(line)));
+        }
+        ("getuser", 3) => match named()? {
+            Some(grant) => write_user(&grant.user, session.protocol, out),
+            None => write::null(out, session.protocol),
+        },
+        ("dryrun", 4..) => {
+            let missing = || Failure(format!("ERR User '{}' not found", quoted(&args[2])));
+            dry_run(&*named()?.ok_or_else(missing)?, args.skip(3), out)?;
+        }
+        ("cat", 2) => write::request(out, &Vec::from_iter(catalog::CATEGORIES.split(' '))),
+        ("cat", 3) => write::request(out, &commands_in(&args[2])?),
+        ("genpass", 2 | 3) => {
+            let bits = args.get(2).map_or(Ok(DEFAULT_PASSWORD_BITS), integer)?;
+            write::bulk(out, random_password(bits)?);
+        }
+        ("help", 2) => {
+            write::array(out, HELP.len());
+            HELP.iter().for_each(|line| write::simple(out, line));
+        }
+        (
+            "setuser" | "deluser" | "whoami" | "users" | "list" | "getuser" | "dryrun" | "cat"
+            | "genpass" | "help",
+            _,
+        ) => return Err(subcommand.wrong_arity()),
+        _ => return Err(subcommand.unknown()),
+    }
+    Ok(())
+}
+
+/// Every user by name, with the default one as this node's config has it.
+fn grants(shared: &Shared) -> Result<Vec<Arc<Grant>>, Failure> {
+    if !shared.accounts.are_known() {
+        return Err(NO_USERS_YET.into());
+    }
+    let password = if shared.config.access.anonymous().is_some() { "nopass" } else { "resetpass" };
+    let rules = ["on", password, "~*", "&*", "+@all"].map(String::from);
+    let mut default = User::default().with_rules(&rules).map_err(Failure)?;
+    default.watch_mode = shared.config.watch.into();
+    let mut grants = shared.accounts.grants();
+    grants.push(Arc::new(Grant::new(DEFAULT_USER, default)));
+    grants.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(grants)
+}
+
+fn write_user(user: &User, protocol: Protocol, out: &mut Vec<u8>) {
+    write::map(out, protocol, 6);
+    write::bulk(out, "flags");
+    write::set(out, protocol, user.flags().len());
+    user.flags().iter().for_each(|flag| write::bulk(out, flag));
+    write::bulk(out, "passwords");
+    write::request(out, &user.password_hashes);
+    write_selector(&user.root, out);
+    write::bulk(out, "selectors");
+    write::array(out, user.selectors.len());
+    for selector in &user.selectors {
+        write::map(out, protocol, 3);
+        write_selector(selector, out);
+    }
+}
+
+fn write_selector(selector: &Selector, out: &mut Vec<u8>) {
+    for (field, rules) in [
+        ("commands", selector.command_rules()),
+        ("keys", selector.key_rules()),
+        ("channels", selector.channel_rules()),
+    ] {
+        write::bulk(out, field);
+        write::bulk(out, rules.join(" "));
+    }
+}
+
+fn dry_run(grant: &Grant, request: Args, out: &mut Vec<u8>) -> Result<(), Failure> {
+    let missing = || Failure(format!("ERR Command '{}' not found", quoted(&request[0])));
+    let info = own::find(&request[0]).ok_or_else(missing)?;
+    info.check_arity(request.len())?;
+    let no_access = |name, what| {
+        format!("User {} has no permissions to access the '{}' {what}", grant.name, quoted(name))
+    };
+    match grant.permissions().check(info, request) {
+        Ok(()) => write::ok(out),
+        Err(Denial::Key(_, key)) => write::bulk(out, no_access(key, "key")),
+        Err(Denial::Channel(_, channel)) => write::bulk(out, no_access(channel, "channel")),
+        Err(denial) => write::bulk(out, denial.describe(&grant.name)),
+    }
+    Ok(())
+}
+
+fn commands_in(category: &[u8]) -> Result<Vec<&'static str>, Failure> {
+    let name = quoted(category).to_ascii_lowercase();
+    if !catalog::is_category(&name) {
+        return Err(Failure(format!("ERR Unknown category '{}'", quoted(category))));
+    }
+    Ok(catalog::entries().iter().filter(|it| it.is_in(&name)).map(|it| it.name).collect())
+}
+
+fn random_password(bits: i64) -> Result<String, Failure> {
+    if !(1..=MAX_PASSWORD_BITS).contains(&bits) {
+        return Err(Failure(format!("ERR ACL GENPASS takes from 1 to {MAX_PASSWORD_BITS} bits")));
+    }
+    Ok((0..bits)
+        .step_by(4)
+        .filter_map(|_| char::from_digit(rand::random_range(0..16), 16))
+        .collect())
+}
+
+fn change(session: &mut Session, subcommand: &Subcommand, sink: &mut Sink) -> Result<(), Failure> {
+    let (shared, words) = (sink.dispatch.shared.clone(), subcommand.args.skip(2));
+    // A named user who could change users could give itself every key.
+    let login = session.login.as_ref().filter(|_| session.user.is_none());
+    if login.is_none_or(|it| shared.config.access.require_admin(it) == Err(NotAdmin::NotGiven)) {
+        return Err("NOPERM only the default user may change users, and needs the admin password \
+                    if there is one"
+            .into());
+    }
+    let change = match subcommand.name() {
+        "setuser" => {
+            let rules = words.skip(1).iter().map(|rule| String::from_utf8(rule.into()));
+            let rules = rules.collect::<Result<_, _>>().or(Err("ERR a rule must be UTF-8"))?;
+            Change::Set(checked_name(&words[0])?, rules)
+        }
+        _ => Change::Delete(words.iter().map(checked_name).collect::<Result<_, _>>()?),
+    };
+    if !shared.accounts.are_known() {
+        return Err(NO_USERS_YET.into());
+    }
+    let (respond, gateway) = (Box::new(sink.defer()), shared.gateway.clone());
+    session.await_reply(sink);
+    let operator = session.address;
+    gateway.edit_users(Box::new(Edit { change, changed: Vec::new(), operator, shared, respond }));
+    Ok(())
+}
+
+fn checked_name(name: &[u8]) -> Result<String, Failure> {
+    if is_built_in(name) {
+        let problem = "is built in, and takes its password from the config file";
+        return Err(Failure(format!("ERR The '{}' user {problem}", quoted(name))));
+    }
+    if !(1..=NAME_BYTES).contains(&name.len()) || !name.iter().all(u8::is_ascii_graphic) {
+        let wanted = "printable ASCII characters, and no spaces";
+        return Err(Failure(format!("ERR A user's name has from 1 to {NAME_BYTES} {wanted}")));
+    }
+    Ok(String::from_utf8_lossy(name).into())
+}
+
+enum Change {
+    Set(String, Vec<String>),
+    Delete(Vec<String>),
+}
+
+struct Edit {
+    change: Change,
+    /// The users that its latest attempt set or deleted.
+    changed: Vec<String>,
+    operator: std::net::SocketAddr,
+    shared: Arc<Shared>,
+    respond: Box<dyn FnOnce(Vec<u8>) + Send>,
+}
+
+impl UserEdit for Edit {
+    fn changes(&mut self, users: &Users) -> Result<UserChanges, String> {
+        let rules = match &self.change {
+            Change::Set(name, rules) => {
+                let old = users.by_name.get(name).map_or(&[][..], |old| &old.rules);
+                let user = User::default().with_rules(old)?.with_rules(rules)?;
+                BTreeMap::from([(name.clone(), Some(user.rules()))])
+            }
+            Change::Delete(names) => {
+                let existing = names.iter().filter(|&name| users.by_name.contains_key(name));
+                existing.map(|name| (name.clone(), None)).collect()
+            }
+        };
+        self.changed = rules.keys().cloned().collect();
+        Ok(UserChanges { revision: users.revision, rules })
+    }
+
+    fn finish(self: Box<Self>, outcome: Result<Map, String>) {
+        let mut reply = Vec::new();
+        match outcome {
+            Ok(map) => {
+                self.shared.accounts.follow(map.users());
+                tracing::info!(operator = %self.operator, users = ?self.changed, "users were changed");
+                match self.change {
+                    Change::Set(..) => write::ok(&mut reply),
+                    Change::Delete(_) => write::integer(&mut reply, self.changed.len() as i64),
+                }
+            }
+            Err(problem) => write::error(&mut reply, format!("ERR {problem}")),
+        }
+        (self.respond)(reply);
+    }
+}
