@@ -543,6 +543,7 @@ fn an_emptied_copy_does_not_lower_the_size_of_a_partition_that_waits() {
     world.limits.insert(0, 20);
     world.run(500);
     (0..3).for_each(|node| world.kill(node));
+    world.change_leader();
     for node in 0..2 {
         world.node(node).disk.clear();
         world.start(node);
