@@ -12,10 +12,8 @@ pub(crate) const QUEUE_TIME: Millis = 250;
 const SMALL_COMMIT_BYTES: u64 = 32 << 10;
 /// The window of a disk that has not been measured. One of 4 MB/s still commits it in time.
 const FIRST_WINDOW_BYTES: f64 = 3e6;
-/// The weight of each commit in the means.
+/// The weight of each large commit in the means.
 const SMOOTHING: f64 = 0.25;
-/// Commits whose sizes are closer than this factor differ mostly by chance.
-const DISTINCT_SIZES: f64 = 1.25;
 /// A busy disk has about two commits in flight, so this lets its window double.
 const COMMITS_PER_WINDOW: f64 = 4.0;
 
@@ -28,23 +26,14 @@ pub(crate) struct DiskWindow {
 
 impl DiskWindow {
     pub fn note_commit(&mut self, bytes: u64, took: Millis) {
+        let blend = |mean: f64, sample: f64| mean + (sample - mean) * SMOOTHING;
         let took = took as f64;
         if bytes <= SMALL_COMMIT_BYTES {
-            return self.note_delay(took);
+            self.delay_ms = took.max(blend(self.delay_ms, took));
+        } else {
+            let (mean_bytes, mean_ms) = self.large.unwrap_or((bytes as f64, took));
+            self.large = Some((blend(mean_bytes, bytes as f64), blend(mean_ms, took)));
         }
-        let bytes = bytes as f64;
-        let (mean_bytes, mean_ms) = self.large.unwrap_or((bytes, took));
-        // A busy disk has no small commits. Then the line through two sizes shows what one would take.
-        if bytes.max(mean_bytes) >= bytes.min(mean_bytes) * DISTINCT_SIZES {
-            let ms_per_byte = (took - mean_ms) / (bytes - mean_bytes);
-            self.note_delay((took - bytes * ms_per_byte).clamp(0.0, mean_ms));
-        }
-        self.large = Some((blend(mean_bytes, bytes), blend(mean_ms, took)));
-    }
-
-    /// Delays vary, and to take too short a one would starve a late disk.
-    fn note_delay(&mut self, millis: f64) {
-        self.delay_ms = millis.max(blend(self.delay_ms, millis));
     }
 
     pub fn bytes(&self) -> u64 {
@@ -54,10 +43,6 @@ impl DiskWindow {
         let next_step = (bytes * COMMITS_PER_WINDOW).max(FIRST_WINDOW_BYTES);
         at_rate(took - self.delay_ms).min(next_step).max(at_rate(took)) as u64
     }
-}
-
-fn blend(mean: f64, sample: f64) -> f64 {
-    mean + (sample - mean) * SMOOTHING
 }
 
 #[cfg(test)]
