@@ -4,5 +4,6 @@ mod alone;
 mod commands;
 mod distance;
 mod faults;
+mod heavy_writers;
 mod slow_lines;
 mod under_load;

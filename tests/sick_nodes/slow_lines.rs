@@ -9,7 +9,7 @@ use braidstream_bench::client::{Client, hash_tags};
 use braidstream_chaos::lab::Knob;
 use braidstream_chaos::lab::network::{Path, Plane, Trouble};
 use braidstream_local::Turn;
-use braidstream_rig::{Rig, Setup};
+use braidstream_rig::Setup;
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::Value;
 
@@ -125,48 +125,6 @@ fn late_disks_take_several_large_writes_at_once() {
         assert!(Instant::now() < give_up, "only {stored} of 8 writes were stored");
     }
     finish(rig, load);
-}
-
-/// Writes random values for `WATCHING`. Returns each write's time, or `None` if it failed.
-fn time_writes(rig: &Rig, node: u32, key: &str, value_bytes: usize) -> Vec<Option<Duration>> {
-    let (mut client, mut value, began) = (rig.connect(node), vec![0; value_bytes], Instant::now());
-    let mut times = Vec::new();
-    while began.elapsed() < WATCHING {
-        rand::fill(&mut value[..]);
-        let sent = Instant::now();
-        client.send(&[b"SET", key.as_bytes(), &value]).unwrap();
-        times.push((!matches!(client.receive().unwrap(), Value::Error(_))).then(|| sent.elapsed()));
-        sleep(Duration::from_millis(20));
-    }
-    times
-}
-
-#[test]
-#[ignore = "a benchmark, for journal/write-credit.md"]
-fn measure_a_loader_beside_small_writes() {
-    let slow = [4, 40].map(|rate| (format!("{rate} MB/s"), Knob::BytesPerSecond, rate * 1_000_000));
-    let late = [0, 300, 500].map(|delay| (format!("{delay} ms"), Knob::SyncMillis, delay));
-    for (name, knob, setting) in slow.into_iter().chain(late) {
-        let rig = &Setup::nodes(3).partitions(64).shim().start();
-        let keys = [0, 1, 2].map(|node| keys_of(&rig.status(), node));
-        (0..3).for_each(|node| rig.turn(node, knob, setting).unwrap());
-        let [large, small] = scope(|scope| {
-            let writers = [(0..32, 500_000), (32..40, 100)].map(|(connections, bytes)| {
-                Vec::from_iter(connections.map(|number: usize| {
-                    let key = &keys[number % 3][number / 3];
-                    scope.spawn(move || time_writes(rig, number as u32 % 3, key, bytes))
-                }))
-            });
-            writers.map(|writers| {
-                let all = Vec::from_iter(writers.into_iter().flat_map(|it| it.join().unwrap()));
-                let mut times = Vec::from_iter(all.iter().flatten().map(Duration::as_millis));
-                times.sort_unstable();
-                let (count, median) = (times.len(), times.get(times.len() / 2).unwrap_or(&0));
-                format!("{count} stored, {} failed, p50 {median} ms", all.len() - count)
-            })
-        });
-        println!("{name}: large {large}; small {small}");
-    }
 }
 
 fn four_for_each_node(keys: [Vec<String>; 3]) -> Vec<Vec<String>> {
