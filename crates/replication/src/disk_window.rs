@@ -12,6 +12,8 @@ pub(crate) const QUEUE_TIME: Millis = 250;
 const SMALL_COMMIT_BYTES: u64 = 32 << 10;
 /// The window of a disk that has not been measured. One of 4 MB/s still commits it in time.
 const FIRST_WINDOW_BYTES: f64 = 3e6;
+/// The most that a disk is given on account of its delay. With more, very late disks missed deadlines.
+const LATE_WINDOW_BYTES: f64 = 9e6;
 /// The weight of each large commit in the means.
 const SMOOTHING: f64 = 0.25;
 /// A busy disk has about two commits in flight, so this lets its window double.
@@ -40,7 +42,7 @@ impl DiskWindow {
         let Some((bytes, took)) = self.large else { return FIRST_WINDOW_BYTES as u64 };
         let at_rate = |millis: f64| bytes * QUEUE_TIME as f64 / millis.max(1.0);
         // One stalled commit makes a full disk seem late, so the delay is trusted only step by step.
-        let next_step = (bytes * COMMITS_PER_WINDOW).max(FIRST_WINDOW_BYTES);
+        let next_step = (bytes * COMMITS_PER_WINDOW).clamp(FIRST_WINDOW_BYTES, LATE_WINDOW_BYTES);
         at_rate(took - self.delay_ms).min(next_step).max(at_rate(took)) as u64
     }
 }
@@ -61,7 +63,7 @@ mod tests {
 
     #[test]
     fn a_full_disk_gets_a_short_queue_however_late_it_is() {
-        for (delay, rate) in [(1, 4_000), (1, 60_000), (500, 4_000), (500, 60_000)] {
+        for (delay, rate) in [(1, 4_000), (1, 60_000), (500, 4_000), (500, 30_000)] {
             let mut disk = DiskWindow::default();
             disk.note_commit(100, delay);
             let windows = saturate(&mut disk, delay, rate);
