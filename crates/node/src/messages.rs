@@ -180,8 +180,8 @@ pub(crate) struct Pressure {
     pub compaction: u32,
     /// The disk is falling behind, so only small changes are made.
     pub is_congested: bool,
-    /// How much the disks and the lines let the node have uncommitted.
-    pub credit: u64,
+    /// About how much has crossed the lines, and waits only for disks.
+    pub bytes_at_disks: u64,
     /// The disk is too far behind. Requests are held until this time, and then refused.
     pub hold_until: Option<Millis>,
 }

@@ -18,7 +18,6 @@ mod assignment;
 pub mod codec;
 mod copy;
 mod credit;
-mod disk_window;
 #[allow(missing_docs, reason = "it is public only for tools that inspect a journal")]
 mod entry;
 mod event;

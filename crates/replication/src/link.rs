@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use crate::credit::{ReceiveWindow, SendWindow};
 use crate::notices::Notices;
 use crate::pacer::{Mark, Pacer};
-use crate::replicator::grants::Grants;
 use crate::wire::{
     Fragmented, Hello, LinkMessage, Reassembly, StreamId, TimeAnswer, TimeMessage, TimeQuestion,
 };
@@ -55,7 +54,6 @@ pub(crate) struct Link {
     pub fragmented_snapshot: Option<Fragmented>,
     pub reassembly: Reassembly,
 
-    pub grants: Grants,
     pub send: SendWindow,
     /// The size of the peer's window, and how much of `send` it has synced or dropped.
     peer_window: u64,
@@ -123,7 +121,6 @@ impl Link {
             fragmented_changes: None,
             fragmented_snapshot: None,
             reassembly: Reassembly::default(),
-            grants: Grants::default(),
             send: SendWindow::default(),
             peer_window: 0,
             peer_freed: 0,
@@ -218,6 +215,11 @@ impl Link {
         self.send.raise(self.peer_freed.saturating_add(size));
     }
 
+    /// What has been sent, and is not known to be synced or dropped.
+    pub fn unreturned_credit(&self) -> u64 {
+        self.peer_window.min(self.send.sent.saturating_sub(self.peer_freed))
+    }
+
     /// While a snapshot waits, live changes leave it an eighth of the window (rule S7).
     pub fn has_credit_for_live(&self) -> bool {
         let reserved = if self.catching_up.is_empty() { 0 } else { self.peer_window / 8 };
@@ -250,7 +252,6 @@ impl Link {
     }
 
     pub fn charge_bulk(&mut self, bytes: u64) {
-        self.grants.bulk_bytes += bytes;
         self.charge_burst(bytes, 1);
     }
 

@@ -138,12 +138,6 @@ impl Pacer {
         }
     }
 
-    /// What the line carries in a round trip and this much more time.
-    pub fn bytes_in(&self, time: Millis) -> u64 {
-        let distance = self.distance().unwrap_or(0);
-        self.burst_bytes * (time + distance) / BURST_TIME.max(distance / 2)
-    }
-
     pub fn burst_bytes(&self) -> u64 {
         self.burst_bytes
     }

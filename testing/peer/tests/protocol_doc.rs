@@ -112,7 +112,6 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| ToProducer::Rebuild.put(out, PARTITION, 3)),
         frame(|out| LinkMessage::Memory(Fullness::Full).put(out)),
         frame(|out| LinkMessage::MapVersion(42).put(out)),
-        frame(|out| LinkMessage::Grant(1_000_000).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Question(question)).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Answer(answer)).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Bound(bound)).put(out)),

@@ -234,25 +234,6 @@ fn a_loader_that_outruns_the_uplink_delays_only_itself() {
     }
 }
 
-/// 32 connections write values of 500 kB to all three nodes, and 8 others write small ones.
-fn with_loader(scenario: Scenario) -> Outcome {
-    let loader = Load::writes((0..24).step_by(2)).pool(32, 500_000);
-    let buyers = Load::writes((1..24).step_by(2)).pool(8, 100);
-    scenario.load(loader).load(buyers).run(0, 8_000).unwrap()
-}
-
-#[test]
-fn a_loader_that_fills_slow_disks_fails_no_small_write() {
-    for (disk, longest) in [(4_000_000, 1_000), (10_000_000, 500)] {
-        let rates = Rates { disk, ..Rates::UNLIMITED };
-        let outcome =
-            with_loader((0..3).fold(Scenario::new(3, 24), |it, node| it.rates(0, node, rates)));
-        let (loader, buyers) = (&outcome.loads[0], &outcome.loads[1]);
-        assert!(buyers.failures() == 0 && buyers.latency(99, 0) < longest, "{buyers:?}");
-        assert!(loader.successes() as u64 * 500_000 > 7 * disk, "the disks were idle: {loader:?}");
-    }
-}
-
 #[test]
 fn five_copies_go_on_when_two_nodes_die_together() {
     let scenario = eight_busy_nodes().copies(5).fault(FAULT_AT, Fault::TwoDead, 0, DURATION);

@@ -28,6 +28,7 @@ use crate::stalls::Progress;
 use crate::time::{Queries, Timekeeper};
 use crate::tombstones::Tombstones;
 use crate::waiters::Waiters;
+use crate::write_budget::round_bytes_at_disks;
 use crate::{
     ClockStatus, Clocks, ClusterClock, Proofs, RemoteTable, Replies, ResetRefusal, Results,
     SavedClock, Settings, Table, Tasks, TimeReply, Usage,
@@ -95,8 +96,6 @@ pub struct Node<T: Table> {
     last_counted: u64,
     /// Until when requests wait for the disk, if it is too far behind.
     disk_hold: Option<Millis>,
-    /// See [`Pressure::credit`].
-    credit: u64,
 
     outbox: SharedOutbox<T>,
     usage: Vec<Usage>,
@@ -151,7 +150,6 @@ impl<T: Table> Node<T> {
             last_synced: 0,
             last_counted: 0,
             disk_hold: None,
-            credit: 0,
             outbox: ShardOutbox::new(identity, settings),
             usage: vec![Usage::default(); settings.shards],
             gates: Gates::new(identity.node, identity.partitions, settings),
@@ -438,8 +436,6 @@ impl<T: Table> Node<T> {
         if self.review_isolation() || has_changed {
             (0..self.identity.partitions).for_each(|index| self.review_gate(index as PartitionId));
         }
-        self.credit =
-            self.replicator.exchange_grants(self.map.policy().copies, settings.write_budget_bytes);
         self.replicator.set_unreliable(self.unreliable_nodes());
         for shard in (0..settings.shards).filter(|&shard| self.meter.begin_ping(shard, now)) {
             self.outbox.lock().ping(shard);
@@ -476,7 +472,10 @@ impl<T: Table> Node<T> {
             eviction: self.memory.eviction(self.usage()),
             compaction: self.memory.compaction,
             is_congested: self.replicator.is_journal_half_full(),
-            credit: self.credit,
+            bytes_at_disks: round_bytes_at_disks(
+                self.replicator.bytes_at_disks(),
+                self.settings.write_budget_bytes,
+            ),
             hold_until: self.disk_hold,
         });
         self.outbox.lock().release_synced(self.last_issued, self.last_synced);

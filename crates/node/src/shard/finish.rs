@@ -164,6 +164,9 @@ impl<T: Table> Shard<T> {
         let now = self.millis();
         let slot = &mut self.slots[index];
         let charge = slot.unapplied_bytes();
+        if slot.gate.tenure().is_some() {
+            self.committed_bytes += slot.charge.saturating_sub(charge);
+        }
         self.unapplied_bytes += charge;
         self.unapplied_bytes -= std::mem::replace(&mut slot.charge, charge);
         let is_moving = slot.gate.tenure().is_some() && !slot.is_stuck(&self.settings, now);
@@ -175,8 +178,9 @@ impl<T: Table> Shard<T> {
             given_up: self.given_up_bytes,
             memory: self.usage.memory_bytes,
             data: self.usage.data_bytes,
+            committed: self.committed_bytes,
         };
-        self.budgets.writes.update(&mut self.told, held);
+        self.budgets.writes.update(&mut self.told, held, now);
     }
 
     #[inline]

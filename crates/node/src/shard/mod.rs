@@ -112,8 +112,9 @@ pub struct Shard<T: Table> {
     slots: Vec<Slot<T>>,
     pressure: Pressure,
     budgets: Budgets,
-    /// The sum of the slots' charges, and what the write budget was last told.
+    /// The sum of the slots' charges, how much of it commits have ended, and what the write budget was last told.
     unapplied_bytes: u64,
+    committed_bytes: u64,
     /// The part of `unapplied_bytes` that is in closed partitions.
     given_up_bytes: u64,
     told: Holdings,
@@ -183,6 +184,7 @@ impl<T: Table> Shard<T> {
             commit_time: CommitTime::new(budgets.commits_forgotten_at.clone(), settings.hold_limit),
             budgets,
             unapplied_bytes: 0,
+            committed_bytes: 0,
             given_up_bytes: 0,
             told: Holdings::default(),
             now: 0,

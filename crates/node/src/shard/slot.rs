@@ -159,8 +159,8 @@ impl<T: Table> Slot<T> {
     #[inline]
     pub fn conditions(&self, pressure: Pressure, now: Millis) -> Conditions {
         let is_memory_full = self.fullness(pressure) == Fullness::Full;
-        let Pressure { is_congested, credit, .. } = pressure;
-        Conditions { is_memory_full, is_congested, credit, now }
+        let Pressure { is_congested, bytes_at_disks, .. } = pressure;
+        Conditions { is_memory_full, is_congested, bytes_at_disks, now }
     }
 
     /// The round that must be answered before a request of this batch is evaluated.

@@ -206,6 +206,16 @@ impl<S: State> Replicator<S> {
         self.journal.backlog_bytes() >= self.settings.journal_backlog_bytes / 2
     }
 
+    /// What this node's disk and its peers' have been given and have not synced. A change may count
+    /// for each of its copies. The disk with the most is left out, since no commit needs it.
+    pub fn bytes_at_disks(&self) -> u64 {
+        let at_peers = self.links.values().filter(|link| !link.is_observer());
+        let at_peers = at_peers.map(Link::unreturned_credit);
+        let all = at_peers.chain([self.journal.backlog_bytes() as u64]);
+        let (sum, most) = all.fold((0, 0), |(sum, most), it| (sum + it, it.max(most)));
+        sum - most
+    }
+
     /// The size of the committed records that are still in memory.
     pub fn retained_bytes(&self) -> usize {
         self.copies.iter().map(|copy| copy.stored.log.retained_bytes()).sum()

@@ -4,12 +4,9 @@ use std::collections::VecDeque;
 
 use super::{PREFETCHED, Replicator};
 use crate::copy::Role;
-use crate::disk_window::DiskWindow;
 use crate::entry::Entry;
 use crate::wire::{Data, StreamId};
-use crate::{
-    CopyImage, Epoch, FIRST_OBSERVER_ID, LinkId, Millis, PartitionId, Seqno, State, StoredCopy,
-};
+use crate::{CopyImage, Epoch, FIRST_OBSERVER_ID, LinkId, PartitionId, Seqno, State, StoredCopy};
 
 /// The entries of all partitions, in numbered batches. The first batch of a run is 1.
 #[derive(Default)]
@@ -20,9 +17,6 @@ pub(super) struct Journal {
     /// The size of each batch that is issued but not synced, and their sum.
     unsynced_sizes: VecDeque<usize>,
     unsynced_bytes: usize,
-    /// When the disk began the commit that it is at.
-    commit_began: Millis,
-    pub disk: DiskWindow,
     /// Each with the batch that it waits for. Credit and admission bound the queue.
     waiting: VecDeque<(u64, AfterSync)>,
 }
@@ -99,9 +93,6 @@ impl<S: State> Replicator<S> {
         }
         let batch = std::mem::replace(&mut journal.open_batch, spare());
         journal.open_batch.clear();
-        if journal.last_issued == journal.last_synced {
-            journal.commit_began = self.now;
-        }
         journal.last_issued += 1;
         journal.unsynced_sizes.push_back(batch.len());
         journal.unsynced_bytes += batch.len();
@@ -112,12 +103,8 @@ impl<S: State> Replicator<S> {
     pub fn handle_synced(&mut self, batch: u64) {
         let journal = &mut self.journal;
         let newly_synced = batch.saturating_sub(journal.last_synced);
-        let bytes: usize = journal.unsynced_sizes.drain(..newly_synced as usize).sum();
-        journal.unsynced_bytes -= bytes;
-        if newly_synced > 0 {
-            let began = std::mem::replace(&mut journal.commit_began, self.now);
-            journal.disk.note_commit(bytes as u64, self.now - began);
-        }
+        journal.unsynced_bytes -=
+            journal.unsynced_sizes.drain(..newly_synced as usize).sum::<usize>();
         journal.last_synced += newly_synced;
         self.finish_synced_work();
     }

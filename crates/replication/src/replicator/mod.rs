@@ -4,7 +4,6 @@ mod apply;
 mod commit;
 mod consumer;
 mod fullness;
-pub(crate) mod grants;
 mod inspect;
 mod journaling;
 mod links;
@@ -64,7 +63,6 @@ pub struct Replicator<S: State> {
     have_proofs_changed: bool,
     fullness: Fullness,
     unreliable: Vec<NodeId>,
-    own_writes: grants::Activity,
     copies: Vec<Copy<S>>,
     journal: Journal,
 
@@ -126,7 +124,6 @@ impl<S: State> Replicator<S> {
             have_proofs_changed: false,
             fullness: Fullness::HasRoom,
             unreliable: Vec::new(),
-            own_writes: grants::Activity::default(),
             copies: (0..identity.partitions).map(|_| Copy::default()).collect(),
             journal: Journal::default(),
             links: BTreeMap::new(),

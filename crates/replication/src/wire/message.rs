@@ -20,7 +20,6 @@ const TIME_BOUND: u8 = 0x09;
 const OFFER: u8 = 0x0a;
 const MAP_VERSION: u8 = 0x0b;
 const WINDOW: u8 = 0x0c;
-const GRANT: u8 = 0x0d;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -97,8 +96,6 @@ pub enum LinkMessage {
     Memory(Fullness),
     /// The new size of the sender's window for the link, which was the hello's `credit` at first.
     Window(u64),
-    /// How much the receiver may have uncommitted, as far as the sender's disk goes.
-    Grant(u64),
     /// The version of the sender's cluster map.
     MapVersion(u64),
     Time(TimeMessage),
@@ -187,7 +184,6 @@ impl LinkMessage {
                 put(OFFER, &[partition.into(), stream, bytes, is_needed.into()], &[]);
             }
             Self::Window(size) => put(WINDOW, &[size], &[]),
-            Self::Grant(bytes) => put(GRANT, &[bytes], &[]),
             Self::MapVersion(version) => put(MAP_VERSION, &[version], &[]),
             Self::Memory(fullness) => put(MEMORY, &[fullness as u64], &[]),
             Self::Time(TimeMessage::Question(TimeQuestion { round, asked_at })) => {
@@ -238,7 +234,6 @@ impl LinkMessage {
                 is_needed: reader.varint()? > 0,
             }),
             WINDOW => Self::Window(reader.varint()?),
-            GRANT => Self::Grant(reader.varint()?),
             MAP_VERSION => Self::MapVersion(reader.varint()?),
             MEMORY => Self::Memory(match reader.varint()? {
                 0 => Fullness::HasRoom,
