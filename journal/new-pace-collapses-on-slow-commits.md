@@ -46,3 +46,5 @@ would let [a loader stop buyers](k63-loader-stops-buyers.md) again. Each node wo
 `the_pace_grows_when_commits_are_late_but_not_short_of_bandwidth` now passes, and `disks_that_are_very_late_get_all_that_they_could_take` is expected to fail.
 From the lower start the pace does not grow. `disks_that_are_very_late_keep_the_pace_that_they_start_with` holds it to its 145 writes, and
 `disks_that_are_very_late_get_most_of_what_they_could_take` is expected to fail at the 400 that the higher start passed.
+
+[Grants from the disk's own node](write-credit.md) were tried as a fix, and not kept.

@@ -13,9 +13,9 @@ in opposite directions: [full disks](new-loader-fails-small-writes.md) and [late
 
 | Commit | Variant |
 |---|---|
-| @A | As above. The tables below measure this one. |
-| @B | A busy disk has no small commits, so this also infers the delay from commits of two sizes. In one run on a busy machine, with syncs 300 ms late, it stored 261 values against 265. |
-| @C | The first, with at most 9 MB granted on account of delay. In two such runs no write was `AMBIGUOUS` at 300 ms, but it stored only 223 and 230. At 500 ms, up to 8 small writes still were. |
+| `8646d46b` | As above. The tables below measure this one. |
+| `36f68d9d` | A busy disk has no small commits, so this also infers the delay from commits of two sizes. In one run on a busy machine, with syncs 300 ms late, it stored 261 values against 265. |
+| `eb71a2cc` | The first, with at most 9 MB granted on account of delay. In two such runs no write was `AMBIGUOUS` at 300 ms, but it stored only 223 and 230. At 500 ms, up to 8 small writes still were. |
 
 Admission by each partition's own copies was not built, nor were probes that force a small commit.
 
