@@ -23,6 +23,8 @@ pub(crate) struct LoadMeter {
     reported_bytes: u64,
     /// The last report's total, averaged with the earlier ones.
     pub load: Load,
+    /// The last report's.
+    pub wait_ms: Millis,
 }
 
 impl LoadMeter {
@@ -36,6 +38,7 @@ impl LoadMeter {
             reported_at: now,
             reported_bytes: 0,
             load: 0,
+            wait_ms: 0,
         }
     }
 
@@ -80,7 +83,7 @@ impl LoadMeter {
             lags_ms: links.iter().map(|link| (link.peer, link.live_lag)).collect(),
             wait_ms: lower_median(std::mem::take(&mut self.samples)),
         };
-        self.load = self.load.midpoint(report.total());
+        (self.load, self.wait_ms) = (self.load.midpoint(report.total()), report.wait_ms);
         Some(report)
     }
 }

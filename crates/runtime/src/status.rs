@@ -24,7 +24,9 @@ pub fn fill_status<T: Table>(
     status.incarnation = node.identity().incarnation;
     status.map_version = node.map().version();
     status.absence_ms = node.map().absence(status.id);
-    status.load_percent = (node.load() * 100) as f64 / braidstream_cluster::FULL_LOAD as f64;
+    let (load, wait_ms) = node.load();
+    status.typical_wait_ms = wait_ms;
+    status.load_percent = (load * 100) as f64 / braidstream_cluster::FULL_LOAD as f64;
     status.delays = wiring.delays.worst();
     let clock = node.clock_status(read_clocks());
     (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);

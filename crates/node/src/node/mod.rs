@@ -504,9 +504,9 @@ impl<T: Table> Node<T> {
         }
     }
 
-    /// The recent load of this node's actives.
-    pub fn load(&self) -> braidstream_cluster::Load {
-        self.load_meter.load
+    /// The recent load of this node's actives, and how long their requests typically waited.
+    pub fn load(&self) -> (braidstream_cluster::Load, Millis) {
+        (self.load_meter.load, self.load_meter.wait_ms)
     }
 
     /// How long replies have lately waited for the other copies. Zero if there were none.

@@ -67,6 +67,8 @@ pub struct NodeStatus {
     pub drained: bool,
     /// The work of its actives. 100 would fill one thread, or a network of 1 Gbit/s.
     pub load_percent: f64,
+    /// The wait of its requests, by which its weight is judged.
+    pub typical_wait_ms: u64,
     /// How much load it should have, beside a node with no trouble. It is 0 if slow or drained.
     pub weight_percent: u8,
     /// Why the balancer has lowered its weight.
