@@ -235,6 +235,7 @@ impl TableSnapshot for Buggy<<Store as Table>::Snapshot> {
 
 impl ClientPort for Buggy<Port> {
     fn deliver(&self, thread: usize, answers: Vec<Answer>) {
+        Bug::LinkThread.reach();
         self.0.deliver(thread, answers);
     }
 

@@ -103,7 +103,10 @@ fn a_panic_in_the_port_closes_only_that_connection() {
 #[test]
 fn a_panic_on_the_link_thread_stops_the_node() {
     let mut rig = start(1);
+    let mut client = rig.connect(0);
     Bug::LinkThread.add(&rig, &[0]);
+    // That thread delivers the reply to a write.
+    client.send(&["SET", "seat", "ada"]).unwrap();
     let (_, exit) = eventually("the node stops", || rig.cluster.take_exits().unwrap().pop());
     assert_eq!(exit.signal(), Some(libc::SIGABRT));
     assert_says(&rig.log(0), "a bug in LinkThread");

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use braidstream_bench::client::{Client, hash_tags};
 use braidstream_chaos::lab::Knob;
 use braidstream_chaos::lab::network::{Path, Plane, Trouble};
+use braidstream_cluster::WeightCause;
 use braidstream_local::Turn;
 use braidstream_rig::Setup;
 use braidstream_runtime::admin::ClusterStatus;
@@ -87,6 +88,10 @@ fn only_the_heavy_writers_wait(partitions: usize, connections: usize, value_byte
     let after = rig.status();
     assert!(after.map.members().all(|it| it.slow.is_none()), "{:?}", after.problems);
     assert!(partitions > 1 || first_epoch(&after) == first_epoch(&before), "the hot tag moved");
+    for (id, was) in before.map.partitions() {
+        let moves = after.map.assignment(id).unwrap().epoch - was.assignment.epoch;
+        assert!(moves <= 1, "partition {id} moved {moves} times");
+    }
     loader.remove("TRYAGAIN");
     assert!(loader.keys().eq(["OK"]), "more was admitted than the links carry: {loader:?}");
     let capacity = RATE as usize * WATCHING.as_secs() as usize;
@@ -242,7 +247,8 @@ fn watch_narrow_line(
     };
     let is_relieved = |status: &ClusterStatus| {
         let is_slow = status.map.slowness(0).is_some_and(|it| it.cause.name() == "network");
-        (is_slow || status.map.low_weight(0).is_some()) && loaded_actives(status) <= 1
+        let is_light = status.map.low_weight(0).is_some_and(|it| it.cause == WeightCause::Network);
+        (is_slow || is_light) && loaded_actives(status) <= 1
     };
     let was_relieved = scope(|scope| {
         scope.spawn(|| write_in_turn(&seed, &keys, 30_000, &stop));

@@ -1,6 +1,6 @@
 //! The promises about time, on the simulator's clock. docs/guarantees.md has the bounds.
 
-use braidstream_cluster::SlowCause;
+use braidstream_cluster::{SlowCause, WeightCause};
 use braidstream_node::Refusal;
 use braidstream_replication::Millis;
 use braidstream_sim::{Fault, Handicap, Load, Outcome, Rates, Scenario};
@@ -127,11 +127,15 @@ fn narrowed_to(rates: Rates) -> Scenario {
     writers.fold(Scenario::new(3, 12).rates(FAULT_AT, 0, rates), Scenario::load)
 }
 
-/// Node 0 alone is blamed, for its network, and from `by` on no write is slow.
+/// Node 0 alone is blamed, for its network, and from `by` on it has no active and no write is slow.
 fn assert_network_is_spared(outcome: &Outcome, by: Millis) {
     let (slow, lightened) = (&outcome.called_slow, &outcome.lightened);
     assert!(slow.iter().all(|(&node, &(_, cause))| (node, cause) == (0, SlowCause::Network)));
-    assert!(lightened.keys().all(|&node| node == 0) && slow.len() + lightened.len() > 0);
+    assert!(
+        lightened.iter().all(|(&node, &(_, cause))| (node, cause) == (0, WeightCause::Network))
+    );
+    assert!(slow.len() + lightened.len() > 0 && outcome.relieved_at.keys().eq([&0]));
+    assert!((FAULT_AT..by).contains(&outcome.relieved_at[&0]));
     assert!(outcome.loads.iter().all(|it| it.longest_gap() < 1_500 && it.latency(99, by) < 20));
 }
 
@@ -139,16 +143,14 @@ fn assert_network_is_spared(outcome: &Outcome, by: Millis) {
 fn a_node_with_a_narrow_downlink_gives_up_its_actives() {
     for outcome in outcomes(narrowed_to(Rates { downlink: 1_000_000, ..Rates::UNLIMITED })) {
         assert_network_is_spared(&outcome, FAULT_AT + 3_000);
-        assert!(outcome.relieved_at.keys().eq([&0]) && outcome.relieved_at[&0] < FAULT_AT + 3_000);
     }
 }
 
 #[test]
 fn a_node_with_a_narrow_uplink_always_gives_up_its_actives() {
     let scenario = narrowed_to(Rates { uplink: 500_000, ..Rates::UNLIMITED });
-    for outcome in outcomes_of_seeds(scenario, 8) {
+    for outcome in outcomes_of_seeds(scenario, 40) {
         assert_network_is_spared(&outcome, FAULT_AT + 3_000);
-        assert!(outcome.relieved_at.keys().eq([&0]) && outcome.relieved_at[&0] < FAULT_AT + 3_000);
     }
 }
 
@@ -156,6 +158,7 @@ fn a_node_with_a_narrow_uplink_always_gives_up_its_actives() {
 fn an_uplink_that_makes_writes_fifty_times_slower_is_always_named() {
     for outcome in outcomes(narrowed_to(Rates { uplink: 1_000_000, ..Rates::UNLIMITED })) {
         assert!(outcome.lightened.keys().eq([&0]));
+        assert_eq!(outcome.lightened[&0].1, WeightCause::Network);
         // One writer by itself takes 60 ms there.
         assert!(outcome.loads.iter().all(|it| it.failures() == 0 && it.latency(99, 5_000) < 100));
     }
@@ -229,7 +232,8 @@ fn a_loader_that_outruns_the_uplink_delays_only_itself() {
         assert_eq!((buyers.failures(), outcome.called_slow.len()), (0, 0));
         assert!(buyers.latency(99, 0) < 250);
         assert_eq!(loader.refusals(|it| it == Refusal::Ambiguous), 0);
-        // Its partitions are soon spread over the three uplinks.
+        // Its partitions are soon spread over the three uplinks. Each of node 0's is handed over once at most.
+        assert!(outcome.handovers <= 8 && outcome.elections <= outcome.handovers);
         assert!((capacity..3 * capacity * 2).contains(&loader.successes()));
     }
 }
