@@ -87,8 +87,11 @@ impl Balancer {
 
     /// Gives each node in `loads` its new weight and its role.
     fn review_weights(&mut self, view: &View, loads: &mut Loads) -> Vec<Command> {
-        let overloaded = loads.nodes.keys().filter(|&&node| view.is_overloaded(node));
-        if 2 * overloaded.count() > loads.nodes.len() {
+        let is_overloaded =
+            |&&node: &&NodeId| self.trends.entry(node).or_default().note_overload(view, node);
+        let overloaded = loads.nodes.keys().filter(is_overloaded).count();
+        // An overloaded node has nowhere to shed if most of its peers are so too (H4).
+        if 2 * overloaded > loads.nodes.len() + 1 {
             self.trends.values_mut().for_each(Trend::forget_rounds);
             return Vec::new();
         }

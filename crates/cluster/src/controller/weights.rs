@@ -20,6 +20,10 @@ const CROWDED_RATIO: f64 = 10.0;
 /// come about by chance, and soon cost clients errors.
 const NETWORK_ROUNDS: u32 = 2;
 const OTHER_ROUNDS: u32 = 6;
+/// In an overload the long queues wander from node to node. So a node whose requests have waited
+/// this long counts as overloaded for a while.
+const OVERLOAD_WAIT_MS: Millis = 100;
+const OVERLOAD_MEMORY_ROUNDS: u32 = 20;
 /// What is left of a weight after a fall, by the wait from which that applies.
 const FALLS: [(Millis, f64); 3] = [(LowWeight::URGENT_WAIT_MS, 0.0), (100, 0.3), (0, GENTLE_FALL)];
 const GENTLE_FALL: f64 = 0.7;
@@ -35,6 +39,7 @@ pub(super) struct Trend {
     busy_rounds: u32,
     /// For how many rounds in a row its wait has been short.
     calm_rounds: u64,
+    overloaded_rounds_left: u32,
     shed_at: Option<Millis>,
     /// How many times in a row it had to shed again soon after it could take load.
     relapses: u32,
@@ -52,12 +57,8 @@ pub(super) struct Waits {
 impl Waits {
     /// `None` unless the node and two peers have reported lately.
     pub fn measure(view: &View, node: NodeId) -> Option<Self> {
-        // A request takes one round trip to learn the time, and one to commit.
-        let wait = |node| {
-            Some(view.load(node)?.wait_ms.saturating_sub(2 * view.distances.longest_from(node)))
-        };
         let peers = view.nodes.keys().filter(|&&peer| peer != node && view.takes_actives(peer));
-        let mut waits = Vec::from_iter(peers.filter_map(|&peer| wait(peer)));
+        let mut waits = Vec::from_iter(peers.filter_map(|&peer| wait_of(view, peer)));
         waits.sort_unstable();
         let peers_ms = *waits.get(waits.len() / 2).filter(|_| waits.len() > 1)?;
         let cause = match is_network_full(view, node) {
@@ -65,7 +66,7 @@ impl Waits {
             false => WeightCause::Requests,
         };
         let is_busy = view.load(node)?.total() >= view.settings.busy_load;
-        Some(Self { own_ms: wait(node)?, peers_ms, cause, is_busy })
+        Some(Self { own_ms: wait_of(view, node)?, peers_ms, cause, is_busy })
     }
 
     fn is_crowded(self) -> bool {
@@ -92,6 +93,11 @@ impl Waits {
     fn is_at_least(self, ratio: f64) -> bool {
         self.own_ms as f64 >= ratio * self.peers_ms as f64
     }
+}
+
+/// A request takes one round trip to learn the time, and one to commit. Those are no wait.
+fn wait_of(view: &View, node: NodeId) -> Option<Millis> {
+    Some(view.load(node)?.wait_ms.saturating_sub(2 * view.distances.longest_from(node)))
 }
 
 fn is_network_full(view: &View, node: NodeId) -> bool {
@@ -151,6 +157,15 @@ impl Trend {
         } else {
             (weight, if weight.is_some() { LoadRole::Keeps } else { LoadRole::Takes })
         }
+    }
+
+    /// Call it once in each round. Returns whether the node counts as overloaded.
+    pub fn note_overload(&mut self, view: &View, node: NodeId) -> bool {
+        self.overloaded_rounds_left = match wait_of(view, node) {
+            Some(OVERLOAD_WAIT_MS..) => OVERLOAD_MEMORY_ROUNDS,
+            _ => self.overloaded_rounds_left.saturating_sub(1),
+        };
+        self.overloaded_rounds_left > 0 || view.is_overloaded(node)
     }
 
     /// An overload shows in only some rounds, and explains the others too.
