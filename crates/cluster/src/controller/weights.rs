@@ -198,8 +198,8 @@ fn lowered(weight: Option<LowWeight>, waits: Waits, standing: Standing) -> LowWe
     let Waits { own_ms, peers_ms, cause, .. } = waits;
     let before = f64::from(weight.map_or(FULL_WEIGHT, |it| it.percent));
     let fall = FALLS.iter().find(|&&(from_ms, _)| own_ms >= from_ms).map_or(1.0, |it| it.1);
-    // A node with far more than its share sheds much anyway, and may be as strong as any.
-    let fall = if weight.is_none() && standing.level >= 2.0 { GENTLE_FALL } else { fall };
+    // A node that carries more than its peers may be as strong as any, and sheds the difference anyway.
+    let fall = if standing.fitting_weight >= FULL_WEIGHT.into() { GENTLE_FALL } else { fall };
     let percent = (before.min(standing.fitting_weight) * fall) as u8;
     LowWeight { percent, cause, wait_ms: own_ms, peers_ms }
 }
