@@ -11,6 +11,7 @@ use crate::commands::{Executor, for_each_key};
 use crate::pubsub::key_events::{Event, KeyEvents};
 use crate::pubsub::{board, courier, messages};
 use crate::resp::Protocol;
+use crate::stats;
 use crate::table::{
     Effect, Prefetcher, Scratch, Table, TableSnapshot, decode_change, decode_chunk, digest_mark,
 };
@@ -91,7 +92,7 @@ impl braidstream_node::Table for Table {
         }
         self.wait_queues.note_writes(&mut txn);
         call.time.merge(txn.time());
-        let events = txn.events.take();
+        let (events, lookups) = (txn.events.take(), txn.read_lookups);
         let change = txn.finish().expect("the executor undoes a change that is too large");
         self.events.note_evaluated(change, events);
         // A script may stop at the first key that it lacks. Its others can be read at the same time.
@@ -100,6 +101,8 @@ impl braidstream_node::Table for Table {
                 self.read_for_key(key);
                 ControlFlow::Continue(())
             });
+        } else {
+            stats::count_lookups(lookups);
         }
         Ok(change)
     }

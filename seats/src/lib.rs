@@ -9,6 +9,7 @@ mod cpu_timer;
 pub mod port;
 mod pubsub;
 pub mod resp;
+mod stats;
 pub mod table;
 
 pub use application::{Seats, Tag};

@@ -3,6 +3,7 @@
 mod clients;
 mod deploy;
 mod hottest;
+mod info;
 mod metrics;
 mod slow_log;
 mod support;

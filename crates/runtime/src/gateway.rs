@@ -8,6 +8,7 @@ use braidstream_net::Login;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, TimeReply, UnixMillis};
 use braidstream_replication::Millis;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
@@ -17,7 +18,7 @@ use crate::link_thread::Message;
 use crate::table_threads::ShardQueue;
 use crate::timing::{Timing, read_clocks};
 use crate::user_edits::UserEditor;
-use crate::{AdminAnswer, AnyLoop, Gateway, UserEdit};
+use crate::{AdminAnswer, AnyLoop, Gateway, NodeUsage, UserEdit};
 
 pub struct NodeGateway<T: Table> {
     pub shards: Vec<Arc<ShardQueue<T>>>,
@@ -26,6 +27,7 @@ pub struct NodeGateway<T: Table> {
     pub control: Control,
     pub users: Arc<UserEditor>,
     pub runtime: Handle,
+    pub usage: Arc<Mutex<NodeUsage>>,
     pub fence: Arc<ClientFence>,
     pub timing: Arc<Timing>,
     pub clock: ClusterClock,
@@ -56,6 +58,10 @@ impl<T: Table> Gateway for NodeGateway<T> {
             let outcome = users.commit(&mut *edit).await;
             edit.finish(outcome);
         });
+    }
+
+    fn usage(&self) -> NodeUsage {
+        *self.usage.lock()
     }
 
     fn broadcast(&self, note: Vec<u8>) {

@@ -32,6 +32,7 @@ mod stopping;
 mod storage;
 mod table_threads;
 mod timing;
+mod usage;
 mod user_edits;
 
 use std::path::Path;
@@ -67,6 +68,7 @@ use crate::stopping::Signals;
 use crate::storage::Storage;
 use crate::table_threads::{ShardQueue, Surroundings, TableThreads};
 use crate::timing::Timing;
+pub use crate::usage::NodeUsage;
 
 /// Runs a node until SIGTERM or SIGINT has stopped it cleanly, or it fails. The process must then
 /// exit: threads that may be stuck on the disk are left behind. `path` is the config's file.
@@ -113,7 +115,10 @@ async fn serve<A: Application, P: ClientPort>(
     let shards: Vec<_> = (0..settings.shards).map(new_queue).collect();
     let clock = ClusterClock::new(timing::read_clocks());
     let fence = Arc::<ClientFence>::default();
+    let usage = Arc::default();
+    tokio::spawn(usage::keep_current(Arc::clone(&usage), outbox.clone()));
     let gateway = Arc::new(NodeGateway {
+        usage,
         users: Arc::new(user_edits::UserEditor::new(control.clone())),
         runtime: tokio::runtime::Handle::current(),
         shards: shards.clone(),

@@ -10,6 +10,7 @@ use braidstream_node::{Answer, Replies, Request, RequestBatch, TimeReply, UnixMi
 use braidstream_replication::{Millis, NodeId};
 
 use crate::AnyLoop;
+use crate::NodeUsage;
 use crate::admin::ClientActivity;
 
 /// A request whose evaluation takes this long is slow. It is Valkey's default too.
@@ -65,6 +66,10 @@ pub trait Gateway: Send + Sync + 'static {
     /// Changes [`Map::users`]. The port decides who may.
     fn edit_users(&self, edit: Box<dyn UserEdit>) {
         edit.finish(Err("this node keeps no users".into()));
+    }
+    /// The node reads it four times a second.
+    fn usage(&self) -> NodeUsage {
+        NodeUsage::default()
     }
     /// Sends a note of up to about 1 MiB to the other live nodes' ports, in order and at most once.
     fn broadcast(&self, _note: Vec<u8>) {}

@@ -4,12 +4,13 @@ use std::borrow::Cow;
 use std::rc::Rc;
 
 use crate::resp::{Args, Protocol, parse_integer, write};
+use crate::stats::Lookups;
 use crate::table::{Txn, WriteError};
 use braidstream_replication::Malformed;
 
 use crate::commands::lua::Budget;
 use crate::commands::refusal::NOT_AN_INTEGER;
-use crate::commands::{Refusal, Spec};
+use crate::commands::{Keys, Refusal, Spec};
 
 /// The longest reply to one command, transaction or script.
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
@@ -118,7 +119,13 @@ impl Call<'_, '_, '_> {
             return Err(Failure::Program(text.into()));
         }
         let start = self.out.len();
+        self.txn.lookups = Lookups::default();
         let outcome = spec.handler.ok_or(Malformed)?(self, args);
+        // As on Valkey, only reads count as hits and misses. A handler may look its key up twice.
+        if !spec.writes {
+            let most = if spec.info.keys == Keys::One { 1 } else { u64::MAX };
+            self.txn.read_lookups.add_at_most(self.txn.lookups, most);
+        }
         if outcome.is_err() {
             self.out.truncate(start);
         }

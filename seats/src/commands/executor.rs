@@ -1,6 +1,7 @@
 //! Evaluates programs against a table.
 
 use crate::resp::{Args, Protocol, Span, write};
+use crate::stats::Timing;
 use crate::table::{Txn, WriteError};
 use braidstream_replication::MAX_CHANGE_BYTES;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
@@ -106,6 +107,7 @@ impl Executor {
     #[inline]
     fn command(&mut self, call: &mut Call, command: Command) -> Outcome {
         let Command { spec, key_count, seed, script, words } = command;
+        let _timing = Timing::sample(spec.id().into());
         call.limits.random.seed(seed);
         let words = words.index(&mut self.spans)?;
         let Some(script) = script else { return call.run(spec, words) };

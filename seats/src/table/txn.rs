@@ -6,6 +6,7 @@ use braidstream_node::Moment;
 use braidstream_replication::{MAX_CHANGE_BYTES, Seqno};
 
 use crate::blocking::WaitQueues;
+use crate::stats::Lookups;
 use crate::table::change::{EFFECT_OVERHEAD_BYTES, UNVOUCHED};
 use crate::table::draft::Content;
 use crate::table::field_expiry::check_names;
@@ -55,6 +56,9 @@ pub struct Txn<'table, 'scratch> {
     pub(super) depends_on: Seqno,
     /// Set it to have the keyspace events recorded.
     pub events: Option<KeyEvents>,
+    pub(crate) lookups: Lookups,
+    /// Those of its lookups that `INFO` counts.
+    pub(crate) read_lookups: Lookups,
 }
 
 /// The state that a transaction starts from.
@@ -126,7 +130,15 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         scratch: &'scratch mut Scratch,
     ) -> Self {
         scratch.clear();
-        Self { base: Base { table, pending }, scratch, time, depends_on: 0, events: None }
+        Self {
+            base: Base { table, pending },
+            scratch,
+            time,
+            depends_on: 0,
+            events: None,
+            lookups: Lookups::default(),
+            read_lookups: Lookups::default(),
+        }
     }
 
     /// The time at which the whole transaction happens.
@@ -434,18 +446,19 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     #[inline(always)]
     fn touch_even_if_hidden(&mut self, key: Key) -> Option<Entry<'_>> {
         let base = self.base;
+        self.lookups.total += 1;
         if let Some(at) = self.scratch.position(key) {
             // A command has deleted a hash's last live field, and will tell that the key is gone.
             if self.is_overdue(self.scratch.writes()[at].draft.last_inherited_deadline()) {
                 self.bury(key);
                 self.notify(Event::HExpired, key.bytes);
             }
-            return self.scratch.writes()[at].entry(|| base.entry(key));
+            return self.lookups.note(self.scratch.writes()[at].entry(|| base.entry(key)));
         }
         let record = base.record(key)?;
         self.depends_on = self.depends_on.max(record.seqno);
         if base.is_stale() {
-            return record.entry;
+            return self.lookups.note(record.entry);
         } else if self.is_overdue(record.entry?.expires_at) {
             self.expire(key);
         } else if let Some(Entry { value: Value::Collection(rows), .. }) = &record.entry
@@ -453,7 +466,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         {
             self.expire_as(key, &[Event::HExpired, Event::Del]);
         } else {
-            return record.entry;
+            return self.lookups.note(record.entry);
         }
         None
     }

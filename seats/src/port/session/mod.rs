@@ -10,6 +10,7 @@ mod client_list;
 mod cluster;
 mod data;
 mod gather;
+mod info;
 mod keyspace;
 mod own;
 mod scan;
@@ -31,6 +32,7 @@ use mio::net::TcpStream;
 use crate::acl::WatchMode;
 use crate::commands::{Refusal, Transaction, lookup};
 use crate::resp::{Args, Protocol, write};
+use crate::stats;
 
 use self::access::NamedUser;
 pub(crate) use self::blocking::Progress;
@@ -210,6 +212,7 @@ impl Session {
         match lookup(&args[0]) {
             Some(spec) if self.is_authenticated() && !self.only_listens() => {
                 self.usage.last_command = spec.info.name;
+                stats::count_call(spec.id().into());
                 self.data_command(spec, args, sink).map(|()| Flow::Continue)
             }
             _ => self.own_command(args, sink),
@@ -240,6 +243,7 @@ impl Session {
         }
         let own = own.ok_or_else(|| unknown_command(args))?;
         self.usage.last_command = own.info.name;
+        stats::count_call(own.number());
         if own.info.name == "exec" && args.len() > 1 {
             self.end_transaction();
             return Err(EXEC_WITH_ARGUMENTS.into());

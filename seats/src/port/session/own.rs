@@ -4,8 +4,8 @@ use crate::commands::{self, COMMANDS, CommandInfo, Keys};
 use crate::resp::{Args, write};
 
 use super::{
-    Failure, Session, Subcommand, acl, channels, client, cluster, data, gather, keyspace, scan,
-    script, server, slow_log, subscriptions,
+    Failure, Session, Subcommand, acl, channels, client, cluster, data, gather, info, keyspace,
+    scan, script, server, slow_log, subscriptions,
 };
 use crate::port::dispatch::{Dispatch, Sink};
 
@@ -26,6 +26,11 @@ pub(super) struct Own {
 }
 
 impl Own {
+    /// Its position in [`all`].
+    pub fn number(&self) -> usize {
+        COMMANDS.len() + OWN.element_offset(self).expect("it is in the table")
+    }
+
     pub fn subscribes(&self) -> bool {
         matches!(self.info.name, "subscribe" | "psubscribe" | "ssubscribe")
     }
@@ -82,7 +87,7 @@ static OWN: &[Own] = &[
     own("quit", -1, NO_AUTH, Action::Quit),
     own("cluster", -2, ANYWHERE, Action::Reply(cluster::cluster)),
     own("command", -1, ANYWHERE, Action::Reply(command)),
-    own("info", -1, ANYWHERE, Action::Reply(server::info)),
+    own("info", -1, ANYWHERE, Action::Reply(info::info)),
     own("config", -2, ANYWHERE, Action::Reply(server::config)),
     own("time", 1, ANYWHERE, Action::Control(server::time)),
     own("script", -2, NO_MULTI, Action::Reply(script::script)),
@@ -103,11 +108,14 @@ static OWN: &[Own] = &[
     own("braid", 2, &["admin", "no_multi"], Action::Control(server::admin)),
 ];
 
+const _: () = assert!(COMMANDS.len() + OWN.len() <= crate::stats::COMMAND_NUMBERS);
+
 pub(super) fn lookup(name: &[u8]) -> Option<&'static Own> {
     OWN.iter().find(|own| own.info.name.as_bytes().eq_ignore_ascii_case(name))
 }
 
-fn all() -> impl Iterator<Item = &'static CommandInfo> {
+/// A position here is a command's number in [`stats`](crate::stats).
+pub(super) fn all() -> impl Iterator<Item = &'static CommandInfo> {
     COMMANDS.iter().map(|spec| &spec.info).chain(OWN.iter().map(|own| &own.info))
 }
 

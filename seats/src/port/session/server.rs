@@ -1,7 +1,5 @@
 //! Commands about the node.
 
-use std::fmt::Write;
-
 use braidstream_runtime::SLOW_REQUEST;
 
 use crate::resp::{Args, MAX_VALUE_BYTES, parse_integer, write};
@@ -136,61 +134,4 @@ fn names(pattern: &[u8], name: &str) -> bool {
         }
         None => name.as_bytes().eq_ignore_ascii_case(pattern),
     }
-}
-
-pub(super) fn info(
-    session: &mut Session,
-    args: Args,
-    dispatch: &mut Dispatch,
-    out: &mut Vec<u8>,
-) -> Result<(), Failure> {
-    let asked =
-        |name: &str| args.skip(1).iter().any(|word| word.eq_ignore_ascii_case(name.as_bytes()));
-    let wants_all = args.len() == 1 || ["all", "default", "everything"].into_iter().any(asked);
-    let mut text = String::new();
-    for (title, fields) in info_sections(session, dispatch) {
-        if wants_all || asked(title) {
-            let gap = if text.is_empty() { "" } else { "\r\n" };
-            let _ = write!(text, "{gap}# {title}\r\n{}", fields.replace(' ', "\r\n") + "\r\n");
-        }
-    }
-    write::verbatim(out, session.protocol, text);
-    Ok(())
-}
-
-/// Each section's title, and its fields with a space between them.
-fn info_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, String); 6] {
-    let (shared, counters) = (&dispatch.shared, dispatch.shared.counters());
-    let server = format!(
-        "redis_version:{COMPATIBLE_VERSION} server_name:braidstream braidstream_version:{} \
-         redis_mode:cluster server_mode:cluster process_id:{} tcp_port:{} uptime_in_seconds:{}",
-        env!("CARGO_PKG_VERSION"),
-        std::process::id(),
-        session.local_address.port(),
-        (dispatch.now - shared.started).as_secs(),
-    );
-    let clients = format!(
-        "connected_clients:{} maxclients:{} blocked_clients:{}",
-        counters.connections, shared.config.max_connections, counters.blocked
-    );
-    let stats = format!(
-        "total_connections_received:{} total_commands_processed:{} total_net_input_bytes:{} \
-         total_net_output_bytes:{} rejected_connections:{} evicted_clients:{}",
-        counters.connections_accepted,
-        counters.requests,
-        counters.bytes_read,
-        counters.bytes_written,
-        counters.connections_refused,
-        counters.connections_evicted,
-    );
-    [
-        ("Server", server),
-        ("Clients", clients),
-        // A node that is loading already redirects clients, so they are never told to wait for it.
-        ("Persistence", "loading:0 aof_enabled:1".into()),
-        ("Stats", stats),
-        // Replicas belong to partitions. No node is the replica of another.
-        ("Replication", "role:master connected_slaves:0".into()),
-        ("Cluster", "cluster_enabled:1".into()),
-    ]
 }
