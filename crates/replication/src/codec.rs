@@ -6,7 +6,7 @@
 pub struct Malformed;
 
 /// Appends an unsigned LEB128 integer.
-#[inline]
+#[inline(always)]
 pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     while value >= 1 << 28 {
         out.push(value as u8 | 0x80);

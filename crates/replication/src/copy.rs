@@ -8,9 +8,10 @@ use crate::outbound::Outbound;
 use crate::prefetch::{prefetch, prefetch_all, prefetch_before};
 use crate::replicator::RebuildBackOff;
 use crate::sending::Interrupted;
-use crate::wire::{Resume, StreamId};
+use crate::wire::{Part, Resume, StreamId};
 use crate::{
-    Assignment, Epoch, LinkId, Millis, NodeId, Position, Progress, Seqno, State, StoredCopy,
+    Assignment, Epoch, LinkId, Millis, NodeId, PartitionId, Position, Progress, Seqno, State,
+    StoredCopy,
 };
 
 /// A node has one of these for every partition. Those that it does not hold are empty and idle.
@@ -88,6 +89,12 @@ pub(crate) struct Deferred {
     pub kind: u8,
     pub body: Vec<u8>,
     pub wire_bytes: u64,
+}
+
+impl Deferred {
+    pub fn part(&self, partition: PartitionId, stream: StreamId) -> Part<'_> {
+        Part { kind: self.kind, partition, stream, body: &self.body }
+    }
 }
 
 pub(crate) struct Active<S: State> {

@@ -71,14 +71,12 @@ impl<'a> Entry<'a> {
     }
 
     /// Does what [`crate::journal::put_entry`] does, without first assembling the entry elsewhere.
-    #[inline]
+    #[inline(always)]
     pub fn put_in_batch(&self, batch: &mut Vec<u8>, partition: PartitionId) {
-        self.encode(|kind, body| {
-            put_varint(batch, partition.into());
-            put_varint(batch, 1 + body.len() as u64);
-            batch.push(kind);
-            body.put(batch);
-        });
+        self.encode(
+            #[inline(always)]
+            |kind, body| put_encoded(batch, partition, kind, body),
+        );
     }
 
     pub fn starts_snapshot(entry: &[u8]) -> bool {
@@ -110,4 +108,12 @@ impl<'a> Entry<'a> {
         };
         reader.finish().map(|()| entry)
     }
+}
+
+#[inline(always)]
+pub(crate) fn put_encoded(batch: &mut Vec<u8>, partition: PartitionId, kind: u8, body: Body) {
+    put_varint(batch, partition.into());
+    put_varint(batch, 1 + body.len() as u64);
+    batch.push(kind);
+    body.put(batch);
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::codec::Reader;
 use crate::record::Record;
 use crate::tail::Tail;
-use crate::wire::{Data, EndReason};
+use crate::wire::{Data, EndReason, Part};
 use crate::{Branch, Changes, Epoch, History, Malformed, Seqno, State};
 
 /// Far above any real seqno, and far below where arithmetic on one could overflow.
@@ -86,11 +86,11 @@ impl<S: State> Log<S> {
 
     /// Whether the state can take this now.
     #[inline]
-    pub fn is_ready_for(&self, data: &Data) -> bool {
-        match (&self.arriving, data) {
-            (Some(_), Data::SnapshotEnd) => self.has_absorbed(),
-            (Some(arriving), _) => self.state.has_room() && arriving.state.has_room(),
-            _ => self.state.has_room(),
+    pub fn is_ready_for(&self, part: Part) -> bool {
+        match &self.arriving {
+            Some(_) if part.ends_snapshot() => self.has_absorbed(),
+            Some(arriving) => self.state.has_room() && arriving.state.has_room(),
+            None => self.state.has_room(),
         }
     }
 
@@ -129,6 +129,7 @@ impl<S: State> Log<S> {
         self.arriving.take().map(|arriving| arriving.state)
     }
 
+    #[inline(always)]
     pub fn append(&mut self, record: Record) -> Seqno {
         self.tail.push(record);
         let seqno = self.last();
@@ -259,7 +260,8 @@ impl<S: State> Log<S> {
         Ok(())
     }
 
-    fn receive_changes(
+    #[inline(always)]
+    pub fn receive_changes(
         &mut self,
         after: Seqno,
         commit: Seqno,
@@ -278,6 +280,7 @@ impl<S: State> Log<S> {
         Ok(())
     }
 
+    #[inline(always)]
     fn append_checked(
         &mut self,
         records: &[u8],
@@ -296,6 +299,7 @@ impl<S: State> Log<S> {
         Ok(())
     }
 
+    #[inline(always)]
     fn check_next(&self, record: Record, epoch: Epoch) -> Result<(), EndReason> {
         let (is_valid, reason) = match record {
             Record::Prepare(change) => {

@@ -20,7 +20,7 @@ pub enum Record<'a> {
 }
 
 impl<'a> Record<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn put(self, out: &mut Vec<u8>) {
         match self {
             Self::Branch(id) => {
@@ -38,7 +38,7 @@ impl<'a> Record<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         match reader.varint()? {
             BRANCH => Ok(Self::Branch(HistoryId::read(reader)?)),

@@ -67,7 +67,7 @@ impl Tail {
         self.ends.front().into_iter().chain(self.ends.back()).for_each(|end| prefetch(end));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, record: Record) {
         let start = self.bytes.len();
         record.put(&mut self.bytes);

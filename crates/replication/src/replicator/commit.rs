@@ -113,6 +113,7 @@ impl<S: State> Replicator<S> {
         can_abort
     }
 
+    #[inline(always)]
     fn append_own(&mut self, partition: PartitionId, record: Record) -> Seqno {
         let copy = &mut self.copies[usize::from(partition)];
         if copy.active().is_some_and(|active| active.journaled == copy.stored.log.last()) {

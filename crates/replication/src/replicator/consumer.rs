@@ -137,6 +137,7 @@ impl<S: State> Replicator<S> {
         self.take_part(link, part, wire_bytes)
     }
 
+    #[inline(always)]
     fn take_part(&mut self, link: LinkId, part: Part, wire_bytes: u64) -> Result<(), EndReason> {
         let inbound = self.inbound(link, part).expect("the stream was found");
         match (inbound.window.charge(wire_bytes), inbound.log_end) {
@@ -146,17 +147,18 @@ impl<S: State> Replicator<S> {
         }
     }
 
+    #[inline(always)]
     fn take_or_defer(
         &mut self,
         part: Part,
         log_end: Seqno,
         wire_bytes: u64,
     ) -> Result<(), EndReason> {
-        let data = Data::read(part.kind, part.body)?;
         let copy = &mut self.copies[usize::from(part.partition)];
         if let Role::Consumer(inbound) = &mut copy.role
-            && !(inbound.deferred.is_empty() && copy.stored.log.is_ready_for(&data))
+            && !(inbound.deferred.is_empty() && copy.stored.log.is_ready_for(part))
         {
+            Data::read(part.kind, part.body)?;
             inbound.deferred_bytes += wire_bytes;
             inbound.deferred.push_back(Deferred {
                 kind: part.kind,
@@ -165,7 +167,7 @@ impl<S: State> Replicator<S> {
             });
             return Ok(());
         }
-        self.take_data(part.partition, data, log_end, wire_bytes)
+        self.take_data(part, log_end, wire_bytes)
     }
 
     /// The state may have [room](State::has_room) again, or have [absorbed](State::has_absorbed)
@@ -179,14 +181,13 @@ impl<S: State> Replicator<S> {
         loop {
             let copy = &mut self.copies[usize::from(partition)];
             let Role::Consumer(inbound) = &mut copy.role else { return };
-            let read = |it: &Deferred| {
-                Data::read(it.kind, &it.body).is_ok_and(|data| copy.stored.log.is_ready_for(&data))
-            };
-            let Some(next) = inbound.deferred.pop_front_if(|it| read(it)) else { return };
+            let (log, stream) = (&copy.stored.log, inbound.id);
+            let is_ready = |it: &mut Deferred| log.is_ready_for(it.part(partition, stream));
+            let Some(next) = inbound.deferred.pop_front_if(is_ready) else { return };
             inbound.deferred_bytes -= next.wire_bytes;
             let log_end = inbound.log_end.expect("data follows the accept");
-            let data = Data::read(next.kind, &next.body).expect("it was read before");
-            if let Err(reason) = self.take_data(partition, data, log_end, next.wire_bytes) {
+            let part = next.part(partition, stream);
+            if let Err(reason) = self.take_data(part, log_end, next.wire_bytes) {
                 self.close_inbound(partition, reason);
             }
         }
@@ -204,29 +205,54 @@ impl<S: State> Replicator<S> {
         }
     }
 
-    fn take_data(
-        &mut self,
-        partition: PartitionId,
-        data: Data,
-        log_end: Seqno,
-        wire_bytes: u64,
-    ) -> Result<(), EndReason> {
-        let copy = &mut self.copies[usize::from(partition)];
-        let log = &mut copy.stored.log;
-        let is_catch_up = log.last() < log_end || !matches!(data, Data::Changes { .. });
-        let receipt = if matches!(data, Data::SnapshotEnd) { log.receipt()? } else { None };
-        let replaced = log.receive(&data, copy.stored.promised)?;
+    #[inline(always)]
+    fn take_data(&mut self, part: Part, log_end: Seqno, wire_bytes: u64) -> Result<(), EndReason> {
+        let partition = part.partition;
+        let is_catch_up = self.copy(partition).stored.log.last() < log_end || !part.has_changes();
+        let has_news = match part.has_changes() {
+            true => self.take_changes(part)?,
+            false => self.take_snapshot_part(part).map(|()| true)?,
+        };
         if self.expected_observers > 0 {
             self.kept_bytes_since_sweep += wire_bytes as usize;
         }
         if is_catch_up {
-            copy.catch_up_bytes += wire_bytes;
+            self.copies[usize::from(partition)].catch_up_bytes += wire_bytes;
             self.counters.catch_up_bytes_received += wire_bytes;
+        }
+        self.note_received(partition, has_news);
+        self.apply_or_gather(partition);
+        Ok(())
+    }
+
+    /// Returns whether they call for an acknowledgement.
+    ///
+    /// This makes no [`Data`]. Moving a value that was just put together in memory waits for all
+    /// earlier stores, and those of the last record are still missing the cache.
+    #[inline(always)]
+    fn take_changes(&mut self, part: Part) -> Result<bool, EndReason> {
+        let copy = &mut self.copies[usize::from(part.partition)];
+        let (after, commit, records) = Data::read_changes(part.body)?;
+        copy.stored.log.receive_changes(after, commit, records, copy.stored.promised)?;
+        if copy.stored.log.is_receiving_snapshot() {
+            self.abandon_snapshot(part.partition);
         }
         // A bare commit notice is not journaled: the next entry or a sweep repeats it.
         // To an observer it is news, which is acknowledged once the host has dealt with it.
-        let is_notice = matches!(data, Data::Changes { records: [], .. })
-            && self.identity.node < FIRST_OBSERVER_ID;
+        let is_notice = records.is_empty() && self.identity.node < FIRST_OBSERVER_ID;
+        if !is_notice {
+            self.journal.append_part(part);
+        }
+        Ok(!is_notice)
+    }
+
+    #[inline(never)]
+    fn take_snapshot_part(&mut self, part: Part) -> Result<(), EndReason> {
+        let (partition, data) = (part.partition, Data::read(part.kind, part.body)?);
+        let copy = &mut self.copies[usize::from(partition)];
+        let log = &mut copy.stored.log;
+        let receipt = if matches!(data, Data::SnapshotEnd) { log.receipt()? } else { None };
+        let replaced = log.receive(&data, copy.stored.promised)?;
         let Role::Consumer(inbound) = &mut copy.role else { unreachable!("data has a stream") };
         match data {
             Data::SnapshotStart { .. } => {
@@ -247,21 +273,20 @@ impl<S: State> Replicator<S> {
                 (copy.arrived, copy.is_installing) = (None, !log.state.has_room());
                 self.events.push_back(Event::SnapshotInstalled { partition, to: log.last() });
             }
-            Data::Changes { .. } => copy.arrived = None,
+            Data::Changes { .. } => unreachable!("they are no part of a snapshot"),
         }
-        if !is_notice && !matches!(data, Data::SnapshotChunk(chunk) if S::keeps_chunk(chunk)) {
-            self.journal.append(partition, &Entry::Data(data));
+        if !matches!(data, Data::SnapshotChunk(chunk) if S::keeps_chunk(chunk)) {
+            self.journal.append_part(part);
         }
         if let Some(receipt) = receipt {
             self.journal.append(partition, &Entry::Receipt(&receipt));
         }
         self.retire(replaced);
-        self.note_received(partition, !is_notice);
-        self.apply_or_gather(partition);
         Ok(())
     }
 
     /// Arranges an acknowledgement for when the journal is synced, if one is called for.
+    #[inline(always)]
     fn note_received(&mut self, partition: PartitionId, has_news: bool) {
         let copy = &mut self.copies[usize::from(partition)];
         let Role::Consumer(inbound) = &mut copy.role else { return };

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use super::{PREFETCHED, Replicator};
+use crate::codec::Body;
 use crate::copy::Role;
-use crate::entry::Entry;
-use crate::wire::{Data, StreamId};
+use crate::entry::{Entry, put_encoded};
+use crate::wire::{Data, Part, StreamId};
 use crate::{CopyImage, Epoch, FIRST_OBSERVER_ID, LinkId, PartitionId, Seqno, State, StoredCopy};
 
 /// The entries of all partitions, in numbered batches. The first batch of a run is 1.
@@ -40,7 +41,13 @@ impl AfterSync {
 }
 
 impl Journal {
-    #[inline]
+    /// A data part's entry has the kind and the body that it arrived with.
+    #[inline(always)]
+    pub fn append_part(&mut self, part: Part) {
+        put_encoded(&mut self.open_batch, part.partition, part.kind, Body(&[], part.body));
+    }
+
+    #[inline(always)]
     pub fn append(&mut self, partition: PartitionId, entry: &Entry) {
         entry.put_in_batch(&mut self.open_batch, partition);
     }
@@ -55,7 +62,7 @@ impl Journal {
     }
 
     /// Does `work` once everything appended so far is synced.
-    #[inline]
+    #[inline(always)]
     pub fn after_sync(&mut self, work: AfterSync) {
         let batch = self.last_issued + u64::from(!self.open_batch.is_empty());
         self.waiting.push_back((batch, work));

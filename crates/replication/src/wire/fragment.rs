@@ -30,7 +30,7 @@ impl<'a> Fragment<'a> {
     }
 
     /// `None` if the part is another message.
-    #[inline]
+    #[inline(always)]
     pub fn read(part: Part<'a>) -> Result<Option<Self>, Malformed> {
         if part.kind != FRAGMENT {
             return Ok(None);

@@ -62,7 +62,7 @@ pub struct Part<'a> {
 }
 
 impl<'a> Part<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         Ok(Self {
             kind: reader.byte()?,
@@ -78,7 +78,7 @@ impl<'a> Part<'a> {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn put_part_header(
     out: &mut Vec<u8>,
     kind: u8,

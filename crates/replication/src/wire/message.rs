@@ -44,6 +44,16 @@ pub enum Direction {
 
 impl Part<'_> {
     #[inline]
+    pub(crate) fn has_changes(&self) -> bool {
+        self.kind == CHANGES
+    }
+
+    #[inline]
+    pub(crate) fn ends_snapshot(&self) -> bool {
+        self.kind == SNAPSHOT_END
+    }
+
+    #[inline]
     pub fn direction(&self) -> Direction {
         match self.kind >> 4 {
             1 => Direction::ToProducer,
@@ -329,7 +339,7 @@ impl ToProducer {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read(part: Part) -> Result<Self, Malformed> {
         let mut reader = Reader(part.body);
         let message = match part.kind {
@@ -422,15 +432,21 @@ impl<'a> Data<'a> {
         }
     }
 
+    /// The fields of [`Self::Changes`].
+    #[inline(always)]
+    pub(crate) fn read_changes(body: &[u8]) -> Result<(Seqno, Seqno, &[u8]), Malformed> {
+        let mut reader = Reader(body);
+        Ok((reader.varint()?, reader.varint()?, reader.rest()))
+    }
+
     #[inline]
     pub fn read(kind: u8, body: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(body);
         let data = match kind {
-            CHANGES => Self::Changes {
-                after: reader.varint()?,
-                commit: reader.varint()?,
-                records: reader.rest(),
-            },
+            CHANGES => {
+                let (after, commit, records) = Self::read_changes(reader.rest())?;
+                Self::Changes { after, commit, records }
+            }
             SNAPSHOT_START => Self::SnapshotStart {
                 since: reader.varint()?,
                 to: reader.varint()?,
@@ -445,9 +461,12 @@ impl<'a> Data<'a> {
 }
 
 /// Appends a data message, and returns its size on the wire, which is what it costs in credit.
-#[inline]
+#[inline(always)]
 pub fn put_data(out: &mut Vec<u8>, partition: PartitionId, stream: StreamId, data: &Data) -> u64 {
     let start = out.len();
-    data.encode(|kind, body| put_part(out, kind, partition, stream, body));
+    data.encode(
+        #[inline(always)]
+        |kind, body| put_part(out, kind, partition, stream, body),
+    );
     (out.len() - start) as u64
 }
