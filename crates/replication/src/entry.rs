@@ -1,6 +1,7 @@
 //! The encoding of journal entries: a kind byte, then a body.
 
 use crate::codec::{Body, Reader, put_varint};
+use crate::prefetch::prefetch_beyond;
 use crate::wire::Data;
 use crate::{Epoch, History, Malformed, PartitionId, Seqno};
 
@@ -116,4 +117,5 @@ pub(crate) fn put_encoded(batch: &mut Vec<u8>, partition: PartitionId, kind: u8,
     put_varint(batch, 1 + body.len() as u64);
     batch.push(kind);
     body.put(batch);
+    prefetch_beyond(batch);
 }

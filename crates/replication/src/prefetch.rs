@@ -39,6 +39,12 @@ pub fn prefetch_slice<T>(items: &[T]) {
     prefetch_lines(items.as_ptr().cast(), size_of_val(items).min(32 << 10));
 }
 
+/// Call it after each append to a buffer that has left the cache, so that the next ones find it.
+#[inline]
+pub(crate) fn prefetch_beyond(bytes: &[u8]) {
+    prefetch_lines(bytes.as_ptr_range().end.wrapping_add(16 * LINE_BYTES), 4 * LINE_BYTES);
+}
+
 #[inline]
 fn prefetch_lines(start: *const u8, length: usize) {
     (0..length).step_by(LINE_BYTES).for_each(|offset| prefetch(start.wrapping_add(offset)));

@@ -3,6 +3,7 @@
 use super::frame::put_part_header;
 use super::{EndReason, Part, StreamId};
 use crate::codec::{Body, Reader};
+use crate::prefetch::prefetch_beyond;
 use crate::{Epoch, Fullness, History, Incarnation, Malformed, NodeId, PartitionId, Seqno};
 
 pub const WIRE_VERSION: u64 = 1;
@@ -468,5 +469,6 @@ pub fn put_data(out: &mut Vec<u8>, partition: PartitionId, stream: StreamId, dat
         #[inline(always)]
         |kind, body| put_part(out, kind, partition, stream, body),
     );
+    prefetch_beyond(out);
     (out.len() - start) as u64
 }
