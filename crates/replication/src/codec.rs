@@ -71,22 +71,8 @@ impl<'a> Reader<'a> {
     }
 
     /// What [`put_varint`] wrote.
-    #[inline(always)]
-    pub fn varint(&mut self) -> Result<u64, Malformed> {
-        // Up to four bytes need no branch on their number.
-        let word = self.0.first_chunk().map_or(u32::MAX, |&bytes| u32::from_le_bytes(bytes));
-        let last_bytes = !word & 0x8080_8080;
-        if last_bytes == 0 {
-            return self.varint_by_bytes();
-        }
-        self.0 = &self.0[last_bytes.trailing_zeros() as usize / 8 + 1..];
-        let digits = word & (last_bytes ^ (last_bytes - 1));
-        let halves = digits & 0x007f_007f | (digits & 0x7f00_7f00) >> 1;
-        Ok((halves & 0x3fff | (halves & 0x3fff_0000) >> 2).into())
-    }
-
     #[inline]
-    fn varint_by_bytes(&mut self) -> Result<u64, Malformed> {
+    pub fn varint(&mut self) -> Result<u64, Malformed> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
             let byte = self.byte()?;
