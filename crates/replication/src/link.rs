@@ -8,9 +8,7 @@ use crate::pacer::{Mark, Pacer};
 use crate::wire::{
     Fragmented, Hello, LinkMessage, Reassembly, StreamId, TimeAnswer, TimeMessage, TimeQuestion,
 };
-use crate::{
-    FIRST_OBSERVER_ID, Fullness, Incarnation, Millis, NodeId, PartitionId, Seqno, Settings,
-};
+use crate::{FIRST_OBSERVER_ID, Fullness, Incarnation, Millis, NodeId, PartitionId, Settings};
 
 /// Control messages that may wait for a peer that asks but does not read.
 pub(crate) const MAX_CONTROL_BYTES: usize = 16 << 20;
@@ -25,15 +23,6 @@ pub(crate) type LinkName = (Incarnation, u64);
 
 /// A stream's place in a queue, which is void if the stream has ended since.
 pub(crate) type QueuedStream = (PartitionId, StreamId);
-
-/// Changes that were sent for the link to acknowledge.
-pub(crate) struct QuietPart {
-    /// Where it ends in the link's data.
-    pub end: u64,
-    pub stream: QueuedStream,
-    pub last: Seqno,
-    pub is_held: bool,
-}
 
 pub(crate) struct Link {
     /// The hello that this side sent.
@@ -71,10 +60,7 @@ pub(crate) struct Link {
     peer_freed: u64,
     /// Snapshot messages that the peer has not freed: where each ends in `send`, and its size.
     catch_up_in_flight: VecDeque<(u64, u64)>,
-    pub quiet_parts: VecDeque<QuietPart>,
     pub receive: ReceiveWindow,
-    /// Where the last quiet part ends in `receive`.
-    pub quiet_end: u64,
     /// The credit limit that the peer was last told.
     pub announced_limit: u64,
     /// Where the last fragment ends in `receive`. No acknowledgement takes its credit along.
@@ -142,8 +128,6 @@ impl Link {
             receive: ReceiveWindow::new(own_hello.credit),
             announced_limit: own_hello.credit,
             fragments_end: 0,
-            quiet_parts: VecDeque::new(),
-            quiet_end: 0,
             was_overspent: false,
             is_left_behind: false,
             read_at: 0,

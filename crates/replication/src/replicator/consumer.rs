@@ -6,8 +6,7 @@ use crate::copy::{Deferred, Inbound, Role};
 use crate::credit::ReceiveWindow;
 use crate::entry::Entry;
 use crate::wire::{
-    Data, EndReason, Fragment, LinkMessage, Open, Part, Resume, SnapshotName, StreamId, ToConsumer,
-    ToProducer,
+    Data, EndReason, Fragment, Open, Part, Resume, SnapshotName, StreamId, ToConsumer, ToProducer,
 };
 use crate::{Event, FIRST_OBSERVER_ID, LinkId, Millis, PartitionId, Seqno, Side, State};
 
@@ -144,28 +143,22 @@ impl<S: State> Replicator<S> {
         match (inbound.window.charge(wire_bytes), inbound.log_end) {
             (false, _) => Err(EndReason::CreditOverspent),
             (true, None) => Err(EndReason::OutOfOrder),
-            (true, Some(log_end)) => self.take_or_defer(link, part, log_end, wire_bytes),
+            (true, Some(log_end)) => self.take_or_defer(part, log_end, wire_bytes),
         }
     }
 
     #[inline(always)]
     fn take_or_defer(
         &mut self,
-        link: LinkId,
         part: Part,
         log_end: Seqno,
         wire_bytes: u64,
     ) -> Result<(), EndReason> {
-        let (part, is_quiet) = part.unquieted().map_or((part, false), |part| (part, true));
-        let link = self.links.get_mut(&link).expect("the part came on it");
         let copy = &mut self.copies[usize::from(part.partition)];
         if let Role::Consumer(inbound) = &mut copy.role
             && !(inbound.deferred.is_empty() && copy.stored.log.is_ready_for(part))
         {
             Data::read(part.kind, part.body)?;
-            if is_quiet {
-                LinkMessage::Held(link.receive.received).put(&mut link.control);
-            }
             inbound.deferred_bytes += wire_bytes;
             inbound.deferred.push_back(Deferred {
                 kind: part.kind,
@@ -174,10 +167,7 @@ impl<S: State> Replicator<S> {
             });
             return Ok(());
         }
-        if is_quiet {
-            link.quiet_end = link.receive.received;
-        }
-        self.take_data(part, log_end, wire_bytes, is_quiet)
+        self.take_data(part, log_end, wire_bytes)
     }
 
     /// The state may have [room](State::has_room) again, or have [absorbed](State::has_absorbed)
@@ -197,7 +187,7 @@ impl<S: State> Replicator<S> {
             inbound.deferred_bytes -= next.wire_bytes;
             let log_end = inbound.log_end.expect("data follows the accept");
             let part = next.part(partition, stream);
-            if let Err(reason) = self.take_data(part, log_end, next.wire_bytes, false) {
+            if let Err(reason) = self.take_data(part, log_end, next.wire_bytes) {
                 self.close_inbound(partition, reason);
             }
         }
@@ -216,13 +206,7 @@ impl<S: State> Replicator<S> {
     }
 
     #[inline(always)]
-    fn take_data(
-        &mut self,
-        part: Part,
-        log_end: Seqno,
-        wire_bytes: u64,
-        is_quiet: bool,
-    ) -> Result<(), EndReason> {
+    fn take_data(&mut self, part: Part, log_end: Seqno, wire_bytes: u64) -> Result<(), EndReason> {
         let partition = part.partition;
         let is_catch_up = self.copy(partition).stored.log.last() < log_end || !part.has_changes();
         let has_news = match part.has_changes() {
@@ -236,7 +220,7 @@ impl<S: State> Replicator<S> {
             self.copies[usize::from(partition)].catch_up_bytes += wire_bytes;
             self.counters.catch_up_bytes_received += wire_bytes;
         }
-        self.note_received(partition, has_news && !is_quiet);
+        self.note_received(partition, has_news);
         self.apply_or_gather(partition);
         Ok(())
     }

@@ -6,7 +6,7 @@ use super::{PREFETCHED, Replicator};
 use crate::codec::Body;
 use crate::copy::Role;
 use crate::entry::{Entry, put_encoded};
-use crate::wire::{Data, LinkMessage, Part, StreamId};
+use crate::wire::{Data, Part, StreamId};
 use crate::{CopyImage, Epoch, FIRST_OBSERVER_ID, LinkId, PartitionId, Seqno, State, StoredCopy};
 
 /// The entries of all partitions, in numbered batches. The first batch of a run is 1.
@@ -25,7 +25,6 @@ pub(super) struct Journal {
 pub(super) enum AfterSync {
     CountOwnRecords { partition: PartitionId, epoch: Epoch, seqno: Seqno },
     Acknowledge { partition: PartitionId, stream: StreamId, seqno: Seqno, received: u64 },
-    AcknowledgeQuiet { link: LinkId, end: u64 },
     ReturnLinkCredit { link: LinkId, received: u64 },
     AnswerElection { partition: PartitionId, epoch: Epoch },
 }
@@ -234,11 +233,6 @@ impl<S: State> Replicator<S> {
                 }
                 AfterSync::Acknowledge { partition, stream, seqno, received } => {
                     self.acknowledge(partition, stream, seqno, received);
-                }
-                AfterSync::AcknowledgeQuiet { link, end } => {
-                    self.links
-                        .entry(link)
-                        .and_modify(|it| LinkMessage::Synced(end).put(&mut it.control));
                 }
                 AfterSync::ReturnLinkCredit { link, received } => {
                     self.links.entry(link).and_modify(|link| link.receive.free_through(received));

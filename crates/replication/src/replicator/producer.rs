@@ -1,6 +1,6 @@
 //! A stream as its producer sees it: open, acknowledgements, end.
 
-use super::{PREFETCHED, Replicator};
+use super::Replicator;
 use crate::copy::Role;
 use crate::outbound::Outbound;
 use crate::sending::Interrupted;
@@ -100,24 +100,6 @@ impl<S: State> Replicator<S> {
         if shared < open.last { Err((EndReason::Rollback, shared)) } else { Ok(()) }
     }
 
-    /// The consumer closed any stream whose part it dropped before it said this (rule W1).
-    pub(super) fn handle_link_synced(&mut self, link: LinkId, end: u64) {
-        let mut parts = std::mem::take(&mut self.link(link).quiet_parts);
-        for done in 0.. {
-            if done % PREFETCHED == 0 {
-                let next = parts.iter().take(PREFETCHED).take_while(|part| part.end <= end);
-                self.prefetch_copies(next.map(|part| part.stream.0));
-            }
-            let Some(part) = parts.pop_front_if(|part| part.end <= end) else { break };
-            if !part.is_held {
-                let (partition, id) = part.stream;
-                self.handle_ack(link, partition, id, part.last, 0).expect("it was sent");
-            }
-        }
-        self.link(link).quiet_parts = parts;
-    }
-
-    #[inline]
     fn handle_ack(
         &mut self,
         link: LinkId,

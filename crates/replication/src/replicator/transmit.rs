@@ -5,14 +5,13 @@ use std::collections::BTreeSet;
 use super::offers::offer_snapshot;
 use super::{PREFETCHED, Replicator};
 use crate::copy::{Copy, Role};
-use crate::link::{Link, QueuedStream, QuietPart};
+use crate::link::{Link, QueuedStream};
 use crate::log::Log;
 use crate::outbound::Outbound;
 use crate::pacer::Mark;
 use crate::tail::USUAL_RECORD_BYTES;
 use crate::wire::{
     FRAME_HEADER_BYTES, Fragmented, Lane, LinkMessage, TimeMessage, begin_frame, finish_frame,
-    make_quiet,
 };
 use crate::{Event, LinkId, Millis, PartitionId, Settings, State};
 
@@ -132,21 +131,10 @@ impl<S: State> Replicator<S> {
             }
             stream.is_queued = false;
             if stream.has_news(log) {
-                let (start, after) = (out.len(), stream.sent);
                 let bytes = stream.put_changes(out, partition, log, self.settings.batch_bytes);
                 link.send.sent += bytes;
                 link.pacer.charge_small(bytes);
                 link.notices.note_told(partition);
-                if stream.sent > after && stream.is_in_step && !link.is_observer() {
-                    make_quiet(&mut out[start..]);
-                    let (end, last) = (link.send.sent, stream.sent);
-                    link.quiet_parts.push_back(QuietPart {
-                        end,
-                        stream: queued,
-                        last,
-                        is_held: false,
-                    });
-                }
             }
         }
     }

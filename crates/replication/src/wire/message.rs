@@ -21,8 +21,6 @@ const TIME_BOUND: u8 = 0x09;
 const OFFER: u8 = 0x0a;
 const MAP_VERSION: u8 = 0x0b;
 const WINDOW: u8 = 0x0c;
-const SYNCED: u8 = 0x0d;
-const HELD: u8 = 0x0e;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -34,7 +32,6 @@ const SNAPSHOT_START: u8 = 0x31;
 const SNAPSHOT_CHUNK: u8 = 0x32;
 const SNAPSHOT_END: u8 = 0x33;
 pub(super) const FRAGMENT: u8 = 0x34;
-const QUIET_CHANGES: u8 = 0x35;
 
 /// Who a part is for. The high bits of its kind say so, even if the kind is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,12 +47,6 @@ impl Part<'_> {
     #[inline]
     pub(crate) fn has_changes(&self) -> bool {
         self.kind == CHANGES
-    }
-
-    /// If these are changes that the link acknowledges, the same as ordinary ones.
-    #[inline]
-    pub fn unquieted(self) -> Option<Self> {
-        (self.kind == QUIET_CHANGES).then_some(Self { kind: CHANGES, ..self })
     }
 
     #[inline]
@@ -113,10 +104,6 @@ pub enum LinkMessage {
     Pong(u64),
     /// Raises the link's credit limit.
     Credit(u64),
-    /// Acknowledges the quiet changes that end within this much of the link's data.
-    Synced(u64),
-    /// The quiet changes that end here wait for their state, and get an `ack` of their own.
-    Held(u64),
     Memory(Fullness),
     /// The new size of the sender's window for the link, which was the hello's `credit` at first.
     Window(u64),
@@ -202,8 +189,6 @@ impl LinkMessage {
             Self::Ping(round) => put(PING, &[round], &[]),
             Self::Pong(round) => put(PONG, &[round], &[]),
             Self::Credit(limit) => put(CREDIT, &[limit], &[]),
-            Self::Synced(end) => put(SYNCED, &[end], &[]),
-            Self::Held(end) => put(HELD, &[end], &[]),
             Self::TakesFragments => put(TAKES_FRAGMENTS, &[], &[]),
             Self::Reading => put(READING, &[], &[]),
             Self::Offer(Offer { partition, stream, bytes, is_needed }) => {
@@ -251,8 +236,6 @@ impl LinkMessage {
             PING => Self::Ping(reader.varint()?),
             PONG => Self::Pong(reader.varint()?),
             CREDIT => Self::Credit(reader.varint()?),
-            SYNCED => Self::Synced(reader.varint()?),
-            HELD => Self::Held(reader.varint()?),
             TAKES_FRAGMENTS => Self::TakesFragments,
             READING => Self::Reading,
             OFFER => Self::Offer(Offer {
@@ -461,7 +444,7 @@ impl<'a> Data<'a> {
     pub fn read(kind: u8, body: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(body);
         let data = match kind {
-            CHANGES | QUIET_CHANGES => {
+            CHANGES => {
                 let (after, commit, records) = Self::read_changes(reader.rest())?;
                 Self::Changes { after, commit, records }
             }
@@ -488,11 +471,4 @@ pub fn put_data(out: &mut Vec<u8>, partition: PartitionId, stream: StreamId, dat
     );
     prefetch_beyond(out);
     (out.len() - start) as u64
-}
-
-/// Turns an encoded `changes` part into a quiet one.
-#[inline]
-pub(crate) fn make_quiet(part: &mut [u8]) {
-    debug_assert_eq!(part[0], CHANGES);
-    part[0] = QUIET_CHANGES;
 }

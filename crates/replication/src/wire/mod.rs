@@ -13,7 +13,6 @@ pub use fragment::{Fragment, Lane, Reassembly, WholePart};
 pub use frame::{
     BadFrame, FRAME_HEADER_BYTES, MAX_FRAME_BYTES, Part, begin_frame, finish_frame, split_frame,
 };
-pub(crate) use message::make_quiet;
 pub use message::{
     Data, Direction, Hello, LinkMessage, Offer, Open, Resume, SnapshotName, TimeAnswer, TimeBound,
     TimeMessage, TimeQuestion, ToConsumer, ToProducer, WIRE_VERSION, put_data,
