@@ -144,15 +144,15 @@ impl<S: State> Copy<S> {
         }
     }
 
-    /// In two passes, since finding a copy's streams waits for the copy.
+    /// The first step of a prefetch, which reads nothing.
     #[inline]
-    pub fn prefetch_each<'a>(copies: impl Iterator<Item = &'a Self> + Clone) {
-        copies.clone().for_each(|copy| prefetch_before(copy, copy.stored.log.history()));
-        copies.for_each(Self::prefetch_streams);
+    pub fn prefetch(&self) {
+        prefetch_before(self, self.stored.log.history());
     }
 
+    /// The second, for what only an active needs.
     #[inline]
-    fn prefetch_streams(&self) {
+    pub fn prefetch_streams(&self) {
         if let Some(active) = self.active() {
             active.streams.iter().for_each(Outbound::prefetch);
             let Assignment { copies, next_copies, excluded, .. } = &self.assignment;

@@ -26,7 +26,6 @@ mod ids;
 pub mod journal;
 mod link;
 mod log;
-mod notices;
 mod outbound;
 mod overflow;
 mod pacer;

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use crate::credit::{ReceiveWindow, SendWindow};
-use crate::notices::Notices;
 use crate::pacer::{Mark, Pacer};
 use crate::wire::{
     Fragmented, Hello, LinkMessage, Reassembly, StreamId, TimeAnswer, TimeMessage, TimeQuestion,
@@ -43,7 +42,9 @@ pub(crate) struct Link {
     pub backlogged_since: Option<Millis>,
     /// Streams that need a snapshot, served one after another.
     pub catching_up: VecDeque<QueuedStream>,
-    pub notices: Notices,
+    /// Streams that owe a commit notice, to be sent at `notices_due`.
+    pub notices: Vec<QueuedStream>,
+    pub notices_due: Millis,
 
     pub pacer: Pacer,
     /// By how much live bulk is ahead of its share of the bursts.
@@ -114,7 +115,8 @@ impl Link {
             oversized: VecDeque::new(),
             backlogged_since: None,
             catching_up: VecDeque::new(),
-            notices: Notices::new(own_hello.partitions as usize, settings.notice_delay),
+            notices: Vec::new(),
+            notices_due: 0,
             pacer: Pacer::new(settings),
             bulk_lead: 0,
             peer_takes_fragments: false,

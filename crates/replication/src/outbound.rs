@@ -46,6 +46,7 @@ pub(crate) struct Outbound<T> {
     pub window: SendWindow,
     /// It is in its link's `live` or `catching_up` queue.
     pub is_queued: bool,
+    pub is_notice_queued: bool,
     pub is_in_step: bool,
     rebuild: Option<Rebuild>,
     /// A snapshot has begun since it was last in step.
@@ -75,6 +76,7 @@ impl<T: Snapshot> Outbound<T> {
             told_commit: open.commit,
             window: SendWindow { sent: 0, limit: open.credit },
             is_queued: false,
+            is_notice_queued: false,
             is_in_step: false,
             step_target: log_end,
             sending: None,

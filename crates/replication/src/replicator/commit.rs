@@ -213,9 +213,13 @@ impl<S: State> Replicator<S> {
                 }
                 self.advanced.push_back(partition);
                 log.commit_to(commit);
-                for stream in &active.streams {
+                for stream in active.streams.iter_mut().filter(|stream| !stream.is_notice_queued) {
                     let link = self.links.get_mut(&stream.link).expect("a stream has a link");
-                    link.notices.note_commit(partition, self.now);
+                    if link.notices.is_empty() {
+                        link.notices_due = self.now + self.settings.notice_delay;
+                    }
+                    link.notices.push((partition, stream.id));
+                    stream.is_notice_queued = true;
                 }
             }
         }

@@ -203,7 +203,8 @@ impl<S: State> Replicator<S> {
     #[inline]
     fn prefetch_copies(&self, partitions: impl Iterator<Item = PartitionId> + Clone) {
         let copies = partitions.filter_map(|partition| self.copies.get(usize::from(partition)));
-        Copy::prefetch_each(copies);
+        copies.clone().for_each(Copy::prefetch);
+        copies.for_each(Copy::prefetch_streams);
     }
 
     fn copy(&self, partition: PartitionId) -> &Copy<S> {

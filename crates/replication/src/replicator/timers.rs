@@ -1,7 +1,7 @@
 //! What happens because time passes. No stream has a timer of its own.
 
-use super::{PREFETCHED, Replicator};
-use crate::copy::{Copy, Role};
+use super::Replicator;
+use crate::copy::Role;
 use crate::outbound::Outbound;
 use crate::wire::EndReason;
 use crate::{Event, Fullness, LinkError, Millis, PartitionId, State};
@@ -39,22 +39,19 @@ impl<S: State> Replicator<S> {
         if self.snapshot_steps_left == 0 || self.journal.has_open_batch() {
             return self.now;
         }
-        let notices = self.links.values().filter_map(|link| link.notices.due);
+        let owing_notices = self.links.values().filter(|link| !link.notices.is_empty());
         let queued = self.reopens.first().into_iter().chain(self.gathering.front()).map(|it| it.0);
-        notices.chain(queued).fold(self.sweep_due, Millis::min)
+        owing_notices.map(|link| link.notices_due).chain(queued).fold(self.sweep_due, Millis::min)
     }
 
     fn wake_due_notices(&mut self) {
-        for (&id, link) in &mut self.links {
-            for group in link.notices.take_due(self.now).chunks(PREFETCHED) {
-                let copies = group.iter().map(|&partition| &self.copies[usize::from(partition)]);
-                Copy::prefetch_each(copies);
-                for &partition in group {
-                    if let Role::Active(active) = &mut self.copies[usize::from(partition)].role
-                        && let Some(stream) = active.streams.iter_mut().find(|it| it.link == id)
-                    {
-                        stream.wake(partition, link);
-                    }
+        for (&id, link) in self.links.iter_mut().filter(|(_, link)| link.notices_due <= self.now) {
+            while let Some((partition, stream_id)) = link.notices.pop() {
+                if let Role::Active(active) = &mut self.copies[usize::from(partition)].role
+                    && let Some(stream) = active.stream(id, stream_id)
+                {
+                    stream.is_notice_queued = false;
+                    stream.wake(partition, link);
                 }
             }
         }

@@ -134,7 +134,6 @@ impl<S: State> Replicator<S> {
                 let bytes = stream.put_changes(out, partition, log, self.settings.batch_bytes);
                 link.send.sent += bytes;
                 link.pacer.charge_small(bytes);
-                link.notices.note_told(partition);
             }
         }
     }
