@@ -27,7 +27,8 @@ pub use journaling::Checkpoint;
 pub use links::{MAX_HELLO_FRAME_BYTES, dials, read_hello};
 
 use crate::copy::Copy;
-use crate::link::{Link, LinkName};
+use crate::link::LinkName;
+use crate::link_table::LinkTable;
 use crate::wire::StreamId;
 use crate::{Event, Identity, LinkId, Millis, NodeId, PartitionId, Report, Settings, State};
 use journaling::Journal;
@@ -66,7 +67,7 @@ pub struct Replicator<S: State> {
     copies: Vec<Copy<S>>,
     journal: Journal,
 
-    links: BTreeMap<LinkId, Link>,
+    links: LinkTable,
     peers: BTreeMap<NodeId, Peer>,
     /// The most observers that were linked at a time lately, and when that many last were.
     expected_observers: usize,
@@ -126,7 +127,7 @@ impl<S: State> Replicator<S> {
             unreliable: Vec::new(),
             copies: (0..identity.partitions).map(|_| Copy::default()).collect(),
             journal: Journal::default(),
-            links: BTreeMap::new(),
+            links: LinkTable::default(),
             peers: BTreeMap::new(),
             expected_observers: 0,
             observers_seen_at: now,
