@@ -1,7 +1,6 @@
 //! One node's instance of a partition, and the role that it plays.
 
 use std::collections::VecDeque;
-use std::hint::select_unpredictable;
 
 use crate::credit::ReceiveWindow;
 use crate::log::Log;
@@ -119,18 +118,7 @@ impl<S: State> Active<S> {
 
     #[inline]
     pub fn stream(&mut self, link: LinkId, id: StreamId) -> Option<&mut Outbound<S::Snapshot>> {
-        // Which of the first two it is cannot be predicted, so that takes no branch.
-        let skipped = usize::from(self.streams.first()?.link != link);
-        self.streams[skipped..].iter_mut().find(|stream| stream.id == id && stream.link == link)
-    }
-
-    /// What a node is known to have synced, if this active is on `own_node`.
-    #[inline]
-    pub fn synced_by(&self, node: NodeId, own_node: NodeId) -> Seqno {
-        let own = select_unpredictable(node == own_node, self.synced, 0);
-        self.streams
-            .iter()
-            .fold(own, |found, it| select_unpredictable(it.peer == node, it.acked, found))
+        self.streams.iter_mut().find(|stream| stream.id == id && stream.link == link)
     }
 
     /// Rule W2.

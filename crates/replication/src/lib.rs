@@ -25,7 +25,6 @@ mod history;
 mod ids;
 pub mod journal;
 mod link;
-mod link_table;
 mod log;
 mod outbound;
 mod overflow;

@@ -1,6 +1,6 @@
 //! The newest records of one log, in memory.
 
-use smallvec::SmallVec;
+use std::collections::VecDeque;
 
 use crate::Seqno;
 use crate::prefetch::{prefetch, prefetch_at, prefetch_slice};
@@ -18,11 +18,10 @@ const LARGE_CAPACITY: usize = 256 << 10;
 #[derive(Debug, Default)]
 pub(crate) struct Tail {
     bytes: Vec<u8>,
-    /// Where the first record starts in `bytes`, and how many dropped ones lie before it.
+    /// Where the first record starts in `bytes`.
     start: usize,
-    dropped: usize,
-    /// Where each record ends in `bytes`. A few are kept in place, which saves a cache miss.
-    ends: SmallVec<[u32; 12]>,
+    /// Where each record ends in `bytes`.
+    ends: VecDeque<usize>,
     /// The seqno before the first record.
     base: Seqno,
     /// The size of all the records that were ever pushed.
@@ -39,7 +38,7 @@ impl Tail {
     }
 
     pub fn last(&self) -> Seqno {
-        self.base + (self.ends.len() - self.dropped) as u64
+        self.base + self.ends.len() as u64
     }
 
     /// Whether the records after `seqno` take over `bytes`. A short tail need not look them up.
@@ -49,22 +48,23 @@ impl Tail {
     }
 
     pub fn capacity_bytes(&self) -> usize {
-        self.bytes.capacity()
-            + usize::from(self.ends.spilled()) * self.ends.capacity() * size_of::<u32>()
+        self.bytes.capacity() + self.ends.capacity() * size_of::<usize>()
     }
 
     /// Where the next push writes a record of a usual size.
     #[inline]
     pub fn prefetch_end(&self) {
         prefetch_at(self.bytes.as_ptr_range().end.cast::<[u8; USUAL_RECORD_BYTES]>());
-        prefetch_at(self.ends.as_ptr_range().end.wrapping_sub(1).cast::<[u32; 2]>());
+        let (first, second) = self.ends.as_slices();
+        let next = if second.is_empty() { first } else { second }.as_ptr_range().end;
+        prefetch_at(next.wrapping_sub(1).cast::<[usize; 2]>());
     }
 
     /// The newest records, up to about this many bytes of them.
     #[inline]
     pub fn prefetch_newest(&self, bytes: usize) {
         prefetch_slice(&self.bytes[self.bytes.len().saturating_sub(bytes).max(self.start)..]);
-        self.ends.first().into_iter().chain(self.ends.last()).for_each(|end| prefetch(end));
+        self.ends.front().into_iter().chain(self.ends.back()).for_each(|end| prefetch(end));
     }
 
     #[inline(always)]
@@ -72,7 +72,7 @@ impl Tail {
         let start = self.bytes.len();
         record.put(&mut self.bytes);
         self.pushed_bytes += (self.bytes.len() - start) as u64;
-        self.ends.push(self.bytes.len().try_into().expect("budgets keep a tail under 4 GiB"));
+        self.ends.push_back(self.bytes.len());
     }
 
     /// The records after `after`, up to and including `to`.
@@ -88,14 +88,13 @@ impl Tail {
         if self.bytes.len() <= limit {
             return self.last();
         }
-        let fitting = self.ends[self.dropped..].partition_point(|&end| end as usize <= limit);
-        (self.base + fitting as u64).max(after + 1)
+        (self.base + self.ends.partition_point(|&end| end <= limit) as u64).max(after + 1)
     }
 
     /// Drops the records after `last`.
     pub fn truncate(&mut self, last: Seqno) {
         self.bytes.truncate(self.end_of(last));
-        self.ends.truncate(self.dropped + (last - self.base) as usize);
+        self.ends.truncate((last - self.base) as usize);
     }
 
     /// Drops the records up to and including `base`.
@@ -105,13 +104,12 @@ impl Tail {
             return;
         }
         self.start = self.end_of(base);
-        self.dropped += (base - self.base) as usize;
+        self.ends.drain(..(base - self.base) as usize);
         self.base = base;
         // Moving the rest only when it is the smaller part keeps the cost per byte constant.
         if self.start >= 2 * (self.bytes.len() - self.start) {
             self.bytes.drain(..self.start);
-            self.ends.drain(..std::mem::take(&mut self.dropped));
-            self.ends.iter_mut().for_each(|end| *end -= self.start as u32);
+            self.ends.iter_mut().for_each(|end| *end -= self.start);
             self.start = 0;
             if self.bytes.is_empty() && self.bytes.capacity() > LARGE_CAPACITY {
                 self.bytes = Vec::new();
@@ -123,14 +121,14 @@ impl Tail {
     pub fn shrink(&mut self) {
         if self.bytes.capacity() > KEPT_CAPACITY.max(8 * self.bytes.len()) {
             self.bytes.shrink_to(self.bytes.capacity() / 2);
-            self.ends.shrink_to_fit();
+            self.ends.shrink_to(self.ends.capacity() / 2);
         }
     }
 
     #[inline]
     fn end_of(&self, seqno: Seqno) -> usize {
         match (seqno - self.base).checked_sub(1) {
-            Some(index) => self.ends[self.dropped + index as usize] as usize,
+            Some(index) => self.ends[index as usize],
             None => self.start,
         }
     }

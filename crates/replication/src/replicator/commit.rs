@@ -199,8 +199,11 @@ impl<S: State> Replicator<S> {
             self.unreported.insert(partition);
         }
         if log.commit() < log.last() {
-            let synced =
-                copy.assignment.majority_value(|node| active.synced_by(node, self.identity.node));
+            let synced = copy.assignment.majority_value(|node| match active.stream_to(node) {
+                Some(stream) => stream.acked,
+                None if node == self.identity.node => active.synced,
+                None => 0,
+            });
             let commit = log.commit_point_within(synced);
             // Earlier epochs' records commit only together with this one's branch (rule W2).
             if commit > log.commit() && commit >= active.branch {

@@ -235,9 +235,7 @@ impl<S: State> Replicator<S> {
                     self.acknowledge(partition, stream, seqno, received);
                 }
                 AfterSync::ReturnLinkCredit { link, received } => {
-                    if let Some(link) = self.links.get_mut(&link) {
-                        link.receive.free_through(received);
-                    }
+                    self.links.entry(link).and_modify(|link| link.receive.free_through(received));
                 }
                 AfterSync::AnswerElection { partition, epoch } => {
                     self.answer_election(partition, epoch);

@@ -27,8 +27,7 @@ pub use journaling::Checkpoint;
 pub use links::{MAX_HELLO_FRAME_BYTES, dials, read_hello};
 
 use crate::copy::Copy;
-use crate::link::LinkName;
-use crate::link_table::LinkTable;
+use crate::link::{Link, LinkName};
 use crate::wire::StreamId;
 use crate::{Event, Identity, LinkId, Millis, NodeId, PartitionId, Report, Settings, State};
 use journaling::Journal;
@@ -67,7 +66,7 @@ pub struct Replicator<S: State> {
     copies: Vec<Copy<S>>,
     journal: Journal,
 
-    links: LinkTable,
+    links: BTreeMap<LinkId, Link>,
     peers: BTreeMap<NodeId, Peer>,
     /// The most observers that were linked at a time lately, and when that many last were.
     expected_observers: usize,
@@ -127,7 +126,7 @@ impl<S: State> Replicator<S> {
             unreliable: Vec::new(),
             copies: (0..identity.partitions).map(|_| Copy::default()).collect(),
             journal: Journal::default(),
-            links: LinkTable::default(),
+            links: BTreeMap::new(),
             peers: BTreeMap::new(),
             expected_observers: 0,
             observers_seen_at: now,

@@ -214,7 +214,7 @@ impl<S: State> Replicator<S> {
 
     /// A snapshot that commits wait for goes before all others, even one that is under way (rule S7).
     pub(super) fn put_awaited_snapshots_first(&mut self) {
-        for (&id, link) in self.links.iter_mut() {
+        for (&id, link) in &mut self.links {
             link.catching_up.make_contiguous().sort_by_cached_key(|&(partition, stream)| {
                 !self.copies[usize::from(partition)].awaits_snapshot(self.identity.node, id, stream)
             });
