@@ -34,6 +34,7 @@ mod table_threads;
 mod timing;
 mod usage;
 mod user_edits;
+mod watchdog;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -14,10 +14,12 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::io::Errno;
 
 use crate::event_loop::{AnyLoop, Turn};
+use crate::watchdog::Watchdog;
 
 pub struct OneLoop {
     pub links: Guest,
     pub port: Guest,
+    pub watchdog: Watchdog,
     /// Readable once it has been rung.
     bell: OwnedFd,
 }
@@ -32,7 +34,12 @@ pub struct Readable {
 impl OneLoop {
     pub fn new() -> io::Result<Self> {
         let bell = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
-        Ok(Self { links: Guest::default(), port: Guest::default(), bell })
+        Ok(Self {
+            links: Guest::default(),
+            port: Guest::default(),
+            watchdog: Watchdog::new()?,
+            bell,
+        })
     }
 
     /// Ends the current [`Self::wait`], or else the next.

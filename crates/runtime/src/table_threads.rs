@@ -12,9 +12,8 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
-use std::thread::Thread;
 use std::time::Duration;
 
 use braidstream_net::mailbox::Outbox;
@@ -39,7 +38,6 @@ const TAKEOVER_AFTER: Nanos = 5_000_000;
 const MAX_THREADS: usize = 32;
 /// Further ones give up their caches. None exits: on a busy machine, starting them again costs more.
 const WARM_SPARES: usize = 3;
-const WATCH_INTERVAL: Duration = Duration::from_millis(3);
 const NO_JOB: Nanos = Nanos::MAX;
 
 /// How long a [`OneLoop`] runs jobs, after its other turns took `turn_time`. A backlog thus makes the
@@ -61,8 +59,6 @@ pub struct ShardQueue<T: Table> {
     timing: Arc<Timing>,
     /// If the leader also takes the links' and the port's turns.
     one_loop: Option<OneLoop>,
-    /// It then needs a thread that notices when it is stuck, since no other sends it anything.
-    watchdog: OnceLock<Thread>,
 }
 
 struct Inputs<T: Table> {
@@ -94,7 +90,6 @@ impl<T: Table> ShardQueue<T> {
             needs_leader: Condvar::new(),
             timing,
             one_loop,
-            watchdog: OnceLock::new(),
         })
     }
 
@@ -122,19 +117,10 @@ impl<T: Table> ShardQueue<T> {
         }
     }
 
-    #[inline]
-    fn alert_watchdog(&self) {
-        self.watchdog.get().inspect(|it| it.unpark());
-    }
-
-    fn watch_leader(&self) {
-        loop {
-            if self.job_began.load(Relaxed) == NO_JOB {
-                std::thread::park();
-            }
-            std::thread::sleep(WATCH_INTERVAL);
-            self.replace_stuck_leader();
-        }
+    /// Returns whether the leader is in a job, and so still needs watching.
+    fn check_leader(&self) -> bool {
+        self.replace_stuck_leader();
+        self.job_began.load(Relaxed) != NO_JOB
     }
 
     pub fn replace_stuck_leader(&self) {
@@ -201,11 +187,9 @@ impl<T: Table> TableThreads<T> {
         budgets: Budgets,
         settings: Settings,
     ) -> io::Result<Arc<Self>> {
-        if surroundings.queue.one_loop.is_some() {
+        if let Some(one_loop) = &surroundings.queue.one_loop {
             let queue = Arc::clone(&surroundings.queue);
-            let builder = std::thread::Builder::new().name("watchdog".into());
-            let watchdog = builder.spawn(move || queue.watch_leader())?;
-            surroundings.queue.watchdog.get_or_init(|| watchdog.thread().clone());
+            one_loop.watchdog.start(move || queue.check_leader())?;
         }
         let this =
             Arc::new(Self { shard: Mutex::new((shard, 0)), surroundings, budgets, settings });
@@ -272,7 +256,7 @@ impl<T: Table> TableThreads<T> {
             let job = if now < pause_at { state.0.next_job(now, &mut host) } else { None };
             queue.job_began.store(if job.is_some() { now } else { NO_JOB }, Relaxed);
             if let Some(job) = job {
-                queue.alert_watchdog();
+                queue.one_loop.iter().for_each(|it| it.watchdog.arm(now));
                 drop(state);
                 let (began, finished) = (now, job.run(workspace));
                 (state, now) = (self.shard.lock(), queue.timing.nanos().max(began));
@@ -338,7 +322,7 @@ impl<T: Table> TableThreads<T> {
             let began = queue.timing.nanos();
             // This thread may have been replaced, and must not hide the new leader's job.
             _ = queue.job_began.compare_exchange(NO_JOB, began, Relaxed, Relaxed);
-            queue.alert_watchdog();
+            one_loop.watchdog.arm(began);
             port.take(Turn::Whole, readable.port);
             _ = queue.job_began.compare_exchange(began, NO_JOB, Relaxed, Relaxed);
         }
