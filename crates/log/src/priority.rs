@@ -23,9 +23,6 @@ impl Priority {
             // It still gets a quarter of a busy core, which is enough to keep up with the log.
             Self::Background => (1_200, 5),
         };
-        if std::env::var("K_PLAIN").is_ok() {
-            return;
-        }
         let Ok(inherited) = rustix::process::getpriority_process(None) else { return };
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,

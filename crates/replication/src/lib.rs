@@ -57,14 +57,3 @@ pub use replicator::{
 pub use restore::{CopyImage, StoredCopy};
 pub use settings::{Identity, Settings};
 pub use state::{MAX_CHANGE_BYTES, SNAPSHOT_CHUNK_BYTES, Snapshot, State};
-
-/// A trial's setting, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

@@ -111,10 +111,7 @@ async fn serve<A: Application, P: ClientPort>(
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control = Control::start(&config, A::NAME, transport.clone(), record.clone()).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
-    let mut one_loop = (config.table_threads()
-        < braidstream_replication::knob!("K_ONE", 1) as usize)
-        .then(OneLoop::new)
-        .transpose()?;
+    let mut one_loop = (config.table_threads() == 0).then(OneLoop::new).transpose()?;
     let new_queue = |_| ShardQueue::new(timing.clone(), one_loop.take());
     let shards: Vec<_> = (0..settings.shards).map(new_queue).collect();
     let clock = ClusterClock::new(timing::read_clocks());

@@ -61,15 +61,13 @@ impl OneLoop {
     }
 
     /// Returns when either loop needs a turn, the bell has rung, or `deadline` has come.
-    pub fn wait(&self, deadline: Instant, port_due: Instant) -> Readable {
+    pub fn wait(&self, deadline: Instant) -> Readable {
         let (guests, now) = ([&self.links, &self.port], Instant::now());
         let mut descriptors = [&self.bell; 3].map(|it| PollFd::new(it, PollFlags::empty()));
         descriptors[2] = PollFd::new(&self.bell, PollFlags::IN);
         let mut until = deadline;
         for (guest, descriptor) in guests.iter().zip(&mut descriptors) {
-            if std::ptr::eq(*guest, &self.port) && now < port_due {
-                until = until.min(port_due);
-            } else if let Some(due) = guest.with(|it| it.prepare_to_sleep(now)) {
+            if let Some(due) = guest.with(|it| it.prepare_to_sleep(now)) {
                 let own = guest.descriptor.get().expect("it is set first");
                 (until, *descriptor) = (until.min(due), PollFd::new(own, PollFlags::IN));
             }

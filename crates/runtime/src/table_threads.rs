@@ -22,7 +22,7 @@ use braidstream_node::{
     Budgets, Clocks, Input, Load, Nanos, Read, Replies, Results, Settings, Shard, ShardHost,
     ShardInput, Spools, Table, Workspace,
 };
-use braidstream_replication::{Millis, PartitionId, knob};
+use braidstream_replication::{Millis, PartitionId};
 use parking_lot::{Condvar, Mutex};
 
 use crate::cpu_clock::CpuClock;
@@ -43,7 +43,7 @@ const NO_JOB: Nanos = Nanos::MAX;
 /// How long a [`OneLoop`] runs jobs, after its other turns took `turn_time`. A backlog thus makes the
 /// batches grow, until the tables keep up or the links have waited long enough.
 fn time_for_jobs(turn_time: Nanos) -> Nanos {
-    (knob!("K_SHARE", 2) * turn_time).clamp(300_000, knob!("K_MAXJ", 3000) * 1000)
+    (2 * turn_time).clamp(300_000, 3_000_000)
 }
 
 /// What waits for a shard. It needs no bound: the port and the node bound what they send.
@@ -312,26 +312,13 @@ impl<T: Table> TableThreads<T> {
         let deadline = if inputs.is_polling { deadline } else { 0 };
         drop(inputs);
         let sent = queue.timing.nanos();
-        static WOKE: AtomicU64 = AtomicU64::new(0);
-        static PORT_DUE: AtomicU64 = AtomicU64::new(0);
-        let period = queue.timing.send_period().as_nanos() as u64;
-        let rest =
-            (WOKE.load(Relaxed) + (knob!("K_PACE", 0) * 1000).min(2 * period)).saturating_sub(sent);
-        if rest > 0 && deadline > 0 {
-            std::thread::sleep(Duration::from_nanos(rest));
-        }
-        let port_due = queue.timing.instant(0) + Duration::from_nanos(PORT_DUE.load(Relaxed));
-        let readable = one_loop.wait(queue.timing.instant(deadline), port_due);
+        let readable = one_loop.wait(queue.timing.instant(deadline));
         let woke = queue.timing.nanos();
-        WOKE.store(woke, Relaxed);
         queue.inputs.lock().is_polling = false;
         if readable.links || links.is_due() {
             links.take(Turn::Input, readable.links);
         }
-        if woke >= PORT_DUE.load(Relaxed) && (readable.port || port.is_due()) {
-            if readable.port {
-                PORT_DUE.store(woke + (knob!("K_PORT", 0) * 1000).min(3 * period), Relaxed);
-            }
+        if readable.port || port.is_due() {
             let began = queue.timing.nanos();
             // This thread may have been replaced, and must not hide the new leader's job.
             _ = queue.job_began.compare_exchange(NO_JOB, began, Relaxed, Relaxed);

@@ -186,7 +186,6 @@ impl<T: Table> Node<T> {
     /// [`next_deadline`](Self::next_deadline). An error is a table's, and must stop the process.
     pub fn step(&mut self, now: Millis, host: &mut impl Host<T>) -> io::Result<()> {
         self.receive(now, host)?;
-        self.write_journal();
         self.time.ask(&mut self.replicator, || host.clocks());
         if self.time_queries.answer(now, self.gates.lacks_members()) {
             self.time.ask_all();
@@ -243,9 +242,7 @@ impl<T: Table> Node<T> {
             self.proofs.idle = bitmap_of(self.replicator.idle_copies());
             host.save_proofs(&self.proofs);
         }
-        if braidstream_replication::knob!("K_ONCE", 0) == 0 {
-            self.write_journal();
-        }
+        self.write_journal();
         Ok(())
     }
 
