@@ -291,4 +291,8 @@ impl Gateway for Buggy<Arc<dyn Gateway>> {
     fn send_period(&self) -> Duration {
         self.0.send_period()
     }
+
+    fn run(&self, event_loop: Box<dyn braidstream_runtime::AnyLoop>) -> io::Result<()> {
+        self.0.run(event_loop)
+    }
 }
