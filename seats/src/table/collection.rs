@@ -165,13 +165,9 @@ impl<'a> Collection<'a> {
 
     /// `None` if a block is not at hand.
     fn rank_over(self, on_disk: &Option<StoredRanks>, subkey: &[u8]) -> Option<usize> {
-        let (mut live, mut hidden) =
-            (on_disk.as_ref().map_or(Some(0), |it| it.count_before(subkey))?, 0);
-        for (rows, hides) in self.trees() {
-            let before = rows.summary_before(subkey);
-            (live, hidden) = (live + before.live, hidden + if hides { before.existed } else { 0 });
-        }
-        Some(live.saturating_sub(hidden))
+        let stored = on_disk.as_ref().map_or(Some(0), |it| it.count_before(subkey))?;
+        let in_memory = self.trees().map(|(rows, hides)| rows.count_before(subkey, hides));
+        Some(stored.saturating_add_signed(in_memory.sum()))
     }
 
     /// The row that has this many before it.

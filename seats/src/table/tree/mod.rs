@@ -61,9 +61,10 @@ impl Tree {
         self.root.as_ref()?.get(subkey)
     }
 
-    /// Of the rows before this subkey.
-    pub fn summary_before(&self, subkey: &[u8]) -> Summary {
-        self.root.as_ref().map_or(Summary::EMPTY, |root| root.summary_before(subkey))
+    /// The live rows before this subkey. If it `hides` rows below, those are taken off.
+    pub fn count_before(&self, subkey: &[u8], hides: bool) -> isize {
+        let count = |live, existed| live as isize - if hides { existed as isize } else { 0 };
+        self.root.as_ref().map_or(0, |root| root.count_before(subkey, &count))
     }
 
     /// Walks away from the place where `is_before` turns from true to false.

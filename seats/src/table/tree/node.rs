@@ -1,5 +1,6 @@
 //! The tree's nodes, and how they are split and joined.
 
+use std::cmp::Ordering;
 use std::mem::{replace, take};
 use std::ops::Range;
 
@@ -16,6 +17,7 @@ use crate::table::raw::SharedBytes;
 /// A leaf is searched row by row, and copied by each write. Only a leaf of one row can be larger.
 const MAX_LEAF_BYTES: usize = 1 << 10;
 const MAX_CHILDREN: usize = 32;
+const INLINE_WORDS: usize = 4;
 /// A node that is less than one part in this full is joined with a neighbour, if the two fit in one.
 const MIN_FILL_DIVISOR: usize = 3;
 /// What a child takes beside its rows: its place in its parent, and the allocator's rounding.
@@ -52,22 +54,42 @@ pub fn child_at(children: &[Node], is_before: impl Fn(&[u8]) -> bool) -> usize {
 
 #[inline]
 fn child_with(children: &[Node], subkey: &[u8]) -> usize {
-    child_at(children, |floor| floor <= subkey)
+    child_at(children, |floor| compare(floor, subkey).is_le())
+}
+
+/// The order of slices. Subkeys mostly differ in their first words, and a call to `memcmp` would cost
+/// more than comparing those.
+#[inline(always)]
+fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
+    for _ in 0..INLINE_WORDS {
+        let Some((left, right)) = a.split_first_chunk().zip(b.split_first_chunk()) else {
+            return a.iter().cmp(b);
+        };
+        if left.0 != right.0 {
+            return u64::from_be_bytes(*left.0).cmp(&u64::from_be_bytes(*right.0));
+        }
+        (a, b) = (left.1, right.1);
+    }
+    a.cmp(b)
+}
+
+#[inline]
+fn prefetched(leaf: &[u8]) -> &[u8] {
+    prefetch_slice(&leaf[..leaf.len().min(MAX_LEAF_BYTES)]);
+    leaf
 }
 
 /// Where in a leaf the row with this subkey is, or would be.
 #[inline]
 fn find<'a>(leaf: &'a [u8], subkey: &[u8]) -> (Range<usize>, Option<Row<'a>>) {
-    prefetch_slice(&leaf[..leaf.len().min(MAX_LEAF_BYTES)]);
-    let mut reader = Reader(leaf);
+    let mut reader = Reader(prefetched(leaf));
     loop {
         let start = leaf.len() - reader.0.len();
-        match Row::read(&mut reader) {
-            Ok(row) if row.subkey < subkey => {}
-            Ok(row) if row.subkey == subkey => {
-                return (start..leaf.len() - reader.0.len(), Some(row));
-            }
-            _ => return (start..start, None),
+        let Ok(row) = Row::read(&mut reader) else { return (start..start, None) };
+        match compare(row.subkey, subkey) {
+            Ordering::Less => {}
+            Ordering::Equal => return (start..leaf.len() - reader.0.len(), Some(row)),
+            Ordering::Greater => return (start..start, None),
         }
     }
 }
@@ -109,15 +131,18 @@ impl Node {
         }
     }
 
-    pub fn summary_before(&self, subkey: &[u8]) -> Summary {
+    pub fn count_before(&self, subkey: &[u8], count: &impl Fn(usize, usize) -> isize) -> isize {
         match &self.body {
             Body::Leaf(leaf) => {
-                let before = Row::read_all(leaf.bytes()).take_while(|row| row.subkey < subkey);
-                before.map(Summary::of).fold(Summary::EMPTY, Summary::plus)
+                let rows = Row::read_all(prefetched(leaf.bytes()));
+                let before = rows.take_while(|row| compare(row.subkey, subkey).is_lt());
+                before.map(|row| count(row.value.is_some().into(), row.existed.into())).sum()
             }
             Body::Branch(children) => {
                 let at = child_with(children, subkey);
-                summary_of(&children[..at]).plus(children[at].summary_before(subkey))
+                let before =
+                    children[..at].iter().map(|it| count(it.summary.live, it.summary.existed));
+                before.sum::<isize>() + children[at].count_before(subkey, count)
             }
         }
     }
