@@ -338,10 +338,21 @@ impl CollectionMut<'_> {
     ///
     /// The caller checks that the subkey and value together are at most [`MAX_ROW_BYTES`].
     pub fn put(&mut self, subkey: &[u8], value: Option<&[u8]>) -> bool {
+        self.put_over(subkey, value, None)
+    }
+
+    /// The same. It saves a lookup if the caller knows whether the row `exists`.
+    pub(super) fn put_over(
+        &mut self,
+        subkey: &[u8],
+        value: Option<&[u8]>,
+        exists: Option<bool>,
+    ) -> bool {
         debug_assert!(subkey.len() + value.map_or(0, <[u8]>::len) <= MAX_ROW_BYTES);
         let mut was_live = false;
         self.written.update(subkey, |old| {
-            let existed = old.map_or_else(|| self.below.get(subkey).is_some(), |old| old.existed);
+            let known = old.map(|old| old.existed).or(exists);
+            let existed = known.unwrap_or_else(|| self.below.get(subkey).is_some());
             was_live = old.map_or(existed, |old| old.value.is_some());
             (existed || value.is_some()).then_some(Row { subkey, value, existed, seqno: 0 })
         });

@@ -46,7 +46,7 @@ impl<'a> Hash<'a> {
     pub fn get(self, name: &[u8]) -> Option<&'a [u8]> {
         match self {
             Self::Packed(fields) => fields.get(name),
-            Self::Rows(rows) => rows.get(&subkey(position(name), name)),
+            Self::Rows(rows) => rows.get(&subkey_of(name)),
         }
     }
 
@@ -111,7 +111,7 @@ impl<'a> Hash<'a> {
 impl Fields<'_> {
     /// Visits the subkeys and values that the hash would have as a collection, and returns its head.
     pub(super) fn as_rows(self, mut visit: impl FnMut(&[u8], &[u8])) -> Head {
-        self.iter().for_each(|(name, value)| visit(&subkey(position(name), name), value));
+        self.iter().for_each(|(name, value)| visit(&subkey_of(name), value));
         Head { len: self.len() as u64, ..Head::empty(Kind::Hash) }
     }
 }
@@ -123,12 +123,17 @@ impl CollectionMut<'_> {
         if value.is_none() {
             self.set_deadline(name, None);
         }
-        self.put_counted(&subkey(position(name), name), value)
+        self.put_counted(&subkey_of(name), value)
     }
 }
 
 fn position(name: &[u8]) -> u32 {
     (xxh3_64(name) >> 32) as u32
+}
+
+#[inline]
+pub(super) fn subkey_of(name: &[u8]) -> SmallVec<[u8; 64]> {
+    subkey(position(name), name)
 }
 
 #[inline]

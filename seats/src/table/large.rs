@@ -189,16 +189,12 @@ impl Rows {
     /// Takes a change's rows out of the staged ones, now that they lie below them.
     pub fn retire(&mut self, seqno: Seqno, edits: RowEdits) {
         for row in edits.rows() {
-            let existed = row.value.is_some();
-            match self.tree.get(row.subkey).filter(|later| later.seqno > seqno) {
-                None => self.tree.update(row.subkey, |_| None),
-                Some(later) if later.existed == existed => {}
-                Some(Row { value, seqno, .. }) => {
-                    let value = value.map(<[u8]>::to_vec);
-                    let later = Row { value: value.as_deref(), existed, seqno, ..row };
-                    self.tree.update(row.subkey, |_| Some(later));
-                }
-            }
+            let (existed, copy) = (row.value.is_some(), &mut None);
+            self.tree.update(row.subkey, move |staged| {
+                let (later, copy) = (staged.filter(|later| later.seqno > seqno)?, copy);
+                *copy = later.value.map(<[u8]>::to_vec);
+                Some(Row { value: copy.as_deref(), existed, seqno: later.seqno, ..row })
+            });
         }
     }
 

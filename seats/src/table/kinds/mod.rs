@@ -117,7 +117,12 @@ impl CollectionMut<'_> {
 
     /// Sets or deletes a row that the head counts. Returns whether that created or removed it.
     pub(super) fn put_counted(&mut self, subkey: &[u8], value: Option<&[u8]>) -> bool {
-        let (existed, exists) = (self.put(subkey, value), value.is_some());
+        let existed = self.put(subkey, value);
+        self.count(existed, value.is_some())
+    }
+
+    /// Has the head follow an element's edit. Returns whether that created or removed it.
+    fn count(&mut self, existed: bool, exists: bool) -> bool {
         self.head.len = self.head.len.saturating_add(exists.into()).saturating_sub(existed.into());
         existed != exists
     }

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use super::{Stretch, subkey};
 use crate::table::collection::Element;
 use crate::table::fields::Edit;
-use crate::table::{Collection, CollectionMut};
+use crate::table::{Collection, CollectionMut, hash};
 
 const ORDER_SPACE: u8 = 1;
 const SCORE_BYTES: usize = size_of::<f64>();
@@ -76,17 +76,20 @@ fn between<T>(
     set.between(edge(min, false), edge(max, true))
 }
 
-/// Takes a member out of the order alone.
+/// Takes a member that has this score out of the order alone.
 pub fn unindex(set: &mut CollectionMut, member: &[u8], score: f64) {
-    set.put(&subkey(ORDER_SPACE, &[&score_bytes(score), member]), None);
+    set.put_over(&subkey(ORDER_SPACE, &[&score_bytes(score), member]), None, Some(true));
 }
 
-pub(super) fn edit(set: &mut CollectionMut, edit @ (member, score): Edit) -> bool {
-    if let Some(old) = set.rows().element(member) {
-        set.put(&subkey(ORDER_SPACE, &[old, member]), None);
+/// The member's row tells which rows of the index exist, so only that one is looked up.
+pub(super) fn edit(set: &mut CollectionMut, (member, score): Edit) -> bool {
+    let old = set.rows().element(member).map(|old| subkey(ORDER_SPACE, &[old, member]));
+    if let Some(old) = &old {
+        set.put_over(old, None, Some(true));
     }
     if let Some(score) = score {
-        set.put(&subkey(ORDER_SPACE, &[score, member]), Some(&[]));
+        set.put_over(&subkey(ORDER_SPACE, &[score, member]), Some(&[]), Some(false));
     }
-    set.edit_field(edit)
+    let existed = set.put_over(&hash::subkey_of(member), score, Some(old.is_some()));
+    set.count(existed, score.is_some())
 }
