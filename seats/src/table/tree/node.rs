@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use braidstream_replication::Seqno;
 use braidstream_replication::codec::Reader;
-use braidstream_replication::prefetch::prefetch_slice;
+use braidstream_replication::prefetch::{prefetch_all, prefetch_slice};
 use smallvec::SmallVec;
 use triomphe::Arc;
 
@@ -17,6 +17,7 @@ use crate::table::raw::SharedBytes;
 /// A leaf is searched row by row, and copied by each write. Only a leaf of one row can be larger.
 const MAX_LEAF_BYTES: usize = 1 << 10;
 const MAX_CHILDREN: usize = 32;
+const SEARCH_GROUP: usize = 4;
 const INLINE_WORDS: usize = 4;
 /// A node that is less than one part in this full is joined with a neighbour, if the two fit in one.
 const MIN_FILL_DIVISOR: usize = 3;
@@ -49,7 +50,13 @@ pub enum Split {
 /// The index of the child in which `is_before` turns from true to false.
 #[inline]
 pub fn child_at(children: &[Node], is_before: impl Fn(&[u8]) -> bool) -> usize {
-    children[1..].partition_point(|child| is_before(&child.floor))
+    // A plain binary search would wait for memory at each of its steps. This one waits twice.
+    let (groups, _) = children[1..].as_chunks::<SEARCH_GROUP>();
+    groups.iter().for_each(|[.., last]| prefetch_all(&last.floor));
+    let first = SEARCH_GROUP * groups.partition_point(|[.., last]| is_before(&last.floor));
+    let group = &children[first..children.len().min(first + SEARCH_GROUP)];
+    prefetch_slice(group);
+    first + group[1..].partition_point(|child| is_before(&child.floor))
 }
 
 #[inline]
