@@ -64,7 +64,35 @@ It was one run on a busy shared machine, so they are only hints. It was stopped 
 | `LPOP` | 10 | 12 | 1.2 |
 
 The aim was a ratio of at most 3 for joining and for `ZRANK`. In this run `ZRANK` missed it, probably through cache misses in the tree's branches.
-Nothing has been tuned: `ZADD` looks its member up three times, and a pop walks past the staged deletions of the pops in flight.
+A profile of filling the large set had 21% in the search of branches, 18% in `memcmp` and 11% in the search of leaves. Three changes followed.
+
+These builds ran side by side, once. They had no link-time optimisation, and the machine was so busy that one build's time varied by a factor of two between runs.
+
+| µs, among 10,000 and 10 million | `ZADD` | `ZRANK` | Its ratio | Instructions of the small bench |
+|---|---|---|---|---|
+| Before (`808861a4`) | 12.6, 23.7 | 2.5, 9.8 | 3.9, and 4.1 in another run | 14.3 billion |
+| Comparing inline, a rank that sums only counts, and two lookups for `ZADD` in place of four | 14.7, 21.2 | 2.8, 8.8 | 3.2 | 14.0 |
+| Also prefetching a branch's separators | 13.5, 22.3 | 2.5, 7.5 | 3.0, and 2.4 in another run | 14.5 |
+
+So `ZRANK` seems to have gained in a large set, and nothing else is outside the noise. The guess that `memcmp` was costly in itself was wrong:
+alone, the inline comparison saves 10 to 50 ns in a leaf and nothing clear in a branch. Its share was probably cache misses. The first two changes were not timed apart.
+
+### Beside durable Valkey
+
+`scripts/collections` gave these thousands of writes a second, in one run each on that machine. Three servers and the load shared four cores, and a large key began with 200,000 elements.
+They are hints, and the Valkey run was at a quieter time.
+
+| | Small keys | Valkey | One large key | Valkey |
+|---|---|---|---|---|
+| `ZADD` | 55 | 82 | 28 | 109 |
+| `SADD` | 111 | 88 | 47 | 65 |
+| `RPUSH` | 82 | 99 | 83 | 93 |
+| `XADD` | 77 | 87 | 49 | 140 |
+| `HSET` | 175 | 83 | 51 | 108 |
+
+Neither aim is shown to be met: 100,000 joins a second in one line, and writes no slower than Valkey's. The worst gap is on large keys, so no packed form was built.
+There the active's one thread is the limit. It writes each row into three trees, the transaction's, the staged and the committed one, and takes it out of the second again.
+The next thing to try is committing a batch of changes to one key in one pass.
 
 ## Limits
 

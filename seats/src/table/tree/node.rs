@@ -69,7 +69,7 @@ fn child_with(children: &[Node], subkey: &[u8]) -> usize {
 #[inline(always)]
 fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
     for _ in 0..INLINE_WORDS {
-        let Some((left, right)) = a.split_first_chunk().zip(b.split_first_chunk()) else {
+        let (Some(left), Some(right)) = (a.split_first_chunk(), b.split_first_chunk()) else {
             return a.iter().cmp(b);
         };
         if left.0 != right.0 {
