@@ -28,6 +28,9 @@ const DATA_PER_LOG: u64 = 16;
 const MAX_JITTER_PERCENT: u64 = 33;
 /// Runs on disk make a round wait for at most this many floors, since a restart replays the log.
 const MAX_FLOORS_BESIDE_RUNS: u64 = 2;
+/// It always waits that long if most of what the last one wrote had deadlines. Such keys are soon
+/// replaced, and a longer round writes fewer of them (`journal/folding.md`).
+const FLOORS_FOR_SHORT_LIVES: u64 = MAX_FLOORS_BESIDE_RUNS;
 const MAX_TRANSFERS_PER_WRITE: usize = 8;
 /// Only a published run frees memory. While that is short, files are this many times smaller.
 const SHORT_FILES_PER_FILE: u64 = 16;
@@ -50,6 +53,8 @@ pub(crate) struct Rounds {
     idle_steps: u32,
     /// The next round starts at this many full segments.
     segment_limit: u64,
+    /// How many more of this round's blocks have a deadline than have none.
+    short_lived_lead: i64,
     /// The most data that there has been since the last round began.
     peak_data_bytes: u64,
     /// The same as the last round began, or the size of the whole images then if that is more.
@@ -86,6 +91,7 @@ impl Rounds {
             began_at: None,
             idle_steps: 0,
             segment_limit: 0,
+            short_lived_lead: 0,
             peak_data_bytes: 0,
             earlier_peak_bytes: 0,
             stalled_at: None,
@@ -209,7 +215,9 @@ impl Rounds {
     fn draw_segment_limit(&mut self) {
         let (floor, manifest) = (self.options.log_floor_bytes, &self.catalog.manifest);
         let capped = (manifest.whole_bytes() / DATA_PER_LOG).min(MAX_FLOORS_BESIDE_RUNS * floor);
-        let bytes = floor.max(capped).max(manifest.loaded_bytes() / DATA_PER_LOG);
+        let is_short_lived = std::mem::take(&mut self.short_lived_lead) > 0;
+        let least = floor * if is_short_lived { FLOORS_FOR_SHORT_LIVES } else { 1 };
+        let bytes = least.max(capped).max(manifest.loaded_bytes() / DATA_PER_LOG);
         let percent = 100 + self.random.random_range(0..=MAX_JITTER_PERCENT);
         self.segment_limit = (bytes * percent / 100).div_ceil(self.options.segment_bytes).max(1);
     }
@@ -352,6 +360,8 @@ impl Rounds {
         let mut slot = Slot { whole_bytes: layer.raw_bytes, ..Slot::default() };
         if let Some(run) = &run {
             slot = self.below(shared, request, run).expect("it was checked");
+            let vote = |block| if run.line(block).earliest_deadline.is_some() { 1 } else { -1 };
+            self.short_lived_lead += (0..run.block_count()).map(vote).sum::<i64>();
             slot.whole_bytes = image.and_then(|it| it.whole_bytes()).unwrap_or(layer.raw_bytes);
         } else if let Some(delta) = image.filter(|image| image.is_delta()) {
             let below = self.slot(request);
