@@ -81,7 +81,7 @@ impl Default for Settings {
             vitals_interval: 100,
             apply_delay: 2,
             busy_changes_per_second: 20_000,
-            deferred_bytes: 128 << 20,
+            deferred_bytes: 64 << 20,
             deferral_pause: 60_000,
             expiry_interval: 1_000,
             tombstone_age: 30_000,

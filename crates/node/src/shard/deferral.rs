@@ -15,7 +15,7 @@ use crate::messages::Admission;
 /// A shard stays busy for this many reviews after the last that found it so.
 const BUSY_REVIEWS: u32 = 20;
 /// One table may defer this fraction of what those of one active may, which bounds a handover's pause.
-const TABLES_PER_ACTIVE: u64 = 8;
+const TABLES_PER_ACTIVE: u64 = 4;
 /// If all the tables caught up at once, they would add at most this fraction of the memory limit.
 const LIMIT_PER_DEFERRED: u64 = 4;
 
