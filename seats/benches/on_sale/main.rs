@@ -1,8 +1,8 @@
 //! One shard's CPU time for an on-sale write, with tables that fit no cache:
-//! `cargo bench -p braidstream-seats --bench on_sale -- [SECONDS] [lua]`.
+//! `cargo bench -p braidstream-seats --bench on_sale -- [SECONDS [ROUND_SECONDS]] [lua]`.
 //!
 //! The shard holds all three copies of its partitions, which is as much work as a real one's share
-//! of actives and replicas.
+//! of actives and replicas. One replica applies its changes and the other folds them, so both meet the same machine.
 
 mod buyers;
 
@@ -11,8 +11,9 @@ use std::ops::Range;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
+use braidstream_log::run::Stack;
 use braidstream_node::{Call, Request, Table, Ticket, Upcoming};
-use braidstream_replication::Seqno;
+use braidstream_replication::{Seqno, Snapshot};
 use braidstream_seats::commands::{Script, Transaction, encode, lookup};
 use braidstream_seats::resp::RequestParser;
 use braidstream_seats::table::Table as Seats;
@@ -66,8 +67,9 @@ type Port = (RequestParser, Transaction);
 
 #[derive(Default)]
 struct Partition {
-    /// The first is the active.
+    /// The first is the active, and the last defers its changes.
     copies: [Seats; 3],
+    stacks: [Stack; 3],
     seqno: Seqno,
     /// The changes that wait to be applied.
     bytes: Vec<u8>,
@@ -95,6 +97,26 @@ impl Partition {
     fn apply(&mut self, copy: usize) {
         let changes = self.changes.iter().map(|(seqno, at)| (*seqno, &self.bytes[at.clone()]));
         Seats::apply_all(&mut self.copies[copy], changes);
+    }
+
+    #[inline(never)]
+    fn defer(&mut self) {
+        for (seqno, at) in &self.changes {
+            assert!(self.copies[2].defer(*seqno, &self.bytes[at.clone()]));
+        }
+    }
+
+    /// Adds a run to a copy, and returns its size. Only making its blocks is timed.
+    fn checkpoint(&mut self, copy: usize, time: &mut Duration) -> u64 {
+        let (table, stack, mut blocks) =
+            (&mut self.copies[copy], &mut self.stacks[copy], Vec::new());
+        timed(time, || {
+            let mut image = table.sorted_run(7);
+            while image.next_chunk(blocks.push_mut(Vec::new())) {}
+        });
+        *stack = stack.with_run(blocks);
+        table.take_stack(stack.clone());
+        stack.runs()[0].stored_bytes()
     }
 }
 
@@ -182,7 +204,8 @@ fn timed(total: &mut Duration, work: impl FnOnce()) {
 
 fn main() {
     braidstream_runtime::memory::keep_headroom_ready(u64::MAX).unwrap();
-    let seconds = std::env::args().find_map(|word| word.parse().ok()).unwrap_or(30);
+    let mut numbers = std::env::args().filter_map(|word| word.parse::<usize>().ok());
+    let (seconds, round_seconds) = (numbers.next().unwrap_or(30), numbers.next().unwrap_or(10));
     let script = std::env::args().any(|word| word == "lua").then_some(HOLD_SCRIPT);
     let script = script.map(|body| Script::new(body.as_bytes()).unwrap());
     let turns = (0..seconds * 1_000).step_by(TURN_MS);
@@ -190,8 +213,9 @@ fn main() {
     let partitions = (0..PARTITIONS).map(|_| Partition::default()).collect();
     let mut shard = Shard { partitions, workspace: Default::default(), reply: Vec::new() };
     let (mut input, mut port, mut programs) = (Vec::new(), Port::default(), Programs::default());
-    let [mut parsing, mut checks, mut requests, mut tidying, mut active, mut replicas] =
+    let [mut parsing, mut checks, mut requests, mut tidying, mut active, mut replica] =
         [Duration::ZERO; _];
+    let (mut deferring, mut images, mut run_bytes) = (Duration::ZERO, [Duration::ZERO; 3], 0);
 
     for (elapsed, sent) in turns.zip(inputs) {
         // As a read from a socket would, this brings it into the cache.
@@ -204,28 +228,31 @@ fn main() {
             .retain(|(at, it)| it.changes.len() >= GROUP_CHANGES || is_due(*at, elapsed, GROUP_MS));
         timed(&mut checks, || (0..2).for_each(|_| ready.iter().for_each(|(_, it)| it.check())));
         timed(&mut active, || ready.iter_mut().for_each(|(_, it)| it.apply(0)));
-        timed(&mut replicas, || {
-            (1..3).for_each(|copy| ready.iter_mut().for_each(|(_, it)| it.apply(copy)));
-        });
+        timed(&mut replica, || ready.iter_mut().for_each(|(_, it)| it.apply(1)));
+        timed(&mut deferring, || ready.iter_mut().for_each(|(_, it)| it.defer()));
         for (_, partition) in ready {
             partition.bytes.clear();
             partition.changes.clear();
         }
+        if (elapsed + TURN_MS) % (round_seconds * 1_000) == 0 {
+            for partition in &mut shard.partitions {
+                run_bytes +=
+                    (0..3).map(|copy| partition.checkpoint(copy, &mut images[copy])).sum::<u64>();
+            }
+        }
     }
 
     let ns = |time: Duration| time.as_nanos() as usize / (seconds * 1_000 * WRITES_PER_MS);
-    let keys: usize = shard.partitions.iter().flat_map(|it| &it.copies).map(Seats::len).sum();
+    let keys: usize = shard.partitions.iter().map(|it| it.copies[0].len()).sum();
+    println!("ns a write: parsing {}, checks {}; {keys} keys", ns(parsing), ns(checks));
+    let [requests, tidying, active] = [requests, tidying, active].map(ns);
     println!(
-        "ns a write: tables {} = requests {} + expiry {} + active {} + replicas {}; \
-         parsing {}, checks {}; {keys} keys",
-        ns(requests + tidying + active + replicas),
-        ns(requests),
-        ns(tidying),
-        ns(active),
-        ns(replicas),
-        ns(parsing),
-        ns(checks),
+        "active: requests {requests}, expiry {tidying}, applying {active}, images {}",
+        ns(images[0])
     );
+    println!("replica: applying {}, images {}", ns(replica), ns(images[1]));
+    println!("replica: deferring {}, folds {}", ns(deferring), ns(images[2]));
+    println!("bytes of runs a write: {}", run_bytes as usize / (seconds * 1_000 * WRITES_PER_MS));
     // Freeing the tables would take seconds.
     std::mem::forget(shard);
 }
