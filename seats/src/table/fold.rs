@@ -83,13 +83,10 @@ impl Fold {
         let mut places = HashTable::<(u32, u32)>::with_capacity(guess);
         effects.reserve(guess);
         for (number, chunk) in (0..).zip(&*chunks) {
-            // Decoding skips the values, in steps too irregular for the processor to foresee.
-            prefetch_slice(&chunk.bytes);
             for (seqno, change) in chunk.changes() {
                 let decoded = decode_change_with_priors(change, |effect, prior| {
-                    let (Some(key), Some(entry)) = (effect.key(), replacement(effect)) else {
-                        unreachable!("it was deferred")
-                    };
+                    let (key, entry) =
+                        effect.key().zip(replacement(effect)).expect("it can be folded");
                     let value = entry.map_or(&chunk.bytes[..0], |entry| entry.value.bytes());
                     let value_at = value.as_ptr().addr() - chunk.bytes.as_ptr().addr();
                     let last = |key, existed| LastEffect {
