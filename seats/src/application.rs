@@ -219,12 +219,6 @@ impl braidstream_node::Table for Table {
         prefetcher.load();
     }
 
-    #[inline]
-    fn prefetch_for_changes(&self) {
-        self.pending.prefetch_oldest();
-        self.deferred.prefetch_end();
-    }
-
     fn expire<'w>(
         &mut self,
         now: UnixMillis,

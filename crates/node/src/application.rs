@@ -172,9 +172,6 @@ pub trait Table: Sized + Send + 'static {
     /// A hint that this work comes next, so that its cache misses can overlap.
     fn prefetch<'a>(_work: impl Iterator<Item = (&'a Self, Upcoming<'a>)>) {}
 
-    /// A hint that some changes are about to be applied or deferred. It must wait for no memory.
-    fn prefetch_for_changes(&self) {}
-
     /// Builds a change that deletes some of what is overdue and not staged (rule W7). One over 16 MiB
     /// is dropped.
     fn expire<'w>(&mut self, _now: UnixMillis, _workspace: &'w mut Self::Workspace) -> Expired<'w> {

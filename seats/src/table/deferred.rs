@@ -10,7 +10,6 @@ use std::sync::OnceLock;
 use braidstream_log::run::Footer;
 use braidstream_replication::Seqno;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
-use braidstream_replication::prefetch::prefetch_at;
 use triomphe::Arc;
 
 use crate::table::free::free_in_background;
@@ -110,14 +109,6 @@ impl Deferred {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.total.held_bytes
-    }
-
-    /// Starts to load the memory that the next few changes will go in.
-    #[inline]
-    pub fn prefetch_end(&self) {
-        if !self.open.bytes.is_empty() {
-            prefetch_at(self.open.bytes.as_ptr_range().end.cast::<[u8; 512]>());
-        }
     }
 
     /// The live keys after these changes. Their number is exact. Until a fold knows better, an

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::mem::{replace, take};
 
 use braidstream_replication::Seqno;
-use braidstream_replication::prefetch::{prefetch_at, prefetch_slice};
 
 use crate::table::Value;
 use crate::table::hasher::Key;
@@ -95,19 +94,9 @@ impl Pending {
         self.find(key).map(|(index, _)| &mut self.queue[index].slot)
     }
 
-    /// Starts to load the effects that are next to be retired.
-    #[inline]
-    pub fn prefetch_oldest(&self) {
-        let (first, _) = self.queue.as_slices();
-        prefetch_slice(&first[..first.len().min(16)]);
-    }
-
-    /// Brings the start of the hash's chain into the cache, and the end of the queue.
+    /// Brings the start of the hash's chain into the cache.
     #[inline]
     pub fn touch(&self, hash: u32) -> u64 {
-        if let Some(last) = self.queue.back() {
-            prefetch_at(std::ptr::from_ref(last).cast::<[Staged; 3]>());
-        }
         self.chains.get(self.chain(hash)).copied().unwrap_or(0)
     }
 

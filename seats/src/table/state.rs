@@ -41,7 +41,7 @@ pub struct Table {
     pub(super) deadlines: Box<Deadlines>,
     pub(super) due_hashes: Box<DueHashes>,
     pub(super) hand: EvictionHand,
-    pub(crate) deferred: Deferred,
+    pub(super) deferred: Deferred,
 }
 
 /// The state at which a [`digest_mark`](crate::table::digest_mark) was applied.

@@ -11,7 +11,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use braidstream_replication::prefetch::prefetch;
 use braidstream_replication::{Millis, PartitionId};
 use foldhash::HashMap;
 
@@ -201,11 +200,6 @@ impl Flows {
     /// Keeps the flow until that slot is unblocked.
     pub fn block(&mut self, id: FlowId, slot: usize) {
         self.blocked[slot].push(id);
-    }
-
-    #[inline]
-    pub fn prefetch_blocked(&self, slot: usize) {
-        prefetch(&self.blocked[slot]);
     }
 
     pub fn unblock(&mut self, slot: usize, lane_of: impl Fn(ClientId) -> Lane) {

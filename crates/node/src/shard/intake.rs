@@ -17,8 +17,6 @@ use crate::{Refusal, RequestBatch, Table, Tasks};
 
 /// No further input is taken past this many requests and tasks, until some jobs have run.
 const MAX_ITEMS: usize = 2048;
-/// How far ahead of the order being taken its successors' slots are prefetched.
-const PREFETCHED_ORDERS: usize = 4;
 /// How often waiting requests are checked for being overdue, or for being able to go on.
 const SWEEP_INTERVAL: Millis = 10;
 /// That is a millisecond longer for each this many flows, so it takes a small part of the time...
@@ -105,10 +103,7 @@ impl<T: Table> Shard<T> {
             self.review_deferred();
         }
         let buffer = Arc::new(tasks.bytes);
-        let mut orders = tasks.orders.into_iter();
-        while let Some((partition, order, bytes)) = orders.next() {
-            let ahead = orders.as_slice().get(PREFETCHED_ORDERS);
-            ahead.inspect(|(partition, ..)| prefetch_all(&self.slots[self.slot_of(*partition)]));
+        for (partition, order, bytes) in tasks.orders {
             self.take_order(partition, order, &buffer, bytes);
         }
     }

@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use braidstream_replication::PartitionId;
-use braidstream_replication::prefetch::{prefetch_all, prefetch_slice};
+use braidstream_replication::prefetch::prefetch_all;
 
 use super::flows::{Blocker, FlowId};
 use super::job::{Job, TaskWithBytes, Work};
@@ -17,8 +17,6 @@ use crate::{Pins, Progress, Request, Table, Upcoming};
 const QUICK_REQUESTS: usize = 32;
 /// ...and are this many pipelines' at most. A pipeline's requests lie side by side.
 const PIPELINES: usize = 4;
-/// Another thread has written a request, so none of it is in this core's cache.
-const PREFETCHED_BODY_BYTES: usize = 1 << 10;
 /// While quick requests keep coming, their results leave this often.
 const FLUSH_INTERVAL: Nanos = 250_000;
 
@@ -120,23 +118,16 @@ impl<T: Table> Shard<T> {
         let firsts = self.turns.iter().filter_map(|turn| self.flows[turn.flow].requests.front());
         firsts.clone().for_each(|queued| prefetch_all(&*queued.batch));
         firsts.clone().for_each(|queued| queued.batch.prefetch_entry(queued.index));
-        for turn in &self.turns {
-            for queued in self.flows[turn.flow].requests.iter().take(turn.requests) {
-                let (request, body) = queued.batch.get(queued.index);
-                prefetch_slice(&body[..body.len().min(PREFETCHED_BODY_BYTES)]);
-                prefetch_all(&self.slots[self.slot_of(request.partition)]);
-            }
-        }
         let mut chosen = ArrayVec::<_, QUICK_REQUESTS>::new();
         for turn in &self.turns {
             for queued in self.flows[turn.flow].requests.iter().take(turn.requests) {
                 let (request, body) = queued.batch.get(queued.index);
-                let tables = self.slots[self.slot_of(request.partition)].tables.as_deref();
-                chosen.extend(tables.inspect(|&it| prefetch_all(it)).map(|it| (it, body)));
+                body.first().into_iter().for_each(prefetch_all);
+                let table = self.table(request.partition);
+                chosen.extend(table.inspect(|&it| prefetch_all(it)).map(|it| (it, body)));
             }
         }
-        let usable = chosen.iter().filter(|(tables, _)| !tables.has_failed);
-        let upcoming = usable.map(|&(tables, body)| (&tables.current, Upcoming::Request(body)));
+        let upcoming = chosen.iter().map(|&(table, body)| (table, Upcoming::Request(body)));
         _ = contain(|| T::prefetch(upcoming));
         None
     }
@@ -253,7 +244,6 @@ impl<T: Table> Shard<T> {
     fn next_task(&mut self) -> Option<(usize, Work<T>)> {
         loop {
             let index = self.with_tasks.pop_front()?;
-            self.prefetch_tasks();
             let slot = &mut self.slots[index];
             slot.has_offered_tasks = false;
             if slot.tables.is_some() && !is_reading(&slot.task_pins) {
@@ -265,28 +255,6 @@ impl<T: Table> Shard<T> {
                 let defers = matches!(task.task, Task::Apply(_)) && slot.may_defer(&self.traffic);
                 return Some((index, if defers { Work::Defer(task) } else { Work::Task(task) }));
             }
-        }
-    }
-
-    /// A typical task has a few changes for a table that has left the cache. Each step towards that
-    /// table is taken one task earlier than the next.
-    #[inline]
-    fn prefetch_tasks(&self) {
-        let ahead = |distance| Some(&self.slots[*self.with_tasks.get(distance)?]);
-        if let Some(&index) = self.with_tasks.get(2) {
-            prefetch_all(&self.slots[index]);
-            self.flows.prefetch_blocked(index);
-        }
-        if let Some(slot) = ahead(1) {
-            slot.tasks.front().into_iter().for_each(prefetch_all);
-            slot.tables.as_deref().into_iter().for_each(prefetch_all);
-        }
-        if let Some((task, tables)) =
-            ahead(0).and_then(|it| it.tasks.front().zip(it.tables.as_ref()))
-            && let (&Task::Apply(_), false) = (&task.task, tables.has_failed)
-        {
-            prefetch_slice(&task.buffer[task.bytes.clone()]);
-            _ = contain(|| tables.current.prefetch_for_changes());
         }
     }
 

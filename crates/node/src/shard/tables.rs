@@ -15,7 +15,7 @@ use crate::{Reads, Spools, Table};
 pub(super) struct Tables<T> {
     pub current: T,
     /// Absorbing a snapshot.
-    pub successor: Option<Box<(T, Arrival)>>,
+    pub successor: Option<(T, Arrival)>,
     frozen: FrozenList,
     /// A panic or a bad block may have left `current` half changed (rule I7).
     pub has_failed: bool,
@@ -317,19 +317,19 @@ impl<T: Table> Tables<T> {
                     true => Arrival::in_place_of_failed(spools),
                     false => Arrival::beside(table, spools),
                 };
-                self.successor = Some(Box::new((table.successor(is_partial)?, arrival)));
+                self.successor = Some((table.successor(is_partial)?, arrival));
             }
             Task::Absorb(generation) => {
                 *effect = Effect::Absorbed { generation, is_good: self.absorb(bytes)? };
             }
             Task::AbsorbStack(stack) => {
-                if let Some((successor, _)) = self.successor.as_deref_mut() {
+                if let Some((successor, _)) = &mut self.successor {
                     successor.open_stack(stack)?;
                 }
             }
             Task::Install(seqno) => {
                 // Only a panic can have dropped it since it absorbed its last chunk.
-                let Some((successor, arrival)) = self.successor.take().map(|it| *it) else {
+                let Some((successor, arrival)) = self.successor.take() else {
                     self.fail();
                     return Ok(());
                 };
@@ -348,11 +348,7 @@ impl<T: Table> Tables<T> {
 
     /// A successor that refuses a chunk is dropped, and the chunks that follow are refused too.
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<bool> {
-        match self
-            .successor
-            .as_deref_mut()
-            .map(|(successor, arrival)| arrival.take(successor, chunk))
-        {
+        match self.successor.as_mut().map(|(successor, arrival)| arrival.take(successor, chunk)) {
             Some(Err(error)) if error.kind() == ErrorKind::InvalidData => self.successor = None,
             result => result.transpose().map(drop)?,
         }
