@@ -79,10 +79,6 @@ enum Origin {
     Log(Request, Slot, Box<Carry>),
 }
 
-fn knob(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
-
 impl Rounds {
     pub fn new(files: &Arc<Files>, random: Xoshiro256PlusPlus, catalog: Catalog) -> Self {
         let options = files.options;
@@ -220,7 +216,7 @@ impl Rounds {
         let (floor, manifest) = (self.options.log_floor_bytes, &self.catalog.manifest);
         let capped = (manifest.whole_bytes() / DATA_PER_LOG).min(MAX_FLOORS_BESIDE_RUNS * floor);
         let is_short_lived = std::mem::take(&mut self.short_lived_lead) > 0;
-        let least = floor * if is_short_lived { knob("FLOORS", FLOORS_FOR_SHORT_LIVES) } else { 1 };
+        let least = floor * if is_short_lived { FLOORS_FOR_SHORT_LIVES } else { 1 };
         let bytes = least.max(capped).max(manifest.loaded_bytes() / DATA_PER_LOG);
         let percent = 100 + self.random.random_range(0..=MAX_JITTER_PERCENT);
         self.segment_limit = (bytes * percent / 100).div_ceil(self.options.segment_bytes).max(1);

@@ -63,10 +63,6 @@ pub struct Settings {
     pub client_reply_bytes: usize,
 }
 
-fn knob(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
-
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -84,8 +80,8 @@ impl Default for Settings {
             lease: braidstream_cluster::LEASE,
             vitals_interval: 100,
             apply_delay: 2,
-            busy_changes_per_second: 20_000 * knob("BUSY", 1),
-            deferred_bytes: knob("DEF", 64) << 20,
+            busy_changes_per_second: 20_000,
+            deferred_bytes: 64 << 20,
             deferral_pause: 60_000,
             expiry_interval: 1_000,
             tombstone_age: 30_000,
