@@ -234,7 +234,7 @@ fn main() {
             partition.bytes.clear();
             partition.changes.clear();
         }
-        if (elapsed + TURN_MS) % (round_seconds * 1_000) == 0 {
+        if (elapsed + TURN_MS).is_multiple_of(round_seconds * 1_000) {
             for partition in &mut shard.partitions {
                 run_bytes +=
                     (0..3).map(|copy| partition.checkpoint(copy, &mut images[copy])).sum::<u64>();

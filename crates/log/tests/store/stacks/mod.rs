@@ -50,6 +50,20 @@ fn stacks_stay_shallow_and_one_that_is_held_stays_readable() {
 }
 
 #[test]
+fn rounds_are_longer_only_while_most_keys_have_deadlines() {
+    let mut model = Model::new(1);
+    let [most, few, none] = [2, 1, 0].map(|with_deadlines| {
+        for (partition, table) in model.open.copies.iter_mut().enumerate() {
+            table.deadline = (partition < with_deadlines).then_some(1);
+        }
+        let before = model.stats().checkpoints_done;
+        (0..600).for_each(|key| model.change(key, false));
+        model.stats().checkpoints_done - before
+    });
+    assert!(most > 0 && 4 * most < 3 * few.min(none), "{most}, {few} and {none} rounds");
+}
+
+#[test]
 fn deleting_a_collection_frees_its_rows() {
     let mut model = Model::new(1);
     for row in 0..500 {

@@ -40,6 +40,8 @@ struct Version {
 #[derive(Default)]
 pub struct Table {
     pub stack: Stack,
+    /// Of all its keys.
+    pub deadline: Option<u64>,
     id: u64,
     seqno: Seqno,
     unwritten: Vec<(Name, Version)>,
@@ -99,7 +101,7 @@ impl Table {
                 put_varint(&mut value, generations.get(&key).map_or(0, |it| seqno - it + 1));
             }
             let (key, subkey, value) = (&key, subkey.as_ref().map(|it| &it[..]), &value);
-            run.push(&Entry { key, subkey, seqno, deadline: None, kind, value, existed });
+            run.push(&Entry { key, subkey, seqno, deadline: self.deadline, kind, value, existed });
         }
         run.finish();
         std::iter::from_fn(|| run.take_block()).collect()
