@@ -1,5 +1,7 @@
 # One pace for a node that is short of cores
 
+The pace has been deleted. [One loop](one-loop.md) took its place.
+
 ## The problem
 
 The goal is 700,000 on-sale writes/s at a p99 of 20 ms, with 8 nodes on 8 cores in all and their files in memory (`scripts/yardstick`).
