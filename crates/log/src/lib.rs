@@ -38,6 +38,7 @@ mod space;
 mod store;
 mod sync_mark;
 mod threads;
+mod zeros;
 
 pub use checkpoint::Checkpointer;
 pub use disk::{Disk, File, FileName, is_media_error};

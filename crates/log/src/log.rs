@@ -11,6 +11,7 @@ use crate::compression::{Compressor, DiskSpeed};
 use crate::frame::{Blocks, frame_bytes};
 use crate::manifest::{Mark, Run};
 use crate::store::{Batch, Shared};
+use crate::zeros::{ZERO_AHEAD_BLOCKS, Zeros};
 use crate::{Disk, Error, File, FileName, Options, Position, SyncMark};
 
 /// A commit takes no further batch past this size, which bounds the buffers here and in loading.
@@ -20,10 +21,6 @@ const MAX_COMMIT_BYTES: usize = 4 << 20;
 const MAX_EXPANSION: u64 = 2;
 const MAX_SPARE_BUFFERS: usize = 64;
 const MAX_SPARE_BUFFER_BYTES: usize = 1 << 20;
-/// A sync costs more when the file has grown. So a frame of at most this many blocks that grows
-/// it is followed by zeros for the next frames to overwrite. Larger frames would double traffic.
-const SMALL_FRAME_BLOCKS: usize = 4;
-const ZERO_AHEAD_BLOCKS: usize = 64;
 
 /// Writes appended batches to disk. The first failure is returned; after it nothing is ever
 /// written or reported as synced again.
@@ -47,6 +44,7 @@ struct Writer {
     blocks: Blocks,
     compressor: Compressor,
     disk_speed: DiskSpeed,
+    zeros: Zeros,
     /// When the last frame went to the disk and its length, if it was large enough to compress.
     large_frame: Option<(Instant, usize)>,
 }
@@ -81,6 +79,7 @@ impl Log {
             blocks: Blocks::new(options.block_bytes),
             compressor: Compressor::default(),
             disk_speed: DiskSpeed::default(),
+            zeros: Zeros::default(),
             large_frame: None,
         };
         Ok(Self { shared, origin: run.salt, writer })
@@ -180,7 +179,7 @@ impl Writer {
         let length = self.blocks.bytes().len();
         self.large_frame = is_large.then(|| (Instant::now(), length));
         let end = self.offset + length as u64;
-        if end > self.file_length && length <= SMALL_FRAME_BLOCKS * block_bytes {
+        if self.zeros.note_frame(length, block_bytes) && end > self.file_length {
             let room = segment_bytes.saturating_sub(end) as usize / block_bytes;
             self.blocks.resize(length + room.min(ZERO_AHEAD_BLOCKS) * block_bytes);
         }
