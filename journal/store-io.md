@@ -24,6 +24,17 @@ slow every start, so only a small frame that grows the file is followed by 256 K
 doubles the bytes of a nearly idle log, and only until segments are reused. At load average 30 the
 chosen variant took 550, 661 and 541 µs.
 
+"Nearly idle" was a wrong guess. On a quick disk a busy log has many frames of a few blocks, so most of a new segment was written twice.
+Zeros now follow only a run of 16 frames of one block. Three nodes on a busy machine, with their files in memory, wrote these bytes of log for an on-sale write.
+They are hints: the second build was less optimised, and a node that lags has larger frames. So compare runs of like median latency, which is in brackets, in ms.
+
+| Writes/s | Zeros after any small frame | After a run of them |
+|---|---|---|
+| 40,000 | 2,452 (2.1), 1,565 (6.6), 1,407 (8.1) | 1,940 (2.5), 1,779 (2.9), 620 (25) |
+| 90,000 | 1,374 (3.3), 1,365 (3.6), 1,252 (6.9) | 722 (3.3), 573 (24), 512 (58) |
+
+The price is those 100 µs for frames of two to four blocks, until segments are reused. It was not measured again.
+
 ## Eight stores at 80 MB/s each
 
 | Variant | p99, ms | Kernel CPU, s |
