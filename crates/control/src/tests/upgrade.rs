@@ -163,7 +163,7 @@ fn an_earlier_raft_file_with_a_takeover_opens_whole() {
 #[test]
 fn a_node_does_not_start_on_the_map_of_a_later_cluster_version() {
     let (mut cluster, later) = (Cluster::new(1, 0), CLUSTER_VERSION + 1);
-    let map = serde_json::from_value(json!({ "cluster_version": later, "users": [] })).unwrap();
+    let map = serde_json::from_value(json!({ "cluster_version": later, "novel": [] })).unwrap();
     open(&cluster).reopen(|stored| stored.snapshot.map = map).unwrap();
     assert_eq!(cluster.try_start(0), Err(Error::LaterCluster(later)));
 }
