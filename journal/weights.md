@@ -56,6 +56,44 @@ It acted in five, each of which overloads one node on purpose. None of the light
 
 - With all load on one node, and waits of 878 ms, the weight went to 0 and all 1,366 actives left. A node with twice its share now falls gently at first.
 - Three tests measure one overloaded node, with clients that ignore `MOVED`. They need `pin_actives`.
+- A loader on equal networks got two `AMBIGUOUS` in one run. We did not trace it, but a fall to 0 allows an election. Any node that carries more than its peers now falls gently, and six runs then passed.
+- Flat out, the long queues wander from node to node, so few nodes look overloaded at any one moment. That cost 2 elections in 12 s on 8 nodes, and 121 in 30 s on 4 starved ones.
+  A wait of 100 ms now counts as an overload for 10 s, and 20 s on 8 nodes had none.
+
+These are single runs of a test build on a busy machine. Three nodes had a network namespace each, and 64 writers waited for their answers.
+
+| One node's network | Longest gap | Errors | Its actives, of 21 or 22 |
+|---|---|---|---|
+| Uplink of 8 Mbit/s, 16 kB values | 1.2 s | 7 `AMBIGUOUS` | 0, and later 7 |
+| Uplink of 40 Mbit/s | 0.4 s | None | 14 |
+| The same, beside two other clusters on its four cores | 0.5 s | None | All stayed |
+| Downlink of 20 Mbit/s | 1.3 s | None | 8 |
+| 2% loss, small values | 0.2 s | None | All stayed |
+
+## A weak node, and a venue
+
+`scripts/balance` gave 8 nodes two cores each of a 32-core virtual machine. Each row is one run. Its p99 is the median second's, from 15 s after node 0 lost a core.
+
+| `weak 425000` | p99 | Seconds over 20 ms | Node 0's actives | The cores waited for their host |
+|---|---|---|---|---|
+| `--pin-actives` | 4,030 ms, and growing | 10 of 10 | 512 | 4% |
+| Balanced | 6.2 ms | 1 of 15 | 181 | 2% |
+| Balanced | **41 ms** | 33 of 35 | 222 | 7% |
+
+Relief came after 4 to 5 s, with no error. The worse run had 22 ms before the fault.
+An earlier build on another machine held 500,000 with equal nodes, and missed 700,000 before this change. This machine missed 600,000. So 425,000 is at most 85% of the equal rate, and one run of two held it.
+In both runs actives moved again about 20 s after the relief. No run lasted long enough to show that this ends: only the controller's model does.
+
+The first version wanted three times the peers' wait at any load. It never noticed the weak node, while 12 seconds of 30 were over 20 ms. Hence the ratio of 1.6 for a busy node.
+Its own gain is not measured, since the later runs were far past either ratio.
+
+| `venue 175000` | Busiest node's writes over the mean, after 10 s | Other events' p99 before, and after | Errors |
+|---|---|---|---|
+| Without the balancer | 2.21 | 3.4 and 6.7 ms | None |
+| With it | 1.19 | 3.4 and 7.5 ms | None |
+| A later build, on the second machine | 1.12 | 2.7 and 4.2 ms | None |
+
+So the load evens out in 4 s, but at this rate that does not improve the other events' p99. The plain on-sale is itself uneven, by 1.2 to 1.35, and a few dozen actives may move once for that.
 
 ## Lost links
 
