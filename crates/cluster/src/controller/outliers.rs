@@ -32,6 +32,8 @@ const RECOVERY_RATIO: u64 = 2;
 const BUSY_ALLOWANCE: u64 = 4;
 /// A node is busy if it has this many times its peers' load.
 const BUSY_RATIO: u64 = 2;
+/// This many requests between two vitals can delay its link thread.
+const BUSY_REQUESTS: u64 = 1000;
 /// Time within the limits cancels this many times as much outside them, so noise adds up to nothing.
 const FORGIVENESS: u64 = 2;
 /// What a former leader's two stalls count for. The rest is time to hear whether its peers stalled too.
@@ -203,7 +205,7 @@ fn excess(
     let &(_, peers_ms) = peers.take(COPIES - 1).last()?;
     let threshold = if view.is_slow(node) {
         peers_ms.saturating_mul(RECOVERY_RATIO)
-    } else if cause != SlowCause::Process && has_extra_work(view, node) {
+    } else if cause != SlowCause::Process && has_extra_work(view, node, cause) {
         peers_ms.saturating_mul(ratio).max(floor_ms * BUSY_ALLOWANCE)
     } else {
         peers_ms.saturating_mul(ratio)
@@ -213,7 +215,7 @@ fn excess(
 
 /// Whether the node is being filled with copies, or has far more to do or to send than its second busiest peer.
 /// The balancer deals with load, and would leave a hot partition where it is.
-fn has_extra_work(view: &View, node: NodeId) -> bool {
+fn has_extra_work(view: &View, node: NodeId, cause: SlowCause) -> bool {
     let has_far_more = |measure: fn(&LoadReport) -> Load, least: Load| {
         let load = |node| view.load(node).map_or(0, measure);
         let peers = view.nodes.keys().filter(|&&peer| peer != node && !view.is_slow(peer));
@@ -222,7 +224,10 @@ fn has_extra_work(view: &View, node: NodeId) -> bool {
         let usual = loads.into_iter().rev().take(COPIES - 1).min().unwrap_or(0);
         load(node) >= usual.saturating_mul(BUSY_RATIO).max(least)
     };
-    has_far_more(LoadReport::total, view.settings.busy_load / 2)
+    // A few costly requests delay no ping.
+    let has_many_requests = view.vitals(node).is_some_and(|it| it.delays.requests >= BUSY_REQUESTS);
+    let may_be_load = cause != SlowCause::Network || has_many_requests;
+    (may_be_load && has_far_more(LoadReport::total, view.settings.busy_load / 2))
         || has_far_more(|report| report.sent, view.settings.noticeable_load)
         || view.is_catching_up(node)
         || view.map.partitions().any(|(_, entry)| entry.assignment.learners.contains(&node))
