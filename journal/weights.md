@@ -57,6 +57,7 @@ It acted in five, each of which overloads one node on purpose. None of the light
 - With all load on one node, and waits of 878 ms, the weight went to 0 and all 1,366 actives left. A node with twice its share now falls gently at first.
 - Three tests measure one overloaded node, with clients that ignore `MOVED`. They need `pin_actives`.
 - A loader on equal networks got two `AMBIGUOUS` in one run. We did not trace it, but a fall to 0 allows an election. Any node that carries more than its peers now falls gently, and six runs then passed.
+  That relieved a narrow node with 1.8 times its share too late in the model, so below twice its share the first fall may take 70%.
 - Flat out, the long queues wander from node to node, so few nodes look overloaded at any one moment. That cost 2 elections in 12 s on 8 nodes, and 121 in 30 s on 4 starved ones.
   A wait of 100 ms now counts as an overload for 10 s, and 20 s on 8 nodes had none.
 

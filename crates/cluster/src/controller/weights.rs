@@ -25,7 +25,9 @@ const OTHER_ROUNDS: u32 = 6;
 const OVERLOAD_WAIT_MS: Millis = 100;
 const OVERLOAD_MEMORY_ROUNDS: u32 = 20;
 /// What is left of a weight after a fall, by the wait from which that applies.
-const FALLS: [(Millis, f64); 3] = [(LowWeight::URGENT_WAIT_MS, 0.0), (100, 0.3), (0, GENTLE_FALL)];
+const FALLS: [(Millis, f64); 3] =
+    [(LowWeight::URGENT_WAIT_MS, 0.0), (100, STEEP_FALL), (0, GENTLE_FALL)];
+const STEEP_FALL: f64 = 0.3;
 const GENTLE_FALL: f64 = 0.7;
 /// A weight rises by this in every other round, so that each rise shows before the next.
 const RISE: u8 = 5;
@@ -199,7 +201,12 @@ fn lowered(weight: Option<LowWeight>, waits: Waits, standing: Standing) -> LowWe
     let before = f64::from(weight.map_or(FULL_WEIGHT, |it| it.percent));
     let fall = FALLS.iter().find(|&&(from_ms, _)| own_ms >= from_ms).map_or(1.0, |it| it.1);
     // A node that carries more than its peers may be as strong as any, and sheds the difference anyway.
-    let fall = if standing.fitting_weight >= FULL_WEIGHT.into() { GENTLE_FALL } else { fall };
+    let fall = match standing.fitting_weight >= FULL_WEIGHT.into() {
+        // Below twice its share, that difference is too small to end a long wait.
+        true if weight.is_none() && standing.level < 2.0 => fall.max(STEEP_FALL),
+        true => GENTLE_FALL,
+        false => fall,
+    };
     let percent = (before.min(standing.fitting_weight) * fall) as u8;
     LowWeight { percent, cause, wait_ms: own_ms, peers_ms }
 }
