@@ -91,6 +91,7 @@ impl<const DURABLE: bool> World<DURABLE> {
                 *mark = loaded.log.sync_mark();
             }
         }
+        machine.log_origins.push(loaded.store.origin());
         ensure!(
             machine.is_disk_spoilt || gone_back.is_empty(),
             "a sound disk is taken for old (F9)"

@@ -40,6 +40,8 @@ pub struct Machine<const DURABLE: bool> {
     /// If that disk is in a machine that the node has left, that machine's record.
     pub record_of_backup: Option<BootRecord>,
     pub boot_record: BootRecord,
+    /// The origin of the log at each load, oldest first.
+    pub log_origins: Vec<u64>,
     /// Its disk went back together with another. Nothing is promised if it reboots before it has
     /// noticed that, so the record's last sync outlasts its reboots.
     pub keeps_sync_mark: bool,
@@ -68,6 +70,7 @@ impl<const DURABLE: bool> Machine<DURABLE> {
             backup: (FakeDisk::new(), TableDisk::new(partitions)),
             record_of_backup: None,
             boot_record: BootRecord::default(),
+            log_origins: Vec::new(),
             keeps_sync_mark: false,
             is_disk_spoilt: false,
             proven_copies: vec![None; partitions],

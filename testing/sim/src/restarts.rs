@@ -83,8 +83,12 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     /// A copy that was proven on a later disk has acknowledged more than the one that was set aside has.
     pub fn check_set_aside(&self, node: NodeId) -> Result<()> {
-        let BootRecord { set_aside, proofs, .. } = &self.machines[node as usize].boot_record;
-        let earlier = set_aside.iter().filter(|it| it.last_sync.origin != proofs.log_origin);
+        let machine = &self.machines[node as usize];
+        let BootRecord { set_aside, proofs, .. } = &machine.boot_record;
+        // A process that never registers saves no proofs, so the record's may be the older of the two.
+        let first_load = |origin| machine.log_origins.iter().position(|&it| it == origin);
+        let proven_on = first_load(proofs.log_origin);
+        let earlier = set_aside.iter().filter(|it| first_load(it.last_sync.origin) < proven_on);
         let mut pairs = earlier.flat_map(|it| &it.current).zip(&proofs.bitmap);
         ensure!(
             pairs.all(|(current, proven)| current & proven == 0),
