@@ -382,7 +382,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         Some(())
     }
 
-    fn holds(&self, node: NodeId, partition: PartitionId) -> bool {
+    pub fn holds(&self, node: NodeId, partition: PartitionId) -> bool {
         self.control.map.assignment(partition).is_some_and(|entry| entry.is_held_by(node))
     }
 

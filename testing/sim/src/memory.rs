@@ -22,6 +22,8 @@ const REPORT_AGE: Millis = 30;
 pub struct MemoryWatch {
     /// The live bytes of each table, by node and then by partition.
     tables: Vec<Vec<u64>>,
+    /// For each partition, the most that any of its tables has had.
+    largest: Vec<u64>,
     /// The sizes that tables had until lately, each with when it ended.
     earlier_sizes: VecDeque<(Millis, NodeId, PartitionId, u64)>,
     /// For each node that is at its limit, since when.
@@ -29,6 +31,8 @@ pub struct MemoryWatch {
     /// The latest time in which a node held a partition and was at its limit.
     full_holders: BTreeMap<(PartitionId, NodeId), Range<Millis>>,
     was_any_full: bool,
+    /// An offered size stands for the new table for a moment, so the map may record it.
+    pub was_offer_inflated: bool,
 }
 
 impl MemoryWatch {
@@ -36,10 +40,12 @@ impl MemoryWatch {
         let (earlier_sizes, full_since, full_holders, was_any_full) = Default::default();
         Self {
             tables: vec![vec![0; partitions]; nodes],
+            largest: vec![0; partitions],
             earlier_sizes,
             full_since,
             full_holders,
             was_any_full,
+            was_offer_inflated: false,
         }
     }
 
@@ -62,6 +68,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         partition: PartitionId,
         bytes: u64,
     ) -> Result<()> {
+        let largest = &mut self.memory.largest[usize::from(partition)];
+        *largest = bytes.max(*largest);
         let tables = &mut self.memory.tables[node as usize];
         let before = std::mem::replace(&mut tables[usize::from(partition)], bytes);
         if bytes == before {
@@ -109,10 +117,18 @@ impl<const DURABLE: bool> World<DURABLE> {
         Ok(())
     }
 
+    /// Whether the node's partitions, each at its largest so far, reach its limit.
+    fn may_be_outgrown(&self, node: NodeId) -> bool {
+        let held = self.partition_ids().filter(|&partition| self.holds(node, partition));
+        let bytes: u64 = held.map(|partition| self.memory.largest[usize::from(partition)]).sum();
+        bytes >= self.shape.memory_limits[node as usize] || self.memory.was_offer_inflated
+    }
+
     /// Call it when the map or the set of full nodes changes.
     pub fn note_full_holders(&mut self) {
+        let is_outgrown = self.control.map.outgrown().iter().any(|&it| self.may_be_outgrown(it));
         let MemoryWatch { full_since, full_holders, was_any_full, .. } = &mut self.memory;
-        *was_any_full |= !full_since.is_empty() || !self.control.map.outgrown().is_empty();
+        *was_any_full |= !full_since.is_empty() || is_outgrown;
         let holds = |partition, node| {
             self.control.map.assignment(partition).is_some_and(|it| it.is_held_by(node))
         };

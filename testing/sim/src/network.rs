@@ -237,7 +237,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             watch.note_tampering(end.side, stream);
         }
         if self.machines[to as usize].sickness.lacks_room {
-            inflate_offers(&mut bytes);
+            self.memory.was_offer_inflated |= inflate_offers(&mut bytes);
         }
         if connection.pipes[end.side].closes_at.is_none() {
             let is_late = self.now < self.machines[from as usize].sickness.late_packets;

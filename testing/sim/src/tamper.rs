@@ -38,8 +38,9 @@ pub fn tamper(frame: &mut [u8], dice: &mut Dice) -> Option<StreamId> {
     }
 }
 
-/// Makes each snapshot that is offered seem too large for the receiver's memory.
-pub fn inflate_offers(frame: &mut Vec<u8>) {
+/// Makes each snapshot that is offered seem too large for the receiver's memory. Returns whether
+/// there was one.
+pub fn inflate_offers(frame: &mut Vec<u8>) -> bool {
     let mut inflated = frame[..FRAME_HEADER_BYTES].to_vec();
     let mut reader = Reader(&frame[FRAME_HEADER_BYTES..]);
     while let Ok(part) = Part::read(&mut reader) {
@@ -52,7 +53,7 @@ pub fn inflate_offers(frame: &mut Vec<u8>) {
         }
     }
     finish_frame(&mut inflated, FRAME_HEADER_BYTES);
-    *frame = inflated;
+    std::mem::replace(frame, inflated) != *frame
 }
 
 fn spoil(part: Part, after: u64, commit: u64, records: &[u8], dice: &mut Dice) -> Vec<u8> {
