@@ -96,6 +96,21 @@ fn a_stall_of_another_copy_that_passes_does_not_fill_the_node() {
     assert!(percent < 100, "the node holds {percent}% of its limit");
 }
 
+/// See journal/new-passing-stall-fills-node.md.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_pause_of_another_copy_that_passes_does_not_fill_the_node() {
+    let (mut outgrown, partition) = Outgrown::start();
+    let [_, replica] = outgrown.active_and_replica(partition);
+    outgrown.rig.cluster.pause(replica).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    outgrown.rig.cluster.resume(replica).unwrap();
+    outgrown.write(partition);
+    let is_over = |it: &ClusterStatus| it.node(AWAY).unwrap().usage.data_bytes > LIMIT;
+    let filled = outgrown.rig.cluster.wait_until(Duration::from_secs(20), is_over);
+    assert!(filled.is_err(), "known bug: the node has passed its limit");
+}
+
 #[test]
 fn the_active_fails_over_after_a_power_loss() {
     let (mut outgrown, partition) = Outgrown::start();
