@@ -336,8 +336,6 @@ impl<const DURABLE: bool> World<DURABLE> {
             let are_few = match holders.len() {
                 0 => continue,
                 1 => true,
-                // Until a partition has served, it has no write to lose, and no copy counts as lost.
-                _ if map.partition(id)?.established == 0 => false,
                 count => {
                     earlier.iter().all(is_noticed) && 2 * count < map.assignment(id)?.copies.len()
                 }

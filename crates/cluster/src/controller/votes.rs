@@ -40,10 +40,8 @@ impl<'a> Votes<'a> {
 
     /// The copies that are known to have lost something.
     pub fn lost(&self) -> NodeList {
-        // An operator who recovers from restored folders has chosen their older state.
-        let is_recovering = self.partition.forcing.is_some();
         let has_lost = |position: &Position| {
-            let is_old = position.gone_back && !is_recovering;
+            let is_old = self.is_old(position);
             !position.proven && (is_old || position.damaged || position.branch_epoch == 0)
         };
         let Partition { assignment, established, witnesses, .. } = self.partition;
@@ -106,7 +104,14 @@ impl<'a> Votes<'a> {
         let hears_it = |node| view.vitals(node).is_some_and(|it| it.links_up.contains(&missing));
         !view.map.is_alive(missing)
             && self.lost().is_empty()
+            // A new partition has no lost copies, but an old one is no sign of a power loss either.
+            && !copies.iter().any(|&node| self.answer_is(node, |it| self.is_old(it)))
             && !copies.iter().any(|&node| self.is_proven(node) || hears_it(node))
+    }
+
+    /// An operator who recovers from restored folders has chosen their older state.
+    fn is_old(&self, position: &Position) -> bool {
+        position.gone_back && self.partition.forcing.is_none()
     }
 
     /// A log with such a branch has all that was committed before the witnesses took over.
