@@ -5,6 +5,7 @@ mod knobs;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::Seek;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, FromRawFd};
@@ -22,8 +23,8 @@ const MAP_SHARED: c_int = 1;
 const EIO: c_int = 5;
 const ENOSPC: c_int = 28;
 const BLOCK_BYTES: usize = 4096;
-/// A volatile write reaches the disk in this many pieces, so that a power loss can tear it. One
-/// direct write for each block would carry only 17 MB/s.
+/// A volatile write reaches the disk in about this many pieces, so that a power loss can tear it.
+/// One direct write for each block would carry only 17 MB/s.
 const MOST_PIECES: usize = 8;
 /// Widens the time in which a power loss finds data unsynced, or half written.
 const VOLATILE_SYNC_DELAY: Duration = Duration::from_millis(5);
@@ -153,16 +154,20 @@ fn slowly<T>(operation: impl FnOnce() -> T) -> T {
 }
 
 /// The file grows at once, as it does when the data is only in the page cache.
-fn hold(file: &File, bytes: &[u8], offset: i64) -> std::io::Result<()> {
+fn hold(file: &File, bytes: &[u8], mut offset: i64) -> std::io::Result<()> {
     let (metadata, end) = (file.metadata()?, offset as u64 + bytes.len() as u64);
     if metadata.len() < end {
         file.set_len(end)?;
     }
     let mut unsynced = UNSYNCED.lock().expect("a panic aborts");
     let size = bytes.len().div_ceil(MOST_PIECES).max(1).next_multiple_of(BLOCK_BYTES);
-    for (piece, offset) in bytes.chunks(size).zip((offset..).step_by(size)) {
+    // The first piece has a random size, so that a write can tear after any of its blocks.
+    let first_blocks = 1 + RandomState::new().hash_one(offset) as usize % (size / BLOCK_BYTES);
+    let (first, rest) = bytes.split_at(bytes.len().min(first_blocks * BLOCK_BYTES));
+    for piece in first.chunks(size).chain(rest.chunks(size)) {
         let blocks = piece.chunks(BLOCK_BYTES).map(Block::padded).collect();
         unsynced.push(Unsynced { inode: metadata.ino(), offset, length: piece.len(), blocks });
+        offset += piece.len() as i64;
     }
     Ok(())
 }
