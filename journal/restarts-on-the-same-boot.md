@@ -69,7 +69,10 @@ still older backup lowers the mark. In both cases two old folders then looked lo
   The record now also keeps the mark of the folder that was *set aside*, and one bit for each copy that has neither led nor followed since. Those copies are merely unproven when it returns.
   One bit for the whole node would have been simpler. But among eight nodes, some partitions heal while others wait. The record keeps one such folder, the earliest that is still of use.
 - **A process that syncs nothing** could have let a checkpoint forget the recorded run. So a load that matches renews the mark at once. The simulator checks that no sound disk is ever taken for old.
-- **The simulator's fault** leaves out partitions that have never served. Seed 149 lost a committed branch record there. No copy counts as lost before then, or emptied folders could not be founded again on the same boot.
+- **A partition that has never served** has no lost copies, or emptied folders could not be founded again on the same boot. Seed 149 lost a committed branch record there, and at first we had the fault
+  leave such partitions out. That hid a gap: two old folders and a dead node passed for a power loss. Now that election waits for the fifth copy, which a new partition needs anyway, and the fault spares none.
+- **A false alarm.** The simulator's check of a folder that was set aside took the proofs of any other log for those of a later one. In seed 4475 a node loaded a damaged log and then an empty one,
+  and registered on neither, so its proofs were older than both. The check now knows the order of the loads.
 
 ## Cost
 

@@ -5,7 +5,7 @@ use braidstream_cluster::{
 };
 use braidstream_replication::NodeId;
 
-use crate::model::{LEADER, World, info};
+use crate::model::{LEADER, World, info, new_map_of_five_copies};
 
 #[track_caller]
 fn assert_waits(world: &mut World, reason: WaitReason, nodes: &[NodeId]) {
@@ -446,6 +446,25 @@ fn two_old_disks_of_five_wait_for_a_dead_copy_unless_all_look_rebooted_and_whole
         world.start(4);
         world.settle();
     }
+}
+
+#[test]
+fn two_folders_of_five_that_have_gone_back_wait_for_a_dead_copy_even_in_a_new_partition() {
+    let mut world = World::on(new_map_of_five_copies(5, 1), Settings::default(), 1);
+    world.stalled.extend([2, 3]);
+    (0..5).for_each(|node| world.start(node));
+    world.run(500);
+    assert!(world.partition(0).is_new() && !world.committed[0].0.is_empty());
+    (0..5).for_each(|node| world.kill(node));
+    for node in 0..2 {
+        let copy = world.node(node).disk.get_mut(&0).unwrap();
+        (copy.log, copy.gone_back) = (Vec::new(), true);
+    }
+    world.stalled.clear();
+    (0..4).for_each(|node| world.start(node));
+    assert_waits(&mut world, WaitReason::NodesDown, &[4]);
+    world.start(4);
+    world.settle();
 }
 
 /// Five nodes with all the copies are gone, and the operator has just forced the election.

@@ -89,13 +89,20 @@ pub fn new_map(members: Vec<NodeInfo>, partitions: u32) -> Map {
     map
 }
 
+pub fn new_map_of_five_copies(nodes: NodeId, partitions: usize) -> Map {
+    let (mut map, members) = (Map::default(), Vec::from_iter((0..nodes).map(info)));
+    let layout = braidstream_cluster::first_layout(&members, partitions, 5);
+    map.apply(&Command::Found { members, layout }).unwrap();
+    map
+}
+
 impl World {
     /// A cluster none of whose nodes has started. Two more nodes stand by, outside it.
     pub fn new(nodes: NodeId, partitions: u32, settings: Settings, seed: u64) -> Self {
         Self::on(new_map((0..nodes).map(info).collect(), partitions), settings, seed)
     }
 
-    fn on(map: Map, settings: Settings, seed: u64) -> Self {
+    pub fn on(map: Map, settings: Settings, seed: u64) -> Self {
         let (nodes, partitions) = (map.members().count(), map.partition_count());
         Self {
             now: 0,
@@ -143,10 +150,7 @@ impl World {
     }
 
     pub fn with_five_copies(nodes: NodeId, partitions: usize) -> Self {
-        let (mut map, members) = (Map::default(), Vec::from_iter((0..nodes).map(info)));
-        let layout = braidstream_cluster::first_layout(&members, partitions, 5);
-        map.apply(&Command::Found { members, layout }).unwrap();
-        Self::running_from(map, Settings::default())
+        Self::running_from(new_map_of_five_copies(nodes, partitions), Settings::default())
     }
 
     fn running_from(map: Map, settings: Settings) -> Self {

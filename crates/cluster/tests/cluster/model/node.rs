@@ -17,6 +17,7 @@ pub struct Copy {
     pub log: Log,
     pub proven: bool,
     pub damaged: bool,
+    pub gone_back: bool,
     pub state_failed: bool,
 }
 
@@ -56,14 +57,14 @@ impl Copy {
             seqno: self.log.len() as u64,
             proven: self.proven,
             damaged: self.damaged,
-            gone_back: false,
+            gone_back: self.gone_back,
             state_failed: self.state_failed,
         }
     }
 
     fn prove(&mut self) {
         self.proven = true;
-        self.damaged = false;
+        (self.damaged, self.gone_back) = (false, false);
     }
 
     /// Rolls back what `source` does not have, and takes up to `batch` more of its records.
