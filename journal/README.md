@@ -14,12 +14,14 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [stream-protocol](stream-protocol.md) | Refusals are ends, the map is the election query, snapshots hold only committed state |
 | | [paced-links](paced-links.md) | Small writes pass bulk on a link |
 | | [write-budget](write-budget.md), [write-pace](write-pace.md) | One budget for a node's unapplied writes, which follows the pace of its commits |
+| | [write-credit](write-credit.md) | Grants from the disk's own node, which lost to that pace |
 | | [catch-up](catch-up.md) | Send changed items and tombstones, not the log |
 | | [embedding](embedding.md) | An application is a table and a router, and a table on disk follows the log |
 | | [tail](tail.md) | A consumer is a replicator that counts for nothing |
 | Control | [elections](elections.md) | When an election may be decided |
 | | [failure-detection](failure-detection.md) | Telling a dead node from a slow one |
 | | [sick-nodes](sick-nodes.md) | Compare delays with the second slowest peer, and hand over without the disk |
+| | [weights](weights.md) | One weight for each node, in place of the detectors of narrow networks |
 | | [placement](placement.md) | Few peers, contiguous actives, few moves |
 | | [control-plane](control-plane.md) | Raft elections, and the map's way to the nodes |
 | | [forgetful-voters](forgetful-voters.md) | Raft voters with old or empty disks |
@@ -47,7 +49,10 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [boot-record](boot-record.md) | What a machine remembers between processes, and `reset-clock` |
 | | [who-counts](who-counts.md) | Which members count, and where a new process gets its time |
 | Speed | [speed](speed.md) | One replicator against shards that share nothing, and the thread that was really full |
-| | [one-pace](one-pace.md) | The roofline, and one pace for a node that is short of cores |
+| | [one-pace](one-pace.md) | The roofline, and a pace for nodes that are short of cores, since deleted |
+| | [one-loop](one-loop.md) | One thread for a node with one core, and what makes the tail |
+| | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
+| | [link-cpu](link-cpu.md) | What a record costs on the links, and why frames are not acknowledged whole |
 | | [witnesses](witnesses.md) | Asking fewer members for the time, and reads in one round trip |
 | | [unpipelined-clients](unpipelined-clients.md) | The kernel is the limit, and io_uring saves too little |
 | | [tls-handshakes](tls-handshakes.md) | Handshakes on their own threads, newest first |
@@ -70,6 +75,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [merges](merges.md), [copies-as-files](copies-as-files.md) | Merging runs, a full disk, and catch-up from files |
 | | [collection-types](collection-types.md) | Sorted sets, sets, lists and streams as rows |
 | | [blocking-reads](blocking-reads.md) | A blocking read is a series of ordinary requests |
+| | [field-expiry](field-expiry.md) | The expiry of a hash's fields |
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node, since undone |
 | | [events](events.md) | Messages ride on replies, and the copy that staged a change tells of it |
@@ -80,6 +86,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [backup](backup.md) | Store the stream, ask the nodes what is acknowledged, and restore as a client |
 | | [monitoring](monitoring.md) | Time requests by the turn, and sample keys by the second |
 | | [access](access.md) | Two passwords, certificates that name a node, reloading, and full ports |
+| | [users](users.md) | Users live in the map, and are checked in one place |
 | | [import](import.md) | Plain scans of the source, and a check before anything is written |
 | | [bulk-write-fence](bulk-write-fence.md) | The nodes refuse the writes of a `restore` or `import` that is over |
 | | [switches](switches.md) | What is off by default, and why |
@@ -113,18 +120,18 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
 | 2 | Fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
 | 2 | Partly fixed | [A command with an unknown outcome can take effect when the Raft majority returns](new-failed-command-commits-late.md) |
-| 2 | Partly fixed | [A hot key's readers get a healthy node called slow](new-hot-reads-called-slow.md) |
+| 2 | Fixed | [A hot key's readers get a healthy node called slow](new-hot-reads-called-slow.md) |
 | 2 | Open | [A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile](new-live-voter-demoted.md) |
 | 2 | Partly fixed | [On slow disks that a loader fills, other clients' small writes wait](new-loader-fails-small-writes.md) |
-| 2 | Open | [A narrowed uplink is named late under large writes](new-narrow-uplink-named-late.md) |
-| 2 | Partly fixed | [A node with a narrow uplink is not named if clients wait for their answers](new-narrow-uplink-not-named.md) |
-| 2 | Open | [When all lines are equal and full, the loader's node is called slow](new-overload-on-equal-lines-called-slow.md) |
+| 2 | Fixed | [A narrowed uplink is named late under large writes](new-narrow-uplink-named-late.md) |
+| 2 | Fixed | [A node with a narrow uplink is not named if clients wait for their answers](new-narrow-uplink-not-named.md) |
+| 2 | Fixed | [When all lines are equal and full, the loader's node is called slow](new-overload-on-equal-lines-called-slow.md) |
 | 2 | Partly fixed | [Large writes are refused when most disks are very late](new-pace-collapses-on-slow-commits.md) |
 | 2 | Partly fixed | [A stall of a second makes a returning node pass its memory limit for good](new-passing-stall-fills-node.md) |
 | 2 | Partly fixed | [The end of a long pipeline can be answered after 2.9 s](new-pipeline-stalls-twice.md) |
 | 3 | No fix exists | [A plain transaction was dropped with nil, long after a redirected `WATCH`](new-plain-transaction-gets-nil.md) |
 | 2 | Open | [While a clock is in doubt, a read of many ending holds is refused](new-reads-of-a-row-starve.md) |
-| 2 | Open | [Clients that retry hide a narrow uplink](new-retries-hide-a-narrow-uplink.md) |
+| 2 | Fixed | [Clients that retry hide a narrow uplink](new-retries-hide-a-narrow-uplink.md) |
 | 2 | Partly fixed | [One slow wall clock delays or refuses holds, with all nodes up](new-slow-clock-delays-holds.md) |
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
