@@ -36,7 +36,7 @@ These are single runs on a shared machine, in ns a write. They leave out clearin
 
 ## In a cluster
 
-`trial/run` of `26f43b20` ran 8 nodes on 8 cores of a 32-core AMD EPYC, with files in memory and every answer checked. This first series had the design of `ff7a468b`:
+`trial/run` of `26f43b20` ran 8 nodes on 8 cores of a 32-core AMD EPYC, with files in memory and every answer checked. These runs had the design of `ff7a468b`:
 rounds at 256 MiB, and 128 MiB deferred for each active. Flat out for 15 s, in three turns:
 
 | | Thousand writes/s | CPU a write, µs | The load's | Peak memory, GiB |
@@ -82,3 +82,4 @@ Four times as long was not built. It would raise the folder's documented bound, 
 - A new active that had folded finds its holds on disk, and its search for overdue keys reads each block that has a deadline once. So does one that has restarted.
 - An application that confirms by `PERSIST`, or writes a collection in every partition, gains nothing.
 - The active is untouched: in the bench above, about 1.45 µs to evaluate and stage and 0.45 to apply, against [a roofline](one-pace.md#the-roofline) of 0.8 and 0.5.
+- **Not measured:** the longer rounds together with the halved bound, in a cluster; what a round does to the p99; a handover's pause; and holds of 10 minutes. One flat-out run of 22 s with longer rounds and the old bound took 784,000 writes/s, at 10.2 µs and 11.7 GiB.
