@@ -74,23 +74,34 @@ These builds ran side by side, once. They had no link-time optimisation, and the
 | Comparing inline, a rank that sums only counts, and two lookups for `ZADD` in place of four | 14.7, 21.2 | 2.8, 8.8 | 3.2 | 14.0 |
 | Also prefetching a branch's separators | 13.5, 22.3 | 2.5, 7.5 | 3.0, and 2.4 in another run | 14.5 |
 
-So `ZRANK` seems to have gained in a large set, and nothing else is outside the noise. The guess that `memcmp` was costly in itself was wrong:
+A quiet 32-core AMD EPYC machine then ran release builds from before (`14ff4da5`) and after (`12dc807b`) in turn, three times each. These are medians and ranges:
+
+| | Among 10,000, µs | Among 10 million, µs | Ratio |
+|---|---|---|---|
+| `ZADD` before | 7.1 (6.9–7.4) | 11.2 (10.7–14.6) | 1.6 (1.5–2.1) |
+| `ZADD` after | 6.3 (6.0–9.0) | 9.8 (8.1–10.2) | 1.4 (1.1–1.6) |
+| `ZRANK` before | 1.3 (1.3–1.4) | 5.2 (4.7–6.0) | 4.0 (3.4–4.7) |
+| `ZRANK` after | 1.3 (1.2–1.8) | 3.8 (3.3–3.9) | 2.7 (2.2–3.02) |
+
+So `ZRANK` meets its aim in the median, and just missed it in the worst run. The guess that `memcmp` was costly in itself was wrong:
 alone, the inline comparison saves 10 to 50 ns in a leaf and nothing clear in a branch. Its share was probably cache misses. The first two changes were not timed apart.
 
 ### Beside durable Valkey
 
-`scripts/collections` gave these thousands of writes a second, in one run each on that machine. Three servers and the load shared four cores, and a large key began with 200,000 elements.
-They are hints, and the Valkey run was at a quieter time.
+`scripts/collections` gave these thousands of writes a second in the same turns, for `12dc807b` and Valkey 9.1. Three servers shared 8 cores, with their files in memory,
+so a sync cost nearly nothing. A large key began with 500,000 elements. The other benchmarks of this entry ran meanwhile on other cores.
 
 | | Small keys | Valkey | One large key | Valkey |
 |---|---|---|---|---|
-| `ZADD` | 55 | 82 | 28 | 109 |
-| `SADD` | 111 | 88 | 47 | 65 |
-| `RPUSH` | 82 | 99 | 83 | 93 |
-| `XADD` | 77 | 87 | 49 | 140 |
-| `HSET` | 175 | 83 | 51 | 108 |
+| `ZADD` | 155 (134–155) | 113 (113–176) | 91 (78–91) | 141 (103–141) |
+| `SADD` | 239 (212–264) | 176 (167–176) | 124 (101–133) | 225 (225–230) |
+| `RPUSH` | 211 (201–240) | 176 (175–176) | 142 (123–155) | 206 (200–208) |
+| `XADD` | 173 (162–181) | 83 (83–112) | 111 (106–127) | 199 (125–210) |
+| `HSET` | 297 (251–322) | 167 (113–176) | 123 (108–131) | 147 (98–241) |
 
-Neither aim is shown to be met: 100,000 joins a second in one line, and writes no slower than Valkey's. The worst gap is on large keys, so no packed form was built.
+A line of 10 million took 95,000 and 83,000 joins a second. The third run did not finish, with its filling, in the 85 s allowed.
+
+So small keys beat Valkey, and two aims are missed: 100,000 joins a second in one line, and large keys no slower than Valkey's. The worst gap is on large keys, so no packed form was built.
 There the active's one thread is the limit. It writes each row into three trees, the transaction's, the staged and the committed one, and takes it out of the second again.
 The next thing to try is committing a batch of changes to one key in one pass.
 
