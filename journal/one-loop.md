@@ -63,6 +63,7 @@ That build recorded every part of a turn that took over 3 ms, by the clock and i
 ## What did not help
 
 Single runs of `71e7a29d` for 12 s, with replicas that fold, on a slower host. The run without any setting met a busy host and untouched memory, and shed load, so these have no fair baseline.
+One with the kernel's own slices and niceness, also on the busy host, took 595,000 writes/s at a p99 of 1.8 s.
 
 | Offered, cores | Setting | p50 / p99 (ms) | CPU a write (µs) |
 |---|---|---|---|
@@ -85,7 +86,9 @@ Single runs on that slower host, in the same session.
 | `GET`s/s from 64 unpipelined clients, for 2 s | 40,700 | 72,900 | 1.8 | 3 |
 | One client's `GET`, median in ms | 0.59 | 0.34 | | |
 | An idle write, median of about 60, in ms | 1.11 | 1.18 | | No slower |
+| p99 at 700,000 on 24 cores, for 7 s, in ms | 7.8 | 12.3 | | No worse |
 
+On 24 cores there is no one loop. The slower seconds were the last four, and checkpoints took 17% of a core against 8%. The cause was not traced, and the pair was not repeated.
 That commit's `trial/` has the harness and the load of `GET`s.
 
 ## Wrong guesses
