@@ -103,9 +103,18 @@ A checkpoint began in each, except in two of 0.5.0's: at 300,000, and the first 
 - **Pinning** looked like the best change in the first trial. With checkpoints it has the worst tail at 450,000, probably because the busiest node can borrow no core.
 - **One loop and slices** look worth having, and are not merged. Together they were the only run that held 450,000.
 
-[Three later turns with 0.5.0](../docs/performance.md#eight-nodes-on-eight-cores) agree. Flat out, the paced build took 1.11, 1.10 and 0.92 times as much.
+Three later turns with 0.5.0, in the table below, agree. The host was busy in the third run of `43d34766`. Flat out, the paced build took 1.11, 1.10 and 0.92 times as much.
 At 375,000 its median was 3 to 7 ms longer, and it met the bound once, where 0.5.0 did twice. So the pace by itself has not earned its place:
 if one loop and slices do not make it win, take it out. An idle write was also about 0.1 ms slower. No pace runs then, and the cause was not looked for.
+
+| Load | Build | Writes/s | p50 (ms) | p99 (ms) | Answered with `TRYAGAIN` |
+|---|---|---|---|---|---|
+| Flat out, 10 s | 0.5.0 | 594,000, 629,000, 556,000 | 26, 27, 28 | 418, 348, 532 | 44,000, 32,000, 32,000 |
+| | `43d34766` | 659,000, 693,000, 509,000 | 32, 29, 46 | 209, 205, 213 | None |
+| At a rate, 18 s | 0.5.0 | 375,000 | 6.8, 5.8, 6.9 | 24, 13, 16 | None |
+| | `43d34766` | 375,000 | 10.6, 8.9, 14.1 | 20.4, 16, 30 | None |
+| `idle`, 3 s | 0.5.0 | 20 | 0.90, 0.98, 0.93 | 1.4, 1.9, 2.6 | None |
+| | `43d34766` | 20 | 1.04, 1.04, 1.25 | 1.5, 2.2, 2.2 | None |
 
 ## Wrong guesses
 
