@@ -5,9 +5,9 @@ that design's steady clocks and their steering. Models did all of this work.
 
 ## The problem
 
-Testers found eight ways ([K3](k03-absolute-hold-after-step-back.md), [K4](k04-inherited-short-hold.md), [K5](k05-time-with-slow-clock.md),
-[K6](k06-slow-clock-bare-majority.md), [K7](k07-fast-clock-bare-majority.md), [K8](k08-leap-lengthens-holds.md), [K9](k09-pttl-after-freeze.md),
-[K13](k13-script-time-on-slow-links.md)) in which a hold ended early or late, or a time was wrong. A review found two causes. Only one side of each
+Testers found eight ways ([K3](bugs/k03-absolute-hold-after-step-back.md), [K4](bugs/k04-inherited-short-hold.md), [K5](bugs/k05-time-with-slow-clock.md),
+[K6](bugs/k06-slow-clock-bare-majority.md), [K7](bugs/k07-fast-clock-bare-majority.md), [K8](bugs/k08-leap-lengthens-holds.md), [K9](bugs/k09-pttl-after-freeze.md),
+[K13](bugs/k13-script-time-on-slow-links.md)) in which a hold ended early or late, or a time was wrong. A review found two causes. Only one side of each
 decision needed a majority: "over" did and "alive" did not. And decisions used answers from before the request, carried forward by the node's own
 clock. The checkers had an allowance for each, so they saw none.
 
@@ -89,7 +89,7 @@ With those mended, seeds 0 to 149,999 passed on `768f668`. The search was stoppe
 Each rule was then broken on purpose (`scripts/mutations T2 T3`), and the simulator or a named test noticed. It missed one in 2,500 seeds: a new active that
 expires keys by answers from before its tenure. `a_new_active_deletes_no_hold` shows that fault on the last release.
 
-When the rules were broken again after [`time_bound`](new-restarted-clock-hides-step.md) was added, 19 of 21 were noticed within 2,500 seeds or by their tests. The simulator missed a steady clock that follows
+When the rules were broken again after [`time_bound`](bugs/new-restarted-clock-hides-step.md) was added, 19 of 21 were noticed within 2,500 seeds or by their tests. The simulator missed a steady clock that follows
 the wall clocks forward, which it had found at seed 514 before, and an end that ignores a wall clock that is back.
 
 Both were traced later. The second needs an absolute hold within 200 ms of a step back, and clients seldom sent one, so the simulator now aims some at every step. The first did not break its rule:
@@ -103,6 +103,6 @@ the mutated node moved forward, and in the same call went back to most members' 
 | One clock that has not stepped hides a small step | 255 | |
 | A node that catches up goes by most wall clocks, as the first was | 2,261 | No node stays ahead of most steady clocks, so they only creep forward, by a link's delay in each round. |
 | Any small step forward is followed | None | It follows only steps of under a round trip. That is about 60 ms at most there, within what a hold may be off. |
-| An added node counts before it has a copy | None | [The lag alone is enough](k02-growth-after-a-step.md), and the simulator adds one node at a time. Its checks also take who counts from the map. |
+| An added node counts before it has a copy | None | [The lag alone is enough](bugs/k02-growth-after-a-step.md), and the simulator adds one node at a time. Its checks also take who counts from the map. |
 
 The last three keep their unit tests.

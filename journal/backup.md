@@ -24,7 +24,7 @@ commit point, and waits until it has reached them. The nodes needed no change.
 
 A wrong guess: that a replay can simply stop each partition at its first later change. One change from a node whose clock
 leapt an hour would then hide that partition's next hour. Each segment now carries bounds that come from several nodes,
-and a change's own time counts only within them. The upper bound was a second wrong guess, and [is gone](k19-frozen-follower.md).
+and a change's own time counts only within them. The upper bound was a second wrong guess, and [is gone](bugs/k19-frozen-follower.md).
 
 A follower acknowledges changes before they are stored. Waiting would cap a link at its 8 MiB of credit for each upload. The price is
 that a crash costs a snapshot, and so a gap of a few seconds.

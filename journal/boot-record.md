@@ -4,7 +4,7 @@
 
 ## The problem
 
-A steady clock died with its process, so [restarts could end holds early](new-restarts-beside-a-dead-node-end-holds.md). That entry shows two cases with the same clocks, in which
+A steady clock died with its process, so [restarts could end holds early](bugs/new-restarts-beside-a-dead-node-end-holds.md). That entry shows two cases with the same clocks, in which
 the holds must stay and must end. They differ only in their past: in the first, most members had agreed with the earlier steady clock, and in the second nobody had.
 
 ## The design
@@ -33,7 +33,7 @@ A restart used to mend that, and now keeps the wrong clock. To the two nodes it 
 | Option | Verdict |
 |---|---|
 | **`reset-clock ID`** | Chosen. The running node moves its steady clock to its wall clock. The request names the distance that was shown, so a late or repeated one is refused. |
-| Delete the record, and restart | It works, but restarting a second node of three can cost [an outage](k52-restart-after-a-death.md), and nothing checks which node was chosen. |
+| Delete the record, and restart | It works, but restarting a second node of three can cost [an outage](bugs/k52-restart-after-a-death.md), and nothing checks which node was chosen. |
 | Drop the record when its clock is disputed | That is the first case again, once one machine has rebooted. |
 
 ## Reboots

@@ -1,7 +1,7 @@
 # A fence for the writes of `restore` and `import`
 
 **The problem.** These commands send blind writes, and send them again when an answer is missing. A request can wait in a kernel, a proxy or a paused process for any
-time. It must not take effect once clients have been let in ([K14](k14-late-bulk-writes.md), [K15](k15-stalled-restore-wakes.md)).
+time. It must not take effect once clients have been let in ([K14](bugs/k14-late-bulk-writes.md), [K15](bugs/k15-stalled-restore-wakes.md)).
 
 | Option | Verdict |
 |---|---|
@@ -21,7 +21,7 @@ same step as a write.
   during a run into an error, where it was overwritten in silence.
 - Both commands use one marker, under the name that `restore` had. With one each, a run that stalled between its check and its claim would miss a whole run of the other.
 
-At first a killed run's late writes could still create keys that a client had deleted. [A version in each write](new-killed-run-revives-keys.md) stops that.
+At first a killed run's late writes could still create keys that a client had deleted. [A version in each write](bugs/new-killed-run-revives-keys.md) stops that.
 
 **Cost.** A read and two writes for each partition, all pipelined, and two more words for each key. While a run lasts its keys show in `DBSIZE`, `SCAN` and `tail`, and after
 a kill they stay until the next run. A restore leaves them out of a backup that has them. The nodes must be of this release. Throughput was not measured again.

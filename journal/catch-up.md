@@ -114,5 +114,5 @@ and ended that one. A stream now opens only once the chunks so far are known to 
 
 - A snapshot sends whole items. Where changes are much smaller than their items, such as one field
   of a large hash or a new expiry on a large value, it exceeds 1.5 times the log. Replay would not.
-- A link sends one snapshot at a time, so small partitions can wait behind a huge one, [unless their commits wait for it](k62-failover-behind-a-move.md).
+- A link sends one snapshot at a time, so small partitions can wait behind a huge one, [unless their commits wait for it](bugs/k62-failover-behind-a-move.md).
 - A snapshot starts again after a cut of more than 10 s, a restart, or a change of active.

@@ -241,7 +241,7 @@ longest gap was 95 ms after a kill, 964 ms after a silent failure and 110 ms in 
 
 ## Cuts that drop packets
 
-A proxy that holds bytes back releases all connections at once, so an abandoned one never delivered after its successor ([K49](k49-late-commands.md), [K50](k50-messages-out-of-order.md)).
+A proxy that holds bytes back releases all connections at once, so an abandoned one never delivered after its successor ([K49](bugs/k49-late-commands.md), [K50](bugs/k50-messages-out-of-order.md)).
 A firewall would need root. So the proxy acts out what TCP does under loss: each connection tries again after 0.2 s, 0.4 s and so on, a new one after 1 s, 2 s and so on, and the
 direction that is not cut stalls once a window is unacknowledged. It is harsher than TCP in one way: a dial into a cut seems to succeed.
 

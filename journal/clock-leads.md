@@ -41,7 +41,7 @@ A lead of over 560 ms is not recorded. That clock is wrong, and a reboot is the 
 
 The others were rejected on paper.
 
-A wrong guess: that if every lead is over 10 ms, every clock has moved. In 1 of 12,000 seeds, with links of up to 30 ms, [freezes](new-freezes-lose-time.md) had left all steady clocks
+A wrong guess: that if every lead is over 10 ms, every clock has moved. In 1 of 12,000 seeds, with links of up to 30 ms, [freezes](bugs/new-freezes-lose-time.md) had left all steady clocks
 17 ms or more behind, and wrong clocks then raised the lag to 37 ms. So that low limit counts only if most clocks are within 70 ms of the earliest, and yet too far ahead to serve `TIME`.
 
 ## What it costs
@@ -74,7 +74,7 @@ At first it was taken at its return, and the test of a small step failed again.
 
 **Most machines freeze in turn, on slow links.** In one simulated run four of five did, with links of up to 30 ms, and cluster time lost 64 ms. The old rule then raised the lag, and the new one would from 71 ms.
 A thawed node knows the time only within a round trip. In one run its answers were slow, and its wall clock was then set right. In the other its questions were slow, and the clock was set too far.
-This is [the known limit](new-freezes-lose-time.md), and it ends no hold early. We guessed that two clocks which were always 350 ms behind were to blame, and let a thawed node
+This is [the known limit](bugs/new-freezes-lose-time.md), and it ends no hold early. We guessed that two clocks which were always 350 ms behind were to blame, and let a thawed node
 go on to its wall clock less its first lead. The run still lost 64 ms, so that was dropped.
 
 ## Tests

@@ -28,7 +28,7 @@ The third rule closes a second way to the same fault. A frozen node caught up on
 | Follow either way when most agree | One clock that goes between two camps is always part of a majority that agrees. |
 | Never go back, and lower the lag for every step | It would delete the most code. But after NTP sets fast clocks right, an absolute hold would end before any clock showed its deadline. |
 
-The first version of the third rule let the node's own wall clock vote at any distance. That reopened [the race at a lower lag](new-step-back-to-1970.md), and two of that bug's unit tests failed.
+The first version of the third rule let the node's own wall clock vote at any distance. That reopened [the race at a lower lag](bugs/new-step-back-to-1970.md), and two of that bug's unit tests failed.
 
 The first version of the second rule asked most clocks to agree within 60 ms. An independent tester, a model, found that clocks at 0, 200 and 400 ms then refused `TIME` for many minutes while
 `status` said `healthy`, and so did 50 ms, 100 ms and an hour. The leader saw no step, and the nodes waited for one. Now the first is a step, and both use one function,

@@ -65,12 +65,12 @@ replacement by one node hung, which is now refused, and that a node which regist
 any node that asked, so a needless request would have passed; a reviewer, a model, noticed.
 
 Not shown at that time:
-- Each copy reports the present epoch as its branch, so the rule for [two old disks](k48-two-old-disks.md) never applies here.
+- Each copy reports the present epoch as its branch, so the rule for [two old disks](bugs/k48-two-old-disks.md) never applies here.
 - A site is lost only once the map is on every disk, and cuts hold bytes back but lose none.
 - With no other founder left, no node both moves and forgets. Two seeds did, and nobody knew where the others were.
 - One seed in 50,000 of a debug build tripped an assertion of openraft, `leader.vote >= state.vote`, on a leader that was cut off just after its election. It seems to have begun
   another election while it still led. Release builds do not check that. It was not traced.
-- The last long search, of seeds 3,000 to 44,999, had 9 failures. Eight pass after [one more fix](k46-twin-votes.md) and a correction of the operator, and seed 21608 does not. Only seeds
+- The last long search, of seeds 3,000 to 44,999, had 9 failures. Eight pass after [one more fix](bugs/k46-twin-votes.md) and a correction of the operator, and seed 21608 does not. Only seeds
   0 to 2,999 were run again.
 
 ## Lossy cuts and real epochs
@@ -82,11 +82,11 @@ That list has since been worked off.
 | Copies were always in step | Each disk keeps its copies' branch epochs, which can go back, on most disks at once too. An election behind a committed epoch fails the seed, and so does a partition that stays unhealthy. |
 | Cuts lost nothing | Half of them lose packets. A one-way cut then stalls the other direction too, and a closed connection delivers up to 12 s late, or never ends. |
 | A site was lost only once every disk had the map, and was always killed | It is lost at any time, and may be only cut off. |
-| A split founding was excused | It [is fixed](k60-split-founding-and-late-map.md), and the founding's storms have more kills. |
+| A split founding was excused | It [is fixed](bugs/k60-split-founding-and-late-map.md), and the founding's storms have more kills. |
 | No twin, and no node that both moved and forgot, with one founder left | Both run. No node can find such a one, so the operator does what the manual says, and adds the present nodes to its config. |
-| openraft's assertion, and seed 21608 | [Both](new-leader-meets-its-own-name.md) are [traced](new-needless-request-for-the-word.md). |
+| openraft's assertion, and seed 21608 | [Both](bugs/new-leader-meets-its-own-name.md) are [traced](bugs/new-needless-request-for-the-word.md). |
 
-The searches found two faults in the product: [a recovery that stopped asking](new-recovery-stops-asking.md), and [a survivor that followed the lost side](new-survivor-follows-lost-side.md).
+The searches found two faults in the product: [a recovery that stopped asking](bugs/new-recovery-stops-asking.md), and [a survivor that followed the lost side](bugs/new-survivor-follows-lost-side.md).
 The other failures were the simulated operator's. It did not force elections that rightly waited, did not tell a lost node where its cluster was, and let a partition's only copy forget.
 Mutations of the rivals' rule and of the rule for old disks each failed at least 5 of 600 seeds.
 
@@ -111,8 +111,8 @@ On `69726dd`, 3 of seeds 0 to 99,999 failed. In each the cluster did not become 
 
 | Seeds | What happened | Cause |
 |---|---|---|
-| 16892, 99798 | A cluster of two added a node and removed it at once. The removal never ended. | [The moves to the node stayed queued](new-withdrawn-node-cannot-leave.md), and gave it copies. |
-| 73236 | A disk was emptied 0.35 s after the founding. A partition waited for `force-election`. | [A copy that was never filled counts as lost](new-unfilled-copy-counts-as-lost.md). |
+| 16892, 99798 | A cluster of two added a node and removed it at once. The removal never ended. | [The moves to the node stayed queued](bugs/new-withdrawn-node-cannot-leave.md), and gave it copies. |
+| 73236 | A disk was emptied 0.35 s after the founding. A partition waited for `force-election`. | [A copy that was never filled counts as lost](bugs/new-unfilled-copy-counts-as-lost.md). |
 
 We first thought that an earlier removal had lowered the number of nodes that must stay. The maps show none under way, and the controller's model needs none.
 
@@ -134,7 +134,7 @@ It also listens to the connections, since a vote from a wrong address seldom sho
 | A blank node at a new address advised only `move`, which needs a leader, when there could be none. | 3 of 1,500 | It names `recover` too. |
 | **A healthy node stopped as superseded.** A peer's dead process introduced itself late, and the dialer took its own verdict on that peer for the peer's verdict on itself. | 1 of 7,450 | Only the peer's verdict stops it. |
 | Two runs of `recover --copy` shared a survivor, and both lineages began. | 3 of about 29,000 | A copy also refuses a node that another run has prepared with others. |
-| **[Two processes behind one name both voted.](new-displaced-process-votes.md)** | 1 of about 20,000 | A displaced process is called back. |
+| **[Two processes behind one name both voted.](bugs/new-displaced-process-votes.md)** | 1 of about 20,000 | A displaced process is called back. |
 | A partition's election never ended. A node was recovered after it had registered and before it served. It registered again, and numbered its heartbeats anew, so the leader dropped its reports. | 1 of 100,000 | The numbers go on. |
 
 One more came from reading, since no seed has an upgrade: replacing a drill from before the upgrade would have fenced the real cluster, which had the same founding id.
@@ -146,7 +146,7 @@ Seeds 0 to 99,999 ran on the change of `0cd6c0f`, before that was rebased over a
 | Seed | Cause | Now |
 |---|---|---|
 | 58822 | The heartbeats' numbers | It passes with the fix of `168bf33`. On that commit, only seeds 0 to 2,999 were run again, and passed. |
-| 63874 | A founder was killed before its copy was filled, and another's disk was then emptied | [Still open](new-unfilled-copy-counts-as-lost.md), as was seed 73236 of 0.4.0 |
+| 63874 | A founder was killed before its copy was filled, and another's disk was then emptied | [Still open](bugs/new-unfilled-copy-counts-as-lost.md), as was seed 73236 of 0.4.0 |
 
 The build was release, with `--config profile.release.debug-assertions=true --config profile.release.package.validit.debug-assertions=false`, and without link-time optimization.
 Five cores of a busy machine ran 70 to 75 seeds a second, against 40 to 48 with `validit`'s checks.

@@ -1,6 +1,6 @@
 # One rule for a node that is cut off
 
-**The problem.** A node [kept its clients](new-control-cut-keeps-clients.md) through two kinds of cut, and [its subscribers](new-cut-off-node-keeps-subscribers.md) through all.
+**The problem.** A node [kept its clients](bugs/new-control-cut-keeps-clients.md) through two kinds of cut, and [its subscribers](bugs/new-cut-off-node-keeps-subscribers.md) through all.
 
 ## Knowing it
 

@@ -1,6 +1,6 @@
 # Telling clients about a dead node
 
-The reminders described here are gone: they [reordered writes](k34-reminder-reorders-writes.md). The libraries' own settings replace them.
+The reminders described here are gone: they [reordered writes](bugs/k34-reminder-reorders-writes.md). The libraries' own settings replace them.
 
 ## The problem
 

@@ -8,8 +8,8 @@ proved less strict, and was taken back.
 
 ## On 0.5.0
 
-**No record shows a lost write or a seat held twice. The independent checks found four bugs:** [a late end of a pipeline](new-pipeline-stalls-twice.md), which is open, [a hold seen beside a later write](new-waiting-request-sees-an-ended-hold.md),
-[a node that kept its clients](new-control-cut-keeps-clients.md), and [a misleading error](new-add-blames-the-config.md). `75e6f8b` has the last change to the product. The check of `47c26fa` came after it, and found nothing. The long `chaos` runs came before it. All were release builds on one shared 32-core machine.
+**No record shows a lost write or a seat held twice. The independent checks found four bugs:** [a late end of a pipeline](bugs/new-pipeline-stalls-twice.md), which is open, [a hold seen beside a later write](bugs/new-waiting-request-sees-an-ended-hold.md),
+[a node that kept its clients](bugs/new-control-cut-keeps-clients.md), and [a misleading error](bugs/new-add-blames-the-config.md). `75e6f8b` has the last change to the product. The check of `47c26fa` came after it, and found nothing. The long `chaos` runs came before it. All were release builds on one shared 32-core machine.
 
 | Build | Command, run by the authors | Result |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Five copies
 
 **Problem.** With three copies, two of 8 nodes that die together stop 7 to 18% of the partitions. After a power loss on all nodes, one
-missing node stops 37.5%, and [no election rule can avoid that](k52-restart-after-a-death.md) while a disk may silently go back. Commits, elections and
+missing node stops 37.5%, and [no election rule can avoid that](bugs/k52-restart-after-a-death.md) while a disk may silently go back. Commits, elections and
 placement already worked for any number of copies, but nobody could choose one.
 
 ## Where the number lives

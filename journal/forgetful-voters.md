@@ -61,7 +61,7 @@ process. Those are reasoned; the [simulator](control-simulation.md) has all thre
 
 - With three voters and one dead, a restart of a second cannot be made safe. So the leader demotes a
   dead voter after 3 s, down to two voters. A restart within those 3 s waits for the dead
-  node, [unless its process is known to be gone](k52-restart-after-a-death.md).
+  node, [unless its process is known to be gone](bugs/k52-restart-after-a-death.md).
 - A node at first registered while its recovery was still open. A test that cut off the leader straight
   afterwards got no new leader in 27 of 30 runs on busy cores. A voter now registers only when it can
   vote and has caught up.

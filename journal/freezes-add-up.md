@@ -20,7 +20,7 @@ In 41,332 the recorded leads of all ten members had grown, by 34 to 115 ms. That
 ## The cause
 
 1. A thawed node moves to what its peers' answers say, which is one delay old.
-2. It [goes on to its wall clock](new-freezes-lose-time.md) only if that is within a round trip. Once its peers are behind that clock too, it is not.
+2. It [goes on to its wall clock](bugs/new-freezes-lose-time.md) only if that is within a round trip. Once its peers are behind that clock too, it is not.
 3. When most steady clocks are behind, those that were right go back to them.
 4. The next thawed node starts from there. Only the correction for drift gives time back, at 100 ppm.
 

@@ -5,10 +5,10 @@
 Data folders that start at new addresses may be a move, a drill or a recovery. Up to 0.5.0 the nodes guessed which, from the founders' addresses
 in their configs, from 16 former addresses of each member, and from whether a client had written since a takeover.
 Ten known issues came from those guesses. Two lost data, and two gave wrong answers. Each fix broke the opposite case: refusing
-[a drill's folders](new-two-drill-folders.md) also refused [a cluster that had moved back](new-old-disk-holds-back-move-back.md).
+[a drill's folders](bugs/new-two-drill-folders.md) also refused [a cluster that had moved back](bugs/new-old-disk-holds-back-move-back.md).
 
 A takeover had a second fault. It put a snapshot with a high term into a running Raft group, so the old log and the new one could exchange messages.
-That [committed an entry on one disk](new-old-log-takes-the-new-term.md).
+That [committed an entry on one disk](bugs/new-old-log-takes-the-new-term.md).
 
 ## The rules
 
@@ -59,7 +59,7 @@ Two overlapping runs of `--copy` then left a drill that could go on only by repl
 ### What fences a node
 
 - A replacement is believed at second hand, so that the news spreads through the old site. A conflict is not: an old node that had once met an abandoned recovery would stop production, even after that recovery was wiped.
-- The new leader calls the old addresses once a second, for good. Stopping once most were fenced would miss [a site restored from snapshots](new-old-site-from-snapshots.md).
+- The new leader calls the old addresses once a second, for good. Stopping once most were fenced would miss [a site restored from snapshots](bugs/new-old-site-from-snapshots.md).
   At first only a leader called, so a sole survivor that had restarted fenced nobody. One test run on a busy machine failed in a way that this explains, and 80 more did not repeat it. [Every member](upgrade-command.md#what-remains) now calls.
 - A removed node is not believed, since its key is revoked. At first that left both sides selling if such a node was recovered. A test on real nodes showed it, and now the removed node's side fences itself.
 - A node that is not where its own map has it is not believed either. A tester (a model) started the folders of an abandoned recovery as a drill, and they fenced production before any command had run.

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Twice a node cannot know whether it may go on. A [sole voter's](k45-sole-survivor-restored.md) disk looks the same whether or not the cluster
-has grown since. A [moved voter's](k46-twin-votes.md) dead original looks the same as a cut-off one. Timers of 500 ms and 30 s decided
+Twice a node cannot know whether it may go on. A [sole voter's](bugs/k45-sole-survivor-restored.md) disk looks the same whether or not the cluster
+has grown since. A [moved voter's](bugs/k46-twin-votes.md) dead original looks the same as a cut-off one. Timers of 500 ms and 30 s decided
 both, and both lost seats.
 
 ## Options

@@ -1,8 +1,8 @@
 # Paced links
 
 A link sent whatever its credit allowed, so up to 8 MiB and one record of 16 MiB stood between a ping or a buyer's write and the peer. Credit protects the
-receiver's memory, and says nothing of the line. This caused [K63](k63-loader-stops-buyers.md), [K64](k64-hot-tag-moves-actives.md) and
-[a refill that never ended](new-refill-never-ends.md).
+receiver's memory, and says nothing of the line. This caused [K63](bugs/k63-loader-stops-buyers.md), [K64](bugs/k64-hot-tag-moves-actives.md) and
+[a refill that never ended](bugs/new-refill-never-ends.md).
 
 ## What was built
 

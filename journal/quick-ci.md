@@ -69,7 +69,7 @@ We did not build two other designs. Merging all test programs into one would mak
 
 - We took compilers at idle priority to be harmless to tests. With `sched_autogroup_enabled`, Linux shares the cores evenly among terminal sessions first, and a priority counts only within one. Load from another terminal takes its full share.
 - `every_request_is_timed_once_and_every_error_is_counted_by_its_kind` once counted too few errors. We guessed that threads report their counts at different times, made it wait for each kind (`bb4e26e`), and undid that: one thread counts all of a connection's errors.
-  [K73](k73-unexplained-pauses.md) has what we saw.
+  [K73](bugs/k73-unexplained-pauses.md) has what we saw.
 
 ## Time in which a test could run
 
@@ -90,7 +90,7 @@ So the demo now sizes its load by the cores that are idle. On a quiet machine th
 ## Tests that had run alone
 
 In the second whole run, `slow_scripts_on_many_partitions` failed: one of its scripts, which take about 13 ms at best, met the limit of 50 ms of CPU time.
-It had [failed so before](new-node-tests-on-a-stalling-machine.md) on a busy machine. The tests of overload ask to run alone, and the new CI had lost that, since a turn is kept within one process.
+It had [failed so before](bugs/new-node-tests-on-a-stalling-machine.md) on a busy machine. The tests of overload ask to run alone, and the new CI had lost that, since a turn is kept within one process.
 We had guessed that eight cores of their own would do. They now run alone again, unchanged, which adds about a minute and a half. That the neighbours slowed the script is likely, but not shown.
 
 In the third run, the load generator's `a_node_that_hangs_is_left_once_it_has_lost_its_slots` did not follow a move within its 500 ms. It ran in the most crowded moment, as 34 tests of real nodes started.

@@ -7,10 +7,10 @@ they concern three queues and one eviction. What they share is a rule. Take the 
 
 | Issue | The guess | Now |
 |---|---|---|
-| [Fresh requests get a burst's date](new-fresh-requests-get-a-bursts-date.md), [a pipeline stalls twice](new-pipeline-stalls-twice.md) | Unread input is as old as its backlog | It is read, so its date is known |
-| [A long request waits behind uploads](new-long-request-waits-behind-uploads.md) | All long requests are alike | Its header says how long it is |
-| [A crowd delays a newcomer](k74-crowds.md) | The new connections ahead are cheap | The newest goes first |
-| [A steady reader is closed](new-steady-reader-is-closed.md) | A socket that takes nothing for 0.5 s has stopped | Still open |
+| [Fresh requests get a burst's date](bugs/new-fresh-requests-get-a-bursts-date.md), [a pipeline stalls twice](bugs/new-pipeline-stalls-twice.md) | Unread input is as old as its backlog | It is read, so its date is known |
+| [A long request waits behind uploads](bugs/new-long-request-waits-behind-uploads.md) | All long requests are alike | Its header says how long it is |
+| [A crowd delays a newcomer](bugs/k74-crowds.md) | The new connections ahead are cheap | The newest goes first |
+| [A steady reader is closed](bugs/new-steady-reader-is-closed.md) | A socket that takes nothing for 0.5 s has stopped | Still open |
 
 ## Age
 

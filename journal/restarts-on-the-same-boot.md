@@ -15,7 +15,7 @@ The rules already cover a pause of any length. So the new process has only to sh
 |---|---|---|
 | The folder has gone back, or is damaged | The log's last sync: the random name of its run, and a position | A checksum of the Raft file up to its last sync |
 | The old process had not caught up itself | One bit for each proven copy. A deletion clears it before it is journaled. | The newest log that its recovery heard of, which the file must reach |
-| The node has run elsewhere since | Each registration must replace one of this record's processes | A peer names a newer [run](new-displaced-process-votes.md) |
+| The node has run elsewhere since | Each registration must replace one of this record's processes | A peer names a newer [run](bugs/new-displaced-process-votes.md) |
 
 These are in a second file of the [boot record](boot-record.md). The log thread, the link thread and the control plane each write their own slot of it, with no lock between them.
 The slot of proofs names the other two slots' *origins*, which change at any break. So nothing has to be cleared in order, and a start may die at any point.
@@ -37,7 +37,7 @@ The slot of proofs names the other two slots' *origins*, which change at any bre
   So a process enters the list only as it asks to replace one that is in it.
 - **"Each voter keeps the last run that it heard of, and vouches for it."** That has the same hole, and another when the voters change: B can be promoted without one of them ever meeting it.
   Numbered runs travel on every Raft message, and resuming one needs no new argument at all.
-- **"Any two of three now come back."** Only if they died within milliseconds. A killed voter of three [was demoted at once](k52-restart-after-a-death.md), and the group then needed both others.
+- **"Any two of three now come back."** Only if they died within milliseconds. A killed voter of three [was demoted at once](bugs/k52-restart-after-a-death.md), and the group then needed both others.
 
 Three real nodes, of which one is killed first. It and one other restart. The time is until all 4,096 partitions have taken a write, in a debug build on a busy machine, with three runs each:
 

@@ -132,11 +132,11 @@ The gaps and latencies are of one of the narrow node's partitions, whose median 
 We guessed that a shared uplink of 1 MB/s would act like the real test's two links of 500 kB/s, and that first scenario failed.
 Its queues probably hover around the detector's floor of 140 ms, but we did not trace that. It is kept unchanged, as an expected failure:
 `an_uplink_that_makes_writes_fifty_times_slower_is_always_named`.
-It belongs with [the narrow uplink that is not named](new-narrow-uplink-not-named.md).
+It belongs with [the narrow uplink that is not named](bugs/new-narrow-uplink-not-named.md).
 
 The 6 of 6 at 500 kB/s was luck. That test failed when other changes shifted the seeds, so we ran 40: in 7 the node was not named in the 5 s after the fault.
 In the others it had lost its actives after 1.1 to 2.4 s, and no gap in any passed 0.7 s. The writes are large for the line, as with
-[the uplink that is named late](new-narrow-uplink-named-late.md), but we did not trace the cause.
+[the uplink that is named late](bugs/new-narrow-uplink-named-late.md), but we did not trace the cause.
 `a_node_with_a_narrow_uplink_always_gives_up_its_actives` keeps the rate and the bounds, has all 40 seeds, and is expected to fail.
 
 Two more outages show, and no test bounds them:
@@ -170,7 +170,7 @@ So we traced each at `10c9659`, and tested its cause by making one change to tha
 In seed 18,465 three wall clocks went back by three days, and the map recorded that as a negative lag. One of those nodes was then removed, so most of the members had clocks that had never stepped.
 All lost power. Those members started at their wall clocks less the lag, and the others followed them. That would end every hold.
 
-A tester had meanwhile found the same fault [in another way](new-huge-step-mended-by-reboots.md#the-floor), and since `9f8f429` such a process starts at the floor.
+A tester had meanwhile found the same fault [in another way](bugs/new-huge-step-mended-by-reboots.md#the-floor), and since `9f8f429` such a process starts at the floor.
 With only that rule added, the seed runs the same up to the reboots, and then passes.
 
 #### One reboot during a huge step back lengthens holds
@@ -233,5 +233,5 @@ In seed 93,126 the right clocks were 50 ms apart. The node with the earliest was
 So the leader saw leads of 45 ms, 62 ms and 288 s. When exactly half of the members lead by over 60 ms, it follows steps from 30 ms on, or the other half would refuse `TIME`. Here the wrong clock made up that half.
 
 The lag of 45 ms made `TIME` agree with the two right clocks that ran, and a higher lag ends no existing hold early. But a minority should never move the lag, and after reboots holds could last that much longer.
-Using the lower limit only when all members are heard would stop it, at the price of more [refusals beside a dead node](new-equal-clocks-refuse-time.md). We have not tried that.
+Using the lower limit only when all members are heard would stop it, at the price of more [refusals beside a dead node](bugs/new-equal-clocks-refuse-time.md). We have not tried that.
 `one_wrong_clock_of_four_beside_a_dead_node_raises_no_lag` showed the fault, and passes since [the fix](clock-leads.md).

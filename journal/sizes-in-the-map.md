@@ -3,8 +3,8 @@
 **The problem.** The controller knew a partition's size only from the heartbeats of running nodes, and a node's room only as its capacity less what it held just then.
 Both vanished when a node restarted or the leader changed. Three modules and `recover` each estimated the missing sizes in their own way, from means. Three more
 mechanisms kept room for copies that were on their way, each with a timer. Four known issues came from that:
-[an emptied disk](new-empty-disk-takes-waiting-moves.md), [a survivor's restart](new-restart-frees-kept-room.md), [an added node](new-rebalance-waits-for-added-node.md) and
-[a passing stall](new-passing-stall-fills-node.md).
+[an emptied disk](bugs/new-empty-disk-takes-waiting-moves.md), [a survivor's restart](bugs/new-restart-frees-kept-room.md), [an added node](bugs/new-rebalance-waits-for-added-node.md) and
+[a passing stall](bugs/new-passing-stall-fills-node.md).
 
 **The design.** The map has each partition's size and each node's capacity. A node's use is the sum of the copies that the map gives it, so an empty, loading or dead
 node counts as it will once it has caught up. Nothing is reserved, and no timer says when a copy has been reported. `Room` is a function of the map, and `Map::apply` itself skips a move that does not fit.

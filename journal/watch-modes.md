@@ -8,9 +8,9 @@ We had answered that with a list of libraries that may not `WATCH`. The list was
 
 | We believed | A tester (a model) found |
 |---|---|
-| Only five libraries lose a watch | [node-redis](new-node-client-is-shared.md) sold 50 seats of 50 twice |
-| redis-py is safe | [Before 8.2](new-old-redis-py-loses-its-watch.md), 9 of 9 |
-| Unsafe libraries give their names | [redis-rb](new-redis-rb-follows-moved-from-its-watch.md) does not: 10 of 10 |
+| Only five libraries lose a watch | [node-redis](bugs/new-node-client-is-shared.md) sold 50 seats of 50 twice |
+| redis-py is safe | [Before 8.2](bugs/new-old-redis-py-loses-its-watch.md), 9 of 9 |
+| Unsafe libraries give their names | [redis-rb](bugs/new-redis-rb-follows-moved-from-its-watch.md) does not: 10 of 10 |
 | redis-py 8.2 is safe | With `health_check_interval` it reconnects in silence: 10 of 10 after a restart |
 
 The last depends on a setting that no node can see. So no list can be right.
@@ -35,9 +35,9 @@ Only the chosen ones were built. The others fail on a case that needs no measure
 
 - **Every written key must be watched**, and not just some key. In a pool, a connection may carry a watch that another caller left open.
 - **The login `watch` makes no plain writes.** We first allowed them (`99b7d1c`), so that one client could do everything. A tester (a model) then sold 2 seats of 12 twice with phpredis,
-  which [sends the rest of a broken transaction](new-phpredis-splits-a-transaction.md) to another node with no `MULTI`. Those bytes are a plain write's, so refusing all of them is the only fix. redis-py, valkey-py, valkey-glide, ioredis, iovalkey and node-redis held without it.
+  which [sends the rest of a broken transaction](bugs/new-phpredis-splits-a-transaction.md) to another node with no `MULTI`. Those bytes are a plain write's, so refusing all of them is the only fix. redis-py, valkey-py, valkey-glide, ioredis, iovalkey and node-redis held without it.
 - **A script's declared keys count as written**, unless it is run by `EVAL_RO`. It may write others of the slot, but the declared ones already show that the watch is there.
-- **The error in place of `MOVED` for nameless libraries is gone.** A library that follows the `MOVED` now gets `EXECABORT` at the other node. That ends [its price](new-abandoned-watch-errors-in-a-move.md) for all requests but one.
+- **The error in place of `MOVED` for nameless libraries is gone.** A library that follows the `MOVED` now gets `EXECABORT` at the other node. That ends [its price](bugs/new-abandoned-watch-errors-in-a-move.md) for all requests but one.
   A second `WATCH` still gets the error once: followed to another node, it would pass there for the only one.
 - **A refused `WATCH` still hides the next `MOVED`**, and every one until `EXEC` for the login `phpredis`. That library reports no error from `WATCH`.
 - **Where only admins have a password**, any password logs in as `watch`, with no admin rights. The first draft left such clients no way to choose the mode.

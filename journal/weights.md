@@ -10,11 +10,11 @@ probes of each link's width, and seven heartbeat fields. Each rule broke the opp
 
 | Known issue | Now | Test |
 |---|---|---|
-| [Not named when clients wait](new-narrow-uplink-not-named.md) | Waits decide, not bytes | `a_narrow_line_with_more_of_a_pools_writes_is_always_named`, `a_node_with_a_narrow_uplink_always_gives_up_its_actives` |
-| [Named late under large writes](new-narrow-uplink-named-late.md) | The same | `a_narrow_node_is_relieved_whether_it_has_less_load_than_its_peers_or_more` |
-| [Hidden by retries](new-retries-hide-a-narrow-uplink.md) | Received bytes excuse nothing | `a_narrow_uplink_is_relieved_though_its_clients_never_slow_down` |
-| [Hot reads called slow](new-hot-reads-called-slow.md) | A queue makes no node slow. The hot partition stays. | `a_hot_partition_stays_and_its_neighbours_leave_once` |
-| [Equal full networks called slow](new-overload-on-equal-lines-called-slow.md) | The same | `uplinks_that_are_all_full_move_nothing` |
+| [Not named when clients wait](bugs/new-narrow-uplink-not-named.md) | Waits decide, not bytes | `a_narrow_line_with_more_of_a_pools_writes_is_always_named`, `a_node_with_a_narrow_uplink_always_gives_up_its_actives` |
+| [Named late under large writes](bugs/new-narrow-uplink-named-late.md) | The same | `a_narrow_node_is_relieved_whether_it_has_less_load_than_its_peers_or_more` |
+| [Hidden by retries](bugs/new-retries-hide-a-narrow-uplink.md) | Received bytes excuse nothing | `a_narrow_uplink_is_relieved_though_its_clients_never_slow_down` |
+| [Hot reads called slow](bugs/new-hot-reads-called-slow.md) | A queue makes no node slow. The hot partition stays. | `a_hot_partition_stays_and_its_neighbours_leave_once` |
+| [Equal full networks called slow](bugs/new-overload-on-equal-lines-called-slow.md) | The same | `uplinks_that_are_all_full_move_nothing` |
 
 A narrow node and a busy one need the same remedy: less to do, while others have room. So nothing tells them apart any more.
 The verdict "slow" stays for late probes of the process, disk, tables and pings, since falling step by step could not keep a gap under 1.5 s.

@@ -44,7 +44,7 @@ A took over, and B is the other side. "Idle" means that no client has written to
 
 | Option | Verdict |
 |---|---|
-| Call the survivor's address, and disbelieve the takeover if the original answers | Tried, and [undone](new-blank-survivor-shields-old-site.md). The copy was never stopped, and a blank node passed for the original. |
+| Call the survivor's address, and disbelieve the takeover if the original answers | Tried, and [undone](bugs/new-blank-survivor-shields-old-site.md). The copy was never stopped, and a blank node passed for the original. |
 | Give each disk an id, and let a side win if it has run the survivors' disks since | It stops a cluster that was recovered from a disk snapshot, with all that it has sold, once the lost site returns. It also misses an original whose disk was replaced. |
 | Rank by how far a side has grown | An operator can grow the wrong side too, and growth says nothing of what would be lost. |
 | Stop both when in doubt | Never a wrong answer, but a forced copy would still stop the cluster. |
@@ -60,5 +60,5 @@ Only the operator knows which it is. We keep the takeover, as the operator last 
 - Control protocol 5, and a new command in the Raft log. Each handshake carries the members' addresses.
 - The record follows the first write by a heartbeat and a commit. A side that loses its leader within that time counts as idle until it has one and takes another write.
 - "Idle" counts from the takeover. Until its first write, the real cluster can lose to a stale side that has been written to. Its data stays in its folders, and the manual has the way back.
-- A side that takes its first write just as the two meet [may lose some of its nodes](new-first-write-at-the-meeting.md), or stop with that write.
+- A side that takes its first write just as the two meet [may lose some of its nodes](bugs/new-first-write-at-the-meeting.md), or stop with that write.
 - The addresses of the other side's added nodes are kept in memory only.

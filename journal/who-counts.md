@@ -1,6 +1,6 @@
 # Which members count, and where a new process gets its time
 
-The design behind [K1](k01-restart-after-a-step.md), [K2](k02-growth-after-a-step.md) and [K11](k11-empty-members-stop-holds.md).
+The design behind [K1](bugs/k01-restart-after-a-step.md), [K2](bugs/k02-growth-after-a-step.md) and [K11](bugs/k11-empty-members-stop-holds.md).
 
 ## A new process's time
 

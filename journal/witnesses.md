@@ -69,5 +69,5 @@ The simulator noticed a read that is confirmed by the round of questions before 
 **It did not notice a missing lease in 300 large seeds.** That took a fault which cuts off five nodes together, with a partition's copies.
 Only unit tests guard the racks and the tenure's round. Each fails under its mutation in `testing/mutations/witnesses.toml`.
 
-Of 1,500 seeds with 10 to 16 members, two failed. In one, a bad block was never mended, which was not traced. In the other, [freezes in turn](new-freezes-lose-time.md) raised the lag.
+Of 1,500 seeds with 10 to 16 members, two failed. In one, a bad block was never mended, which was not traced. In the other, [freezes in turn](bugs/new-freezes-lose-time.md) raised the lag.
 With 11 members and clocks 382 ms apart, that happened in 2 of 300 seeds before change 2, and in 1 after change 3.

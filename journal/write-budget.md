@@ -1,7 +1,7 @@
 # One budget for a node's writes
 
 Each table could stage 4 MiB and one change more, and nothing added the tables up. A change is also copied about eight times on its way to the disks.
-So [short requests](k65-small-requests-take-much.md) and [long ones](k66-large-requests-and-tls.md) could both take a node past its bound.
+So [short requests](bugs/k65-small-requests-take-much.md) and [long ones](bugs/k66-large-requests-and-tls.md) could both take a node past its bound.
 
 | Option | Verdict |
 |---|---|
@@ -21,7 +21,7 @@ partition was rejected: a loader has thousands.
 The budget is never more than the room under `memory_limit` and 4 MiB, by the shards' own count of the data. That does not apply once the partition is full, or deletions would wait for
 room that only they can make. A prepare that was given up stays charged at a quarter, since its log keeps it. In full, a few partitions with no majority would stop all large writes.
 
-The same budget holds back [a loader](k63-loader-stops-buyers.md), for which it follows the rate of commits.
+The same budget holds back [a loader](bugs/k63-loader-stops-buyers.md), for which it follows the rate of commits.
 
 **Cost.** A change that finds no room after it was evaluated is evaluated again. A change over 256 bytes is decoded once more. The on-sale was not timed.
 

@@ -1,7 +1,7 @@
 # Grants from the disk's own node, in place of the pace
 
 **The problem.** The [pace](write-pace.md) guesses other nodes' queues from this node's commits, and cannot tell a late disk from a full one. Two known issues pull its starting value
-in opposite directions: [full disks](new-loader-fails-small-writes.md) and [late ones](new-pace-collapses-on-slow-commits.md).
+in opposite directions: [full disks](bugs/new-loader-fails-small-writes.md) and [late ones](bugs/new-pace-collapses-on-slow-commits.md).
 
 **The outcome.** Grants were built and measured, and the pace stays. Grants are much better on full disks, no better on late ones, and worse on narrow lines. Both issues remain.
 

@@ -1,7 +1,7 @@
 # Admitting writes at the pace of commits
 
 The write budget of 32 MiB bounds memory. As a queue it is 0.8 s on disks of 125 MB/s and 25 s on a line of 20 Mbit/s. A write that is not committed 1.75 s after it came
-is aborted with its partition's other pending writes, and still has to be sent. So [K63](k63-loader-stops-buyers.md) needs a bound in time.
+is aborted with its partition's other pending writes, and still has to be sent. So [K63](bugs/k63-loader-stops-buyers.md) needs a bound in time.
 
 | Part | What it does | Why |
 |---|---|---|
@@ -20,8 +20,8 @@ Closing admission for all, or for whole partitions, stops buyers too. Going by t
   The price is that a flood of those on a line of about 20 Mbit/s queues for a second or more.
 - Early refusal first came at a fixed 750 ms. A test with values of 2 MiB failed beside other load, when commits took twice as long.
 - Two values that each took 420 ms were admitted together, since the first left the budget a few bytes. A large change now needs a quarter of it free.
-- [A write that was given up](new-stuck-write-holds-budget.md) counted against the pace.
-- The pace [took late commits for a lack of bandwidth](new-pace-collapses-on-slow-commits.md). Changes that wait only for disks now get 750 ms.
+- [A write that was given up](bugs/new-stuck-write-holds-budget.md) counted against the pace.
+- The pace [took late commits for a lack of bandwidth](bugs/new-pace-collapses-on-slow-commits.md). Changes that wait only for disks now get 750 ms.
 
 ## What the on-sale pays
 

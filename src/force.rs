@@ -18,7 +18,7 @@ const UNCHANGED: &str = "nothing was changed. Starting the missing nodes ends th
 #[derive(clap::Args)]
 pub struct Args {
     // It gains service without the lost nodes, at once. It is off because acknowledged writes may go.
-    // Turn it on once the dry run has been read: journal/k43-force-beside-running-nodes.md.
+    // Turn it on once the dry run has been read: journal/bugs/k43-force-beside-running-nodes.md.
     /// Go ahead. Without this, only list what may be lost
     #[arg(long)]
     accept_data_loss: bool,

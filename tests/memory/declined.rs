@@ -96,7 +96,7 @@ fn a_stall_of_another_copy_that_passes_does_not_fill_the_node() {
     assert!(percent < 100, "the node holds {percent}% of its limit");
 }
 
-/// See journal/new-passing-stall-fills-node.md.
+/// See journal/bugs/new-passing-stall-fills-node.md.
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_pause_of_another_copy_that_passes_does_not_fill_the_node() {
