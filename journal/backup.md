@@ -91,3 +91,20 @@ every real run. It now comes from the nodes' status, and a test sets a real node
 `rusty-s3` signs and parses, and `ureq` sends. They are blocking, like the rest of the command, and have no chain of
 credential sources. `object_store` would bring instance roles, at the price of an async HTTP stack. Holding `idna_adapter` at
 1.0 leaves out 20 of the 53 new crates.
+
+### Servers that differ
+
+A tester (a model) built two mocks from public reports. One matches `If-Match` only without the tag's quotes, as is reported of Ceph and DigitalOcean Spaces.
+The other wants a checksum on each write, as Amazon does under Object Lock. `backup` failed on both. On the first it blamed another backup, because it took any 412 for a rival.
+
+| For the tags | Judgement |
+|---|---|
+| Always leave the quotes out | Not built. HTTP requires them, and Riak CS is reported to refuse a tag without them. |
+| A flag | Not built. The user would have to know the server's fault. |
+| Probe at every start | Not built. Every bucket would get a `probe`, and three more writes in each run. |
+| After a 412, read the file. If it is unchanged, leave the quotes out from then on | Chosen. A correct server gets no further request, and a rival is blamed only for a file that has changed. |
+
+A server could ignore a bare tag as malformed, and then let a run overwrite its rival's `head`. So the drop's probe must pass with bare tags before the first is used.
+
+The checksum is `Content-MD5`, on every write. A CRC would cost less CPU time, but its header is much newer, and a server may not know it. The cost was not measured.
+Neither change has met Amazon's or Ceph's own server.

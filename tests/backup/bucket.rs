@@ -19,6 +19,12 @@ struct Bucket {
     holds_listings: AtomicBool,
     rejects_conditions: AtomicBool,
     obeys_conditions: AtomicBool,
+    /// In `If-Match`, only a tag without its quotes can match. Otherwise only one with them can.
+    wants_bare_tags: AtomicBool,
+    /// Any tag without quotes matches.
+    ignores_bare_tags: AtomicBool,
+    /// As a bucket with Object Lock does.
+    wants_checksums: AtomicBool,
     /// The next write of `base` waits while this is 2. It sets that in place of 1.
     base_hold: AtomicUsize,
     /// Writes take 0.6 s.
@@ -57,9 +63,13 @@ impl Bucket {
         let Some((method, name)) = request else { return Ok(()) };
         let condition = head.iter().find_map(|line| line.strip_prefix("if-"));
         let written_tag = (method == "PUT").then(|| tag_of(&body));
-        let (status, body) = self.answer(method, name, condition, body);
+        let has_checksum = head.iter().any(|line| line.starts_with("content-md5: "));
+        let (status, body) = match method {
+            "PUT" if self.wants_checksums.load(Relaxed) && !has_checksum => (400, Vec::new()),
+            _ => self.answer(method, name, condition, body),
+        };
         let (tag, length) = (written_tag.unwrap_or_else(|| tag_of(&body)), body.len());
-        let fields = format!("connection: close\r\netag: {tag}\r\ncontent-length: {length}");
+        let fields = format!("connection: close\r\netag: \"{tag}\"\r\ncontent-length: {length}");
         stream.write_all(
             &[format!("HTTP/1.1 {status} -\r\n{fields}\r\n\r\n").into_bytes(), body].concat(),
         )
@@ -88,9 +98,14 @@ impl Bucket {
         let fails =
             || self.failures_left.try_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
         let mut files = self.files.lock().unwrap();
-        let holding =
-            files.get(name).map_or("none-match: *".into(), |it| format!("match: {}", tag_of(it)));
-        let is_unmet = condition.is_some_and(|it| it != holding);
+        let holding = match files.get(name).map(|file| tag_of(file)) {
+            Some(tag) if self.wants_bare_tags.load(Relaxed) => format!("match: {tag}"),
+            Some(tag) => format!("match: \"{tag}\""),
+            None => "none-match: *".into(),
+        };
+        let is_ignored =
+            |it: &str| self.ignores_bare_tags.load(Relaxed) && !it.ends_with(['"', '*']);
+        let is_unmet = condition.is_some_and(|it| it != holding && !is_ignored(it));
         match method {
             _ if condition.is_some() && self.rejects_conditions.load(Relaxed) => (501, Vec::new()),
             _ if is_unmet && self.obeys_conditions.load(Relaxed) => (412, Vec::new()),
@@ -147,6 +162,44 @@ fn a_server_that_rejects_conditional_writes_is_refused_for_that() {
     site.refuses(&backup, "rejects conditional writes");
     site.refuses(&format!("backup --to {PLACE} --drop-older-than 0s"), "no conditional writes");
     assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
+}
+
+#[test]
+fn a_bucket_may_want_checksums_and_tags_without_quotes() {
+    let mut site = Site::new();
+    let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
+    for switch in [&bucket.obeys_conditions, &bucket.wants_bare_tags, &bucket.wants_checksums] {
+        switch.store(true, Relaxed);
+    }
+    let backup = format!("backup --to {PLACE} {}", node(&source));
+    // The first round creates `head` and `base`, and the second replaces them.
+    for round in ["a", "b"] {
+        fill(&source, round);
+        site.run(&backup);
+        site.run(&format!("backup --to {PLACE} --drop-older-than 0s"));
+    }
+
+    // Now a bare tag would overwrite a rival's file. The server is at fault, and no other backup.
+    bucket.ignores_bare_tags.store(true, Relaxed);
+    site.refuses(&backup, "refuses a conditional write though the file is unchanged");
+    assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
+}
+
+#[test]
+fn only_the_proxy_for_the_endpoints_scheme_is_used() {
+    let mut site = Site::new();
+    Bucket::start(&mut site);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let broken_proxy = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    for (variable, value, error) in [
+        ("HTTPS_PROXY", &*broken_proxy, "there is no backup"),
+        ("HTTP_PROXY", &broken_proxy, "no answer from"),
+        ("NO_PROXY", "127.0.0.1", "there is no backup"),
+    ] {
+        site.environment.push((variable, value.into()));
+        site.refuses(&format!("backup --to {PLACE} --list"), error);
+    }
 }
 
 #[test]

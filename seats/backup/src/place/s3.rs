@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use md5::{Digest, Md5};
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
-use ureq::Agent;
-use ureq::http::{Request, StatusCode};
+use ureq::http::{Request, StatusCode, Uri};
 use ureq::tls::{RootCerts, TlsConfig};
+use ureq::{Agent, Proxy};
 
 use super::{Replacer, Store};
 
@@ -25,6 +27,7 @@ const SIGNATURE_LIFE: Duration = Duration::from_secs(900);
 const MAX_FILE_BYTES: u64 = 512 << 20;
 /// The file on which conditional writes are tested.
 const PROBE: &str = "probe";
+const ELSEWHERE: &str = "back up to another server, or to a folder";
 
 pub struct S3 {
     agent: Agent,
@@ -33,6 +36,20 @@ pub struct S3 {
     /// Empty, or ends with a slash.
     prefix: String,
     has_answered: AtomicBool,
+    /// Whether `If-Match` is sent without the tag's quotes.
+    wants_bare_tags: AtomicBool,
+}
+
+/// What the present file must be, for a write to replace it.
+enum Condition<'a> {
+    Absent,
+    Tagged(&'a str),
+}
+
+#[derive(PartialEq)]
+struct File {
+    etag: Option<String>,
+    contents: Vec<u8>,
 }
 
 struct Answer {
@@ -43,6 +60,18 @@ struct Answer {
 
 fn variable(names: &[&str]) -> Option<String> {
     names.iter().find_map(|name| std::env::var(name).ok().filter(|value| !value.is_empty()))
+}
+
+/// Left to itself, ureq takes the first of these variables that is set, whatever the scheme.
+fn proxy_for(endpoint: &Uri) -> Result<Option<Proxy>> {
+    // Only a proxy that ureq has chosen knows of `NO_PROXY`.
+    if Proxy::try_from_env().is_some_and(|proxy| proxy.is_no_proxy(endpoint)) {
+        return Ok(None);
+    }
+    let name = if endpoint.scheme_str() == Some("https") { "HTTPS_PROXY" } else { "HTTP_PROXY" };
+    let url = variable(&[name, &name.to_lowercase(), "ALL_PROXY", "all_proxy"]);
+    let proxy = url.map(|url| Proxy::new(&url)).transpose();
+    proxy.with_context(|| format!("cannot use the proxy in {name} or ALL_PROXY"))
 }
 
 impl S3 {
@@ -63,7 +92,8 @@ impl S3 {
         let endpoint = endpoint.unwrap_or(format!("https://s3.{region}.amazonaws.com"));
         let unusable = "AWS_ENDPOINT_URL must be an http:// or https:// URL";
         let bucket =
-            Bucket::new(endpoint.parse().context(unusable)?, style, name.to_owned(), region);
+            Bucket::new(endpoint.parse().context(unusable)?, style, name.to_owned(), region)
+                .context(unusable)?;
         let tls = TlsConfig::builder()
             .root_certs(RootCerts::PlatformVerifier)
             .unversioned_rustls_crypto_provider(Arc::new(
@@ -71,6 +101,7 @@ impl S3 {
             ));
         let config = Agent::config_builder()
             .tls_config(tls.build())
+            .proxy(proxy_for(&bucket.base_url().as_str().parse().context(unusable)?)?)
             .http_status_as_error(false)
             .max_redirects(0)
             .max_idle_connections(64)
@@ -80,10 +111,11 @@ impl S3 {
             .timeout_per_write(Some(TIMEOUT));
         Ok(Self {
             agent: config.build().new_agent(),
-            bucket: bucket.context(unusable)?,
+            bucket,
             credentials,
             prefix: prefix.collect(),
             has_answered: AtomicBool::new(false),
+            wants_bare_tags: AtomicBool::new(false),
         })
     }
 
@@ -131,34 +163,69 @@ impl S3 {
         Ok(Answer { status: response.status(), etag, body: body.with_context(silent)? })
     }
 
-    fn fetch(&self, name: &str) -> Result<Option<Answer>> {
+    fn fetch(&self, name: &str) -> Result<Option<File>> {
         let key = self.key(name);
         let answer = self.send(self.bucket.get_object(Some(&self.credentials), &key), &[])?;
-        if answer.field("Code") == Some("NoSuchKey") { Ok(None) } else { answer.ok().map(Some) }
+        if answer.field("Code") == Some("NoSuchKey") {
+            return Ok(None);
+        }
+        let Answer { etag, body, .. } = answer.ok()?;
+        Ok(Some(File { etag, contents: body }))
     }
 
-    /// Returns the new tag.
-    fn replace(&self, name: &str, bytes: &[u8], etag: Option<&str>) -> Result<Option<String>> {
+    /// A bucket with Object Lock refuses a write that has no checksum.
+    fn write(&self, name: &str, bytes: &[u8], condition: Option<Condition>) -> Result<Answer> {
         let key = self.key(name);
         let mut action = self.bucket.put_object(Some(&self.credentials), &key);
-        match etag {
-            Some(etag) => action.headers_mut().insert("if-match", etag),
-            None => action.headers_mut().insert("if-none-match", "*"),
+        let headers = action.headers_mut();
+        headers.insert("content-md5", BASE64_STANDARD.encode(Md5::digest(bytes)));
+        match condition {
+            Some(Condition::Absent) => headers.insert("if-none-match", "*"),
+            Some(Condition::Tagged(tag)) if self.wants_bare_tags.load(Relaxed) => {
+                headers.insert("if-match", tag.trim_matches('"'));
+            }
+            Some(Condition::Tagged(tag)) => headers.insert("if-match", tag),
+            None => {}
         }
-        let answer = self.send(action, bytes)?;
+        self.send(action, bytes)
+    }
+
+    /// Replaces the file if it is still `old`. Some servers match a tag only without its quotes,
+    /// and others only with them, so the quotes stay until the server fails to match them.
+    fn replace(&self, name: &str, bytes: &[u8], old: Option<&File>) -> Result<File> {
+        if let Some(new) = self.try_replace(name, bytes, old)? {
+            return Ok(new);
+        }
+        self.wants_bare_tags.store(true, Relaxed);
+        // A server may also take a bare tag for no condition at all.
+        if self.notices_rivals()?
+            && let Some(new) = self.try_replace(name, bytes, old)?
+        {
+            return Ok(new);
+        }
+        bail!("the server refuses a conditional write though the file is unchanged; {ELSEWHERE}")
+    }
+
+    /// Returns `None` if the server refuses although nobody has changed the file.
+    fn try_replace(&self, name: &str, bytes: &[u8], old: Option<&File>) -> Result<Option<File>> {
+        let tag = old.and_then(|old| old.etag.as_deref());
+        let answer =
+            self.write(name, bytes, Some(tag.map_or(Condition::Absent, Condition::Tagged)))?;
         ensure!(
             answer.status != StatusCode::NOT_IMPLEMENTED,
-            "the server rejects conditional writes, which keep two backups apart; back up to \
-             another server, or to a folder ({})",
+            "the server rejects conditional writes, which keep two backups apart; {ELSEWHERE} ({})",
             answer.refusal()
         );
         if answer.status != StatusCode::PRECONDITION_FAILED {
-            return Ok(answer.ok()?.etag);
+            return Ok(Some(File { etag: answer.ok()?.etag, contents: bytes.into() }));
         }
-        // An attempt whose answer was lost may have succeeded.
-        match self.fetch(name)? {
-            Some(present) if present.body == bytes => Ok(present.etag),
-            _ => bail!("another backup is using it"),
+        match (self.fetch(name)?, old) {
+            // An attempt whose answer was lost may have succeeded.
+            (Some(present), _) if present.contents == bytes => Ok(Some(present)),
+            (Some(present), Some(old)) if present == *old => Ok(None),
+            (Some(_), _) => bail!("another backup is using it"),
+            (None, Some(_)) => bail!("it has been deleted"),
+            (None, None) => Ok(None),
         }
     }
 }
@@ -182,12 +249,11 @@ impl Store for S3 {
     }
 
     fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        Ok(self.fetch(name)?.map(|answer| answer.body))
+        Ok(self.fetch(name)?.map(|file| file.contents))
     }
 
     fn put(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        let key = self.key(name);
-        self.send(self.bucket.put_object(Some(&self.credentials), &key), bytes)?.ok().map(drop)
+        self.write(name, bytes, None)?.ok().map(drop)
     }
 
     fn delete(&self, name: &str) -> Result<()> {
@@ -198,10 +264,10 @@ impl Store for S3 {
     fn claim(&self, name: &str) -> Result<(Option<Vec<u8>>, Replacer<'_>)> {
         // Some servers store it as a slash, and then do not list the files. Others' can still be read.
         ensure!(!self.prefix.contains('\\'), "the prefix has a backslash; use another");
-        let (contents, etag) = self.fetch(name)?.map(|answer| (answer.body, answer.etag)).unzip();
-        let (name, mut etag) = (name.to_owned(), etag.flatten());
+        let (name, mut file) = (name.to_owned(), self.fetch(name)?);
+        let contents = file.as_ref().map(|file| file.contents.clone());
         let replace = move |bytes: &[u8]| {
-            etag = self.replace(&name, bytes, etag.as_deref())?;
+            file = Some(self.replace(&name, bytes, file.as_ref())?);
             Ok(())
         };
         Ok((contents, Box::new(replace)))
@@ -213,11 +279,8 @@ impl Store for S3 {
 
     fn notices_rivals(&self) -> Result<bool> {
         self.put(PROBE, b"probe")?;
-        let key = self.key(PROBE);
-        let refuses = |header, value| -> Result<bool> {
-            let mut action = self.bucket.put_object(Some(&self.credentials), &key);
-            action.headers_mut().insert(header, value);
-            let answer = self.send(action, b"probe")?;
+        let refuses = |condition| -> Result<bool> {
+            let answer = self.write(PROBE, b"probe", Some(condition))?;
             match answer.status {
                 StatusCode::PRECONDITION_FAILED => Ok(true),
                 StatusCode::NOT_IMPLEMENTED => Ok(false),
@@ -225,7 +288,7 @@ impl Store for S3 {
             }
         };
         let wrong_tag = format!("\"{:032}\"", 0);
-        let refuses_both = refuses("if-match", &*wrong_tag)? && refuses("if-none-match", "*")?;
+        let refuses_both = refuses(Condition::Tagged(&wrong_tag))? && refuses(Condition::Absent)?;
         // Where drops can run it stays, since another may be testing with it.
         if !refuses_both {
             self.delete(PROBE)?;
