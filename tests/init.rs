@@ -170,3 +170,24 @@ fn a_ca_may_repeat_an_attribute_in_its_name() {
     init_with(&units[..1]).unwrap();
     init_with(&units).unwrap();
 }
+
+#[test]
+fn a_part_of_a_cas_name_may_have_several_values() {
+    use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, KeyPair};
+
+    // rcgen cannot write `CN=a+OU=b`, so that replaces a name of the same length in DER.
+    const ONE_VALUE: &[u8] = b"\x30\x12\x06\x03\x55\x04\x03\x0c\x0bplaceholder";
+    const TWO_VALUES: &[u8] = b"\x30\x08\x06\x03\x55\x04\x03\x0c\x01a\
+                                \x30\x08\x06\x03\x55\x04\x0b\x0c\x01b";
+    let (folder, key) = (tempfile::tempdir().unwrap(), KeyPair::generate().unwrap());
+    let mut ca = CertificateParams::default();
+    ca.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    ca.distinguished_name.push(DnType::CommonName, "placeholder");
+    let mut der = ca.self_signed(&key).unwrap().der().to_vec();
+    let subject = memchr::memmem::rfind(&der, ONE_VALUE).unwrap();
+    der[subject..][..ONE_VALUE.len()].copy_from_slice(TWO_VALUES);
+    fs::write(folder.path().join("ca.pem"), pem::Pem::new("CERTIFICATE", der).to_string()).unwrap();
+    fs::write(folder.path().join("ca.key"), key.serialize_pem()).unwrap();
+    braidstream(folder.path(), "init --dir . --hosts a.test").unwrap();
+    braidstream(folder.path(), "node --check --config node0/config.toml").unwrap();
+}

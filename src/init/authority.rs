@@ -11,12 +11,13 @@ use braidstream_net::{
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-    PublicKeyData, SigningKey,
+    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyIdMethod, KeyPair,
+    KeyUsagePurpose, PublicKeyData, SigningKey,
 };
 use rustls::pki_types::CertificateDer;
 use time::{Duration, OffsetDateTime};
 use x509_parser::asn1_rs::{Any, BitString, FromDer, Sequence, ToDer};
+use x509_parser::extensions::ParsedExtension;
 use x509_parser::parse_x509_certificate;
 
 pub const CA_CERT: &str = "ca.pem";
@@ -85,9 +86,7 @@ impl Authority {
         let own = trusted.iter().find(has_key).cloned().with_context(|| {
             format!("{key_name} is not the key of a certificate in {cert_name} that is valid now")
         })?;
-        let issuer = Issuer::from_ca_cert_der(&own, key)
-            .with_context(|| format!("cannot use {cert_name} as a CA"))?;
-        Ok(Self { issuer, own, trusted })
+        Ok(Self { issuer: issuer_of(&own, key)?, own, trusted })
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
@@ -131,8 +130,8 @@ impl Authority {
         Ok(issued)
     }
 
-    /// rcgen keeps one value of each attribute, so it misspells an issuer like `DC=com, DC=example`.
-    /// The CA's name is put in as it stands, and the certificate is signed again.
+    /// rcgen cannot spell an issuer like `DC=com, DC=example` or `CN=a+OU=b`. So the CA's name is
+    /// put in as it stands, and the certificate is signed again.
     fn sign(&self, params: &CertificateParams, key: &KeyPair) -> Result<CertificateDer<'static>> {
         let mut certificate = fields_of(params.signed_by(key, &self.issuer)?.der())?;
         let mut body = fields_of(&certificate[0])?;
@@ -199,6 +198,17 @@ impl Subject<'_> {
         params.extended_key_usages = vec![ServerAuth, ClientAuth];
         Ok(params)
     }
+}
+
+/// Takes only the key's identifier from the CA. [`Authority::sign`] supplies the name.
+fn issuer_of(ca: &CertificateDer, key: KeyPair) -> Result<Issuer<'static, KeyPair>> {
+    let mut params = CertificateParams::default();
+    for extension in parse_x509_certificate(ca)?.1.extensions() {
+        if let ParsedExtension::SubjectKeyIdentifier(id) = extension.parsed_extension() {
+            params.key_identifier_method = KeyIdMethod::PreSpecified(id.0.into());
+        }
+    }
+    Ok(Issuer::new(params, key))
 }
 
 fn lasting(days: u16, names: Vec<String>, common_name: &str) -> Result<CertificateParams> {
