@@ -34,7 +34,9 @@ pub struct Args {
     #[arg(long, default_value = "braidstream-dev")]
     dir: PathBuf,
 
-    /// Node i takes clients on this port plus i [default: 7000, or what the folder has]
+    /// Node i listens on PORT+i for clients, PORT+200+i for replication, PORT+400+i for Raft and
+    /// PORT+600+i for metrics. PORT+999 is held to keep a second cluster out. All are on 127.0.0.1
+    /// [default: 7000, or what the folder has]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
 
