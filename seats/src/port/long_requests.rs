@@ -125,4 +125,15 @@ mod tests {
         // Together they get about as much as the uploads have asked for.
         assert!((40_000..50_000).contains(&passes.count()));
     }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_request_has_its_turn_in_time_to_be_answered() {
+        let (mut requests, start) = (LongRequests::default(), Instant::now());
+        (0..=400).for_each(|connection| requests.add(requests.new_place(connection, 8_000_000)));
+        // Each upload takes 10 ms.
+        let mut turns = (0..200).map(|turn| start + Duration::from_millis(10 * turn));
+        let has_turn = turns.any(|now| matches!(requests.next(false, now), Some((_, 400))));
+        assert!(has_turn, "known bug: it is still unread after 2 s");
+    }
 }

@@ -55,10 +55,7 @@ fn writes_resume_within_two_seconds_of_a_silent_failure() {
         for outcome in outcomes(eight_busy_nodes().fault(FAULT_AT, fault, 0, DURATION)) {
             // Only a timeout can tell, so a short gap would mean that the failure was not silent.
             assert!((500..2_000).contains(&outcome.loads[0].longest_gap()), "{fault}");
-            // A node that wakes either refuses its requests, or learns the map first and redirects them.
-            let is_redirected_late =
-                fault == Fault::Pause && outcome.loads[0].longest_wait() > 4_000;
-            assert!(outcome.loads[0].failures() > 0 || is_redirected_late, "{fault}");
+            assert!(outcome.loads[0].failures() > 0, "{fault}");
         }
     }
 }

@@ -84,7 +84,12 @@ fn the_footer_index_and_filter_lead_to_every_entry() {
         Footer { since: 9, seqno: 50_000, purged: 3, key_count: 5, seed: SEED, table_id: 4 };
     let blocks =
         blocks(footer, |run| (0..ENTRIES).for_each(|it| with_entry(it, |entry| run.push(&entry))));
+    let indexes = blocks.iter().filter(|block| matches!(split_header(block), Some((INDEX, ..))));
+    assert_eq!(indexes.count(), 3);
+    let data_blocks = blocks.iter().filter(|block| is_data(block)).count();
+    assert_eq!(blocks.len(), data_blocks + 3 + 1, "there is one footer, and nothing else");
     let run = Stack::default().with_run(blocks).runs()[0].clone();
+    assert_eq!(run.block_count(), data_blocks);
     let (mut number, mut rows) = (0, 0);
     (0..run.block_count()).for_each(|index| check_block(&run, index, &mut number, &mut rows));
     assert_eq!((number, run.footer()), (ENTRIES, footer));
