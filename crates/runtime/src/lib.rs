@@ -60,9 +60,7 @@ use crate::gateway::NodeGateway;
 use crate::gauges::Gauges;
 use crate::link_thread::{Message, Wiring};
 use crate::one_loop::OneLoop;
-pub use crate::port::{
-    AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST, Traffic, UserEdit,
-};
+pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST, UserEdit};
 pub use crate::process::{NodeArgs, exit_code};
 pub use crate::simple_port::{Route, Router, SimplePort};
 use crate::stopping::Signals;

@@ -32,10 +32,6 @@ pub trait ClientPort: Send + Sync + 'static {
     /// passes on no broadcast.
     fn set_fenced(&self, _is_fenced: bool) {}
     fn connections(&self) -> u64;
-    /// Nothing calls this. It is here so that ports that were written for 0.5.0 compile.
-    fn traffic(&self) -> Traffic {
-        Traffic::default()
-    }
     /// For `status` and the metrics.
     fn activity(&self) -> ClientActivity {
         ClientActivity::default()
@@ -46,13 +42,6 @@ pub trait ClientPort: Send + Sync + 'static {
     fn hear(&self, _note: &[u8]) {}
     /// Stops reading, and sends the replies that are owed. The node goes on answering meanwhile.
     fn stop(&self);
-}
-
-/// What a client port has carried since it opened.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Traffic {
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
 }
 
 /// The node, as its client port sees it. None of the calls waits.
