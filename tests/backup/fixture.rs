@@ -108,6 +108,13 @@ fn a_backup_of_version_0_5_0_follows_the_upgrade_and_refuses_other_clusters() {
     });
 }
 
+#[test]
+fn a_backup_of_version_0_6_0_restores_to_each_of_its_moments() {
+    let site = Site::new();
+    shell(r#"cp -r "$FIXTURES/backup-0.6.0/b" b"#, &site.path(""));
+    check_first_and_last(&site, "");
+}
+
 /// Gives `tail` the position that the earlier version stored in the backup's head.
 fn save_position_for_tail(site: &Site) {
     let file = std::fs::read(site.path("b/head")).unwrap();
