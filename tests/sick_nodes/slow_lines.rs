@@ -67,10 +67,11 @@ fn only_the_heavy_writers_wait(partitions: usize, connections: usize, value_byte
     const RATE: u32 = 5_000_000;
     // Other tests would share its disk and its proxies' threads, and a late commit is `AMBIGUOUS`.
     let (rig, load) = start_in_turn(Setup::nodes(3), Turn::alone());
+    let epochs = |status: &ClusterStatus| {
+        Vec::from_iter(status.map.partitions().map(|(_, partition)| partition.assignment.epoch))
+    };
     let (before, seed) = (rig.status(), rig.address(0));
     let keys = keys_of(&before, 0);
-    let (first, _) = before.map.partitions().find(|(_, it)| it.active() == Some(0)).unwrap();
-    let first_epoch = |status: &ClusterStatus| status.map.assignment(first).unwrap().epoch;
     let (loaded, bought) = keys.split_at(partitions);
     let loaded = Vec::from_iter(loaded.iter().cycle().take(connections).cloned());
     rig.network.trouble(Trouble::Rate(RATE), |path| path.plane == Plane::Link);
@@ -84,14 +85,7 @@ fn only_the_heavy_writers_wait(partitions: usize, connections: usize, value_byte
         (loader.join().unwrap(), buyers.join().unwrap())
     });
     assert!(buyers.keys().eq(["OK"]), "the buyers got {buyers:?}");
-    // Several partitions may be spread over the nodes, but one would only take its trouble along.
-    let after = rig.status();
-    assert!(after.map.members().all(|it| it.slow.is_none()), "{:?}", after.problems);
-    assert!(partitions > 1 || first_epoch(&after) == first_epoch(&before), "the hot tag moved");
-    for (id, was) in before.map.partitions() {
-        let moves = after.map.assignment(id).unwrap().epoch - was.assignment.epoch;
-        assert!(moves <= 1, "partition {id} moved {moves} times");
-    }
+    assert_eq!(epochs(&rig.status()), epochs(&before), "actives moved");
     loader.remove("TRYAGAIN");
     assert!(loader.keys().eq(["OK"]), "more was admitted than the links carry: {loader:?}");
     let capacity = RATE as usize * WATCHING.as_secs() as usize;

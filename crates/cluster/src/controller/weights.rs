@@ -24,6 +24,9 @@ const OTHER_ROUNDS: u32 = 6;
 /// this long counts as overloaded for a while.
 const OVERLOAD_WAIT_MS: Millis = 100;
 const OVERLOAD_MEMORY_ROUNDS: u32 = 20;
+/// A node with this many times its share waits longer than its peers even if it is as strong. So only
+/// an overload counts against it.
+const HEAVY_LEVEL: f64 = 2.0;
 /// What is left of a weight after a fall, by the wait from which that applies.
 const FALLS: [(Millis, f64); 3] =
     [(LowWeight::URGENT_WAIT_MS, 0.0), (100, STEEP_FALL), (0, GENTLE_FALL)];
@@ -126,7 +129,9 @@ impl Trend {
         // Under a light load, waits are the machine's noise, and less load would not shorten them.
         let is_loaded = waits.cause == WeightCause::Network
             || view.load(node).map_or(0, LoadReport::total) >= settings.noticeable_load;
-        let is_behind = waits.is_long() && is_loaded && standing.movable > 0;
+        let is_excused =
+            weight.is_none() && standing.level >= HEAVY_LEVEL && waits.own_ms < OVERLOAD_WAIT_MS;
+        let is_behind = waits.is_long() && is_loaded && !is_excused && standing.movable > 0;
         let is_busy = !waits.is_crowded()
             && standing.level > UNEVEN
             && standing.movable >= settings.busy_load;
@@ -203,7 +208,7 @@ fn lowered(weight: Option<LowWeight>, waits: Waits, standing: Standing) -> LowWe
     // A node that carries more than its peers may be as strong as any, and sheds the difference anyway.
     let fall = match standing.fitting_weight >= FULL_WEIGHT.into() {
         // Below twice its share, that difference is too small to end a long wait.
-        true if weight.is_none() && standing.level < 2.0 => fall.max(STEEP_FALL),
+        true if weight.is_none() && standing.level < HEAVY_LEVEL => fall.max(STEEP_FALL),
         true => GENTLE_FALL,
         false => fall,
     };

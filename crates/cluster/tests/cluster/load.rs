@@ -73,6 +73,16 @@ fn waits_under_a_light_load_move_nothing_and_nor_do_waits_that_all_nodes_have() 
 }
 
 #[test]
+fn a_loader_that_fills_one_of_equal_networks_lowers_no_weight() {
+    let mut world = evenly_loaded(3, 24, 800);
+    world.loads.extend(world.actives_of(0).into_iter().map(|id| (id, 10_000)));
+    world.run(3_000);
+    world.capacities = (0..3).map(|node| (node, (84_000, WeightCause::Network))).collect();
+    assert_nothing_moves(&mut world, 10_000);
+    assert!(world.wait_on(0) > 30 && world.map.weight(0) == FULL_WEIGHT);
+}
+
+#[test]
 fn a_weak_node_comes_to_rest_with_the_load_that_it_can_carry() {
     let mut world = evenly_loaded(4, 128, BUSY);
     world.capacities.insert(WEAK, (BUSY / 2, WeightCause::Requests));
