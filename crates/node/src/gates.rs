@@ -186,7 +186,12 @@ impl Gates {
         } else {
             StaleReads::Loading
         };
-        let gate = Gate { admission, stale_reads };
+        let is_draining = (was_open || entry.gate.is_draining)
+            && !is_opening
+            && !is_stuck
+            && replicator.is_active(partition)
+            && waiters.first(partition).is_some();
+        let gate = Gate { admission, stale_reads, is_draining };
         if std::mem::replace(&mut entry.gate, gate) != gate {
             let mut outbox = outbox.lock();
             outbox.set_gate(partition, gate, was_open);

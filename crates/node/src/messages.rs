@@ -27,6 +27,8 @@ pub(crate) type Generation = u32;
 pub(crate) struct Gate {
     pub admission: Admission,
     pub stale_reads: StaleReads,
+    /// The tenure has ended, as for a handover, but its last changes are still on their way to a commit.
+    pub is_draining: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +54,13 @@ pub(crate) enum StaleReads {
 
 impl Gate {
     pub const fn closed(until: Millis) -> Self {
-        Self { admission: Admission::HoldUntil(until), stale_reads: StaleReads::LikeOthers }
+        let admission = Admission::HoldUntil(until);
+        Self { admission, stale_reads: StaleReads::LikeOthers, is_draining: false }
+    }
+
+    /// Whether the partition's unapplied changes are on the links, where other writes queue behind them.
+    pub fn is_committing(self) -> bool {
+        self.tenure().is_some() || self.is_draining
     }
 
     pub fn tenure(self) -> Option<Tenure> {

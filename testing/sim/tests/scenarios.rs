@@ -235,6 +235,22 @@ fn a_loader_that_outruns_the_uplink_delays_only_itself() {
     }
 }
 
+/// One write takes 600 ms of the uplink. Each pause must not let the next writer in behind it.
+#[test]
+fn handovers_admit_no_more_than_the_uplink_carries() {
+    let rates = Rates { uplink: 4_000_000, ..Rates::UNLIMITED };
+    let mut scenario = Scenario::new(3, 48).rates(0, 0, rates);
+    for (at, partition) in (30..).step_by(10).zip(scenario.actives_of(0)) {
+        let writer = Load::writes([partition]).pool(1, 1_200_000);
+        scenario = scenario.load(writer).hand_over(at, partition, 1);
+    }
+    for seed in 0..3 {
+        let outcome = scenario.run(seed, 200).unwrap();
+        let unknown = outcome.loads.iter().map(|it| it.refusals(|it| it == Refusal::Ambiguous));
+        assert!(outcome.handovers > 8 && unknown.sum::<usize>() == 0, "{outcome:?}");
+    }
+}
+
 #[test]
 fn five_copies_go_on_when_two_nodes_die_together() {
     let scenario = eight_busy_nodes().copies(5).fault(FAULT_AT, Fault::TwoDead, 0, DURATION);

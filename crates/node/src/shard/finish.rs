@@ -164,12 +164,12 @@ impl<T: Table> Shard<T> {
         let now = self.millis();
         let slot = &mut self.slots[index];
         let charge = slot.unapplied_bytes();
-        if slot.gate.tenure().is_some() {
+        if slot.gate.is_committing() {
             self.committed_bytes += slot.charge.saturating_sub(charge);
         }
         self.unapplied_bytes += charge;
         self.unapplied_bytes -= std::mem::replace(&mut slot.charge, charge);
-        let is_moving = slot.gate.tenure().is_some() && !slot.is_stuck(&self.settings, now);
+        let is_moving = slot.gate.is_committing() && !slot.is_stuck(&self.settings, now);
         let given_up = if is_moving { 0 } else { charge };
         self.given_up_bytes += given_up;
         self.given_up_bytes -= std::mem::replace(&mut slot.given_up, given_up);

@@ -24,7 +24,7 @@ const FLOWS_PER_MILLI: usize = 500;
 /// ...but never so long that a refusal is late.
 const MAX_SWEEP_INTERVAL: Millis = 100;
 /// A write that was held back is run only if this many commits fit in the rest of its time.
-const COMMIT_MARGIN: Millis = 3;
+const COMMIT_MARGIN: Millis = 4;
 
 impl<T: Table> Shard<T> {
     pub(super) fn take_inputs(&mut self, host: &mut impl ShardHost<T>) {
@@ -148,11 +148,13 @@ impl<T: Table> Shard<T> {
     /// It takes effect at once. No request is run until the tasks before it are done.
     fn set_gate(&mut self, partition: PartitionId, gate: Gate, ends_tenure: bool) {
         let index = self.slot_of(partition);
-        self.commit_time.note_ended(index, Seqno::MAX, self.millis());
+        if !gate.is_draining {
+            self.commit_time.note_ended(index, Seqno::MAX, self.millis());
+            self.slots[index].shares.clear();
+        }
         let slot = &mut self.slots[index];
         assert!(ends_tenure || slot.gate.tenure().is_none(), "a tenure would end unconfirmed");
         (slot.gate, slot.tasks_before_gate) = (gate, slot.tasks.len());
-        slot.shares.clear();
         if let Admission::Moved(_) = gate.admission {
             slot.staged_weight = 0;
         } else if let Admission::Open { after, .. } = gate.admission {

@@ -178,9 +178,9 @@ impl<T: Table> Slot<T> {
     /// A prepare that was given up stays in the log until its abort commits.
     #[inline]
     pub fn unapplied_bytes(&self) -> u64 {
-        match self.gate.admission {
-            Admission::Open { .. } => self.backlog(),
-            _ => self.staged_bytes.max(self.staged_weight / COPIES_WHILE_OPEN),
+        match self.gate.is_committing() {
+            true => self.backlog(),
+            false => self.staged_bytes.max(self.staged_weight / COPIES_WHILE_OPEN),
         }
     }
 

@@ -7,7 +7,7 @@ mod load;
 mod outcome;
 
 use anyhow::{Context, Result};
-use braidstream_cluster::{Map, Rebalance, plan_rebalance};
+use braidstream_cluster::{Command, Map, PartitionStep, Rebalance, Step, plan_rebalance};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use self::load::Connection;
@@ -50,6 +50,7 @@ enum Action {
     SetRates(Rates),
     SetHandicap(Handicap),
     Cut { to: NodeId, duration: Millis },
+    HandOver(PartitionId),
 }
 
 impl Scenario {
@@ -121,6 +122,12 @@ impl Scenario {
 
     pub fn handicap(mut self, at: Millis, node: NodeId, handicap: Handicap) -> Self {
         self.script.push((at, node, Action::SetHandicap(handicap)));
+        self
+    }
+
+    /// Starts a handover of the partition to the node.
+    pub fn hand_over(mut self, at: Millis, partition: PartitionId, node: NodeId) -> Self {
+        self.script.push((at, node, Action::HandOver(partition)));
         self
     }
 
@@ -198,6 +205,11 @@ fn act(world: &mut World<false>, node: NodeId, action: Action) -> Result<()> {
         Action::SetRates(rates) => world.machine(node).hardware.rates = rates,
         Action::SetHandicap(handicap) => world.machine(node).hardware.handicap = handicap,
         Action::Cut { to, duration } => world.cut(node, to, world.now + duration),
+        Action::HandOver(partition) => {
+            let epoch = world.control.map.assignment(partition).expect("it is in range").epoch;
+            let step = Step::HandOver(Some(node));
+            world.propose(Command::Steps(vec![PartitionStep { partition, epoch, step }]));
+        }
         Action::Strike(fault, duration) => {
             let partition = first_active_on(&world.control.map, node).unwrap_or(0);
             let copies = &world.control.map.assignment(partition).expect("it is in range").copies;
