@@ -107,4 +107,4 @@ The other wants a checksum on each write, as Amazon does under Object Lock. `bac
 A server could ignore a bare tag as malformed, and then let a run overwrite its rival's `head`. So the drop's probe must pass with bare tags before the first is used.
 
 The checksum is `Content-MD5`, on every write. A CRC would cost less CPU time, but its header is much newer, and a server may not know it. The cost was not measured.
-Neither change has met Amazon's or Ceph's own server.
+Backups, drops and a restore also worked on a SeaweedFS bucket with Object Lock enabled, and no retention set. Neither change has met Amazon's or Ceph's own server.
