@@ -4,6 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use braidstream_runtime::admin::OutcomeUnknown;
 
 use crate::target::Target;
 use crate::terminal::print;
@@ -22,6 +23,7 @@ pub fn run(args: Args) -> Result<()> {
     let (admin, started) = (args.target.admin()?, Instant::now());
     let has_changed = loop {
         match admin.upgrade() {
+            Err(error) if error.is::<OutcomeUnknown>() => return Err(error),
             Err(_) if started.elapsed() < START_TIMEOUT => sleep(POLL_INTERVAL),
             answer => break answer?,
         }

@@ -8,7 +8,11 @@ use braidstream_config::ClusterId;
 use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::tickets::{Late, TICKET_LIFETIME};
+use crate::tickets::Late;
+
+/// Every error after which a command may still take effect has these words. Errors reach the
+/// operator's program as text, so that is how it tells them from refusals.
+pub const OUTCOME_UNKNOWN: &str = "the outcome is unknown";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -69,10 +73,7 @@ pub enum RequestError {
         "this node finds no Raft leader, so nothing was changed; start or reconnect the voters {0:?}"
     )]
     NoLeader(Vec<NodeId>),
-    #[error(
-        "the Raft leader did not answer, so the outcome is unknown; wait {TICKET_LIFETIME:?}, \
-         and check `status` once it shows a Raft leader"
-    )]
+    #[error("the Raft leader did not answer, so {OUTCOME_UNKNOWN}")]
     NoAnswer,
     #[error("the founders {0:?} do not answer, so nothing was changed; founding needs them all")]
     FoundersMissing(Vec<NodeId>),
@@ -84,7 +85,7 @@ pub enum RequestError {
     HasLeader,
     #[error("it would no longer do what was listed, so nothing was changed; try again")]
     PlanChanged,
-    #[error("the node is stopping")]
+    #[error("the node is stopping, so {OUTCOME_UNKNOWN}")]
     Stopping,
     #[error(
         "the command came late, after another, or to a new leader, so nothing was changed; try again"
@@ -92,10 +93,10 @@ pub enum RequestError {
     Late,
     #[error("one rebalance may add {limit} nodes at most, and remove as many")]
     TooManyNodes { limit: usize },
-    #[error("a node died or returned meanwhile, so only a part may have been forced; try again")]
+    #[error("a node died or returned meanwhile, so {OUTCOME_UNKNOWN}: a part may have been forced")]
     PartlyForced,
     #[error(
-        "the founders {silent:?} do not answer node {asker}, so the outcome is unknown; \
+        "the founders {silent:?} do not answer node {asker}, so {OUTCOME_UNKNOWN}; \
          connect them, and try again"
     )]
     FoundersApart { asker: NodeId, silent: Vec<NodeId> },
@@ -106,7 +107,9 @@ pub enum RequestError {
          folders are the real cluster, switch that node off. If they are a drill, delete them"
     )]
     GivenUpNodeRuns { node: NodeId, address: String },
-    #[error("the upgrade is not finished, so start the other nodes and run it again: the node {0}")]
+    #[error(
+        "the upgrade is not finished, so {OUTCOME_UNKNOWN}; start the other nodes: the node {0}"
+    )]
     UpgradeUnfinished(String),
     #[error(
         "node {node} has `copies = {copies}` and the founders {differing:?} do not, so nothing was \

@@ -64,7 +64,7 @@ use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-pub use crate::error::{Error, RequestError};
+pub use crate::error::{Error, OUTCOME_UNKNOWN, RequestError};
 use crate::host::{BootRecord, Callers, Disk, Host};
 use crate::lifecycle::{Lifecycle, Step};
 use crate::node::Node;

@@ -106,7 +106,7 @@ impl AdminAnswer {
 impl Drop for AdminAnswer {
     fn drop(&mut self) {
         if let Some(respond) = self.0.take() {
-            respond(Err("the node dropped the admin request".into()));
+            respond(Err(crate::admin::DROPPED.into()));
         }
     }
 }

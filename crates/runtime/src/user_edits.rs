@@ -40,6 +40,9 @@ impl UserEditor {
                 Err(RequestError::Late | RequestError::Refused(CommandError::Stale)) => {
                     sleep(RETRY_PAUSE).await;
                 }
+                Err(error @ RequestError::NoAnswer) => {
+                    return Err(format!("{error}; send the command again to settle it"));
+                }
                 Err(error) => return Err(error.to_string()),
             }
         }

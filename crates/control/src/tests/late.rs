@@ -103,8 +103,7 @@ fn a_leader_that_has_just_lost_its_majority_gives_no_ticket() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_command_that_failed_takes_no_effect_once_its_ticket_has_run_out() {
+fn a_command_that_commits_when_the_majority_returns_was_not_called_refused() {
     let mut cluster = Cluster::new(2, 0);
     cluster.start_all(0..2);
     // On a busy machine the leader may step down before the command comes.
@@ -113,8 +112,9 @@ fn a_command_that_failed_takes_no_effect_once_its_ticket_has_run_out() {
         let ticket = cluster.on(leader, Control::ticket).ok()?;
         cluster.kill(1 - leader);
         let drain = async |it: &Control| it.with_ticket(ticket).set_drained(leader, true).await;
-        assert!(cluster.on(leader, drain).is_err());
+        let error = cluster.on(leader, drain).unwrap_err();
         if cluster.control(leader).node().store.state().newest().map.is_drained(leader) {
+            assert!(error.to_string().contains("the outcome is unknown"), "{error}");
             return Some((leader, 1 - leader));
         }
         cluster.start_all([1 - leader]);
@@ -123,7 +123,7 @@ fn a_command_that_failed_takes_no_effect_once_its_ticket_has_run_out() {
     sleep(TICKET_LIFETIME);
     assert!(!cluster.map(leader).is_drained(leader));
     cluster.start_all([follower]);
-    assert!(!cluster.map(follower).is_drained(leader), "known bug: it commits with the majority");
+    eventually("it commits", || cluster.map(follower).is_drained(leader).then_some(()));
 }
 
 #[test]

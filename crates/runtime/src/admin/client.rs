@@ -1,5 +1,6 @@
 //! The asking side: one short blocking connection for each request.
 
+use std::fmt;
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -8,19 +9,34 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use braidstream_cluster::{Map, NodeInfo, Plan, Rebalance};
 use braidstream_config::{Address, Secret, read_password};
+use braidstream_control::OUTCOME_UNKNOWN;
 use braidstream_replication::NodeId;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::de::DeserializeOwned;
 
 use crate::admin::framing::{read_reply, write_request};
-use crate::admin::{NodeState, NodeStatus, Operation, Request};
+use crate::admin::{DROPPED, NodeState, NodeStatus, Operation, Request};
 
 /// Short, so that a paused node does not hold up a status.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// For answers that are large, or that wait for the Raft group.
 pub(crate) const SLOW_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The context of every error after which a change may have taken effect (rule N4).
+#[derive(Debug)]
+pub struct OutcomeUnknown;
+
+impl fmt::Display for OutcomeUnknown {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{OUTCOME_UNKNOWN}: the command may have taken effect, or may do so later. Run it \
+             again to settle that. The cause"
+        )
+    }
+}
 
 /// A connection, with or without TLS.
 pub type Stream = Box<dyn Duplex>;
@@ -126,9 +142,20 @@ impl Admin {
         request: &Request,
         timeout: Duration,
     ) -> Result<T> {
-        let reply = self.exchange(address, request, timeout);
-        let reply = reply.with_context(|| format!("no answer from {address}"))?;
+        let no_answer = || format!("no answer from {address}");
+        let in_doubt = |error: anyhow::Error| match request.is_change() {
+            true => error.context(OutcomeUnknown),
+            false => error,
+        };
+        let password = self.password().with_context(no_answer)?;
+        let stream = self.open(address, timeout).with_context(no_answer)?;
+        let reply = converse(stream, password.as_ref(), request).map_err(|it| self.explain(it));
+        let reply = reply.with_context(no_answer).map_err(in_doubt)?;
         if let Err(text) = &reply {
+            let text = text.trim_start_matches("ERR ");
+            if text.contains(OUTCOME_UNKNOWN) || text == DROPPED {
+                return Err(in_doubt(anyhow!("{address} says: {text}")));
+            }
             if text.starts_with("NOAUTH") {
                 bail!("{address} needs a password; set BRAIDSTREAM_PASSWORD or --password-file");
             }
@@ -138,10 +165,11 @@ impl Admin {
                      the program that the nodes run, or upgrade them first"
                 );
             }
-            bail!("{address} refused: {}", text.trim_start_matches("ERR "));
+            bail!("{address} refused: {text}");
         }
         serde_json::from_slice(&reply.unwrap_or_default())
             .with_context(|| format!("cannot understand {address}; is it another version?"))
+            .map_err(in_doubt)
     }
 
     /// `None` if nothing at `address` takes a connection, or says anything in time. Whatever else
@@ -163,14 +191,12 @@ impl Admin {
         }
     }
 
-    fn exchange(&self, address: &str, request: &Request, timeout: Duration) -> Result<Reply> {
-        let password = self.password()?;
-        let reply = converse(self.open(address, timeout)?, password.as_ref(), request);
-        reply.map_err(|error| match error.kind() {
+    fn explain(&self, error: io::Error) -> anyhow::Error {
+        match error.kind() {
             _ if self.tls.is_some() => error.into(),
             io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock => anyhow!("timed out"),
             _ => anyhow!("{error} (if its client port has TLS, give --ca)"),
-        })
+        }
     }
 
     /// The password as it is now.
@@ -232,22 +258,4 @@ pub(crate) fn in_parallel<I: Send, T: Send>(
 }
 
 #[cfg(test)]
-mod tests {
-    use std::net::TcpListener;
-
-    use super::*;
-
-    #[test]
-    fn a_request_that_the_node_does_not_know_is_blamed_on_its_version() {
-        let node = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = node.local_addr().unwrap().to_string();
-        let answer = std::thread::spawn(move || {
-            let (mut caller, _) = node.accept().unwrap();
-            caller.write_all(b"-ERR not an admin request: unknown variant `ticket`\r\n").unwrap();
-            caller
-        });
-        let asked = Admin::new([]).call::<()>(&address, &Request::Ticket, SLOW_TIMEOUT);
-        assert!(asked.unwrap_err().to_string().contains("runs another version"));
-        answer.join().unwrap();
-    }
-}
+mod tests;

@@ -1,9 +1,10 @@
 //! The requests that give a cluster its first lineage, and so need no leader.
 
 use anyhow::Result;
+use serde::de::IgnoredAny;
 
 use crate::admin::client::{SLOW_TIMEOUT, all_failed};
-use crate::admin::{Admin, Request};
+use crate::admin::{Admin, OutcomeUnknown, Request};
 
 impl Admin {
     /// Founds the cluster through the first seed that can, unless it is a dry run. Returns false,
@@ -19,13 +20,17 @@ impl Admin {
     }
 
     fn ask_any_seed(&self, request: &Request) -> Result<bool> {
-        let mut errors = Vec::new();
+        let (mut errors, mut doubt) = (Vec::new(), None);
         for seed in &self.seeds {
-            match self.call(seed, request, SLOW_TIMEOUT) {
-                Ok(has_changed) => return Ok(has_changed),
+            // A seed that is stuck gets no change, which it could carry out much later.
+            let probe = self.call::<IgnoredAny>(seed, &Request::Members, SLOW_TIMEOUT);
+            match probe.and_then(|_| self.call::<bool>(seed, request, SLOW_TIMEOUT)) {
+                // If this seed finds it done, an earlier one may have done it.
+                Ok(has_changed) => return Ok(has_changed || doubt.is_some()),
+                Err(error) if error.is::<OutcomeUnknown>() => doubt = Some(error),
                 Err(error) => errors.push(error),
             }
         }
-        Err(all_failed(errors))
+        Err(doubt.unwrap_or_else(|| all_failed(errors)))
     }
 }

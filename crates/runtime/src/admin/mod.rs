@@ -25,7 +25,7 @@ mod survey;
 mod verify;
 
 pub use crate::admin::activity::{ClientActivity, HotKey, HotPartition, WorstDelays};
-pub use crate::admin::client::{Admin, Stream};
+pub use crate::admin::client::{Admin, OutcomeUnknown, Stream};
 pub use crate::admin::cluster_status::{ClusterStatus, STATUS_FORMAT};
 pub use crate::admin::conditions::{Condition, ConditionKind};
 pub use crate::admin::credential_status::CredentialStatus;
@@ -35,5 +35,6 @@ pub use crate::admin::metrics::metrics;
 pub use crate::admin::node_status::{
     Counters, LinkStatus, NodeState, NodeStatus, PartitionStatus, Role, Usage,
 };
+pub(crate) use crate::admin::request::DROPPED;
 pub use crate::admin::request::{Digest, Operation, Request, Response};
 pub use crate::admin::verify::{MARKS_PER_NODE, Verification};

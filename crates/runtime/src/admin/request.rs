@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::NodeStatus;
 
+/// A node's error for a request that it may have begun, as when it stops.
+pub(crate) const DROPPED: &str = "the node dropped the admin request";
+
 /// The format's version is the outer key, as in `{"v1": "map"}`.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -124,6 +127,17 @@ impl Request {
                         | Operation::Force { dry_run: true, .. }
                 )
         )
+    }
+
+    /// Whether the asker must be told if it may have been carried out in spite of an error.
+    pub(crate) fn is_change(&self) -> bool {
+        self.needs_admin_password()
+            && !matches!(
+                self,
+                Self::Ticket
+                    | Self::Found { dry_run: true }
+                    | Self::ResetClock { accepted_ms: None }
+            )
     }
 
     pub fn from_json(json: &[u8]) -> serde_json::Result<Self> {
