@@ -31,6 +31,7 @@ pub struct Storage {
     is_log_busy: bool,
     is_checkpointer_busy: bool,
     is_intake_busy: bool,
+    pub found_damage: bool,
 }
 
 impl Storage {
@@ -126,6 +127,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             queued_bytes: 0,
             is_log_busy: false,
             is_checkpointer_busy: false,
+            found_damage: is_damaged,
         });
         process.inputs.push_back(Input::Loaded(copies, loaded.store));
         self.wake(id.node, self.now);

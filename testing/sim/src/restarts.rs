@@ -116,6 +116,11 @@ impl<const DURABLE: bool> World<DURABLE> {
                 "partition {partition} is still proven at {loaded:?}, and had synced {:?} (F9)",
                 before.ends[0]
             );
+            // It may have lost nothing this time, but the node cannot know what the damage hides.
+            ensure!(
+                process.storage.as_ref().is_none_or(|it| !it.found_damage),
+                "partition {partition} is still proven on a damaged log (F9)"
+            );
             process.committed_at_start[index] = before.committed;
             self.coverage.count(Reached::ProofsKept);
         }
