@@ -11,6 +11,7 @@ An election took only one unproven copy for old, so any four answers decided it.
 |---|---|---|
 | E is loading. The election waited 0 ms for it. | E is up. | Waits |
 | E's disk is slow. It waited 20 to 300 ms, and ignored the answer of a node that is marked as slow. | E is up. | Waits |
+| E's disk is so slow that it has yet to register, or its data path is stuck. The map calls it dead. | It calls the leader. | Waits |
 | Only the leader does not hear E. | A copy has a link to it. | Waits |
 | C or D never lost power. | That copy is proven. | Waits |
 | A is empty, damaged or known to have gone back, and only B looks sound. | Only three copies have come back. | Waits |
@@ -19,6 +20,10 @@ An election took only one unproven copy for old, so any four answers decided it.
 
 The rule is now that *every* unproven copy may have forgotten, with two exceptions: nobody is left to wait for, or it is the last row.
 For three copies or fewer, that decides exactly what the old rule did.
+
+Our first fix took "dead" from the map, and its test slowed only the disk's copies. A tester, a model, slowed the Raft file too, to 0.4 s a write. E then needed seconds to register,
+was declared dead 0.38 s after the leader's election, and all 12 seats that were tried were sold twice. Such a process had always called the leader ten times a second, through a peer if need be,
+but without its id. It now gives that, and the last row applies only once a leader has listened for 1.2 s and heard no call. A process that is paused, or has yet to open its Raft file, makes none.
 
 ## The voters
 
@@ -56,7 +61,7 @@ Three copies have the same limit when both holders of a write go back.
 
 - If three or four of five copies lose power at once and one of them stays dead, the partition now waits for an operator, though a power loss on all five would not.
   That is odd, but here refusing is possible. `status` says that nothing is lost unless a disk was restored. If they are voters, the way on is `recover`.
-- After a power loss, a partition waits for its slowest copy to load. With a voter missing, the first leader comes 1 s later.
+- After a power loss, a partition waits for its slowest copy to load. With a voter missing, the first leader comes 1 s later, and then listens for 1.2 s.
 
 ## Tests
 

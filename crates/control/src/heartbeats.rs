@@ -39,7 +39,8 @@ pub async fn send(node: Arc<Node>) {
         if routes.borrow_and_update().has_changed() {
             node.process.outbox.update(Reporter::resend_all);
         }
-        let question = Question::Heartbeat(node.process.outbox.take());
+        let question =
+            node.process.outbox.take().map_or(Question::Running(node.id), Question::Heartbeat);
         for via in recipients(&node, &mut relay_cursor) {
             let reply = node.put(via, question.clone(), TIMEOUT);
             in_flight.push(async move { (via, reply.await) });

@@ -126,8 +126,10 @@ pub enum RaftReply {
 #[derive(Clone, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every question is a heartbeat")]
 pub enum Question {
-    /// Empty from a node that is unregistered or stuck, which still wants to know its leader.
-    Heartbeat(Option<Heartbeat>),
+    Heartbeat(Heartbeat),
+    /// In place of a heartbeat, from a node that is unregistered or stuck. It still wants to know
+    /// its leader, and an election may have to wait for it (rule F4).
+    Running(NodeId),
     Register {
         info: NodeInfo,
         token: u64,

@@ -11,6 +11,8 @@ use crate::{tally, workload};
 
 /// Seeds from this one on draw three or five copies. The others have three, and draw nothing for it.
 pub const FIRST_FIVE_COPY_SEED: u64 = 1_000_000_000;
+/// Seeds from this one on tell only the story of [`wait_for_a_slow_disk`].
+pub const FIRST_SLOW_DISK_SEED: u64 = 3_000_000_000;
 
 #[derive(Clone, Copy, Debug)]
 enum Event {
@@ -60,6 +62,33 @@ pub async fn outlast_failures(world: &mut World) {
     await_service(world, &map, &rest).await;
     failed.iter().filter_map(|&it| world.process(it)).for_each(|it| it.resume());
     world.settle(Main).await;
+}
+
+/// After a power loss, two of the other four may have old disks. So they must wait for a fifth that
+/// runs, even if its disk is too slow for it to register (F4).
+pub async fn wait_for_a_slow_disk(mut world: World) {
+    let (all, before) = (world.in_use(), world.history.newest(Main));
+    let slow = pick(&all);
+    all.iter().for_each(|&it| world.reboot(it));
+    world.start(slow);
+    sleep(CHECK_INTERVAL).await;
+    let process = world.process(slow).expect("it has started").clone();
+    process.set_slow_syncs(Some(pick(&[800, 3_000, 10_000])));
+    world.start_all(&all);
+    let incarnation = |map: &Map| map.member(process.node).map(|it| it.incarnation);
+    for _ in 0..80 {
+        sleep(CHECK_INTERVAL).await;
+        let map = world.history.newest(Main);
+        let has_gone_on = (map.partitions().zip(before.partitions()))
+            .any(|((_, now), (_, then))| now.established > then.assignment.epoch);
+        assert!(
+            !has_gone_on || incarnation(&map) > incarnation(&before),
+            "an election did not wait for machine {slow}, which runs"
+        );
+    }
+    process.set_slow_syncs(None);
+    world.settle(Main).await;
+    all.into_iter().for_each(|it| world.kill(it));
 }
 
 /// Waits until every partition has committed on the `rest` alone, and Raft has too.

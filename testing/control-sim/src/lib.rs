@@ -25,7 +25,7 @@ mod wiretap;
 mod workload;
 mod world;
 
-pub use five_copies::FIRST_FIVE_COPY_SEED;
+pub use five_copies::{FIRST_FIVE_COPY_SEED, FIRST_SLOW_DISK_SEED};
 pub use regions::FIRST_REGION_SEED;
 pub use story::run;
 pub use tally::{Event, Tally};

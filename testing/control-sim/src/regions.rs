@@ -9,7 +9,7 @@ use crate::history::Site::Main;
 use crate::network::MachineId;
 use crate::world::World;
 
-/// Seeds from this one on tell this story.
+/// A billion seeds from this one on tell this story.
 pub const FIRST_REGION_SEED: u64 = 2_000_000_000;
 
 const ROUND_TRIPS_MS: [[u64; 3]; 4] = [[1, 2, 2], [12, 55, 65], [90, 150, 210], [200, 250, 300]];

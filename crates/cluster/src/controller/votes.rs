@@ -97,16 +97,29 @@ impl<'a> Votes<'a> {
     /// Whether this looks just like a power loss on all the copies, from which one does not return.
     /// Five copies must outlast that, though two old disks look the same: journal/two-old-disks.md.
     fn is_power_loss_with_one_dead(&self) -> bool {
+        self.missing_after_power_loss().is_some_and(|it| !self.view.may_be_running(it))
+    }
+
+    /// Whether the answers may become decisive just because a node that is called dead falls silent.
+    pub fn awaits_silence(&self) -> bool {
+        let is_in_doubt = |node| !self.view.map.is_alive(node) && self.view.may_be_running(node);
+        // Three copies wait for a dead one too.
+        self.partition.assignment.copies.len() > 3
+            && self.missing_after_power_loss().is_some_and(is_in_doubt)
+    }
+
+    /// The one copy that has not answered, if all the others look rebooted and whole.
+    fn missing_after_power_loss(&self) -> Option<NodeId> {
         let (view, copies) = (self.view, &self.partition.assignment.copies);
         let [missing] = nodes_where(copies, |node| !self.has_answered(node))[..] else {
-            return false;
+            return None;
         };
         let hears_it = |node| view.vitals(node).is_some_and(|it| it.links_up.contains(&missing));
-        !view.map.is_alive(missing)
-            && self.lost().is_empty()
+        let is_power_loss = self.lost().is_empty()
             // A new partition has no lost copies, but an old one is no sign of a power loss either.
             && !copies.iter().any(|&node| self.answer_is(node, |it| self.is_old(it)))
-            && !copies.iter().any(|&node| self.is_proven(node) || hears_it(node))
+            && !copies.iter().any(|&node| self.is_proven(node) || hears_it(node));
+        is_power_loss.then_some(missing)
     }
 
     /// An operator who recovers from restored folders has chosen their older state.

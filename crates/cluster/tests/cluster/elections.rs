@@ -425,6 +425,37 @@ fn two_old_disks_of_five_wait_for_a_copy_whose_disk_is_slow() {
 }
 
 #[test]
+fn two_old_disks_of_five_wait_for_a_process_that_has_yet_to_register() {
+    let mut world = with_two_old_disks_of_five();
+    world.run(2000);
+    (0..4).for_each(|node| world.start(node));
+    call_for_a_while(&mut world, 4);
+    // The other four may find the next leader first.
+    world.change_leader();
+    world.run(700);
+    call_for_a_while(&mut world, 4);
+    world.start(4);
+    world.settle();
+}
+
+#[test]
+fn four_copies_go_on_after_a_power_loss_once_an_unregistered_fifth_falls_silent() {
+    let mut world = World::with_five_copies(5, 1);
+    (0..5).for_each(|node| world.kill(node));
+    (0..4).for_each(|node| world.start(node));
+    call_for_a_while(&mut world, 4);
+    world.run_until(1700, World::all_serve);
+}
+
+fn call_for_a_while(world: &mut World, node: NodeId) {
+    for _ in 0..30 {
+        world.controller.handle_call(node, world.now);
+        world.run(100);
+        assert_eq!(world.partition(0).active(), None);
+    }
+}
+
+#[test]
 fn two_old_disks_of_five_wait_for_a_copy_that_only_the_leader_does_not_hear() {
     let mut world = with_two_old_disks_of_five();
     world.start(4);

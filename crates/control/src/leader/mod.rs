@@ -153,8 +153,11 @@ impl Leader {
 
     async fn decide(&self, node: &Node, question: Question) -> Result<Answer, RequestError> {
         Ok(match question {
-            Question::Heartbeat(None) => Answer::Done,
-            Question::Heartbeat(Some(heartbeat)) => {
+            Question::Running(caller) => {
+                self.controller.lock().handle_call(caller, self.now());
+                Answer::Done
+            }
+            Question::Heartbeat(heartbeat) => {
                 Answer::Heartbeat(self.tell(|to| to.handle_heartbeat(heartbeat, self.now())))
             }
             Question::Register { info, token, replaces } => {

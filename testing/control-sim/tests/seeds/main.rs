@@ -3,7 +3,7 @@
 mod child;
 mod search;
 
-use braidstream_control_sim::{FIRST_FIVE_COPY_SEED, FIRST_REGION_SEED};
+use braidstream_control_sim::{FIRST_FIVE_COPY_SEED, FIRST_REGION_SEED, FIRST_SLOW_DISK_SEED};
 use search::{run_seed, search};
 
 #[test]
@@ -21,6 +21,12 @@ fn five_copies_keep_every_promise_and_outlast_two_failures() {
     let summary = search(FIRST_FIVE_COPY_SEED..FIRST_FIVE_COPY_SEED + 80);
     let kinds = ["CopyCountChanged", "TwoKilled", "TwoPaused", "AllButOneRebooted"];
     assert!(summary.has_passed_through(&kinds), "{summary}");
+}
+
+#[test]
+fn four_rebooted_copies_wait_for_a_fifth_whose_disk_is_slow() {
+    let summary = search(FIRST_SLOW_DISK_SEED..FIRST_SLOW_DISK_SEED + 20);
+    assert!(summary.has_passed_through(&[]), "{summary}");
 }
 
 #[test]
