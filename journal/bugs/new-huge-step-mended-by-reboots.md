@@ -62,4 +62,17 @@ With clocks that are slow but show a possible date, no fix is possible. Take two
 
 Whatever ends the first ends the second, even a mark on each key that its deadline is absolute. A late end is the lesser harm.
 
+To refuse the request would also be safe, but the second run has right clocks, so it would refuse every such deadline. We went through all else that a node knows:
+
+| Evidence that most clocks are slow | A run with the same evidence, in which they are right | So |
+|---|---|---|
+| They show a year before 2026 | None | Refused |
+| They have gone back, and the map has yet to record it | They were fast. The doubt ends within half a second. | Waits, or refused |
+| They went back earlier, or are before the floor | They were fast, and NTP set them right. Nothing ever ends that doubt, so one such mistake would stop far deadlines for the cluster's life. | Served |
+| A minority is ahead | That minority is wrong, which must stop no absolute expiry | Served, and `status` names the clocks that differ |
+| They are before the day on which this program was built | The builder's clock was fast | Served |
+| The deadline is far away | The client means it | Served |
+
+Only the client knows what it meant. It can say so with `PX`, or by adding the hold's length to `TIME`.
+
 **Tests.** In `tests/surroundings/clocks/mending.rs`: those that begin `a_step_of_decades`, all of which reboot their machines, the three that call `step_and_return`, and `a_real_date_is_refused_while_the_clocks_show_1970`.
