@@ -80,6 +80,17 @@ fn a_rack_that_could_not_be_lost_is_named() {
 }
 
 #[test]
+fn a_node_that_joins_racks_must_name_its_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    braidstream(folder, "init --dir c --hosts a.test,b.test,c.test --racks x,y,z").unwrap();
+    let refusal = braidstream(folder, "init --dir c --add --hosts d.test").unwrap_err();
+    assert!(refusal.contains("give --racks") && !folder.join("c/node3").exists(), "{refusal}");
+    braidstream(folder, "init --dir c --add --hosts d.test --racks x").unwrap();
+    assert_eq!(config(folder, 3).me().rack.as_deref(), Some("x"));
+}
+
+#[test]
 fn bad_input_is_named_and_changes_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

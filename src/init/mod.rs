@@ -150,6 +150,11 @@ fn admin_flags(folder: &Folder, config: &Config) -> String {
 }
 
 fn add(args: &Args, folder: &Folder, existing: &[Config]) -> Result<()> {
+    // A node that names no rack counts as a rack of its own, so two copies could share a real one.
+    ensure!(
+        !args.racks.is_empty() || existing.iter().any(|config| config.me().rack.is_none()),
+        "every node of this cluster has a rack; give --racks, with one for each new node"
+    );
     let model = &existing[existing.len() - 1];
     let known = existing.iter().map(Config::me).chain(&model.members);
     let next_id = known.map(|member| member.id + 1).max().unwrap_or(0);
