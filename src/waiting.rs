@@ -26,7 +26,7 @@ pub fn await_leader(admin: &Admin) -> Result<ClusterStatus> {
             |it: &NodeStatus| it.state == NodeState::Down && status.map.is_alive(it.id);
         match status.raft_leader {
             Some(_) if is_late || !status.nodes.iter().any(is_unnoticed) => return Ok(status),
-            None if is_late => bail!("nothing was changed: {}", status.problems.join("; ")),
+            None if is_late => bail!("nothing was changed: {}", status.explain_missing_leader()),
             _ => sleep(POLL_INTERVAL),
         }
     }

@@ -23,6 +23,15 @@ impl ClusterStatus {
         Some(format!("nothing is served without most members, so start {dead}. To {way_on}"))
     }
 
+    /// For a command that needs a Raft leader, and finds none: the advice, and then a line for each
+    /// other problem.
+    pub fn explain_missing_leader(&self) -> String {
+        let advice = self.advice_without_leader();
+        let mut problems = self.problems.clone();
+        problems.sort_by_key(|problem| *problem != advice);
+        problems.join("\n  ")
+    }
+
     pub(super) fn advice_without_leader(&self) -> String {
         const PROBLEM: &str = "the Raft group has no leader, so nothing can fail over or move";
         let (running, missing): (Vec<_>, Vec<_>) =
