@@ -4,7 +4,7 @@ Rank 3. Fixed.
 
 A rebuild could take a node to 99% of its `memory_limit`, where it should stop at 90%. That leaves next to no room for writes.
 
-**Found by** the lead, a model, running the tests under load: `a_rebuild_waits_for_room` failed 3 runs of 8.
+**Found by** a developer, a model, running the tests under load: `a_rebuild_waits_for_room` failed 3 runs of 8.
 
 **Cause.** Each batch set a move's reservation to the size that the partition's active reported. A move ends with an election, in which there is no active, so the size was 0.
 If a batch fell in that election, further moves started on room that the target's heartbeats had yet to take the new copy from.
