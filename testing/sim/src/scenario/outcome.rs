@@ -23,8 +23,6 @@ pub struct Outcome {
     pub called_slow: BTreeMap<NodeId, (Millis, SlowCause)>,
     /// When each node's weight first fell, and why.
     pub lightened: BTreeMap<NodeId, (Millis, WeightCause)>,
-    /// Each time at which some partitions changed their active.
-    pub moved_at: Vec<Millis>,
     /// Each partition's active at the end.
     pub actives: Vec<Option<NodeId>>,
     /// When each node first had no active left.
@@ -65,9 +63,7 @@ impl Outcome {
     }
 
     pub(super) fn note_map(&mut self, map: &Map, time: Millis) {
-        let actives = Vec::from_iter(map.partitions().map(|(_, it)| it.last_active));
-        self.moved_at.extend((time > 0 && actives != self.actives).then_some(time));
-        self.actives = actives;
+        self.actives = Vec::from_iter(map.partitions().map(|(_, it)| it.last_active));
         let excluded = map.partitions().flat_map(|(_, it)| &it.assignment.excluded);
         self.excluded_until.extend(excluded.map(|&node| (node, time)));
         for node in map.members().map(|member| member.info.id) {
