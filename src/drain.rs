@@ -12,7 +12,7 @@ use crate::waiting::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The command gives up watching when no active has moved for this long.
-const PATIENCE: Duration = Duration::from_secs(20);
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -78,7 +78,7 @@ fn watch(
         if is_in_force && (left == 0 || (is_unfit && !drained)) {
             return Ok(left);
         }
-        if progress.stalled_for() > PATIENCE {
+        if progress.stalled_for() > STALL_TIMEOUT {
             ensure!(is_in_force, "another command has changed the drain of node {id} meanwhile");
             return Ok(left);
         }

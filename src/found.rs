@@ -10,7 +10,7 @@ use crate::target::Target;
 use crate::terminal::print;
 
 /// For founders that were started a moment ago.
-const PATIENCE: Duration = Duration::from_secs(10);
+const START_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The members of a running cluster keep dialing their absent peers, and a dial may hang for the
 /// whole timeout. After this long they have reached the founders, if they can.
@@ -26,7 +26,7 @@ pub fn run(args: Args) -> Result<()> {
     let (admin, started) = (args.target.admin()?, Instant::now());
     let mut is_new = loop {
         match admin.found(true) {
-            Err(_) if started.elapsed() < PATIENCE => sleep(POLL_INTERVAL),
+            Err(_) if started.elapsed() < START_TIMEOUT => sleep(POLL_INTERVAL),
             answer => break answer?,
         }
     };

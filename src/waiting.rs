@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use crate::terminal::{progress_bar, warn};
 
 /// How long progress may pause before the reason is given.
-const PATIENCE: Duration = Duration::from_secs(2);
+const EXPLANATION_DELAY: Duration = Duration::from_secs(2);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Several elections, and the start of a voter.
@@ -41,13 +41,13 @@ pub struct Progress {
 impl Progress {
     pub fn new(unit: &str) -> Self {
         let now = Instant::now();
-        Self { bar: progress_bar(unit), advanced_at: now, explain_at: now + PATIENCE }
+        Self { bar: progress_bar(unit), advanced_at: now, explain_at: now + EXPLANATION_DELAY }
     }
 
     pub fn set(&mut self, done: usize, total: usize) {
         if self.bar.position() != done as u64 {
             self.advanced_at = Instant::now();
-            self.explain_at = self.advanced_at + PATIENCE;
+            self.explain_at = self.advanced_at + EXPLANATION_DELAY;
         }
         self.bar.set_length(total as u64);
         self.bar.set_position(done as u64);

@@ -34,7 +34,7 @@ const MOST_BACKLOG: Duration = Duration::from_millis(100);
 const BREATHER: Duration = Duration::from_secs(2);
 const DOWNTIME: Duration = Duration::from_secs(3);
 /// The longest that any one step may take.
-const PATIENCE: Duration = Duration::from_secs(120);
+const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -180,7 +180,8 @@ impl Demo {
         wanted: impl Fn(&ClusterStatus) -> bool,
     ) -> Result<ClusterStatus> {
         let interrupted = || self.interrupted.load(Ordering::Relaxed);
-        let status = self.cluster.wait_until(PATIENCE, |status| interrupted() || wanted(status));
+        let status =
+            self.cluster.wait_until(STEP_TIMEOUT, |status| interrupted() || wanted(status));
         ensure!(!interrupted(), "interrupted");
         status.with_context(|| format!("during {step}"))
     }

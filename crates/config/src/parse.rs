@@ -17,7 +17,7 @@ pub struct Slip {
 }
 
 /// Where the parser stopped.
-struct Place<'a> {
+struct Location<'a> {
     number: usize,
     line: &'a str,
     found: &'a str,
@@ -25,13 +25,13 @@ struct Place<'a> {
 
 pub(crate) fn parse(text: &str) -> Result<Config, Slip> {
     let document = Deserializer::parse(text).map_err(|error| {
-        let place = Place::of(&error, text);
+        let place = Location::of(&error, text);
         Slip { line: Some(place.number), fault: describe_syntax(error.message(), &place) }
     })?;
-    Config::deserialize(document).map_err(|error| describe(&error, &Place::of(&error, text)))
+    Config::deserialize(document).map_err(|error| describe(&error, &Location::of(&error, text)))
 }
 
-impl<'a> Place<'a> {
+impl<'a> Location<'a> {
     fn of(error: &Error, text: &'a str) -> Self {
         let span = error.span().unwrap_or_default();
         let index = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
@@ -41,7 +41,7 @@ impl<'a> Place<'a> {
 }
 
 /// The parser's own `message` speaks only of the grammar.
-fn describe_syntax(message: &str, Place { line, found, .. }: &Place) -> String {
+fn describe_syntax(message: &str, Location { line, found, .. }: &Location) -> String {
     let is_header = line.starts_with('[');
     if message.starts_with("duplicate key") {
         let key = if keys::is_known(found) { format!("`{found}`") } else { "the key".into() };
@@ -68,7 +68,7 @@ fn describe_syntax(message: &str, Place { line, found, .. }: &Place) -> String {
 }
 
 /// serde's messages quote what was found, and end with what was expected. Only that end is kept.
-fn describe(error: &Error, place: &Place) -> Slip {
+fn describe(error: &Error, place: &Location) -> Slip {
     let (message, path) = (error.message(), key_of(error));
     let at_line = |fault| Slip { line: Some(place.number), fault };
     if let Some(key) = message.strip_prefix("missing field ") {

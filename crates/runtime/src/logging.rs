@@ -17,7 +17,7 @@ use tracing_subscriber::EnvFilter;
 
 const MAX_QUEUED_LINES: usize = 8192;
 /// How long an ending process waits for its last lines to be written.
-const FINISH_PATIENCE: Duration = Duration::from_millis(500);
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
 static QUEUE: OnceLock<Sender<Line>> = OnceLock::new();
 static LOST_LINES: AtomicU64 = AtomicU64::new(0);
@@ -68,7 +68,7 @@ pub fn subscribe(filter: &str, format: LogFormat) -> Result<()> {
 /// Writes `text` to standard error after every queued line. A node gives up if that takes long.
 pub fn finish(text: String) {
     let Some(queue) = QUEUE.get() else { return drop(io::stderr().write_all(text.as_bytes())) };
-    let (deadline, (receipt, written)) = (Instant::now() + FINISH_PATIENCE, bounded(0));
+    let (deadline, (receipt, written)) = (Instant::now() + FLUSH_TIMEOUT, bounded(0));
     if queue.send_deadline(Line { text: text.into(), _receipt: Some(receipt) }, deadline).is_ok() {
         written.recv_deadline(deadline).ok();
     }

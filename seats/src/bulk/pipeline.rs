@@ -11,14 +11,14 @@ use braidstream_runtime::admin::{Admin, Stream};
 use super::{RETRY_DELAY, TIMEOUT, connect};
 use crate::resp::{Connection, OwnedReply, SLOT_COUNT, Value, key_slot, slot_ranges, write};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const PASSING_ERRORS: [&str; 5] = ["MOVED", "TRYAGAIN", "AMBIGUOUS", "CLUSTERDOWN", "LOADING"];
 
 /// A command may take effect more than once, and at any later time.
 pub struct Pipeline<'a> {
     admin: &'a Admin,
     /// How long to go on while no command succeeds.
-    pub patience: Duration,
+    pub stall_timeout: Duration,
     /// Each slot's active, or nothing if that is in doubt.
     routes: Vec<Arc<str>>,
     connections: BTreeMap<Arc<str>, Connection<Stream>>,
@@ -44,7 +44,7 @@ impl<'a> Pipeline<'a> {
     pub fn new(admin: &'a Admin) -> Self {
         Self {
             admin,
-            patience: PATIENCE,
+            stall_timeout: STALL_TIMEOUT,
             routes: Vec::new(),
             connections: BTreeMap::new(),
             requests: Vec::new(),
@@ -94,9 +94,9 @@ impl<'a> Pipeline<'a> {
             };
             if self.unanswered.len() < progress.0 {
                 progress = (self.unanswered.len(), Instant::now());
-            } else if progress.1.elapsed() > self.patience {
+            } else if progress.1.elapsed() > self.stall_timeout {
                 return Err(
-                    error.context(format!("no write has succeeded for {:?}", self.patience))
+                    error.context(format!("no write has succeeded for {:?}", self.stall_timeout))
                 );
             }
             self.routes.clear();

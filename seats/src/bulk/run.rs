@@ -22,7 +22,7 @@ use crate::resp::{OwnedReply, key_slot};
 pub(crate) const MARKER_KEY: &[u8] = b"braidstream:unfinished-restore";
 const FENCE_PREFIX: &str = "braidstream:fence:";
 /// Enough for a failover. A run that has failed may have waited for the cluster already.
-const ABANDON_PATIENCE: Duration = Duration::from_secs(3);
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(3);
 const TAKEN_OVER: &str = "another restore or import has taken this one's place";
 
 pub struct Run<'a> {
@@ -91,7 +91,7 @@ impl<'a> Run<'a> {
     pub fn end<T>(self, written: Result<T>, advice: &'static str) -> Result<T> {
         written.and_then(|written| self.finish().map(|()| written)).map_err(|error| {
             let mut pipeline = Pipeline::new(self.admin);
-            pipeline.patience = ABANDON_PATIENCE;
+            pipeline.stall_timeout = ABANDON_TIMEOUT;
             match self.close_fences(&mut pipeline).and_then(|()| marker(&mut pipeline)) {
                 Ok(found) if found.as_ref() != Some(&self.marker) => anyhow!(TAKEN_OVER),
                 _ => error.context(advice),

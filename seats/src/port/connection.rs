@@ -15,7 +15,7 @@ use crate::port::acceptor::Admission;
 use crate::port::arrivals::Arrivals;
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::*;
-use crate::port::long_requests::{LongRequests, Place};
+use crate::port::long_requests::{LongRequests, QueuePosition};
 use crate::port::output::Output;
 use crate::port::publications::Publications;
 use crate::port::session::{Buffers, Flow, Progress, Session};
@@ -62,7 +62,7 @@ pub(crate) struct Connection {
     /// The rest of `input` holds no whole request.
     needs_input: bool,
     /// Where the long request that it is reading stands in line, once it has had to wait for room.
-    long_place: Option<Place>,
+    long_place: Option<QueuePosition>,
     parser: RequestParser,
     pub session: Session,
     output: Output,

@@ -39,7 +39,7 @@ pub const LONG_REQUEST_BYTES: usize = 128 << 10;
 /// ...which does not come while the node holds this much of those that have had theirs.
 pub const LONG_FLIGHT_BYTES: usize = 8 << 20;
 /// How long a thread waits for their senders, in all, between two sweeps.
-pub const LONG_PATIENCE: Duration = Duration::from_millis(250);
+pub const LONG_WAIT_BUDGET: Duration = Duration::from_millis(250);
 /// A shorter wait is not worth a batch of its own.
 pub const NEGLIGIBLE_WAIT: Duration = Duration::from_millis(25);
 

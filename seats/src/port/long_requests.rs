@@ -10,23 +10,23 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::port::limits::{LONG_FLIGHT_BYTES, LONG_PATIENCE, LONG_REQUEST_BYTES, READ_BYTES};
+use crate::port::limits::{LONG_FLIGHT_BYTES, LONG_REQUEST_BYTES, LONG_WAIT_BUDGET, READ_BYTES};
 
 /// The `shared_bytes` at which a request would end, and its connection.
-pub(crate) type Place = (u64, usize);
+pub(crate) type QueuePosition = (u64, usize);
 
 #[derive(Default)]
 pub(crate) struct LongRequests {
     /// The connections that wait to be read on.
-    waiting: BTreeSet<Place>,
+    waiting: BTreeSet<QueuePosition>,
     /// How much each waiting request would have got so far, if the reads had been shared equally.
     shared_bytes: u64,
     /// The long requests that the node still holds.
     unanswered: Vec<Unanswered>,
     /// The place of the request that was read last, and until when nobody passes it.
-    kept: Option<(Place, Instant)>,
+    kept: Option<(QueuePosition, Instant)>,
     /// How much longer places may be kept, until the next sweep.
-    patience: Duration,
+    wait_budget: Duration,
 }
 
 struct Unanswered {
@@ -38,20 +38,20 @@ struct Unanswered {
 
 impl LongRequests {
     /// For a request that begins to wait, and has announced this many more bytes.
-    pub fn new_place(&self, connection: usize, missing_bytes: usize) -> Place {
+    pub fn new_place(&self, connection: usize, missing_bytes: usize) -> QueuePosition {
         (self.shared_bytes + missing_bytes as u64, connection)
     }
 
-    pub fn add(&mut self, place: Place) {
+    pub fn add(&mut self, place: QueuePosition) {
         self.waiting.insert(place);
     }
 
-    pub fn keep(&mut self, place: Place, now: Instant) {
-        self.kept = Some((place, now + self.patience));
+    pub fn keep(&mut self, place: QueuePosition, now: Instant) {
+        self.kept = Some((place, now + self.wait_budget));
     }
 
-    pub fn renew_patience(&mut self) {
-        (self.kept, self.patience) = (None, LONG_PATIENCE);
+    pub fn renew_wait_budget(&mut self) {
+        (self.kept, self.wait_budget) = (None, LONG_WAIT_BUDGET);
     }
 
     pub fn note_started(&mut self, connection: usize, sequences: Range<u32>, bytes: usize) {
@@ -80,10 +80,10 @@ impl LongRequests {
     }
 
     /// The next connection that may go on.
-    pub fn next(&mut self, has_plenty: bool, now: Instant) -> Option<Place> {
+    pub fn next(&mut self, has_plenty: bool, now: Instant) -> Option<QueuePosition> {
         self.next_turn(has_plenty, now).filter(|&at| at <= now)?;
         if let Some((_, until)) = self.kept.take() {
-            self.patience = until.saturating_duration_since(now);
+            self.wait_budget = until.saturating_duration_since(now);
         }
         self.shared_bytes += READ_BYTES.div_ceil(self.waiting.len()) as u64;
         self.waiting.pop_first()
@@ -98,8 +98,8 @@ mod tests {
     fn kept_places_share_one_allowance() {
         let (mut requests, start) = (LongRequests::default(), Instant::now());
         let [oldest, second, third] = [0, 1, 2].map(|connection| (0, connection));
-        let (half_way, end) = (start + LONG_PATIENCE / 2, start + LONG_PATIENCE);
-        requests.renew_patience();
+        let (half_way, end) = (start + LONG_WAIT_BUDGET / 2, start + LONG_WAIT_BUDGET);
+        requests.renew_wait_budget();
         requests.add(second);
         requests.add(third);
         requests.keep(oldest, start);

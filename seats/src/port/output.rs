@@ -11,7 +11,7 @@ use crate::port::limits::KEPT_BUFFER_BYTES;
 const PILED_BYTES: usize = 256 << 10;
 
 /// What is known of a reply that cannot be sent yet.
-enum Place {
+enum PendingReply {
     /// The node has a request of this many bytes.
     Awaited(usize),
     /// The reply waits in this part of `parked` for earlier ones.
@@ -27,7 +27,7 @@ type Reserved = (Reservation, usize);
 pub(crate) struct Output {
     /// The sequence number of the first of `places`, which is always awaited.
     first: u32,
-    places: VecDeque<Place>,
+    places: VecDeque<PendingReply>,
     /// The size of the awaited requests.
     awaited_bytes: usize,
     parked: Vec<u8>,
@@ -59,7 +59,7 @@ impl Output {
     /// Keeps a place for a reply that comes later, and returns its sequence number.
     pub fn reserve(&mut self, request_bytes: usize) -> u32 {
         let sequence = self.next_sequence();
-        self.places.push_back(Place::Awaited(request_bytes));
+        self.places.push_back(PendingReply::Awaited(request_bytes));
         self.awaited_bytes += request_bytes;
         sequence
     }
@@ -73,7 +73,7 @@ impl Output {
         let start = self.parked.len();
         encode(&mut self.parked);
         self.parked_bytes += self.parked.len() - start;
-        self.places.push_back(Place::Parked(start..self.parked.len()));
+        self.places.push_back(PendingReply::Parked(start..self.parked.len()));
     }
 
     /// Adds the reply to `MULTI` or to a queued command. If `EXEC` starts before that has been
@@ -89,7 +89,7 @@ impl Output {
     pub fn fill(&mut self, sequence: u32, reply: &[u8]) -> Option<usize> {
         let offset = sequence.wrapping_sub(self.first) as usize;
         let place = self.places.get_mut(offset)?;
-        let Place::Awaited(request_bytes) = *place else { return None };
+        let PendingReply::Awaited(request_bytes) = *place else { return None };
         self.awaited_bytes -= request_bytes;
         if offset == 0 {
             self.set_full_buffer_aside();
@@ -97,7 +97,7 @@ impl Output {
             self.advance();
             self.release_parked();
         } else {
-            *place = Place::Parked(self.parked.len()..self.parked.len() + reply.len());
+            *place = PendingReply::Parked(self.parked.len()..self.parked.len() + reply.len());
             self.parked.extend_from_slice(reply);
             self.parked_bytes += reply.len();
         }
@@ -107,10 +107,10 @@ impl Output {
     /// Like [`Self::fill`], for a reply that is too long to copy on a shared thread.
     pub fn fill_whole(&mut self, sequence: u32, reply: Vec<u8>) -> Option<usize> {
         let place = self.places.get_mut(sequence.wrapping_sub(self.first) as usize)?;
-        let Place::Awaited(request_bytes) = *place else { return None };
+        let PendingReply::Awaited(request_bytes) = *place else { return None };
         self.awaited_bytes -= request_bytes;
         self.whole_bytes += reply.len();
-        *place = Place::Whole(reply);
+        *place = PendingReply::Whole(reply);
         self.release_parked();
         Some(request_bytes)
     }
@@ -154,7 +154,7 @@ impl Output {
         let offsets =
             (0..sequences.end.wrapping_sub(sequences.start)).map(|it| start.wrapping_add(it));
         let bytes = |offset| match self.places.get(offset as usize) {
-            Some(Place::Awaited(bytes)) => *bytes,
+            Some(PendingReply::Awaited(bytes)) => *bytes,
             _ => 0,
         };
         offsets.map(bytes).sum()
@@ -201,8 +201,8 @@ impl Output {
     /// Frees every reply's bytes and keeps the places, for a connection that has closed.
     pub fn discard(&mut self) {
         for place in &mut self.places {
-            if !matches!(place, Place::Awaited(_)) {
-                *place = Place::Parked(0..0);
+            if !matches!(place, PendingReply::Awaited(_)) {
+                *place = PendingReply::Parked(0..0);
             }
         }
         (self.ahead, self.ahead_bytes, self.whole_bytes) = Default::default();
@@ -214,7 +214,10 @@ impl Output {
 
     pub fn allocated_bytes(&self) -> usize {
         let buffers = self.ordered.capacity() + self.parked.capacity();
-        buffers + self.ahead_bytes + self.whole_bytes + self.places.capacity() * size_of::<Place>()
+        buffers
+            + self.ahead_bytes
+            + self.whole_bytes
+            + self.places.capacity() * size_of::<PendingReply>()
     }
 
     /// The part of that which the node's budget for large replies covers.
@@ -225,7 +228,7 @@ impl Output {
     pub fn shrink(&mut self, kept_bytes: usize) {
         self.ordered.shrink_to(kept_bytes.max(2 * self.ordered.len()));
         self.parked.shrink_to(kept_bytes.max(2 * self.parked.len()));
-        self.places.shrink_to((kept_bytes / size_of::<Place>()).max(2 * self.places.len()));
+        self.places.shrink_to((kept_bytes / size_of::<PendingReply>()).max(2 * self.places.len()));
     }
 
     fn set_full_buffer_aside(&mut self) {
@@ -244,14 +247,14 @@ impl Output {
     fn release_parked(&mut self) {
         while let Some(place) = self.places.front_mut() {
             match place {
-                Place::Awaited(_) => break,
-                Place::Parked(range) => {
+                PendingReply::Awaited(_) => break,
+                PendingReply::Parked(range) => {
                     let range = range.clone();
                     self.parked_bytes -= range.len();
                     self.set_full_buffer_aside();
                     self.ordered.extend_from_slice(&self.parked[range]);
                 }
-                Place::Whole(reply) => {
+                PendingReply::Whole(reply) => {
                     self.whole_bytes -= reply.len();
                     self.ahead_bytes += self.ordered.len() + reply.len();
                     let buffers = [&mut self.ordered, reply].map(std::mem::take);
@@ -275,7 +278,7 @@ impl Output {
     fn compact_parked(&mut self) {
         let mut compacted = Vec::with_capacity(self.parked.len());
         for place in &mut self.places {
-            if let Place::Parked(range) = place {
+            if let PendingReply::Parked(range) = place {
                 let start = compacted.len();
                 compacted.extend_from_slice(&self.parked[range.clone()]);
                 *range = start..compacted.len();

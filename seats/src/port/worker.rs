@@ -494,7 +494,7 @@ impl Worker {
         };
         self.next_sweep = self.dispatch.now + interval;
         _ = contain(|| self.dispatch.report_hot_keys());
-        self.long_requests.renew_patience();
+        self.long_requests.renew_wait_budget();
         for (index, entry) in &mut self.entries {
             entry.debt /= 2;
             _ = entry

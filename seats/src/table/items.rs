@@ -8,7 +8,7 @@ use triomphe::Arc;
 use crate::table::hasher::{Key, OwnedKey};
 use crate::table::item::Item;
 use crate::table::large::{Body, Large, Rows};
-use crate::table::page::{Page, Place};
+use crate::table::page::{Page, ProbePosition};
 use crate::table::residency::Residency;
 use crate::table::slot::{NEVER, Slot, Tick, tick};
 use crate::table::{Row, UnixMillis};
@@ -135,7 +135,7 @@ impl Items {
 
     /// Call [`Self::rearrange`] after a few of these. That voids every place.
     #[inline(always)]
-    pub fn put(&mut self, seqno: Seqno, slot: Slot, place: Place) {
+    pub fn put(&mut self, seqno: Seqno, slot: Slot, place: ProbePosition) {
         let (tally, item) = (self.tally_of(&slot), slot.item().expect("a full slot"));
         tally.count += 1;
         tally.bytes += weight(item);
@@ -171,7 +171,11 @@ impl Items {
     /// The key has an empty value until its next [`Self::put`].
     pub fn take_large(&mut self, key: Key) -> Option<Arc<Large>> {
         let item = self.get(key).filter(|item| item.as_large().is_some())?.clone();
-        self.put(0, Slot::new(key.hash, Item::small(item.head().clone())), Place::default());
+        self.put(
+            0,
+            Slot::new(key.hash, Item::small(item.head().clone())),
+            ProbePosition::default(),
+        );
         item.into_large()
     }
 
@@ -188,7 +192,7 @@ impl Items {
             Body::Committed(rows) => Some(edit(rows)),
             _ => None,
         };
-        self.put(0, Slot::new(key.hash, Item::large(large)), Place::default());
+        self.put(0, Slot::new(key.hash, Item::large(large)), ProbePosition::default());
         result
     }
 

@@ -57,7 +57,7 @@ fn probe(slots: &[Slot], mut index: usize, wanted: impl Fn(&Slot) -> bool) -> us
 /// How far the probe for a hash has come. It can go on from there until the page is rebuilt, and
 /// growth, the only rebuilding that a put does, changes the capacity.
 #[derive(Clone, Copy, Default)]
-pub struct Place {
+pub struct ProbePosition {
     capacity: u32,
     index: u32,
 }
@@ -121,7 +121,7 @@ impl Page {
 
     /// Stores a full slot, and returns the one that it replaces, which may be empty.
     #[inline(always)]
-    pub fn put(&mut self, seqno: Seqno, slot: Slot, place: Place) -> Slot {
+    pub fn put(&mut self, seqno: Seqno, slot: Slot, place: ProbePosition) -> Slot {
         self.newest = self.newest.max(seqno);
         self.first_due = self.first_due.min(slot.due());
         if self.slots.get_mut().is_none() && self.deferred().len() < MAX_DEFERRED {
@@ -147,12 +147,12 @@ impl Page {
     #[cold]
     fn settle(&mut self) {
         for slot in self.deferred.take().map(Arc::unwrap_or_clone).unwrap_or_default() {
-            self.store(slot, Place::default());
+            self.store(slot, ProbePosition::default());
         }
     }
 
     #[inline(always)]
-    fn store(&mut self, slot: Slot, place: Place) -> Slot {
+    fn store(&mut self, slot: Slot, place: ProbePosition) -> Slot {
         if (self.len + 1) * 5 > self.slots.len() * 4 {
             self.grow();
         }
@@ -218,9 +218,12 @@ impl Page {
 
     /// The first item with this hash, which is not read.
     #[inline(always)]
-    pub fn locate(&self, hash: u32) -> (Place, Option<&Item>) {
+    pub fn locate(&self, hash: u32) -> (ProbePosition, Option<&Item>) {
         let index = probe(&self.slots, self.home(hash), |slot| slot.hash() == hash);
-        (Place { capacity: self.slots.len() as u32, index: index as u32 }, self.slots[index].item())
+        (
+            ProbePosition { capacity: self.slots.len() as u32, index: index as u32 },
+            self.slots[index].item(),
+        )
     }
 
     /// Brings the start of the hash's probe into the cache.

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use arrayvec::ArrayVec;
 
 use crate::table::Table;
-use crate::table::page::{Page, Place};
+use crate::table::page::{Page, ProbePosition};
 use crate::table::pending::Pending;
 
 /// Keys beyond this many are ignored: their lines would be evicted before they are used.
@@ -45,7 +45,7 @@ impl<'a> Prefetcher<'a> {
 
 /// Loads the items that have these hashes in these pages, and tells each one's place in turn.
 #[inline(always)]
-pub(super) fn load_items(lookups: &[(&Page, u32)], mut found: impl FnMut(Place)) {
+pub(super) fn load_items(lookups: &[(&Page, u32)], mut found: impl FnMut(ProbePosition)) {
     touch(lookups.iter().map(|(page, hash)| page.touch(*hash)));
     let mut items = ArrayVec::<_, MAX_KEYS>::new();
     for (page, hash) in lookups {

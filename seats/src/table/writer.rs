@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use braidstream_replication::Seqno;
 
 use crate::table::items::Items;
-use crate::table::page::Place;
+use crate::table::page::ProbePosition;
 use crate::table::prefetch::load_items;
 use crate::table::raw::prefetch;
 use crate::table::slot::Slot;
@@ -59,7 +59,7 @@ impl<'a> Writer<'a> {
     }
 
     #[inline(always)]
-    fn locate(&self) -> ArrayVec<Place, BATCH_SLOTS> {
+    fn locate(&self) -> ArrayVec<ProbePosition, BATCH_SLOTS> {
         let (mut lookups, mut places) = (ArrayVec::<_, BATCH_SLOTS>::new(), ArrayVec::new());
         for (_, slot) in &self.batch {
             lookups.push((self.items.page(slot.hash()), slot.hash()));

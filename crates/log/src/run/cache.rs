@@ -13,25 +13,27 @@ const SHARDS: usize = 16;
 const EXPECTED_BLOCKS: usize = 32 << 10;
 
 /// A file's number, which is never reused, and an offset.
-type Place = (u64, u64);
+type BlockAddress = (u64, u64);
 type Hasher = BuildHasherDefault<DefaultHasher>;
 
-pub(crate) struct Cache(quick_cache::sync::Cache<Place, Arc<DataBlock>, Policy, Hasher, Policy>);
+pub(crate) struct Cache(
+    quick_cache::sync::Cache<BlockAddress, Arc<DataBlock>, Policy, Hasher, Policy>,
+);
 
 #[derive(Clone, Copy)]
 struct Policy;
 
-impl Weighter<Place, Arc<DataBlock>> for Policy {
-    fn weight(&self, _: &Place, block: &Arc<DataBlock>) -> u64 {
+impl Weighter<BlockAddress, Arc<DataBlock>> for Policy {
+    fn weight(&self, _: &BlockAddress, block: &Arc<DataBlock>) -> u64 {
         block.memory_bytes() as u64
     }
 }
 
-impl Lifecycle<Place, Arc<DataBlock>> for Policy {
+impl Lifecycle<BlockAddress, Arc<DataBlock>> for Policy {
     type RequestState = ();
 
     /// A request that waited for a block must find it when it is evaluated again.
-    fn is_pinned(&self, _: &Place, block: &Arc<DataBlock>) -> bool {
+    fn is_pinned(&self, _: &BlockAddress, block: &Arc<DataBlock>) -> bool {
         Arc::strong_count(block) > 1
     }
 }
@@ -44,14 +46,14 @@ impl Cache {
         Self(quick_cache::sync::Cache::with_options(options, Policy, Hasher::default(), Policy))
     }
 
-    pub fn get(&self, place: Place) -> Option<Arc<DataBlock>> {
+    pub fn get(&self, place: BlockAddress) -> Option<Arc<DataBlock>> {
         self.0.get(&place)
     }
 
     /// Threads that want the same block share one read.
     pub fn get_or_read(
         &self,
-        place: Place,
+        place: BlockAddress,
         read: impl FnOnce() -> Result<Arc<DataBlock>, BadBlock>,
     ) -> Result<Arc<DataBlock>, BadBlock> {
         self.0.get_or_insert_with(&place, read)

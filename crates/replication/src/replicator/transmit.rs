@@ -20,7 +20,7 @@ const SNAPSHOT_LEAD: u64 = 4;
 /// Up to this round trip, an eighth of the catch-up window carries over 60 MB a second.
 const NEAR_ROUND_TRIP: Millis = 8;
 /// A snapshot whose state is busy for this long lets the next one go first.
-const SNAPSHOT_PATIENCE: Millis = 100;
+const BUSY_SNAPSHOT_TIMEOUT: Millis = 100;
 /// How many snapshots that commits wait for are frozen at a time...
 const FROZEN_AHEAD: usize = 16;
 /// ...if their copies lack at most this many records. A state may read each ahead into memory.
@@ -282,7 +282,7 @@ impl<S: State> Replicator<S> {
             }
             if !stream.prepare_snapshot(log, self.now) {
                 let since = stream.sending.as_ref().map_or(self.now, |sending| sending.advanced_at);
-                if self.now - since >= SNAPSHOT_PATIENCE {
+                if self.now - since >= BUSY_SNAPSHOT_TIMEOUT {
                     link.catching_up.rotate_left(1);
                 }
                 return self.freeze_awaited_snapshots(id);

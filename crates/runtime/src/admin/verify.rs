@@ -17,7 +17,7 @@ pub const MARKS_PER_NODE: usize = 64;
 /// A copy skips a mark if it catches up past it or moves away, and then needs another.
 const MAX_ATTEMPTS: u32 = 5;
 /// How long a round waits for its next digest. It doubles with each attempt.
-const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+const FIRST_DIGEST_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Each copy's digest, if it gave one.
@@ -72,7 +72,7 @@ impl Admin {
         while !queue.is_empty() {
             let round = take_round(&status, &mut queue);
             let doublings = round.values().max().map_or(0, |attempt| attempt - 1);
-            let results = self.compare(&status, &round, FIRST_PATIENCE * (1 << doublings));
+            let results = self.compare(&status, &round, FIRST_DIGEST_TIMEOUT * (1 << doublings));
             let mut retrying = false;
             for (partition, copies) in results {
                 let attempt = round[&partition];

@@ -17,8 +17,12 @@ const PIECE_BYTES: usize = 4 << 10;
 
 pub(super) fn decode(lua: &Lua, budget: &Budget, text: LuaString) -> Result<Value> {
     let text = text.as_bytes();
-    let text =
-        TimedReader { rest: &text, budget, place: Place::Outside, owed: io::Cursor::default() };
+    let text = TimedReader {
+        rest: &text,
+        budget,
+        place: LexerState::Outside,
+        owed: io::Cursor::default(),
+    };
     let mut json = serde_json::Deserializer::from_reader(text);
     let value = Decoder(lua).deserialize(&mut json);
     value.and_then(|value| json.end().map(|()| value)).map_err(Error::runtime)
@@ -29,13 +33,13 @@ pub(super) fn decode(lua: &Lua, budget: &Budget, text: LuaString) -> Result<Valu
 struct TimedReader<'a> {
     rest: &'a [u8],
     budget: &'a Budget,
-    place: Place,
+    place: LexerState,
     /// The rest of an escape.
     owed: io::Cursor<String>,
 }
 
 #[derive(Clone, Copy)]
-enum Place {
+enum LexerState {
     Outside,
     InString,
     AfterBackslash,
@@ -51,13 +55,15 @@ impl io::Read for TimedReader<'_> {
         let Some(first) = buffer.first_mut() else { return Ok(0) };
         let Some(&byte) = self.rest.split_off_first() else { return Ok(0) };
         (*first, self.place) = match (byte, self.place) {
-            (1..b' ', Place::InString) => {
+            (1..b' ', LexerState::InString) => {
                 self.owed = io::Cursor::new(format!("u{byte:04x}"));
-                (b'\\', Place::InString)
+                (b'\\', LexerState::InString)
             }
-            (b'\\', Place::InString) => (byte, Place::AfterBackslash),
-            (b'"', Place::InString) => (byte, Place::Outside),
-            (b'"', Place::Outside) | (_, Place::AfterBackslash) => (byte, Place::InString),
+            (b'\\', LexerState::InString) => (byte, LexerState::AfterBackslash),
+            (b'"', LexerState::InString) => (byte, LexerState::Outside),
+            (b'"', LexerState::Outside) | (_, LexerState::AfterBackslash) => {
+                (byte, LexerState::InString)
+            }
             same => same,
         };
         Ok(1)

@@ -13,7 +13,7 @@ use crate::table::tree::Direction;
 const READ_AHEAD_FACTOR: usize = 3;
 
 /// A key, and one of its subkeys or else its own value.
-pub type Place<'a> = (&'a [u8], Option<&'a [u8]>);
+pub type EntryKey<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// It ends early at a block that is not at hand.
 pub struct Cursor<'a> {
@@ -34,7 +34,7 @@ impl<'a> Cursor<'a> {
     pub fn new(
         (reads, run): (&'a Reads, &'a Arc<Run>),
         direction: Direction,
-        (key, subkey): Place,
+        (key, subkey): EntryKey,
         blocks: RangeInclusive<usize>,
     ) -> Self {
         let first = run.seek(key, subkey);
@@ -89,7 +89,7 @@ impl<'a> Iterator for Cursor<'a> {
     }
 }
 
-pub fn entries_before(block: &DataBlock, place: Place) -> usize {
+pub fn entries_before(block: &DataBlock, place: EntryKey) -> usize {
     block.partition_point(|entry| entry.name() < place)
 }
 
