@@ -1,6 +1,5 @@
 //! One client's socket: when to read it, what to write to it, and how to close it.
 
-use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
@@ -19,6 +18,7 @@ use crate::port::long_requests::{LongRequests, QueuePosition};
 use crate::port::output::Output;
 use crate::port::publications::Publications;
 use crate::port::session::{Buffers, Flow, Progress, Session};
+use crate::port::socket::Socket;
 use crate::port::stopwatch::Stopwatch;
 
 /// Each reply moves the estimate of a reply's size this fraction of the way to its own.
@@ -37,19 +37,6 @@ enum Phase {
     Closing,
     /// The last reply went out at this time. See [`LINGER`].
     Lingering(Instant),
-}
-
-struct Socket {
-    stream: Stream,
-    admission: Admission,
-    /// A read may return something.
-    readable: bool,
-    /// The end of the input has arrived, so a short read does not mean that the socket is drained.
-    hung_up: bool,
-    /// A read has met the end of the input.
-    ended: bool,
-    /// When a write last filled the socket, unless an event has since said that there is room.
-    full_since: Option<Instant>,
 }
 
 pub(crate) struct Connection {
@@ -533,55 +520,5 @@ impl Connection {
         self.forget_input();
         self.output.discard();
         self.session.close();
-    }
-}
-
-impl Socket {
-    /// Returns 0 if there is nothing to read, for now or for good.
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = match self.stream.read(buffer) {
-            Ok(count) => count,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                self.readable = false;
-                return Ok(0);
-            }
-            Err(error) => return Err(error),
-        };
-        self.ended = count == 0;
-        // Trusting a short read saves the second system call that would only say `WouldBlock`.
-        self.readable = count == buffer.len() || (self.hung_up && !self.ended);
-        Ok(count)
-    }
-
-    /// Writes until the socket is full or nothing is left, and returns how much it took.
-    fn send(&mut self, output: &mut Output, now: Instant) -> io::Result<usize> {
-        let mut total = 0;
-        loop {
-            let count = self.write(output.sendable(), now)?;
-            output.mark_sent(count);
-            total += count;
-            if self.full_since.is_some() || output.sendable().is_empty() {
-                return Ok(total);
-            }
-        }
-    }
-
-    /// Returns how much the socket took. Unless that is all, `full_since` is set.
-    fn write(&mut self, bytes: &[u8], now: Instant) -> io::Result<usize> {
-        if self.full_since.is_some() {
-            return Ok(0);
-        }
-        let result = match bytes {
-            [] => self.stream.flush().map(|()| 0),
-            _ => self.stream.write(bytes),
-        };
-        let count = match result {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            other => other?,
-        };
-        if count < bytes.len() || self.stream.wants_write() {
-            self.full_since = Some(now);
-        }
-        Ok(count)
     }
 }

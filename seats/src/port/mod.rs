@@ -20,6 +20,7 @@ mod scripts;
 mod server;
 mod session;
 mod shared;
+mod socket;
 mod stopwatch;
 mod topology;
 mod view;

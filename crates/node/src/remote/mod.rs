@@ -1,0 +1,7 @@
+//! The replicator's view of a table that a shard owns. Every call only queues a task (rule I1).
+
+mod outbox;
+mod table;
+
+pub(crate) use outbox::{ShardOutbox, SharedOutbox};
+pub use table::RemoteTable;
