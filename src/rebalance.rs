@@ -25,7 +25,7 @@ const STARTING_TIME: Duration = Duration::from_secs(3);
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 /// How long moves may stand still for want of room. That may last for good.
 const TIME_TO_FIND_ROOM: Duration = Duration::from_secs(10);
-/// The same for any other reason, such as a dead node. It leaves the time for a restart.
+/// How long moves may stand still for any other reason, such as a dead node. It allows for a restart.
 const STANDSTILL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]

@@ -1,4 +1,4 @@
-//! What the commands say and ask about copies and racks.
+//! Parses `--copies`, and words what the commands print about copies and racks.
 
 use anyhow::{Result, ensure};
 use braidstream_cluster::{COPY_COUNTS, PlanError, RackRisk, Tolerance};

@@ -1,4 +1,5 @@
-//! What tells apart clusters that share a cluster id, such as an original and its copy (N3).
+//! A lineage is a random id for one history of a cluster. It tells apart clusters that share a cluster
+//! id, such as an original and its copy (rule N3).
 //!
 //! One lineage has one Raft log. Only `found` and `recover` begin a log, and each draws a new id.
 
@@ -16,7 +17,7 @@ pub struct LineageId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     pub id: LineageId,
-    /// Those that `recover --replace` named, and all that they had replaced.
+    /// The lineages that `recover --replace` named, and all that they had replaced.
     #[serde(default)]
     pub replaces: BTreeSet<LineageId>,
     /// If the cluster was upgraded from a release without lineages, the id of its founding there.

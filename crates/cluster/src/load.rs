@@ -1,4 +1,4 @@
-//! How much work actives are, and how much of it a node should have (rule H6).
+//! The load that each node reports for its actives, and the weight that sets its fair share (rule H6).
 
 use std::fmt;
 
@@ -16,7 +16,7 @@ pub const VITALS_PER_LOAD_REPORT: usize = 5;
 /// What a node's actives did since its last report.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoadReport {
-    /// Those that had requests, in id order.
+    /// The partitions that had requests, in id order.
     pub partitions: Vec<(PartitionId, Load)>,
     /// The replies that the node sent, and all that it sent on its links, snapshots included.
     pub sent: Load,

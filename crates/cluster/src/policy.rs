@@ -1,4 +1,5 @@
-//! What the operator has asked of placement.
+//! The operator's policy for placement: the number of copies, and the racks that actives prefer (rule
+//! M4).
 
 use serde::{Deserialize, Serialize};
 

@@ -1,8 +1,8 @@
 //! Whether a node's incarnations have all shared one boot record (F9).
 //!
 //! A process that ran as the same node without that record, perhaps on another machine, may have
-//! acknowledged writes that this machine has never seen. It had to register first. So nothing is
-//! missing if each of this machine's processes has replaced another of them.
+//! acknowledged writes that this machine has never seen. But it had to register in the map first. So
+//! nothing is missing if each process here registered directly after another process here.
 
 use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,5 @@
-//! What a cluster could lose now, and still take writes in every partition.
+//! Works out how many nodes a cluster could lose now, or whether a whole rack, and still take writes in
+//! every partition.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -14,7 +15,7 @@ use crate::partition::majority_of;
 pub struct Tolerance {
     /// Any this many nodes may fail at once.
     pub nodes: usize,
-    /// Or else any one rack may.
+    /// Any one rack may fail, in place of those nodes.
     pub any_rack: bool,
 }
 

@@ -1,4 +1,5 @@
-//! What the control plane passes on to the next process on the same boot (F9).
+//! The control plane's part of the boot record. With it, a voter that restarts without a reboot can
+//! show that its Raft file has lost nothing (rule F9).
 
 use std::sync::Arc;
 

@@ -1,4 +1,5 @@
-//! Starts a node's tasks, and starts them afresh each time that it is fenced, recovered or outbid.
+//! Starts a node's tasks. It starts them afresh when the node is fenced or recovered, or hears that
+//! another process has taken a newer run as this voter (rule F5).
 //!
 //! A [`Node`] belongs to one lineage. Its Raft instance, feed and connections end with it, so no
 //! message or term of an old lineage can reach the new one.

@@ -18,7 +18,8 @@ use crate::handshake::{self, Introduction, MAX_INTRODUCTION_BYTES};
 use crate::host::Connection;
 use crate::standing::Standing;
 
-/// Those of 0.2.0 to 0.5.0. Earlier releases had no takeover, and no message that stops a node.
+/// The protocol versions of 0.2.0 to 0.5.0. Earlier releases had no takeover, and no message that stops
+/// a node.
 pub const VERSIONS: RangeInclusive<u32> = 3..=5;
 
 #[derive(Serialize, Deserialize)]

@@ -1,4 +1,5 @@
-//! What the link thread has to tell the leader, until a heartbeat takes it.
+//! Holds the link thread's reports and health figures until the next heartbeat takes them to the
+//! leader.
 
 use std::time::Duration;
 

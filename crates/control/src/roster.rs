@@ -18,9 +18,9 @@ pub struct Roster {
     pub is_committed: bool,
     /// Without those that were given up.
     pub members: BTreeMap<NodeId, NodeInfo>,
-    /// Those that an operator removed, and whose keys are refused.
+    /// The nodes that an operator removed. Their keys are refused.
     pub removed: BTreeSet<NodeId>,
-    /// Those that a recovery left out.
+    /// The nodes that a recovery left out.
     pub given_up: BTreeSet<NodeId>,
 }
 

@@ -1,4 +1,5 @@
-//! The manifest and its files, as rounds and merges change them.
+//! Keeps the manifest, and the list of checkpoint files in use, up to date through checkpoints and
+//! merges.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,7 +16,7 @@ pub(crate) struct Catalog {
     pub manifest: Manifest,
     /// The length of each checkpoint file that the manifest names.
     pub files: BTreeMap<u64, u64>,
-    /// The same of those that it does not name, but whose runs somebody holds.
+    /// The length of each file that the manifest no longer names, but whose runs a reader still holds.
     superseded: BTreeMap<u64, u64>,
     pub largest_stack_bytes: u64,
 }

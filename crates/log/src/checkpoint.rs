@@ -1,4 +1,4 @@
-//! Steps the rounds and the scrubber, and keeps account of the disk's space.
+//! The checkpoint thread's work: it advances checkpoint rounds and the scrubber, and tracks disk space.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

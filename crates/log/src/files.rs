@@ -1,4 +1,5 @@
-//! The checkpoint files, as their writers and the readers of runs share them.
+//! What the writers and readers of checkpoint files share: the block cache, the count of each file's
+//! open runs, and the spare files that wait to be reused.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -157,7 +157,7 @@ pub(crate) struct Frame<'a> {
     pub payload: &'a [u8],
 }
 
-/// The same, before it is decompressed.
+/// An intact frame, before it is decompressed.
 pub(crate) struct Stored<B> {
     pub position: Position,
     /// Of the payload once it is decompressed.
@@ -207,7 +207,7 @@ impl Scanner {
         })
     }
 
-    /// The same, but leaves the frames as they are stored.
+    /// Like [`Self::scan`], but does not decompress the frames.
     pub fn scan_stored(
         &mut self,
         file: &dyn File,

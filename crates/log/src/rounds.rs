@@ -57,7 +57,8 @@ pub(crate) struct Rounds {
     short_lived_lead: i64,
     /// The most data that there has been since the last round began.
     peak_data_bytes: u64,
-    /// The same as the last round began, or the size of the whole images then if that is more.
+    /// What `peak_data_bytes` was when the last round began, or the size of the whole images then if
+    /// that is more.
     earlier_peak_bytes: u64,
     /// The log's age when the round first had only busy copies left to wait for.
     stalled_at: Option<u64>,

@@ -1,4 +1,5 @@
-//! The link thread's side of the store, and the state that it shares with the other two.
+//! The link thread's side of the store, and the state that it shares with the threads that write to
+//! disk.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,4 +1,5 @@
-//! Lets a load tell whether the folder still has all that an earlier process synced.
+//! Detects an old disk: a starting node checks that its log reaches the last sync of the process before
+//! it (rule F9). A *run* here is the log that one process wrote, and not a sorted run.
 
 use crate::{Loaded, Position};
 
@@ -20,8 +21,8 @@ impl<R> Loaded<R> {
         self.run_ends.iter().any(|&(run, end)| run == mark.run && end >= mark.position)
     }
 
-    /// The same, and keeps the mark's origin if the log is also undamaged. Otherwise the new run is
-    /// its own origin.
+    /// Returns whether the log [reaches](Self::reaches) the mark. If it does, and is undamaged, the new
+    /// run keeps the mark's origin. Otherwise the new run is its own origin.
     pub fn continue_from(&mut self, mark: SyncMark) -> bool {
         let is_same_log = self.reaches(mark);
         if is_same_log && self.damage.is_empty() {

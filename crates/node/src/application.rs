@@ -91,9 +91,10 @@ pub trait Table: Sized + Send + 'static {
     /// Freezes what was applied after `since`. Freezing everything is always right.
     fn snapshot(&self, since: Seqno) -> io::Result<Self::Snapshot>;
 
-    /// The same for a checkpoint, whose chunks only this node's next start absorbs. They may be the
-    /// blocks of a [sorted run](braidstream_log::run), for whose filters `seed` is the cluster's.
-    /// `since` is 0, or where the last image that the table gave or absorbed ended.
+    /// Like [`snapshot`](Self::snapshot), but for a checkpoint, whose chunks only this node's next
+    /// start absorbs. They may be the blocks of a [sorted run](braidstream_log::run), whose filters
+    /// take the cluster's `seed`. `since` is 0, or where the last image that the table gave or absorbed
+    /// ended.
     fn image(&mut self, since: Seqno, _seed: u64) -> io::Result<Box<dyn TableSnapshot>> {
         Ok(Box::new(self.snapshot(since)?))
     }
@@ -128,7 +129,7 @@ pub trait Table: Sized + Send + 'static {
     /// Asks [`reads`](Self::reads) for the blocks that `apply` will need for this change.
     fn read_for_change(&self, _change: &[u8]) {}
 
-    /// The same for `absorb`.
+    /// Asks [`reads`](Self::reads) for the blocks that `absorb` will need for this chunk.
     fn read_for_chunk(&self, _chunk: &[u8]) {}
 
     /// Drops from memory a little of what its runs have too. Returns whether more may be left. If not,

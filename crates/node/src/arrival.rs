@@ -1,4 +1,5 @@
-//! A snapshot on its way into a table's successor.
+//! A snapshot that is arriving. It fills a *successor*: the new table that will replace the
+//! partition's.
 //!
 //! The old table must stay whole until the snapshot has ended (rule S3), but memory may have no room
 //! for two (rule D2). So only the start of a large snapshot is absorbed as it arrives. The rest waits

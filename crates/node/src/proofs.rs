@@ -1,4 +1,5 @@
-//! Which copies stay proven through a restart (rule F9).
+//! Records which copies are proven, that is, known to have forgotten nothing, so that they stay so
+//! through a restart without a reboot (rule F9).
 
 use braidstream_replication::PartitionId;
 
@@ -12,19 +13,19 @@ pub struct Proofs {
     pub succession_origin: u64,
     /// One bit for each partition, from the lowest.
     pub bitmap: Vec<u8>,
-    /// The same for the copies that have neither led nor followed in this process. It is not passed
-    /// on, and serves to narrow a [`SetAside`](crate::SetAside).
+    /// A bitmap of the copies that have neither led nor followed in this process. The next process does
+    /// not get it. It serves to narrow a [`SetAside`](crate::SetAside).
     pub idle: Vec<u8>,
 }
 
 impl Proofs {
-    /// What a process with this succession may take over.
+    /// Drops the proofs unless they were made by a process of this succession.
     pub fn inherited_by(self, succession_origin: u64) -> Self {
         let is_heir = self.succession_origin == succession_origin;
         if is_heir { self } else { Self { succession_origin, bitmap: Vec::new(), ..self } }
     }
 
-    /// What is true of a log with this origin.
+    /// Drops the proofs unless they were made for a log with this origin.
     pub(crate) fn keep_for_log(&mut self, log_origin: u64) {
         if std::mem::replace(&mut self.log_origin, log_origin) != log_origin {
             self.bitmap.clear();

@@ -35,7 +35,7 @@ type BlockId = (u64, usize);
 /// How a table gets the blocks of its runs.
 #[derive(Default)]
 pub struct Reads {
-    /// Those that have been lent out.
+    /// The blocks that the table has borrowed.
     blocks: FrozenMap<BlockId, Arc<DataBlock>, foldhash::fast::RandomState>,
     lent: Cell<usize>,
     missing: RefCell<BTreeMap<BlockId, Arc<Run>>>,

@@ -1,4 +1,5 @@
-//! Which copies have gone back, when a node starts on another folder than it last synced (rule F9).
+//! Finds the copies that may lack acknowledged writes, when a node starts on a data folder other than
+//! the one that it last synced (rule F9).
 
 use braidstream_log::{Loaded, SyncMark};
 use braidstream_replication::PartitionId;
@@ -10,12 +11,14 @@ use crate::proofs::{Proofs, has_bit};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SetAside {
     pub last_sync: SyncMark,
-    /// One bit for each partition of which it still has all that the node has acknowledged.
+    /// One bit for each partition, set if that folder still has every write that the node has
+    /// acknowledged.
     pub current: Vec<u8>,
 }
 
 impl SetAside {
-    /// What is left of it, now that a process has saved these proofs.
+    /// Clears the partitions that this process has led or followed, since that folder is now behind in
+    /// them. `None` if no partition is left.
     pub fn narrowed(mut self, proofs: &Proofs) -> Option<Self> {
         self.current.truncate(proofs.idle.len());
         self.current.iter_mut().zip(&proofs.idle).for_each(|(current, idle)| *current &= idle);

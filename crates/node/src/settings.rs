@@ -45,7 +45,8 @@ pub struct Settings {
     /// Once the tables take this much memory, commands that would grow them are refused. Tables that
     /// [read runs](crate::Table::READS_RUNS) evict keys to stay under it.
     pub memory_limit_bytes: u64,
-    /// The same for their data, in memory or not.
+    /// Once the tables hold this much data, in memory or on disk, commands that would grow them are
+    /// refused.
     pub data_limit_bytes: u64,
     /// A whole snapshot of a table whose runs take this much is sent as a file.
     pub run_snapshot_bytes: u64,

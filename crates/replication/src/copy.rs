@@ -206,7 +206,8 @@ impl<S: State> Copy<S> {
         self.awaits_snapshot_without(&[], own_node, link, id)
     }
 
-    /// The same, if it had to do without the copies on some nodes.
+    /// Like [`Self::awaits_snapshot`], if the active had to do without the copies on the `left_out`
+    /// nodes.
     pub fn awaits_snapshot_without(
         &self,
         left_out: &[NodeId],

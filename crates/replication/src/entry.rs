@@ -25,7 +25,7 @@ pub enum Entry<'a> {
     Rollback(Seqno),
     /// Keeps the knowledge that entries were lost, through restarts, until `Repaired`.
     Damaged,
-    /// Likewise keeps the knowledge that the whole journal went back to an older state.
+    /// Records, through restarts, that the whole journal went back to an older state.
     GoneBack,
     Repaired,
     Delete,

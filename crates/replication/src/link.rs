@@ -36,7 +36,7 @@ pub(crate) struct Link {
     pub live: VecDeque<QueuedStream>,
     /// Streams that take turns in the pacer's bursts.
     pub bulk: VecDeque<QueuedStream>,
-    /// Those of them whose next record must wait for `fragmented_changes` to be sent.
+    /// Bulk streams whose next record must wait for `fragmented_changes` to be sent.
     pub oversized: VecDeque<QueuedStream>,
     /// Since when `bulk` has waited for nothing but the line.
     pub backlogged_since: Option<Millis>,
@@ -75,7 +75,7 @@ pub(crate) struct Link {
     /// What the peer was last told of this node's memory, and what it last said of its own.
     pub announced_fullness: Fullness,
     pub peer_fullness: Fullness,
-    /// The same for the versions of their maps.
+    /// The map version that the peer was last told, and the one that it last said it has.
     pub announced_map_version: Option<u64>,
     pub peer_map_version: Option<u64>,
     /// These have yet to leave.

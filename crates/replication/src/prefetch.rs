@@ -20,20 +20,21 @@ pub fn prefetch_all<T>(target: &T) {
     prefetch_at(target);
 }
 
-/// The same for a place that may hold no value yet.
+/// Like [`prefetch_all`], for an address that may hold no value yet.
 #[inline]
 pub fn prefetch_at<T>(target: *const T) {
     prefetch_lines(target.cast(), size_of::<T>());
 }
 
-/// The same for the fields of a `repr(C)` value that lie before `end`.
+/// Starts to load the fields of a `repr(C)` value that lie before `end`.
 #[inline]
 pub(crate) fn prefetch_before<T, F>(target: &T, end: &F) {
     let start: *const T = target;
     prefetch_lines(start.cast(), std::ptr::from_ref(end).addr() - start.addr());
 }
 
-/// The same for a run that is read in steps too irregular to foresee, as far as the cache has room.
+/// Starts to load as much of a slice as fits in the cache, for reads that are too irregular for the
+/// processor to foresee.
 #[inline]
 pub fn prefetch_slice<T>(items: &[T]) {
     prefetch_lines(items.as_ptr().cast(), size_of_val(items).min(32 << 10));

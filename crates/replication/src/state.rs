@@ -36,8 +36,8 @@ pub trait State: Default + Send + 'static {
     /// Freezes what has changed after `since`, or everything if that is no longer known.
     fn snapshot(&self, since: Seqno) -> Self::Snapshot;
 
-    /// The same for another copy, which unlike an observer can take chunks that it
-    /// [keeps](Self::keeps_chunk).
+    /// A [`snapshot`](Self::snapshot) for another copy. Unlike an observer, a copy can take chunks that
+    /// it [keeps](Self::keeps_chunk).
     fn snapshot_for_copy(&self, since: Seqno) -> Self::Snapshot {
         self.snapshot(since)
     }

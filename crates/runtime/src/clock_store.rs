@@ -1,4 +1,4 @@
-//! Keeps the steady clock in the boot record, so that a restart is to it like a pause (rule T3).
+//! Saves the steady clock in the boot record, so that it runs on through a restart (rule T3).
 
 use std::path::PathBuf;
 

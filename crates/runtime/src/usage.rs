@@ -1,4 +1,4 @@
-//! What the node holds and has spent, for a client port that must answer without waiting.
+//! Samples the node's memory, keys and CPU time, so that a client port can report them without waiting.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,5 @@
-//! A thread that wakes only when another has stopped putting off its timer.
+//! A watchdog timer. A working thread keeps resetting it, so the watchdog's thread wakes only when that
+//! one has stalled or gone idle.
 //!
 //! Setting a timer is far cheaper than waking a thread, and a busy thread never lets it run out.
 

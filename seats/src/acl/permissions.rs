@@ -143,7 +143,7 @@ impl FlatSelector<'_> {
         self.key_patterns(rights).any(|pattern| glob::is_match(pattern, key))
     }
 
-    /// Those that give all of `rights`.
+    /// The key patterns that give all of `rights`.
     fn key_patterns(&self, rights: Rights) -> impl Iterator<Item = &[u8]> {
         let mut reader = Reader(self.keys);
         from_fn(move || reader.byte().ok().zip(reader.bytes().ok()))

@@ -27,18 +27,18 @@ pub const MIN_WINDOW: usize = 16;
 pub const FIRST_REPLY_ESTIMATE: usize = 128 << 10;
 /// How long a connection that is closing, or past [`CONNECTION_UNSENT_BYTES`], may read nothing.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same for one that holds memory for large replies, while another's request waits for that...
+/// How long a connection may read nothing while it holds reply memory that another's request waits for.
 pub const SHORTAGE_STALL_TIMEOUT: Duration = Duration::from_millis(500);
-/// ...which is checked this often.
+/// How often connections are checked against [`SHORTAGE_STALL_TIMEOUT`].
 pub const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A request's wait behind this much of its own pipeline counts against its time limit. So input
 /// is read this far ahead, while memory is plentiful.
 pub const PIPELINE_BYTES: usize = 2 << 20;
-/// A request that is longer is read on only while memory is plentiful, or in its turn...
+/// A request over this size is *long*. While memory is short, the rest of it is read only in its turn.
 pub const LONG_REQUEST_BYTES: usize = 128 << 10;
-/// ...which does not come while the node holds this much of those that have had theirs.
+/// No long request gets a turn while the node holds this many bytes of those that have had theirs.
 pub const LONG_FLIGHT_BYTES: usize = 8 << 20;
-/// How long a thread waits for their senders, in all, between two sweeps.
+/// How long a thread waits for the senders of long requests, in all, between two sweeps.
 pub const LONG_WAIT_BUDGET: Duration = Duration::from_millis(250);
 /// A shorter wait is not worth a batch of its own.
 pub const NEGLIGIBLE_WAIT: Duration = Duration::from_millis(25);

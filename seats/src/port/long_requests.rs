@@ -1,5 +1,6 @@
-//! While memory is short, a thread reads on one long request at a time (rule D2). It is the one
-//! that would end first if all were read side by side, so shorter ones pass and none starves.
+//! While memory is short, a thread reads only one long request at a time (rule D2). It picks the one
+//! that would end first if all were read side by side, as in fair queueing. So shorter requests
+//! overtake longer ones, and none starves.
 //!
 //! The others wait in their sockets. If all were really read at once, they could fill the budget
 //! before any had ended. A fast sender's socket also runs empty now and then, so near the end of

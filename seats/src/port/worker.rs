@@ -90,11 +90,11 @@ pub(crate) struct Worker {
     entries: Slab<Entry>,
     /// Connections that want a turn.
     ready: VecDeque<usize>,
-    /// Those that wanted one while the node had no room, longest wait first.
+    /// Connections that wanted a turn while the node had no room, longest wait first.
     starved: BTreeMap<u64, usize>,
     starvations: u64,
-    /// Those that want one after a long turn, least debt first. The others wait for one long turn,
-    /// however many connections have them.
+    /// Connections that want another turn after a long one, least debt first. The others wait for only
+    /// one long turn, however many connections have them.
     overspent: Debtors,
     long_requests: LongRequests,
     /// After a long turn, the other connections get as much time, until this.
@@ -103,9 +103,9 @@ pub(crate) struct Worker {
     cpu: CpuTimer,
     /// Connections to settle at the end of this round. That makes one write of all their replies.
     touched: Vec<usize>,
-    /// Those whose replies are being held back.
+    /// Connections whose replies are being held back.
     held: Vec<usize>,
-    /// Those that were stalled on a large reply when last reviewed.
+    /// Connections that were stalled on a large reply when last reviewed.
     stalled: BTreeSet<usize>,
     next_stall_check: Instant,
     buffer_bytes: usize,

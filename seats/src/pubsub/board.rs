@@ -18,7 +18,7 @@ pub const MAX_PATTERN_BYTES: usize = 256;
 /// It is held only to look things up. Patterns are matched and mailboxes filled without it.
 static BOARD: LazyLock<RwLock<Board>> = LazyLock::new(RwLock::default);
 static TOPICS: AtomicUsize = AtomicUsize::new(0);
-/// Those of them that keyspace events can reach.
+/// How many of the topics keyspace events can reach.
 static KEY_TOPICS: AtomicUsize = AtomicUsize::new(0);
 
 /// A channel or a pattern, with its subscribers.

@@ -3,9 +3,9 @@
 //! The table knows nothing about a row but its subkey's order. Each [`Kind`] lays out its own
 //! subkeys, whose first byte names a space, so that one collection can keep several indexes.
 //!
-//! Reads return no error. Commands must not rely on two reads agreeing, as by unwrapping a row that
-//! the head has counted. Then a read that cannot be served at once may answer "nothing", and have
-//! the request dropped and repeated, as one is when its time is in doubt.
+//! Reads return no error. One whose block is still on disk answers "nothing", and the request is then
+//! dropped and repeated. So commands must not rely on two reads agreeing. For example, they must not
+//! unwrap a row because the head counts it.
 
 use std::cell::RefCell;
 use std::cmp::Ordering;
@@ -341,7 +341,7 @@ impl CollectionMut<'_> {
         self.put_over(subkey, value, None)
     }
 
-    /// The same. It saves a lookup if the caller knows whether the row `exists`.
+    /// Like [`Self::put`], but saves a lookup if the caller knows whether the row `exists`.
     pub(super) fn put_over(
         &mut self,
         subkey: &[u8],

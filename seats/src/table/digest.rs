@@ -1,5 +1,5 @@
-//! A digest of live keys, with their expiries and seqnos. It depends on neither their order nor the
-//! tombstones, and a hash has the same in both of its forms, since copies may differ in that.
+//! A digest of live keys, with their expiries and seqnos. It ignores what may differ between equal
+//! copies: the keys' order, the tombstones, and whether a hash is packed or has rows.
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 

@@ -47,7 +47,8 @@ impl Txn<'_, '_> {
         self.delete_overdue(key, overdue)
     }
 
-    /// The same for all of a hash's fields. If too many are overdue, it leaves them to the search.
+    /// Deletes all of a hash's overdue fields. If there are too many, it leaves them to the periodic
+    /// search.
     #[inline]
     pub fn expire_all_fields(&mut self, key: &[u8]) -> Result<usize, WriteError> {
         let (key, mut work) = (self.key(key), MAX_OVERDUE_FIELDS + 1);

@@ -1,4 +1,4 @@
-//! A thread that frees what would keep a table's thread too long.
+//! Frees large values on a thread of its own, since that would hold up a table's thread.
 
 use std::sync::LazyLock;
 use std::sync::mpsc::{Sender, channel};

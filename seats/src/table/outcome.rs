@@ -1,4 +1,4 @@
-//! The slot that an effect leaves a key with.
+//! Works out a key's new item from its old one and one effect of a change.
 
 use std::mem::take;
 

@@ -1,10 +1,11 @@
 //! Which of a table's keys are in memory, and how they leave it and come back.
 //!
-//! Memory has the newest version of every key that it has at all, and it has every key that has changed
-//! since the newest run, even as a tombstone. Any other item may be evicted. A table is **cold** once
+//! A key that is in memory is there in its newest version. Every key that has changed since the newest
+//! run is in memory, if only as a tombstone. Any other item may be evicted. A table is **cold** once
 //! memory may lack a key. Until then no lookup goes to the runs.
 //!
-//! That holds for what is applied. [Deferred](super::deferred) changes lie on top of it.
+//! All this describes the changes that have been applied. [Deferred](super::deferred) ones are newer
+//! still.
 
 use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -316,7 +317,7 @@ impl Table {
         }
     }
 
-    /// The same for applying a change.
+    /// Asks for the blocks that applying this change takes.
     pub fn read_for_change(&self, change: &[u8]) {
         _ = decode_change_with_priors(change, |effect, prior| {
             if builds_on_old_value(effect)
@@ -328,7 +329,7 @@ impl Table {
         });
     }
 
-    /// The same for absorbing a chunk.
+    /// Asks for the blocks that absorbing this chunk takes.
     pub fn read_for_chunk(&self, chunk: &[u8]) {
         _ = decode_chunk(chunk, |item| {
             let old = self.replaced_by(&item).and_then(|key| self.read_for_key(key));

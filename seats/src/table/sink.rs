@@ -1,4 +1,4 @@
-//! Where an encoding goes, so that one function serves a buffer and a new allocation alike.
+//! The output of an encoder, so that one function can write to a growing buffer or a fixed allocation.
 
 use arrayvec::ArrayVec;
 

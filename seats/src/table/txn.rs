@@ -193,7 +193,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         Ok(())
     }
 
-    /// The same with a hash, which must have a field.
+    /// Replaces whatever the key held with a hash, which must have a field.
     pub fn set_hash(
         &mut self,
         key: &[u8],

@@ -1,4 +1,4 @@
-//! The data blocks that were read lately.
+//! A cache of the data blocks that were read lately.
 
 use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! What memory keeps of a run: a line for each data block, and the filters.
+//! The part of a run that stays in memory: an index entry for each data block, and the filters.
 
 use std::ops::Range;
 

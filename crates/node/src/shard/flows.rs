@@ -65,7 +65,7 @@ pub(super) struct Flows {
 }
 
 struct Ring {
-    /// Those that have a flow here.
+    /// The shard's slots that have a flow in this ring.
     slots: VecDeque<usize>,
     flows: Vec<VecDeque<FlowId>>,
 }

@@ -1,4 +1,5 @@
-//! One piece of work on one table. It takes the table along, so the shard goes on without it.
+//! One piece of work on one table. A job owns its table while it runs, so the shard can serve its other
+//! tables meanwhile.
 
 use std::io;
 use std::ops::Range;

@@ -112,7 +112,7 @@ impl Lanes {
         lanes
     }
 
-    /// Those that were passed over had nothing to do, and save up no time.
+    /// The lanes that were passed over had nothing to do, and earn no credit for being idle.
     pub fn note_chosen(&mut self, lane: Lane) {
         let floor = self.used[lane as usize];
         self.used.iter_mut().for_each(|used| *used = floor.max(*used));

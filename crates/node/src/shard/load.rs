@@ -1,4 +1,4 @@
-//! What requests have taken of a shard, for monitoring and for the balancer.
+//! Counts how much of a shard's time requests have used, for monitoring and for the balancer.
 
 use braidstream_cluster::COPIES;
 use braidstream_replication::PartitionId;

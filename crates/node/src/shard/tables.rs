@@ -1,4 +1,5 @@
-//! A partition's table with its successor and its snapshots, and the node's tasks on them.
+//! A partition's table, its snapshots, and the successor that an arriving snapshot fills. The node's
+//! tasks on them run here.
 
 use std::io::{self, ErrorKind};
 
@@ -143,7 +144,8 @@ impl<T: Table> Tables<T> {
         if self.has_failed { None } else { self.if_following(work) }
     }
 
-    /// The same, but also on a table that is kept for salvage, which must miss no change.
+    /// Like [`Self::unless_failed`], but also runs on a failed table that is kept for salvage, since
+    /// that must miss no change.
     pub fn if_following<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> Option<R> {
         if !self.follows_log() {
             return None;

@@ -142,8 +142,9 @@ impl<S: State> Replicator<S> {
         self.begin_read_before(partition, u64::MAX)
     }
 
-    /// The same for a request that came before `time_round` was [asked](Self::ask_time). A copy that
-    /// answers that on an open stream had followed no newer active by then, so it needs no ping.
+    /// Like [`Self::begin_read`], for a request that came before `time_round` was
+    /// [asked](Self::ask_time). A copy that answers that round on an open stream had followed no newer
+    /// active by then, so it needs no ping.
     #[inline]
     pub fn begin_read_before(&mut self, partition: PartitionId, time_round: u64) -> ReadTicket {
         if std::mem::take(&mut self.is_round_sent) {

@@ -121,8 +121,8 @@ impl<S: State> Replicator<S> {
         self.freeze(partition, true)
     }
 
-    /// The same, but the image may be [a delta](crate::journal::Image::is_delta) on the last one,
-    /// which the host must therefore have kept.
+    /// Like [`Self::checkpoint`], but the image may be [a delta](crate::journal::Image::is_delta) on
+    /// the last one, which the host must therefore have kept.
     pub fn checkpoint_changes(&mut self, partition: PartitionId) -> Checkpoint<S> {
         self.freeze(partition, false)
     }

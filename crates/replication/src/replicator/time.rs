@@ -14,7 +14,7 @@ impl<S: State> Replicator<S> {
         }
     }
 
-    /// The same for one peer.
+    /// Asks one peer for its clocks.
     pub fn ask_time_of(&mut self, peer: NodeId, question: TimeQuestion) {
         if let Some(link) = self.peers.get(&peer).and_then(|peer| peer.link) {
             let now = self.now;

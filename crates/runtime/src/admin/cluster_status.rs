@@ -1,4 +1,4 @@
-//! What the nodes' answers add up to.
+//! The cluster's status, summed up from what each node says about itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,8 @@
 //! Reading and writing a collection of any kind, within a request's limits.
 //!
-//! A row that the head has counted may be missing, while its block is on disk. The evaluation is
-//! then dropped, so a handler need only end, and its reply need not be well formed.
+//! A row may read as missing although the head counts it, because its block is still on disk. The
+//! request is then repeated, and this result is dropped. So in that case a handler only has to
+//! terminate, and its reply may be malformed.
 
 use std::ops::Range;
 

@@ -1,4 +1,4 @@
-//! Holds a connection that has logged in as a named user to that user's rules.
+//! Enforces a named user's permissions on each connection that has logged in as that user.
 
 use std::sync::Arc;
 

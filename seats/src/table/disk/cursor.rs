@@ -20,7 +20,7 @@ pub struct Cursor<'a> {
     reads: &'a Reads,
     run: &'a Arc<Run>,
     direction: Direction,
-    /// Those that it has yet to enter.
+    /// The blocks that the cursor has yet to enter.
     blocks: RangeInclusive<usize>,
     entered: usize,
     /// `None` once it has ended.

@@ -108,7 +108,7 @@ impl<'a> StoredRows<'a> {
         &self.disk.stack.runs()[extent.depth]
     }
 
-    /// Those that may have its rows.
+    /// The run's blocks that may have the collection's rows.
     fn blocks(self, run: &Run) -> RangeInclusive<usize> {
         run.seek(self.key, None)..=run.seek(&key_after(self.key), None)
     }

@@ -1,4 +1,4 @@
-//! Neighbouring rows, which can be counted and read by index.
+//! A range of a collection's rows, which can be counted and read by index.
 
 use std::ops::Range;
 

@@ -19,7 +19,7 @@ enum Keep {
     From(Id),
 }
 
-/// Those of `XADD` and `XTRIM`.
+/// The options of `XADD` and `XTRIM`.
 #[derive(Default)]
 struct Options {
     keep: Option<Keep>,

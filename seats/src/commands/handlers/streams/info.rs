@@ -123,7 +123,7 @@ impl<'r, 's> Report<'r, 's> {
         self.field("recorded-first-entry-id").id(first_id)
     }
 
-    /// The same for a group or a consumer.
+    /// Starts the reply about a group or a consumer: its name, which `further` fields will follow.
     fn start_named(&mut self, name: &[u8], further: usize) -> Outcome {
         self.reply.limits.charge(4 * LOOKUP_WORK)?;
         write::map(self.reply.out, self.reply.protocol, 1 + further);
