@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use braidstream_cluster::Map;
+use braidstream_cluster::{Map, is_majority};
 use braidstream_node::{Input, Table};
 use braidstream_replication::NodeId;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -113,9 +113,8 @@ fn needs_dead_voter_to_restart(status: &NodeStatus, map: &Map) -> bool {
 
 /// With most voters in reach, an election will end soon.
 fn may_have_leader(status: &NodeStatus) -> bool {
-    let is_in_reach = |&&voter: &&NodeId| {
+    let is_in_reach = |voter: NodeId| {
         voter == status.id || status.links.iter().any(|link| link.peer == voter && link.up)
     };
-    let voters = &status.raft_voters;
-    status.raft_leader.is_some() || voters.iter().filter(is_in_reach).count() > voters.len() / 2
+    status.raft_leader.is_some() || is_majority(&status.raft_voters, is_in_reach)
 }
