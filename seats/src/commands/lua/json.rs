@@ -20,7 +20,7 @@ pub(super) fn decode(lua: &Lua, budget: &Budget, text: LuaString) -> Result<Valu
     let text = TimedReader {
         rest: &text,
         budget,
-        place: LexerState::Outside,
+        lexer_state: LexerState::Outside,
         owed: io::Cursor::default(),
     };
     let mut json = serde_json::Deserializer::from_reader(text);
@@ -33,7 +33,7 @@ pub(super) fn decode(lua: &Lua, budget: &Budget, text: LuaString) -> Result<Valu
 struct TimedReader<'a> {
     rest: &'a [u8],
     budget: &'a Budget,
-    place: LexerState,
+    lexer_state: LexerState,
     /// The rest of an escape.
     owed: io::Cursor<String>,
 }
@@ -54,7 +54,7 @@ impl io::Read for TimedReader<'_> {
         }
         let Some(first) = buffer.first_mut() else { return Ok(0) };
         let Some(&byte) = self.rest.split_off_first() else { return Ok(0) };
-        (*first, self.place) = match (byte, self.place) {
+        (*first, self.lexer_state) = match (byte, self.lexer_state) {
             (1..b' ', LexerState::InString) => {
                 self.owed = io::Cursor::new(format!("u{byte:04x}"));
                 (b'\\', LexerState::InString)
