@@ -12,7 +12,7 @@ use braidstream_config::{Address, Secret, read_password};
 use braidstream_control::OUTCOME_UNKNOWN;
 use braidstream_replication::NodeId;
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use rustls::{ClientConfig, ClientConnection, InvalidMessage, StreamOwned};
 use serde::de::DeserializeOwned;
 
 use crate::admin::framing::{read_reply, write_request};
@@ -192,7 +192,11 @@ impl Admin {
     }
 
     fn explain(&self, error: io::Error) -> anyhow::Error {
+        let not_tls = rustls::Error::InvalidMessage(InvalidMessage::InvalidContentType);
         match error.kind() {
+            _ if error.get_ref().and_then(|it| it.downcast_ref()) == Some(&not_tls) => {
+                anyhow!("that port has no TLS; leave out --ca, and unset BRAIDSTREAM_CA")
+            }
             _ if self.tls.is_some() => error.into(),
             io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock => anyhow!("timed out"),
             _ => anyhow!("{error} (if its client port has TLS, give --ca)"),
