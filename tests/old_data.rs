@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
 
-use braidstream_config::ClusterId;
+use braidstream_config::{ClusterId, Member};
 use braidstream_rig::{Rig, Setup, eventually, program, stdout_of, until};
 use braidstream_seats::resp::{Connection, OwnedReply, Value};
 
@@ -130,8 +130,13 @@ fn start(rig: &mut Rig) -> Connection {
     rig.connect(0)
 }
 
-/// The folders were written at other ports. Without `--accept-data-loss`, this can lose nothing.
+/// Without `--accept-data-loss`, this can lose nothing.
 fn start_after_a_move(rig: &mut Rig) -> Connection {
+    // The folder may have been written in this very block of ports. The node would then elect itself.
+    rig.edit_configs(|config| {
+        let Member { client, link, control, .. } = &mut config.members[0];
+        [client, link, control].into_iter().for_each(|address| address.port += 1);
+    });
     rig.cluster.start_all().unwrap();
     let remains = eventually("it answers", || rig.cluster.admin().remains().ok()?.pop());
     let lineage = remains.lineage.expect("the Raft log remembers the first run").id;
