@@ -206,7 +206,8 @@ fn two_nodes_of_five_trade_addresses_while_the_others_serve() {
 #[test]
 fn two_nodes_of_a_stopped_cluster_of_five_trade_addresses() {
     let mut site = Site::running(5, 0);
-    site.kill_all().unwrap();
+    // Without a reboot, the other three would soon elect a leader, and `recover` would be refused.
+    site.power_off_all().unwrap();
     trade_addresses(&mut site, &[3, 4]);
     site.start_all().unwrap();
     site.recover_whole(0..5);
