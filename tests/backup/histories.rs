@@ -283,7 +283,7 @@ fn a_follower_outlasts_an_outage_in_which_only_a_new_node_answers() {
     let added = source.add_node().unwrap();
     source.start(added).unwrap();
     let at_added = source.client_address(added);
-    site.run(&format!("rebalance --add {at_added} {}", node(&source)));
+    site.insist(&format!("rebalance --add {at_added} {}", node(&source)));
     source.kill_all().unwrap();
     source.start(added).unwrap();
     wait_for(|| source.admin().node_status(&at_added, false).ok());
@@ -306,7 +306,7 @@ fn a_waiting_follower_outlasts_the_only_node_that_answers() {
     let added = source.add_node().unwrap();
     source.start(added).unwrap();
     let at_added = source.client_address(added);
-    site.run(&format!("rebalance --add {at_added} {}", node(&source)));
+    site.insist(&format!("rebalance --add {at_added} {}", node(&source)));
     source.kill_all().unwrap();
     source.start(added).unwrap();
     wait_for(|| source.admin().node_status(&at_added, false).ok());
@@ -331,7 +331,7 @@ fn add_three_nodes(site: &Site, cluster: &mut Cluster) -> String {
     added.into_iter().for_each(|id| cluster.start(id).unwrap());
     let added = added.map(|id| cluster.client_address(id));
     let flags = added.each_ref().map(|it| format!("--add {it}")).join(" ");
-    site.run(&format!("rebalance {flags} {}", node(cluster)));
+    site.insist(&format!("rebalance {flags} {}", node(cluster)));
     format!("--node {}", added[0])
 }
 

@@ -11,7 +11,7 @@ use braidstream_bench::client::Client;
 use braidstream_chaos::lab::Lab;
 use braidstream_local::{Cluster, Plan, Process, Turn};
 pub use braidstream_rig::{PATIENCE, program};
-use braidstream_rig::{command_in, eventually};
+use braidstream_rig::{command_in, eventually, until_obeyed};
 use braidstream_seats::resp::{OwnedReply, Value};
 use tempfile::TempDir;
 
@@ -82,6 +82,12 @@ impl Site {
     #[track_caller]
     pub fn run(&self, line: &str) -> String {
         self.attempt(line).expect(line)
+    }
+
+    /// [`Self::run`], where it does not matter to the test if an election delays the command.
+    #[track_caller]
+    pub fn insist(&self, line: &str) -> String {
+        until_obeyed(|| self.attempt(line))
     }
 
     #[track_caller]

@@ -95,7 +95,7 @@ fn partitions_that_lose_three_copies_of_five_can_be_forced() {
     (4..7).for_each(|node| site.kill(node).unwrap());
     site.rig.wait_until(|it| it.raft_leader.is_some() && !(4..7).any(|id| it.map.is_alive(id)));
     assert_refused(site.rig.attempt("force-election"), "acknowledged writes may be lost");
-    site.run(0, "force-election --accept-data-loss");
+    site.insist(0, "force-election --accept-data-loss");
     site.await_seats(0);
     assert!(all_have(&site.rig.start_all(), 5));
     site.rig.verify();

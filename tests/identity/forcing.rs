@@ -236,7 +236,7 @@ fn new_nodes_on_the_lost_hosts_end_a_rebuilds_wait_for_memory() {
     await_lack_of_room(&mut site);
     let added = [0, 1, 2].map(|lost| site.start_new_node_in_place_of(lost));
     let addresses = added.map(|id| site.client_address(id)).join(",");
-    site.run(3, &format!("rebalance --add {addresses}"));
+    site.insist(3, &format!("rebalance --add {addresses}"));
     site.await_members(6);
     site.await_seats(added[0]);
 }
@@ -247,7 +247,7 @@ fn third_copies_leave_room_for_the_second_copies_of_partitions_that_wait() {
     (3..6).for_each(|node| site.kill(node).unwrap());
     await_lack_of_room(&mut site);
     await_end_of_moves(&site);
-    site.run(0, ACCEPT);
+    site.insist(0, ACCEPT);
     site.await_seats(0);
 }
 
@@ -274,7 +274,7 @@ fn survivors_with_no_room_for_second_copies_are_not_filled_either() {
         let is_back = |it: &NodeStatus| it.state == NodeState::Up && it.incarnation != 0;
         site.wait_until(PATIENCE, |it| it.node(node).is_some_and(is_back)).unwrap();
     }
-    site.run(3, ACCEPT);
+    site.insist(3, ACCEPT);
     site.await_members(3);
     site.await_seats(3);
 }

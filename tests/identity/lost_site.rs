@@ -197,7 +197,7 @@ fn a_node_that_never_voted_keeps_the_copies_that_it_gained_just_before_the_loss(
     let mut site = Site::running(5, 0);
     let added = site.add_node().unwrap();
     site.start(added).unwrap();
-    site.run(0, &format!("rebalance --add {}", site.client_address(added)));
+    site.insist(0, &format!("rebalance --add {}", site.client_address(added)));
     let map = site.settle().map;
     site.kill_all().unwrap();
     site.start(added).unwrap();
@@ -235,7 +235,7 @@ fn the_site_with_the_leader_goes_on_and_the_other_may_return() {
     .unwrap();
     let dry_run = format!("force-election --node {}", site.client_address(0));
     site.refuses(&dry_run, "without the clocks of nodes 3, 4, 5");
-    site.run(0, "force-election --accept-data-loss");
+    site.insist(0, "force-election --accept-data-loss");
     site.wait_healthy(PATIENCE).unwrap();
     site.await_seats(0);
     site.start_each(WEST);

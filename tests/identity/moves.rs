@@ -98,7 +98,7 @@ fn the_last_founder_moves_without_its_data_after_a_removed_ones_address_is_used_
     let heir = braidstream_config::Member { id, ..gone };
     site.edit_config(id, |it| (it.join, it.listen) = (Some(heir.clone()), <_>::default())).unwrap();
     site.start(id).unwrap();
-    site.run(1, &format!("rebalance --add {}", heir.client));
+    site.insist(1, &format!("rebalance --add {}", heir.client));
     site.run(1, "status --wait-healthy 60");
 
     site.wipe(1);
@@ -143,7 +143,7 @@ fn a_new_node_runs_at_the_address_of_a_removed_founder() {
     let mut site = Site::running(4, 0);
     site.remove_while_dead(3);
     let added = site.start_new_node_in_place_of(3);
-    site.run(0, &format!("rebalance --add {}", site.client_address(added)));
+    site.insist(0, &format!("rebalance --add {}", site.client_address(added)));
     site.kill_all().unwrap();
     site.start_all().unwrap();
     site.settle();

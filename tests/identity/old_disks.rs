@@ -104,7 +104,7 @@ fn a_cluster_moves_back_without_one_disk_and_adds_the_machine_that_missed_the_mo
     assert_go_on_without(&mut home, 2, 2);
 
     let added = home.start_new_node_in_place_of(2);
-    home.run(0, &format!("rebalance --add {}", home.client_address(added)));
+    home.insist(0, &format!("rebalance --add {}", home.client_address(added)));
     home.await_members(3);
     home.await_seats(added);
     home.assert_is_sold(added, "away");

@@ -195,7 +195,7 @@ impl Site {
     pub fn grow<const COUNT: usize>(&mut self, via: u32, flags: &str) -> [u32; COUNT] {
         let added = [(); COUNT].map(|()| self.add_node().unwrap());
         self.start_each(added);
-        self.run(via, format!("rebalance --add {} {flags}", self.addresses(added)).trim_end());
+        self.insist(via, format!("rebalance --add {} {flags}", self.addresses(added)).trim_end());
         added
     }
 }

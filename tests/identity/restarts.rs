@@ -184,7 +184,7 @@ fn folders_that_are_all_known_to_be_old_serve_once_the_loss_is_accepted() {
         let lost = lost.filter(|it| it.nodes.len() == 3).map(|it| it.partitions.len());
         status.partitions > 0 && lost.sum::<usize>() == status.partitions
     });
-    site.run(0, "force-election --accept-data-loss");
+    site.insist(0, "force-election --accept-data-loss");
     site.await_seats(0);
 }
 

@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use braidstream_chaos::lab::network::Trouble;
 use braidstream_local::Cluster;
-use braidstream_rig::{PATIENCE, Rig, Setup, command, connect, outcome, until};
+use braidstream_rig::{PATIENCE, Rig, Setup, command, connect, outcome, until, until_obeyed};
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::OwnedReply;
 
@@ -29,7 +29,7 @@ impl Site {
         for _ in 0..added {
             let id = site.add_node().unwrap();
             site.start(id).unwrap();
-            site.run(0, &format!("rebalance --add {}", site.client_address(id)));
+            site.insist(0, &format!("rebalance --add {}", site.client_address(id)));
         }
         site.settle();
         assert_eq!(site.hold_seats(0, "first"), SEATS);
@@ -88,6 +88,12 @@ impl Site {
     #[track_caller]
     pub fn run(&self, node: u32, line: &str) -> String {
         self.run_line(&format!("{line} --node {}", self.client_address(node)))
+    }
+
+    /// [`Self::run`], where it does not matter to the test if an election delays the command.
+    #[track_caller]
+    pub fn insist(&self, node: u32, line: &str) -> String {
+        until_obeyed(|| outcome(command(&format!("{line} --node {}", self.client_address(node)))))
     }
 
     #[track_caller]

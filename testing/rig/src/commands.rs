@@ -4,7 +4,15 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::Rig;
+use crate::{Rig, eventually};
+
+/// A command that meets an election or a failover may be refused so, and has then changed nothing.
+const PASSING_REFUSALS: [&str; 4] = [
+    "this node finds no Raft leader",
+    "the Raft group has no leader: ",
+    "is not up; start it, or remove it",
+    "so nothing was changed; try again",
+];
 
 /// Everything that a command printed, as an error if it failed.
 pub type Outcome = Result<String, String>;
@@ -36,6 +44,19 @@ pub fn outcome(mut command: Command) -> Outcome {
     let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     if output.status.success() { Ok(text) } else { Err(text) }
+}
+
+/// Repeats a command while it gets one of the `PASSING_REFUSALS`. Any other failure is a panic.
+#[track_caller]
+pub fn until_obeyed(mut attempt: impl FnMut() -> Outcome) -> String {
+    let outcome = eventually("the command is obeyed", || match attempt() {
+        Err(said) if PASSING_REFUSALS.iter().any(|it| said.contains(it)) => {
+            eprintln!("{said}");
+            None
+        }
+        outcome => Some(outcome),
+    });
+    outcome.unwrap()
 }
 
 /// The standard output of a command that must succeed.

@@ -38,7 +38,7 @@ use tempfile::TempDir;
 
 pub use crate::commands::{
     Outcome, assert_refused, assert_says, attempt_in, command, command_in, outcome, program,
-    stdout_of,
+    stdout_of, until_obeyed,
 };
 pub use crate::observing::Series;
 pub use crate::placement::actives_on;
