@@ -51,8 +51,6 @@ pub enum LoadRole {
 #[derive(Clone, Debug)]
 pub struct PartitionLoad {
     pub load: Load,
-    /// The part of it that is likely to last. A scan's is over before a handover could follow it.
-    pub steady_load: Load,
     pub home: NodeId,
     /// Where its active is, or is about to be.
     pub active: NodeId,
@@ -90,14 +88,10 @@ impl Loads {
             level: draft.level(node, 0.0),
             fitting_weight: draft.fitting_weight(node),
             movable: 0,
-            steady: 0,
         };
         let mut standings = BTreeMap::from_iter(self.nodes.keys().map(|&it| (it, standing(it))));
         for (partition, _) in self.partitions.iter().zip(&draft.is_hot).filter(|(_, hot)| !**hot) {
-            standings.entry(partition.active).and_modify(|it| {
-                it.movable += partition.load;
-                it.steady += partition.steady_load;
-            });
+            standings.entry(partition.active).and_modify(|it| it.movable += partition.load);
         }
         standings
     }
@@ -110,8 +104,6 @@ pub(crate) struct Standing {
     pub fitting_weight: f64,
     /// Its load, without that of a hot partition.
     pub movable: Load,
-    /// The part of that which is likely to last.
-    pub steady: Load,
 }
 
 /// The placement as far as it has been decided.

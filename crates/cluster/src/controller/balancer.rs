@@ -15,46 +15,26 @@ use crate::{
 /// No partition can have this much. The cap keeps sums of a peer's figures from overflowing.
 const MAX_LOAD: Load = 1000 * FULL_LOAD;
 
-/// What a partition's actives have reported.
-#[derive(Clone, Copy, Default)]
-struct Reported {
-    smoothed: Load,
-    last_two: [Load; 2],
-    /// At the last report.
-    epoch: Epoch,
-}
-
-impl Reported {
-    fn note(&mut self, load: Load, epoch: Epoch) {
-        // An active's first report covers only a part of the period.
-        let smoothed = match epoch == self.epoch {
-            true => (2 * self.smoothed + load) / 3,
-            false => load.max(self.smoothed),
-        };
-        *self = Self { smoothed, last_two: [self.last_two[1], load], epoch };
-    }
-
-    /// Chance alone may halve one report.
-    fn steady(self) -> Load {
-        self.smoothed.min(2 * self.last_two[0].min(self.last_two[1]))
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Balancer {
-    /// For each partition.
-    loads: Vec<Reported>,
+    /// Each partition's smoothed load, and its epoch when its active last reported.
+    loads: Vec<(Load, Epoch)>,
     trends: BTreeMap<NodeId, Trend>,
     next_round: Millis,
 }
 
 impl Balancer {
     pub fn note_report(&mut self, map: &Map, node: NodeId, report: &LoadReport) {
-        self.loads.resize(map.partition_count(), Reported::default());
+        self.loads.resize(map.partition_count(), (0, 0));
         for (id, partition) in map.partitions().filter(|(_, it)| it.active() == Some(node)) {
             let found = report.partitions.binary_search_by_key(&id, |&(id, _)| id);
             let reported = found.map_or(0, |index| report.partitions[index].1.min(MAX_LOAD));
-            self.loads[usize::from(id)].note(reported, partition.assignment.epoch);
+            let (load, epoch) = &mut self.loads[usize::from(id)];
+            // An active's first report covers only a part of the period.
+            *load = match std::mem::replace(epoch, partition.assignment.epoch) == *epoch {
+                true => (2 * *load + reported) / 3,
+                false => reported.max(*load),
+            };
         }
     }
 
@@ -63,7 +43,7 @@ impl Balancer {
             return Vec::new();
         }
         self.next_round = view.now + view.settings.load_interval();
-        self.loads.resize(view.map.partition_count(), Reported::default());
+        self.loads.resize(view.map.partition_count(), (0, 0));
         self.trends.retain(|node, _| view.nodes.contains_key(node));
 
         let mut loads = self.gather(view);
@@ -96,8 +76,7 @@ impl Balancer {
             let preferred = partition.preferred_active();
             let is_on_its_way = partition.lent_to.is_some() || ready.contains(&preferred);
             PartitionLoad {
-                load: self.loads[usize::from(id)].smoothed,
-                steady_load: self.loads[usize::from(id)].steady(),
+                load: self.loads[usize::from(id)].0,
                 home: partition.home,
                 active: partition.active().filter(|_| !is_on_its_way).unwrap_or(preferred),
                 candidates: quick_successors(view, partition, &ready).unwrap_or_default(),

@@ -132,8 +132,9 @@ impl Trend {
         let is_excused =
             weight.is_none() && standing.level >= HEAVY_LEVEL && waits.own_ms < OVERLOAD_WAIT_MS;
         let is_behind = waits.is_long() && is_loaded && !is_excused && standing.movable > 0;
-        let is_busy =
-            !waits.is_crowded() && standing.level > UNEVEN && standing.steady >= settings.busy_load;
+        let is_busy = !waits.is_crowded()
+            && standing.level > UNEVEN
+            && standing.movable >= settings.busy_load;
         self.behind_rounds =
             if is_behind { self.behind_rounds + 1 } else { self.behind_rounds.saturating_sub(1) };
         self.busy_rounds = if is_busy { self.busy_rounds + 1 } else { 0 };

@@ -82,16 +82,6 @@ fn a_loader_that_fills_one_of_equal_networks_lowers_no_weight() {
     assert!(world.wait_on(0) > 30 && world.map.weight(0) == FULL_WEIGHT);
 }
 
-/// A move would end the scan with an error.
-#[test]
-fn a_scan_that_keeps_a_node_busy_moves_nothing() {
-    let mut world = World::running(3, 120);
-    for scanned in world.actives_of(0).windows(4).step_by(3) {
-        world.loads = scanned.iter().map(|&id| (id, BUSY / 4)).collect();
-        assert_nothing_moves(&mut world, 500);
-    }
-}
-
 #[test]
 fn a_weak_node_comes_to_rest_with_the_load_that_it_can_carry() {
     let mut world = evenly_loaded(4, 128, BUSY);
@@ -206,7 +196,6 @@ fn full_size(seed: u64, weight: u8, tier_of: fn(NodeId) -> usize) -> Loads {
     };
     let partitions = map.partitions().map(|(_, it)| PartitionLoad {
         load: FULL_LOAD / rng.random_range(50..4096),
-        steady_load: 0,
         home: it.home,
         active: it.home,
         candidates: it.assignment.copies.clone(),
