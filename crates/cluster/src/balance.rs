@@ -66,6 +66,8 @@ pub struct Loads {
     pub partitions: Vec<PartitionLoad>,
     /// A home of full weight gets all its actives back if it then has less load than this.
     pub light_load: Load,
+    /// A move would end a client's scan, so a home of full weight waits for its actives.
+    pub is_scanned: bool,
 }
 
 impl Loads {
@@ -193,6 +195,9 @@ impl<'a> Draft<'a> {
     }
 
     fn give_back(&mut self, home: NodeId) {
+        if self.given.is_scanned && self.given.nodes[&home].weight == FULL_WEIGHT {
+            return;
+        }
         let find_lent = |draft: &Self| {
             let is_own = |index: usize| draft.given.partitions[index].home == home;
             draft.partitions_where(|index| is_own(index) && draft.can_move(index, home))

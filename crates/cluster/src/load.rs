@@ -27,6 +27,9 @@ pub struct LoadReport {
     pub queued_for: Vec<NodeId>,
     /// For each peer, the worst lag of the replicas there that are in step.
     pub lags_ms: Vec<(NodeId, Millis)>,
+    /// A client seems to be in the middle of a scan, which fails if the node gains or loses an active.
+    #[serde(default)]
+    pub is_scanned: bool,
 }
 
 impl LoadReport {

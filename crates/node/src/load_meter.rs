@@ -82,6 +82,8 @@ impl LoadMeter {
             queued_for: usual.map(|same| same[0]).collect(),
             lags_ms: links.iter().map(|link| (link.peer, link.live_lag)).collect(),
             wait_ms: lower_median(std::mem::take(&mut self.samples)),
+            // Only the client port knows, so the host fills it in.
+            is_scanned: false,
         };
         (self.load, self.wait_ms) = (self.load.midpoint(report.total()), report.wait_ms);
         Some(report)

@@ -68,6 +68,10 @@ impl<T: Table> Gateway for NodeGateway<T> {
         self.control.broadcast(note);
     }
 
+    fn note_scan(&self) {
+        self.timing.note_scan(Instant::now());
+    }
+
     fn millis(&self, instant: Instant) -> Millis {
         self.timing.millis(instant)
     }

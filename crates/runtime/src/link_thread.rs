@@ -261,7 +261,10 @@ impl<T: Table> Host<T> for Wiring<T> {
         }
     }
 
-    fn set_vitals(&mut self, vitals: Vitals) {
+    fn set_vitals(&mut self, mut vitals: Vitals) {
+        if let Some(load) = &mut vitals.load {
+            load.is_scanned = self.timing.is_scanned(Instant::now());
+        }
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.distance = distance_to_most(&vitals.delays.distances_ms);
         self.control.set_vitals(vitals);

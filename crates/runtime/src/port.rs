@@ -62,6 +62,8 @@ pub trait Gateway: Send + Sync + 'static {
     }
     /// Sends a note of up to about 1 MiB to the other live nodes' ports, in order and at most once.
     fn broadcast(&self, _note: Vec<u8>) {}
+    /// Call it at each step of a scan that fails if actives move. Moves that can wait then do.
+    fn note_scan(&self) {}
     /// The reading to date a batch with.
     fn millis(&self, instant: Instant) -> Millis;
     /// This node's own opinion of the time, or 0 while it has none. Decide nothing by it.

@@ -1,4 +1,4 @@
-//! The node's monotonic clock, and how long its sockets hold sends back.
+//! The node's monotonic clock, how long its sockets hold sends back, and how long a scan lasts.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -23,6 +23,7 @@ pub fn read_clocks() -> Clocks {
 pub struct Timing {
     started: Instant,
     send_period_nanos: AtomicU64,
+    scanned_until: AtomicU64,
 }
 
 const SENDS_PER_CONFIRMATION: u32 = 8;
@@ -31,6 +32,8 @@ const MAX_SEND_PERIOD: Duration = Duration::from_millis(2);
 /// Distance past this is between regions. It says nothing of the load, and every send that is held
 /// back for it would add to a wait that is long already.
 const MAX_COUNTED_DISTANCE: Duration = Duration::from_millis(2);
+/// A client does not say that it has given up a scan, so one counts as over after this long a pause.
+const SCAN_PAUSE: Millis = 10_000;
 
 /// Given the round trips to its peers, that within which a node has most members, counting itself.
 pub fn distance_to_most(distances_ms: &[(NodeId, Millis)]) -> Duration {
@@ -41,7 +44,11 @@ pub fn distance_to_most(distances_ms: &[(NodeId, Millis)]) -> Duration {
 
 impl Timing {
     pub fn new() -> Self {
-        Self { started: Instant::now(), send_period_nanos: AtomicU64::new(0) }
+        Self {
+            started: Instant::now(),
+            send_period_nanos: AtomicU64::new(0),
+            scanned_until: AtomicU64::new(0),
+        }
     }
 
     pub fn nanos(&self) -> u64 {
@@ -54,6 +61,14 @@ impl Timing {
 
     pub fn instant(&self, millis: Millis) -> Instant {
         self.started + Duration::from_millis(millis)
+    }
+
+    pub fn note_scan(&self, now: Instant) {
+        self.scanned_until.store(self.millis(now) + SCAN_PAUSE, Relaxed);
+    }
+
+    pub fn is_scanned(&self, now: Instant) -> bool {
+        self.millis(now) < self.scanned_until.load(Relaxed)
     }
 
     pub fn send_period(&self) -> Duration {
@@ -72,6 +87,14 @@ impl Timing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_scan_lasts_until_it_has_paused_for_long() {
+        let timing = Timing::new();
+        assert!(!timing.is_scanned(timing.instant(0)));
+        timing.note_scan(timing.instant(5_000));
+        assert_eq!([14_999, 15_000].map(|it| timing.is_scanned(timing.instant(it))), [true, false]);
+    }
 
     #[test]
     fn sends_are_held_back_for_load_but_hardly_for_distance() {

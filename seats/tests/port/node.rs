@@ -29,9 +29,11 @@ pub struct Engine {
     pub refusing: Mutex<Vec<(u16, Refusal)>>,
     /// Requests to this partition get no answer.
     pub ignored: Mutex<Option<u16>>,
+    pub is_scanned: Mutex<bool>,
 }
 
 struct Queues {
+    engine: Arc<Engine>,
     requests: mpsc::Sender<RequestBatch>,
     admin: mpsc::Sender<(Vec<u8>, AdminAnswer)>,
     started: Instant,
@@ -48,6 +50,10 @@ impl Gateway for Queues {
 
     fn ask_admin(&self, json: &[u8], _: &Login, answer: AdminAnswer) {
         self.admin.send((json.to_vec(), answer)).unwrap();
+    }
+
+    fn note_scan(&self) {
+        *self.engine.is_scanned.lock().unwrap() = true;
     }
 
     /// Finer than a node's, so that a test can tell what came first.
@@ -94,7 +100,7 @@ impl Node {
         let address = TcpListener::local_addr(&listener).unwrap();
         let ((requests, batches), (admin, admin_requests)) = (mpsc::channel(), mpsc::channel());
         let (started, engine) = (Instant::now(), Arc::new(Engine::default()));
-        let queues = Arc::new(Queues { requests, admin, started });
+        let queues = Arc::new(Queues { engine: engine.clone(), requests, admin, started });
         let port = Arc::new(Port::start(listener, config, queues).unwrap());
         port.set_topology(topology(&[0; PARTITIONS]));
         let (running, served) = (engine.clone(), Arc::downgrade(&port));

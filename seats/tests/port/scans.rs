@@ -41,6 +41,17 @@ fn scan_fails_only_once_its_own_node_has_gained_or_lost_a_partition() {
 }
 
 #[test]
+fn the_node_hears_of_just_those_commands_that_a_move_would_end() {
+    let node = Node::start();
+    let mut client = node.connect();
+    let is_noted = ["scan 0", "keys *", "flushall", "clusterscan 0-{a}-0", "dbsize"].map(|line| {
+        assert!(!client.call(line).starts_with('-'), "{line}");
+        std::mem::take(&mut *node.engine.is_scanned.lock().unwrap())
+    });
+    assert_eq!(is_noted, [true, true, true, false, false]);
+}
+
+#[test]
 fn clusterscan_stops_at_a_partition_that_has_left_and_is_redirected_there() {
     let node = Node::start();
     let mut client = node.connect();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use braidstream_replication::{Epoch, Millis, NodeId, NodeList, PartitionId};
 
 use super::view::View;
-use super::weights::{Trend, Waits};
+use super::weights::{Trend, Waits, is_scanned};
 use crate::partition::nodes_where;
 use crate::{
     Command, FULL_LOAD, FULL_WEIGHT, Load, LoadReport, LoadRole, Loads, Map, NodeLoad, Partition,
@@ -82,7 +82,12 @@ impl Balancer {
                 candidates: quick_successors(view, partition, &ready).unwrap_or_default(),
             }
         });
-        Loads { partitions: partitions.collect(), nodes, light_load: view.settings.busy_load / 2 }
+        Loads {
+            partitions: partitions.collect(),
+            nodes,
+            light_load: view.settings.busy_load / 2,
+            is_scanned: is_scanned(view),
+        }
     }
 
     /// Gives each node in `loads` its new weight and its role.

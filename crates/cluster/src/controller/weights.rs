@@ -113,6 +113,19 @@ fn is_network_full(view: &View, node: NodeId) -> bool {
     })
 }
 
+/// A scan goes from node to node, so one anywhere concerns them all.
+pub(super) fn is_scanned(view: &View) -> bool {
+    view.nodes.keys().any(|&node| view.load(node).is_some_and(|it| it.is_scanned))
+}
+
+/// Whether relief is worth the failure of a scan. A scanner's own long pipelines wait too, but only
+/// on the few partitions that it has reached.
+fn outweighs_scans(view: &View, node: NodeId, waits: Waits) -> bool {
+    let actives = view.map.partitions().filter(|(_, it)| it.active() == Some(node)).count();
+    let in_use = view.load(node).map_or(0, |it| it.partitions.len());
+    waits.is_long() && (waits.cause == WeightCause::Network || 2 * in_use > actives)
+}
+
 impl Trend {
     /// Takes one round's figures. Returns the node's new weight, and its part in this round.
     pub fn review(
@@ -120,11 +133,14 @@ impl Trend {
         view: &View,
         node: NodeId,
         waits: Waits,
-        standing: Standing,
+        mut standing: Standing,
     ) -> (Option<LowWeight>, LoadRole) {
         let (weight, settings) = (view.map.low_weight(node), &view.settings);
         if settings.pin_actives {
             return (None, LoadRole::Takes);
+        }
+        if weight.is_none() && is_scanned(view) && !outweighs_scans(view, node, waits) {
+            standing.movable = 0;
         }
         // Under a light load, waits are the machine's noise, and less load would not shorten them.
         let is_loaded = waits.cause == WeightCause::Network

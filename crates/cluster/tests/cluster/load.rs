@@ -83,6 +83,50 @@ fn a_loader_that_fills_one_of_equal_networks_lowers_no_weight() {
 }
 
 #[test]
+fn a_scan_moves_nothing_though_it_makes_its_node_busy_or_its_own_requests_wait() {
+    for (other_load, capacity) in [(0, 9 * BUSY), (BUSY, 9 * BUSY), (0, BUSY)] {
+        let mut world = evenly_loaded(3, 60, other_load);
+        world.loads.retain(|_, load| *load > 0);
+        let usual = world.loads.clone();
+        world.capacities.insert(0, (capacity, WeightCause::Requests));
+        world.scanned = Some(0);
+        for reached in world.actives_of(0).windows(3) {
+            world.loads.clone_from(&usual);
+            world.loads.extend(reached.iter().map(|&id| (id, BUSY / 2)));
+            assert_nothing_moves(&mut world, 500);
+        }
+        assert_eq!(world.map.weight(0), FULL_WEIGHT);
+    }
+}
+
+#[test]
+fn a_scan_does_not_keep_hot_partitions_where_requests_wait_but_delays_their_return() {
+    let mut world = evenly_loaded(3, 60, FULL_LOAD / 10);
+    let usual = world.loads.clone();
+    world.scanned = Some(1);
+    world.capacities.insert(0, (FULL_LOAD, WeightCause::Requests));
+    world.loads.extend(world.actives_of(0).into_iter().take(8).map(|id| (id, FULL_LOAD / 10)));
+    world.run_until(5_000, |world| world.load_on(0) < BUSY && world.all_serve());
+    world.loads = usual;
+    world.run(1_000);
+    assert_nothing_moves(&mut world, 20_000);
+    world.scanned = None;
+    world.run_until(5_000, is_all_home);
+}
+
+#[test]
+fn a_scan_does_not_keep_load_on_a_weak_node() {
+    for (cause, in_use) in [(WeightCause::Requests, 20), (WeightCause::Network, 8)] {
+        let mut world = evenly_loaded(3, 60, BUSY);
+        let idle = world.actives_of(WEAK).split_off(in_use);
+        world.loads.retain(|id, _| !idle.contains(id));
+        world.scanned = Some(WEAK);
+        world.capacities.insert(WEAK, (world.load_on(WEAK) / 2, cause));
+        world.run_until(6_000, |world| world.wait_on(WEAK) < 10);
+    }
+}
+
+#[test]
 fn a_weak_node_comes_to_rest_with_the_load_that_it_can_carry() {
     let mut world = evenly_loaded(4, 128, BUSY);
     world.capacities.insert(WEAK, (BUSY / 2, WeightCause::Requests));
@@ -201,7 +245,7 @@ fn full_size(seed: u64, weight: u8, tier_of: fn(NodeId) -> usize) -> Loads {
         candidates: it.assignment.copies.clone(),
     });
     let nodes = (0..8).map(|id| (id, node(id))).collect();
-    Loads { nodes, partitions: partitions.collect(), light_load: 0 }
+    Loads { nodes, partitions: partitions.collect(), light_load: 0, is_scanned: false }
 }
 
 #[test]

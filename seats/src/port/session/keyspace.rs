@@ -68,6 +68,7 @@ impl Sweep {
     }
 
     fn ask(self, session: &mut Session, sink: &mut Sink) {
+        sink.dispatch.shared.gateway.note_scan();
         let most = if matches!(self.goal, Goal::Count(_)) { usize::MAX } else { ROUND_PARTITIONS };
         let asked = self.left.len().min(most);
         for &(partition, cursor) in &self.left[self.left.len() - asked..] {

@@ -70,6 +70,7 @@ pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result
     if cursor != 0 && cursor >> STAMP_SHIFT != stamp {
         return Err(MOVED_MEANWHILE.into());
     }
+    sink.dispatch.shared.gateway.note_scan();
     let (start, partitions) = ((cursor % (1 << PARTITION_BITS)) as u16, view.partitions());
     let later = view.my_partitions().filter(|partition| *partition >= start);
     let slots = later.map(|partition| *slots_of(partition, partitions).start());

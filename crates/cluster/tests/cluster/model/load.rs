@@ -40,6 +40,7 @@ impl World {
                 sent: self.load_on(node),
                 lags_ms: peers.iter().map(|&peer| (peer, self.lag_ms)).collect(),
                 wait_ms: self.wait_on(node),
+                is_scanned: self.scanned == Some(node),
                 queued_for: if is_network_full { peers.to_vec() } else { Vec::new() },
             }
         })

@@ -44,6 +44,8 @@ pub struct World {
     pub loads: BTreeMap<PartitionId, Load>,
     /// The load that each node can carry, and what runs out first. The others have plenty of room.
     pub capacities: BTreeMap<NodeId, (Load, WeightCause)>,
+    /// The node that a client is scanning.
+    pub scanned: Option<NodeId>,
     pub lag_ms: Millis,
     /// Nodes that have no room for another copy.
     pub full: BTreeSet<NodeId>,
@@ -118,6 +120,7 @@ impl World {
             late_ms: BTreeMap::new(),
             loads: BTreeMap::new(),
             capacities: BTreeMap::new(),
+            scanned: None,
             lag_ms: 0,
             full: BTreeSet::new(),
             limits: BTreeMap::new(),
