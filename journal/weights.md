@@ -96,6 +96,25 @@ Its own gain is not measured, since the later runs were far past either ratio.
 
 So the load evens out in 4 s, but at this rate that does not improve the other events' p99. The plain on-sale is itself uneven, by 1.2 to 1.35, and a few dozen actives may move once for that.
 
+## Scans
+
+The balancer broke exports that worked on 0.5.0. On 3 idle nodes with 3.2 million keys, one Python connection ran `SCAN` and a pipelined `GET` of each page.
+That was a load of 21 to 23%, so after 3 s the node lent 20 of its 21 actives, and 5 scans of 6 got `ERR partitions have moved`.
+The loans relieved nothing, since a scan's load is on other partitions by the time that they take effect.
+
+| Option | Outcome |
+|---|---|
+| A higher bar for "busy" | Not built. One scanner that read each 8 kB value 40 times reached 464%, so no bar is high enough. |
+| Count only load that stays on a partition for two reports | Written, but not run. A node whose other clients already make 20% would still lend when a scanner tips it over its share. |
+| No lending at all during a scan | Not built. A job that scans all day would leave a weak node, or a venue, with no relief. |
+| **The port says that a scan is under way, and then only waits make a node lend** | All 6 scans finished, at loads of 28 to 40%. So did 6 with the 8 kB values, up to three at once, at up to 735%. |
+
+A scanner's own long pipelines wait too. So waits count only if most of the node's partitions have requests, or its network is full.
+Uneven load that followed the last scan was lent after 13.4 s: the 10 s of a pause, and the usual 3.
+These are single runs of a test build, on two cores of a busy machine.
+
+The price is that a venue which opens during a scan is spread only once its requests wait for 8 ms. The scan then fails, as it does in a failover.
+
 ## Lost links
 
 A node whose links kept failing got its actives back at once each time, and each cut cost 1.4 s. Counting every change of links would
