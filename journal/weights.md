@@ -105,7 +105,7 @@ The loans relieved nothing, since a scan's load is on other partitions by the ti
 | Option | Outcome |
 |---|---|
 | A higher bar for "busy" | Not built. One scanner that read each 8 kB value 40 times reached 464%, so no bar is high enough. |
-| Count only load that stays on a partition for two reports | Written, but not run. A node whose other clients already make 20% would still lend when a scanner tips it over its share. |
+| Count only load that stays on a partition for two reports | Written in fabad5ba, but not run. A node whose other clients already make 20% would still lend when a scanner tips it over its share. |
 | No lending at all during a scan | Not built. A job that scans all day would leave a weak node, or a venue, with no relief. |
 | **The port says that a scan is under way, and then only waits make a node lend** | All 6 scans finished, at loads of 28 to 40%. So did 6 with the 8 kB values, up to three at once, at up to 735%. |
 
