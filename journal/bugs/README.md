@@ -101,6 +101,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [Two followers and a drop still destroyed a backup where S3 was slow](new-two-followers-on-slow-s3.md) |
 | 1 | Fixed | [Two followers and a drop destroyed a backup on some S3 servers](new-two-followers.md) |
 | 1 | Fixed | [A lone stale node stopped survivors that it had never heard of](new-unknown-survivors-yield.md) |
+| 1 | Fixed | [`verify` took nodes past their memory bound](new-verify-passes-memory-bound.md) |
 | 1 | Fixed | [A cluster stopped for a forced node that it had removed, if they met while it restarted](new-winner-restarts.md) |
 | 1 | Fixed | [A lone old node outranked the real cluster, which stopped](new-word-outranks-cluster.md) |
 | 1 | Fixed | [Wrong clocks that were outvoted one at a time spoiled a backup](new-wrong-clocks-in-turn.md) |

@@ -324,3 +324,23 @@ fn one_partition_outgrows_memory_and_the_node_stops_at_its_data_limit() {
     assert!((270..320).contains(&fill(&rig, PARTITIONS.into())));
     within(TIMEOUT, "`status` says why", || rig.status().problems.concat().contains("data_limit"));
 }
+
+/// The allocator keeps a MiB or more for each thread that has read runs.
+#[test]
+fn verify_does_not_take_a_thread_for_each_partition() {
+    let mut rig = limited(1, 64, LIMIT).open();
+    rig.edit_configs(|config| config.data_limit = None);
+    rig.start_all();
+    sell(&rig, "sold");
+    let tasks = format!("/proc/{}/task", rig.cluster.pid(0).unwrap());
+    // The pool of `read` threads has its own bound, and may grow at any time.
+    let threads = || {
+        let tasks = std::fs::read_dir(&tasks).unwrap().flatten();
+        let names = tasks.flat_map(|task| std::fs::read_to_string(task.path().join("comm")));
+        names.filter(|name| name != "read\n").count()
+    };
+    let before = threads();
+    rig.verify();
+    let after = threads();
+    assert!(after < before + 16, "{before} threads became {after}");
+}

@@ -1,7 +1,6 @@
 //! Answers admin commands, which arrive on the client port.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use crate::admin::{Digest, NodeStatus, Operation, Request, Response};
 use anyhow::Context;
@@ -12,9 +11,9 @@ use braidstream_net::mailbox::Outbox;
 use braidstream_node::Table;
 use braidstream_node::panics::{self, contain};
 use braidstream_replication::PartitionId;
-use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
+use crate::digests::Digests;
 use crate::gauges::Gauges;
 use crate::link_thread::{Message, call};
 use crate::status::fill_status;
@@ -43,9 +42,7 @@ pub struct Admin<T: Table> {
     pub port: Arc<dyn ClientPort>,
     pub storage: Arc<Storage>,
     pub gauges: Arc<Gauges>,
-    /// Each partition's latest digest, with its mark's token.
-    pub digests: Mutex<BTreeMap<PartitionId, (u64, Digest)>>,
-    pub digesting: Mutex<()>,
+    pub digests: Digests,
 }
 
 impl<T: Table> Admin<T> {
@@ -197,29 +194,19 @@ impl<T: Table> Admin<T> {
         status
     }
 
-    /// One at a time, so as to leave the other cores to clients.
-    fn compute_digest(&self, partition: PartitionId, mark: braidstream_node::Digest) {
-        let _turn = self.digesting.lock().expect("a panic aborts");
-        let Ok(Some(digest)) = contain(mark.compute) else { return };
-        let digest = Digest { partition, seqno: mark.seqno, digest };
-        self.digests.lock().expect("a panic aborts").insert(partition, (mark.token, digest));
-    }
-
     /// Starts to digest the marks that have been applied, and returns the digests that are done.
-    async fn digests(self: Arc<Self>, token: u64, partitions: Vec<PartitionId>) -> Vec<Digest> {
-        let (asked, this, runtime) = (partitions.clone(), Arc::clone(&self), Handle::current());
+    async fn digests(&self, token: u64, partitions: Vec<PartitionId>) -> Vec<Digest> {
+        let (asked, digests) = (partitions.clone(), self.digests.clone());
         let visit_all = call(&self.outbox, move |node, _| {
             for partition in asked {
-                let (this, runtime) = (Arc::clone(&this), runtime.clone());
+                let digests = digests.clone();
                 node.visit(partition, move |table| {
-                    let Some(digest) = table.take_digest() else { return };
-                    runtime.spawn_blocking(move || this.compute_digest(partition, digest));
+                    let Some(mark) = table.take_digest() else { return };
+                    digests.add(partition, mark);
                 });
             }
         });
         visit_all.await;
-        let done = self.digests.lock().expect("a panic aborts");
-        let latest = partitions.iter().filter_map(|partition| done.get(partition));
-        latest.filter(|(marked_with, _)| *marked_with == token).map(|&(_, digest)| digest).collect()
+        self.digests.finished(token, &partitions)
     }
 }

@@ -12,6 +12,7 @@ mod clock_store;
 mod cpu_clock;
 mod credentials;
 mod dialer;
+mod digests;
 mod event_log;
 mod event_loop;
 mod gateway;
@@ -156,8 +157,7 @@ async fn serve<A: Application, P: ClientPort>(
         port: Arc::clone(&port),
         storage: Arc::new(Storage::new(record.clone())),
         gauges: Gauges::start(config.node_id, table_threads, budgets.replies)?,
-        digests: Default::default(),
-        digesting: Default::default(),
+        digests: digests::Digests::start()?,
     });
 
     let mut tasks = Tasks::new();
