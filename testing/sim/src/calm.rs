@@ -26,15 +26,6 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         self.wait_for_mending()?;
         self.check_no_time_was_gained()?;
-        if std::env::var_os("X").is_some() && !self.history.times.was_outvoted {
-            let earliest =
-                self.machines[..self.shape.members].iter().map(|it| it.clock.right_offset).min();
-            println!(
-                "CALM {} {}",
-                crate::current_seed(),
-                earliest.unwrap_or(0) - self.time_gained()
-            );
-        }
         self.wrong_clocks.clear();
         self.expect_clocks_to_be_saved();
         self.history.holds.note_mended(self.now);

@@ -245,7 +245,6 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     pub fn freeze(&mut self, node: NodeId, duration: Millis) -> Option<()> {
         let node = self.pick_wrong_clock(node)?;
-        let duration = duration.max(if std::env::var_os("LONG").is_some() { 100 } else { 0 });
         self.stop_machine(node, duration, false)?;
         self.note_error(node, -(duration as i64));
         Some(())

@@ -63,11 +63,6 @@ pub struct Run {
 pub fn run(seed: u64, is_traced: bool) -> anyhow::Result<Run> {
     let mut dice = dice::Dice::new(seed);
     let shape = shape::Shape::draw(seed, &mut dice);
-    if std::env::var_os("X").is_some()
-        && !matches!(shape.right_clocks, clock_faults::RightClocks::Within(_))
-    {
-        return Ok(Run { coverage: Default::default(), fingerprint: Default::default() });
-    }
     match shape.has_durable_tables {
         true => finish(world::World::<true>::new(dice, shape, is_traced), seed),
         false => finish(world::World::<false>::new(dice, shape, is_traced), seed),

@@ -21,7 +21,7 @@ pub struct TimeBounds {
     behind: Millis,
     ahead: Millis,
     /// Most members may have been ahead together.
-    pub was_outvoted: bool,
+    was_outvoted: bool,
     /// Each lag that a map has had, beside 0.
     lags: Vec<i64>,
 }

@@ -67,8 +67,6 @@ impl Timekeeper {
         // This node's own answer, too, must be read after the requests that the round is for.
         (self.round, self.clocks) = (self.clock.begin_round(), read_clocks());
         self.asked_at = self.clocks.monotonic;
-        let gain = self.gain(self.node, &self.own_reading());
-        self.catch_up.asked.get_or_insert((self.round, gain));
         self.wanted_for.clear();
         TimeQuestion { round: self.round, asked_at: self.asked_at as u64 }
     }

@@ -13,12 +13,6 @@ use super::Timekeeper;
 use crate::time::readings::Reading;
 use crate::time::{SLACK, Time};
 
-fn x(bit: u32) -> bool {
-    static X: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |it| it.parse().unwrap()));
-    *X & bit != 0
-}
-
 #[derive(Default)]
 pub(super) struct CatchUp {
     /// The steady clock was found behind. A wall clock that would take it past this is wrong.
@@ -26,8 +20,6 @@ pub(super) struct CatchUp {
     /// What this wall clock and most others have gained, and the lag lacks. A clock that took it up
     /// would end holds early.
     pub small_step: Time,
-    pub asked: Option<(u64, Time)>,
-    pub confirmed_gain: Time,
     /// The map's.
     pub first_leads: BTreeMap<NodeId, Time>,
 }
@@ -37,24 +29,21 @@ impl Timekeeper {
         let took = |it: &Reading| it.answered_at - it.asked_at;
         let round_trip = self.readings.ceiling(self.majority(), 0, took);
         // The answers may be from the earliest of the right clocks, and this one the latest.
-        self.catch_up.limit = round_trip
-            .map(|it| self.estimate.own_offset + it + MAX_CLOCK_SPREAD * if x(2) { 2 } else { 1 });
+        self.catch_up.limit = round_trip.map(|it| self.estimate.own_offset + it + MAX_CLOCK_SPREAD);
     }
 
     /// It goes by the wall clock only once, or it would follow that clock's steps forward.
     pub(super) fn finish_catching_up(&mut self) {
         if let Some(offset) = self.offset_before_freeze() {
             self.estimate.own_offset = self.estimate.own_offset.max(offset);
-            if !x(4) {
-                self.catch_up.limit = None;
-            }
+            self.catch_up.limit = None;
         }
     }
 
     /// `None` while the wall clock is wrong, as it is if it stood still too.
     fn offset_before_freeze(&self) -> Option<Time> {
         let possible = self.estimate.own_offset - SLACK..=self.catch_up.limit?;
-        let wall = self.own_wall() - if x(8) { 0 } else { self.catch_up.small_step };
+        let wall = self.own_wall() - self.catch_up.small_step;
         // The second is for a wall clock that has always been off.
         let places = [wall, wall - self.first_lead(self.node)];
         let place = places.into_iter().find(|it| possible.contains(it))?;
@@ -71,15 +60,8 @@ impl Timekeeper {
         let mut gains: SmallVec<[_; 16]> = peers.chain([own]).collect();
         gains.sort_unstable();
         let Some(&most) = gains.get(self.majority() - 1) else { return };
-        if let Some((round, gain)) = self.catch_up.asked
-            && self.readings.latest.values().filter(|it| it.round >= round).count()
-                >= self.majority().min(self.peers.len())
-        {
-            (self.catch_up.asked, self.catch_up.confirmed_gain) = (None, gain.min(own));
-        }
-        let CatchUp { limit, small_step, confirmed_gain, .. } = &mut self.catch_up;
+        let CatchUp { limit, small_step, .. } = &mut self.catch_up;
         if limit.is_none() && (own - most).abs() <= MAX_RIGHT_LEAD {
-            let own = if x(1) { own.min(*confirmed_gain) } else { own };
             *small_step = own.max(*small_step);
         }
         *small_step = most.min(*small_step).max(0);
@@ -87,7 +69,7 @@ impl Timekeeper {
 
     /// What a member's wall clock has gained on its steady clock. No delay blurs it, since one answer
     /// has both. The wall clock may have been set right since its first lead was taken.
-    pub(super) fn gain(&self, node: NodeId, reading: &Reading) -> Time {
+    fn gain(&self, node: NodeId, reading: &Reading) -> Time {
         let lead = reading.wall - self.estimate.lag - reading.steady;
         std::cmp::min_by_key(lead, lead - self.first_lead(node), |it| it.abs())
     }
