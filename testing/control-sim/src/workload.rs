@@ -64,7 +64,10 @@ async fn set_vitals(process: Arc<Process>, control: Control) {
     loop {
         process.history.check_standing(&process);
         let map = process.map().unwrap_or_default();
-        let is_linked = |at: &str| process.network.reach(process.machine, machine_at(at)).is_some();
+        let is_linked = |at: &str| {
+            let peer = process.network.reach(process.machine, machine_at(at));
+            peer.is_some_and(|it| it.incarnation.get().is_some())
+        };
         let peers = map
             .members()
             .map(|member| &member.info)
