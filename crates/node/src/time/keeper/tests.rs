@@ -367,6 +367,20 @@ fn a_node_goes_back_only_once_most_wall_clocks_were_read_past_1970() {
 }
 
 #[test]
+fn a_node_follows_a_step_back_only_if_that_stays_after_the_floor() {
+    let steady_with = |floor| {
+        let (mut asker, mut map) = (Asker::one_of(3), map_of(3, 0));
+        let (from, to) = (map.time_base(), TimeBase { lag: 0, floor: NOW + floor });
+        map.apply(&Command::SetTimeBase { from, to }).unwrap();
+        asker.0.handle_map(&map);
+        asker.0.clocks.wall -= MINUTE;
+        [1, 2].into_iter().for_each(|peer| asker.hear(peer, 0, -MINUTE));
+        asker.steady()
+    };
+    assert_eq!([-MINUTE / 2, -2 * MINUTE].map(steady_with), [0, -MINUTE]);
+}
+
+#[test]
 fn a_frozen_node_catches_up_before_it_hears_of_a_higher_lag() {
     let mut asker = Asker::one_of(3);
     [1, 2].into_iter().for_each(|peer| asker.hear_with_lag(peer, 300, MINUTE + 300, MINUTE));
