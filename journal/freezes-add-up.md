@@ -1,6 +1,6 @@
 # On slow links, freezes took cluster time down for good
 
-Partly fixed. A model did this work.
+Partly fixed, and [no rule can fix it wholly](#why-no-rule-ends-it). A model did this work.
 
 ## The problem
 
@@ -90,8 +90,49 @@ At first that made writes wait out a gap between steady clocks after any large s
   In the runs of 418, cluster time was at worst 7, 43 and 46 ms behind. Of the 43, 30 are the right clocks' own error.
 - A step of most wall clocks *during* a node's freeze is taken up by that node, by at most one delay. So it was before. The last two rows show what it costs to prevent that.
 
+## The seeds that still fail
+
+The simulator's seeds from 3,000,000,000 are these storms. Each change gives them other runs, and about 3 of 1,200 fail: first those that end in 068, 418 and 503, and later 046, 401 and 477.
+We traced the later three. In each, the right clocks were the full 60 ms apart, and cluster time had fallen 16 to 22 ms behind the earliest of them. So every wall clock
+led by over 10 ms, and most by over 70. That is just what a small step of all clocks looks like, and the lag rose by 75 to 85 ms. No hold had yet been found 100 ms late.
+
+We had guessed that this was the short freezes. The traces point to three ways in which one that *is* noticed loses time:
+
+| `X` | What happened | The option that ends it |
+|---|---|---|
+| 1 | The wall clock was set right before the first answer came. The node took what it had gained for a step of most clocks. | Believe a gain only once a later round is answered |
+| 2 | The node's wall clock was the latest, and further from the answers than a round trip and 60 ms | Allow 120 ms |
+| 4 | The node went to its wall clock while that was still a little slow, and so not again once it was right | Go on following it |
+
+`cd391546` has these options. Of seeds 3,000,000,200 to 3,000,001,199, about 300 have right clocks within 60 ms. The loss is how far cluster time trailed the earliest right clock after a storm.
+
+| Option | Runs that lost over 5 ms | Over 10 ms | Worst (ms) | The lag rose | Other failures |
+|---|---|---|---|---|---|
+| As it is | 16 | 8 | 27 | 2 | 0 |
+| As it is, with no freeze under 100 ms (`LONG=1`) | 16 | 8 | 22 | 0 | 0 |
+| 1 | 15 | 9 | 20 | 0 | 1 |
+| 2 | 16 | 4 | 21 | 1 | 0 |
+| 4 | 8 | 3 | 15 | 0 | 2 |
+
+In the other failures, `status` still named a clock as 0.1 s off after a storm. We did not find out whether the option was to blame.
+Option 1 lost nothing in a first trial of 49 runs, which was luck. Only option 4 clearly helps, and it makes a thawed node follow a later step forward, which ends holds early:
+`a_small_step_forward_is_not_followed_even_after_a_freeze` fails. None was kept.
+
+## Why no rule ends it
+
+Let every message take at least *d*. Each machine in turn freezes, thaws, and has its wall clock set.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Each freeze lasts | *f* + *d* | *f*, which may be 0 |
+| Its wall clock is then set forward by | *f* + *d*, and is right | *f* + *d*, and is *d* fast |
+| Messages from a machine that has had its turn to one that has not | Take *d* less than in run 2 | |
+| Messages the other way | Take *d* more | |
+
+Every node reads the same clocks and gets the same messages at the same readings. Once all have had their turn the delays are equal again, so this can be repeated.
+After *n* rounds, *n* times *d* more has passed in run 1. A rule that ends a hold on time there ends it that much early in run 2, where the clocks have only stepped forward.
+So a rule can only choose which run to be wrong in, and a late end sells nothing twice. Refusing would take the same knowledge, or would follow every small correction by NTP.
+
 ## Tests
 
-`keeper/tests/freezes.rs` has five, four of them with a mutation. The simulator's seeds from 3,000,000,000 are these storms. Its checks are unchanged.
-The first 600 passed with the fix. Later changes gave them other runs, and then three failed: 3,000,000,068, 3,000,000,418 and 3,000,000,503.
-In each the lag rose, by 15 or 77 ms, though only a minority of clocks was wrong at a time. That is open, and not traced. None of the 1,200 runs showed a wrong time on a change, or a hold that ended early.
+`keeper/tests/freezes.rs` has five, four of them with a mutation. The simulator's checks are unchanged, so a search of those seeds still reports such runs.
