@@ -31,7 +31,7 @@ The checker failed as it should when every disk went back, and on all 22 kinds o
 
 ### The cost on a quieter host
 
-[The manual's comparison](../docs/performance.md#against-020), with `a6f3d85` for 0.5.0. The first runs were on a cold machine.
+[The manual's comparison](earlier-figures.md#against-020), with `a6f3d85` for 0.5.0. The first runs were on a cold machine.
 
 | Run | Version | p50 (ms) | p99 (ms) | Nodes' CPU a write (µs) |
 |---|---|---|---|---|

@@ -35,4 +35,4 @@ Six million strings, three nodes, and everything on one 32-core machine that was
 | The same | 6 | 85 | 470,000, 454,000, 539,000 | 10 s |
 
 The load decides more than the choice of command does, so the gain of `MGET` is not proven. The aim of 500,000 keys/s was met in
-some of these runs only. On an idle machine the same code meets it [with room to spare](../docs/performance.md#import). The importer itself takes about 1.4 µs a key, over all its threads.
+some of these runs only. On an idle machine the same code meets it [with room to spare](earlier-figures.md#import). The importer itself takes about 1.4 µs a key, over all its threads.

@@ -1,7 +1,7 @@
 # Eight nodes on one machine
 
 The goal was twice `3d89793`'s on-sale rate at a p99 of 20 ms, 6 times Valkey's, and no workload slower than on `d611409`.
-All three are missed. [performance.md](../docs/performance.md) has the method. Cells are single runs, and each table is from
+All three are missed. [earlier-figures.md](earlier-figures.md) has the method. Cells are single runs, and each table is from
 another machine unless it says otherwise.
 
 ## The result
@@ -17,7 +17,7 @@ another machine unless it says otherwise.
 So the new build was worse in five pairs of six. We did not find out why. The two changes below are among the suspects: each
 was chosen on a few noisy runs, and neither was tried against its absence at these rates for 60 s.
 
-| For 8 s, at the rates of [traffic.md](../docs/traffic.md) | Busy host: `679ad22` | `d611409` | Quiet host: `679ad22` | `d611409` |
+| For 8 s, at the rates of [earlier-figures.md](earlier-figures.md) | Busy host: `679ad22` | `d611409` | Quiet host: `679ad22` | `d611409` |
 |---|---|---|---|---|
 | `hot-partitions` | 8.6 | 7.1 | 5.2 | 5.7 |
 | `counter` | 692 | 6.3 | 44 | 5.6 |
@@ -46,7 +46,7 @@ Two won every turn, so the doubling was taken back. Higher rates were not run ag
 
 ## The workloads again
 
-`0e9b826` took turns with `d611409`, twice, at the rates of [traffic.md](../docs/traffic.md). It has
+`0e9b826` took turns with `d611409`, twice, at the rates of [earlier-figures.md](earlier-figures.md). It has
 [a flow for each connection](scheduler.md#a-connections-order-and-starved-threads), and the changes below.
 
 | | p50 (ms) | `d611409` | p99 (ms) | `d611409` | CPU, over `d611409`'s |

@@ -1,6 +1,6 @@
 # The first runs of the other workloads
 
-[docs/traffic.md](../docs/traffic.md) has the later, longer runs. Before those there were three passes, each on a fresh 32-core
+[earlier-figures.md](earlier-figures.md) has the later, longer runs. Before those there were three passes, each on a fresh 32-core
 virtual machine that ran nothing else, though its host did. Runs lasted 6 s (17 s for mass expiry), and the
 two systems took turns. A run is written `thousands a second: p50/p99` in ms. "Wait" is the seconds that
 the 32 virtual CPUs together waited for the host during that row's 80 to 140 s.

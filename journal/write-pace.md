@@ -25,5 +25,5 @@ Closing admission for all, or for whole partitions, stops buyers too. Going by t
 
 ## What the on-sale pays
 
-[Timed in turns with `9a762b6`](../docs/performance.md#against-020) on 32 cores, `8ead559` adds 0.9 ms to the median p50, 0.8 to 3.3 ms to p99, and 3% to the CPU a write. `e14eb82`, before the budget and
+[Timed in turns with `9a762b6`](earlier-figures.md#against-020) on 32 cores, `8ead559` adds 0.9 ms to the median p50, 0.8 to 3.3 ms to p99, and 3% to the CPU a write. `e14eb82`, before the budget and
 the paced links, added 0.9 ms, 1.8 ms and 3% on another day. So these runs cannot tell their cost from the noise.
