@@ -1,3 +1,4 @@
+use braidstream_replication::MAX_CHANGE_BYTES;
 use braidstream_seats::commands::{MAX_KEY_BYTES, MAX_SCRIPT_BYTES};
 use braidstream_seats::resp::MAX_VALUE_BYTES;
 
@@ -21,8 +22,24 @@ fn too_large_a_change_has_no_effect_even_if_the_script_catches_the_error() {
     let mut session = Session::default();
     let script = "for _, key in ipairs(KEYS) do redis.pcall('SET', key, ARGV[1]) end return 1";
     let reply = session.eval(script, &format!("3 {{s}}a {{s}}b {{s}}c {}", "v".repeat(6 << 20)));
-    assert_error(&reply, "may write at most");
+    // On a slow machine, copying that much meets the limit on time first.
+    if !reply.starts_with("-ERR Script exceeded its limit of") {
+        assert_error(&reply, "may write at most");
+    }
     assert_eq!(session.seqno, 0);
+
+    // Here the script has only the last bytes to write.
+    let almost_half = MAX_CHANGE_BYTES / 2 - 1_000;
+    let mut write_after_two_halves = |bytes| {
+        session.say("MULTI");
+        session.say(&format!("SETRANGE {{s}}a {almost_half} v"));
+        session.say(&format!("SETRANGE {{s}}b {almost_half} v"));
+        session.eval(script, &format!("1 {{s}}c {}", "v".repeat(bytes)));
+        (session.say("EXEC"), session.seqno)
+    };
+    let (reply, seqno) = write_after_two_halves(3_000);
+    assert_error(&reply, "may write at most");
+    assert_eq!((seqno, write_after_two_halves(1).1), (0, 1));
 }
 
 #[test]
