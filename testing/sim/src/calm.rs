@@ -10,7 +10,7 @@ use crate::healing::WRITE_ATTEMPTS;
 use crate::world::World;
 
 /// What a few rounds of questions and a change of the map may take.
-const MENDING_TIME: Millis = 1_500;
+pub const MENDING_TIME: Millis = 1_500;
 /// How far a node's `TIME` may be from the wall clocks, and how much longer a hold may last.
 const MAX_LATENESS: Millis = 200;
 const MAX_LEAD: i64 = 40;

@@ -5,6 +5,7 @@ use braidstream_cluster::MemberState;
 use braidstream_node::{Table, shard_of};
 use braidstream_replication::{Millis, PartitionId, State};
 
+use crate::calm::MENDING_TIME;
 use crate::check::Command;
 use crate::control::ControlEvent;
 use crate::coverage::Reached;
@@ -23,6 +24,7 @@ pub const WRITE_ATTEMPTS: usize = 5;
 impl<const DURABLE: bool> World<DURABLE> {
     pub fn heal(&mut self) -> Result<()> {
         trace!(self, "HEALING");
+        let healed_at = self.now;
         self.is_storming = false;
         self.network.cut_until.iter_mut().for_each(|row| row.fill(0));
         (self.network.dials_are_late_until, self.network.violations_wanted) = (0, 0);
@@ -41,8 +43,17 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         self.schedule(0, Event::Control(ControlEvent::ElectLeader));
         self.settle()?;
+        self.ledgers.iter_mut().for_each(|it| it.failed.clear());
         self.let_writes_finish();
-        self.partition_ids().try_for_each(|partition| self.write_to(partition, Self::settle))?;
+        for partition in self.partition_ids() {
+            if !self.takes_a_write(partition, Self::settle)? {
+                // Cluster time may be in doubt for longer than the attempts took.
+                ensure!(!self.wrong_clocks.is_empty(), "partition {partition} takes no write");
+                self.run_for((healed_at + MENDING_TIME).saturating_sub(self.now))?;
+                self.settle()?;
+                self.write_to(partition, Self::settle)?;
+            }
+        }
         self.check_time_in_calm()
     }
 
@@ -61,6 +72,15 @@ impl<const DURABLE: bool> World<DURABLE> {
         partition: PartitionId,
         wait: fn(&mut Self) -> Result<()>,
     ) -> Result<()> {
+        ensure!(self.takes_a_write(partition, wait)?, "partition {partition} takes no write");
+        Ok(())
+    }
+
+    fn takes_a_write(
+        &mut self,
+        partition: PartitionId,
+        wait: fn(&mut Self) -> Result<()>,
+    ) -> Result<bool> {
         for _ in 0..WRITE_ATTEMPTS {
             let active = self.control.map.partition(partition).and_then(|entry| entry.active());
             let written = self.history.writes_answered(partition);
@@ -68,10 +88,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             self.send_requests(active, (0, 0), vec![(partition, vec![Command::Increment], false)])?;
             wait(self)?;
             if self.history.writes_answered(partition) > written {
-                return Ok(());
+                return Ok(true);
             }
         }
-        anyhow::bail!("partition {partition} takes no write")
+        Ok(false)
     }
 
     /// The limit leaves out the time in which fragments flow, up to what the values need.

@@ -24,6 +24,8 @@ pub const PACKET_LATENESS: Millis = 50;
 const STUTTER: (Millis, Millis) = (300, 20);
 /// A sick node has no active from this time on (H2).
 const HANDOVER_LIMIT: Millis = 3_000;
+/// A cluster is at rest with an active that is lent, and a weight rises slowly.
+const LOAN_LIMIT: Millis = 40_000;
 const SICK_TIME: Millis = 6_000;
 const CHECK_INTERVAL: Millis = 100;
 
@@ -134,6 +136,11 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     /// Call it after healing. A node whose copy was rebuilt elsewhere may get another one back.
     pub fn check_recovered(&mut self, fault: Fault, sick: NodeId) -> Result<()> {
+        let give_up_at = self.now + LOAN_LIMIT;
+        while self.control.map.partition(0).is_some_and(|it| it.lent_to.is_some()) {
+            ensure!(self.now < give_up_at, "partition 0 stays lent (H6)");
+            self.settle()?;
+        }
         let active = self.control.map.partition(0).and_then(|partition| partition.active());
         let is_back = active == Some(sick);
         ensure!(is_back || fault == Fault::CrashLoop, "node {sick} did not get its active back");
