@@ -64,11 +64,6 @@ pub fn start_with(nodes: u32, turn: Turn, disk: Disk, edit: fn(&mut Config)) -> 
     let room = rustix::fs::statvfs(MEMORY_FOLDER).map_or(0, |it| it.f_bavail * it.f_frsize);
     let is_in_memory = disk == Disk::Private && cfg!(debug_assertions) && room >= MEMORY_NEEDED;
     let parent = if is_in_memory { MEMORY_FOLDER } else { env!("CARGO_TARGET_TMPDIR") };
-    // These tests show how one node shares itself, so it must not pass their load on to others.
-    let edit = move |config: &mut Config| {
-        config.pin_actives = true;
-        edit(config);
-    };
     let setup = Setup::nodes(nodes).partitions(DEFAULT_PARTITIONS).shim().edit(edit).turn(turn);
     let mut rig = setup.folder(tempfile::tempdir_in(parent).unwrap()).open();
     for node in (0..nodes).filter(|_| is_in_memory) {

@@ -76,7 +76,10 @@ struct Trial {
 }
 
 fn check(bounds: Bounds, case: fn(&mut Trial)) {
-    let rig = start_with(3, Turn::alone(), Disk::Private, |config| config.table_threads = Some(1));
+    let rig = start_with(3, Turn::alone(), Disk::Private, |config| {
+        // The node would rightly lend its actives to its idle peers, and leave no overload to measure.
+        (config.table_threads, config.pin_actives) = (Some(1), true);
+    });
     let address = rig.address(0);
     let here = partitions_of(&rig).into_iter().filter(|partition| partition.active == address);
     let tags = here.map(|partition| partition.tag).collect();
