@@ -153,7 +153,7 @@ fn a_line_that_was_narrow_before_a_pool_of_waiting_clients_came_is_named() {
     );
 }
 
-/// The peers get two writes for node 0's three, and never as many.
+/// The peers get two writes for node 0's three, and never as many. The simulator bounds the time.
 #[test]
 fn a_narrow_line_with_more_of_a_pools_writes_is_always_named() {
     let connections = |[own, second, third]: [Vec<String>; 3]| {
@@ -164,7 +164,7 @@ fn a_narrow_line_with_more_of_a_pools_writes_is_always_named() {
         };
         Vec::from_iter((0..6).cycle().take(24).map(round))
     };
-    watch_narrow_line(|path| path.from == 0, connections, WATCHING).unwrap();
+    a_narrow_line_is_named(|path| path.from == 0, connections);
 }
 
 #[test]
@@ -220,21 +220,13 @@ fn clients_take_most_of_the_line(
 /// Gives each connection's keys, from those that each node serves.
 type Connections = fn([Vec<String>; 3]) -> Vec<Vec<String>>;
 
+/// Node 0 must be named, and give up its actives.
 fn a_narrow_line_is_named(is_narrow: fn(Path) -> bool, connections: Connections) {
-    watch_narrow_line(is_narrow, connections, TIMEOUT).unwrap();
-}
-
-/// Fails with the cluster's problems unless node 0 is named, and gives up its actives, in time.
-fn watch_narrow_line(
-    is_narrow: fn(Path) -> bool,
-    connections: Connections,
-    limit: Duration,
-) -> Result<(), Vec<String>> {
     let (rig, load) = start_with_load(Setup::nodes(3));
     let (status, seed) = (rig.status(), rig.address(1));
     let keys = connections([0, 1, 2].map(|node| keys_of(&status, node)));
     rig.network.trouble(Trouble::Rate(500_000), |it| is_narrow(*it) && it.plane == Plane::Link);
-    let (stop, give_up) = (AtomicBool::new(false), Instant::now() + limit);
+    let (stop, give_up) = (AtomicBool::new(false), Instant::now() + TIMEOUT);
     // The line has room for about one writer.
     let loaded_actives = |status: &ClusterStatus| {
         keys_of(status, 0).iter().filter(|key| keys.iter().any(|it| it.contains(key))).count()
@@ -254,7 +246,6 @@ fn watch_narrow_line(
         stop.store(true, Relaxed);
         was_relieved
     });
-    let outcome = if was_relieved { Ok(()) } else { Err(rig.status().problems) };
+    assert!(was_relieved, "{}", rig.run("status"));
     finish(rig, load);
-    outcome
 }

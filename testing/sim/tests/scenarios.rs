@@ -161,6 +161,37 @@ fn an_uplink_that_makes_writes_fifty_times_slower_is_always_named() {
     }
 }
 
+fn assert_at_most_one_stays(outcome: &Outcome, loaded: usize) {
+    assert!(outcome.lightened.keys().eq([&0]) && outcome.lightened[&0].1 == WeightCause::Network);
+    assert!(outcome.actives[..loaded].iter().filter(|&&it| it == Some(0)).count() <= 1);
+}
+
+/// The peers get two writes for node 0's three.
+#[test]
+fn a_narrow_uplink_with_more_of_a_pools_writes_is_relieved_in_time() {
+    let narrow = Rates { uplink: 1_000_000, ..Rates::UNLIMITED };
+    let round = |n| [n, n + 1, n + 11, n + 22, n + 2, n + 11, n + 22];
+    let pool = (0..6).cycle().take(24).map(|n| Load::writes(round(n)).pool(1, 30_000));
+    for outcome in outcomes(pool.fold(Scenario::new(3, 32).rates(0, 0, narrow), Scenario::load)) {
+        assert_at_most_one_stays(&outcome, 8);
+    }
+}
+
+/// The syncs make the peers' waits a good part of the small writes' on node 0.
+#[test]
+fn a_narrow_uplink_is_relieved_though_most_of_its_partitions_have_only_small_writes() {
+    let narrow = Rates { uplink: 1_000_000, ..Rates::UNLIMITED };
+    let syncs = Handicap { sync_ms: 15, ..Handicap::default() };
+    let small = Load { interval: 50, ..Load::writes(4..11) };
+    let scenario = Scenario::new(3, 32).rates(0, 0, narrow).load(small);
+    let scenario = (0..3).fold(scenario, |it, node| it.handicap(0, node, syncs));
+    let loaded = [0..4, 11..15, 22..26].into_iter().flatten();
+    let writers = loaded.map(|partition| Load::writes([partition]).pool(1, 30_000));
+    for outcome in outcomes(writers.fold(scenario, Scenario::load)) {
+        assert_at_most_one_stays(&outcome, 4);
+    }
+}
+
 /// The uplink carries a tenth of what they send.
 #[test]
 fn a_narrow_uplink_is_relieved_though_its_clients_never_slow_down() {

@@ -13,6 +13,8 @@ const LONG_WAIT_MS: Millis = 8;
 const WAIT_RATIO: f64 = 3.0;
 /// A busy node's wait is measured on thousands of requests, so a smaller difference is no chance.
 const BUSY_RATIO: f64 = 1.6;
+/// Small writes pass the queues on a narrow network, so the typical wait shows little of those.
+const NARROW_RATIO: f64 = 1.2;
 /// Peers whose own requests wait this long have little room, so the difference must be larger.
 const CROWDED_WAIT_MS: Millis = 30;
 const CROWDED_RATIO: f64 = 10.0;
@@ -26,7 +28,7 @@ const OVERLOAD_WAIT_MS: Millis = 100;
 const OVERLOAD_MEMORY_ROUNDS: u32 = 20;
 /// A node with this many times its share waits longer than its peers even if it is as strong. So only
 /// an overload counts against it.
-const HEAVY_LEVEL: f64 = 2.0;
+const HEAVY_LEVEL: f64 = 1.5;
 /// What is left of a weight after a fall, by the wait from which that applies.
 const FALLS: [(Millis, f64); 3] =
     [(LowWeight::URGENT_WAIT_MS, 0.0), (100, STEEP_FALL), (0, GENTLE_FALL)];
@@ -57,21 +59,29 @@ pub(super) struct Waits {
     peers_ms: Millis,
     cause: WeightCause,
     is_busy: bool,
+    /// It has queues on most of its links, while most peers carry more load and have not.
+    is_narrow: bool,
 }
 
 impl Waits {
     /// `None` unless the node and two peers have reported lately.
     pub fn measure(view: &View, node: NodeId) -> Option<Self> {
         let peers = view.nodes.keys().filter(|&&peer| peer != node && view.takes_actives(peer));
-        let mut waits = Vec::from_iter(peers.filter_map(|&peer| wait_of(view, peer)));
+        let mut waits = Vec::from_iter(peers.clone().filter_map(|&peer| wait_of(view, peer)));
         waits.sort_unstable();
         let peers_ms = *waits.get(waits.len() / 2).filter(|_| waits.len() > 1)?;
-        let cause = match is_network_full(view, node) {
+        let cause = match full_part_of_links(view, node) >= 0.5 {
             true => WeightCause::Network,
             false => WeightCause::Requests,
         };
-        let is_busy = view.load(node)?.total() >= view.settings.busy_load;
-        Some(Self { own_ms: wait_of(view, node)?, peers_ms, cause, is_busy })
+        let load = view.load(node)?.total();
+        let is_busy = load >= view.settings.busy_load;
+        let is_choked = |node| full_part_of_links(view, node) > 0.5;
+        let does_better = |&&peer: &&NodeId| {
+            view.load(peer).is_some_and(|it| it.total() > load) && !is_choked(peer)
+        };
+        let is_narrow = is_choked(node) && 2 * peers.filter(does_better).count() > waits.len();
+        Some(Self { own_ms: wait_of(view, node)?, peers_ms, cause, is_busy, is_narrow })
     }
 
     fn is_crowded(self) -> bool {
@@ -91,6 +101,7 @@ impl Waits {
         match () {
             _ if self.is_crowded() => CROWDED_RATIO,
             _ if self.is_busy => BUSY_RATIO,
+            _ if self.is_narrow => NARROW_RATIO,
             _ => WAIT_RATIO,
         }
     }
@@ -105,11 +116,12 @@ fn wait_of(view: &View, node: NodeId) -> Option<Millis> {
     Some(view.load(node)?.wait_ms.saturating_sub(2 * view.distances.longest_from(node)))
 }
 
-fn is_network_full(view: &View, node: NodeId) -> bool {
+/// The part of its links on which changes queue, one way or the other.
+fn full_part_of_links(view: &View, node: NodeId) -> f64 {
     let queues = |from, to| view.load(from).is_some_and(|it| it.queued_for.contains(&to));
-    view.vitals(node).is_some_and(|vitals| {
+    view.vitals(node).map_or(0.0, |vitals| {
         let full = vitals.links_up.iter().filter(|&&it| queues(node, it) || queues(it, node));
-        2 * full.count() >= vitals.links_up.len().max(1)
+        full.count() as f64 / vitals.links_up.len().max(1) as f64
     })
 }
 
@@ -224,7 +236,7 @@ fn lowered(weight: Option<LowWeight>, waits: Waits, standing: Standing) -> LowWe
     // A node that carries more than its peers may be as strong as any, and sheds the difference anyway.
     let fall = match standing.fitting_weight >= FULL_WEIGHT.into() {
         // Below twice its share, that difference is too small to end a long wait.
-        true if weight.is_none() && standing.level < HEAVY_LEVEL => fall.max(STEEP_FALL),
+        true if weight.is_none() && standing.level < 2.0 => fall.max(STEEP_FALL),
         true => GENTLE_FALL,
         false => fall,
     };
