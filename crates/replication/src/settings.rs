@@ -55,7 +55,8 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub(crate) fn small_write_bytes(&self) -> usize {
+    /// A stream with no more than this to send goes before the others.
+    pub fn small_write_bytes(&self) -> usize {
         self.batch_bytes / 16
     }
 }

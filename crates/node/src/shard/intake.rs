@@ -226,12 +226,21 @@ impl<T: Table> Shard<T> {
     fn would_commit_late(&self, queued: &Queued, held_back_at: Option<Millis>) -> bool {
         let (arrived_at, now, limit) =
             (queued.batch.arrived_at, self.millis(), self.settings.hold_limit);
-        // A write that has hardly waited is worth trying, however long commits take.
-        let patience =
-            || limit.saturating_sub(COMMIT_MARGIN * self.commit_time.lately(now)).max(limit / 6);
+        let patience = || {
+            // A write that has hardly waited is worth trying, however long commits take.
+            let least = if self.passes_large_writes(queued) { limit / 2 } else { limit / 6 };
+            limit.saturating_sub(COMMIT_MARGIN * self.commit_time.lately(now)).max(least)
+        };
         held_back_at.is_some_and(|at| arrived_at <= at)
             && queued.request().may_write
             && now >= arrived_at + patience()
+    }
+
+    /// The links send it first, so the large writes' commits say less of its own.
+    fn passes_large_writes(&self, queued: &Queued) -> bool {
+        let (request, body) = queued.batch.get(queued.index);
+        let bytes = self.slots[self.slot_of(request.partition)].charge + body.len() as u64;
+        bytes <= self.settings.replication.small_write_bytes() as u64
     }
 
     /// Refuses a flow's first requests for as long as that is the verdict, and returns the next.
