@@ -153,7 +153,7 @@ fn a_line_that_was_narrow_before_a_pool_of_waiting_clients_came_is_named() {
     );
 }
 
-/// The peers get two writes for node 0's three, and never as many. The simulator bounds the time.
+/// The peers get two writes for node 0's three, and never as many. The simulator has a tight bound.
 #[test]
 fn a_narrow_line_with_more_of_a_pools_writes_is_always_named() {
     let connections = |[own, second, third]: [Vec<String>; 3]| {
@@ -164,7 +164,9 @@ fn a_narrow_line_with_more_of_a_pools_writes_is_always_named() {
         };
         Vec::from_iter((0..6).cycle().take(24).map(round))
     };
-    a_narrow_line_is_named(|path| path.from == 0, connections);
+    // One stall of the machine is an overload, after which nothing moves for 10 s.
+    let taken = a_narrow_line_is_named(|path| path.from == 0, connections);
+    assert!(taken < Duration::from_secs(30), "{taken:?}");
 }
 
 #[test]
@@ -220,8 +222,8 @@ fn clients_take_most_of_the_line(
 /// Gives each connection's keys, from those that each node serves.
 type Connections = fn([Vec<String>; 3]) -> Vec<Vec<String>>;
 
-/// Node 0 must be named, and give up its actives.
-fn a_narrow_line_is_named(is_narrow: fn(Path) -> bool, connections: Connections) {
+/// Node 0 must be named, and give up its actives. Returns how long that took.
+fn a_narrow_line_is_named(is_narrow: fn(Path) -> bool, connections: Connections) -> Duration {
     let (rig, load) = start_with_load(Setup::nodes(3));
     let (status, seed) = (rig.status(), rig.address(1));
     let keys = connections([0, 1, 2].map(|node| keys_of(&status, node)));
@@ -246,6 +248,8 @@ fn a_narrow_line_is_named(is_narrow: fn(Path) -> bool, connections: Connections)
         stop.store(true, Relaxed);
         was_relieved
     });
+    let taken = (give_up - TIMEOUT).elapsed();
     assert!(was_relieved, "{}", rig.run("status"));
     finish(rig, load);
+    taken
 }

@@ -46,9 +46,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.ledgers.iter_mut().for_each(|it| it.failed.clear());
         self.let_writes_finish();
         for partition in self.partition_ids() {
+            let may_doubt = !self.wrong_clocks.is_empty() && self.now < healed_at + MENDING_TIME;
             if !self.takes_a_write(partition, Self::settle)? {
                 // Cluster time may be in doubt for longer than the attempts took.
-                ensure!(!self.wrong_clocks.is_empty(), "partition {partition} takes no write");
+                ensure!(may_doubt, "partition {partition} takes no write");
                 self.run_for((healed_at + MENDING_TIME).saturating_sub(self.now))?;
                 self.settle()?;
                 self.write_to(partition, Self::settle)?;
