@@ -115,6 +115,44 @@ These are single runs of a test build, on two cores of a busy machine.
 
 The price is that a venue which opens during a scan is spread only once its requests wait for 8 ms. The scan then fails, as it does in a failover.
 
+## What repeated runs corrected
+
+The loader's test failed in CI: a weight fell on equal networks, and a write got `AMBIGUOUS`. We then repeated the tests of real nodes, two to six at a time,
+on eight cores that also compiled. So these figures are from a test build on a crowded machine.
+
+**The fall.** The loader's node had all the load, and waited 25 ms against 8 ms. That shows no weakness, so a node with 1.5 times its share is now excused up to 100 ms.
+No weight fell in 20 runs of each loader test. The price is that such a loader is spread less often, and that a hot partition's light neighbours may wait 100 ms.
+
+**The error.** We guessed at an election, but it was a timeout. A paused partition gave its uncommitted bytes back to the [write pace](write-credit.md) while they were still on the links.
+Each pause let more writes in behind them, and commits went from 250 to 1,200 ms. With the fall forced, in 20 runs each:
+
+| Version | Runs with a write over 1.4 s | Slowest write |
+|---|---|---|
+| Before | 8 | 1,781 ms, `AMBIGUOUS` |
+| A handover's last changes stay in the pace | 3 | 1,480 ms |
+| Also, a held-back write needs time for five commits, not three | 0 | 1,274 ms |
+
+We chose four commits. With five, a loader at the usual pace of 250 ms would be refused after only 250 ms. In 24 seeds of the simulator's loader, the slowest write averaged 1,283, 1,143 and 1,050 ms with three, four and five.
+
+Two causes of `AMBIGUOUS` remain in simulation. With four, one of those seeds still had one. In the case that we traced, a lagging link seemed to take the shared uplink from the link that commits used.
+And on equal uplinks of 24 Mbit/s, a loader of 100 kB values got 3 to 8, from elections after a fall to 0. We left that, since the same elections relieve a narrow node.
+
+**Small writes.** They were refused as early as large ones, though they pass those on the links. Beside large transactions, bystanders got `TRYAGAIN` in 1 run of 20 with three commits, and 4 of 32 with four.
+They now wait at least 750 ms. One run of 30 still had three refusals, while four simulators shared the cores.
+
+**A narrow network hid behind its small writes.** With large writes on 4 partitions of 11, the median wait was that of a small write behind one burst: 35 ms. Peers on a slow machine took 11 to 20 ms, so the ratio of 3 was met only by luck.
+The two tests took up to 32 and 54 s. With a ratio of 1.2 for a node that has queues on most links and less load than most peers, 40 runs took 6 s at most.
+A median weighted by cost would have shown it too, but would also blame every loader's node. We did not build it.
+
+**What the tests still allow.**
+
+| Stricter form | Result |
+|---|---|
+| A narrow node keeps no active at all | 1 run of 24 failed. It may keep what it can carry. |
+| The pool's narrow node is relieved in 6 s on real nodes | 1 run of 19 failed, and we did not find why. A scenario has that bound, and the real test has 30 s. |
+| The tests of noisy clients and dead nodes run with the balancer | Adopted. No weight fell in 264 runs. |
+| So do the tests of overload | 2 of 5 failed. Lending to idle peers is the balancer's job, and leaves no overload to measure. |
+
 ## Lost links
 
 A node whose links kept failing got its actives back at once each time, and each cut cost 1.4 s. Counting every change of links would

@@ -28,6 +28,6 @@ That counts against it only if at least two peers send more, and none of those h
 **Cost.** A node that sends far more than its peers keeps its actives while its network is late by 35 to 140 ms. A narrow line is not named while no two
 peers send more than it carries, and [nothing else shows](new-narrow-uplink-not-named.md) that theirs are wider. The heartbeat has a field for each fix.
 
-**Tests.** In `tests/sick_nodes/slow_lines.rs`, on real nodes: `a_hot_tag_that_fills_its_links_moves_nothing` fails on 0.3.0, and
+**Tests.** In `tests/sick_nodes/slow_lines.rs`, on real nodes: `a_hot_tag_that_fills_its_links_stays_where_it_is` fails on 0.3.0, and
 `a_node_whose_links_carry_less_than_its_peers_do_gives_up_its_actives` guards the other side. `crates/replication/tests/scenarios/slow_lines.rs` has lines from 5 to 200 Mbit/s.
 The controller's two expected failures are gone: they fed it the delays of an unpaced link, which it still rightly calls slow.
