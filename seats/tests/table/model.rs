@@ -50,7 +50,8 @@ fn scan_all(txn: &mut Txn, is_cold: bool) -> Model {
     let (mut found, mut cursor) = (Model::new(), 0);
     loop {
         cursor = txn.scan(cursor, |key, entry| {
-            assert!(found.insert(key.into(), own(entry)).is_none() || is_cold)
+            let new = own(entry);
+            assert!(found.insert(key.into(), new.clone()).is_none_or(|old| is_cold && old == new));
         });
         if cursor == 0 {
             return found;
