@@ -6,6 +6,94 @@ Each check was made by readers who wrote none of the system, so the judgements a
 was wrong, but the 8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
 proved less strict, and was taken back.
 
+## On 0.6.0
+
+A model that wrote none of the code did this check, on six cores of a shared and very busy 32-core machine.
+It found one lost write and one regression. Both were fixed, and the check then passed on `20b5944c`.
+
+### The promises, and what checks each
+
+Clients record their requests and replies while nodes are killed, frozen, cut off and restarted. In the first four loads up to four faults overlap, and they
+are also drawn from old, empty, damaged and hung disks, moves, and added or removed nodes. The two seat loads also draw wrong clocks. The balancer is on throughout.
+
+| Promise | How it is checked | Load |
+|---|---|---|
+| An acknowledged write is never lost or rolled back | A last read of the keys must fit the record. | All |
+| Reads, writes and refusals are linearizable, and no seat is held twice | One order of each slot's requests must fit all their times and replies. | Seats |
+| A transaction or script is one step, a failed script has no effect, and `WATCH` sees every change | That order, and Valkey's replies to the same commands | Seats, types |
+| A connection's commands take effect in order | Pipelines keep their order in both checks. | Seats, types |
+| `MOVED`, `TRYAGAIN`, `LOADING` and `CLUSTERDOWN` mean "not applied", and `AMBIGUOUS` "once or never" | Unique values, receipts and exact counts | All |
+| Every request is answered within 2 s | Reply times, less the pauses of the node and the recorder | Seats, trials |
+| A hold or a hash field lasts its time within 100 ms, and never returns | Each read is compared with the earliest and latest end. | Seats, folds, balancer |
+| Replicas apply in order and show no half snapshot | Stale reads must show whole, committed states. `verify` compares the copies. | Seats, types, folds |
+| Replies are Valkey's, also for data on disk | Strings, hashes, sorted sets, sets, lists, streams and consumer groups are compared with Valkey's. | Types |
+| Queues keep their order, and give no element twice | Rival consumers share a list, a sorted set and a stream. | Queues |
+| A blocking read gives no element twice, and loses one only with an unknown reply | Counts for `BLPOP`, `BRPOP`, `BZPOPMIN` and `XREADGROUP BLOCK` | Folds, balancer |
+| Messages and events tell only of committed changes, at most once | Each is matched with its write. | Seats |
+| `CLUSTERSCAN` misses no key, and `tail` no change | Scans must show the receipts. Replaying `tail` must give the contents. | Seats, types |
+| A restore has exactly the writes acknowledged by its time | Restores to random times are compared with the record. | Seats, queues |
+| The cluster heals within 60 s, and no node exits or panics | `status` after each round, exit codes and logs | All |
+| Writes resume within 1 s of a kill and 2 s of a silent failure. A rolling restart costs no error | `chaos trials` | Trials |
+
+### On `20b5944c`
+
+Seed 602 took 304 s, and had 101 faults and no violation. Seed 601 had passed on `6177dc70`, with 80 faults.
+
+| Load | Nodes at first, and copies | Faults | What was checked |
+|---|---|---|---|
+| Seats | 5, 3 | 26 | 105,755 requests, 226,497 large edits, 71,953 events, 32 scans, 5 restores |
+| Seats, on one loop | 7, 5 | 17 | 57,744 requests, 90,178 large edits, 40,755 events, 21 scans, 4 restores |
+| Types, with 38 to 89 MiB on each node and 16 MiB of memory | 6, 5 | 29 | 136,757 replies, 6,984 stale reads, and 44,348 keys at the end and after a restore |
+| Queues | 4, 3 | 16 | 7,912 sales, 13,154 pops and group reads, 5 restores |
+| Folds, beside 50,000 offered writes/s | 3, 3 | 4, all during a fold | 299,212 replies, of which 48,799 were on hash fields and 7,536 were blocking pops |
+| Balancer, with hot slots | 4, 3 | 9, all while actives were lent | 180,325 replies, of which 28,881 were on hash fields and 5,429 were blocking pops |
+
+The slowest answer of the seat loads took 1,798 ms, and their slowest healing 9.2 s. The checkers can fail: those of seats and queues noticed all 40 kinds of planted error.
+The others failed, as they must, when writes were left out of Valkey, pops were counted twice, all disks were put back, or a seat or user was deleted.
+
+### Single parts
+
+These ran on builds from `ff51c59e` to `19503b2f`.
+
+| Part | What was done | Result |
+|---|---|---|
+| Faults during a fold | 31 faults of 11 kinds came while a node had 8 MiB or more in `deferred_bytes`, and its checkpoint thread had written runs that no manifest named yet. When such a round was left alone, that metric fell as it was published, as from 108 to 19 MiB. | No violation |
+| Backup after folding | Five restores of 0.8 to 2.0 million keys, each compared with its source, values and expiries included | All keys that had not expired since were equal. |
+| Sizes in the map | With `data_limit`s of 12 to 40 MiB: rebuilds with and without room, restarts of the leader, an absent small node, removals without room, forced elections on nodes 92% and 99% full, and 84 random steps | Every `rebalance` ended, and no key was lost. The absent node returned to 102% of its limit. |
+| Forced elections | Seven runs on 5 and 11 nodes. The old side kept its links, lost them early or late, or was paused, or the leader was killed. | The old side served nothing that was sent after the new side's first reply. |
+| Two old disks of five | The fifth copy was started first, was slow, or had no control connections. Or one copy had not rebooted, or one was empty. | **The slow case lost writes.** The others lost none. |
+| Folders that were set aside | 18 rounds of starts on old or empty folders, on 3 to 8 nodes | No old data was served. With the right folders, no operator was needed. |
+| Users, on nodes with passwords | 98 changes through six faults, then `recover --replace`, `--copy`, and recoveries on two nodes and on one | All 1,731 checks held. No other login got the admin's rights. |
+| Upgrade from 0.5.0 | Five nodes with TLS links, a following backup and a `tail` took an on-sale, kills and moves. They were upgraded by the changelog's steps while sales went on: once after a clean stop, and once after a kill. | All 336,610 and 336,901 keys were intact, in the cluster and in a restore of 0.5.0's backup. The backup and `tail` went on, and missed nothing. |
+
+`chaos trials --seed 60482 --partitions 1024 --rate 52000` passed on `6177dc70` in 240 s, with 49 faults and 13,102,996 requests. The longest gaps were 172 ms after a kill,
+1,115 ms after a silent failure, 417 ms in a rolling restart, and 125 ms with no Raft leader. It had a quarter of the usual partitions, since its limits need 50 requests/s for each, and it had only six cores.
+
+### What failed
+
+1. **Seats were sold twice** on `ff51c59e`, with five copies and two old disks. The only good copy was running, but its disk took 0.4 s a write, so it had not yet registered.
+   The leader took it for dead. `19503b2f` waits for it. Twelve runs then passed: with the same seed, with a hung disk, with a copy that only one node heard, and with a change of leader.
+   If that copy is not running, the write is still lost, which is a known issue. When it then returns, the cluster stays unhealthy. `status` says only that its copies have not caught up, and only its own log gives the cause.
+2. **A scan made the balancer move actives, which ended the scan.** One client that ran `SCAN` and `GET` over 3.2 million keys of an idle cluster failed 5 times of 6. Since `34d9f5a2`, it fails 0 times of 6.
+3. **`chaos --faults 200 --rate 80000 --seed 60481` failed** on `ff51c59e` after 7 faults, with late answers from 136 s on, and a cluster that did not heal in 60 s. The tester had started nine other tests
+   on the same six cores at about 133 s. The checker reported no wrong answer, but the last reads were never made. That run shows nothing either way, and the seed must be run again.
+
+These failures were the tests' own.
+
+| Failure | Cause | Change |
+|---|---|---|
+| An earlier check's restore node refused connections. | The test's relay still held its link port, so it exited with "Address already in use". | The relay is stopped first. |
+| Seed 601 first had 16 answers that took up to 2.5 s beside a hung disk. | The fault also hung writes to the boot record, which is in memory. An aimed test showed the link thread waiting there, and an answer of 7.2 s. | The fault spares the boot record. The aimed test's slowest answer is then 1.8 s. The limit is the same, but no second reader has checked this change. |
+| In that run, the fold load met no fold, two loads did not start, and one ran out of time. | Too few cores, and a wrong setting of the test | The loads were reordered and resized, and the fold load uses plain writes. |
+| Keys were missing after `--accept-data-loss`, in five runs. | Their partitions had no surviving copy. | Only those partitions are left out of the last read. |
+
+### Not covered
+
+- The 200-fault chaos run and the full-size tests are not in this record.
+- Clients cannot see single streams, so their end messages, rollback points, credit and isolation rest on the stream tests and the simulator.
+- These loads skip syncs and keep their files in memory, so they cannot find a missing sync.
+- The order in which blocked clients are served, capacities that come from a full disk, S3, `import`, and client libraries.
+
 ## On 0.5.0
 
 **No record shows a lost write or a seat held twice. The independent checks found four bugs:** [a late end of a pipeline](bugs/new-pipeline-stalls-twice.md), which is open, [a hold seen beside a later write](bugs/new-waiting-request-sees-an-ended-hold.md),
