@@ -107,3 +107,43 @@ Running one test hundreds of times, sixteen at once on a busy machine, finds in 
 | `a_process_that_a_dead_one_has_outbid_goes_on_serving_and_votes_again` | 136 of 400 | The test's claim used the live process's connections, which that closes on being outbid. | It awaits the claim's effect, and not its answer. |
 | `power_losses_during_checkpoints_lose_no_seat` | 2 of 3 | The shim wrote 4 KiB at a time with direct I/O, so the log grew too slowly for a round to begin. Running it alone (`5e9e2ae4`) cost over two minutes. | The shim tears a write into eight pieces at most. The test took 46 s on a busy machine. |
 | The demo | Once | The cores were idle, but the host was slow. | The demo halves a rate that the nodes cannot keep up with. |
+
+## An hour of loops before 0.6.0
+
+Most of the tests that are left fail too rarely for a few whole runs to show it. So we ran them one to a process, in random order, on 12 cores of a machine at a load of 100 to 200.
+The light and heavy tests were mostly told that it had 32 cores, so that their nodes had CI's threads. In some loops we also disturbed the processes.
+
+| Tests | Disturbance | Runs | Failures |
+|---|---|---|---|
+| Light | None | 1,273 | 2, both of the first test below |
+| Light | Some of the nodes' threads at low priority | 633 | 1, the third below |
+| Light | The test and its nodes stopped for up to 0.5 s, every 2 s | 938 | An election in a set-up, and a hang |
+| Light | The same for up to 1.4 s, every 3 s | 597 | 8 from elections or failovers, and the same hang |
+| Light | Only the test stopped, for up to 2.5 s, most of the time | 458 | The second below, and 10 that we did not trace. Most of those tests run proxies, which stopped too. |
+| Light, after the changes below | None | 783 | 1, from a wrong edit that we undid (`e0144670`) |
+| Short, as whole programs | None | 1,079 | 0 |
+| Nine model and property tests, seven with a fresh seed in each run | None | 1,272 | 0 |
+| Five tests whose scripts come near the limit of 50 ms | None | 1,500 | 15, all of the fourth below |
+| Differential | None | 11 | 0 |
+| Heavy, without the simulators | None | 225 | 0 |
+| `isolation` and `sick_nodes` | No cores of their own | 141 | 3, in `isolation`. Those passed 9 runs of 9 once the other loops had ended. |
+| The other timed tests | No cores of their own | 516 | 2 |
+| `chaos --seed 2`, and the job queues | No cores of their own | 11, and 30 | 0 |
+| The client libraries | No cores of their own | 6 | 1 |
+
+| Test | Cause | Change |
+|---|---|---|
+| `survivors_with_no_room_for_second_copies_are_not_filled_either` | It forced an election while restarted copies were catching up, so the plan changed, and the command said to try again. | It tries again, and so does a set-up's `rebalance --add` that meets an election (`c82f1003`). Those tests no longer notice a needless refusal of that kind. |
+| `every_saved_data_folder_opens_with_its_contents` | Four folders record the ports that a test gets first. Their node elected itself after 0.5 s, so `recover` had to come sooner, in every run. | The node runs one port further (`a812c121`). |
+| `two_nodes_of_a_stopped_cluster_of_five_trade_addresses` | Since a restart on the same boot needs no operator, the other three elected a leader after 1.5 s. | The machines reboot (`5e289d26`). With the test's process stopped, the tests of these two rows failed 11 runs of 24, and then none. |
+| `too_large_a_change_has_no_effect_even_if_the_script_catches_the_error` | Copying 18 MB met the limit on time first. Moving it among the timed tests had only made that rarer. | It accepts either refusal, and a second script, which writes only the last 3 kB, must get the exact one (`856b1857`). 15 failures of 300, and then none. |
+
+Stopping only the test's process shows where a test races a node's timer, which crowded cores hide, since they slow both.
+The hang was always in `a_cluster_founded_by_mistake_does_no_harm_to_the_real_one`, and only with stops. It waits for paused nodes, and we guess that each stop began its socket's timeout anew.
+
+**What is left.** We did not change these:
+
+- A stall of over a second can start an election, and a test that then sends one command to one node can fail. Four did.
+- On crowded cores, redis-py took 3.5 s to recover from a kill, against a limit of 2 s. It once took 2.5 s in a whole run, and 0.2 to 0.6 s in five others. Each of its four threads must happen to draw a seat on the dead node's slots, so slow rounds may explain it.
+- `library_functions_on_long_strings_cannot_outrun_the_limit` once took 252 ms of CPU time, against 250. That case usually took 80 to 140 ms.
+- `a_replica_that_takes_a_tenth_holds_nobody_up` once got `AMBIGUOUS`, in a run in which a sync took 0.9 s.
