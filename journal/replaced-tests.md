@@ -1,0 +1,40 @@
+# Tests that were changed for 0.6.0
+
+A fault test's limits, timing, workload and seed must stay. A wrong test may be replaced only by one as strict, which someone else checks.
+A model that wrote none of these changes checked them by reading, and ran nothing.
+
+It covers each change to an existing test from `ff51c59e` to `3c7b2c25`, and a given list of earlier ones. Rows marked "earlier" compare with `a610a83`.
+New tests, renames and reverted trials are left out. "By design" means that the old check contradicts a design of this release.
+
+| Test | Change | Verdict | What would now pass, and the smallest repair |
+|---|---|---|---|
+| `a_narrow_line_with_more_of_a_pools_writes_is_always_named` | `2ad2712c`, `e6f1b8e9`: real nodes get 30 s, not 6 s. A new scenario has 6 s on the simulator's clock. At `a610a83` the test was an expected failure. | **Looser** | Relief that takes up to 30 s only on real sockets. The old bound failed 1 run of 19. One stall stops the balancer for 10 s, so that must end before the bound can return. |
+| Identity and backup tests that run `rebalance --add` or `force-election` | `c82f1003`: the command is repeated after four kinds of refusal. | **Looser** | A command that for a while calls a running node "not up", or a plan changed, with no cause. Other tests still run each command once. Repair: wait until all nodes are up and have caught up, and repeat only for a missing or new leader. |
+| The promise check's loads | They were reordered and resized after a run in which some never started. | **Not shown to be as strict** | The script's old form was not there to compare. A load that does not end, or does not meet its case, still fails the run. Seed 601's pass is a new run, and does not repeat the one that failed. |
+| The promise check's hung disk | It no longer hangs the boot record. | Looser, and matches the promise | Answers of 7 s where the boot record is on the hung disk. The manual says to keep it in memory, and the defaults do, except in `dev`, `demo` and `chaos`. |
+| The promise check's last read | After `--accept-data-loss`, it skips partitions with no surviving copy. | Looser, and matches the promise | Any contents in those partitions. They are chosen from the map before the fault, so a loss elsewhere still fails. |
+| The simulator's write after a storm | `a733cee5`, `e6f1b8e9`: five more attempts, if clocks were wrong and the first began within 1.5 s of the healing. | Looser, and matches its check of time | Refusals during the 1.5 s in which cluster time may mend. The first form gave the attempts at any time, and was narrowed after this review. |
+| The simulator's disk faults | `a733cee5`: no disk forgets while another copy has failed on a bad block. | Looser, and matches the promise of one disk at a time | A wrong answer that needs both faults. Repair: keep the pair, and excuse only the partition's wait. |
+| The simulator's `check_recovered` | `a733cee5`: a lent active has 40 s to return. | Looser, by design (weights) | A needless loan of up to 40 s. An active that is not lent must still be back at once. |
+| The simulator's `check_fence` | Earlier: five witnesses in two racks will do, within a lease. | Looser, by design (rule T4) | Serving for one lease without most members. Nothing changes up to nine members. |
+| `one_connection_cannot_fill_the_engines_queue` | Earlier: the port may read 2 MiB and 100,000 bytes, not 200,000 bytes. | Looser, by design (read-ahead) | Up to 2 MiB of buffer for each flooding connection. The plan asked only for one way to know a request's age. Reading ahead was a choice, and its size comes from the older promise. The 4,096 requests stay. |
+| The other narrow-line tests in `slow_lines.rs` | Earlier: a low weight counts as naming the node, and one loaded active may stay. | Looser, by design (weights) | A narrow node that keeps its idle actives and one loaded one. |
+| `scan_all` in `seats/tests/table/model.rs` | Earlier: a table with keys on disk may give a key twice. | Looser, by design (data on disk) | Only a repeat with the same value. A wrong value before the right one also passed, until this review led to `0847651e`. |
+| `tests/memory/moves.rs` | Earlier: the second rebalance waits for the map to show the deletions. | Looser, by design (sizes in the map) | A refusal for lack of room just after deletions. The test also gained a check that no move is left. |
+| `tests/isolation` | Earlier: all ran with `pin_actives`. Since `a05c0da9`, only the overload tests do. | As strict for one node, but not at the default setting | A fault that needs an overload and the balancer together. The balancer would rightly end the overload that they measure. |
+| `tests/memory/default_limit.rs` | Earlier: 1 GB must be stored, where a refusal was expected. | As strict, for data on disk | A failed allocation still fails it. Its 954 MiB are a little under the limit of 1,024 MiB, though its name says more. |
+| `a_wrong_clock_beside_right_ones_that_differ_puts_no_time_in_doubt` | Earlier (`99d97814`): leads of 10 and 70 ms, not 50 and 100. A lead of 80 must be refused. | Looser on service, stricter on `TIME` | With the old leads, refusals until the lag is raised, which another test demands within 2 s. This comes from a fix to the clocks, and from none of the planned designs. |
+| The two loader tests in `slow_lines.rs` | Loosened earlier. `b474dfa6` again demands that no active moves. | Restored | |
+| `writes_resume_within_two_seconds_of_a_silent_failure` | Loosened earlier, until `81548cb0` | Restored | |
+| `the_footer_index_and_filter_lead_to_every_entry` | `81548cb0` counts its blocks again. | Restored | |
+| `a_request_has_its_turn_in_time_to_be_answered` | Deleted earlier, until `81548cb0` | Restored, and still an expected failure | |
+| `start_all`, `give_copies`, and the load generator's move and hang tests | Loosened before 0.5.0, until `dac2c91a` and `32d3a6a7` | All four are restored | |
+| `two_nodes_of_a_stopped_cluster_of_five_trade_addresses` | `5e289d26`: a reboot, not a kill | As strict | A reboot is now the way to reach the state that it tests. |
+| `tests/old_data.rs` | `a812c121`: ports that no saved folder records | As strict | |
+| `too_large_a_change_has_no_effect_even_if_the_script_catches_the_error` | `856b1857`: the old case may meet the limit on time, and a new one must meet the limit on size. CI runs it among the untimed tests. | As strict | |
+| `a_command_that_commits_when_the_majority_returns_was_not_called_refused` | `9428d389`: an expected failure became a test that the error says "unknown". | Stricter | The command still commits late, as the manual says. |
+| The tests' S3 server | `bfe9186d`: it quotes its tags. | Stricter | |
+| The simulator's restarts | `c1ca1de8`: no proof may outlast a damaged log. | Stricter | |
+| The control simulator's links | `2abfa5ab`: none to a process that has not registered | Stricter | |
+| Mutations | `83461b65`, `72443d91` and `300d54c9` follow code that moved. `86d142ff` names unit tests for two clock mutations. | As strict | The simulator's first 2,626 seeds miss those two. |
+| `.ci/run` | `52c90a8c`: it syncs the build's files before the timed tests. | As strict | |
