@@ -141,3 +141,79 @@ Totals for all nodes:
 Disk use peaked at 8,387 MiB in samples 30 s apart. Other work overloaded the machine throughout
 (load average 50 to 155 on 32 cores), so 688,500 writes/s were answered and 1.6% were given up. No
 answer was wrong, and all copies were equal at the end.
+
+## Release 0.2.0
+
+Requests did not yet wait for a round trip to check the time.
+
+Eight 8-core virtual machines serve the load of eight 4-core ones, with default settings and TLS between the nodes. An idle round trip
+takes 2 to 4 ms, through tunnels that use about two of each server's cores. Each run has a fresh cluster and lasts 60 s, with checkpoints and
+expiry at work. Every answer is checked, and none was wrong or an error.
+
+```sh
+braidstream bench --node HOST:7000 --rate EIGHTH --pace-us 1000 --threads 2 --connections 2 --pipeline 4096 \
+  --read-back 1 --warmup 3 --duration 60 --start-at UNIX_TIME --json part.json    # on each load machine
+braidstream bench --merge part*.json
+```
+
+| Writes/s | p50 (ms) | p99 (ms) | p99.9 (ms) | Nodes' CPU a write (µs) | Links' round trip (ms) |
+|---|---|---|---|---|---|
+| 700,000 | 17, 16, 16 | 38, 29, 27 | 49, 38, 37 | 25 | 16 |
+| 1,400,000 | 31, 28 | 287, 219 | 389, 334 | 17 to 18 | 47 to 50 |
+
+These machines met the bound of 20 ms at no rate that was tried, down to 400,000. The round trip is the median of the links' own figures at
+the end of a run. Sets of machines differ by a factor of 2, so compare figures only within a table.
+[The journal](speed.md#the-release) has earlier builds on the same set.
+
+### Beside Valkey
+
+Both ran on another set of the same servers, a slower one, once at each rate. Valkey 9.1 had 16 shards of 3 copies with
+`appendfsync always`. Its load had `--waitaof`, and `--connections 8`, which suits it better.
+
+| Writes/s | Braidstream: p50 / p99 (ms) | Valkey |
+|---|---|---|
+| 100,000 | 11 / 28 | 26 / 67 |
+| 400,000 | 18 / 41 | 57 / 214 |
+| 700,000 | 22 / 56 | Not run |
+
+### Through faults
+
+These are single runs of 30 s at 1,400,000 writes/s, which is near those machines' limit.
+
+| Fault | Result |
+|---|---|
+| Busy loops take half of each core of one server | It was called slow, and gave up its actives. The worst second had 88% of the rate, and there was no error. |
+| A node is killed and started again, and then 300 partitions move | The rate held. Only requests in flight to that node failed. The moves took 11 s, and most seconds had a p99 of 150 to 530 ms. |
+
+### What limits it
+
+- **The network.** A write takes two round trips, and more packets make these tunnels slower. At 1,400,000 they
+  [stall for 200 ms at a time](speed.md#where-the-tail-comes-from).
+- **The slowest server sets p99.** Every client talks to every server, and a connection's replies keep their order. Actives are
+  spread by count, not by load.
+- **One thread** on each node logs every record and releases every reply.
+- **One hot key** lives in one partition, on one thread.
+- **Past 8 nodes**, requests wait a little longer for [the members' times](../docs/time.md#how-it-is-kept): up to 10 ms with 48.
+
+### For half an hour
+
+Eight 4-core servers took 80,000 on-sale writes/s for 30 minutes, with no error. That filled three quarters of their memory limit.
+
+| | |
+|---|---|
+| p99 of the median second: first and last five minutes | 16.8 and 16.9 ms |
+| p99 of the whole run; slowest answer | 17.5 ms; 541 ms |
+| The fullest node at the end: data, process and folder | 6.7, 7.5 and 5.1 GiB |
+| The longest log, read every 30 s | 0.5 GiB |
+
+### Memory
+
+Resident bytes per item beyond a 16-byte key and its value, from a node's growth between 3 and 12
+million items (one run each):
+
+| Value (bytes) | 8 | 50 | 100 | 100, with expiry | 140 | 250 |
+|---|---|---|---|---|---|---|
+| Overhead | 55 | 38 | 29 | 66 | 59 | 91 |
+
+The spread comes mostly from the allocator's size classes. A busy node also holds about 400 MB that
+does not depend on its data, and [some mapped in advance](../docs/configuration.md#tuning). [memory.md](../docs/memory.md) has the bound.
