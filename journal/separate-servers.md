@@ -8,3 +8,71 @@ One machine left three questions open. Each was written down before any machines
 | Is the p99 half of 0.5.0's, on 8 servers at 1,400,000 writes/s, and on 32 small ones at 700,000 through a kill? | The nodes alone need 64 cores, and a disk each. | Eight 8-core servers, and then 32 2-core ones, with their load machines |
 | With sites 12, 55 and 65 ms apart, is a write's median wait inside the cluster under 30 ms? Does losing the actives' site, while the far one is behind, cost no acknowledged write and under 10 s? | [The median of 31 ms](three-regions.md#results) includes Python relays, which also hide the delay from TCP. | Nine 2-core servers and one load machine |
 | Those nine had a median of 44 ms, with busy cores. Is it under 30 ms with cores to spare? | The same | Three 8-core servers and one load machine |
+
+[scale.md](../docs/scale.md) has the answers. The five clusters took 77 core-hours. Both versions were built with the release profile, and had the same load generator.
+Only the power cuts used a build without link-time optimisation.
+
+## Power cuts
+
+Two things would have made this test too easy.
+
+- These cuts keep the boot id, so the nodes would have trusted their boot records. The start script deleted them.
+- They also keep whatever was written by direct I/O, which is how the store writes. So in one run a seccomp filter made the nodes see a file system without it.
+
+As a control, we also made `fdatasync` do nothing. One cut of all the nodes then gave 14,830 wrong answers, lost holds and double holds among them.
+`verify` still found equal copies, so it alone would prove nothing. Any sync here saves all creates and renames, so a missing sync of a folder would not show. `FakeDisk` covers that.
+
+The 73 cuts ended 192 processes. In their last two samples of the metrics, half a second apart, 185 had deferred changes, 70 were writing a checkpoint, 30 were merging and 16 were catching up.
+
+**`verify` broke the memory bound.** All 15 nodes passed their 845 MiB during it, and at no other time. The largest reached 1,373 MiB.
+That is [fixed](bugs/new-verify-passes-memory-bound.md), and these runs were not repeated.
+
+**The cluster fell behind, and stayed behind.** Early cuts of all the nodes cost 2 to 5 s. After about 100 s, the backlog no longer cleared between cuts, and it grew to a million requests.
+
+| Guess | Trial | Mean writes/s | In the last 20 s, after the cuts | Longest gap of a slot (s) |
+|---|---|---|---|---|
+| | Defaults | 73,000 | 67,000 | 75 |
+| The balancer: all five weights were at 20 to 60%, and nodes had 77 to 438 actives | The same cuts with `pin_actives` | 85,000 | 92,000 | 74 |
+| The disk: nodes read 130 MB/s after a restart, and some task waited for I/O a quarter of the time or more | The page cache, with other and closer cuts | 82,000 | 86,000 | 57 |
+
+So the balancer is not the cause, though it may add to it. Each row is one run. We still suspect cold memory, since every cut empties the page cache too, but have not shown it.
+
+The gap of 75 s was no stuck election. Every partition had an active in 61 of those seconds, and in no run did they lack one for more than about 6 s.
+`bench` drops a request unsent once it has queued for 10 s, so a quiet slot of the busiest node can lose all of its own. That is an inference: the report does not name the slot.
+
+## Eight servers
+
+We expected the gains of [one machine](../docs/performance.md#eight-nodes-on-eight-cores) to carry over. They did not. A node took 2% more CPU than 0.5.0's at 700,000, and 6% more at 1,400,000.
+With 8 cores a node has table threads, so [the one loop](one-loop.md) is not in use.
+
+| At 1,400,000, over all nodes | 0.5.0 | `ff51c59e` |
+|---|---|---|
+| Log written (GB) | 38 to 39 | 37 to 38 |
+| Checkpoints (GB) | 39 to 40 | 37 to 38 |
+| Merges (GB) | 0 | 11 |
+| p99 of the median second (ms) | 508, 226, 262 | 1,155, 329, 611 |
+| Runs in which one server's disk was called slow | 2 of 3 | 3 of 3 |
+
+In both bad runs, the longest waits were on one other server, whose backlog grew for half a minute. No weight fell. In one more run, the link threads of four servers were 45 to 60% busy,
+and no table thread was above 57%. The host took up to a fifth of a server's time. Next we would hold merges back while requests queue, and find out why that server kept its weight.
+
+**A fourth pair was spoilt by our script.** The machines followed a fixed timetable. In 0.5.0's first run (p99 7,176 ms), one load machine was 10 s behind when the servers were wiped.
+It kept trying its read-back, and reported 4,439 lost sales just as the next cluster with the same password was founded, empty. The other seven had read back in time, and found nothing wrong.
+It also missed the first run of `ff51c59e`, which therefore had only 1,225,000 writes/s (p99 549 ms). We ran another pair in their place.
+
+Valkey ran once at each rate. At 400,000 its p99 was 100 to 600 ms for half a minute, and then rose to seconds. At 700,000 it was too far behind to be read back.
+
+## 32 servers
+
+The first pair at 700,000 showed that neither version kept up, and the timetable cut off 0.5.0's report. One load machine's p99 for `ff51c59e` was 4,784 ms.
+We started again with more time to drain, and added 300,000 as a rate that both hold.
+
+There the median is a fifth shorter than 0.5.0's, which is what [witnesses](witnesses.md) were for, but the p99 is 1.4 to 1.8 times as long. It was often so before the kill too. We did not find out why.
+
+## Three sites
+
+We had blamed the Python relays for the median of 31 ms on one machine. With real delay and spare cores, clients still see 30 to 31 ms at that rate, of which 28 are inside the cluster.
+The nine small servers were 79% busy at the median, in a half minute that included the site's return. The three large ones also have fewer links, so the trial does not tell cores from links.
+
+After each loss, weights fell in the site that took over, for waits "against 0 ms on its peers". It seems that those peers were nodes with no actives. Nobody was called slow.
+While the site caught up, the worst second's p50 was 297, 399 and 358 ms, against about 160 without it.
