@@ -98,79 +98,47 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [scripted-peer](scripted-peer.md) | The stream promises on real nodes |
 | | [known-failures](known-failures.md) | Fifty failures of other systems, as tests |
 | | [chaos](chaos.md) | Checking the promises from the clients' side |
+| | [replaced-tests](replaced-tests.md) | A second reader's verdict on each test that changed |
 | | [audit](audit.md) | Assumptions, defaults and the bugs that a fresh reader found |
 | | [admitted-risks](admitted-risks.md) | Each admitted risk and loosened check, judged |
 | | [unsafe-code](unsafe-code.md) | What the unsafe code rests on, and one data race |
 | | [final-check](final-check.md) | The promise check on the finished code |
 | Measuring | [load-generator](load-generator.md) | A load that checks every answer |
 | | [valkey-comparison](valkey-comparison.md) | Setting Valkey up in its own favour |
-| | [earlier-scale](earlier-scale.md) | Runs at scale that have not been repeated |
+| | [figures-0.6.0](figures-0.6.0.md) | Every target for speed and storage, met or missed, and what to try next |
+| | [separate-servers](separate-servers.md) | Power cuts, three sites, and turns with 0.5.0 on 8 and 32 servers |
+| | [earlier-scale](earlier-scale.md), [earlier-figures](earlier-figures.md), [earlier-targets](earlier-targets.md) | The figures and missed targets of earlier releases |
 | | [traffic](traffic.md) | The first runs of the other workloads |
 
 ## Where the manual's figures come from
 
 | Figures | Commit |
 |---|---|
-| [Separate machines](../docs/scale.md#the-on-sale), and the counts of [the simulator's long run](../docs/simulator.md#the-long-run) | `8e46855`; later commits change only what `status` and `/ready` say |
-| [Against 0.2.0](../docs/performance.md#against-020) | `47c26fa` against `9a762b6` |
-| [Half an hour](../docs/scale.md#for-half-an-hour), [subscribers](../docs/events.md#what-subscribers-cost) and [loading](../docs/storage.md#speed) | About `1f1e705` |
-| [One machine for 60 s](../docs/performance.md#for-60-seconds) | `39d09c9` |
-| [Other traffic](../docs/traffic.md), [tail](../docs/tail.md#measured), [backup and restore](../docs/backup.md#speed), and import | Between `3e201bd` and `39d09c9` |
-| [A rebalance and a crash on one machine](../docs/performance.md#through-a-rebalance-and-a-crash) | `679ad22` |
+| [Performance](../docs/performance.md) and [other traffic](../docs/traffic.md) | `ff51c59e`, `caf7f865` and `39fbe91a`, against `7b301d6` |
+| [Separate machines](../docs/scale.md) | `ff51c59e`, against `7b301d6` |
+| [Subscribers](../docs/events.md#what-subscribers-cost) and [loading](../docs/storage.md#speed) | About `1f1e705` |
+| [Tail](../docs/tail.md#measured), and [backup and restore](../docs/backup.md#speed) | Between `3e201bd` and `39d09c9` |
 | [Sick nodes](../docs/health.md#results) | `1493f1c` |
-| [Memory for each item](../docs/scale.md#memory) | A build before `d611409` |
 
 ## Targets still missed
 
-### Right answers
+| Area | Missed | More |
+|---|---|---|
+| Speed | The rate at a p99 of 20 ms is no higher than 0.5.0's. Failovers under load, one hot key, and separate servers at their limit are slower. | [figures-0.6.0](figures-0.6.0.md), [separate-servers](separate-servers.md) |
+| Storage | Disk bytes a write, the speed of a refill, and the outage on full cores. Five minutes beside 5 GB were not run. | [figures-0.6.0](figures-0.6.0.md#the-targets-for-storage) |
+| Failures | While a zone catches up, p99 is 1.64 times what it was, against 1.5. Between sites, small servers wait over 30 ms. | [three-regions](three-regions.md), [separate-servers](separate-servers.md) |
+| Load | A weak node's actives keep moving. The write pace was not replaced. | [weights](weights.md), [write-credit](write-credit.md) |
+| Collections | One line takes 83,000 to 95,000 joins a second, against 100,000. Writes to large keys are slower than Valkey's. | [collection-types](collection-types.md) |
 
-| Target | Result | Cause | What to try next |
-|---|---|---|---|
-| The promise check passes on the release | [One bug that it found is open](final-check.md), and the long `chaos` is from before the last fixes | [A pipeline's date](bugs/new-pipeline-stalls-twice.md) | Repeat `chaos` |
-| `.ci/run` passes five times in a row, twice beside 16 busy loops, and `cargo test` on 2 cores | Not shown. Some tests [of nodes](bugs/new-node-tests-on-a-stalling-machine.md) and [of the crates](bugs/new-tests-on-a-stalled-machine.md) fail on a machine that stalls. | They bound times | Move those bounds to the simulator's scenarios |
-
-### Speed
-
-The figures are in [scale](../docs/scale.md), [performance](../docs/performance.md), [traffic](../docs/traffic.md) and [speed](speed.md).
-
-| Target | Result | Cause | What to try next |
-|---|---|---|---|
-| On separate machines, 3 times `3d89793`'s rate at its p99, and two thirds of its p99 at 700,000; then 4 million writes/s at 20 ms | [The same rate at 0.7 to 1.06 of its p99](speed.md#the-release), and 1.4 million is held where it was not | [The machines' tunnels, scheduler and page faults](speed.md#where-the-tail-comes-from) | Machines with a real network; [compress only while the disk is behind](speed.md#switching-within-a-run) |
-| Half of `3d89793`'s CPU a write at 1.4 million | About 6% less | The profile is flat, and its top is cache misses. [Twelve measured attacks](speed.md#what-was-tried) are listed. | Replicas that never store a hold which is soon released |
-| Three nodes take 3 times as much on 8 cores as on 2 | [Under twice](speed.md#the-release), in one try | Not profiled; the tunnels are suspected | Real 2-core servers, and a real network |
-| 48 small servers: p99 two thirds of `d611409`'s | Five times as high on 32 of them. [The cause is fixed](scheduler.md#a-connections-order-and-starved-threads), and three local 2-core nodes are now level or better. | Not measured again | Repeat it. Each round about the time now goes to all members. |
-| At 1.4 million, a rebalance or a power loss costs at most two slow seconds | Met once for a rebalance on a faster set. [Missed](../docs/scale.md#through-faults) for a kill and a rebalance on a slow one, where calm seconds are slow too. | The servers are near their limit | A faster set, and a real power loss |
-| 80% of the best rate in each overload | [81% or more in single runs](scheduler.md#figures), and 52 to 74% on a busier machine, before the last change of the scheduler | Not separated from the machine's noise | Run the full-size overload and stream tests on an idle machine |
-| On one machine, twice `3d89793`'s rate at 20 ms, and 6 times Valkey's | [A little better than `3d89793`](one-machine.md#the-release); 700,000 against Valkey's 170,000 where the disk allows | The shared disk | A disk for each node |
-| No workload slower than on `d611409` | [`counter` is far slower, and two others by about 1 ms](one-machine.md#the-workloads-again) | Each request is a job of its own | One job for a run of requests to one table |
-| No client error while growing to 12 nodes and back | Met on 32 cores. With all 12 on 8 overloaded cores, 4 runs of 36 had a few `AMBIGUOUS` replies. | [The lower limit on moves](slow-requests.md#a-rebalance) was suspected, and is gone | Measure again |
-| Beside a sick node, no gap of 1.5 s, and p99 back within 3 s in the worst trial | [Missed](../docs/health.md#results): one stutter trial had a gap of 1.6 s, and some trials have a slow second | Not found. Slow seconds come without a fault too. | Find those first, on a machine with no neighbours |
-
-### Memory, disk and operations
-
-| Target | Result | Cause | What to try next |
-|---|---|---|---|
-| Loading at 2.5 GB/s on 32 cores | [1.4 to 1.7](../docs/storage.md#speed) | The disk reads no faster | A faster disk |
-| Catching up within 15 s, with at most 1.5 times the missed log | Met on the standard loads; missed in bytes for one very hot partition, for small edits of large items, and on a saturated machine | Snapshots send whole items, and a hot partition needs several | Field-level deltas |
-| 64 bytes of overhead an item | 66 and 91 bytes at two of six sizes | The allocator's size classes | Slabs with finer classes |
-| A restore at 500 MB/s | [Met on one machine, and just missed on another](../docs/backup.md#speed) | The nodes write at the disk's rate | Hand nodes images, with no log |
-| A follower raises p99 by at most a quarter | On one machine, 19% for a backup and 34% for `tail`. [46% for both together](tail.md#five-minutes-on-separate-machines) on separate ones. | Each takes half as much again through the servers' tunnels and link threads | Compress observers' links; measure each alone |
-| A follower within 2 s when a node falls silent | 2.8 s | A failover, and a request for the status that must time out | Skip nodes whose link is quiet |
-| Every client library gets through a failover | Ten do. Those for Go and Java could not be installed, so their fixes are untested. phpredis 5.3 [crashes](../docs/clients.md) when it is sent to a node that its map lacks. | `CLUSTER SLOTS` lists no replicas | Test phpredis 6, and the others |
+[Earlier releases](earlier-targets.md) missed others.
 
 ### Checks still owed
 
-- Neither simulator has run 100,000 seeds since data moved to disk and restarts kept their proofs. Shorter searches found a few failing seeds: [freezes](freezes-add-up.md), a bad block on the only current copy, and seed 1,000,000,445, whose bad block is not traced.
+- `.ci/run` has not passed five times in a row on one commit, nor beside 16 busy loops. `cargo test` has not been run on 2 cores.
+- Of the 188 mutations that are new in 0.6.0, 117 were run on the last code, and all were noticed. Two about clocks are noticed only by unit tests. The other 71, and the 165 older ones, were not run again.
 - The simulator does not notice a removed [lease](witnesses.md). Only unit tests guard that rule.
-- An independent tester checked data on disk through 401 faults, but with no clock faults, no loss of unsynced pages, and at most 1.5 GB a node.
-- Another checked restarts on the same boot, five copies and witnesses, but not `force-election` or `recover` during a lease. It lost writes only with two old folders among five copies, and has not tested [that fix](restarts-on-the-same-boot.md#a-folder-that-is-known-to-have-gone-back).
-- `power_losses_during_checkpoints_lose_no_seat` waited in vain for a checkpoint in two CI runs of three, beside the tests that write gigabytes. Its fake disk makes a call for each 4 KiB, and those took up to 7 ms on a busy disk. That is the likely cause, but it is not proven. CI now runs the unchanged test alone.
-- Of the 26 full-size tests, 23 passed on `69380f6`, mostly beside other load. One of those, the replica that takes a tenth, failed beside the whole test suite, and passed alone. [Two of isolation's](bugs/k74-crowds.md) failed.
-  `a_node_loading_4_gb_refuses_every_stream` failed 5 runs of 5, once on a quiet machine. In the four that were read, its fill got `MOVED`, which it does not follow. In three, the logs show a node called slow for a sync of 276 to 1,055 ms. So it has shown nothing about loading on this release.
-- The whole of `scripts/mutations` has not been run on this release, nor the kinds of fault of seed 71 in that order.
-- At a load average of 130 on 32 cores, the tests of a loader that outruns the links failed half of their runs, before [one cause](bugs/new-late-write-on-a-quiet-shard.md) was fixed. Near 190, a chaos test had answers of 2.5 s, and a `force-election` timed out.
+- `power_losses_during_checkpoints_lose_no_seat` has waited in vain for a checkpoint beside the tests that write gigabytes. A busy disk is the likely cause, but that is not proven.
 - Each follower's cost in p99, alone, on separate machines.
-- The test of a resumed snapshot against `3d89793`, which has no such feature.
 - The short `deep_pipelines` test fails on 2 busy cores with a bystander of 8 connections. It has 32, each 8 deep, and only the full size has 8.
 
 ### Code to simplify

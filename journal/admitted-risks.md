@@ -27,7 +27,7 @@ that followed 0.3.0. It wrote none of the earlier fixes or checks. What it chang
 | Risk | Verdict | Why, or the test |
 |---|---|---|
 | Answers of over 2 s after a power loss; gaps of 1.6 and 2.2 s in a stutter; an election of 3.9 s | [Open](bugs/k73-unexplained-pauses.md) | None repeats on demand |
-| p99 beside a sick node is not shown to stay under 20 ms | Open, as [a missed target](README.md#speed) | It needs a quiet machine |
+| p99 beside a sick node is not shown to stay under 20 ms | Open, as [a missed target](earlier-targets.md#speed) | It needs a quiet machine |
 | Clients that never read hold up a large reply | [Fixed](bugs/new-unread-replies-block-large-ones.md) | Ran |
 | A waiting move keeps its target | [Fixed](bugs/new-rebuild-keeps-full-target.md) | Ran |
 | A few stuck tables hold up a node's acknowledgements | [Fixed](bugs/new-stuck-tables-stop-acknowledgements.md) | A test |

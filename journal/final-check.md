@@ -83,7 +83,7 @@ These failures were the tests' own.
 | Failure | Cause | Change |
 |---|---|---|
 | An earlier check's restore node refused connections. | The test's relay still held its link port, so it exited with "Address already in use". | The relay is stopped first. |
-| Seed 601 first had 16 answers that took up to 2.5 s beside a hung disk. | The fault also hung writes to the boot record, which is in memory. An aimed test showed the link thread waiting there, and an answer of 7.2 s. | The fault spares the boot record. The aimed test's slowest answer is then 1.8 s. The limit is the same, but no second reader has checked this change. |
+| Seed 601 first had 16 answers that took up to 2.5 s beside a hung disk. | The fault also hung writes to the boot record, which is in memory. An aimed test showed the link thread waiting there, and an answer of 7.2 s. | The fault spares the boot record. The aimed test's slowest answer is then 1.8 s. The limit is the same. [A second reader](replaced-tests.md) has checked the change. |
 | In that run, the fold load met no fold, two loads did not start, and one ran out of time. | Too few cores, and a wrong setting of the test | The loads were reordered and resized, and the fold load uses plain writes. |
 | Keys were missing after `--accept-data-loss`, in five runs. | Their partitions had no surviving copy. | Only those partitions are left out of the last read. |
 
