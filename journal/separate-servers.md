@@ -76,3 +76,8 @@ The nine small servers were 79% busy at the median, in a half minute that includ
 
 After each loss, weights fell in the site that took over, for waits "against 0 ms on its peers". It seems that those peers were nodes with no actives. Nobody was called slow.
 While the site caught up, the worst second's p50 was 297, 399 and 358 ms, against about 160 without it.
+
+## Why the p99 at 1,400,000 is worse
+
+The question, written before borrowing: do the slow seconds on [eight servers](#eight-servers) follow the balancer, the merges or the CPU? And does `verify` now keep its memory flat there?
+One 32-core machine does not show the loss. It appeared only at these machines' limit, so the smallest cluster that is known to show it is the same one: eight 8-core servers and eight 4-core load machines.
