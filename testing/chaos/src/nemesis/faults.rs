@@ -306,7 +306,11 @@ impl Nemesis {
         self.lab.cluster.start(node)?;
         let is_ready = |it: &NodeStatus| it.unready_reason().is_none();
         self.wait_until("take a node back", |it| {
-            it.healthy && it.node(node).is_some_and(is_ready)
+            // In a catch-up, we are still delaying another node's packets, so it is rightly slow.
+            let mut marks = it.map.members().filter_map(|member| member.slow);
+            let is_only_delayed =
+                it.problems.len() == 1 && marks.any(|mark| mark.cause.name() == "network");
+            (it.healthy || is_only_delayed) && it.node(node).is_some_and(is_ready)
         })?;
         self.sleep_between(200, 1000)?;
         self.lab.cluster.kill(node)?;
