@@ -55,6 +55,7 @@ With 8 cores a node has table threads, so [the one loop](one-loop.md) is not in 
 
 In both bad runs, the longest waits were on one other server, whose backlog grew for half a minute. No weight fell. In one more run, the link threads of four servers were 45 to 60% busy,
 and no table thread was above 57%. The host took up to a fifth of a server's time. Next we would hold merges back while requests queue, and find out why that server kept its weight.
+[Later runs](#why-the-p99-at-1400000-is-worse) answer that, and show that merges do not start the backlog.
 
 **A fourth pair was spoilt by our script.** The machines followed a fixed timetable. In 0.5.0's first run (p99 7,176 ms), one load machine was 10 s behind when the servers were wiped.
 It kept trying its read-back, and reported 4,439 lost sales just as the next cluster with the same password was founded, empty. The other seven had read back in time, and found nothing wrong.
@@ -81,3 +82,75 @@ While the site caught up, the worst second's p50 was 297, 399 and 358 ms, agains
 
 The question, written before borrowing: do the slow seconds on [eight servers](#eight-servers) follow the balancer, the merges or the CPU? And does `verify` now keep its memory flat there?
 One 32-core machine does not show the loss. It appeared only at these machines' limit, so the smallest cluster that is known to show it is the same one: eight 8-core servers and eight 4-core load machines.
+
+**The slow seconds follow one saturated server. Neither the balancer nor the merges start them. The "slow disk" is the log's own brake.**
+0.5.0 fails in the same way. Its p99 was again the shorter in every pair, and we have only suspects for that difference.
+
+### The runs
+
+The method is that of [scale.md](../docs/scale.md#the-on-sale), on other machines, for 43 core-hours. The build is the release of `3c7b2c25`. The flags of the 0.5.0 build are unknown.
+Each second we sampled the metrics, each thread's CPU time, and the kernel's disk counters. These are all the runs, in order. No answer was wrong, with 1% of the keys read back.
+
+Servers 0 and 2 get the most requests. **Stolen** is the CPU time that their hosts withheld. A request that gets no answer counts as 10 s.
+
+| Writes/s | Run | p50 (ms) | p99 (ms) | p99 of the median second (ms) | Cores stolen from 0 and 2 | Times a disk was called slow | Unanswered |
+|---|---|---|---|---|---|---|---|
+| 1,400,000 | Defaults | 129 | 8,585 | 2,490 | 1.4, 0.1 | 2 | 0 |
+| | `pin_actives` | 94 | 5,800 | 4,620 | 0.9, 0.0 | 1 | 128,141 |
+| | 0.5.0 | 61 | 6,423 | 5,014 | 0.8, 0.0 | 0 | 0 |
+| | Defaults | 83 | 3,113 | 2,556 | 0.7, 0.0 | 1 | 80,372 |
+| | `client_threads = 4` | 95 | 6,029 | 4,342 | 0.7, 0.0 | 0 | 0 |
+| | Defaults, with `--connections 8` | 244 | 10,000 | 10,000 | 0.5, 0.1 | 2 | 976,728 |
+| | `pin_actives` | 74 | 918 | 332 | 0.1, 0.0 | 1 | 0 |
+| | 0.5.0 | 57 | 420 | 163 | 0.0, 0.0 | 0 | 0 |
+| | Defaults | 101 | 6,357 | 4,637 | 0.4, 0.4 | 3 | 11,001 |
+| | `pin_actives` | 107 | 3,801 | 2,286 | 0.5, 0.2 | 1 | 79,628 |
+| | 0.5.0 | 74 | 4,112 | 1,696 | 0.2, 0.4 | 1 | 30,121 |
+| | The checkpoint thread at nice −10, not 5 | 73 | 10,551 | 7,340 | 0.0, 0.5 | 1 | 691,902 |
+| | No folding, by setting `data_limit` | 87 | 3,359 | 3,154 | 0.1, 0.1 | 2 | 65,536 |
+| 1,100,000 | Defaults | 59 | 387 | 151 | 0.2, 0.1 | 0 | 0 |
+| | 0.5.0 | 47 | 131 | 96 | 0.1, 0.1 | 0 | 0 |
+| | Defaults | 57 | 367 | 289 | 0.1, 0.3 | 0 | 0 |
+| | 0.5.0 | 51 | 206 | 121 | 0.0, 0.1 | 0 | 0 |
+| | No folding | 49 | 252 | 172 | 0.0, 0.0 | 0 | 0 |
+
+### What they show at 1,400,000
+
+**One server falls behind at once.** In 11 of the 13 runs, p99 passed 1 s within 6 s. The other two are those in which the least was stolen from servers 0 and 2.
+Of 661 seconds with a p99 over 1 s, 655 had a server with over 30,000 open requests. With two connections from each load machine, it held 34,000 to 40,000, and answered them in a mean of 140 to 240 ms.
+So most of the wait is before the node reads a request, where `braidstream_request_duration_seconds` does not see it.
+That server still had two idle cores, but its link thread was running or waiting for a core 81 to 96% of the time. More connections made things worse.
+
+**It is not the balancer.** `pin_actives` did not cure it. Under load, no weight fell except those of nodes that were called slow.
+That is by design: where peers take 30 ms, a node [must take ten times as long](../docs/health.md#load-and-weight) to lose weight. So the balancer did not help either.
+
+**Merges and folds do not start it.** Merging began after 22 to 28 s, and the run without folding fell behind too.
+
+**The disks were not slow.** In the 3 s before each of the 15 verdicts, the device's mean write took under 0.6 ms, and its mean flush under 0.3 ms.
+But each time, checkpoints were late, and the log was 41 to 53% of the way through [the range in which it is slowed](../docs/storage.md#checkpoints).
+We computed that from the sizes of the log and the data, since no metric shows the brake. Halfway, it allows 64 MiB/s, which is less than these nodes log.
+The node reports that "its disk kept a sync waiting", and gives all its actives to peers that are nearly full themselves. Requests went unanswered only in runs with such a verdict.
+
+| | 0.5.0, three runs | Defaults and `pin_actives`, six runs |
+|---|---|---|
+| Runs in which a disk was called slow | 1 | 6 |
+| Times that a checkpoint freed log, over all nodes | 54 to 65 | 43 to 52 |
+| Cores that a node used | 3.53 | 3.79 |
+| Of those: tables, merges | 1.45, 0 | 1.60, 0.13 |
+| Of those: links, checkpoints | 0.61, 0.39 | 0.56, 0.36 |
+| p50 of the median second, from 11 to 20 s (ms) | 52 to 60 | 41 to 66 |
+| The same, after 30 s (ms) | 55 to 73 | 86 to 160 |
+
+So the versions' medians part only later, when merges and the handovers from braked nodes begin. Those begin together, and these runs do not tell their effects apart.
+
+### What we guess
+
+- The 7% more CPU tips a busy server over sooner. It may also explain the longer p99 at 1,100,000, where no active moved.
+- Rounds now wait for 512 MiB of log, so that [fewer holds reach the disk](folding.md). The brake starts where it did in 0.5.0, which leaves a round less time. A higher priority for its thread was not enough.
+
+Next we would start the brake later where rounds start later, and give it a metric and a cause of its own in `status`. A comparison at this rate must also record stolen time: 0.5.0's own p99 ranged from 420 to 6,423 ms.
+
+### `verify`
+
+It ran once, after the third run with defaults, and found all 4,096 partitions equal in 14 s. The nodes held 5,148 to 5,661 MiB before it. Five grew by at most 1 MiB, and the others by 96, 192 and 194 MiB.
+They were far below their `memory_limit`, so this does not repeat the power cuts' test of the bound.
