@@ -7,10 +7,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
+use braidstream_bench::client::Client;
 use braidstream_peer::{Fate, Peer};
 use braidstream_replication::PartitionId;
 use braidstream_replication::wire::{Data, EndReason, ToConsumer, ToProducer, put_data};
-use braidstream_rig::{assert_ok, eventually, show};
+use braidstream_rig::{PATIENCE, eventually, show};
 use braidstream_runtime::admin::NodeState;
 
 use crate::relayed::Relayed;
@@ -132,37 +133,47 @@ fn a_copy_that_still_refuses_reads_is_not_reported_as_caught_up() {
     assert_eq!(read(&rig).unwrap().as_str(), Some("held"));
 }
 
+/// Gives the partition 2 MiB of values, wherever its active goes meanwhile.
+fn fill(rig: &Relayed, client: &mut Client, partition: PartitionId) {
+    for batch in 0..4 {
+        let mut words = vec![b"MSET".to_vec()];
+        for index in batch * 512..(batch + 1) * 512 {
+            // Anything regular would be compressed in the log.
+            let mut value = vec![0_u8; 1_024];
+            rand::fill(&mut value[..]);
+            words.extend([rig.key(partition, index).into_bytes(), value]);
+        }
+        eventually("the values to be written", || {
+            (show(&client.call_via(&rig.address(0), &words).unwrap()) == "OK").then_some(())
+        });
+    }
+}
+
 #[test]
 #[ignore = "writes 4 GB to each of three nodes"]
 fn a_node_loading_4_gb_refuses_every_stream() {
-    const VALUES_PER_PARTITION: usize = 2_048;
     let mut rig = Relayed::start(3, 2_048);
     std::thread::scope(|scope| {
         for node in 0..3 {
-            let partitions = rig.flowing(node, node);
-            let tags = Vec::from_iter(partitions.iter().map(|&partition| rig.key(partition, "")));
-            let (mut client, mut value) = (rig.connect(node), [0_u8; 1_024]);
-            scope.spawn(move || {
-                for tag in tags {
-                    let mut requests = Vec::new();
-                    for index in 0..VALUES_PER_PARTITION {
-                        // Anything regular would be compressed in the log.
-                        rand::fill(&mut value);
-                        let key = format!("{tag}{index}");
-                        let words = [b"SET", key.as_bytes(), &value];
-                        braidstream_seats::resp::write::request(&mut requests, &words);
-                    }
-                    client.send_raw(&requests).unwrap();
-                    (0..VALUES_PER_PARTITION).for_each(|_| assert_ok(client.receive().unwrap()));
-                }
-            });
+            let (rig, mut client) = (&rig, Client::new(None, PATIENCE));
+            let partitions = rig.flowing(node, node).into_iter();
+            scope.spawn(move || partitions.for_each(|it| fill(rig, &mut client, it)));
         }
     });
     rig.settle();
     rig.kill_subject();
+    // A start reads only the runs' indexes, so without the leases it could end before we ask.
+    let files = std::fs::read_dir(rig.cluster.data_dir(rig.subject)).unwrap().map(Result::unwrap);
+    let runs = files.filter(|file| file.file_name().to_string_lossy().starts_with("checkpoint"));
+    let mut leases = Vec::from_iter(runs.map(|file| lease(&file.path())));
+    assert!(!leases.is_empty());
     let (started, mut last_refusal) = (Instant::now(), None);
-    let rounds = restart_and_ask(&mut rig, |_| last_refusal = Some(started.elapsed()));
+    let rounds = restart_and_ask(&mut rig, |_| {
+        leases.clear();
+        last_refusal = Some(started.elapsed());
+    });
     let bytes = rig.status_with_copies(rig.subject).bytes_to_load;
-    println!("loaded {bytes} bytes; refused {rounds} x 2,048 opens, until {last_refusal:?}");
+    println!("opened {bytes} bytes; refused {rounds} x 2,048 opens, until {last_refusal:?}");
     assert!(rounds > 0 && bytes > 4 << 30);
+    rig.wait_until(|it| it.nodes.iter().map(|node| node.usage.keys).sum::<u64>() == 2_048 * 2_048);
 }
