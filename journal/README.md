@@ -99,6 +99,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [known-failures](known-failures.md) | Fifty failures of other systems, as tests |
 | | [chaos](chaos.md) | Checking the promises from the clients' side |
 | | [replaced-tests](replaced-tests.md) | A second reader's verdict on each test that changed |
+| | [full-size-tests](full-size-tests.md) | The tests that CI does not run, and the 19 that fail |
 | | [audit](audit.md) | Assumptions, defaults and the bugs that a fresh reader found |
 | | [admitted-risks](admitted-risks.md) | Each admitted risk and loosened check, judged |
 | | [unsafe-code](unsafe-code.md) | What the unsafe code rests on, and one data race |
@@ -134,6 +135,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 ### Checks still owed
 
+- Seven of the simulators' 200,000 seeds [fail](final-check.md#the-simulators), and so do [19 full-size tests](full-size-tests.md).
 - `.ci/run` has not passed five times in a row on one commit, nor beside 16 busy loops. `cargo test` has not been run on 2 cores.
 - Of the 188 mutations that are new in 0.6.0, 117 were run on the last code, and all were noticed. Two about clocks are noticed only by unit tests. The other 71, and the 165 older ones, were not run again.
 - The simulator does not notice a removed [lease](witnesses.md). Only unit tests guard that rule.

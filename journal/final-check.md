@@ -51,6 +51,33 @@ Seed 602 took 304 s, and had 101 faults and no violation. Seed 601 had passed on
 The slowest answer of the seat loads took 1,798 ms, and their slowest healing 9.2 s. The checkers can fail: those of seats and queues noticed all 40 kinds of planted error.
 The others failed, as they must, when writes were left out of Valkey, pops were counted twice, all disks were put back, or a seat or user was deleted.
 
+### On the last code
+
+The authors ran these. After `3c7b2c25`, only tests, the `chaos` harness and documents changed.
+
+| Build | Check | Result |
+|---|---|---|
+| `3c7b2c25` | The six loads above, unchanged, with seed 603 | Passed |
+| `3c7b2c25` | `chaos --faults 200 --rate 80000 --seed 60481`, on 10 cores | **Failed** after 118 faults, through the harness's own fault. It reported no wrong answer, but made no last reads. |
+| `3f117d5b` | The same | Passed: 204 faults, 117,086,648 requests, and 4,096 partitions with equal copies |
+| `3f117d5b` | `chaos trials --seed 60483` | Passed: 56,383,504 requests. The longest gaps were 177 ms after a kill, 1,014 ms after a silent failure, 160 ms in a rolling restart, and 97 ms with no Raft leader. |
+
+In the failed run, the harness was delaying node 10's packets to draw out a catch-up. It then restarted node 6 to make an old disk, and waited for a healthy cluster.
+But node 10 was rightly called slow for as long as the delay lasted. `3f117d5b` lets that one wait accept a slow network as the only problem. Full health is still demanded once the delay has ended.
+
+### The simulators
+
+Seeds 0 to 99,999 of each ran on the code of `3c7b2c25`. No seed reported a lost write. These seven fail, and all are open.
+
+| Simulator | Seed | Failure | What is known |
+|---|---|---|---|
+| Data | 82250 | Holds from before the storm end 118 ms early. | Three members, with overlapping slews of most clocks. Not traced. |
+| | 96248 | A minority of the clocks moved the lag to 75 ms. | Not traced. [Freezes](freezes-add-up.md) have the same effect. |
+| | 60978 | One node's time stays 30 ms off. | Not traced |
+| | 74246 | One partition stays degraded. | Not traced |
+| Control | 75256, 89773 | A machine takes part in Raft where no command put it. | By the traces, the simulator is wrong. It replaced both nodes by another application's, and then founded those. |
+| | 59529 | It reaches its limit on CPU time. | Just after `recover` on one node, the heartbeat and feed tasks run without pause, so the simulated clock stands still. We do not know whether a real clock would end that. |
+
 ### Single parts
 
 These ran on builds from `ff51c59e` to `19503b2f`.
@@ -76,7 +103,7 @@ These ran on builds from `ff51c59e` to `19503b2f`.
    If that copy is not running, the write is still lost, which is a known issue. When it then returns, the cluster stays unhealthy. `status` says only that its copies have not caught up, and only its own log gives the cause.
 2. **A scan made the balancer move actives, which ended the scan.** One client that ran `SCAN` and `GET` over 3.2 million keys of an idle cluster failed 5 times of 6. Since `34d9f5a2`, it fails 0 times of 6.
 3. **`chaos --faults 200 --rate 80000 --seed 60481` failed** on `ff51c59e` after 7 faults, with late answers from 136 s on, and a cluster that did not heal in 60 s. The tester had started nine other tests
-   on the same six cores at about 133 s. The checker reported no wrong answer, but the last reads were never made. That run shows nothing either way, and the seed must be run again.
+   on the same six cores at about 133 s. The checker reported no wrong answer, but the last reads were never made. That run shows nothing either way. [The seed was run again](#on-the-last-code) on cores of its own.
 
 These failures were the tests' own.
 
@@ -89,7 +116,7 @@ These failures were the tests' own.
 
 ### Not covered
 
-- The 200-fault chaos run and the full-size tests are not in this record.
+- The full-size tests have [their own record](full-size-tests.md).
 - Clients cannot see single streams, so their end messages, rollback points, credit and isolation rest on the stream tests and the simulator.
 - These loads skip syncs and keep their files in memory, so they cannot find a missing sync.
 - The order in which blocked clients are served, capacities that come from a full disk, S3, `import`, and client libraries.
