@@ -39,9 +39,10 @@ New tests, renames and reverted trials are left out. "By design" means that the 
 | Mutations | `83461b65`, `72443d91` and `300d54c9` follow code that moved. `86d142ff` names unit tests for two clock mutations. | As strict | The simulator's first 2,626 seeds miss those two. |
 | `.ci/run` | `52c90a8c`: it syncs the build's files before the timed tests. | As strict | |
 
-Two later changes were each read by a model that had not written it.
+Three later changes were each read by a model that had not written it.
 
 | Test | Change | Verdict | What would now pass, and the smallest repair |
 |---|---|---|---|
 | The old disk in `chaos` | `3f117d5b`: its wait accepts one node with a slow network. | Slightly looser | A false mark on another node that ends before the next healing does. Excuse only the delayed node. |
 | `a_node_loading_4_gb_refuses_every_stream` | `5be2945e`: it holds the load open, repeats refused writes in its fill, and counts the keys. | As strict about streams | A refusal of a write in the fill |
+| The four identity tests that compare the map's version before and after | They first wait until the map has each member's clock and capacity. One failed in a whole run, by one version. A first lead came after the set-up in 29 starts of 240. With the wait, the version held in 200 of 200. | As strict | |

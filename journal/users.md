@@ -52,4 +52,6 @@ commands would have missed some for ever, in a client that repeats a pattern of 
 Keys with an expiry are not counted. Sorted runs do not record their number, and a write may replace a key on disk without
 reading it. `INFO` says `expires=-1`, since parsers expect the field and 0 would be false.
 
+A model that wrote none of this tried the commands as a restricted user, and reached no other key. [Another](final-check.md#single-parts) checked users through faults and recoveries.
+
 Neither the cost of counting nor that of a named user's checks has been measured by itself.

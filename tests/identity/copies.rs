@@ -29,6 +29,7 @@ fn assert_unnoticed(live: &mut Site, drill: impl FnOnce(&mut Site)) {
         let links = status.nodes.iter().map(|node| (node.counters.links_opened, node.links_up()));
         (status.map_version, status.raft_leader, Vec::from_iter(links))
     };
+    live.await_complete_map();
     let (before, node) = (state(live), live.client_address(1));
     let (workload, rate) = (WorkloadName::OnSale, Some(2_000));
     let options = Options { node, workload, rate, duration: 3_600, ..Options::default() };

@@ -10,6 +10,7 @@ use crate::site::Site;
 #[test]
 fn a_live_cluster_is_neither_recovered_nor_moved_by_mistake() {
     let mut site = Site::running(3, 0);
+    site.await_complete_map();
     let (lineage, before) = (site.lineage_of(0), site.settle().map_version);
     site.refuses(&format!("{} --yes", site.replace_line(0..3)), "has a Raft leader");
     let free = format!("127.0.0.1:{}", site.base_port() + 100);

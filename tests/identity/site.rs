@@ -36,7 +36,17 @@ impl Site {
         site
     }
 
-    /// The same, with one letter for each node's rack.
+    /// A new member is healthy a heartbeat before the map has its clock and its capacity.
+    pub fn await_complete_map(&mut self) {
+        self.wait_until(PATIENCE, |it| {
+            let (map, leads) = (&it.map, &it.map.clock_leads().first_leads);
+            let mut ids = map.members().map(|member| member.info.id);
+            ids.all(|id| leads.contains_key(&id) && map.capacity(id).is_some())
+        })
+        .unwrap();
+    }
+
+    /// Like `running`, with one letter for each node's rack.
     pub fn in_racks(racks: &str) -> Self {
         let mut site = Self::new(racks.len() as u32);
         for id in site.ids() {
