@@ -1,14 +1,21 @@
 # phpredis runs half of a transaction when its node fails
 
-Rank 1. Fixed for watched transactions. No fix exists for plain ones.
+X51. Rank 1. Fixed for the logins that the manual gives phpredis.
 
 phpredis 5.3 sends `MULTI` and each command in a round trip of its own. If the node stops between two of them, it sends the remaining commands to another node, with no `MULTI`.
 They run there at once, and `exec()` then returns false.
 
 **Found by** a tester (a model) of [the `WATCH` modes](../watch-modes.md): 2 of 12 seats were sold twice, after a kill and in a rolling restart.
 
-**Fix.** The login `watch` is refused every write outside a transaction, and the other logins cannot watch by default.
+Another tester (a model) showed it for plain transactions: payments were queued for seats that were not sold.
 
-**What remains.** The second half of a plain transaction looks exactly like plain writes, so no node can refuse it. A program that logs in as `phpredis`, and does not notice that its `WATCH` was refused, sold 2 of 12 seats twice in this way. The fault is the library's. A script is one request, and is safe.
+**Fix.** The second half of a transaction looks exactly like plain writes, from which we had concluded that no fix exists. But the first half can be recognised, since phpredis names itself by its login.
+So a phpredis login now has plain writes or transactions, never both. `phpredis` is refused `MULTI`. The new name `phpredis:watch`, and a named user with `watch=required`, write only in transactions.
 
-**Test.** `a_library_that_replaces_a_lost_connection_sells_no_seat_twice` in `tests/routing/watch_modes.rs` sends those requests. The plain case has no test.
+The refusal is a closed connection with no reply. phpredis reads one byte of an error to `MULTI`, and would take the rest for its next reply.
+
+**Cost.** A PHP program with unwatched transactions must turn them into scripts, or watch their keys.
+
+**What remains.** A phpredis on the default login cannot be told from any other client. The manual forbids that login, on which it also crashes.
+
+**Test.** `check_transactions` in `tests/clients/php_answers.py`.

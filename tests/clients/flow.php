@@ -24,21 +24,11 @@ function connect(string $library, string $address): object
     return new Predis\Client(["tcp://$address"], ['cluster' => 'redis', 'parameters' => $parameters]);
 }
 
-/** phpredis gives most error replies as false. */
-function checked(object $client, mixed $reply): mixed
-{
-    if ($reply === false && ($error = $client->getLastError())) {
-        $client->clearLastError();
-        throw new RedisClusterException($error);
-    }
-    return $reply;
-}
-
 function script(object $client, string $name, array $keys, array $values): mixed
 {
     $text = file_get_contents(__DIR__ . "/$name.lua");
     return $client instanceof RedisCluster
-        ? checked($client, $client->eval($text, [...$keys, ...$values], count($keys)))
+        ? $client->eval($text, [...$keys, ...$values], count($keys))
         : $client->eval($text, count($keys), ...$keys, ...$values);
 }
 
@@ -56,9 +46,9 @@ function sell(object $client): void
     $order = "$show:order:$token";
     // phpredis throws if a transaction is redirected, and Predis has none in a cluster.
     script($client, 'confirm', [$order, ...$seats], [$token]);
-    $replies = array_map(fn ($seat) => checked($client, $client->get($seat)), $seats);
-    $replies[] = checked($client, $client->hGet($order, 'buyer'));
-    $replies[] = checked($client, $client->pttl($seats[0]));
+    $replies = array_map(fn ($seat) => $client->get($seat), $seats);
+    $replies[] = $client->hGet($order, 'buyer');
+    $replies[] = $client->pttl($seats[0]);
     if ($replies !== [...array_fill(0, count($seats) + 1, $token), -1]) {
         report('wrong', ['detail' => "$order reads back as " . json_encode($replies)]);
     }

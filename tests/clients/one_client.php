@@ -6,7 +6,7 @@ declare(strict_types=1);
 $client = new RedisCluster(null, ["$argv[1]:$argv[2]"], 2.0, 2.0, false, ['phpredis', 'none']);
 while (($key = fgets(STDIN)) !== false) {
     try {
-        echo $client->set(trim($key), 'set') ? 'OK' : $client->getLastError(), "\n";
+        echo $client->set(trim($key), 'set') ? 'OK' : 'false', "\n";
     } catch (RedisClusterException | RedisException $error) {
         echo $error->getMessage(), "\n";
     }

@@ -45,7 +45,7 @@ fn the_default_login_may_not_watch_whatever_its_library() {
     assert_eq!(rig.say("set seat bob nx"), "OK");
     let names = ["ioredis", "GlidePy", "redis-rs", "node-redis", "redis-py", "go-redis"];
     let greetings = names.map(|name| format!("client setinfo lib-name {name}"));
-    for greeting in greetings.iter().map(String::as_str).chain(["auth phpredis none", "select 0"]) {
+    for greeting in greetings.iter().map(String::as_str).chain(["select 0"]) {
         let mut ann = rig.wire(rig.active_of("seat"));
         assert_eq!([ann.call(greeting), ann.call("client setinfo lib-ver 8.2.1")], ["OK", "OK"]);
         let reply = ann.call("watch seat");
@@ -62,22 +62,14 @@ fn a_library_that_ignores_the_refusal_is_not_redirected_before_its_exec() {
     let rig = Rig::start(3);
     assert_eq!(rig.say("set seat bob nx"), "OK");
     let active = rig.active_of("seat");
-    let buyers = [("client setinfo lib-name ioredis", 1), ("auth phpredis none", 3)];
-    let buyers = buyers.map(|(greeting, reads)| {
-        let mut ann = rig.wire(active);
-        assert_eq!(ann.call(greeting), "OK");
-        assert!(ann.call("watch seat").starts_with("-ERR"));
-        (ann, reads)
-    });
+    let mut ann = rig.wire(active);
+    assert_eq!(ann.call("client setinfo lib-name ioredis"), "OK");
+    assert!(ann.call("watch seat").starts_with("-ERR"));
     rig.run(&format!("drain {active}"));
-    for (mut ann, reads) in buyers {
-        for _ in 0..reads {
-            let reply = ann.call("get {seat}price");
-            assert!(reply.starts_with("-ERR keys have moved"), "{reply}");
-        }
-        assert!(take_seat(&mut ann).starts_with("-EXECABORT"));
-        assert!(ann.call("get seat").starts_with("-MOVED"));
-    }
+    let reply = ann.call("get {seat}price");
+    assert!(reply.starts_with("-ERR keys have moved"), "{reply}");
+    assert!(take_seat(&mut ann).starts_with("-EXECABORT"));
+    assert!(ann.call("get seat").starts_with("-MOVED"));
     until("Bob's seat is read", || rig.say("get seat") == "bob");
 }
 

@@ -212,7 +212,9 @@ impl Sink<'_> {
     /// Replies with an error.
     pub fn fail(&mut self, text: impl AsRef<[u8]>) {
         self.dispatch.counters.errors.count(&text);
-        self.output.push_with(|out| write::error(out, text));
+        let mut reply = Vec::new();
+        write::error(&mut reply, text);
+        self.output.push(&reply);
     }
 
     pub fn reserve(&mut self, request_bytes: usize) -> Ticket {

@@ -14,6 +14,7 @@ mod hot_keys;
 mod limits;
 mod long_requests;
 mod output;
+mod phpredis;
 mod publications;
 mod refusal;
 mod scripts;

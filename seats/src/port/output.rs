@@ -6,6 +6,7 @@ use std::ops::Range;
 use braidstream_node::Reservation;
 
 use crate::port::limits::KEPT_BUFFER_BYTES;
+use crate::port::phpredis;
 
 /// Replies that pile up are kept in buffers of this size. One that doubled would waste half.
 const PILED_BYTES: usize = 256 << 10;
@@ -49,6 +50,8 @@ pub(crate) struct Output {
     ordered_reservations: VecDeque<(u64, Reserved)>,
     reserved_bytes: usize,
     total_sent: u64,
+    /// Its refusals must be [ones at which that library throws](super::phpredis).
+    pub is_for_phpredis: bool,
 }
 
 impl Output {
@@ -76,6 +79,16 @@ impl Output {
         self.places.push_back(PendingReply::Parked(start..self.parked.len()));
     }
 
+    /// Adds the reply to the latest request, which may be an error.
+    pub fn push(&mut self, reply: &[u8]) {
+        let substitute = self.substitute(reply);
+        self.push_with(|out| out.extend_from_slice(substitute.as_deref().unwrap_or(reply)));
+    }
+
+    fn substitute(&self, reply: &[u8]) -> Option<Vec<u8>> {
+        self.is_for_phpredis.then(|| phpredis::throwing_reply(reply))?
+    }
+
     /// Adds the reply to `MULTI` or to a queued command. If `EXEC` starts before that has been
     /// sent, they leave together, which saves a packet.
     pub fn push_acknowledgement(&mut self, reply: &[u8]) {
@@ -87,6 +100,8 @@ impl Output {
 
     /// Fills a reserved place and returns the size of its request. `None` if no such place waits.
     pub fn fill(&mut self, sequence: u32, reply: &[u8]) -> Option<usize> {
+        let substitute = self.substitute(reply);
+        let reply = substitute.as_deref().unwrap_or(reply);
         let offset = sequence.wrapping_sub(self.first) as usize;
         let place = self.places.get_mut(offset)?;
         let PendingReply::Awaited(request_bytes) = *place else { return None };

@@ -19,7 +19,7 @@ use crate::port::shared::Shared;
 const WATCH_USER: &[u8] = b"watch";
 /// It has no way to name itself but to log in as this. It is still the default user.
 pub(super) const PHPREDIS: &str = "phpredis";
-/// What phpredis puts before a named user's name.
+/// What phpredis puts before a named user's name, or before `watch`.
 const PHPREDIS_PREFIX: &[u8] = b"phpredis:";
 pub(super) const NO_USERS_YET: &str = "LOADING the node has not learnt the cluster's users yet";
 
@@ -152,7 +152,7 @@ fn log_in(
 ) -> Result<(), Failure> {
     let Shared { config, accounts, .. } = &*dispatch.shared;
     let name = user.strip_prefix(PHPREDIS_PREFIX).unwrap_or(user);
-    let (login, named) = if is_default_login(user) {
+    let (login, named) = if is_default_login(user) || name == WATCH_USER {
         // Where only admins have a password, a client must still be able to give the other names.
         let anonymous = || config.access.anonymous().filter(|_| user != DEFAULT_USER.as_bytes());
         (config.access.log_in(password, session.address.ip()).or_else(anonymous), None)
@@ -179,7 +179,7 @@ fn log_in(
     }
     session.watch_mode = match &named {
         Some(named) => named.grant.user.watch_mode,
-        None if user == WATCH_USER => WatchMode::Required,
+        None if name == WATCH_USER => WatchMode::Required,
         None => config.watch.into(),
     };
     (session.login, session.user) = (login, named);

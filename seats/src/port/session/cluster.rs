@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 
 use crate::resp::{Args, Protocol, SLOT_COUNT, key_slot, write};
 
-use super::client::PHPREDIS;
 use super::{Failure, Session, Subcommand};
 use crate::port::dispatch::Dispatch;
 use crate::port::refusal::CUT_OFF;
@@ -33,7 +32,7 @@ pub(super) fn cluster(
         }
         // A library would keep a stale map, and ask no other node.
         ("slots" | "shards" | "nodes", 2) if is_cut_off => return Err(CUT_OFF.into()),
-        ("slots", 2) if session.identity.library == PHPREDIS => list(Listing::PhpredisSlots, out),
+        ("slots", 2) if session.is_phpredis() => list(Listing::PhpredisSlots, out),
         ("slots", 2) if session.identity.library.starts_with("node-redis") => {
             list(Listing::NodeRedisSlots, out);
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::acl::WatchMode;
 use crate::commands::{Refusal, Route, Spec, encode};
 use crate::resp::{Args, key_slot, write};
 
@@ -72,6 +73,10 @@ impl Session {
 }
 
 pub(super) fn multi(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
+    // phpredis sends the rest of a broken transaction to another node, as plain writes.
+    if session.is_phpredis() && session.watch_mode != WatchMode::Required {
+        return Err("ERR MULTI is refused to phpredis, unless it logs in as phpredis:watch".into());
+    }
     session.is_queueing = true;
     sink.output.push_acknowledgement(b"+OK\r\n");
     Ok(())
@@ -102,7 +107,8 @@ pub(super) fn exec(session: &mut Session, _: Args, sink: &mut Sink) -> Result<()
 }
 
 pub(super) fn discard(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
-    if !session.is_queueing {
+    // phpredis sends this after every `EXEC` that failed.
+    if !session.is_queueing && !session.is_phpredis() {
         return Err("ERR DISCARD without MULTI".into());
     }
     session.end_transaction();

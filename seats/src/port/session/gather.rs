@@ -93,7 +93,7 @@ impl Session {
             Purpose::Sweep(sweep) => return sweep.go_on(&parts, self, sink),
         };
         match outcome {
-            Ok(()) => sink.output.push_with(|out| out.extend_from_slice(&reply)),
+            Ok(()) => sink.output.push(&reply),
             Err(Failure(text)) => sink.fail(text),
         }
     }

@@ -47,6 +47,7 @@ use self::subscriptions::Subscriptions;
 use self::tracking::Tracking;
 use self::watches::{WatchedExecs, Watches};
 use crate::port::dispatch::Sink;
+use crate::port::phpredis;
 use crate::port::shared::Shared;
 
 /// How much of a client's words an error repeats.
@@ -179,7 +180,7 @@ impl Session {
         let is_operator = OPERATOR_COMMANDS.iter().any(|name| args[0].eq_ignore_ascii_case(name));
         if self.is_authenticated() && !is_operator && !place.become_client() {
             sink.dispatch.counters.connections_refused += 1;
-            sink.fail("ERR max number of clients reached");
+            self.refuse(args, "ERR max number of clients reached".into(), sink);
             return Flow::Close;
         }
         let flow = self.execute(args, sink);
@@ -194,17 +195,27 @@ impl Session {
             None | Some(Ok(Flow::Continue)) => self.dispatch(args, sink),
             Some(refused) => refused,
         };
-        let flow = outcome.unwrap_or_else(|Failure(text)| {
-            if self.is_queueing {
-                self.transaction.abort();
-            }
-            sink.fail(text);
-            Flow::Continue
-        });
+        let flow = outcome.unwrap_or_else(|failure| self.refuse(args, failure, sink));
         if self.tracking != Tracking::Off {
             self.invalidate_if_cached(sink.output);
         }
         flow
+    }
+
+    fn refuse(&mut self, args: Args, Failure(text): Failure, sink: &mut Sink) -> Flow {
+        if self.is_queueing {
+            self.transaction.abort();
+        }
+        if self.is_phpredis() && phpredis::leaves_error_unread(&args[0]) {
+            sink.dispatch.counters.errors.count(&text);
+            return Flow::Close;
+        }
+        sink.fail(text);
+        Flow::Continue
+    }
+
+    fn is_phpredis(&self) -> bool {
+        self.identity.library == client::PHPREDIS
     }
 
     #[inline]
@@ -258,6 +269,7 @@ impl Session {
         }
         let flow = self.run(own, args, sink);
         if own.changes_connection() {
+            sink.output.is_for_phpredis = self.is_phpredis();
             self.show();
         }
         flow.map(|flow| if self.is_killed() { Flow::Close } else { flow })

@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::client::PHPREDIS;
 use super::{Failure, Session, quoted};
 use crate::acl::WatchMode;
 use crate::commands::Spec;
@@ -96,9 +95,8 @@ impl Session {
             RETRYABLE.iter().find(|code| reply.starts_with(code))?;
             write::null_array(&mut safer, protocol);
         } else if reply.starts_with(b"-MOVED ") && self.must_hide_moved(sequence) {
-            // phpredis hides the refusal, so its `EXEC` is sure to come. Others may never send one,
-            // and must then be able to learn where the keys are.
-            self.watches.hides_moved &= self.identity.library == PHPREDIS;
+            // The `EXEC` may never come, and the client must be able to learn where the keys are.
+            self.watches.hides_moved = false;
             write::error(&mut safer, MOVED_SINCE_WATCH);
         } else {
             return None;

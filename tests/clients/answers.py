@@ -1,0 +1,32 @@
+"""Checks what libraries make of the node's replies: a right result or an error, and no other."""
+
+import argparse
+from contextlib import ExitStack
+
+import php_answers
+from nodes import Nodes, free_base_port
+
+CHECKS = [
+    php_answers.check_error_codes,
+    php_answers.check_transactions,
+    php_answers.check_refusals,
+]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", help="the braidstream binary")
+    parser.add_argument("--base-port", type=int, help="default: a free one")
+    parser.add_argument("--only", default="", help="a part of the names of the checks to run")
+    arguments = parser.parse_args()
+    with ExitStack() as stack:
+        nodes = Nodes(arguments.binary, arguments.base_port or free_base_port(), stack)
+        for check in CHECKS:
+            name = f"{check.__module__}.{check.__name__}"
+            if arguments.only in name:
+                check(nodes)
+                print(f"{name} passed", flush=True)
+
+
+if __name__ == "__main__":
+    main()
