@@ -32,7 +32,7 @@ Undoing a joint phase and rule F7 both need such a majority. Marking a member as
 
 - A forced election waits for a heartbeat of each live member, and in a large cluster for 3.5 s. A `recover` there that must also force partitions waits twice.
 - A request that the old active had already evaluated can still be acknowledged. It was sent before the new active served, and is among the losses that the operator accepted.
-- Nodes that are most of the members tell each other the time, so [nothing here stops them](old-machines.md). Five machines that freeze together, clocks and all, wake with the rest of their lease.
+- Nodes that are most of the members tell each other the time, so [nothing here stops them](old-machines.md). Five machines that freeze together, clocks and all, woke with the rest of their lease, so [leases are now deleted](bugs/x19-frozen-five-sell-again.md).
 
 ## Tests
 

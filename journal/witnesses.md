@@ -1,6 +1,6 @@
 # Asking fewer members for the time (rules W6 and T4)
 
-[docs/time.md](../docs/time.md#ten-members-or-more) describes the result. [Asking first](ask-first.md) stays. Models did all of this work.
+Changes 1 and 2 are in the product. Change 3, the witnesses, [sold seats twice](bugs/x18-five-clocks-outvote-seven.md) and is deleted. `b7778e03` (0.6.0) is the last commit to build it from. Models did all of this work.
 
 ## The problem
 

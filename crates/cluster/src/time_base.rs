@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use braidstream_replication::{Millis, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// A request needs this many members' clocks, its own node's among them, or most if that is fewer.
-pub const WITNESSES: usize = 5;
-/// How long a node may go by a few witnesses after most members have answered it (rule T4).
+/// How long nodes of 0.6.0 may serve with no answer from most members (rule T4).
 pub const LEASE: Millis = 3_000;
 
 /// Wall clocks that are at most this many milliseconds apart agree.

@@ -61,7 +61,6 @@ pub use shard::{
 pub use spool::{SpoolFile, Spools};
 pub use time::{
     ClockStatus, Clocks, ClusterClock, KernelClocks, Moment, ResetRefusal, SavedClock, TimeReply,
-    WITNESSES,
 };
 pub use write_budget::WriteBudget;
 

@@ -23,9 +23,6 @@ pub struct Settings {
     /// How much faster or slower than its oscillator a steady clock may run to keep up with the wall
     /// clocks, in parts per million. Any faster change of theirs is a step, or a slew.
     pub clock_correction_ppm: u32,
-    /// How long a node of a large cluster may go by a few witnesses after most members have answered
-    /// it. It must not exceed the default, for which a forced election waits (rule T4).
-    pub lease: Millis,
     /// How often the node reports its vitals.
     pub vitals_interval: Millis,
     /// How long groups of changes wait for others that go to the same shard. No reply waits for it.
@@ -78,7 +75,6 @@ impl Default for Settings {
             unresponsive_after: 800,
             gone_after: 500,
             clock_correction_ppm: 100,
-            lease: braidstream_cluster::LEASE,
             vitals_interval: 100,
             apply_delay: 2,
             busy_changes_per_second: 20_000,

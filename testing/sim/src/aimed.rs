@@ -4,7 +4,6 @@
 //! Faults that are drawn one at a time almost never line up like that.
 
 use anyhow::Result;
-use braidstream_cluster::WITNESSES;
 use braidstream_replication::{Epoch, Millis, NodeId, PartitionId, Seqno};
 
 use crate::check::{COUNTER, Command};
@@ -76,21 +75,21 @@ impl<const DURABLE: bool> World<DURABLE> {
         Some(())
     }
 
-    /// The active keeps its copies and enough witnesses. Only its lease ends its service (T4).
-    pub fn cut_off_witnesses(&mut self, partition: PartitionId) -> Option<()> {
+    /// The active keeps its copies, and is one member short of a majority. It must not serve (T2).
+    pub fn cut_off_half(&mut self, partition: PartitionId) -> Option<()> {
         let (active, replicas) = self.active_and_shuffled_replicas(partition)?;
         let mut nodes = Vec::from_iter(self.control.map.counted().map(|it| it.info.id));
         self.dice.shuffle(&mut nodes);
         nodes.sort_by_key(|node| *node != active && !replicas.contains(node));
-        let (witnesses, rest) = nodes.split_at_checked(WITNESSES)?;
-        let until = self.now + self.shape.node.lease + 2 * STEP_TIME;
-        for &witness in witnesses {
+        let (half, rest) = nodes.split_at(nodes.len() / 2);
+        let until = self.now + 4 * STEP_TIME;
+        for &node in half {
             for &other in rest {
-                self.cut(witness, other, until);
-                self.cut(other, witness, until);
+                self.cut(node, other, until);
+                self.cut(other, node, until);
             }
-            self.machine(witness).control_is_cut_until = until;
-            self.depose_leader_on(witness);
+            self.machine(node).control_is_cut_until = until;
+            self.depose_leader_on(node);
         }
         Some(())
     }

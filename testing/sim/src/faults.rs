@@ -50,8 +50,8 @@ pub enum Fault {
     FalseSuspicion,
     /// The same, while it hears most members but not most of its copies.
     StrandedActive,
-    /// Five nodes with a partition's copies are cut off together, for longer than a lease.
-    WitnessesCutOff,
+    /// Half of the members, with a partition's copies, are cut off together.
+    HalfCutOff,
     /// A write reaches a bare majority of the copies, and those all die as it commits.
     CommitHoldersDie,
     /// The same, and one of them returns with a disk that lacks the write.
@@ -174,7 +174,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             Fault::ControlCut => self.machine(node).control_is_cut_until = until,
             Fault::FalseSuspicion => self.suspect_the_active(partition)?,
             Fault::StrandedActive => self.strand_the_active(partition)?,
-            Fault::WitnessesCutOff => self.cut_off_witnesses(partition)?,
+            Fault::HalfCutOff => self.cut_off_half(partition)?,
             Fault::CommitHoldersDie => self.aim_at_a_commit(partition, 0)?,
             Fault::CommitHolderForgets => self.aim_at_a_commit(partition, 1)?,
             Fault::CommitHoldersGoBack => self.aim_at_a_commit(partition, 2)?,

@@ -19,7 +19,7 @@ const MOVES: &[Fault] = &[Fault::Shuffle, Fault::AddNode, Fault::RemoveNode, Fau
 const GENTLE_MIXES: [&[Fault]; 4] =
     [MOVES, &[Fault::SlowDisk], &[Fault::Kill, Fault::CleanStop], &[Fault::StreamViolation]];
 
-/// These all have enough members to use witnesses (T4). Of the others, one in a hundred has.
+/// These all have ten members or more. Of the others, one in a hundred has.
 const LARGE_CLUSTER_SEEDS: std::ops::Range<u64> = 1_000_000_000..2_000_000_000;
 /// These have many storms of freezes, on slow links and among wall clocks that differ (T3).
 pub const FREEZE_SEEDS: std::ops::Range<u64> = 3_000_000_000..4_000_000_000;
@@ -198,7 +198,7 @@ impl Shape {
         }
         let members = draw_members(seed, dice);
         if members > 9 && !is_mild && !only_clocks_fail {
-            faults.extend([Fault::WitnessesCutOff].repeat(1 + faults.len() / 8));
+            faults.extend([Fault::HalfCutOff].repeat(1 + faults.len() / 8));
         }
         let copies = if members >= 5 { dice.pick(&[3, 5]) } else { 3 };
         let has_memory_limits = is_filling || (!is_mild && dice.percent(6));
@@ -304,7 +304,7 @@ fn draw_faults(dice: &mut Dice) -> Vec<Fault> {
     let share_percent = dice.pick(&[15, 30, 60]);
     let mut kinds = Fault::VARIANTS.to_vec();
     // That one is only for large clusters.
-    kinds.retain(|&it| it != Fault::WitnessesCutOff);
+    kinds.retain(|&it| it != Fault::HalfCutOff);
     let mut faults = vec![dice.pick(&kinds)];
     for fault in kinds {
         if dice.percent(share_percent) {
@@ -372,8 +372,6 @@ fn draw_node_settings(
         stuck_after: usual.stuck_after / pace,
         unresponsive_after: usual.unresponsive_after / pace,
         gone_after: usual.gone_after / pace,
-        // The usual lease outlasts the two above, which would hide it from the checks.
-        lease: if is_mild { usual.lease } else { 600 / pace },
         vitals_interval: usual.vitals_interval / pace,
         apply_delay: dice.pick(&[0, 2, 20]),
         hold_limit: usual.hold_limit / haste,

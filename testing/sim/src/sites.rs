@@ -19,10 +19,6 @@ impl Sites {
         NodeInfo { id, client_address: format!("node:{id}"), rack, ..NodeInfo::default() }
     }
 
-    pub fn share_a_rack(self, one: NodeId, other: NodeId) -> bool {
-        matches!(self, Self::Three(_)) && one % 3 == other % 3
-    }
-
     pub fn one_way(self, from: NodeId, to: NodeId) -> Millis {
         let (from, to) = (from as usize % 3, to as usize % 3);
         match self {

@@ -9,7 +9,6 @@ use braidstream_replication::{
     Admission, Event as Happening, Identity, Millis, NodeId, PartitionId, Report, State,
 };
 
-use crate::check::TOLERANCE;
 use crate::coverage::Reached;
 use crate::faults::Fault;
 use crate::machine::{
@@ -102,21 +101,13 @@ impl<const DURABLE: bool> Host<WatchedTable<DURABLE>> for Turn<'_, DURABLE> {
 }
 
 impl<const DURABLE: bool> World<DURABLE> {
-    /// No request is evaluated unless most members have been heard since it was sent (T2). Five in
-    /// two racks will do, if most were heard within a lease before that (T4).
+    /// No request is evaluated unless most members have been heard since it was sent (T2).
     pub fn check_fence(&self, wiring: &Wiring, request: Request) -> Result<()> {
         let sent_at = self.history.operation(request.ticket).sent_at;
         let (members, since) = &wiring.counted;
         let node = wiring.identity.node;
-        let heard_since = |time| {
-            members.iter().filter(move |&&it| it == node || wiring.heard_at[it as usize] >= time)
-        };
-        let are_most_heard = |time| 2 * heard_since(time).count() > members.len();
-        let is_outside = |&peer: &NodeId| !self.shape.sites.share_a_rack(node, peer);
-        let is_witnessed =
-            heard_since(sent_at).count() >= 5 && heard_since(sent_at).any(is_outside);
-        let has_lease = are_most_heard(sent_at.saturating_sub(self.shape.node.lease + TOLERANCE));
-        let is_backed = are_most_heard(sent_at) || (is_witnessed && has_lease);
+        let is_heard = |&&it: &&NodeId| it == node || wiring.heard_at[it as usize] >= sent_at;
+        let is_backed = 2 * members.iter().filter(is_heard).count() > members.len();
         ensure!(
             is_backed || request.allows_stale || sent_at <= *since,
             "{request:?} is evaluated, though most members have been silent since it was sent"

@@ -132,7 +132,7 @@ fn assert_network_is_spared(outcome: &Outcome, by: Millis) {
         lightened.iter().all(|(&node, &(_, cause))| (node, cause) == (0, WeightCause::Network))
     );
     assert!(slow.len() + lightened.len() > 0 && outcome.relieved_at.keys().eq([&0]));
-    assert!((FAULT_AT..by).contains(&outcome.relieved_at[&0]));
+    assert!((FAULT_AT..by).contains(&outcome.relieved_at[&0]), "{:?}", outcome.relieved_at);
     assert!(outcome.loads.iter().all(|it| it.longest_gap() < 1_500 && it.latency(99, by) < 20));
 }
 

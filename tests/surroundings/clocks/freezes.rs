@@ -59,7 +59,6 @@ fn a_freeze_too_short_for_a_failover_cuts_no_hold_short() {
     freeze_a_minority(running(3), &[1], SHORT_FREEZE, 1_000);
 }
 
-/// They agree with each other, and are each other's first witnesses (rule T4).
 #[test]
 fn four_of_ten_nodes_that_freeze_together_cut_no_hold_short() {
     freeze_a_minority(running(10), &[0, 1, 2, 3], SHORT_FREEZE, 1_000);
@@ -240,6 +239,21 @@ fn four_nodes_of_nine_that_were_frozen_together_confirm_no_hold_of_each_others()
             FROZEN.iter().rev().for_each(|&node| rig.thaw(node).unwrap());
             sleep(A_MOMENT);
         });
+    });
+}
+
+#[test]
+fn five_nodes_of_eleven_that_were_frozen_together_sell_nothing_by_themselves() {
+    let mut rig = running(11);
+    let mut seats = Seats::of(&mut rig, &[0, 1], "seat");
+    // By now all have heard each other many times, which must count for nothing after the thaw.
+    sleep(Duration::from_secs(1));
+    (0..5).for_each(|node| rig.freeze(node).unwrap());
+    while_paused(&mut rig, &Vec::from_iter(5..11), |rig| {
+        seats.send(&["SET", SEAT, "bob", "NX"]);
+        (0..5).for_each(|node| rig.thaw(node).unwrap());
+        let replies = seats.receive();
+        assert!(replies.iter().all(is_error), "the others may have sold these: {replies:?}");
     });
 }
 

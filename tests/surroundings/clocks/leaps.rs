@@ -7,7 +7,7 @@ use braidstream_rig::Rig;
 
 use super::sale::{ABSOLUTE, BRIEF, FIVE_MINUTES, Sale};
 use super::seats::{SEAT, Seats, ends_of};
-use super::{TEN_MINUTES, delay_control, lose, timed, wait_for_time, while_paused};
+use super::{TEN_MINUTES, delay_control, lose, timed, unix_millis, wait_for_time, while_paused};
 
 use crate::support::{running, small, start_and_wait};
 
@@ -69,4 +69,22 @@ fn a_leap_of_one_node_ends_no_hold_while_another_of_three_is_down() {
 #[test]
 fn the_same_leap_of_two_nodes_of_five_ends_no_hold() {
     leap(running(5), &[1, 2], FAR);
+}
+
+/// They hear only each other at first, as when their host's network returns after they do.
+#[test]
+fn the_same_leap_of_five_nodes_of_eleven_ends_no_hold() {
+    const LIFE_MS: i64 = 1_800;
+    let mut rig = running(11);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    let ends = seats.hold(LIFE_MS);
+    while_paused(&mut rig, &Vec::from_iter(5..11), |rig| {
+        while_paused(rig, &Vec::from_iter(0..5), |rig| {
+            (0..5).for_each(|node| rig.leap(node, Duration::from_secs(2)).unwrap());
+            seats.send(&["SET", SEAT, "bob", "NX"]);
+        });
+        sleep(Duration::from_millis(100));
+    });
+    let is_sold = seats.receive().iter().any(|it| it.as_str() == Some("OK"));
+    assert!(!is_sold || unix_millis() >= *ends.start(), "a held seat went to a second buyer");
 }

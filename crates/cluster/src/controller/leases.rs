@@ -1,15 +1,18 @@
 //! Holds back a forced election until the members that it leaves out can no longer serve (rule T4).
 //!
 //! A member whose map has the forced election tells the time to no peer whose map lacks it. So once
-//! every live member has that map, the others can renew no lease, and the wait begins.
+//! every live member has that map, the others evaluate no more requests. In a large cluster, nodes
+//! of 0.6.0 go on for a lease by five members' clocks, so the election waits that out too.
 
 use std::collections::BTreeSet;
 
 use braidstream_replication::{Millis, NodeId};
 
-use crate::{LEASE, Map, WITNESSES};
+use crate::{LEASE, Map};
 
-/// For what the witnesses' clocks may be off by, and for the requests that are under way.
+/// In a smaller cluster, 0.6.0 has no leases.
+const MIN_MEMBERS_FOR_LEASES: usize = 10;
+/// For what the five clocks may be off by, and for the requests that are under way.
 const LEASE_MARGIN: Millis = 500;
 
 #[derive(Default)]
@@ -43,7 +46,7 @@ impl LeaseWait {
         // A node that was removed while it was cut off is still a member in its own map.
         let nodes = || map.members().map(|it| it.info.id).chain(map.removed().iter().copied());
         let may_have_leases =
-            nodes().count() >= 2 * WITNESSES && self.waited < LEASE + LEASE_MARGIN;
+            nodes().count() >= MIN_MEMBERS_FOR_LEASES && self.waited < LEASE + LEASE_MARGIN;
         let mut uninformed = nodes().filter(|node| !self.informed.contains(node));
         uninformed.all(|node| !map.is_alive(node) && !may_have_leases)
     }

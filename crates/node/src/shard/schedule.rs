@@ -154,7 +154,7 @@ impl<T: Table> Shard<T> {
             let slot = &self.slots[self.slot_of(partition)];
             let round = slot.round_for(&first.batch);
             if matches!(verdict, Verdict::Run { is_stale_read } if needs_round(first.request(), is_stale_read))
-                && !self.time.timeline.estimate().has_answers_to(round, slot.opened_before)
+                && round > self.time.answered()
             {
                 self.time.want(round, partition);
                 self.flows.await_round(id, round);
@@ -230,7 +230,7 @@ impl<T: Table> Shard<T> {
     }
 
     fn next_chore(&mut self) -> Option<(usize, Work<T>)> {
-        let (answered, pressure) = (self.time.answered_by_most(), self.pressure);
+        let (answered, pressure) = (self.time.answered(), self.pressure);
         let readiness = |index: usize| {
             self.slots[index].readiness_for_expiry(answered, pressure, &self.settings)
         };

@@ -36,15 +36,10 @@ impl ShardTime {
         self.timeline.estimate().version
     }
 
-    /// The latest round that requests can go by.
+    /// The latest round that most members have answered.
     #[inline]
     pub fn answered(&self) -> Round {
         self.timeline.estimate().answered()
-    }
-
-    #[inline]
-    pub fn answered_by_most(&self) -> Round {
-        self.timeline.estimate().answered_by_most()
     }
 
     pub fn note_round(&self, batch: &mut RequestBatch) {

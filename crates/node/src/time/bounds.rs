@@ -84,22 +84,12 @@ impl Timeline {
         self.uppers.range(round..).next().map(|(_, &upper)| upper)
     }
 
-    /// With the round's least upper bound. Most members' answers go before the witnesses'.
-    #[inline]
-    fn bounds(&self, round: Round) -> Option<(&Bounds, Time)> {
-        if round > self.estimate.answered_by_most() {
-            let witnessed = self.estimate.witnessed.as_ref().filter(|it| round <= it.round);
-            return witnessed.map(|it| (it, it.upper));
-        }
-        self.estimate.bounds.iter().find(|it| it.round >= round).zip(self.upper(round))
-    }
-
-    /// `None` until enough members have answered `round` or a later one.
+    /// `None` until most members have answered `round` or a later one.
     #[inline]
     pub fn moment(&self, round: Round) -> Option<Moment> {
-        let (bounds, upper) = self.bounds(round)?;
+        let bounds = self.estimate.bounds.iter().find(|it| it.round >= round)?;
         let [passed, reached, upper] =
-            [bounds.passed, bounds.reached, upper].map(|it| it.max(0) as u64);
+            [bounds.passed, bounds.reached, self.upper(round)?].map(|it| it.max(0) as u64);
         let (lag, is_split) = (self.estimate.lag, self.estimate.steady_gap > TOLERANCE);
         let (is_lag_in_doubt, now) = (bounds.is_lag_in_doubt, upper.max(passed));
         let earliest_stamp = upper.saturating_sub(bounds.max_stamp_age(self.estimate.steady_gap));
@@ -118,7 +108,7 @@ impl Timeline {
     #[inline]
     pub fn moment_following(&self, round: Round, latest: UnixMillis) -> Option<Moment> {
         // That request came before the newest round that is answered, and time may have gone back.
-        let newest = self.bounds(self.estimate.answered())?.1.max(0) as u64;
+        let newest = self.upper(self.estimate.answered())?.max(0) as u64;
         Some(self.moment(round)?.following(latest.min(newest)))
     }
 

@@ -41,8 +41,6 @@ pub(crate) struct Estimate {
     pub lag: Time,
     /// Up to the latest round that most members have answered. Each has fewer answers than the last.
     pub bounds: SmallVec<[Bounds; 4]>,
-    /// A later round than those, which only a few witnesses have answered (rule T4).
-    pub witnessed: Option<Bounds>,
     /// How far apart the steady clocks surely are, where too few answer to outvote either side. It
     /// only tells what is worth waiting for.
     pub steady_gap: u64,
@@ -107,26 +105,9 @@ impl Estimate {
         (clocks.monotonic + self.own_offset).max(0) as u64
     }
 
-    #[inline]
-    pub fn newest(&self) -> Option<&Bounds> {
-        self.witnessed.as_ref().or(self.bounds.last())
-    }
-
-    /// The latest round that requests can go by, or 0.
-    #[inline]
-    pub fn answered(&self) -> Round {
-        self.newest().map_or(0, |it| it.round)
-    }
-
-    /// Whether a request can be evaluated. No witnesses stand in for a tenure's first round.
-    #[inline]
-    pub fn has_answers_to(&self, round: Round, first_of_tenure: Round) -> bool {
-        round <= self.answered() && first_of_tenure <= self.answered_by_most()
-    }
-
     /// The latest round that most members have answered, or 0.
     #[inline]
-    pub fn answered_by_most(&self) -> Round {
+    pub fn answered(&self) -> Round {
         self.bounds.last().map_or(0, |it| it.round)
     }
 }

@@ -5,7 +5,6 @@ mod catch_up;
 mod reset;
 mod status;
 mod steering;
-mod witnesses;
 
 use arrayvec::ArrayVec;
 use braidstream_cluster::{
@@ -19,7 +18,6 @@ use self::catch_up::CatchUp;
 pub use self::reset::ResetRefusal;
 pub use self::status::ClockStatus;
 use super::clock::Estimate;
-use super::lease::Lease;
 use super::readings::{MAX_TIME, Reading, Readings};
 use super::referee::Referee;
 use super::schedule::{Schedule, Wanted};
@@ -54,8 +52,6 @@ pub(crate) struct Timekeeper {
     unresponsive_after: Time,
     /// The other members whose clocks count.
     peers: Vec<NodeId>,
-    in_other_racks: Vec<NodeId>,
-    lease: Lease,
     readings: Readings,
     /// The last round of questions, and when it was asked.
     round: Round,
@@ -73,7 +69,7 @@ pub(crate) struct Timekeeper {
     relayed_offset: Option<Time>,
     referee: Referee,
     turns: Turns,
-    /// What each shard awaits of any witnesses, and of most members.
+    /// What each shard awaits of any round, and of one to all members.
     shards: Vec<[Awaited; 2]>,
 }
 
@@ -111,8 +107,6 @@ impl Timekeeper {
             answer_timeout: 2 * settings.answer_limit as Time,
             unresponsive_after: settings.unresponsive_after as Time,
             peers: Vec::new(),
-            in_other_racks: Vec::new(),
-            lease: Lease::new(settings.lease as Time),
             readings: Readings::default(),
             round: 0,
             asked_at: clocks.monotonic,
@@ -157,11 +151,7 @@ impl Timekeeper {
             (self.round_before_lag, self.catch_up.small_step) = (self.round, 0);
             self.ask_all();
         }
-        let peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
-        if std::mem::replace(&mut self.peers, peers) != self.peers || is_lag_new {
-            self.end_lease();
-        }
-        self.in_other_racks = witnesses::in_other_racks(map, self.node);
+        self.peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
         self.schedule.peers = self.peers.len();
         self.readings.omits_own = !map.counts(self.node);
         self.readings.latest.retain(|peer, _| self.peers.contains(peer));
@@ -173,8 +163,8 @@ impl Timekeeper {
     }
 
     pub fn want(&mut self, shard: usize, wanted: &Wanted) {
-        let [of_any, of_most] = &mut self.shards[shard];
-        (of_any.wanted, of_most.wanted) = (wanted.round, wanted.round_to_all);
+        let [any, to_all] = &mut self.shards[shard];
+        (any.wanted, to_all.wanted) = (wanted.round, wanted.round_to_all);
         self.schedule.want(wanted);
         if wanted.round > self.round {
             wanted.partitions.iter().for_each(|&it| _ = self.wanted_for.try_push(it));
@@ -183,9 +173,8 @@ impl Timekeeper {
 
     /// Whether a round has been answered that the shard may be waiting for.
     pub fn take_news_for(&mut self, shard: usize) -> bool {
-        let [of_any, of_most] = &mut self.shards[shard];
-        of_any.take_news(self.estimate.answered())
-            | of_most.take_news(self.estimate.answered_by_most())
+        let ([any, to_all], answered) = (&mut self.shards[shard], self.estimate.answered());
+        any.take_news(answered) | to_all.take_news(answered)
     }
 
     /// Deals with the peers' messages.
@@ -196,7 +185,6 @@ impl Timekeeper {
         if now - self.corrected_at >= SLACK * self.correction_interval {
             self.review();
         }
-        let mut has_answers = false;
         while let Some((peer, message)) = replicator.poll_time_message() {
             match message {
                 TimeMessage::Question(question) => {
@@ -225,8 +213,8 @@ impl Timekeeper {
                 }
                 TimeMessage::Answer(answer) => {
                     if self.peers.contains(&peer) && answer.question.round <= self.round {
-                        has_news |= self.take_answer(peer, Reading::new(answer, now));
-                        has_answers = true;
+                        self.readings.latest.insert(peer, Reading::new(answer, now));
+                        has_news = true;
                     }
                 }
             }
@@ -236,8 +224,6 @@ impl Timekeeper {
             let (bounds, limit) =
                 (&self.estimate.bounds, now + self.estimate.own_offset + TOLERANCE as Time);
             self.referee.decide(bounds, limit, now, |peer, it| replicator.bound_time(peer, it));
-        } else if has_answers && self.review_witnesses() {
-            self.publish();
         }
     }
 
@@ -264,34 +250,24 @@ impl Timekeeper {
         self.reviewed_at = self.clocks.monotonic;
         self.readings.latest.retain(|_, reading| reading.answered_at >= last_asked);
         self.extend_turn();
-        let turn = self.turns.number;
         let was_behind = self.steer();
-        if self.turns.number != turn {
-            self.end_lease();
-        }
         self.was_agreed = self.was_agreed || self.is_agreed();
         let (own, lag) = (self.own_reading(), self.estimate.lag);
-        let answered = self.estimate.answered_by_most();
+        let answered = self.estimate.answered();
         self.estimate.bounds = self.bounds(&own);
-        let newest = self.estimate.answered_by_most();
+        let newest = self.estimate.answered();
         self.estimate.steady_gap = self.gap(&own, |it| it.steady);
         self.estimate.gap = self.gap(&own, |it| it.reached(lag));
         let is_disputed = was_behind || self.estimate.steady_gap > TOLERANCE;
         if newest > answered || is_disputed {
             self.turns.note_answers(self.own_unix_time(), is_disputed, self.max_silence());
         }
-        self.review_witnesses();
-        self.publish();
-    }
-
-    fn publish(&mut self) {
-        let newest = self.estimate.answered();
-        if self.schedule.note_answered(newest)
+        self.schedule.note_answered(newest);
+        if newest > answered
             && let Some(reading) = self.readings.latest.values().find(|it| it.round == newest)
         {
             self.round_trip = self.clocks.monotonic - reading.asked_at;
         }
-        self.estimate.newest().into_iter().for_each(|it| self.lease.note_bounds(it));
         self.estimate.version += 1;
         self.clock.publish(&self.estimate);
     }

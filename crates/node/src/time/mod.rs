@@ -1,10 +1,9 @@
-//! Cluster time, by which holds expire (rules T1 to T4).
+//! Cluster time, by which holds expire (rules T1 to T3).
 //!
 //! No node's clock is trusted alone. A request is evaluated only once most members have answered a
 //! question about their clocks that was asked after it came. Every majority has a right clock, and
 //! that was read between the request and its reply. So whatever most answers say was true at some
-//! moment of the request, however the other clocks have stepped, leapt or stood still. Beyond
-//! nine members, five that agree will do for most requests, within a lease from the rest (rule T4).
+//! moment of the request, however the other clocks have stepped, leapt or stood still.
 //!
 //! The [`Timekeeper`] asks, and publishes the [`Bounds`] that the answers set in a [`ClusterClock`].
 //! Each request is evaluated at a [`Moment`] taken from those.
@@ -12,7 +11,6 @@
 mod bounds;
 mod clock;
 mod keeper;
-mod lease;
 mod machine;
 mod moment;
 mod queries;
@@ -23,7 +21,6 @@ mod turns;
 
 use bounds::Bounds;
 pub(crate) use bounds::Timeline;
-pub use braidstream_cluster::WITNESSES;
 pub(crate) use clock::Estimate;
 pub use clock::{ClusterClock, SavedClock};
 pub(crate) use keeper::Timekeeper;

@@ -41,9 +41,7 @@ impl Queries {
         while let Some(&Query { round, refuse_at, .. }) = self.waiting.front() {
             self.timeline.follow(&self.clock);
             let patience = refuse_at.saturating_sub(now);
-            let is_by_most = round <= self.timeline.estimate().answered_by_most();
-            let moment = self.timeline.moment(round).filter(|_| is_by_most);
-            let told = moment.map(|it| (it.unix_time(), it.shortfall()));
+            let told = self.timeline.moment(round).map(|it| (it.unix_time(), it.shortfall()));
             let outcome = match told {
                 Some((time, 0)) => Ok(time),
                 None if patience == 0 || lacks_members => Err(Refusal::Unavailable),

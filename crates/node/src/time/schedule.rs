@@ -14,8 +14,8 @@ const PAUSE_PER_MEMBER: Time = 25;
 const GAP_PER_EIGHT_PEERS: Time = 2;
 const MAX_GAP: Time = 15;
 /// Requests that come while a round is under way share the next. That waits for the answers no
-/// longer than this, so a far cluster has many rounds under way.
-const MAX_BATCHING_DELAY: Time = 2;
+/// longer than this or that gap, so a far cluster has many rounds under way.
+const BATCHING_DELAY: Time = 2;
 
 /// What a shard waits for.
 #[derive(Clone, Debug, Default)]
@@ -70,31 +70,29 @@ impl Schedule {
         self.deadlines.clear();
     }
 
-    /// Returns whether that is news.
-    pub fn note_answered(&mut self, round: Round) -> bool {
+    pub fn note_answered(&mut self, round: Round) {
+        self.answered = round;
         while self.deadlines.pop_front_if(|it| it.0 <= round).is_some() {}
-        std::mem::replace(&mut self.answered, round) < round
-    }
-
-    pub fn last_round_to_all(&self) -> Round {
-        self.last_to_all.0
     }
 
     pub fn due_to_few(&self) -> Time {
         match self.last {
             _ if !self.is_wanted => Time::MAX,
-            (round, asked_at) if round > self.answered => asked_at + MAX_BATCHING_DELAY,
+            (round, asked_at) if round > self.answered => asked_at + self.gap().max(BATCHING_DELAY),
             (_, asked_at) => asked_at,
         }
     }
 
     pub fn due_to_all(&self) -> Time {
-        let gap = MAX_GAP.min(GAP_PER_EIGHT_PEERS * (self.peers / 8) as Time);
         let wanted_at = match self.is_wanted_of_all {
             true => Time::MIN,
             false => self.deadlines.front().map_or(Time::MAX, |it| it.1),
         };
-        wanted_at.clamp(self.last_to_all.1 + gap, self.last_to_all.1 + self.routine_pause())
+        wanted_at.clamp(self.last_to_all.1 + self.gap(), self.last_to_all.1 + self.routine_pause())
+    }
+
+    fn gap(&self) -> Time {
+        MAX_GAP.min(GAP_PER_EIGHT_PEERS * (self.peers / 8) as Time)
     }
 
     pub fn routine_pause(&self) -> Time {
@@ -116,7 +114,7 @@ mod tests {
     fn a_round_waits_only_for_one_that_is_under_way() {
         let mut schedule = of_48_after_a_round_at(100);
         schedule.want(&Wanted { round: 2, ..Wanted::default() });
-        assert_eq!(schedule.due_to_few(), 102);
+        assert_eq!(schedule.due_to_few(), 110);
         schedule.note_answered(1);
         assert_eq!(schedule.due_to_few(), 100);
     }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::Timekeeper;
 use crate::time::readings::Reading;
-use crate::time::{Clocks, TOLERANCE, Time, WITNESSES};
+use crate::time::{Clocks, TOLERANCE, Time};
 
 /// Round trips are compared in steps of this size, so that noise does not outweigh the other reasons
 /// to ask a peer.
@@ -49,7 +49,6 @@ impl Timekeeper {
         if self.schedule.due_to_all() <= now {
             replicator.ask_time(self.begin_round(read_clocks));
             self.schedule.note_asked_all(self.round, self.asked_at);
-            self.lease.note_asked_all(self.round);
             // Old answers must be dropped even if no new one comes.
             if self.reviewed_at + self.schedule.routine_pause() <= now || self.majority() == 1 {
                 self.review();
@@ -71,15 +70,14 @@ impl Timekeeper {
         TimeQuestion { round: self.round, asked_at: self.asked_at as u64 }
     }
 
-    /// As many peers as a request needs, and a spare. `None` if the clocks call for asking all.
+    /// Enough peers for a majority, and a spare. `None` if the clocks call for asking all.
     pub(super) fn choose(
         &self,
         sources: impl Iterator<Item = (NodeId, Millis, bool)>,
         has_copy: impl Fn(NodeId) -> bool,
     ) -> Option<SmallVec<[Candidate; 8]>> {
-        let has_lease = self.lease.covers(self.own_reading().steady + TOLERANCE as Time);
-        let is_agreed = self.is_own_clock_a_witness() && self.estimate.gap <= TOLERANCE;
-        (is_agreed && (has_lease || !self.uses_witnesses())).then_some(())?;
+        let is_own_right = !self.readings.omits_own && self.agrees_with(&self.own_reading());
+        (is_own_right && self.estimate.gap <= TOLERANCE).then_some(())?;
         let candidate = |(peer, owed_for, is_sending): (NodeId, Millis, bool)| {
             let reading = self.readings.latest.get(&peer).filter(|it| self.agrees_with(it))?;
             let round_trip = (reading.answered_at - reading.asked_at).max(owed_for as Time);
@@ -92,28 +90,15 @@ impl Timekeeper {
             })
         };
         let mut candidates: SmallVec<[_; 8]> = sources.filter_map(candidate).collect();
-        let needed = self.majority().min(WITNESSES) - 1;
+        let needed = self.majority() - 1;
         (1..=candidates.len()).contains(&needed).then_some(())?;
         candidates.sort_unstable();
-        if self.uses_witnesses() {
-            self.put_other_racks_first(&mut candidates);
-        }
         candidates.truncate(needed + 1);
         Some(candidates)
     }
 
-    /// One is needed, and the second is its spare.
-    fn put_other_racks_first(&self, candidates: &mut [Candidate]) {
-        for start in 0..2 {
-            let rest = &mut candidates[start..];
-            if let Some(best) = rest.iter().position(|it| self.adds_a_rack(it.peer)) {
-                rest[..=best].rotate_right(1);
-            }
-        }
-    }
-
     /// Whether both clocks of an answer may have been near this node's steady clock.
-    pub(super) fn agrees_with(&self, reading: &Reading) -> bool {
+    fn agrees_with(&self, reading: &Reading) -> bool {
         let (offset, tolerance) = (self.estimate.own_offset, TOLERANCE as Time);
         let near = reading.asked_at + offset - tolerance..=reading.answered_at + offset + tolerance;
         near.contains(&reading.steady) && near.contains(&(reading.wall - self.estimate.lag))

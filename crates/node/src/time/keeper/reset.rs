@@ -46,7 +46,7 @@ impl Timekeeper {
         let (own, wall) = (self.estimate.own_offset, self.own_wall());
         let latest =
             self.readings.latest.values().map(Reading::greatest_offset).fold(own, Time::max);
-        if self.estimate.answered_by_most() == 0 {
+        if self.estimate.answered() == 0 {
             Err(ResetRefusal::TooFewAnswer)
         } else if self.estimate.steady_gap <= TOLERANCE {
             Err(ResetRefusal::NotSplit)

@@ -1,5 +1,4 @@
 mod freezes;
-mod witnesses;
 
 use braidstream_cluster::{ClockLeads, Command, NodeInfo};
 
@@ -53,7 +52,7 @@ impl Asker {
         let Timekeeper { round, asked_at, clocks, .. } = self.0;
         let (steady, wall, answered_at) = (NOW + steady, NOW + wall, clocks.monotonic);
         let reading = Reading { round, steady, wall, lag, asked_at, answered_at };
-        self.0.take_answer(peer, reading);
+        self.0.readings.latest.insert(peer, reading);
         self.0.review();
         self.1.follow(&self.0.clock);
     }
@@ -145,6 +144,31 @@ fn the_first_founders_to_run_start_no_hold_alone() {
     assert_eq!(asker.start(1), None);
     asker.hear(2, 0, 0);
     assert_eq!(asker.start(1), Some(0));
+}
+
+#[test]
+fn half_of_the_members_decide_nothing_at_any_size() {
+    for members in [4, 10, 12, 48] {
+        let mut asker = Asker::one_of(members);
+        for _ in 0..3 {
+            (1..members).for_each(|peer| asker.hear(peer, 0, 0));
+            asker.ask();
+        }
+        (1..members / 2).for_each(|peer| asker.hear(peer, 0, 0));
+        assert_eq!(asker.tell(asker.0.round, |_| ()), None);
+        asker.hear(members / 2, 0, 0);
+        assert_eq!(asker.start(asker.0.round), Some(0));
+    }
+}
+
+#[test]
+fn a_round_goes_to_a_majority_and_a_spare_that_are_prompt_and_agree() {
+    let (mut asker, silent, wrong, copies) = (Asker::one_of(12), 2, 5, [5, 9]);
+    (1..12).for_each(|peer| asker.hear(peer, 0, 0));
+    asker.hear(wrong, 700, 700);
+    let sources = (1..12).map(|peer| (peer, if peer == silent { 50 } else { 0 }, false));
+    let chosen = asker.0.choose(sources, |peer| copies.contains(&peer)).unwrap();
+    assert_eq!(Vec::from_iter(chosen.iter().map(|it| it.peer)), [9, 1, 3, 4, 6, 7, 8]);
 }
 
 /// The machine may have been frozen in between.
