@@ -118,6 +118,7 @@ fn add_authority(dir: &Path, holders: &[Holder], mut authority: Authority) -> Re
     if key.exists() {
         let retired = dir.join(format!("retired-ca-{now}.key"));
         std::fs::rename(&key, &retired)
+            .and_then(|()| braidstream_durable::sync_path(&retired))
             .with_context(|| format!("cannot move {}", key.display()))?;
         print(&format!("moved the old key to {}", retired.display()))?;
     }

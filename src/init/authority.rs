@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use braidstream_config::{ClusterId, Config, NodeTls, write_private};
+use braidstream_config::{ClusterId, Config, NodeTls};
 use braidstream_local::create_private_dir;
 use braidstream_net::{
     NODE_NAME, OBSERVER_NAME, certificates, has_signed, name_of_node, private_key, try_out,
@@ -234,5 +234,6 @@ fn to_pem(certificates: &[CertificateDer]) -> String {
 }
 
 pub fn save(path: &Path, text: &str) -> Result<()> {
-    write_private(path, text).with_context(|| format!("cannot write {}", path.display()))
+    braidstream_durable::write(path, text)
+        .with_context(|| format!("cannot write {}", path.display()))
 }

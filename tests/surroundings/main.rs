@@ -6,4 +6,5 @@ mod lost_files;
 mod members;
 mod pipes;
 mod support;
+mod syncs;
 mod text_files;

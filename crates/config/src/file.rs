@@ -1,8 +1,6 @@
 //! Reading and writing the file.
 
-use std::fs::{File, OpenOptions, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::parse::parse;
@@ -50,22 +48,7 @@ impl Config {
         self.check().map_err(|problem| Error::Invalid { path: path.into(), problem })?;
         toml::to_string(self)
             .map_err(io::Error::other)
-            .and_then(|text| write_private(path, &text))
+            .and_then(|text| braidstream_durable::write(path, text))
             .map_err(|cause| Error::Unwritable { path: path.into(), cause })
     }
-}
-
-/// Writes a file with [`open_private`].
-pub fn write_private(path: &Path, text: &str) -> io::Result<()> {
-    open_private(File::options().write(true).truncate(true), path)?.write_all(text.as_bytes())
-}
-
-/// Opens or creates a file for users' data or for secrets. Only its owner can read it, unless it
-/// was there already and had been shared with just its group.
-pub fn open_private(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
-    let file = options.create(true).mode(0o600).open(path)?;
-    if file.metadata()?.permissions().mode() & 0o007 != 0 {
-        file.set_permissions(Permissions::from_mode(0o600))?;
-    }
-    Ok(file)
 }

@@ -16,11 +16,12 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
+pub use braidstream_durable::open_private;
 pub use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 pub use crate::check::Problem;
-pub use crate::file::{Error, open_private, write_private};
+pub use crate::file::Error;
 pub use crate::machine::machine_memory_bytes;
 pub use crate::parse::Slip;
 pub use crate::text::{read_password, read_text};

@@ -1,7 +1,7 @@
 //! The data folder on a real file system: its lock, its identity and its files.
 
 use std::fs::{self, TryLockError};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -71,15 +71,18 @@ struct WrittenFile {
 
 impl Folder {
     /// Locks the folder and checks its identity. A new folder is created and given this one.
+    ///
+    /// All that it holds is synced first, since it may just have been copied here.
     pub fn open(path: impl AsRef<Path>, expected: Identity) -> Result<Self, Error> {
         let path = path.as_ref().to_owned();
         let cannot_open = |error| Error::Open { path: path.clone(), error };
-        create_durably(&path).map_err(cannot_open)?;
+        braidstream_durable::create_folder(&path).map_err(cannot_open)?;
         let handle = fs::File::open(&path).map_err(cannot_open)?;
         handle.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::Locked(path.clone()),
             TryLockError::Error(error) => cannot_open(error),
         })?;
+        braidstream_durable::sync_contents(&path).map_err(cannot_open)?;
         let folder = Self { path: path.clone(), handle, inventory: Arc::default() };
         match Self::read_identity(&path)? {
             Some((found, FORMAT)) if found == expected => {}
@@ -147,11 +150,8 @@ impl Folder {
     fn write_identity(&self, Identity { cluster, node, partitions }: Identity) -> io::Result<()> {
         let cluster = format!("{cluster:032x}");
         let stored = StoredIdentity { format: FORMAT, cluster, node, partitions };
-        let draft = self.path.join("identity-draft");
-        fs::write(&draft, serde_json::to_string_pretty(&stored)? + "\n")?;
-        fs::File::open(&draft)?.sync_all()?;
-        fs::rename(&draft, self.path.join(IDENTITY_FILE))?;
-        self.sync_folder()
+        let text = serde_json::to_string_pretty(&stored)? + "\n";
+        braidstream_durable::write(&self.path.join(IDENTITY_FILE), text)
     }
 
     fn path_of(&self, name: FileName) -> PathBuf {
@@ -179,14 +179,6 @@ impl Folder {
         let entry = self.inventory.add(path, &file.0.metadata()?);
         Ok(Box::new(WrittenFile { file, entry }))
     }
-}
-
-/// A new folder survives a power loss only once its parent is synced.
-fn create_durably(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-    path.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
 }
 
 impl Disk for Folder {

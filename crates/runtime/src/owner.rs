@@ -1,6 +1,6 @@
 //! Which application a data folder belongs to. Another would take its log for damaged, and reset it.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -20,11 +20,7 @@ pub fn check(path: &Path, name: &str) -> Result<()> {
 /// Gives a new folder to the application called `name`, and refuses one that is another's.
 pub fn claim(folder: &Folder, path: &Path, name: &str) -> Result<()> {
     if !is_owned_by(path, name, !folder.list()?.is_empty())? && name != UNNAMED {
-        let draft = path.join("application-draft");
-        fs::write(&draft, format!("{name}\n"))?;
-        File::open(&draft)?.sync_all()?;
-        fs::rename(draft, path.join(FILE))?;
-        folder.sync_folder()?;
+        braidstream_durable::write(&path.join(FILE), format!("{name}\n"))?;
     }
     Ok(())
 }

@@ -56,6 +56,7 @@ impl NodeArgs {
         logging::subscribe(&self.log, config.log_format)?;
         let _pid_file = config.pid_file.as_deref().map(claim_pid_file).transpose()?;
         config.max_connections = make_room_for_connections(config.max_connections)?;
+        sync_settings(&self.config, &config);
         owner::check(&config.data_dir, A::NAME)?;
         // The application may write to the folder, so one that is foreign or in use is refused first.
         if config.data_dir.exists() {
@@ -100,6 +101,15 @@ pub(crate) fn handle_panics() {
             report(panic);
         }
     }));
+}
+
+/// The next start needs these files too, and they may just have been copied here. They hold no data,
+/// and a pipe or a read-only mount cannot be synced, so a failure is no reason to stop.
+fn sync_settings(path: &Path, config: &Config) {
+    let for_nodes = config.tls.iter().flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]);
+    let for_clients = config.client_tls.iter().flat_map(|tls| [&tls.cert, &tls.key]);
+    let files = for_nodes.chain(for_clients).map(PathBuf::as_path).chain([path]);
+    files.filter(|file| file.is_file()).for_each(|file| _ = braidstream_durable::sync_path(file));
 }
 
 fn check(config: &Config) -> Result<()> {

@@ -1,8 +1,7 @@
 //! The node's redb file: tables for each partition, and the seqnos at which they stand.
 
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 
 use braidstream_config::Config;
 use braidstream_replication::{PartitionId, Seqno};
@@ -25,9 +24,9 @@ impl Database {
         let folder = config.data_dir.join("ledger");
         let path = folder.join(format!("{}.redb", config.cluster_id));
         let open = || -> Result<Self, redb::Error> {
-            DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+            braidstream_durable::create_folder(&folder)?;
             let redb = redb::Builder::new().set_cache_size(CACHE_BYTES).create(&path)?;
-            folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())?;
+            braidstream_durable::sync_path(&path)?;
             Ok(Self { redb, file: File::open(&path)? })
         };
         open().map_err(|error| io::Error::other(format!("cannot open {}: {error}", path.display())))

@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use braidstream_config::open_private;
+use braidstream_durable::{open_private, replace, sync_path};
 use serde::{Deserialize, Serialize};
 
 use crate::lines::write_lines;
@@ -61,6 +61,7 @@ impl Output {
         ensure!(length >= kept, "{name} is shorter than {position_name} says; was it edited?");
         let file = open_private(File::options().append(true), path);
         let file = file.and_then(|file| file.set_len(kept).map(|()| file));
+        let file = file.and_then(|file| sync_path(path).map(|()| file));
         let file = file.with_context(|| format!("cannot write {name}"))?;
         bookmark.save(Some(&file.metadata()?), position.as_ref())?;
         Ok((Self { file: Some((file, path.to_owned())), bookmark: Some(bookmark) }, position))
@@ -89,6 +90,9 @@ impl Bookmark {
             Err(TryLockError::WouldBlock) => bail!("another tail is using {}", path.display()),
             locked => locked.with_context(unwritable)?,
         }
+        // If a power cut undid a rotation but kept the next position, the old output would be cut off.
+        sync_path(if path.exists() { &path } else { &lock_path })
+            .with_context(|| format!("cannot sync {}", path.display()))?;
         Ok(Self { path, _lock: lock })
     }
 
@@ -104,20 +108,17 @@ impl Bookmark {
     }
 
     fn save(&self, output: Option<&Metadata>, position: Option<&Position>) -> Result<()> {
-        let replace = || -> io::Result<()> {
-            let draft_path = self.path.with_added_extension("new");
-            let mut draft = open_private(File::options().write(true).truncate(true), &draft_path)?;
+        let fill = |draft: &mut File| {
             // Whoever may read the output needs its length. Only root can give a file to any group.
             if let Some(output) = output.filter(|it| fchown(&draft, None, Some(it.gid())).is_ok()) {
                 draft.set_permissions(Permissions::from_mode(0o600 | output.mode() & 0o040))?;
             }
             let output_bytes = output.map(Metadata::len);
-            draft.write_all(&serde_json::to_vec(&Saved { output_bytes, position })?)?;
-            draft.sync_data()?;
-            fs::rename(draft_path, &self.path)?;
-            File::open(std::path::absolute(&self.path)?.with_file_name("."))?.sync_all()
+            draft.write_all(&serde_json::to_vec(&Saved { output_bytes, position })?)
         };
-        replace().with_context(|| format!("cannot save {}", self.path.display()))
+        replace(&self.path, fill)
+            .map(drop)
+            .with_context(|| format!("cannot save {}", self.path.display()))
     }
 }
 

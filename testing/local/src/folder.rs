@@ -1,9 +1,8 @@
 //! A cluster's folder: `node<id>/config.toml`, with the node's other files beside it.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -83,7 +82,7 @@ impl Folder {
 
 /// Creates a folder, and its missing parents, for the owner only.
 pub fn create_private_dir(path: &Path) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let created = braidstream_durable::create_folder(path);
     created.with_context(|| format!("cannot create the folder {}", path.display()))
 }
 

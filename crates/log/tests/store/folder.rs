@@ -168,7 +168,7 @@ fn a_folder_of_format_1_is_marked_as_format_3_even_after_an_interrupted_attempt(
     let (path, cluster) = (root.path().join("identity.json"), IDENTITY.cluster);
     let old = format!(r#"{{"format": 1, "cluster": "{cluster:x}", "node": 3, "partitions": 5}}"#);
     fs::write(&path, &old).unwrap();
-    fs::write(root.path().join("identity-draft"), r#"{"format": 2, "clu"#).unwrap();
+    fs::write(root.path().join("identity.json.new"), r#"{"format": 2, "clu"#).unwrap();
     assert!(Folder::open(&root, Identity { node: 4, ..IDENTITY }).is_err());
     assert_eq!(Folder::identity(&root).unwrap(), Some(IDENTITY));
     assert_eq!(fs::read_to_string(&path).unwrap(), old);

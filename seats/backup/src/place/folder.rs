@@ -1,13 +1,13 @@
 //! A backup in a folder that only its owner can read.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use braidstream_config::open_private;
+use braidstream_durable::{create_folder, open_private, replace, sync_contents, sync_parent};
 
 use super::{Replacer, Store};
 use crate::catalog::HEAD;
@@ -15,19 +15,21 @@ use crate::catalog::HEAD;
 pub struct Folder(pub PathBuf);
 
 impl Folder {
-    /// The file goes to the backup's owner, who must still be able to read it after root has run a
-    /// command. It must be new, so that no link leads root to give another file away.
+    /// The file must be new, so that no link leads root to give another file away.
     fn create(&self, name: &str) -> io::Result<File> {
-        let head = if_found(fs::symlink_metadata(self.0.join(HEAD)))?;
         let file = open_private(File::options().write(true).create_new(true), &self.0.join(name))?;
-        let creator = file.metadata()?.uid();
-        if let Some(head) = head.filter(|head| head.uid() != creator) {
-            fchown(&file, Some(head.uid()), Some(head.gid())).map_err(|error| {
-                self.delete(name).ok();
-                io::Error::other(format!("the backup belongs to user {}: {error}", head.uid()))
-            })?;
-        }
+        self.give_to_owner(&file).inspect_err(|_| drop(self.delete(name)))?;
         Ok(file)
+    }
+
+    /// The backup's owner must still be able to read every file after root has run a command.
+    fn give_to_owner(&self, file: &File) -> io::Result<()> {
+        let head = if_found(fs::symlink_metadata(self.0.join(HEAD)))?;
+        let creator = file.metadata()?.uid();
+        let Some(head) = head.filter(|head| head.uid() != creator) else { return Ok(()) };
+        fchown(file, Some(head.uid()), Some(head.gid())).map_err(|error| {
+            io::Error::other(format!("the backup belongs to user {}: {error}", head.uid()))
+        })
     }
 }
 
@@ -48,7 +50,7 @@ impl Store for Folder {
     }
 
     fn put(&self, name: &str, bytes: &[u8]) -> Result<()> {
-        // A draft may be left from a run that was killed.
+        // One may be left from a run that was killed.
         self.delete(name)?;
         let mut file = self.create(name)?;
         let written = file.write_all(bytes).and_then(|()| file.sync_all());
@@ -60,14 +62,8 @@ impl Store for Folder {
     }
 
     fn claim(&self, name: &str) -> Result<(Option<Vec<u8>>, Replacer<'_>)> {
-        let whole_path = std::path::absolute(&self.0)?;
-        let new = Vec::from_iter(whole_path.ancestors().take_while(|folder| !folder.exists()));
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
-        for folder in new {
-            File::open(folder.join(".."))?.sync_all()?;
-        }
-        let (path, draft, lock) =
-            (self.0.join(name), format!("{name}.new"), format!("{name}.lock"));
+        create_folder(&self.0)?;
+        let (path, lock) = (self.0.join(name), format!("{name}.lock"));
         let lock = match self.create(&lock) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 File::options().write(true).open(self.0.join(lock))?
@@ -78,16 +74,15 @@ impl Store for Folder {
             Err(TryLockError::WouldBlock) => bail!("another backup is using it"),
             locked => locked?,
         }
-        let folder = File::open(&self.0)?;
-        // The last holder may have died before its replacement was durable.
-        folder.sync_all()?;
+        // The last holder may have died before its syncs, or the backup may just have been copied.
+        sync_contents(&self.0)?;
+        sync_parent(&path)?;
         let replace = move |bytes: &[u8]| {
             let _held = &lock;
-            self.put(&draft, bytes)?;
             // The files that it names must not be lost with their folder's entries.
-            folder.sync_all()?;
-            fs::rename(self.0.join(&draft), &path)?;
-            Ok(folder.sync_all()?)
+            sync_parent(&path)?;
+            replace(&path, |file| self.give_to_owner(file).and_then(|()| file.write_all(bytes)))?;
+            Ok(())
         };
         Ok((self.get(name)?, Box::new(replace)))
     }
