@@ -70,7 +70,7 @@ pub(super) fn attempt(call: &mut Call, number: u64, command: &Command, words: Ar
     let needs = match command.spec.blocking {
         Some(Blocking::Pop(kind) | Blocking::MultiPop(kind)) => elements(kind, usize::MAX),
         Some(Blocking::Move) => elements(Kind::List, 1),
-        Some(Blocking::Streams) => reads::needs(call.txn, words),
+        Some(Blocking::Streams) => reads::needs(call, words)?,
         None => Vec::new(),
     };
     let outcome = serve(call, &waiter, &needs, |call| call.run(command.spec, words));

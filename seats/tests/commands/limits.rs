@@ -138,3 +138,31 @@ fn a_string_that_would_pass_the_limit_undoes_its_transaction_or_script() {
     assert_eq!(session.say(&format!("GETBIT k {bit}")), "0");
     assert_error(&session.say(&format!("SETBIT k {} 1", 1_u64 << 32)), "out of range");
 }
+
+const TOO_MUCH_WORK: &str = "a request may search";
+
+#[test]
+fn a_long_name_counts_as_work_each_time_that_a_stream_command_uses_it() {
+    let (mut session, group) = (Session::default(), "g".repeat(100_000));
+    session.say("XADD k 1-1 seat 12");
+    session.say(&format!("XGROUP CREATE k {group} 0"));
+    session.say(&format!("XREADGROUP GROUP {group} ada STREAMS k >"));
+    for request in [
+        format!("XACK k {group}{}", " 1-1".repeat(1_000)),
+        format!("XACK k {group}{}", " 9-9".repeat(1_000)),
+        format!("XCLAIM k {group} bob 0{}", " 9-9".repeat(1_000)),
+        format!("XREADGROUP GROUP {group} ada STREAMS{}{}", " k".repeat(1_000), " >".repeat(1_000)),
+    ] {
+        assert_error(&session.say(&request), TOO_MUCH_WORK);
+    }
+    assert_eq!(session.say(&format!("XACK k {group} 1-1")), "1");
+}
+
+#[test]
+fn parsing_a_number_counts_as_work_even_if_the_command_then_fails() {
+    let mut session = Session::default();
+    session.say(&format!("SET k 0.{}", "7".repeat(5_000)));
+    session.say("MULTI");
+    (0..1_000).for_each(|_| _ = session.say("INCRBYFLOAT k x"));
+    assert_error(&session.say("EXEC"), TOO_MUCH_WORK);
+}

@@ -19,25 +19,30 @@ const DIGIT_WORK: usize = 16;
 
 pub fn incrbyfloat(call: &mut Call, args: Args) -> Outcome {
     let entry = call.txn.get(&args[0]);
-    let old = parse(string(entry)?.unwrap_or(b"0")).ok_or(NOT_A_FLOAT)?;
+    let old = parse(string(entry)?.unwrap_or(b"0"), call.limits)?.ok_or(NOT_A_FLOAT)?;
     let expires_at = entry.and_then(|it| it.expires_at);
-    let sum = add(old, parse(&args[1]).ok_or(NOT_A_FLOAT)?, call.limits)?;
+    let sum = add(old, parse(&args[1], call.limits)?.ok_or(NOT_A_FLOAT)?, call.limits)?;
     call.txn.set(&args[0], sum.as_bytes(), expires_at)?;
     call.txn.notify(Event::IncrByFloat, &args[0]);
     call.split().1.bulk(sum.as_bytes())
 }
 
 pub fn hincrbyfloat(call: &mut Call, args: Args) -> Outcome {
-    let amount = parse(&args[2]).ok_or(NOT_A_FLOAT)?;
+    let amount = parse(&args[2], call.limits)?.ok_or(NOT_A_FLOAT)?;
     ensure(amount.is_finite(), "ERR value is NaN or Infinity")?;
-    let old = parse(hashes::field(call.txn, call.limits, args)?.unwrap_or(b"0"));
+    let old = parse(hashes::field(call.txn, call.limits, args)?.unwrap_or(b"0"), call.limits)?;
     let sum = add(old.ok_or(Failure::text("ERR hash value is not a float"))?, amount, call.limits)?;
     call.txn.hash_set(&args[0], [(&args[1], sum.as_bytes())])?;
     call.txn.notify(Event::HIncrByFloat, &args[0]);
     call.split().1.bulk(sum.as_bytes())
 }
 
-fn parse(word: &[u8]) -> Option<Extended> {
+fn parse(word: &[u8], limits: &mut Limits) -> Outcome<Option<Extended>> {
+    limits.charge(word.len().min(MAX_TEXT_BYTES) * DIGIT_WORK)?;
+    Ok(number_in(word))
+}
+
+fn number_in(word: &[u8]) -> Option<Extended> {
     let text = str::from_utf8(word).ok().filter(|text| text.len() < MAX_TEXT_BYTES)?;
     let rough = text.parse::<f64>().ok().filter(|number| !number.is_nan())?;
     if !word.iter().any(u8::is_ascii_digit) {

@@ -65,7 +65,8 @@ impl<'r, 's> Report<'r, 's> {
         let (count, groups) = self.stream.groups();
         self.reply.array(count)?;
         for (name, group) in groups {
-            let ((consumers, _), pending) = (self.stream.consumers(name), self.pending(name, None));
+            let ((consumers, _), pending) =
+                (self.stream.consumers(name), self.pending(name, None)?);
             self.start_named(name, 5)?;
             self.field("consumers").number(consumers);
             self.field("pending").number(pending.len());
@@ -78,7 +79,7 @@ impl<'r, 's> Report<'r, 's> {
         let (count, consumers) = self.stream.consumers(group);
         self.reply.array(count)?;
         for (name, consumer) in consumers {
-            let (pending, since) = (self.pending(group, Some(name)), |it| now.saturating_sub(it));
+            let (pending, since) = (self.pending(group, Some(name))?, |it| now.saturating_sub(it));
             self.start_named(name, 3)?;
             self.field("pending").number(pending.len());
             self.field("idle").number(since(consumer.seen_at));
@@ -143,10 +144,10 @@ impl<'r, 's> Report<'r, 's> {
     }
 
     fn deliveries(&mut self, group: &[u8], consumer: Option<&[u8]>, most: usize) -> Outcome {
-        let (stream, rows) = (self.stream, self.pending(group, consumer));
+        let (stream, rows) = (self.stream, self.pending(group, consumer)?);
         self.field("pel-count").number(rows.len());
         let reply = self.field("pending");
-        reply.limits.charge(rows.len().min(most) * LOOKUP_WORK)?;
+        reply.limits.charge(rows.len().min(most) * (LOOKUP_WORK + group.len()))?;
         reply.array(rows.len().min(most))?;
         for id in rows.slice(0..most, false).map(Id::of) {
             let Some(delivery) = stream.delivery(group, id) else { continue };
@@ -161,8 +162,9 @@ impl<'r, 's> Report<'r, 's> {
         Ok(())
     }
 
-    fn pending(&self, group: &[u8], consumer: Option<&[u8]>) -> Stretch<'s> {
-        self.stream.pending(group, consumer, Id::ALL)
+    fn pending(&mut self, group: &[u8], consumer: Option<&[u8]>) -> Outcome<Stretch<'s>> {
+        self.reply.limits.charge(group.len() + consumer.map_or(0, <[u8]>::len))?;
+        Ok(self.stream.pending(group, consumer, Id::ALL))
     }
 
     /// Writes a field's name. Its value must follow.

@@ -26,10 +26,14 @@ fn put(call: &mut Call, key: &[u8], name: Name, value: Vec<u8>) -> Outcome {
 
 /// Deletes those of the elements that exist, and returns their number.
 fn remove(call: &mut Call, key: &[u8], names: &[Name]) -> Outcome<usize> {
-    let stream = read(call.txn, key)?;
-    let present = names.iter().filter(|&&name| stream.get(name).is_some());
-    let names = Vec::from_iter(present.map(|name| name.encode()));
-    collections::edit(call, (key, Kind::Stream), names.iter().map(|name| (name, None::<&[u8]>)))
+    let (stream, mut present) = (read(call.txn, key)?, Vec::new());
+    for name in names.iter().map(|name| name.encode()) {
+        let value = stream.0.get(&name);
+        // A delivery's value has its consumer's name, which the deletion copies.
+        call.limits.charge(name.len() + value.map_or(0, <[u8]>::len))?;
+        present.extend(value.map(|_| name));
+    }
+    collections::edit(call, (key, Kind::Stream), present.iter().map(|name| (name, None::<&[u8]>)))
 }
 
 /// The ids of the first rows, which the caller will write.

@@ -48,7 +48,7 @@ pub fn xpending(call: &mut Call, args: Args) -> Outcome {
         if found.len() == most {
             break;
         }
-        reply.limits.charge(LOOKUP_WORK)?;
+        reply.limits.charge(LOOKUP_WORK + group.len())?;
         let delivery = stream.delivery(group, id).map(|it| (id, it, now.saturating_sub(it.time)));
         found.extend(delivery.filter(|&(.., idle)| idle >= min_idle));
     }
@@ -76,8 +76,12 @@ fn summarise(reply: &mut Listing, stream: Stream, group: &[u8]) -> Outcome {
     }
     let (count, consumers) = stream.consumers(group);
     reply.limits.charge(count * 2 * LOOKUP_WORK)?;
-    let held = consumers.map(|(name, _)| (name, stream.pending(group, Some(name), Id::ALL).len()));
-    let held = Vec::from_iter(held.filter(|&(_, count)| count > 0));
+    let mut held = Vec::new();
+    for (name, _) in consumers {
+        reply.limits.charge(group.len() + name.len())?;
+        let count = stream.pending(group, Some(name), Id::ALL).len();
+        held.extend((count > 0).then_some((name, count)));
+    }
     reply.array(held.len())?;
     for (name, count) in held {
         reply.strings(2, [name, count.to_string().as_bytes()].into_iter())?;
@@ -139,7 +143,7 @@ impl<'a> Claim<'a> {
 
     fn attempt(&mut self, call: &mut Call, id: Id) -> Outcome {
         let Member { key, group, .. } = self.member;
-        call.limits.charge(2 * LOOKUP_WORK)?;
+        call.limits.charge(2 * LOOKUP_WORK + key.len() + group.len())?;
         let stream = read(call.txn, key)?;
         let count = match (stream.get(Name::Entry(id)), stream.delivery(group, id)) {
             (None, Some(_)) => {

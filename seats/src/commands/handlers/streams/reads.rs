@@ -1,6 +1,7 @@
 //! `XREAD` and `XREADGROUP`.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::groups::Member;
@@ -12,7 +13,6 @@ use crate::commands::call::{Call, Failure, Outcome, is_option, quoted};
 use crate::commands::handlers::collections::{LOOKUP_WORK, or_all};
 use crate::commands::handlers::{SYNTAX, ensure};
 use crate::resp::{Args, ArgsBuf, Protocol, write};
-use crate::table::Txn;
 use crate::table::stream::{Delivery, Group, Id, Name, Stream};
 
 struct Request<'a> {
@@ -49,16 +49,18 @@ pub fn timeout(args: Args) -> Option<Duration> {
 }
 
 /// What a request that has a [`timeout`] waits for.
-pub fn needs(txn: &mut Txn, args: Args) -> Vec<Need> {
-    let Ok(request) = Request::parse(args, true) else { return Vec::new() };
+pub fn needs(call: &mut Call, args: Args) -> Outcome<Vec<Need>> {
+    let Ok(request) = Request::parse(args, true) else { return Ok(Vec::new()) };
+    call.limits.charge(request.keys.len() * request.name_bytes())?;
+    let group = request.reader.map(|(group, _)| Arc::from(group));
     let need = |(key, id): (&[u8], _)| {
-        let want = match request.reader {
-            Some((group, _)) => Want::Undelivered(group.into()),
-            None => Want::EntryAfter(last_seen(read(txn, key).ok(), id).ok()?),
+        let want = match &group {
+            Some(group) => Want::Undelivered(Arc::clone(group)),
+            None => Want::EntryAfter(last_seen(read(call.txn, key).ok(), id).ok()?),
         };
         Some(Need { key: key.into(), want })
     };
-    request.keys.iter().zip(request.ids.iter()).filter_map(need).collect()
+    Ok(request.keys.iter().zip(request.ids.iter()).filter_map(need).collect())
 }
 
 /// The request with each `$` replaced by the id that it means now, if it has any.
@@ -121,6 +123,11 @@ impl<'a> Request<'a> {
         Ok(Self { keys, ids, most: or_all(most), reader, needs_ack, timeout })
     }
 
+    /// Each key's lookups copy the names of the group and the consumer.
+    fn name_bytes(&self) -> usize {
+        self.reader.map_or(0, |(group, consumer)| group.len() + consumer.len())
+    }
+
     fn wanted(&self, stream: Stream, key: &[u8], word: &[u8]) -> Outcome<Wanted> {
         let seen = match (word, self.reader) {
             (_, Some((group, _))) if stream.group(group).is_none() => {
@@ -135,7 +142,7 @@ impl<'a> Request<'a> {
     }
 
     fn serve(&self, call: &mut Call) -> Outcome {
-        call.limits.charge(self.keys.len() * 2 * LOOKUP_WORK)?;
+        call.limits.charge(self.keys.len() * (2 * LOOKUP_WORK + self.name_bytes()))?;
         let wanted = |(key, id)| Ok((key, self.wanted(read(call.txn, key)?, key, id)?));
         let all = self.keys.iter().zip(self.ids.iter()).map(wanted).collect::<Outcome<Vec<_>>>()?;
         let (start, mut served) = (call.out.len(), 0);
@@ -203,6 +210,7 @@ impl<'a> Request<'a> {
         let (Member { key, group, consumer }, (txn, mut reply)) = (member, call.split());
         let (time, stream) = (txn.time().unix_time(), read(txn, key)?);
         let ids = first_ids(&mut reply, &stream.pending(group, Some(consumer), ids), self.most)?;
+        reply.limits.charge(ids.len() * group.len())?;
         reply.array(ids.len())?;
         let mut counts = Vec::new();
         for id in ids {
@@ -220,6 +228,7 @@ impl<'a> Request<'a> {
 impl Member<'_> {
     /// Makes an entry pending with this consumer.
     pub(super) fn hold(self, call: &mut Call, id: Id, time: u64, count: u64) -> Outcome {
+        call.limits.charge(self.key.len())?;
         let delivery = Delivery { time, count, consumer: self.consumer };
         put(call, self.key, Name::Pending(self.group, id), delivery.encode())
     }
