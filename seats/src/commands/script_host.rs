@@ -1,12 +1,16 @@
 //! Runs the commands that a script calls.
 
-use crate::resp::{Args, Protocol, key_slot, write};
+use crate::resp::{Args, Protocol, key_slot, parse_reply, write};
 use crate::table::Txn;
 
 use crate::commands::call::{Call, Failure, Limits, Outcome, is_option, quoted};
-use crate::commands::lua::Host;
+use crate::commands::lua::{Exhausted, Host};
 use crate::commands::program::ScriptHead;
 use crate::commands::{CommandInfo, Keys, Spec, lookup};
+
+/// A script that lacks blocks runs on only to find others, so that they are read together. It is
+/// stopped once this many commands in a row have found none.
+const MAX_FRUITLESS_CALLS: usize = 256;
 
 pub(crate) struct ScriptHost<'a, 'table, 'scratch> {
     txn: &'a mut Txn<'table, 'scratch>,
@@ -14,6 +18,9 @@ pub(crate) struct ScriptHost<'a, 'table, 'scratch> {
     script: &'a ScriptHead<'a>,
     /// A failure that undoes the script even if `redis.pcall` caught it.
     fatal: Option<Failure>,
+    /// How many blocks it had asked for after its last command, once it lacks any.
+    blocks: usize,
+    fruitless_calls: usize,
 }
 
 impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
@@ -22,7 +29,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
         limits: &'a mut Limits,
         script: &'a ScriptHead<'a>,
     ) -> Self {
-        Self { txn, limits, script, fatal: None }
+        Self { txn, limits, script, fatal: None, blocks: 0, fruitless_calls: 0 }
     }
 
     pub fn finish(self) -> Outcome {
@@ -63,6 +70,23 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
         })
     }
 
+    /// After a command of an attempt that will be dropped (rule D4).
+    #[cold]
+    fn go_on_without_blocks(&mut self, reply: &mut Vec<u8>) {
+        // An array's length may count rows that could not be read.
+        if !matches!(parse_reply(reply), Ok(Some((_, length))) if length == reply.len()) {
+            reply.clear();
+            write::array(reply, 0);
+        }
+        let before = std::mem::replace(&mut self.blocks, self.txn.blocks_asked_for());
+        self.fruitless_calls = if self.blocks > before { 0 } else { self.fruitless_calls + 1 };
+        if self.fruitless_calls == MAX_FRUITLESS_CALLS
+            && let Some(budget) = &self.limits.script_budget
+        {
+            budget.exhaust(Exhausted::Abandoned);
+        }
+    }
+
     fn time(&self, args: Args<'_>, out: &mut Vec<u8>) -> Outcome {
         self.authorize(
             &CommandInfo { name: "time", arity: 1, flags: &[], keys: Keys::None },
@@ -80,6 +104,9 @@ impl Host for ScriptHost<'_, '_, '_> {
             if matches!(failure, Failure::Program(_)) {
                 self.fatal.get_or_insert(failure);
             }
+        }
+        if self.txn.lacks_blocks() {
+            self.go_on_without_blocks(reply);
         }
     }
 }

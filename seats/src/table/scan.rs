@@ -71,12 +71,7 @@ impl Txn<'_, '_> {
         }
         let is_here = |key: &Key| (key.hash ^ position) & mask == 0;
 
-        for write in self
-            .scratch
-            .writes()
-            .iter()
-            .filter(|write| is_here(&write.key()) && !self.is_left_to_runs(write.key()))
-        {
+        for write in self.scratch.writes().iter().filter(|write| is_here(&write.key())) {
             let entry = write.entry(|| base.entry(write.key()));
             if let Some(entry) = entry.filter(|entry| !entry.value.is_hidden()) {
                 visit(write.key().bytes, entry);
@@ -100,6 +95,8 @@ impl Txn<'_, '_> {
         let Some(disk) = items.residency.cold() else { return false };
         let imaged = items.residency.imaged.filter(|&it| it > disk.seqno());
         match items.get(key).map(|item| item.record()) {
+            // An earlier change may delete it, and an image may be taken before this one is applied.
+            _ if self.base.is_pending(key) => false,
             Some(record) if record.seqno <= disk.seqno() => record.entry.is_some(),
             // An image that is on its way may have it as deleted.
             Some(record) if imaged.is_some_and(|it| record.seqno > it) => false,

@@ -112,6 +112,10 @@ impl<'a> Base<'a> {
         self.record(key)?.entry
     }
 
+    pub fn is_pending(self, key: Key) -> bool {
+        self.pending.is_some_and(|pending| pending.get(key).is_some())
+    }
+
     pub fn pending_keys(self) -> impl Iterator<Item = Key<'a>> {
         self.pending.into_iter().flat_map(Pending::keys)
     }
@@ -387,6 +391,11 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     #[inline]
     pub(crate) fn lacks_blocks(&self) -> bool {
         self.base.table.items.residency.cold().is_some_and(|disk| disk.reads.is_incomplete())
+    }
+
+    /// Whether they were at hand or not.
+    pub(crate) fn blocks_asked_for(&self) -> usize {
+        self.base.table.items.residency.cold().map_or(0, |disk| disk.reads.count())
     }
 
     pub(crate) fn wait_queues(&self) -> &'table WaitQueues {

@@ -133,3 +133,42 @@ fn many_pops_in_one_request_find_their_missing_blocks_together() {
     assert!(session.dropped_attempts < 10, "{} attempts", session.dropped_attempts);
     assert_eq!(session.send(["ZRANK", "line", "fan100"]), b":0\r\n");
 }
+
+/// Leaves nothing in memory, not even a cached block.
+fn move_to_disk(session: &mut Session) {
+    let mut stack = Stack::default();
+    spill(session, &mut stack);
+    session.table = Table::open(stack);
+}
+
+#[test]
+fn a_script_reads_streams_from_disk_as_from_memory() {
+    let mut session = Session::default();
+    session.send("XGROUP CREATE jobs workers 0 MKSTREAM".split(' '));
+    for worker in 0..150 {
+        (0..100).for_each(|_| _ = session.send("XADD jobs * seat 12".split(' ')));
+        session.send(format!("XREADGROUP GROUP workers w{worker} STREAMS jobs >").split(' '));
+    }
+    let script = "return redis.call('XINFO', 'STREAM', KEYS[1], 'FULL', 'COUNT', 3)";
+    let in_memory = session.send(["EVAL", script, "1", "jobs"]);
+    assert!(in_memory.starts_with(b"*"));
+    move_to_disk(&mut session);
+    assert!(session.send(["EVAL", script, "1", "jobs"]) == in_memory);
+    assert!(session.dropped_attempts > 0);
+}
+
+#[test]
+fn a_script_that_lacks_a_block_does_not_spin_until_its_time_is_up() {
+    let script = "for turn = 1, 1e9 do
+                    local job = redis.call('ZRANGEBYSCORE', KEYS[1], 0, 4, 'LIMIT', 0, 1)[1]
+                    if not job then return turn end
+                    redis.call('ZREM', KEYS[1], job)
+                  end";
+    let mut session = Session::default();
+    let jobs = (0..30_000).flat_map(|due| [due.to_string(), format!("job{due}")]);
+    session.send(["ZADD".into(), "jobs".into()].into_iter().chain(jobs));
+    move_to_disk(&mut session);
+    assert_eq!(session.send(["EVAL", script, "1", "jobs"]), b":6\r\n");
+    let dropped = String::from_utf8_lossy(&session.dropped_replies);
+    assert!(session.dropped_attempts > 1 && !dropped.contains("exceeded its limit"), "{dropped}");
+}

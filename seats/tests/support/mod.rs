@@ -25,6 +25,8 @@ pub struct Session {
     pub disk_reads: usize,
     /// How many evaluations have lacked a block.
     pub dropped_attempts: usize,
+    /// What those of the last request replied.
+    pub dropped_replies: Vec<u8>,
     staged: VecDeque<(Seqno, Vec<u8>)>,
     pub last_program: Vec<u8>,
     scratch: Scratch,
@@ -102,12 +104,15 @@ impl Session {
     fn read_blocks_for(&mut self, program: &[u8]) -> Option<Pins> {
         self.table.reads()?.release();
         let pins = Pins::new(&PinBudget::new(&Settings::default()));
+        self.dropped_replies.clear();
         loop {
+            let mut reply = Vec::new();
             self.table.reads()?.defer();
             let mut txn = self.table.begin(self.now, &mut self.scratch);
-            self.executor.execute(program, &mut txn, self.protocol, &mut Vec::new());
+            self.executor.execute(program, &mut txn, self.protocol, &mut reply);
             let Some(lack) = self.table.reads()?.resume() else { return Some(pins) };
             self.dropped_attempts += 1;
+            self.dropped_replies.extend(reply);
             for read in pins.extend(0, *lack) {
                 read.run();
                 self.disk_reads += 1;

@@ -294,3 +294,33 @@ proptest! {
         assert_eq!(copy.snapshot(0).digest().unwrap(), active.digest());
     }
 }
+
+#[test]
+fn a_scan_finds_a_key_whose_return_is_staged_while_its_deletion_is_written() {
+    for is_deletion_applied_first in [true, false] {
+        let (mut active, mut runs) = (Active::default(), Runs::default());
+        let keys = BTreeSet::from_iter((0..1_000).map(|it| format!("seat:{it}").into_bytes()));
+        let last = keys.last().unwrap();
+        active.commit(|txn| keys.iter().for_each(|key| txn.set(key, b"sold", None).unwrap()));
+        runs.add(&mut active.table);
+        evict_all(&mut active.table);
+        let deletion = active.propose(|txn| _ = txn.delete(last));
+        let resale = active.propose(|txn| txn.set(last, b"sold again", None).unwrap());
+        let mut found = BTreeSet::new();
+        let mut step = |active: &mut Active, cursor| {
+            let mut txn = active.table.begin(NOW, &mut active.scratch);
+            txn.scan(cursor, |key, _| _ = found.insert(key.to_vec()))
+        };
+
+        is_deletion_applied_first.then(|| active.table.apply(2, &deletion));
+        let mut cursor = step(&mut active, 0);
+        (!is_deletion_applied_first).then(|| active.table.apply(2, &deletion));
+        runs.freeze(&mut active.table);
+        active.table.apply(3, &resale);
+        runs.publish(&mut active.table);
+        while cursor != 0 {
+            cursor = step(&mut active, cursor);
+        }
+        assert!(found == keys, "{} keys were found", found.len());
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! A row may read as missing although the head counts it, because its block is still on disk. The
 //! request is then repeated, and this result is dropped. So in that case a handler only has to
-//! terminate, and its reply may be malformed.
+//! terminate. Its reply may be malformed, and then neither a client nor a script is given it.
 
 use std::ops::Range;
 

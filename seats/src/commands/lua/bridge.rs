@@ -10,18 +10,24 @@ use std::ptr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use crate::resp::{Args, ArgsBuf, Reply, parse_integer, parse_reply, write};
+use crate::resp::{Args, ArgsBuf, MAX_REPLY_DEPTH, Reply, parse_integer, parse_reply, write};
 use mlua::ffi::{self, lua_State};
 use mlua::{Function, Lua, RegistryKey, Result, Table, Value};
 
-use super::{Host, Invocation, MAX_HEAP_BYTES, Shared};
+use super::{Exhausted, Host, Invocation, MAX_HEAP_BYTES, Shared};
 use crate::commands::float;
 
 /// Buffers that a command has grown beyond this are not kept for the next script.
 const MAX_KEPT_BYTES: usize = 64 << 10;
 
-/// Its address is the key under which the registry holds the address of [`Shared`].
-static SHARED_KEY: u8 = 0;
+/// Lua makes this string after it has left protected mode, where a failed allocation ends the
+/// process. Strings are interned, so while the bridge holds it, making it allocates nothing.
+const HANDLER_FAILURE: &str = "error in error handling";
+
+/// An array, or a table with one key and its value.
+const SLOTS_PER_REPLY_LEVEL: c_int = 3;
+/// The least that a value takes in a reply.
+const MIN_VALUE_BYTES: usize = "_\r\n".len();
 
 /// The address of the [`Run`] in progress, or null.
 #[derive(Default)]
@@ -56,6 +62,7 @@ pub(super) struct Run<'a> {
 pub(super) struct Bridge {
     enter: RegistryKey,
     error_handler: RegistryKey,
+    _handler_failure: RegistryKey,
 }
 
 impl Bridge {
@@ -70,26 +77,22 @@ impl Bridge {
         native: &Table,
         handler: Function,
     ) -> Result<Self> {
-        let address = ptr::from_ref(shared).cast_mut().cast();
         let closure = |function: ffi::lua_CFunction| -> Result<Function> {
             // SAFETY: `exec_raw` catches errors, and leaves room for three values.
-            unsafe {
-                lua.exec_raw((), |state| {
-                    ffi::lua_pushlightuserdata(state, address);
-                    ffi::lua_pushvalue(state, -1);
-                    ffi::lua_rawsetp(state, ffi::LUA_REGISTRYINDEX, shared_key());
-                    ffi::lua_pushcclosure(state, function, 1);
-                })
-            }
+            unsafe { lua.exec_raw((), |state| ffi::lua_pushcfunction(state, function)) }
         };
         native.raw_set("call", closure(command::<true>)?)?;
         native.raw_set("pcall", closure(command::<false>)?)?;
         let flag = Arc::as_ptr(&shared.budget.is_check_due);
-        // SAFETY: `shared` keeps the flag, and the hook now finds `shared` in the registry.
-        lua.exec_raw_lua(|raw| unsafe { due_flag(raw.state()).write(flag) });
+        // SAFETY: `patches.h` makes room for both addresses, and `shared` keeps the flag.
+        lua.exec_raw_lua(|raw| unsafe {
+            shared_slot(raw.state()).write(shared);
+            due_flag(raw.state()).write(flag);
+        });
         Ok(Self {
             enter: lua.create_registry_value(closure(enter)?)?,
             error_handler: lua.create_registry_value(handler)?,
+            _handler_failure: lua.create_registry_value(HANDLER_FAILURE)?,
         })
     }
 
@@ -101,8 +104,8 @@ impl Bridge {
     #[inline]
     pub unsafe fn run(&self, lua: &Lua, shared: &Shared, mut run: Run) -> (c_int, Value) {
         shared.run.0.set((&raw mut run).cast());
-        // SAFETY: an idle state has room for two values. Nothing outside `lua_pcall` allocates,
-        // and the stack is left as it was.
+        // SAFETY: an idle state has room for two values. Nothing allocates outside protected mode
+        // (see `HANDLER_FAILURE`), and the stack is left as it was.
         let outcome = lua.exec_raw_lua(|raw| unsafe {
             let state = raw.state();
             ffi::lua_rawgeti_(state, ffi::LUA_REGISTRYINDEX, self.error_handler.id());
@@ -117,21 +120,31 @@ impl Bridge {
     }
 }
 
-fn shared_key() -> *const c_void {
-    (&raw const SHARED_KEY).cast()
-}
-
 /// Where `patches.h` keeps the address of the flag that a tick sets. It is never null.
 #[inline]
 fn due_flag(state: *mut lua_State) -> *mut *const AtomicBool {
     state.cast::<*const AtomicBool>().wrapping_sub(1)
 }
 
-/// For a closure made by [`Bridge::new`]. Those only run within [`Bridge::run`].
+/// Where `patches.h` keeps the address of [`Shared`]. It is null in a state with no bridge.
+#[inline]
+fn shared_slot(state: *mut lua_State) -> *mut *const Shared {
+    state.cast::<*const Shared>().wrapping_sub(2)
+}
+
+/// For a state that was given to [`Bridge::new`].
 #[inline]
 unsafe fn shared_of<'a>(state: *mut lua_State) -> &'a Shared {
-    // SAFETY: the upvalue is the address that `Bridge::new` was promised to stay valid.
-    unsafe { &*ffi::lua_touserdata(state, ffi::lua_upvalueindex(1)).cast::<Shared>() }
+    // SAFETY: this is the address that `Bridge::new` was promised to stay valid.
+    unsafe { &**shared_slot(state) }
+}
+
+/// Stops the state's script, if it can have one. It does not touch Lua's stack.
+pub(super) unsafe fn note_out_of_memory(state: *mut lua_State) {
+    // SAFETY: the address is null, or the one that `Bridge::new` was promised to stay valid.
+    if let Some(shared) = unsafe { (*shared_slot(state)).as_ref() } {
+        shared.budget.exhaust(Exhausted::Memory);
+    }
 }
 
 /// Sets `KEYS` and `ARGV`, and calls the script. Building them can fail, so it is done under `pcall`.
@@ -160,12 +173,10 @@ pub(super) unsafe extern "C-unwind" fn hook(state: *mut lua_State, _: *mut ffi::
     // SAFETY: `Bridge::new` stored the address. The caller was called by Lua, has room for a value
     // and holds nothing to drop.
     unsafe {
-        ffi::lua_rawgetp(state, ffi::LUA_REGISTRYINDEX, shared_key());
-        let shared = &*ffi::lua_touserdata(state, -1).cast::<Shared>();
-        if shared.budget.read_clock().is_err() {
+        if shared_of(state).budget.read_clock().is_err() {
+            ffi::lua_pushnil(state);
             ffi::lua_error(state);
         }
-        ffi::lua_pop(state, 1);
         ffi::lua_sethook(state, None, 0, 0);
     }
 }
@@ -197,8 +208,10 @@ unsafe extern "C-unwind" fn command<const RAISES: bool>(state: *mut lua_State) -
             }
             Err(text) => write::error(reply, text),
         }
+        // Thousands of arguments could leave no room for the reply.
+        ffi::lua_settop(state, 0);
         *are_large |= reply.len() > MAX_KEPT_BYTES;
-        push_reply(state, &mut &reply[..]);
+        push_reply(state, &mut &reply[..], 0);
         if RAISES && reply.starts_with(b"-") {
             ffi::lua_error(state);
         }
@@ -242,22 +255,26 @@ unsafe fn read_arguments(
     Ok(())
 }
 
-/// Pushes the first value of a command's reply, and moves past it.
-unsafe fn push_reply(state: *mut lua_State, reply: &mut &[u8]) {
-    // SAFETY: replies nest eight deep at most, so the room of a C function is enough.
+/// Pushes the first value of a command's reply, and moves past it. Any bytes are safe: what is not
+/// a value becomes `false`.
+unsafe fn push_reply(state: *mut lua_State, reply: &mut &[u8], depth: usize) {
+    // SAFETY: a C function has room for the first level, and each array makes room for the next.
     unsafe {
         // Arrays are walked here, because the parser would allocate for them.
         if let [b'*', rest @ ..] = *reply {
             let (digits, items) = rest.split_at(memchr::memchr(b'\r', rest).unwrap_or(0));
-            let count = parse_integer(digits).unwrap_or(0) as c_int;
             *reply = items.get(2..).unwrap_or_default();
-            if count < 0 {
+            let possible = 0..=(reply.len() / MIN_VALUE_BYTES) as i64;
+            let count = parse_integer(digits).filter(|count| possible.contains(count));
+            let Some(Ok(count)) = count.filter(|_| depth < MAX_REPLY_DEPTH).map(c_int::try_from)
+            else {
                 return ffi::lua_pushboolean(state, 0);
-            }
+            };
             ffi::lua_createtable(state, count, 0);
+            ffi::luaL_checkstack(state, SLOTS_PER_REPLY_LEVEL, c"in a command's reply".as_ptr());
             for index in 1..=count {
                 check_time(state);
-                push_reply(state, reply);
+                push_reply(state, reply, depth + 1);
                 ffi::lua_rawseti_(state, -2, index);
             }
             return;

@@ -15,8 +15,15 @@ use crate::cpu_timer::CpuTimer;
 const MAX_CPU_TIME: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("ERR Script exceeded its limit of {MAX_CPU_TIME:?}, and had no effect")]
-pub(crate) struct Exhausted;
+pub(crate) enum Exhausted {
+    #[error("ERR Script exceeded its limit of {MAX_CPU_TIME:?}, and had no effect")]
+    Time,
+    #[error("ERR Script exceeded its limit on memory, and had no effect")]
+    Memory,
+    /// No client sees this: the script's result is dropped.
+    #[error("ERR Script was stopped, and had no effect")]
+    Abandoned,
+}
 
 impl From<Exhausted> for mlua::Error {
     fn from(exhausted: Exhausted) -> Self {
@@ -36,13 +43,13 @@ pub(crate) struct Budget {
     pub(super) is_check_due: Arc<AtomicBool>,
     /// Starts at the first reading of the clock, which is at most a tick late.
     timer: Cell<Option<CpuTimer>>,
-    is_exhausted: Cell<bool>,
+    exhausted: Cell<Option<Exhausted>>,
 }
 
 impl Budget {
     pub(super) fn reset(&self) {
         self.timer.set(None);
-        self.is_exhausted.set(false);
+        self.exhausted.set(None);
     }
 
     /// Once this has failed, it fails until the next request.
@@ -55,20 +62,20 @@ impl Budget {
     pub(super) fn read_clock(&self) -> Result<(), Exhausted> {
         match self.timer.get() {
             None => self.timer.set(Some(CpuTimer::start())),
-            Some(_) if self.is_exhausted() => {}
-            Some(timer) => self.is_exhausted.set(timer.elapsed() > MAX_CPU_TIME),
+            Some(timer) if timer.elapsed() > MAX_CPU_TIME => self.exhaust(Exhausted::Time),
+            Some(_) => {}
         }
-        self.is_check_due.store(self.is_exhausted(), Ordering::Relaxed);
-        if self.is_exhausted() { Err(Exhausted) } else { Ok(()) }
+        self.is_check_due.store(self.exhausted().is_some(), Ordering::Relaxed);
+        self.exhausted().map_or(Ok(()), Err)
     }
 
     /// Stops the script at its next instruction.
-    pub(super) fn exhaust(&self) {
-        self.is_exhausted.set(true);
+    pub fn exhaust(&self, cause: Exhausted) {
+        self.exhausted.update(|first| first.or(Some(cause)));
         self.is_check_due.store(true, Ordering::Relaxed);
     }
 
-    pub(super) fn is_exhausted(&self) -> bool {
-        self.is_exhausted.get()
+    pub(super) fn exhausted(&self) -> Option<Exhausted> {
+        self.exhausted.get()
     }
 }

@@ -11,6 +11,8 @@ mod result;
 mod sandbox;
 mod source;
 mod structs;
+#[cfg(test)]
+mod tests;
 mod ticker;
 
 use std::any::Any;
@@ -23,8 +25,7 @@ use foldhash::HashMap;
 use mlua::{Lua, LuaOptions, RegistryKey, StdLib, Table, Value, ffi};
 
 use self::bridge::{Bridge, Buffers, CurrentRun, Run};
-pub(crate) use self::budget::Budget;
-use self::budget::Exhausted;
+pub(crate) use self::budget::{Budget, Exhausted};
 use self::result::ReplyWriter;
 use self::sandbox::root_cause;
 use self::source::Compiled;
@@ -73,7 +74,7 @@ impl Shared {
     fn hold_back_panic<R>(&self, function: impl FnOnce() -> R) -> Option<R> {
         let hold_back = |panic| {
             self.panic.set(Some(panic));
-            self.budget.exhaust();
+            self.budget.exhaust(Exhausted::Abandoned);
         };
         catch_unwind(AssertUnwindSafe(function)).map_err(hold_back).ok()
     }
@@ -124,10 +125,10 @@ impl ScriptRunner {
         interpreter.ticker.script_ended();
         interpreter.buffers.trim();
         // Running out is final, even if the script caught the error.
-        let outcome = if budget.is_exhausted() { Err(Exhausted.into()) } else { outcome };
+        let outcome = budget.exhausted().map_or(outcome, |cause| Err(cause.into()));
         // Unlike collecting, this also drops Lua's grown stack and buffers. And what a stopped
         // script leaves, such as strings with one hash, would slow the next.
-        if budget.is_exhausted() || interpreter.lua.used_memory() > MAX_IDLE_HEAP_BYTES {
+        if budget.exhausted().is_some() || interpreter.lua.used_memory() > MAX_IDLE_HEAP_BYTES {
             self.interpreter = None;
         }
         if let Some(panic) = self.shared.panic.take() {
@@ -207,7 +208,7 @@ impl Interpreter {
                 ReplyTooLarge::check(text.len()).map_err(|error| format!("ERR {error}"))?;
                 Err(text.to_vec())
             }
-            _ => Err(b"ERR Script exceeded its limit on memory, and had no effect".into()),
+            _ => Err(Exhausted::Memory.into()),
         }
     }
 
@@ -230,45 +231,4 @@ impl Interpreter {
 
 fn error_text(error: mlua::Error) -> Vec<u8> {
     format!("ERR {}", root_cause(&error)).into()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    struct BuggyHost {
-        calls: usize,
-    }
-
-    impl Host for BuggyHost {
-        fn call(&mut self, _: Args<'_>, _: bool, _: &mut Vec<u8>) {
-            self.calls += 1;
-            panic!("a bug in a command");
-        }
-    }
-
-    #[test]
-    fn a_script_cannot_catch_a_panic_and_runs_no_further() {
-        let (mut runner, mut host) = (ScriptRunner::default(), BuggyHost { calls: 0 });
-        let mut run = |body: &[u8]| {
-            let (sha, none, mut reply) = (Sha::of(body), Args::new(&[], &[]), Vec::new());
-            let protocol = Protocol::Resp2;
-            let invocation = Invocation {
-                sha,
-                body,
-                keys: none,
-                args: none,
-                may_write: true,
-                protocol,
-                seed: 0,
-            };
-            runner.start_budget();
-            catch_unwind(AssertUnwindSafe(|| runner.run(&invocation, &mut host, &mut reply)))
-                .map(|_| reply)
-        };
-        let panic = run(b"for i = 1, 3 do pcall(redis.pcall, 'get', 'k') end").unwrap_err();
-        assert_eq!(panic.downcast_ref(), Some(&"a bug in a command"));
-        assert_eq!(run(b"return 1").unwrap(), b":1\r\n");
-        assert_eq!(host.calls, 1);
-    }
 }

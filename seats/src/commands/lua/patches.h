@@ -1,17 +1,24 @@
-/* Changes to Lua 5.1.5, for the places where one step could outlast a script's time limit.
+/* Changes to Lua 5.1.5, for the places where a script could get past its limits.
  *
  * lua.h includes this as LUA_USER_H. Each of Lua's files defines its own name first, so a macro
  * here reaches only that file. The functions are in patches.rs. */
 
-/* Just before each state is the address of the flag that asks it to look at the time. */
+/* Just before each state are two addresses: of the flag that asks it to look at the time, and of
+ * what the interpreter's Rust functions share. */
 #define is_check_due(L) (((const _Bool **)(L))[-1])
+#define shared_of(L) (((const void **)(L))[-2])
 static const _Bool never_due __attribute__((unused));
 #undef LUAI_EXTRASPACE
 #undef luai_userstateopen
 #undef luai_userstatethread
 #define LUAI_EXTRASPACE 16
-#define luai_userstateopen(L) (is_check_due(L) = &never_due)
-#define luai_userstatethread(L, L1) (is_check_due(L1) = is_check_due(L))
+#define luai_userstateopen(L) (is_check_due(L) = &never_due, shared_of(L) = NULL)
+#define luai_userstatethread(L, L1) (is_check_due(L1) = is_check_due(L), shared_of(L1) = shared_of(L))
+
+#ifdef lmem_c
+/* The file's only throw is for a failed allocation. */
+#define luaD_throw braidstream_out_of_memory
+#endif
 
 #if defined(lstrlib_c) || defined(ltablib_c)
 /* string.rep, string.format, table.concat and the like look at the time as their result grows. */

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use mlua::ffi::{LUA_MASKCOUNT, lua_State, lua_sethook};
 
-use super::bridge::{check_time, hook};
+use super::bridge::{check_time, hook, note_out_of_memory};
 
 /// Lua copies into a buffer a byte at a time, so long texts are added in pieces of this size.
 const PIECE_BYTES: usize = 64 << 10;
@@ -23,6 +23,17 @@ unsafe extern "C-unwind" {
     fn luaL_addlstring(buffer: *mut Buffer, bytes: *const c_char, length: usize);
     fn luaL_addvalue(buffer: *mut Buffer);
     fn luaL_prepbuffer(buffer: *mut Buffer) -> *mut c_char;
+    fn luaD_throw(state: *mut lua_State, status: c_int);
+}
+
+/// A failed allocation can leave a table half grown, so the script must not catch it and go on.
+#[unsafe(no_mangle)]
+unsafe extern "C-unwind" fn braidstream_out_of_memory(state: *mut lua_State, status: c_int) {
+    // SAFETY: Lua passes what `luaD_throw` needs, and this frame holds nothing to drop.
+    unsafe {
+        note_out_of_memory(state);
+        luaD_throw(state, status);
+    }
 }
 
 #[unsafe(no_mangle)]

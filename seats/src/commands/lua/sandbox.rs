@@ -58,7 +58,7 @@ impl Natives<'_> {
     ) -> Result<()> {
         let shared = Rc::clone(self.shared);
         let function = self.lua.create_function(move |lua, args| {
-            shared.hold_back_panic(|| function(lua, &shared, args)).ok_or(Exhausted)?
+            shared.hold_back_panic(|| function(lua, &shared, args)).ok_or(Exhausted::Abandoned)?
         })?;
         self.table.raw_set(name, function)
     }
