@@ -11,7 +11,7 @@ use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
 use crate::run_snapshot::RunPolicy;
 use crate::time::Wanted;
-use crate::{Eviction, Nanos, Reply, Request, RequestBatch, Table};
+use crate::{Eviction, Moment, Nanos, Reply, Request, RequestBatch, Table};
 
 /// What applying a change is taken to cost beside its bytes, so that a backlog of small ones counts.
 const TASK_WEIGHT: u64 = 256;
@@ -76,9 +76,16 @@ impl Gate {
 pub(crate) struct Queued {
     pub batch: Arc<RequestBatch>,
     pub index: usize,
+    /// The time that its last attempt was told, if that was put off, and the tenure then.
+    pub earlier_time: Option<Box<(Option<Tenure>, Moment)>>,
 }
 
 impl Queued {
+    #[inline]
+    pub fn new(batch: Arc<RequestBatch>, index: usize) -> Self {
+        Self { batch, index, earlier_time: None }
+    }
+
     #[inline]
     pub fn request(&self) -> Request {
         self.batch.get(self.index).0

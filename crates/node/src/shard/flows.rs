@@ -94,7 +94,7 @@ impl Flows {
             let mut alone = RequestBatch::default();
             (alone.arrived_at, alone.round) = (queued.batch.arrived_at, queued.batch.round);
             alone.push(request, body);
-            queued = Queued { batch: Arc::new(alone), index: 0 };
+            queued = Queued::new(Arc::new(alone), 0);
         }
         let (client, vacant) = (request.ticket.client(), self.vacant());
         // It would only be moved there, and no earlier one is on its way.
@@ -273,7 +273,7 @@ mod tests {
         }
         let (batch, mut flows, mut order) = (Arc::new(batch), Flows::new(4, 1), Vec::new());
         for index in 0..batch.len() {
-            flows.add(Queued { batch: Arc::clone(&batch), index }, || Lane::Quick);
+            flows.add(Queued::new(Arc::clone(&batch), index), || Lane::Quick);
         }
         flows.release_through(batch.round, |_| Lane::Quick);
         while let Some(id) = flows.pop(Lane::Quick) {

@@ -61,7 +61,7 @@ impl<T: Table> Shard<T> {
         batch.iter().for_each(|(it, _)| prefetch_all(&self.slots[self.slot_of(it.partition)]));
         let batch = Arc::new(batch);
         for index in 0..batch.len() {
-            let queued = Queued { batch: Arc::clone(&batch), index };
+            let queued = Queued::new(Arc::clone(&batch), index);
             let request = queued.request();
             self.lanes.note_arrival(request.ticket);
             match self.judge(&queued) {

@@ -1,6 +1,9 @@
 //! One piece of work on one table. A job owns its table while it runs, so the shard can serve its other
 //! tables meanwhile.
 
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -168,8 +171,14 @@ impl<T: Table> Job<T> {
 
     #[inline(always)]
     pub fn run(self, workspace: &mut Workspace<T>) -> Finished<'_, T> {
-        let Self { partition, mut tables, work, position, time, conditions, pins } = self;
+        let Self { partition, mut tables, mut work, position, mut time, conditions, pins } = self;
         workspace.recover();
+        let tenure = position.map(|(tenure, _)| tenure);
+        if let Work::Request { queued, .. } = &mut work
+            && let Some(earlier) = queued.earlier_time.take().filter(|it| it.0 == tenure)
+        {
+            time = time.repeating(earlier.1);
+        }
         let can_pin = pins.as_ref().is_none_or(|pins| pins.progress() != Progress::NoRoom);
         let mut pins = pins;
         let mut postpone = |work, lack: Box<Lack>| {
@@ -239,17 +248,37 @@ impl<T: Table> Job<T> {
             (done, _) => (done.map(|(outcome, _)| outcome), &[][..]),
         };
         // A change that could not be staged must not be proposed.
-        let (outcome, change) = match (tables.end_reads(), outcome) {
+        let (mut outcome, change) = match (tables.end_reads(), outcome) {
             (true, Ok(Outcome::Evaluated { queued, .. })) => {
                 (Ok(Outcome::BadBlock(queued)), &[][..])
             }
             (_, outcome) => (outcome, change),
         };
+        if time.tells_time()
+            && time.shortfall() == 0
+            && let Some(queued) = outcome.as_mut().ok().and_then(Outcome::postponed_request)
+        {
+            queued.earlier_time = Some(Box::new((tenure, time.clone())));
+        }
         Finished { partition, tables, position, change, latest_time: time.latest(), outcome }
     }
 }
 
 impl<T: Table> Outcome<T> {
+    /// A request that waits for blocks or room, and is then evaluated again.
+    fn postponed_request(&mut self) -> Option<&mut Queued> {
+        match self {
+            Self::NoRoomForReply { queued, .. } | Self::NoRoomForChange { queued, .. } => {
+                Some(queued)
+            }
+            Self::LacksBlocks(job) => match &mut job.0 {
+                Work::Request { queued, .. } => Some(queued),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
     #[cold]
     fn after_half_staging(self, tables: &mut Tables<T>, tenure: Tenure) -> Self {
         if let Self::Evaluated { queued, .. } = self {

@@ -69,6 +69,18 @@ impl Moment {
         self
     }
 
+    /// For a request whose dropped attempt went by `earlier`. That time is kept, or a script that picks
+    /// keys by the time would pick again until it met one in memory. But it must still fit the data.
+    #[cold]
+    pub(crate) fn repeating(self, mut earlier: Self) -> Self {
+        earlier.latest = self.latest;
+        (earlier.shortfall, earlier.tells_time) = Default::default();
+        let has_same_lag =
+            !self.is_lag_in_doubt && !earlier.is_lag_in_doubt && earlier.lag == self.lag;
+        let is_recent = earlier.turn() == earlier.now && earlier.now <= self.now;
+        if has_same_lag && is_recent { earlier } else { self }
+    }
+
     /// What the partition's next request must follow.
     #[inline]
     pub(crate) fn latest(&self) -> UnixMillis {
