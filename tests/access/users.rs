@@ -261,3 +261,14 @@ fn rules_mean_what_they_mean_on_valkey() {
         }
     }
 }
+
+#[test]
+fn a_scan_says_the_same_whether_or_not_a_hidden_key_matches() {
+    let rig = Setup::nodes(1).partitions(8).start();
+    rig.ask_until_served(&["SET", &rig.key(0, "secret"), "hidden"]);
+    let mut promoter = new_user(&rig, "promoter", "~promoter:* +@read");
+    let [hit, miss] = ["secret", "wrong"]
+        .map(|guess| served(&mut promoter, &format!("SCAN 0 MATCH *{guess}* COUNT 1")));
+    assert!(!hit.starts_with('-'), "{hit}");
+    assert_eq!(hit, miss);
+}

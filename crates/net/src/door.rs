@@ -12,13 +12,11 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 
 use crate::handshakes::{Guest, HandshakeThread};
-use crate::{ClientAccess, Stream};
+use crate::{ClientAccess, Keepalive, Stream};
 
-/// An idle connection is probed after this long, so that a vanished client frees its place.
-const KEEPALIVE: Duration = Duration::from_secs(300);
 /// How long to wait for a guest's thread to close it, before the next guest is tried.
 const CLOSE_WAIT: Duration = Duration::from_millis(20);
 /// How long to wait after an error, such as running out of descriptors.
@@ -96,7 +94,7 @@ impl Door {
         };
         listener.set_nonblocking(false)?;
         // Accepted sockets inherit it.
-        SockRef::from(&listener).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+        Keepalive::Slow.set_on(&listener)?;
         let places = Places { max_clients, taken: Mutex::default(), freed: Condvar::new() };
         let listener = Arc::new(listener);
         let accepting = Arc::clone(&listener);

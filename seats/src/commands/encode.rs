@@ -6,6 +6,7 @@
 use crate::resp::{Args, key_slot};
 use braidstream_replication::codec::{put_bytes, put_varint};
 
+use crate::acl::Grant;
 use crate::commands::program::{Command, NO_SLOT, Opcode};
 use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Spec};
 
@@ -45,8 +46,7 @@ pub fn command(
         put_varint(out, slot.unwrap_or(NO_SLOT).into());
         out.extend_from_slice(script.sha().as_bytes());
         put_bytes(out, script.body());
-        put_bytes(out, script.caller.as_ref().map_or(&[], |caller| caller.name.as_bytes()));
-        script.caller.iter().for_each(|caller| put_bytes(out, caller.permissions().0));
+        put_caller(out, script.caller.as_deref());
         put_words(out, args.skip(3));
     } else {
         put_head(out, spec, key_count);
@@ -100,9 +100,21 @@ pub fn watch(args: Args<'_>, out: &mut Vec<u8>) -> Result<Route, Refusal> {
 /// Word 1 is ignored in favour of `cursor`, the partition's own, which starts at 0. The reply is
 /// an error about the options, or `SCAN`'s usual one. Its cursor is below 2^48, and 0 at the end.
 pub fn scan(cursor: u64, args: Args<'_>, out: &mut Vec<u8>) {
+    scan_as(None, cursor, args, out);
+}
+
+/// A [`scan`] of only the keys that a named user may read.
+pub(crate) fn scan_as(caller: Option<&Grant>, cursor: u64, args: Args<'_>, out: &mut Vec<u8>) {
     out.push(Opcode::Scan as u8);
     put_varint(out, cursor);
+    put_caller(out, caller);
     put_words(out, args.skip(2));
+}
+
+#[inline]
+fn put_caller(out: &mut Vec<u8>, caller: Option<&Grant>) {
+    put_bytes(out, caller.map_or(&[], |caller| caller.name.as_bytes()));
+    caller.iter().for_each(|caller| put_bytes(out, caller.permissions().0));
 }
 
 /// Deletes the keys that a step of a [`scan`] would visit. The reply is the next cursor, as an integer.

@@ -94,8 +94,9 @@ impl Executor {
             Step::Time => write::time(call.out, call.txn.time().unix_time()),
             Step::Reply(reply) => call.out.extend_from_slice(reply),
             Step::Count => write::integer(call.out, call.txn.key_count() as i64),
-            Step::Scan { cursor, options } => {
-                keys::scan(call, cursor, options.index(&mut self.spans)?)?;
+            Step::Scan { cursor, caller, options } => {
+                let permissions = caller.map(|(_, permissions)| permissions);
+                keys::scan(call, cursor, permissions, options.index(&mut self.spans)?)?;
             }
             Step::Flush { cursor } => keys::flush(call, cursor)?,
             Step::Watch(keys) => watch(call, keys.index(&mut self.spans)?),

@@ -68,10 +68,8 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn new(stream: Stream, admission: Admission, session: Session) -> Self {
-        // The end of a TLS handshake may have brought requests with it.
-        let (readable, hung_up, ended, full_since) = (true, false, false, None);
         Self {
-            socket: Some(Socket { stream, admission, readable, hung_up, ended, full_since }),
+            socket: Some(Socket::new(stream, admission)),
             phase: Phase::Serving,
             input: Vec::new(),
             consumed: 0,
@@ -313,6 +311,10 @@ impl Connection {
     /// Writes what it can, and moves on towards closing if the time has come.
     pub fn settle(&mut self, is_stopping: bool, dispatch: &mut Dispatch) {
         self.end_wait_if_closing(is_stopping);
+        let is_input_full = self.input.len() - self.consumed >= PIPELINE_BYTES;
+        if self.is_readable() && (is_input_full || !dispatch.shared.budget.has_plenty()) {
+            self.session.note_unread_input();
+        }
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
         self.send(dispatch);
         let is_idle = self.is_idle();
@@ -371,6 +373,11 @@ impl Connection {
         self.show();
         if self.phase == Phase::Serving {
             self.session.leave_moved_channels(&dispatch.shared, &mut self.output);
+        }
+        let Some(socket) = &mut self.socket else { return };
+        // A blocked client whose machine has vanished would still take an element.
+        if socket.probe_often(self.session.is_blocked()).is_err() {
+            return self.close();
         }
         let Some(socket) = &self.socket else { return };
         let is_stalled = socket.full_since.is_some_and(|at| dispatch.now - at > STALL_TIMEOUT);

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Instant;
 
-use braidstream_net::Stream;
+use braidstream_net::{Keepalive, Stream};
 
 use crate::port::acceptor::Admission;
 use crate::port::output::Output;
@@ -19,9 +19,24 @@ pub(super) struct Socket {
     pub ended: bool,
     /// When a write last filled the socket, unless an event has since said that there is room.
     pub full_since: Option<Instant>,
+    keepalive: Keepalive,
 }
 
 impl Socket {
+    pub fn new(stream: Stream, admission: Admission) -> Self {
+        // The end of a TLS handshake may have brought requests with it.
+        let (readable, hung_up, ended, full_since) = (true, false, false, None);
+        Self { stream, admission, readable, hung_up, ended, full_since, keepalive: Keepalive::Slow }
+    }
+
+    pub fn probe_often(&mut self, is_wanted: bool) -> io::Result<()> {
+        let wanted = if is_wanted { Keepalive::Quick } else { Keepalive::Slow };
+        if std::mem::replace(&mut self.keepalive, wanted) == wanted {
+            return Ok(());
+        }
+        wanted.set_on(&**self.stream.socket())
+    }
+
     /// Returns 0 if there is nothing to read, for now or for good.
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = match self.stream.read(buffer) {

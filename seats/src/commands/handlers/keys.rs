@@ -1,6 +1,7 @@
 //! Commands for keys of any type.
 
 use crate::Event;
+use crate::acl::Permissions;
 use crate::resp::{Args, ArgsBuf, write};
 use crate::table::{Kind, Txn, Value};
 
@@ -47,11 +48,21 @@ pub fn flush(call: &mut Call, cursor: u64) -> Outcome {
 }
 
 /// One step of `SCAN`, whose size is the table's choice. `COUNT` is only checked.
-pub fn scan(call: &mut Call, cursor: u64, options: Args) -> Outcome {
+///
+/// Keys that the user may not read are dropped before the pattern sees them. Otherwise the length of a
+/// step, or a limit that it meets, would tell whether one matches.
+pub fn scan(
+    call: &mut Call,
+    cursor: u64,
+    permissions: Option<Permissions>,
+    options: Args,
+) -> Outcome {
     let options = ScanOptions::parse(options, None)?;
     let mut visited = ArgsBuf::default();
     let next = call.txn.scan(cursor, |key, entry| {
-        if options.type_name.is_none_or(|name| name == type_name(entry.value)) {
+        if options.type_name.is_none_or(|name| name == type_name(entry.value))
+            && permissions.is_none_or(|it| it.may_read(key))
+        {
             visited.push(key);
         }
     });

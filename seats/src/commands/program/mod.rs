@@ -5,8 +5,8 @@
 //!
 //! ```text
 //! program := step
-//! step    := EXEC bytes(watches) count (length step)* | WATCH words | SCAN cursor words | COUNT
-//!          | FLUSH cursor | REPLY reply | TIME | ATTEMPT waiter command | command
+//! step    := EXEC bytes(watches) count (length step)* | WATCH words | SCAN cursor caller words
+//!          | COUNT | FLUSH cursor | REPLY reply | TIME | ATTEMPT waiter command | command
 //! command := command-id key-count [seed] [slot sha bytes(body) caller] words
 //! caller  := bytes(user) [bytes(permissions)]
 //! words   := bytes(word)*
@@ -58,6 +58,7 @@ pub(super) enum Step<'a> {
     Count,
     Scan {
         cursor: u64,
+        caller: Caller<'a>,
         options: Words<'a>,
     },
     /// One step of `FLUSHALL`.
@@ -85,8 +86,18 @@ pub(super) struct ScriptHead<'a> {
     pub slot: u16,
     pub sha: Sha,
     pub body: &'a [u8],
-    /// A named user, and what it may do.
-    pub caller: Option<(&'a [u8], Permissions<'a>)>,
+    pub caller: Caller<'a>,
+}
+
+/// A named user, and what it may do.
+pub(super) type Caller<'a> = Option<(&'a [u8], Permissions<'a>)>;
+
+#[inline]
+fn decode_caller<'a>(reader: &mut Reader<'a>) -> Result<Caller<'a>, Malformed> {
+    Ok(match reader.bytes()? {
+        [] => None,
+        user => Some((user, Permissions(reader.bytes()?))),
+    })
 }
 
 impl<'a> Step<'a> {
@@ -102,7 +113,11 @@ impl<'a> Step<'a> {
             Some(Opcode::Time) => Self::Time,
             Some(Opcode::Reply) => Self::Reply(reader.0),
             Some(Opcode::Count) => Self::Count,
-            Some(Opcode::Scan) => Self::Scan { cursor: reader.varint()?, options: Words(reader.0) },
+            Some(Opcode::Scan) => Self::Scan {
+                cursor: reader.varint()?,
+                caller: decode_caller(&mut reader)?,
+                options: Words(reader.0),
+            },
             Some(Opcode::Flush) => Self::Flush { cursor: reader.varint()? },
             Some(Opcode::Watch) => Self::Watch(Words(reader.0)),
             Some(Opcode::Exec) => Self::Exec {
@@ -125,10 +140,7 @@ impl<'a> Command<'a> {
                 slot: reader.narrow()?,
                 sha: Sha(reader.take(40)?.try_into().map_err(|_| Malformed)?),
                 body: reader.bytes()?,
-                caller: match reader.bytes()? {
-                    [] => None,
-                    user => Some((user, Permissions(reader.bytes()?))),
-                },
+                caller: decode_caller(&mut reader)?,
             }),
         };
         Ok(Self { spec, key_count, seed, script, words: Words(reader.0) })

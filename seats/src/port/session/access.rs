@@ -67,6 +67,10 @@ impl Session {
         self.account().is_none_or(|account| account.may(|it| it.may_read(key)))
     }
 
+    pub(super) fn grant(&self) -> Option<Arc<Grant>> {
+        self.user.as_ref().map(|user| user.grant.clone())
+    }
+
     pub(super) fn account(&self) -> Option<&Arc<Account>> {
         self.user.as_ref().map(|user| &user.account)
     }

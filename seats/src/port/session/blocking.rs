@@ -14,6 +14,8 @@ use crate::resp::{Args, ArgsBuf};
 /// About what a place in one key's queue takes, if nobody else waits there.
 const BYTES_PER_KEY: usize = 1024;
 const CLOSING: &str = "TRYAGAIN the connection is closing; nothing was applied";
+const TOO_MUCH_BEHIND: &str =
+    "TRYAGAIN too many requests wait behind this blocking command; nothing was applied";
 const NO_LONGER_ALLOWED: &[u8] = b"-NOPERM the user may no longer run this command\r\n";
 
 /// No later request of the connection starts while it has this.
@@ -127,6 +129,18 @@ impl Session {
     pub fn cancel_wait(&self) {
         if let Some(wait) = &self.wait {
             wait.waiter.cancel(Cancellation::WithError(CLOSING));
+        }
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.wait.as_ref().is_some_and(|wait| wait.is_blocked)
+    }
+
+    /// A client's close arrives behind all that it has sent. So while input is left unread, the client
+    /// may have gone, and must not wait for an element.
+    pub fn note_unread_input(&self) {
+        if let Some(waiter) = self.blocked_waiter() {
+            waiter.cancel(Cancellation::WithError(TOO_MUCH_BEHIND));
         }
     }
 

@@ -89,7 +89,7 @@ impl Session {
                 Ok(())
             }
             Purpose::CountKeys => total_keys(&parts).map(|total| write::integer(&mut reply, total)),
-            Purpose::Scan(step) => step.finish(&parts, self, &mut reply),
+            Purpose::Scan(step) => step.finish(&parts, &mut reply),
             Purpose::Sweep(sweep) => return sweep.go_on(&parts, self, sink),
         };
         match outcome {

@@ -70,12 +70,14 @@ impl Sweep {
     fn ask(self, session: &mut Session, sink: &mut Sink) {
         sink.dispatch.shared.gateway.note_scan();
         let most = if matches!(self.goal, Goal::Count(_)) { usize::MAX } else { ROUND_PARTITIONS };
-        let asked = self.left.len().min(most);
+        let (asked, caller) = (self.left.len().min(most), session.grant());
         for &(partition, cursor) in &self.left[self.left.len() - asked..] {
             let program = &mut sink.dispatch.program;
             match &self.goal {
                 Goal::Count(_) => encode::key_count(program),
-                Goal::List { scan, .. } => encode::scan(cursor, scan.args(), program),
+                Goal::List { scan, .. } => {
+                    encode::scan_as(caller.as_deref(), cursor, scan.args(), program)
+                }
                 Goal::Flush => encode::flush(cursor, program),
             }
             let read = read_of(partition, sink.dispatch.shared.config.partitions);
@@ -102,10 +104,7 @@ impl Sweep {
             (Err(Failure(text)), _) => sink.fail(text),
             (Ok(()), _) if !self.left.is_empty() => self.ask(session, sink),
             (Ok(()), Goal::List { keys, .. }) => sink.output.push_with(|out| {
-                write::request(
-                    out,
-                    &Vec::from_iter(keys.iter().filter(|key| session.may_see(key))),
-                );
+                write::request(out, &Vec::from_iter(keys));
             }),
             (Ok(()), _) => sink.output.push_with(write::ok),
         }

@@ -149,19 +149,15 @@ impl Step {
         // A partition that did not fit one reply is likely to fill the next one too.
         let asked = self.slots.len().min(most).min(if position == 0 { STEP_PARTITIONS } else { 1 });
         self.slots.truncate(asked + 1);
+        let (caller, cursor) = (session.grant(), scan_cursor_at(position));
         for slot in &self.slots[..asked] {
-            encode::scan(scan_cursor_at(position), args, &mut sink.dispatch.program);
+            encode::scan_as(caller.as_deref(), cursor, args, &mut sink.dispatch.program);
             session.submit(Route { slot: Some(*slot), writes: false }, sink);
         }
         session.await_parts(Purpose::Scan(self), asked, sink);
     }
 
-    pub fn finish(
-        &self,
-        parts: &[Vec<u8>],
-        session: &Session,
-        out: &mut Vec<u8>,
-    ) -> Result<(), Failure> {
+    pub fn finish(&self, parts: &[Vec<u8>], out: &mut Vec<u8>) -> Result<(), Failure> {
         let (mut keys, mut next) = (Vec::new(), None);
         for (index, part) in parts.iter().enumerate() {
             match self.scope {
@@ -179,7 +175,6 @@ impl Step {
         if let Scope::Slot(slot) = self.scope {
             keys.retain(|key| key_slot(key) == slot);
         }
-        keys.retain(|key| session.may_see(key));
         let cursor = next.map_or("0".into(), |(slot, position)| self.cursor(slot, position));
         write_page(out, &cursor, &keys);
         Ok(())
