@@ -19,7 +19,9 @@ the nodes in reach may be out of date. The error needs one of three proofs:
 
 Always starting again after 5 s would be simpler, but would abandon every large snapshot while one partition lacks an active.
 
-**What is left.** A cluster that has had over 64 branches in a partition, and more records than the position, cannot compare histories. It sends a full
-snapshot, so the contents are right, but there is no error.
+**What is left.** A partition remembers 64 branches. If all of them are later than the observer's position, nothing shows whether that position was in this history.
+After a forced election the observer is [told of a loss anyway](x03-no-branch-in-common.md). If all disks went back with no `recover`, it gets a whole snapshot, so the contents
+are right, but there is no error. To refuse it would also stop every sound backup that has been off for 64 elections, and to remember all branches would make each open grow without bound.
+`an_observer_hears_that_all_disks_went_back_however_long_ago` is expected to fail.
 
 **Tests.** The three `histories::observers_stop_beside` tests in `tests/backup`.

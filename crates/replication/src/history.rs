@@ -72,6 +72,11 @@ impl History {
         self.0.get(index + 1).map_or(last, |next| next.first - 1)
     }
 
+    /// Whether every remembered branch is from a later epoch.
+    pub(crate) fn starts_after(&self, epoch: Epoch) -> bool {
+        self.0.first().is_some_and(|branch| branch.id.epoch > epoch)
+    }
+
     /// The last seqno whose branch is forgotten, or 0.
     pub(crate) fn forgotten_up_to(&self) -> Seqno {
         self.0.first().map_or(0, |branch| branch.first - 1)

@@ -21,7 +21,7 @@ const MAX_LAG_SAMPLES: usize = 32;
 /// place of a file, so there are few files.
 const RETAINED_PER_OVERFLOW: usize = 8;
 
-/// How far a consumer whose state has failed is from its whole snapshot.
+/// How far a consumer whose state has failed, or is unknown, is from its whole snapshot.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Rebuild {
     /// It is still sent records, since its acknowledgements may be needed.
@@ -103,6 +103,12 @@ impl<T: Snapshot> Outbound<T> {
 
     pub fn want_whole_snapshot(&mut self) {
         self.rebuild.get_or_insert(Rebuild::Wanted);
+        self.fall_out_of_step();
+    }
+
+    /// No record may be applied to what the consumer has now.
+    pub fn start_with_whole_snapshot(&mut self) {
+        self.rebuild = Some(Rebuild::Due);
         self.fall_out_of_step();
     }
 
@@ -280,10 +286,7 @@ impl<T: Snapshot> Outbound<T> {
             if let Some(throttle) = &mut self.throttle {
                 throttle.note_snapshot(totals);
             }
-            // A consumer from before the remembered branches cannot be compared with this log.
-            let is_comparable = self.told_commit > log.history().forgotten_up_to();
-            let since = if is_comparable { self.told_commit } else { 0 };
-            let since = if self.rebuild.is_some() { 0 } else { since };
+            let since = if self.rebuild.is_some() { 0 } else { self.told_commit };
             let snapshot = match self.peer < FIRST_OBSERVER_ID {
                 true => log.state.snapshot_for_copy(since),
                 false => log.state.snapshot(since),

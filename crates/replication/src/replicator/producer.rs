@@ -10,6 +10,15 @@ use crate::{Event, FIRST_OBSERVER_ID, LinkId, NodeId, PartitionId, Seqno, Side, 
 /// Why an open is refused, and the seqno to roll back to, if that is why.
 type Refusal = (EndReason, Seqno);
 
+/// What a producer knows of the records that a consumer already has.
+#[derive(PartialEq, Eq)]
+enum Prefix {
+    /// They are the start of its own log.
+    Shared,
+    /// They are older than the branches that it remembers, so they may be any records.
+    Unknown,
+}
+
 impl<S: State> Replicator<S> {
     pub(super) fn handle_from_consumer(&mut self, link: LinkId, part: Part) {
         let Part { partition, stream: id, .. } = part;
@@ -51,7 +60,7 @@ impl<S: State> Replicator<S> {
         open: &Open,
     ) -> Result<(), Refusal> {
         let peer = self.link(link_id).peer_node().expect("messages follow the hello");
-        self.check_open(partition, peer, open)?;
+        let prefix = self.check_open(partition, peer, open)?;
         self.end_outbound_where(partition, EndReason::Superseded, |stream| stream.peer == peer);
         let copy = &mut self.copies[usize::from(partition)];
         let Role::Active(active) = &mut copy.role else { unreachable!("the open was checked") };
@@ -59,6 +68,9 @@ impl<S: State> Replicator<S> {
         let log_end = copy.stored.log.last();
         ToConsumer::Accept { log_end }.put(&mut link.control, partition, id);
         let mut stream = Outbound::new(link_id, id, peer, open, log_end);
+        if prefix == Prefix::Unknown {
+            stream.start_with_whole_snapshot();
+        }
         let incarnation = link.peer.expect("messages follow the hello").incarnation;
         let earlier = Vec::from_iter(copy.interrupted.extract_if(.., |it| it.consumer.0 == peer));
         let mut unwanted = Vec::new();
@@ -78,7 +90,12 @@ impl<S: State> Replicator<S> {
         Ok(())
     }
 
-    fn check_open(&self, partition: PartitionId, peer: NodeId, open: &Open) -> Result<(), Refusal> {
+    fn check_open(
+        &self,
+        partition: PartitionId,
+        peer: NodeId,
+        open: &Open,
+    ) -> Result<Prefix, Refusal> {
         if !self.is_loaded {
             return Err((EndReason::Loading, 0));
         }
@@ -94,10 +111,19 @@ impl<S: State> Replicator<S> {
             return Err((EndReason::NotAHolder, 0));
         }
         let (history, last) = (copy.stored.log.history(), copy.stored.log.last());
-        let shared = history
-            .shared_seqno(last, &open.history, open.last)
-            .unwrap_or_else(|| open.commit.min(history.forgotten_up_to()));
-        if shared < open.last { Err((EndReason::Rollback, shared)) } else { Ok(()) }
+        // A snapshot alone would not tell an observer that changes which it passed on may be gone.
+        let must_hear_of_force =
+            peer >= FIRST_OBSERVER_ID && open.history.last_epoch() < copy.assignment.forced_epoch;
+        let is_from_before =
+            open.history.epoch_at(open.commit).is_some_and(|it| history.starts_after(it));
+        let (kept, prefix) = match history.shared_seqno(last, &open.history, open.last) {
+            Some(shared) => (shared, Prefix::Shared),
+            None if is_from_before && !must_hear_of_force => {
+                (open.commit.min(history.forgotten_up_to()), Prefix::Unknown)
+            }
+            None => (0, Prefix::Shared),
+        };
+        if kept < open.last { Err((EndReason::Rollback, kept)) } else { Ok(prefix) }
     }
 
     fn handle_ack(

@@ -1,9 +1,9 @@
 //! A loading node refuses retryably, and a divergent copy is told the exact seqno to go back to.
 
-use braidstream_replication::Admission;
 use braidstream_replication::wire::{Data, EndReason, ToConsumer, put_data};
+use braidstream_replication::{Admission, FIRST_OBSERVER_ID as OBSERVER, NodeId, Settings};
 
-use crate::harness::{Cluster, Message};
+use crate::harness::{Cluster, Message, small_settings};
 
 fn isolate(cluster: &mut Cluster, node: u32) {
     (0..5).for_each(|peer| cluster.cut(node, peer));
@@ -164,4 +164,71 @@ fn committed_records_are_discarded_only_after_a_forced_election() {
     cluster.edit(0, |entry| entry.forced_epoch = entry.epoch);
     cluster.settle();
     assert_eq!(cluster.text(1, 0), "");
+}
+
+/// `absent` has a commit that the others have lost, and misses more `elections` than a history
+/// remembers. They hold `earlier` elections before that commit, and forget those too.
+fn diverge_beyond_memory(absent: NodeId, earlier: u64, elections: u64) -> Cluster {
+    let settings = Settings { retained_bytes: 1 << 20, ..small_settings() };
+    let mut cluster = Cluster::with_settings(1, settings);
+    // Copies keep their records in memory for an observer that is expected back.
+    cluster.add_node(OBSERVER);
+    cluster.run(100);
+    let old_disks = [0, 1, 2].map(|node| (node, cluster.node(node).disk.clone()));
+    (0..earlier).for_each(|_| cluster.raise_epoch(0));
+    cluster.elect(0, &[0, 1]);
+    cluster.commit(0, "seat=given up");
+    cluster.run(1500);
+    cluster.node(absent).checkpoint();
+    [0, 1, 2, OBSERVER].into_iter().for_each(|node| cluster.crash(node));
+    cluster.edit(0, |entry| (entry.epoch, entry.active) = (2, None));
+    for (node, disk) in old_disks.into_iter().filter(|it| it.0 != absent) {
+        cluster.node(node).disk = disk;
+        cluster.restart(node);
+    }
+    cluster.elect(0, &[0, 1]);
+    (0..10).for_each(|_| _ = cluster.commit(0, "other=sold"));
+    for _ in 0..elections {
+        cluster.elect(0, &[0, 1]);
+        cluster.run_until(|it| it.is_open(0));
+    }
+    cluster
+}
+
+#[test]
+fn a_copy_with_no_branch_in_common_keeps_nothing_that_a_forced_election_gave_up() {
+    let mut cluster = diverge_beyond_memory(2, 0, 70);
+    cluster.edit(0, |entry| entry.forced_epoch = 3);
+    cluster.restart(2);
+    assert_eq!(cluster.text(2, 0), "seat=given up");
+    cluster.run_until(|it| it.progress(0).in_step.contains(&2));
+    assert_eq!(cluster.text(2, 0), "other=sold");
+}
+
+fn observer_hears_of_the_loss(mut cluster: Cluster) -> bool {
+    cluster.restart(OBSERVER);
+    assert_eq!(cluster.text(OBSERVER, 0), "seat=given up");
+    cluster.run(500);
+    let has_heard = cluster.node(OBSERVER).divergences > 0;
+    assert!(has_heard || cluster.text(OBSERVER, 0) == "other=sold");
+    has_heard
+}
+
+#[test]
+fn an_observer_hears_of_a_forced_election_however_long_ago() {
+    let mut cluster = diverge_beyond_memory(OBSERVER, 0, 70);
+    cluster.edit(0, |entry| entry.forced_epoch = 3);
+    assert!(observer_hears_of_the_loss(cluster));
+}
+
+#[test]
+fn an_observer_hears_that_its_branch_is_not_among_those_remembered_of_its_time() {
+    assert!(observer_hears_of_the_loss(diverge_beyond_memory(OBSERVER, 30, 70)));
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn an_observer_hears_that_all_disks_went_back_however_long_ago() {
+    let has_heard = observer_hears_of_the_loss(diverge_beyond_memory(OBSERVER, 0, 70));
+    assert!(has_heard, "known bug: it gets a whole snapshot, and no error");
 }
