@@ -10,7 +10,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
-use braidstream_cluster::is_majority;
+use braidstream_cluster::{Rebalance, is_majority};
 use braidstream_config::{ByteSize, Config};
 use braidstream_control::Forcing;
 use braidstream_rig::{PATIENCE, eventually, until};
@@ -245,6 +245,10 @@ fn new_nodes_on_the_lost_hosts_end_a_rebuilds_wait_for_memory() {
 fn third_copies_leave_room_for_the_second_copies_of_partitions_that_wait() {
     let mut site = two_sites_filled_to(68, |it| it.rebuild_delay = Duration::from_secs(3));
     (3..6).for_each(|node| site.kill(node).unwrap());
+    // Half of the members are rebuilt only on an operator's word.
+    site.wait_until(PATIENCE, |it| it.map.dead_that_stop_holds().len() == 3).unwrap();
+    let removal = Rebalance::EvenOut { add: Vec::new(), remove: vec![3, 4, 5] };
+    site.admin().rebalance(removal, false).unwrap();
     await_lack_of_room(&mut site);
     await_end_of_moves(&site);
     site.insist(0, ACCEPT);

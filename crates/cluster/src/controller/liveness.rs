@@ -36,9 +36,18 @@ pub(super) fn next_state(
             Some(Stopped)
         }
         Down | Lost if is_back => Some(if wants_to_stop { Stopped } else { Up }),
-        Down | Stopped if absent_for >= settings.rebuild_delay => Some(Lost),
+        Down | Stopped if absent_for >= settings.rebuild_delay && hears_most_members(view) => {
+            Some(Lost)
+        }
         _ => None,
     }
+}
+
+/// A lost member stops counting, so a minority that called the others lost would become most (T2).
+fn hears_most_members(view: &View) -> bool {
+    view.map.most_members(|node| {
+        view.map.is_alive(node) && view.nodes.get(&node).is_some_and(|it| view.is_responsive(it))
+    })
 }
 
 /// Saves each tenth of the rebuild delay that a member has been absent, and the end of its absence.

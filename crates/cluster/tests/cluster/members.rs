@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use braidstream_cluster::{Command, Map, Rebalance, TimeBase, plan_rebalance, voters};
+use braidstream_cluster::{Command, Map, Rebalance, Settings, TimeBase, plan_rebalance, voters};
 use braidstream_replication::NodeId;
 
 use crate::model::{World, info};
@@ -25,6 +25,23 @@ fn an_added_node_counts_and_votes_only_once_its_clock_agrees_and_it_has_a_copy()
     world.settle();
     assert_eq!(counted(&world.map), [0, 1, 2, 3]);
     assert_eq!(voters(&world.map, &founders), [0, 1, 2, 3].into());
+}
+
+#[test]
+fn only_most_members_can_call_another_lost() {
+    for (members, left) in [(9, 3), (6, 3)] {
+        let settings = Settings { rebuild_delay: 2000, ..Settings::default() };
+        let mut world = World::running_with(members, 9, settings);
+        (left..members).for_each(|node| world.kill(node));
+        world.run(5000);
+        world.change_leader();
+        world.run(5000);
+        assert_eq!(counted(&world.map), Vec::from_iter(0..members));
+
+        let most = members / 2 + 1;
+        (left..most).for_each(|node| world.start(node));
+        world.run_until(1000, |world| counted(&world.map) == Vec::from_iter(0..most));
+    }
 }
 
 /// Nodes replay such an entry from different points, and must still end with the same map.

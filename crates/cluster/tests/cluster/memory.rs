@@ -313,7 +313,7 @@ fn the_room_for_second_copies_is_kept_while_a_survivor_restarts() {
         let mut world = in_racks("aaaaabbbbb", 100);
         world.limits.extend((0..10).map(|node| (node, 45)));
         world.run(200);
-        (5..10).for_each(|node| world.kill(node));
+        give_up(&mut world, 5..10);
         world.run(5000);
         let copies = |world: &World| [0, 1, 2, 3, 4].map(|node| world.copies_on(node));
         let before = copies(&world);
@@ -341,7 +341,7 @@ fn the_room_for_a_large_second_copy_is_kept_while_its_survivor_restarts() {
         world.weights.insert(id, weight);
         world.limits.extend((0..10).map(|node| (node, 55)));
         world.run(200);
-        (5..10).for_each(|node| world.kill(node));
+        give_up(&mut world, 5..10);
         world.run(5000);
         let copies = |world: &World| (0..5).map(|node| world.copies_on(node)).sum::<u64>();
         let before = copies(&world);
@@ -363,8 +363,18 @@ fn rack_lost_when_two_thirds_full() -> World {
     let mut world = in_racks("aaabbb", 64);
     world.limits.extend((0..6).map(|node| (node, 48)));
     world.run(200);
-    (3..6).for_each(|node| world.kill(node));
+    give_up(&mut world, 3..6);
     world
+}
+
+/// Half of the members are lost only on an operator's word.
+fn give_up(world: &mut World, nodes: std::ops::Range<NodeId>) {
+    nodes.clone().for_each(|node| world.kill(node));
+    world.run_until(2000, |world| !nodes.clone().any(|node| world.map.is_alive(node)));
+    for node in nodes {
+        let revision = world.map.member(node).unwrap().revision;
+        world.apply(Command::SetState { node, revision, state: MemberState::Lost });
+    }
 }
 
 #[test]
