@@ -1,6 +1,6 @@
 # Five copies, and two old disks (rules F4 and F5)
 
-Fixed, but for one case that has no fix. Models did all of this work.
+This describes 0.6.0, which left the last row open. That row [now waits too](bugs/x08-four-do-not-wait-for-the-fifth.md): we were wrong to put a promise of service before a sale. Models did all of this work.
 
 ## The problem
 
@@ -39,7 +39,7 @@ elections after E's death. A map that goes back can forget a move, and with it t
 That rule by itself would have opened another hole, which a failing test pointed to. Copies are opened, and marked as gone back, only under a leader. With none, a reboot would erase
 the evidence. So a Raft file that the boot record shows to be old now notes that itself, and is no witness until its voter has recovered.
 
-## Why the last row has no fix
+## Why the last row has no fix but to wait
 
 | | Run 1 | Run 2 |
 |---|---|---|

@@ -58,12 +58,16 @@ fn a_cluster_that_grows_to_five_copies_outlasts_two_deaths_and_shrinks_again() {
 }
 
 #[test]
-fn four_copies_recover_from_a_power_loss_and_their_backup_restores() {
+fn four_copies_recover_from_a_power_loss_by_command_and_their_backup_restores() {
     let (mut site, target) = (founded_with_five(5), founded_with_five(5));
     site.hold_seats(0, "first");
     site.power_off_all().unwrap();
     site.start_each(0..4);
-    site.rig.wait_until(|it| !it.map.is_alive(4) && it.partitions > 0 && it.without_active == 0);
+    (0..4).for_each(|node| site.rig.wait_for_log(node, "waits to hear from the Raft voters [4]"));
+    site.assert_stay_out(0..4);
+    let said = site.run(0, "status");
+    let command = said.split("run `braidstream ").nth(1).unwrap().split('`').next().unwrap();
+    site.run_line(&format!("{command} --accept-data-loss --yes"));
     site.await_seats(0);
 
     let place = site.rig.path("backup");

@@ -151,7 +151,10 @@ fn two_old_folders_of_five_wait_for_the_fifth_copy_even_after_a_reboot() {
     assert_all_wait(&mut site);
     (0..MISSING).for_each(|node| site.pause(node).unwrap());
     site.power_off_all().unwrap();
-    assert_all_wait(&mut site);
+    site.rig.clear_log(0);
+    site.start_each(0..MISSING);
+    site.rig.wait_for_log(0, "waits to hear from the Raft voters");
+    site.assert_stay_out(0..MISSING);
 
     site.start(MISSING).unwrap();
     site.wait_healthy(braidstream_rig::PATIENCE).unwrap();

@@ -128,7 +128,7 @@ pub enum RaftReply {
 pub enum Question {
     Heartbeat(Heartbeat),
     /// In place of a heartbeat, from a node that is unregistered or stuck. It still wants to know
-    /// its leader, and an election may have to wait for it (rule F4).
+    /// its leader. Only a leader of 0.6.0 reads the id.
     Running(NodeId),
     Register {
         info: NodeInfo,

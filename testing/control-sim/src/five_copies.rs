@@ -34,6 +34,7 @@ pub async fn change_copy_count(world: &World) {
 }
 
 /// A healthy cluster with five copies must go on without an operator, and without the failed nodes.
+/// After a power loss on all, it must wait for the last.
 pub async fn outlast_failures(world: &mut World) {
     let map = world.history.newest(Main);
     let has_five = |it: &Partition| it.assignment.copies.len() == 5 && it.movement.is_none();
@@ -59,7 +60,10 @@ pub async fn outlast_failures(world: &mut World) {
         _ => failed.iter().for_each(|&it| world.kill(it)),
     }
     world.start_all(&rest);
-    await_service(world, &map, &rest).await;
+    match event {
+        Event::AllButOneRebooted => assert_wait_for(world, &map, first).await,
+        _ => await_service(world, &map, &rest).await,
+    }
     failed.iter().filter_map(|&it| world.process(it)).for_each(|it| it.resume());
     world.settle(Main).await;
 }
@@ -75,20 +79,28 @@ pub async fn wait_for_a_slow_disk(mut world: World) {
     let process = world.process(slow).expect("it has started").clone();
     process.set_slow_syncs(Some(pick(&[800, 3_000, 10_000])));
     world.start_all(&all);
-    let incarnation = |map: &Map| map.member(process.node).map(|it| it.incarnation);
-    for _ in 0..80 {
-        sleep(CHECK_INTERVAL).await;
-        let map = world.history.newest(Main);
-        let has_gone_on = (map.partitions().zip(before.partitions()))
-            .any(|((_, now), (_, then))| now.established > then.assignment.epoch);
-        assert!(
-            !has_gone_on || incarnation(&map) > incarnation(&before),
-            "an election did not wait for machine {slow}, which runs"
-        );
-    }
+    assert_wait_for(&world, &before, slow).await;
     process.set_slow_syncs(None);
     world.settle(Main).await;
     all.into_iter().for_each(|it| world.kill(it));
+}
+
+/// No partition in which the `late` machine counted may commit before that has registered again.
+async fn assert_wait_for(world: &World, before: &Map, late: MachineId) {
+    let node = world.node(late);
+    let incarnation = |map: &Map| map.member(node).map(|it| it.incarnation);
+    for _ in 0..80 {
+        sleep(CHECK_INTERVAL).await;
+        let map = world.history.newest(Main);
+        let has_gone_on =
+            (map.partitions().zip(before.partitions())).any(|((_, now), (_, then))| {
+                then.assignment.counts(node) && now.established > then.assignment.epoch
+            });
+        assert!(
+            !has_gone_on || incarnation(&map) > incarnation(before),
+            "an election did not wait for machine {late}"
+        );
+    }
 }
 
 /// Waits until every partition has committed on the `rest` alone, and Raft has too.

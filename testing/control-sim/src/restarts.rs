@@ -91,7 +91,7 @@ pub async fn reboot_with_two_old_disks(world: &mut World) {
     old_disks.into_iter().for_each(|(it, disk)| world.machines[it].disk = disk);
     world.may_need_force = true;
     world.start_all(&all_but(&[holder]));
-    let can_tell = all.len() > voters.len() || !spared.is_empty();
+    let can_tell = all.len() > voters.len() || has_five_copies;
     sleep(up_to(if can_tell { 5000 } else { 700 })).await;
     world.settle(Main).await;
 }

@@ -20,8 +20,6 @@ impl Reconciler<'_> {
             let has_just_stopped = !partition.is_stopped && !self.may_become_decisive(&votes);
             return if has_just_stopped {
                 Decision::Urgent(Step::MarkStopped)
-            } else if votes.awaits_silence() {
-                Decision::Requeue
             } else {
                 Decision::Idle
             };

@@ -128,17 +128,9 @@ impl Controller {
         self.review_wanted = true;
     }
 
-    /// Some process runs as `node`, though it may be unable to send heartbeats.
-    pub fn handle_call(&mut self, node: NodeId, now: Millis) {
-        self.view.advance_to(now);
-        if let Some(tracker) = self.view.nodes.get_mut(&node) {
-            tracker.no_call_for = 0;
-        }
-    }
-
     pub fn handle_heartbeat(&mut self, heartbeat: Heartbeat, now: Millis) -> HeartbeatReply {
         let Heartbeat { node, incarnation, .. } = heartbeat;
-        self.handle_call(node, now);
+        self.view.advance_to(now);
         let is_current = incarnation >= self.view.process(node).incarnation;
         if self.view.vitals(node).is_some_and(|it| sizes::capacity_jumps(it, &heartbeat.vitals)) {
             self.next_sizes = self.view.now;

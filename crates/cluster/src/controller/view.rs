@@ -39,8 +39,6 @@ pub(super) struct NodeTracker {
     pub load: Option<(Millis, LoadReport)>,
     /// How long the node has been silent, while the controller was able to hear it.
     pub silent_for: Millis,
-    /// The same for calls of any kind, from any of its processes.
-    pub no_call_for: Millis,
     /// The stall for which it lost the Raft leadership to this controller's node.
     pub earlier_stall_ms: Option<Millis>,
     /// A control connection has failed since the last heartbeat.
@@ -236,7 +234,6 @@ impl View {
         if elapsed > 0 && self.hears_others() {
             for tracker in self.nodes.values_mut() {
                 tracker.silent_for += listened;
-                tracker.no_call_for += listened;
             }
         }
     }
@@ -245,13 +242,6 @@ impl View {
         tracker.vitals.is_some()
             && !tracker.connection_lost
             && tracker.silent_for < self.settings.unlinked_timeout
-    }
-
-    /// The map calls a node dead while its process is stuck, or has yet to register. A new controller
-    /// must listen for a while to know that there is no such process.
-    pub fn may_be_running(&self, node: NodeId) -> bool {
-        let has_called = |it: &NodeTracker| it.no_call_for < self.settings.silence_timeout;
-        self.map.is_alive(node) || self.nodes.get(&node).is_some_and(has_called)
     }
 
     /// A leader that hears no node but its own is more likely cut off than the last one alive.

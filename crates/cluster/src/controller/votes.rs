@@ -9,16 +9,15 @@ use crate::partition::{majority_of, nodes_where};
 
 /// The answers that a partition's copies and next copies have given in its present epoch.
 pub(super) struct Votes<'a> {
-    view: &'a View,
     partition: &'a Partition,
     pub answers: ArrayVec<(NodeId, Position), MAX_COPIES>,
 }
 
 impl<'a> Votes<'a> {
-    pub fn collect(view: &'a View, id: PartitionId, partition: &'a Partition) -> Self {
+    pub fn collect(view: &View, id: PartitionId, partition: &'a Partition) -> Self {
         let answer = |node| Some((node, view.position(id, partition.assignment.epoch, node)?));
         let answers = partition.all_copies().into_iter().filter_map(answer).collect();
-        Self { view, partition, answers }
+        Self { partition, answers }
     }
 
     pub fn without(&self, is_left_out: impl Fn(NodeId) -> bool) -> Self {
@@ -84,42 +83,10 @@ impl<'a> Votes<'a> {
         let copies = &self.partition.assignment.copies;
         let silent = nodes_where(nodes, |node| !self.has_answered(node)).len();
         let unproven = nodes_where(nodes, |node| !self.is_proven(node)).len() - silent;
-        // Any unproven copy may be on an old disk that looks sound. They are trusted only where a
-        // wait might never end: if nobody is left to wait for, or after a power loss, all but one.
-        let forgetful = match silent {
-            0 => self.lost().len(),
-            _ if self.is_power_loss_with_one_dead() => 1,
-            _ => unproven,
-        };
-        silent + unproven.min(forgetful) < majority_of(copies)
-    }
-
-    /// Whether this looks just like a power loss on all the copies, from which one does not return.
-    /// Five copies must outlast that, though two old disks look the same: journal/two-old-disks.md.
-    fn is_power_loss_with_one_dead(&self) -> bool {
-        self.missing_after_power_loss().is_some_and(|it| !self.view.may_be_running(it))
-    }
-
-    /// Whether the answers may become decisive just because a node that is called dead falls silent.
-    pub fn awaits_silence(&self) -> bool {
-        let is_in_doubt = |node| !self.view.map.is_alive(node) && self.view.may_be_running(node);
-        // Three copies wait for a dead one too.
-        self.partition.assignment.copies.len() > 3
-            && self.missing_after_power_loss().is_some_and(is_in_doubt)
-    }
-
-    /// The one copy that has not answered, if all the others look rebooted and whole.
-    fn missing_after_power_loss(&self) -> Option<NodeId> {
-        let (view, copies) = (self.view, &self.partition.assignment.copies);
-        let [missing] = nodes_where(copies, |node| !self.has_answered(node))[..] else {
-            return None;
-        };
-        let hears_it = |node| view.vitals(node).is_some_and(|it| it.links_up.contains(&missing));
-        let is_power_loss = self.lost().is_empty()
-            // A new partition has no lost copies, but an old one is no sign of a power loss either.
-            && !copies.iter().any(|&node| self.answer_is(node, |it| self.is_old(it)))
-            && !copies.iter().any(|&node| self.is_proven(node) || hears_it(node));
-        is_power_loss.then_some(missing)
+        // Any unproven copy may be on an old disk that looks sound. They are trusted only once
+        // nobody is left to wait for.
+        let forgetful = if silent == 0 { unproven.min(self.lost().len()) } else { unproven };
+        silent + forgetful < majority_of(copies)
     }
 
     /// An operator who recovers from restored folders has chosen their older state.

@@ -380,7 +380,7 @@ fn a_dry_run_counts_the_partitions_that_it_cannot_judge_yet() {
 }
 
 #[test]
-fn five_copies_need_three_that_are_proven_or_any_four() {
+fn five_copies_need_three_that_are_proven_or_all_five() {
     let mut world = World::with_five_copies(5, 1);
     [0, 1].into_iter().for_each(|node| world.kill(node));
     world.run_until(500, World::all_serve);
@@ -390,6 +390,8 @@ fn five_copies_need_three_that_are_proven_or_any_four() {
     (2..5).for_each(|node| world.start(node));
     assert_waits(&mut world, WaitReason::NodesDown, &[0, 1]);
     world.start(1);
+    assert_waits(&mut world, WaitReason::NodesDown, &[0]);
+    world.start(0);
     world.run_until(500, World::all_serve);
 }
 
@@ -425,34 +427,14 @@ fn two_old_disks_of_five_wait_for_a_copy_whose_disk_is_slow() {
 }
 
 #[test]
-fn two_old_disks_of_five_wait_for_a_process_that_has_yet_to_register() {
-    let mut world = with_two_old_disks_of_five();
-    world.run(2000);
-    (0..4).for_each(|node| world.start(node));
-    call_for_a_while(&mut world, 4);
-    // The other four may find the next leader first.
-    world.change_leader();
-    world.run(700);
-    call_for_a_while(&mut world, 4);
-    world.start(4);
-    world.settle();
-}
-
-#[test]
-fn four_copies_go_on_after_a_power_loss_once_an_unregistered_fifth_falls_silent() {
+fn four_copies_go_on_after_a_power_loss_only_on_an_operators_word() {
     let mut world = World::with_five_copies(5, 1);
     (0..5).for_each(|node| world.kill(node));
     (0..4).for_each(|node| world.start(node));
-    call_for_a_while(&mut world, 4);
-    world.run_until(1700, World::all_serve);
-}
-
-fn call_for_a_while(world: &mut World, node: NodeId) {
-    for _ in 0..30 {
-        world.controller.handle_call(node, world.now);
-        world.run(100);
-        assert_eq!(world.partition(0).active(), None);
-    }
+    world.run(Settings::default().rebuild_delay);
+    world.change_leader();
+    assert_waits(&mut world, WaitReason::NodesDown, &[4]);
+    assert!(force(&mut world).contains("nothing is lost unless a disk"));
 }
 
 #[test]
@@ -468,8 +450,8 @@ fn two_old_disks_of_five_wait_for_a_copy_that_only_the_leader_does_not_hear() {
 }
 
 #[test]
-fn two_old_disks_of_five_wait_for_a_dead_copy_unless_all_look_rebooted_and_whole() {
-    for (rebooted, wiped) in [(0..2, None), (0..3, None), (0..4, Some(0))] {
+fn two_old_disks_of_five_wait_for_a_dead_copy() {
+    for (rebooted, wiped) in [(0..2, None), (0..3, None), (0..4, None), (0..4, Some(0))] {
         let mut world = with_two_old_disks_of_five();
         wiped.into_iter().for_each(|node| wipe(&mut world, node));
         rebooted.for_each(|node| world.start(node));

@@ -29,11 +29,20 @@ pub struct Recovery<B, L> {
     silent: BTreeSet<NodeId>,
     /// The nodes that are sure to have forgotten nothing, with the oldest log that each had then.
     proven: BTreeMap<NodeId, L>,
+    /// This node knows that the cluster has five copies, and so must outlast two old disks.
+    pub has_five_copies: bool,
 }
 
 impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
     pub fn new(me: NodeId, own: DurableState<B, L>) -> Self {
-        Self { me, own, answers: BTreeMap::new(), silent: BTreeSet::new(), proven: BTreeMap::new() }
+        Self {
+            me,
+            own,
+            answers: BTreeMap::new(),
+            silent: BTreeSet::new(),
+            proven: BTreeMap::new(),
+            has_five_copies: false,
+        }
     }
 
     /// Any answer since this run began is good enough, so the one that asks least of candidates is
@@ -118,13 +127,13 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
     }
 
     /// Whether going on from `last_log` without some voter would rest on a second rebooted disk,
-    /// though not all have lost power. Only a power loss on all must be outlasted so (as in F4).
+    /// in a cluster with five copies. Only there do voters call themselves proven.
     pub fn lacks_proven_witnesses(&self, last_log: L) -> bool {
         let agrees = |voter| self.answers.get(voter).is_some_and(|it| it.last_log <= last_log);
         self.newest(self.answers.values()).voter_sets.iter().any(|voters| {
             let proven = || voters.iter().filter_map(|voter| self.proven.get(voter));
             let witnesses = proven().filter(|&&it| it <= last_log).count();
-            proven().next().is_some()
+            (self.has_five_copies || proven().next().is_some())
                 && (voters.len() - witnesses) * 2 > voters.len()
                 && !voters.iter().all(|voter| *voter == self.me || agrees(voter))
         })
@@ -217,6 +226,16 @@ mod tests {
         for node in 1..4 {
             recovery.note_proven(node, 3);
             assert_eq!(recovery.lacks_proven_witnesses(3), node < 3);
+        }
+    }
+
+    #[test]
+    fn four_rebooted_voters_of_a_cluster_with_five_copies_wait_for_the_fifth() {
+        let state = || durable_state(3, &[&[0, 1, 2, 3, 4]]);
+        let mut recovery = Recovery { has_five_copies: true, ..Recovery::new(0, state()) };
+        for node in 1..5 {
+            recovery.hear(node, state());
+            assert_eq!(recovery.lacks_proven_witnesses(3), node < 4);
         }
     }
 

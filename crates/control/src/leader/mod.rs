@@ -153,10 +153,7 @@ impl Leader {
 
     async fn decide(&self, node: &Node, question: Question) -> Result<Answer, RequestError> {
         Ok(match question {
-            Question::Running(caller) => {
-                self.controller.lock().handle_call(caller, self.now());
-                Answer::Done
-            }
+            Question::Running(_) => Answer::Done,
             Question::Heartbeat(heartbeat) => {
                 Answer::Heartbeat(self.tell(|to| to.handle_heartbeat(heartbeat, self.now())))
             }

@@ -46,7 +46,11 @@ fn is_proven(node: &Node) -> bool {
     let map = node.identity.newest_map();
     let has_served =
         recovered.run.id != node.run || map.incarnation_of(node.id, node.run).is_some();
-    map.policy().copies > COPIES && has_served && recovered.can_resume(&node.store.state())
+    has_five_copies(node) && has_served && recovered.can_resume(&node.store.state())
+}
+
+fn has_five_copies(node: &Node) -> bool {
+    node.identity.newest_map().policy().copies > COPIES
 }
 
 /// Goes on as the run of the last process, if the boot record allows it (F9). That is as safe as
@@ -128,9 +132,9 @@ async fn hold(node: &Node) -> io::Result<Ballot> {
 async fn gather(node: &Node, earliest_end: Instant) -> Ballot {
     let mut answers = node.voter.recovery.subscribe();
     loop {
-        node.voter
-            .recovery
-            .send_replace(Some(Recovery::new(node.id, node.store.state().durable_state())));
+        let mut recovery = Recovery::new(node.id, node.store.state().durable_state());
+        recovery.has_five_copies = has_five_copies(node);
+        node.voter.recovery.send_replace(Some(recovery));
         let enough = async {
             sleep_until(earliest_end).await;
             let ballot = |recovery: &Option<Recovery>| {
