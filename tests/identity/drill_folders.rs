@@ -159,3 +159,52 @@ fn two_drill_folders_of_five_are_not_taken_for_a_cluster_that_moved_back() {
     live.kill_all().unwrap();
     assert_real_folders_serve(live, &drill, 3..5);
 }
+
+/// The real node 2 is stopped, and has the folder of a drill that has sold a seat.
+fn with_one_drill_folder() -> (Site, Site) {
+    let mut live = Site::running(3, 0);
+    live.kill_all().unwrap();
+    let mut drill = live.copy();
+    drill.start_all().unwrap();
+    live.start_all().unwrap();
+    drill.recover_copy(drill.ids());
+    drill.sell(0, "in the drill");
+    drill.kill_all().unwrap();
+    live.settle();
+    live.sell(0, "sold");
+    trade_folders(&mut live, &drill, 2..3);
+    std::fs::remove_dir_all(live.data_dir(2).join("raft")).unwrap();
+    (live, drill)
+}
+
+#[test]
+fn a_drill_folder_without_its_raft_file_neither_joins_nor_is_recovered() {
+    let (mut live, drill) = with_one_drill_folder();
+    live.start(2).unwrap();
+    live.assert_stay_out([2]);
+    live.rig.wait_for_log(2, "different lineages");
+
+    live.kill_all().unwrap();
+    live.start_each([0, 2]);
+    let line = format!("{} --accept-data-loss --yes", live.replace_line([0, 2]));
+    live.refuses(&line, "node 2 does not belong with the others");
+    assert_real_folders_serve(live, &drill, 2..3);
+}
+
+#[test]
+fn data_does_not_start_beside_another_lineages_raft_file_or_with_no_lineage() {
+    let (mut live, drill) = with_one_drill_folder();
+    let (data, real_raft) = (live.data_dir(2), drill.data_dir(2).join("raft"));
+    let mut assert_exits = |reason| {
+        live.start(2).unwrap();
+        until("the node exits", || !live.is_running(2));
+        assert!(live.log_tail(2).contains(reason), "{}", live.log_tail(2));
+    };
+    std::fs::rename(&real_raft, data.join("raft")).unwrap();
+    assert_exits("its `raft` folder is of another");
+
+    std::fs::rename(data.join("raft"), &real_raft).unwrap();
+    std::fs::remove_file(data.join("lineage")).unwrap();
+    assert_exits("has lost both files that name its lineage");
+    assert_real_folders_serve(live, &drill, 2..3);
+}

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use braidstream_cluster::{CLUSTER_VERSION, CommandError, Map, PlanError};
+use braidstream_cluster::{CLUSTER_VERSION, CommandError, LineageId, Map, PlanError};
 use braidstream_config::ClusterId;
 use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,16 @@ pub enum Error {
         "{path} has good checksums, but this build cannot decode it; run the one that wrote it"
     )]
     Undecodable { path: PathBuf },
+    #[error(
+        "{path} has data, but has lost both files that name its lineage, `lineage` and `raft/log`; \
+         move the folder away, and the node is refilled from its peers"
+    )]
+    UnknownLineage { path: PathBuf },
+    #[error(
+        "the data in {path} is of lineage {lineage}, and its `raft` folder is of another; put a \
+         whole data folder there, or an empty one"
+    )]
+    MixedLineages { path: PathBuf, lineage: LineageId },
     #[error("the cluster refused this node's config: {0}")]
     Refused(CommandError),
     #[error("another process has started as this node; check that `node_id` is not used twice")]

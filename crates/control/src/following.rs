@@ -62,6 +62,13 @@ pub async fn keep_identity(node: Arc<Node>) -> Result<Infallible, Error> {
     }
 }
 
+/// Labels the data with the map's lineage, before anything of that lineage is written to it.
+pub async fn label_data(node: &Node, map: &Map) -> Result<(), Error> {
+    let new = map.lineage().filter(|&it| node.store.state().data_lineage.as_ref() != Some(it));
+    let Some(lineage) = new else { return Ok(()) };
+    node.store.change_and_sync(Change::DataLineage(lineage.clone())).await.map_err(Error::raft)
+}
+
 /// Stores a map in which this node has gained a copy, before the copy can acknowledge a write. A
 /// recovery from an older map would not know of the copy, and would throw it away.
 pub async fn keep_new_copies(node: &Node, before: &Map, applied: &Applied) -> Result<(), Error> {

@@ -93,7 +93,7 @@ pub async fn open(node: &Node) -> Reply {
 
 /// Whether no founder knows of the cluster. Given an id, the other founders take it.
 async fn are_all_blank(node: &Node, founding: Option<LineageId>) -> Result<bool, RequestError> {
-    if node.identity.knows_cluster() {
+    if !node.identity.is_blank() {
         return Ok(false);
     }
     let (mut silent, mut differing) = (Vec::new(), Vec::new());
@@ -123,9 +123,9 @@ pub async fn answer(node: &Node, founding: Option<LineageId>) -> Reply {
         }
         node.voter.allow_founding();
     }
-    if node.identity.knows_cluster() {
-        Reply::Nothing
-    } else {
+    if node.identity.is_blank() {
         Reply::Blank { copies: node.config.copies }
+    } else {
+        Reply::Nothing
     }
 }

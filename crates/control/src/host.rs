@@ -4,6 +4,7 @@
 use std::io;
 use std::time::Duration;
 
+use braidstream_cluster::Lineage;
 use braidstream_net::Holder;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -78,6 +79,11 @@ pub trait Disk: Send {
 
     /// Fails if another program has removed or changed the file since the last write.
     fn check(&self) -> io::Result<()>;
+
+    /// The label of the data beside the Raft file, which outlasts that file (N2). Call it after `read`.
+    fn data_lineage(&self) -> Option<Lineage>;
+
+    fn set_data_lineage(&mut self, lineage: &Lineage) -> io::Result<()>;
 }
 
 /// A few hundred bytes that outlast the process, but not the machine's boot. They must never go

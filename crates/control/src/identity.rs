@@ -68,6 +68,11 @@ impl Identity {
         self.has_heard_of_cluster.load(Ordering::Acquire) || self.store.state().has_history()
     }
 
+    /// Whether it may take part in a founding. Data that has lost its Raft file may not.
+    pub fn is_blank(&self) -> bool {
+        !self.knows_cluster() && self.store.state().data_lineage.is_none()
+    }
+
     /// Whether its folder is of a release without lineages, and no operator has vouched for it.
     pub fn awaits_upgrade(&self) -> bool {
         let is_provisional =
@@ -112,8 +117,7 @@ impl Identity {
     /// Takes part in a founding, unless the cluster is known to exist. Returns whether it does so.
     pub async fn join_founding(&self, id: LineageId) -> bool {
         let _turn = self.adopting.lock().await;
-        !self.knows_cluster()
-            && self.store.change(Change::Lineage(Lineage::new(id)), None).await.is_ok()
+        self.is_blank() && self.store.change(Change::Lineage(Lineage::new(id)), None).await.is_ok()
     }
 
     /// A restarted voter's feed begins with its last snapshot, and so is behind its disk at first.

@@ -45,6 +45,7 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
             return Err(Error::Superseded);
         }
         process.inheritance.update(|it| it.succession.confirm(map, node.run));
+        following::label_data(&node, map).await?;
         following::keep_new_copies(&node, &kept, &applied).await?;
         publish(&node, map);
         if *process.incarnation.borrow() == 0 {

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 pub enum Standing {
     /// It takes the lineage of the first peer that admits it.
     Blank,
-    /// It takes part in a founding, which may yet come to nothing (N1).
+    /// It takes part in a founding, which may yet come to nothing (N1). Or it has lost its Raft
+    /// file, and has data of this lineage. Either way it joins no other, and passes this one to nobody.
     Founding(LineageId),
     Member(Lineage),
     /// `recover` has synced a new lineage here, but has not begun it. The node has left its old

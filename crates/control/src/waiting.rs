@@ -29,6 +29,13 @@ pub fn reason(node: &Node) -> Option<String> {
         Standing::Member(lineage) => why_misplaced(node, &lineage)
             .or_else(|| why_refused(node))
             .unwrap_or_else(|| why_without_leader(node, &lineage)),
+        Standing::Founding(id) if !node.identity.is_blank() => {
+            why_refused(node).unwrap_or_else(|| {
+                format!(
+                    "has lost its Raft file, and waits to hear from its cluster, of lineage {id}"
+                )
+            })
+        }
         Standing::Blank | Standing::Founding(_) => why_refused(node).unwrap_or_else(|| {
             "is blank, and waits to hear from its cluster; \
              if the cluster is new, start all its founders and run `braidstream found`"

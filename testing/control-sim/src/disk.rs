@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use braidstream_cluster::Lineage;
 use braidstream_cluster::LineageId;
 use braidstream_control::Error;
 use braidstream_control::host::Disk;
@@ -68,6 +69,15 @@ fn lose_end<T>(written: &mut Vec<T>) {
 }
 
 impl Disk for MemoryDisk {
+    /// No data lies beside this file.
+    fn data_lineage(&self) -> Option<Lineage> {
+        None
+    }
+
+    fn set_data_lineage(&mut self, _: &Lineage) -> io::Result<()> {
+        Ok(())
+    }
+
     fn read(&mut self) -> Result<Vec<Vec<u8>>, Error> {
         let frames = &self.0.lock().frames;
         let start = frames.iter().rposition(|&(_, is_first)| is_first).unwrap_or(0);

@@ -117,11 +117,12 @@ impl Node {
     pub fn remains(&self) -> Remains {
         let (state, heard) = (self.store.state().clone(), self.feed.latest());
         let stored = state.newest();
+        let on_disk = state.lasting_lineage().or(state.data_lineage.as_ref());
         Remains {
             info: node_info(self.config.me()),
             cluster: self.config.cluster_id,
             application: self.process.application.into(),
-            lineage: heard.map.lineage().or(state.lasting_lineage()).cloned(),
+            lineage: heard.map.lineage().or(on_disk).cloned(),
             fenced_by: state.fence.clone().and_then(|fence| fence.by),
             prepared: Prepared::of(&state),
             has_leader: self.route.fresh_leader().is_some(),

@@ -51,7 +51,7 @@ pub fn parse(file: &[u8]) -> Contents<'_> {
     contents(frames)
 }
 
-fn frame_at(bytes: &[u8]) -> Option<&[u8]> {
+pub fn frame_at(bytes: &[u8]) -> Option<&[u8]> {
     let (header, rest) = bytes.split_first_chunk::<FRAME_HEADER_BYTES>()?;
     let (words, _) = header.as_chunks::<4>();
     let [length, body_sum, header_sum] = [0, 1, 2].map(|word| u32::from_le_bytes(words[word]));
@@ -61,7 +61,7 @@ fn frame_at(bytes: &[u8]) -> Option<&[u8]> {
     rest.get(..length as usize).filter(|body| checksum(body) == body_sum)
 }
 
-fn put_frame(out: &mut Vec<u8>, body: &[u8]) {
+pub fn put_frame(out: &mut Vec<u8>, body: &[u8]) {
     let start = out.len();
     out.extend((body.len() as u32).to_le_bytes());
     out.extend(checksum(body).to_le_bytes());

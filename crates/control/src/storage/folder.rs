@@ -1,19 +1,23 @@
-//! The real disk: the folder `<data>/raft/`.
+//! The real disk: the folder `<data>/raft/`, and the data's [label].
 
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use braidstream_cluster::Lineage;
 use braidstream_config::Config;
 use braidstream_log::is_media_error;
 
 use super::file::{self, Contents, FrameFile};
 use super::format1;
+use super::label::{self, Label};
 use crate::Error;
 use crate::host::Disk;
 use crate::packing;
 
 pub struct Folder {
+    data: PathBuf,
+    data_lineage: Option<Lineage>,
     log: PathBuf,
     /// `None` until the first `replace`.
     file: Option<FrameFile>,
@@ -25,7 +29,12 @@ pub fn log_path(config: &Config) -> PathBuf {
 
 impl Folder {
     pub fn new(config: &Config) -> Self {
-        Self { log: log_path(config), file: None }
+        Self {
+            data: config.data_dir.clone(),
+            data_lineage: None,
+            log: log_path(config),
+            file: None,
+        }
     }
 
     fn create(&self) -> io::Result<()> {
@@ -33,10 +42,17 @@ impl Folder {
         fs::create_dir_all(folder)?;
         file::sync_parent(folder)
     }
-}
 
-impl Disk for Folder {
-    fn read(&mut self) -> Result<Vec<Vec<u8>>, Error> {
+    fn label_path(&self) -> PathBuf {
+        self.data.join("lineage")
+    }
+
+    fn holds_data(&self) -> io::Result<bool> {
+        let entries = fs::read_dir(&self.data)?.collect::<io::Result<Vec<_>>>()?;
+        Ok(entries.iter().any(|it| it.file_name().to_string_lossy().starts_with("log-")))
+    }
+
+    fn read_frames(&self) -> Result<Vec<Vec<u8>>, Error> {
         let failed = |cause| Error::disk(&self.log, &cause);
         self.create().map_err(failed)?;
         let bytes = match fs::read(&self.log) {
@@ -62,6 +78,34 @@ impl Disk for Folder {
                 Ok(Vec::new())
             }
         }
+    }
+}
+
+impl Disk for Folder {
+    fn read(&mut self) -> Result<Vec<Vec<u8>>, Error> {
+        let (frames, path) = (self.read_frames()?, self.label_path());
+        let failed = |cause| Error::disk(&path, &cause);
+        match label::read(&path).map_err(failed)? {
+            Label::Known(lineage) => self.data_lineage = lineage,
+            Label::Unknown if !frames.is_empty() => {}
+            Label::Unknown if self.holds_data().map_err(failed)? => {
+                return Err(Error::UnknownLineage { path: self.data.clone() });
+            }
+            Label::Unknown => label::write(&path, None).map_err(failed)?,
+        }
+        Ok(frames)
+    }
+
+    fn data_lineage(&self) -> Option<Lineage> {
+        self.data_lineage.clone()
+    }
+
+    fn set_data_lineage(&mut self, lineage: &Lineage) -> io::Result<()> {
+        if self.data_lineage.as_ref() != Some(lineage) {
+            label::write(&self.label_path(), Some(lineage))?;
+            self.data_lineage = Some(lineage.clone());
+        }
+        Ok(())
     }
 
     fn replace(&mut self, frame: &[u8]) -> io::Result<()> {

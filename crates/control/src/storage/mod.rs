@@ -3,6 +3,7 @@
 mod file;
 mod folder;
 mod format1;
+mod label;
 mod machine;
 mod raft_log;
 mod recorded;
@@ -69,11 +70,17 @@ impl Store {
         let (path, frames) = (folder::log_path(config), disk.read()?);
         let stored = if frames.is_empty() { Some(Stored::blank(config)) } else { replay(&frames) };
         // Not damage, so every voter's file may be the same. Relearning would empty them all.
-        let Some(stored) = stored else { return Err(Error::Undecodable { path }) };
+        let Some(mut stored) = stored else { return Err(Error::Undecodable { path }) };
         if stored.owner != (config.cluster_id, config.node_id) {
             let (cluster, node) = stored.owner;
             return Err(Error::ForeignData { path, cluster, node });
         }
+        let label = disk.data_lineage();
+        if let Some(other) = label.as_ref().filter(|it| !stored.fits_data_of(it)) {
+            return Err(Error::MixedLineages { path: config.data_dir.clone(), lineage: other.id });
+        }
+        let own = stored.data_lineage.as_ref().or(stored.lasting_lineage());
+        stored.data_lineage = label.or(own.cloned());
         Self::create(path, stored, disk)
     }
 
@@ -92,10 +99,9 @@ impl Store {
         mut disk: Box<dyn Disk>,
     ) -> Result<(Self, Writer), Error> {
         if stored.lasting_lineage().is_none() {
-            (stored.lineage, stored.fence) = (None, None);
+            (stored.lineage, stored.fence) = (stored.data_lineage.clone(), None);
         }
-        let written = pack(&stored).and_then(|frame| disk.replace(&frame));
-        written.map_err(|cause| Error::disk(&path, &cause))?;
+        replace(&mut *disk, &stored).map_err(|cause| Error::disk(&path, &cause))?;
         let file =
             Arc::new(File { path, disk: Mutex::new(Some(disk)), busy_since: Mutex::new(None) });
         let (sender, jobs) = mpsc::channel(MAX_QUEUED_WRITES);
@@ -114,9 +120,11 @@ impl Store {
         let mut state = self.state();
         state.apply(change.clone());
         let write = match change {
-            Change::Purge(_) | Change::Snapshot(_) | Change::Lineage(_) | Change::Heard(_) => {
-                Write::Replace(Box::new(state.clone()))
-            }
+            Change::Purge(_)
+            | Change::Snapshot(_)
+            | Change::Lineage(_)
+            | Change::DataLineage(_)
+            | Change::Heard(_) => Write::Replace(Box::new(state.clone())),
             change => Write::Append(change),
         };
         permit.send((write, synced));
@@ -188,10 +196,18 @@ impl File {
         let disk = disk.as_mut().ok_or_else(writer_stopped)?;
         disk.check()?;
         if let Some(stored) = replacement {
-            disk.replace(&pack(&stored)?)?;
+            replace(&mut **disk, &stored)?;
         }
         if changes.is_empty() { Ok(()) } else { disk.append(&pack(&changes)?) }
     }
+}
+
+fn replace(disk: &mut dyn Disk, stored: &Stored) -> io::Result<()> {
+    // The label goes first, since the new Raft file no longer fits the old one.
+    if let Some(lineage) = &stored.data_lineage {
+        disk.set_data_lineage(lineage)?;
+    }
+    disk.replace(&pack(stored)?)
 }
 
 fn replay(frames: &[Vec<u8>]) -> Option<Stored> {

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use braidstream_cluster::Lineage;
 use crc_fast::{CrcAlgorithm, Digest};
 
 use crate::Error;
@@ -57,6 +58,14 @@ impl Disk for RecordedDisk {
 
     fn check(&self) -> io::Result<()> {
         self.disk.check()
+    }
+
+    fn data_lineage(&self) -> Option<Lineage> {
+        self.disk.data_lineage()
+    }
+
+    fn set_data_lineage(&mut self, lineage: &Lineage) -> io::Result<()> {
+        self.disk.set_data_lineage(lineage)
     }
 }
 

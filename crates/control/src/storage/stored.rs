@@ -29,6 +29,9 @@ pub struct Stored {
     #[serde(default)]
     pub heard: Applied,
     pub lineage: Option<Lineage>,
+    /// The last lineage that the data path has served. It lags only just after a recovery.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_lineage: Option<Lineage>,
     pub fence: Option<Fence>,
     /// The first state of a lineage that `recover` has not begun yet.
     pub prepared: Option<Applied>,
@@ -62,6 +65,7 @@ pub enum Change {
     /// Keeps those that are newer.
     Runs(Runs),
     OwnRun(Run),
+    DataLineage(Lineage),
 }
 
 /// The founders that vote in a new cluster, by id.
@@ -86,6 +90,7 @@ impl Stored {
                 .into(),
             heard_membership: StoredMembership::default(),
             lineage: None,
+            data_lineage: None,
             fence: None,
             prepared: None,
             prepared_earlier: Vec::new(),
@@ -107,6 +112,7 @@ impl Stored {
             Change::Snapshot(snapshot) => self.keep_snapshot(snapshot),
             Change::Membership(membership) => self.heard_membership = membership,
             Change::Lineage(lineage) => self.lineage = Some(lineage),
+            Change::DataLineage(lineage) => self.data_lineage = Some(lineage),
             Change::Heard(applied) if applied.log_id > self.heard.log_id => self.heard = applied,
             Change::Heard(_) => {}
             Change::Runs(runs) => self.runs.merge(&runs),
@@ -123,6 +129,12 @@ impl Stored {
     /// founding which failed.
     pub fn lasting_lineage(&self) -> Option<&Lineage> {
         self.lineage.as_ref().filter(|_| self.has_history())
+    }
+
+    /// Whether this Raft file can be the one that belongs with data of that lineage.
+    pub fn fits_data_of(&self, lineage: &Lineage) -> bool {
+        let fits = |own: &Lineage| own.shares_log_with(lineage);
+        self.lasting_lineage().is_none_or(fits) || self.data_lineage.as_ref().is_some_and(fits)
     }
 
     pub fn prepared_lineage(&self) -> Option<&Lineage> {
@@ -150,6 +162,7 @@ impl Stored {
             heard_membership: StoredMembership::default(),
             heard: Applied::default(),
             lineage: start.map.lineage().cloned(),
+            data_lineage: self.data_lineage.take(),
             fence: None,
             prepared: None,
             prepared_earlier: Vec::new(),
