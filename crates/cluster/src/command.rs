@@ -67,6 +67,8 @@ pub enum Command {
     SetSizes(SizeChanges),
     /// Sets or deletes users, unless any user has changed meanwhile.
     SetUsers(UserChanges),
+    /// Raises [`Map::cluster_version`](crate::Map::cluster_version). Every member must know it.
+    RaiseClusterVersion(u32),
 }
 
 impl From<Plan> for Command {

@@ -50,6 +50,9 @@ pub struct Partition {
     pub(crate) witnesses: Witnesses,
     /// The epoch in which an operator forced an election that is not yet decided.
     pub(crate) forcing: Option<Epoch>,
+    /// That election comes from a recovery that left nobody out, so no copy may discard itself.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) keeps_commits: bool,
 }
 
 /// Earlier releases had a flag here. It is stored as 0 or 1, which are true as epochs too. The map's
@@ -136,6 +139,7 @@ impl Partition {
             is_stopped: false,
             successor: None,
             forcing: None,
+            keeps_commits: false,
         }
     }
 
@@ -313,7 +317,7 @@ impl Partition {
         self.successor = None;
         self.is_stopped = false;
         let forced = self.forcing.take().is_some();
-        if forced {
+        if forced && !std::mem::take(&mut self.keeps_commits) {
             self.assignment.forced_epoch = self.assignment.epoch;
         }
         let counted = self.counted_copies();
@@ -341,7 +345,7 @@ impl Partition {
             self.home = copies[0];
         }
         self.witnesses = Witnesses { since: self.assignment.epoch, nodes: copies.clone() };
-        self.forcing = Some(self.assignment.epoch);
+        (self.forcing, self.keeps_commits) = (Some(self.assignment.epoch), false);
         // The operator has given up the epochs that these copies may lack.
         self.established = self.established.min(1);
     }

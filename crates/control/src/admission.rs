@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use braidstream_cluster::NodeInfo;
+use braidstream_cluster::{CLUSTER_VERSION, NodeInfo};
 use braidstream_config::Config;
 use braidstream_net::HANDSHAKE_TIMEOUT;
 use braidstream_replication::NodeId;
@@ -166,11 +166,12 @@ impl Admission {
         Ok(peer)
     }
 
-    fn introduction(&self) -> Introduction {
+    pub fn introduction(&self) -> Introduction {
         Introduction {
             info: self.info.clone(),
             run: self.run,
             application: self.application.into(),
+            cluster_version: CLUSTER_VERSION,
             incarnation: self.feed.latest().map.incarnation_of(self.info.id, self.run).unwrap_or(0),
             standing: self.identity.standing(),
             roster: self.directory.roster(),
@@ -248,7 +249,7 @@ impl Admission {
         verdict::admission(&self.introduction(), peer)?;
         self.directory.learn(&peer.roster);
         let registered = self.identity.newest_map().member(peer.id()).map(|it| it.token);
-        self.directory.admit(peer.id(), peer.run, registered);
+        self.directory.admit(peer, registered);
         Ok(())
     }
 

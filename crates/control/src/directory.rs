@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::feed::Feed;
 use crate::guard::RunId;
+use crate::handshake::Introduction;
 use crate::roster::Roster;
 use crate::types::Applied;
 
@@ -29,6 +30,7 @@ struct Peer {
     admitted: Option<RunId>,
     /// The process that was registered as this node when that one was admitted in its place.
     displaced: Option<RunId>,
+    cluster_version: u32,
     /// The number of that process's latest request.
     latest_call: u64,
     /// Set if the last dial found a build that this one cannot talk to.
@@ -85,14 +87,21 @@ impl Directory {
         self.left_behind.lock().clone()
     }
 
-    /// From now on only this run speaks for `node`. The map names the `registered` one.
-    pub fn admit(&self, node: NodeId, run: RunId, registered: Option<RunId>) {
+    /// From now on only this process speaks for its node. The map names the `registered` one.
+    pub fn admit(&self, process: &Introduction, registered: Option<RunId>) {
+        let (node, run) = (process.id(), process.run);
         let mut peers = self.peers.lock();
         let peer = peers.entry(node).or_default();
         if peer.admitted != Some(run) {
             let displaced = registered.filter(|&it| it != run);
             *peer = Peer { admitted: Some(run), displaced, ..Peer::default() };
         }
+        peer.cluster_version = process.cluster_version;
+    }
+
+    /// The latest that the admitted process of `node` knows, or 0.
+    pub fn cluster_version(&self, node: NodeId) -> u32 {
+        self.peers.lock().get(&node).map_or(0, |peer| peer.cluster_version)
     }
 
     pub fn was_displaced(&self, node: NodeId, run: RunId) -> bool {

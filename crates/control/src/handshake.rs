@@ -36,6 +36,9 @@ pub struct Introduction {
     pub run: RunId,
     /// The name of the state machine that it runs.
     pub application: String,
+    /// The latest that it knows. Version 0.6.0 knows 1, and does not say.
+    #[serde(default)]
+    pub cluster_version: u32,
     /// 0 until it has registered.
     pub incarnation: Incarnation,
     pub standing: Standing,

@@ -257,6 +257,8 @@ impl Follower {
                 self.reach.ask_afresh();
                 continue;
             }
+            // Even a recovery of every node may be from folders that lack what was delivered.
+            let forced_epoch = forced_epoch.max(epoch - epoch % Lineage::ERA);
             let learners = [self.identity.node].into_iter().collect();
             let own = Assignment { epoch, active, forced_epoch, learners, ..Assignment::default() };
             self.replicator.assign(partition, &own);

@@ -55,6 +55,9 @@ impl Map {
             Command::RegisterAt { info, token, replaces, other } => {
                 self.register_at(info, (*token, *replaces), *other)?
             }
+            Command::RaiseClusterVersion(to) => {
+                self.cluster_version = self.cluster_version.max(*to)
+            }
             Command::Move(to) => self.move_member(to)?,
             Command::SetLineage(_) if self.lineage.is_some() => return Err(CommandError::Stale),
             Command::SetLineage(lineage) => self.set_lineage(lineage.clone()),

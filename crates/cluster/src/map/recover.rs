@@ -31,6 +31,7 @@ impl Map {
     pub fn recover(&mut self, lineage: Lineage, survivors: &[NodeInfo], start: u64) {
         let is_copy = lineage.replaces.is_empty();
         let former = &self.control_addresses() | &self.abandoned_addresses;
+        let given_up_before = self.given_up.len();
         self.set_lineage(lineage);
         self.drop_moves();
         (self.version, self.last_incarnation, self.last_forced) = (start, start, start);
@@ -50,7 +51,8 @@ impl Map {
         self.members = Arc::new(self.members_making_way_for(survivors));
         self.abandoned_addresses =
             if is_copy { Arc::default() } else { Arc::new(&former - &self.control_addresses()) };
-        self.restart_partitions(start);
+        let is_whole = self.cluster_version >= 2 && self.given_up.len() == given_up_before;
+        self.restart_partitions(start, is_whole);
     }
 
     fn control_addresses(&self) -> BTreeSet<(NodeId, String)> {
@@ -64,10 +66,11 @@ impl Map {
         self.lineage = Some(Arc::new(lineage));
     }
 
-    fn restart_partitions(&mut self, start: u64) {
+    fn restart_partitions(&mut self, start: u64, is_whole: bool) {
         let restart = |partition: &mut Partition| {
-            // Observers may have seen commits that are gone, so the election is published as
-            // forced. It is not forced in this epoch, and needs its usual majority.
+            partition.keeps_commits =
+                is_whole && (partition.forcing.is_none() || partition.keeps_commits);
+            // The election is not forced in this epoch, and needs its usual majority.
             partition.forcing = Some(partition.assignment.epoch);
             partition.raise();
             partition.assignment.epoch = start;

@@ -528,6 +528,22 @@ fn a_recovery_waits_for_a_lease_if_it_leaves_members_out() {
 }
 
 #[test]
+fn only_a_recovery_that_leaves_a_member_out_lets_copies_discard_their_commits() {
+    let forced_epoch = |survivors| {
+        let mut world = World::running(3, 1);
+        world.apply(Command::RaiseClusterVersion(2));
+        (survivors..3).for_each(|node| world.kill(node));
+        let lineage = braidstream_cluster::Lineage::new(braidstream_cluster::LineageId(2));
+        world.map.recover(lineage, &Vec::from_iter((0..survivors).map(info)), 1 << 32);
+        world.change_leader();
+        world.run_until(10_000, World::all_serve);
+        world.partition(0).assignment.forced_epoch
+    };
+    assert_eq!(forced_epoch(3), 0);
+    assert!(forced_epoch(2) >= 1 << 32);
+}
+
+#[test]
 fn a_failed_active_that_has_no_majority_in_step_gives_way_to_a_good_copy() {
     let mut world = World::with_five_copies(5, 1);
     let active = world.partition(0).active().unwrap();

@@ -1,6 +1,7 @@
 //! What a node does while it leads: runs the controller, and answers the other nodes.
 
 mod orders;
+mod version;
 mod voters;
 mod watch;
 
@@ -67,6 +68,7 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
     tokio::select! {
         error = leader.coordinate(node) => error,
         never = watch::members(node, &leader) => match never {},
+        never = version::raise(node, &leader) => match never {},
         never = voters::maintain(node, &leader) => match never {},
     }
 }

@@ -275,6 +275,9 @@ impl Cluster {
     }
 
     pub fn copy_folder(&self, from: NodeId, to: NodeId) {
+        let label = |id: NodeId| self.configs[id as usize].data_dir.join("lineage");
+        std::fs::create_dir_all(&self.configs[to as usize].data_dir).unwrap();
+        std::fs::copy(label(from), label(to)).unwrap();
         self.write_log(to, &fs::read(self.log_file(from)).unwrap());
     }
 

@@ -6,6 +6,7 @@ use braidstream_cluster::{Command, CommandError, MemberState, NodeInfo};
 use braidstream_replication::NodeId;
 
 use super::cluster::{A_WHILE, Cluster, eventually};
+use crate::handshake::Introduction;
 use crate::{Control, Error, node_info};
 
 fn move_to(cluster: &Cluster, spare: NodeId) {
@@ -128,6 +129,7 @@ fn a_registered_process_is_called_back_once_another_has_been_admitted_in_its_pla
     assert!(is_admitted(), "the map names it, so it needs no call back");
 
     let run = cluster.control(old).node().run;
-    cluster.control(peer).node().admission.directory.admit(old, !run, Some(run));
+    let other = Introduction { run: !run, ..cluster.control(old).node().admission.introduction() };
+    cluster.control(peer).node().admission.directory.admit(&other, Some(run));
     assert!(!is_admitted());
 }

@@ -68,7 +68,9 @@ fn the_upgrade_renews_the_lineage_once_and_takes_only_the_clusters_own_old_folde
     cluster.registered(0);
     let renewed = cluster.lineage(0);
     assert!(!renewed.is_provisional() && renewed.continues(None));
-    assert_eq!(cluster.map(0).cluster_version(), 1);
+    eventually("the version is raised", || {
+        (cluster.map(0).cluster_version() == CLUSTER_VERSION).then_some(())
+    });
     cluster.await_service(&[0, 1, 2], renewed.id);
     cluster.kill_at_once(&[0, 1, 2]);
     start(&mut cluster);

@@ -92,6 +92,7 @@ impl Process {
             info: info(self.node, self.is_on_new_host),
             run: 0,
             application: "seats".into(),
+            cluster_version: 0,
             incarnation: self.is_registered.into(),
             standing,
             roster: Arc::new(roster(self.knows)),
