@@ -64,7 +64,8 @@ impl Executor {
 
     fn transaction(&mut self, call: &mut Call, mut watches: Reader, steps: Steps) -> Outcome {
         while !watches.is_empty() {
-            if call.txn.changed_since(watches.bytes()?, watches.varint()?) {
+            let (key, version, history) = (watches.bytes()?, watches.varint()?, watches.varint()?);
+            if history != call.txn.history_id() || call.txn.changed_since(key, version) {
                 write::null_array(call.out, call.protocol);
                 return Ok(());
             }
@@ -136,6 +137,7 @@ fn watch(call: &mut Call, keys: Args<'_>) {
     for key in keys.iter() {
         put_bytes(&mut conditions, key);
         put_varint(&mut conditions, call.txn.version(key));
+        put_varint(&mut conditions, call.txn.history_id());
     }
     write::bulk(call.out, conditions);
 }

@@ -1,5 +1,7 @@
 //! The table: committed items, with the active's pending changes on top.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use braidstream_log::run;
 use braidstream_node::Moment;
 use braidstream_replication::{Malformed, Seqno, State};
@@ -42,6 +44,19 @@ pub struct Table {
     pub(super) due_hashes: Box<DueHashes>,
     pub(super) hand: EvictionHand,
     pub(super) deferred: Deferred,
+    pub(super) history: HistoryId,
+}
+
+/// Tells a table from the others of this process, but not from its forks. A table that replaces another
+/// may have gone back, as after a forced election, so the two tables' seqnos cannot be compared.
+#[derive(Clone, Copy)]
+pub(super) struct HistoryId(pub u64);
+
+impl Default for HistoryId {
+    fn default() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Self(NEXT.fetch_add(1, Ordering::Relaxed))
+    }
 }
 
 /// The state at which a [`digest_mark`](crate::table::digest_mark) was applied.
@@ -276,7 +291,8 @@ impl State for Table {
     fn fork(&self) -> Self {
         let (hasher, mut items) = (self.hasher.clone(), self.items.clone());
         items.residency = self.items.residency.of_fork(items.seqno);
-        Self { hasher, items, deadlines: self.deadlines.clone(), ..Self::default() }
+        let (deadlines, history) = (self.deadlines.clone(), self.history);
+        Self { hasher, items, deadlines, history, ..Self::default() }
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {

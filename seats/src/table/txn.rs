@@ -339,6 +339,11 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.edit_hash(key, fields.into_iter().map(|field| (field, None)))
     }
 
+    /// A [version](Self::version) means nothing to a table for which this differs.
+    pub(crate) fn history_id(&self) -> u64 {
+        self.base.table.history.0
+    }
+
     /// What `WATCH` remembers of a key. Compare it only through [`Self::changed_since`].
     pub fn version(&mut self, key: &[u8]) -> u64 {
         // Overdue fields that are left will count as a change.

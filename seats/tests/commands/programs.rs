@@ -108,3 +108,19 @@ fn any_words_get_one_reply_and_reads_and_errors_change_nothing() {
     }
     assert!(session.seqno > 100);
 }
+
+#[test]
+fn a_watch_outlasts_a_catch_up_but_not_a_table_that_went_back() {
+    for (has_gone_back, reply) in [(false, "[OK]"), (true, "nil")] {
+        let mut session = Session::default();
+        (0..10).for_each(|_| _ = session.say("INCR visits"));
+        session.say("WATCH seat");
+        if has_gone_back {
+            (session.table, session.seqno) = (session.table.replacement(), 0);
+            assert_eq!(session.say("SET seat bob"), "OK");
+        } else {
+            session.table = braidstream_replication::State::fork(&session.table);
+        }
+        session.expect(&format!("MULTI => OK\nSET seat ada => QUEUED\nEXEC => {reply}"));
+    }
+}

@@ -307,19 +307,23 @@ fn a_scan_finds_a_key_whose_return_is_staged_while_its_deletion_is_written() {
         let deletion = active.propose(|txn| _ = txn.delete(last));
         let resale = active.propose(|txn| txn.set(last, b"sold again", None).unwrap());
         let mut found = BTreeSet::new();
-        let mut step = |active: &mut Active, cursor| {
+        let step = |active: &mut Active, cursor, found: &mut BTreeSet<_>| {
             let mut txn = active.table.begin(NOW, &mut active.scratch);
             txn.scan(cursor, |key, _| _ = found.insert(key.to_vec()))
         };
 
         is_deletion_applied_first.then(|| active.table.apply(2, &deletion));
-        let mut cursor = step(&mut active, 0);
+        // The pages in memory come first, and then the runs' first keys.
+        let mut cursor = 0;
+        while found.first() != keys.first() {
+            cursor = step(&mut active, cursor, &mut found);
+        }
         (!is_deletion_applied_first).then(|| active.table.apply(2, &deletion));
         runs.freeze(&mut active.table);
         active.table.apply(3, &resale);
         runs.publish(&mut active.table);
         while cursor != 0 {
-            cursor = step(&mut active, cursor);
+            cursor = step(&mut active, cursor, &mut found);
         }
         assert!(found == keys, "{} keys were found", found.len());
     }
