@@ -22,6 +22,7 @@ mod recover;
 mod redundancy;
 mod reset_clock;
 mod restore;
+mod seal;
 mod status;
 mod tail;
 mod target;
@@ -80,6 +81,8 @@ enum Command {
     Backup(backup::Args),
     /// Fill an empty cluster from a backup, up to a chosen time
     Restore(restore::Args),
+    /// Stop serving before a whole move, so that the old hosts never serve again
+    Seal(seal::Args),
     /// Start a new lineage from existing data folders: a drill, a whole move or a lost site
     Recover(recover::Args),
     /// Make waiting partitions elect an active, even though writes may be lost
@@ -118,6 +121,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Import(args) => import::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => restore::run(args),
+        Command::Seal(args) => seal::run(args),
         Command::Recover(args) => recover::run(args),
         Command::ForceElection(args) => force::run(args),
         Command::Bench(args) => time_load(|| braidstream_bench::bench(args)),

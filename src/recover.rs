@@ -54,7 +54,7 @@ pub struct Args {
     credentials: Credentials,
 }
 
-fn parse_lineage(text: &str) -> Result<String> {
+pub fn parse_lineage(text: &str) -> Result<String> {
     ensure!(
         (MIN_LINEAGE_DIGITS..=LINEAGE_DIGITS).contains(&text.len())
             && text.bytes().all(|digit| digit.is_ascii_hexdigit()),

@@ -11,6 +11,7 @@ mod late_commands;
 mod lost_site;
 mod moves;
 mod old_disks;
+mod old_hosts;
 mod operator;
 mod racks;
 mod refusals;

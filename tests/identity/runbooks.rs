@@ -190,6 +190,7 @@ fn move_a_node() {
 fn move_a_whole_cluster() {
     let mut book = Runbook::start("Move a whole cluster", 3);
     book.step(1);
+    book.step(2);
     book.stop_nodes("cluster", 0..3);
     (0..3).for_each(|id| book.change_host("cluster", id, &ip_of("new", id)));
     book.step(4);

@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use braidstream_cluster::{CLUSTER_VERSION, NodeInfo};
+use braidstream_cluster::{CLUSTER_VERSION, Map, NodeInfo};
 use braidstream_config::Config;
 use braidstream_net::HANDSHAKE_TIMEOUT;
 use braidstream_replication::NodeId;
@@ -42,6 +43,8 @@ pub struct Admission {
     feed: Feed,
     /// The peer that last turned this process away, until that peer admits it.
     denial: Mutex<Option<(NodeId, Denial)>>,
+    /// The most that any peer of this lineage has shown to be committed.
+    departures: AtomicU64,
 }
 
 impl Admission {
@@ -57,6 +60,7 @@ impl Admission {
             identity,
             feed,
             denial: Mutex::default(),
+            departures: AtomicU64::new(0),
         }
     }
 
@@ -160,7 +164,11 @@ impl Admission {
     /// Every handshake ends here, so every meeting has its consequence.
     async fn meet(&self, stream: &mut Connection) -> io::Result<Introduction> {
         let peer = handshake::read_introduction(stream).await?;
-        if let Some(consequence) = verdict::consequence(&self.introduction(), &peer) {
+        let own = self.introduction();
+        if verdict::knows_more_departures(&peer, &own) {
+            self.departures.fetch_max(peer.roster.departures, Ordering::Relaxed);
+        }
+        if let Some(consequence) = verdict::consequence(&own, &peer) {
             self.consequence.set(consequence).ok();
         }
         Ok(peer)
@@ -184,7 +192,7 @@ impl Admission {
     /// The control addresses of the nodes that this folder's cluster has gone on without.
     pub fn former_addresses(&self) -> BTreeSet<(NodeId, String)> {
         let (map, roster) = (self.identity.newest_map(), self.directory.roster());
-        let mut addresses = map.abandoned_addresses() | &self.directory.left_behind();
+        let mut addresses = &map.abandoned_addresses() | &self.directory.left_behind();
         // A takeover of an earlier release may have recorded none. A copy has no origin, so the
         // original's addresses in its config do not count.
         if self.identity.standing().lineage().is_some_and(|it| it.origin.is_some()) {
@@ -201,6 +209,11 @@ impl Admission {
     pub fn abandoned_addresses(&self) -> BTreeSet<(NodeId, String)> {
         let has_lineage = self.identity.newest_map().lineage().is_some();
         if has_lineage { self.former_addresses() } else { BTreeSet::new() }
+    }
+
+    /// If so, `map` is behind the cluster's, or is that of old snapshots which run by themselves.
+    pub fn has_missed_departures(&self, map: &Map) -> bool {
+        map.departures() < self.departures.load(Ordering::Relaxed)
     }
 
     /// Whether the newest roster that this node knows has it at its configured addresses.

@@ -31,6 +31,7 @@ struct Peer {
     /// The process that was registered as this node when that one was admitted in its place.
     displaced: Option<RunId>,
     cluster_version: u32,
+    was_registered: bool,
     /// The number of that process's latest request.
     latest_call: u64,
     /// Set if the last dial found a build that this one cannot talk to.
@@ -97,6 +98,12 @@ impl Directory {
             *peer = Peer { admitted: Some(run), displaced, ..Peer::default() };
         }
         peer.cluster_version = process.cluster_version;
+        peer.was_registered = process.incarnation != 0;
+    }
+
+    /// Whether the admitted process of `node` had registered by their last handshake.
+    pub fn was_registered(&self, node: NodeId) -> bool {
+        self.peers.lock().get(&node).is_some_and(|peer| peer.was_registered)
     }
 
     /// The latest that the admitted process of `node` knows, or 0.

@@ -5,19 +5,27 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use braidstream_cluster::is_majority;
 use braidstream_replication::NodeId;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::node::Node;
 use crate::standing::Standing;
-use crate::voter::SILENT_VOTER_WAIT;
+use crate::wire::Request;
+
+const CALL_INTERVAL: Duration = Duration::from_millis(500);
+/// Time for the next call, and as long again for its handshake.
+const LISTENING_TIME: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// It never ends, since the old machines may be restored from snapshots at any later time.
 ///
-/// Old nodes that restart must be called while they still wait for their silent voters. So a dead
+/// Old nodes that restart must be called while they still [listen]. So a dead
 /// machine, whose call takes seconds to fail, holds up no other.
 pub async fn announce(node: Arc<Node>) {
     let (mut calls, mut being_called) = (FuturesUnordered::new(), BTreeSet::new());
@@ -32,11 +40,37 @@ pub async fn announce(node: Arc<Node>) {
                 being_called.remove(&done);
             }
             () = sleep_until(next_round) => {
-                next_round = Instant::now() + SILENT_VOTER_WAIT / 2;
+                next_round = Instant::now() + CALL_INTERVAL;
                 let due = addresses_to_call(&node).into_iter();
                 calls.extend(due.filter(|it| being_called.insert(it.clone())).map(&call));
             }
         }
+    }
+}
+
+/// Holds a new process back until any successors of its cluster have had time to call it. It does
+/// not know their addresses, so it cannot ask.
+///
+/// There is nothing to gain beside voters of which most serve already, or in a new cluster.
+pub async fn listen(node: &Node) {
+    let since = *node.process.listening_since.get_or_init(Instant::now);
+    let voters = Vec::from_iter(node.feed.latest().membership.voter_ids());
+    let greet_and_wait = async {
+        let peers = voters.iter().filter(|&&voter| voter != node.id);
+        join_all(peers.map(|&peer| node.peers.call(peer, Request::Ping, LISTENING_TIME))).await;
+        std::future::pending().await
+    };
+    let until_pointless = async {
+        let serves = |voter| node.admission.directory.was_registered(voter);
+        while !node.identity.is_founder_in_this_run() && !is_majority(&voters, serves) {
+            sleep(CHECK_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = sleep_until(since + LISTENING_TIME) => {}
+        () = until_pointless => {}
+        () = greet_and_wait => {}
     }
 }
 

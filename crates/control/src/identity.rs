@@ -25,6 +25,7 @@ pub struct Identity {
     has_heard_of_cluster: AtomicBool,
     /// Never on disk, or a snapshot of the folder would bring the permission back.
     may_upgrade: AtomicBool,
+    has_joined_founding: AtomicBool,
     /// Held while a blank node takes a lineage.
     adopting: Mutex<()>,
 }
@@ -44,6 +45,7 @@ impl Identity {
             feed,
             has_heard_of_cluster,
             may_upgrade,
+            has_joined_founding: AtomicBool::new(false),
             adopting,
         }
     }
@@ -117,7 +119,14 @@ impl Identity {
     /// Takes part in a founding, unless the cluster is known to exist. Returns whether it does so.
     pub async fn join_founding(&self, id: LineageId) -> bool {
         let _turn = self.adopting.lock().await;
-        self.is_blank() && self.store.change(Change::Lineage(Lineage::new(id)), None).await.is_ok()
+        let has_joined = self.is_blank()
+            && self.store.change(Change::Lineage(Lineage::new(id)), None).await.is_ok();
+        self.has_joined_founding.fetch_or(has_joined, Ordering::Relaxed);
+        has_joined
+    }
+
+    pub fn is_founder_in_this_run(&self) -> bool {
+        self.has_joined_founding.load(Ordering::Relaxed)
     }
 
     /// A restarted voter's feed begins with its last snapshot, and so is behind its disk at first.

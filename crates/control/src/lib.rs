@@ -327,6 +327,12 @@ impl Control {
         self.node().remains()
     }
 
+    /// Fences this node and every later copy of its folder, until a recovery (N3). The ticket is
+    /// that of its [`Remains`].
+    pub async fn seal(&self, ticket: Ticket) -> Result<(), RequestError> {
+        self.lifecycle.take(Step::Seal(ticket)).await
+    }
+
     /// Syncs a new lineage, and leaves the old one for good. A refusal changes nothing.
     pub async fn prepare_recovery(&self, preparation: Preparation) -> Result<(), RequestError> {
         self.lifecycle.take(Step::Prepare(Box::new(preparation))).await

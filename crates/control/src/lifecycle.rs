@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use braidstream_cluster::LineageId;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use crate::error::{Error, RequestError};
 use crate::feed::Feed;
@@ -18,13 +19,15 @@ use crate::process::Process;
 use crate::recover::Preparation;
 use crate::standing::{Service, Standing};
 use crate::storage::{Change, Store, Stored, Writer};
+use crate::tickets::Ticket;
 use crate::verdict::Consequence;
 use crate::{fencing, following, heartbeats, registration, server, voter, waiting};
 
 const MAX_QUEUED_STEPS: usize = 4;
 
-/// What `recover` asks of each survivor.
+/// What `seal` and `recover` ask of each node.
 pub enum Step {
+    Seal(Ticket),
     Prepare(Box<Preparation>),
     Begin(LineageId),
 }
@@ -57,6 +60,7 @@ impl Lifecycle {
             (watch::channel(node), mpsc::channel(MAX_QUEUED_STEPS));
         let (host, stopped) = (process.host.clone(), process.stopped.clone());
         host.spawn_until(&stopped, server::serve(nodes.clone(), callers));
+        process.listening_since.get_or_init(Instant::now);
         let mut supervisor = Supervisor { process, nodes: sender, prepared_here: None };
         host.spawn_until(&stopped, async move {
             let Err(error) = supervisor.run(inbox).await;
@@ -100,6 +104,14 @@ impl Supervisor {
 
     async fn take(&mut self, node: &Node, step: Step) -> Result<Result<(), RequestError>, Error> {
         match (step, node.identity.standing()) {
+            (Step::Seal(ticket), standing) => {
+                if let Err(late) = self.process.tickets.redeem(ticket).await {
+                    return Ok(Err(late.into()));
+                }
+                if !standing.is_suspended() {
+                    self.restart(Stored::seal).await?;
+                }
+            }
             (Step::Prepare(preparation), _) => {
                 let is_in_time = self
                     .process

@@ -9,6 +9,7 @@ use braidstream_config::Config;
 use braidstream_replication::{Incarnation, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::Error;
@@ -23,6 +24,8 @@ type Listener = Box<dyn Fn(&[u8]) + Send + Sync>;
 
 pub struct Process {
     pub run: RunId,
+    /// When it began to answer on its control port.
+    pub listening_since: OnceLock<Instant>,
     pub config: Arc<Config>,
     pub application: &'static str,
     pub host: Arc<dyn Host>,
@@ -53,6 +56,7 @@ impl Process {
     ) -> Self {
         Self {
             run: rand::random(),
+            listening_since: OnceLock::new(),
             config: Arc::new(config.clone()),
             application,
             host,

@@ -14,7 +14,7 @@ use crate::roster::node_info;
 use crate::standing::Service;
 use crate::types::Applied;
 use crate::wire::Question;
-use crate::{following, voter};
+use crate::{fencing, following, voter};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const VOTER_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -86,7 +86,8 @@ async fn register(node: &Node) -> Result<Incarnation, Error> {
             feed.changed().await.map_err(|_| Error::Stopped)?;
             continue;
         };
-        if !voter::is_ready(node) {
+        fencing::listen(node).await;
+        if !voter::is_ready(node) || node.admission.has_missed_departures(&map) {
             sleep(VOTER_CHECK_INTERVAL).await;
             continue;
         }

@@ -22,6 +22,9 @@ pub struct Roster {
     pub removed: BTreeSet<NodeId>,
     /// The nodes that a recovery left out.
     pub given_up: BTreeSet<NodeId>,
+    /// See [`braidstream_cluster::Map::departures`].
+    #[serde(default)]
+    pub departures: u64,
 }
 
 impl Roster {
@@ -34,6 +37,7 @@ impl Roster {
             members: members.map(|info| (info.id, info.clone())).collect(),
             removed: map.removed() - map.given_up(),
             given_up: map.given_up().clone(),
+            departures: map.departures(),
         })
     }
 

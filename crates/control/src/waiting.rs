@@ -19,7 +19,13 @@ pub fn reason(node: &Node) -> Option<String> {
     if is_serving(node) {
         return None;
     }
+    let is_sealed = node.store.state().fence.as_ref().is_some_and(|it| it.is_seal);
     Some(match node.identity.standing() {
+        Standing::Fenced { lineage, .. } if is_sealed => format!(
+            "is sealed for a move. If the cluster has gone on elsewhere, delete this node's \
+             `data_dir`. If not, run `braidstream recover --replace {}` on all the nodes",
+            lineage.id
+        ),
         Standing::Fenced { lineage, by } => why_fenced(&lineage, by.as_ref()),
         Standing::Prepared { next } => format!(
             "waits for a `braidstream recover` that has not finished, into lineage {next}; \
@@ -28,6 +34,7 @@ pub fn reason(node: &Node) -> Option<String> {
         ),
         Standing::Member(lineage) => why_misplaced(node, &lineage)
             .or_else(|| why_refused(node))
+            .or_else(|| why_left_behind(node))
             .unwrap_or_else(|| why_without_leader(node, &lineage)),
         Standing::Founding(id) if !node.identity.is_blank() => {
             why_refused(node).unwrap_or_else(|| {
@@ -120,6 +127,14 @@ fn why_refused(node: &Node) -> Option<String> {
              start all the nodes with the same version",
             name_nodes(&other_versions)
         ),
+    })
+}
+
+fn why_left_behind(node: &Node) -> Option<String> {
+    node.admission.has_missed_departures(&node.identity.newest_map()).then(|| {
+        "has a data folder from before its cluster moved or removed a node, and waits for that \
+         cluster's leader; if the cluster has left this address, switch this node off"
+            .into()
     })
 }
 

@@ -74,6 +74,7 @@ impl<T: Table> Admin<T> {
             Request::Upgrade => Response::Upgraded(self.control.upgrade().await?),
             Request::Members => Response::Members(self.control.known_members()),
             Request::Remains => Response::Remains(Box::new(self.control.remains())),
+            Request::Seal(ticket) => self.control.seal(ticket).await.map(|()| Response::Done)?,
             Request::PrepareRecovery(preparation) => {
                 self.control.prepare_recovery(*preparation).await.map(|()| Response::Done)?
             }

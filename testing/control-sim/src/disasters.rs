@@ -128,8 +128,8 @@ pub async fn move_cluster(world: &mut World) {
     go_on(world).await;
 }
 
-/// The cluster moves. Two of its three old machines then start their nodes again, with no reboot, and
-/// in reach of the new ones. They must be fenced before they serve, though the third never answers.
+/// The cluster moves. Two or all of its three old machines then start their nodes again, with no
+/// reboot, and in reach of the new ones. They must be fenced before they serve.
 pub async fn restart_old_site(world: &mut World) {
     retire_non_members(world);
     let old = world.members(Main);
@@ -141,11 +141,12 @@ pub async fn restart_old_site(world: &mut World) {
     lose(world, &old, true);
     recover(world, Main, &new, replacing(world, &[Main])).await;
     world.settle(Main).await;
-    world.network.join(&old[..2], &new);
+    let restarted = &old[..rand::random_range(2..=3)];
+    world.network.join(restarted, &new);
     sleep(2 * A_WHILE + spread(&[4000])).await;
-    world.start_all(&old[..2]);
+    world.start_all(restarted);
     sleep(2 * A_WHILE).await;
-    for &machine in &old[..2] {
+    for &machine in restarted {
         let has_served = world.process(machine).is_some_and(|it| it.incarnation.get().is_some());
         assert!(!has_served, "machine {machine} served before it was fenced");
     }

@@ -1,13 +1,42 @@
 //! Members that change their addresses (N2).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use braidstream_replication::{Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
 
 use super::Map;
 use crate::{CommandError, Member, NodeInfo};
 
+/// Every member calls each of them twice a second.
+const MAX_VACATED_ADDRESSES: usize = 64;
+
+/// The moves and removals of members. Snapshots from before them may start at the old addresses.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Departures {
+    count: u64,
+    /// The control addresses that the latest ones left.
+    pub vacated: VecDeque<(NodeId, String)>,
+}
+
 impl Map {
+    /// How often a member has been moved or removed. Unlike the version, only an operator raises
+    /// it, so it tells the cluster from old snapshots of it that have run by themselves.
+    pub fn departures(&self) -> u64 {
+        self.departures.count
+    }
+
+    pub(super) fn note_departure(&mut self, node: NodeId) {
+        let Some(member) = self.members.get(&node) else { return };
+        if self.cluster_version >= 2 && !self.was_given_up(node) {
+            let Departures { count, vacated } = Arc::make_mut(&mut self.departures);
+            *count += 1;
+            vacated.push_front((node, member.info.control_address.clone()));
+            vacated.truncate(MAX_VACATED_ADDRESSES);
+        }
+    }
+
     pub(super) fn move_member(&mut self, to: &NodeInfo) -> Result<(), CommandError> {
         if self.member(to.id).is_none() || self.was_given_up(to.id) {
             return Err(CommandError::UnknownNode(to.id));
@@ -18,6 +47,7 @@ impl Map {
             return Err(CommandError::StillUp(to.id));
         }
         self.members = members.into();
+        self.note_departure(to.id);
         self.member_mut(to.id)?.info.take_addresses_of(to);
         Ok(())
     }

@@ -242,6 +242,7 @@ impl Map {
         if !self.member(node).ok_or(CommandError::UnknownNode(node))?.removing || self.uses(node) {
             return Err(CommandError::Stale);
         }
+        self.note_departure(node);
         Arc::make_mut(&mut self.members).remove(&node);
         Arc::make_mut(&mut self.absences).remove(&node);
         Arc::make_mut(&mut self.sizes).capacities.remove(&node);

@@ -52,6 +52,7 @@ pub struct Map {
     /// A recovery left them out. They never come back.
     given_up: Arc<BTreeSet<NodeId>>,
     abandoned_addresses: Arc<BTreeSet<(NodeId, String)>>,
+    departures: Arc<addresses::Departures>,
     absences: Arc<BTreeMap<NodeId, Millis>>,
     /// Unix time minus cluster time, in milliseconds.
     clock_lag: i64,

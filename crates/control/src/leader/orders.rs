@@ -32,10 +32,12 @@ impl Leader {
                 (Command::CancelMoves { plan_id }, Answer::Done)
             }
             Order::Drain { node, drained } => (Command::SetDrained { node, drained }, Answer::Done),
-            Order::Move(to) if node.admission.directory.roster().has(&to) => {
-                return Ok(Answer::Done);
-            }
             Order::Move(to) => {
+                // An earlier move may still be in the log, and would undo one that seems done.
+                self.commit_in_turn(ticket, vec![Command::Steps(Vec::new())]).await??;
+                if node.admission.directory.roster().has(&to) {
+                    return Ok(Answer::Done);
+                }
                 // Peers act on a logged move, so it is logged only after the demotion has committed.
                 let command = Command::Move(to);
                 node.feed.latest().execute(&command)?;

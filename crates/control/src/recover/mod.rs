@@ -50,7 +50,7 @@ pub struct Remains {
     pub(crate) application: String,
     #[serde(with = "crate::packing")]
     pub(crate) newest: Applied,
-    pub(crate) ticket: Ticket,
+    pub ticket: Ticket,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +76,12 @@ impl Remains {
     pub fn lineages(&self) -> impl Iterator<Item = &Lineage> {
         let prepared = self.prepared.iter().map(|it| &it.lineage);
         self.lineage.iter().chain(&self.fenced_by).chain(prepared)
+    }
+
+    /// The members in its newest map, without those that were given up.
+    pub fn members(&self) -> impl Iterator<Item = &NodeInfo> {
+        let map = &self.newest.map;
+        map.members().map(|it| &it.info).filter(|it| !map.was_given_up(it.id))
     }
 
     pub fn is_from_the_process_of(&self, other: &Self) -> bool {

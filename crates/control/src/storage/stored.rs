@@ -48,6 +48,9 @@ pub struct Stored {
 pub struct Fence {
     /// `None` if either side was of a release without lineages.
     pub by: Option<Lineage>,
+    /// It comes from an operator's `seal`, and no lineage has replaced this one yet.
+    #[serde(default)]
+    pub is_seal: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -142,7 +145,11 @@ impl Stored {
     }
 
     pub fn fence(&mut self, by: Option<Lineage>) {
-        self.fence = Some(Fence { by });
+        self.fence = Some(Fence { by, is_seal: false });
+    }
+
+    pub fn seal(&mut self) {
+        self.fence = Some(Fence { by: None, is_seal: true });
     }
 
     pub fn prepare(&mut self, start: Applied) {

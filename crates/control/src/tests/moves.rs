@@ -133,3 +133,27 @@ fn a_registered_process_is_called_back_once_another_has_been_admitted_in_its_pla
     cluster.control(peer).node().admission.directory.admit(&other, Some(run));
     assert!(!is_admitted());
 }
+
+#[test]
+fn a_move_back_is_not_done_while_the_move_away_is_still_in_the_log() {
+    let mut cluster = Cluster::running(3);
+    cluster.kill(2);
+    cluster.await_voters(&[0, 1]);
+    let home = node_info(cluster.configs[2].me());
+    let away = NodeInfo { control_address: "127.0.0.1:1".into(), ..home.clone() };
+    let leader = cluster.leader();
+    let node = cluster.control(leader).node();
+    eventually("it may move", || node.feed.latest().execute(&Command::Move(away.clone())).ok());
+    let try_move = |to: &NodeInfo, ticket| {
+        cluster.on(leader, async |it| {
+            tokio::time::timeout(A_WHILE / 4, it.with_ticket(ticket).move_node(to.clone())).await
+        })
+    };
+    let raft = node.voter.raft.get().unwrap();
+    let ticket = eventually("it has a ticket", || cluster.on(leader, Control::ticket).ok());
+    cluster.control(1 - leader).node().store.stall(|| {
+        let log = async |_: &Control| raft.client_write_ff(Command::Move(away).into(), None).await;
+        cluster.on(leader, log).unwrap();
+        assert_ne!(try_move(&home, ticket), Ok(Ok(())));
+    });
+}

@@ -72,13 +72,25 @@ fn check_place(end: &Introduction, other: &Introduction) -> Result<(), Denial> {
         return Err(Denial::RanElsewhere(node));
     }
     let newest = end.roster.date().max(other.roster.date());
-    let Some(roster) = rosters.iter().find(|it| it.date() == newest && !it.has(&end.info)) else {
+    let deciding = rosters.into_iter().filter(|it| it.date() == newest);
+    let mut deciding = deciding.chain(knows_more_departures(other, end).then_some(&other.roster));
+    let Some(roster) = deciding.find(|it| !it.has(&end.info)) else {
         return Ok(());
     };
     Err(match roster.members.get(&node) {
         Some(member) => Denial::Misplaced { node, recorded: member.client_address.clone() },
         None => Denial::NotAMember(node),
     })
+}
+
+/// Whether `one` knows of a committed move or removal that `other` has missed. Then its roster is the
+/// cluster's, even if old snapshots have elected a leader and given theirs a later date.
+pub fn knows_more_departures(one: &Introduction, other: &Introduction) -> bool {
+    matches!((&one.standing, &other.standing), (Member(a), Member(b)) if a.id == b.id)
+        && one.roster.is_committed
+        && one.roster.departures > other.roster.departures
+        && !other.roster.removed.contains(&one.id())
+        && !other.roster.given_up.contains(&one.id())
 }
 
 pub fn consequence(own: &Introduction, peer: &Introduction) -> Option<Consequence> {
@@ -138,10 +150,9 @@ fn abandonment(lineage: &Lineage, own: &Introduction, peer: &Introduction) -> Op
 fn dismissal(lineage: &Lineage, own: &Introduction, peer: &Introduction) -> Option<Consequence> {
     let Member(theirs) = &peer.standing else { return None };
     let (node, newer) = (own.id(), &peer.roster);
-    if own.roster.log_id.is_none()
-        || newer.date() < own.roster.date()
-        || !own.roster.has(&peer.info)
-    {
+    let is_newer = knows_more_departures(peer, own)
+        || newer.date() >= own.roster.date() && own.roster.has(&peer.info);
+    if own.roster.log_id.is_none() || !is_newer {
         return None;
     }
     // A takeover of an earlier release named no lineage, so only this tells those that it left out.
@@ -150,7 +161,9 @@ fn dismissal(lineage: &Lineage, own: &Introduction, peer: &Introduction) -> Opti
     } else if !newer.is_committed || !may_share_log(own, peer) {
         None
     } else if newer.removed.contains(&node) {
-        Some(Consequence::Removed)
+        // At other addresses than its folder's, it may be a drill of the cluster as it was.
+        let is_elsewhere = own.roster.members.contains_key(&node) && !own.roster.has(&own.info);
+        (!is_elsewhere).then_some(Consequence::Removed)
     } else {
         (own.incarnation != 0 && !newer.has(&own.info)).then_some(Consequence::Moved)
     }

@@ -123,6 +123,7 @@ fn roster(knows: Knows) -> Roster {
         members: (0..3).filter(|id| !removed.contains(id)).map(member).collect(),
         removed,
         given_up: BTreeSet::new(),
+        departures: (knows as u64).saturating_sub(Knows::Founding as u64),
     }
 }
 
@@ -201,7 +202,8 @@ fn ordered(own: Process, peer: Process) -> Option<Consequence> {
         }
         (State::Member(a), State::Member(b)) if a == b || is_pair(&SAME_LOG, a, b) => {
             let is_news = Knows::OnlyItsConfig < own.knows && own.knows <= peer.knows;
-            if !is_news || !peer.belongs(own.knows) {
+            let has_missed_departure = a == b && own.knows < peer.knows;
+            if !is_news || !(peer.belongs(own.knows) || has_missed_departure) {
                 None
             } else if own.is_removed(peer.knows) {
                 Some(Consequence::Removed)

@@ -22,14 +22,45 @@ impl Admin {
     pub fn remains(&self) -> Result<Vec<Remains>> {
         let started = Instant::now();
         loop {
-            let ask = |seed: &String| self.call::<Remains>(seed, &Request::Remains, SLOW_TIMEOUT);
-            let all: Result<Vec<_>> = in_parallel(&self.seeds, ask).into_iter().collect();
+            let all = self.remains_now();
             let is_settled = all.as_ref().is_ok_and(|all| !all.iter().any(|it| it.has_leader));
             if is_settled || started.elapsed() > SETTLING_TIME {
                 return all.context(UNCHANGED);
             }
             sleep(POLL_INTERVAL);
         }
+    }
+
+    fn remains_now(&self) -> Result<Vec<Remains>> {
+        let ask = |seed: &String| self.call(seed, &Request::Remains, SLOW_TIMEOUT);
+        in_parallel(&self.seeds, ask).into_iter().collect()
+    }
+
+    /// Has the seeds serve nothing more until they are recovered. They must be all the members of
+    /// the lineage that starts with `digits`.
+    pub fn seal(&self, digits: &str) -> Result<()> {
+        let remains = self.remains_now().context(UNCHANGED)?;
+        for node in &remains {
+            let is_meant =
+                node.lineage.as_ref().is_some_and(|it| it.id.to_string().starts_with(digits));
+            ensure!(is_meant, "{UNCHANGED}: node {} is not of lineage {digits}", node.info.id);
+            for member in node.members() {
+                ensure!(
+                    remains.iter().any(|it| it.info.has_addresses_of(member)),
+                    "{UNCHANGED}: name node {} too, at {}",
+                    member.id,
+                    member.client_address
+                );
+            }
+        }
+        let seal = |(seed, node): (&String, &Remains)| {
+            self.call(seed, &Request::Seal(node.ticket), SLOW_TIMEOUT)
+        };
+        let outcomes = in_parallel(self.seeds.iter().zip(&remains), seal);
+        outcomes
+            .into_iter()
+            .collect::<Result<()>>()
+            .context("not every node is sealed; run the same command again")
     }
 
     /// What a recovery would do. Fails if a node that it would replace still runs.

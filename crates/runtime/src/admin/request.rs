@@ -34,6 +34,8 @@ pub enum Request {
     Upgrade,
     /// Gives [`Response::Remains`]: what this node would bring to a recovery.
     Remains,
+    /// Gives [`Response::Done`], once this node has synced its seal. The ticket is from its remains.
+    Seal(Ticket),
     /// Gives [`Response::Done`], once this node has synced a new lineage and left its old one.
     PrepareRecovery(Box<Preparation>),
     /// Gives [`Response::Done`]. Send it only once every survivor has been prepared.

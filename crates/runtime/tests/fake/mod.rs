@@ -130,6 +130,7 @@ impl World {
             Request::Found { .. }
             | Request::Upgrade
             | Request::Remains
+            | Request::Seal(_)
             | Request::PrepareRecovery(_)
             | Request::BeginLineage(_)
             | Request::SwapListed(_)

@@ -1,0 +1,98 @@
+//! Rule N3: the hosts that a cluster has left start again, from their old data.
+
+use braidstream_rig::until;
+
+use crate::site::Site;
+
+/// Stops a cluster, and recovers copies of its folders at other addresses.
+fn move_whole(old: &mut Site) -> Site {
+    old.kill_all().unwrap();
+    let mut new = old.copy();
+    new.start_all().unwrap();
+    new.recover_whole(0..3);
+    new.sell(0, "sold");
+    new.assert_seats_are_held(0);
+    new
+}
+
+fn has_registered(site: &Site, node: u32) -> bool {
+    site.status_of(node).incarnation != 0
+}
+
+#[test]
+fn sealed_hosts_serve_nothing_even_where_no_new_node_reaches_them() {
+    let mut old = Site::running(3, 0);
+    let seal = |lineage: &str, nodes| format!("seal {lineage} --nodes {}", old.addresses(nodes));
+    old.refuses(&seal("0000000000000000", 0..3), "is not of lineage");
+    old.refuses(&seal(&old.lineage_of(0), 0..2), "name node 2 too");
+    old.assert_seats_are_held(0);
+    old.run_line(&seal(&old.lineage_of(0), 0..3));
+
+    move_whole(&mut old).kill_all().unwrap();
+    old.start_all().unwrap();
+    old.assert_stay_out(0..3);
+    old.rig.wait_for_log(0, "is sealed for a move");
+
+    // The operator gives the move up.
+    old.recover_whole(0..3);
+    old.await_seats(0);
+}
+
+/// To the old hosts this is just a restart of the whole cluster: journal/old-machines.md.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn hosts_that_were_never_sealed_serve_nothing_where_no_new_node_reaches_them() {
+    let mut old = Site::running(3, 0);
+    move_whole(&mut old).kill_all().unwrap();
+    old.start_all().unwrap();
+    until("it serves or is fenced", || old.is_fenced(0) || has_registered(&old, 0));
+    assert!(old.is_fenced(0), "known bug: old hosts that nobody has told serve their old data");
+}
+
+#[test]
+fn snapshots_do_not_serve_at_the_addresses_that_their_nodes_left_one_by_one() {
+    let mut live = Site::running(3, 0);
+    live.kill_all().unwrap();
+    let mut old = live.copy();
+    live.start_all().unwrap();
+    live.settle();
+    // The two trade addresses, so the snapshots end up at those that they record.
+    for id in 0..3 {
+        let (from, to) = (live.config(id).clone(), old.config(id).clone());
+        live.kill(id).unwrap();
+        live.record_move((id + 1) % 3, to.me());
+        for (site, place) in [(&mut live, to), (&mut old, from)] {
+            for node in 0..3 {
+                site.edit_config(node, |it| it.members[id as usize] = place.me().clone()).unwrap();
+            }
+            site.edit_config(id, |it| it.listen = place.listen).unwrap();
+        }
+        live.start(id).unwrap();
+        live.settle();
+    }
+    live.sell(0, "sold");
+
+    // The snapshots have a head start, so their Raft terms and map are no older than the real ones.
+    live.kill_all().unwrap();
+    old.start_all().unwrap();
+    old.settle();
+    live.start_all().unwrap();
+    until("the old nodes stop", || (0..3).all(|id| !old.is_running(id)));
+    live.settle();
+    live.assert_is_sold(0, "sold");
+}
+
+#[test]
+fn a_drill_starts_the_copy_of_a_node_that_has_since_been_removed() {
+    let mut live = Site::running(4, 0);
+    live.kill_all().unwrap();
+    let mut drill = live.copy();
+    live.start_all().unwrap();
+    live.settle();
+    live.insist(0, "rebalance --remove 3");
+    live.await_members(3);
+    drill.start_all().unwrap();
+    drill.assert_wait_for_a_command(0..4);
+    drill.recover_copy(0..4);
+    drill.await_seats(3);
+}
