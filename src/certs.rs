@@ -113,6 +113,13 @@ fn add_authority(dir: &Path, holders: &[Holder], mut authority: Authority) -> Re
     let mut old = braidstream_net::certificates(&dir.join(CA_CERT))?;
     old.retain(|certificate| !authority.trusted.contains(certificate));
     authority.trusted.extend(old);
+    match Authority::load(dir) {
+        Ok(old) => old.vouch_for(&authority, dir)?,
+        Err(cause) => print(&format!(
+            "The old CA cannot sign the new one: {cause:#}. Machines that the cluster has left \
+             can then no longer be fenced, so wipe them before `certs reissue`."
+        ))?,
+    }
     // The old key may be the operator's own, and its only copy.
     let (key, now) = (dir.join(CA_KEY), UNIX_EPOCH.elapsed()?.as_millis());
     if key.exists() {

@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use braidstream_config::{ClusterId, Config, NodeTls};
 use braidstream_local::create_private_dir;
 use braidstream_net::{
-    NODE_NAME, OBSERVER_NAME, certificates, has_signed, name_of_node, private_key, try_out,
+    FORMER_CA_LABEL, NODE_NAME, OBSERVER_NAME, certificates, former_cas, has_signed, name_of_node,
+    private_key, try_out,
 };
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -22,6 +23,7 @@ use x509_parser::parse_x509_certificate;
 
 pub const CA_CERT: &str = "ca.pem";
 pub const CA_KEY: &str = "ca.key";
+const FORMER_CAS: &str = "former-cas.pem";
 pub const OBSERVER_DIR: &str = "observer";
 pub const REQUEST_FILE: &str = "node.csr";
 pub const DEFAULT_DAYS: u16 = 730;
@@ -30,6 +32,7 @@ const CA_DAYS: u16 = 3650;
 const BACKDATING: Duration = Duration::days(2);
 /// In a certificate's body, after the version, the serial number and the algorithm (RFC 5280).
 const ISSUER_FIELD: usize = 3;
+const SUBJECT_FIELD: usize = 5;
 
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
@@ -37,6 +40,9 @@ pub struct Authority {
     pub own: CertificateDer<'static>,
     /// Everything in `ca.pem`: more than one while a CA is replaced, or with an intermediate CA.
     pub trusted: Vec<CertificateDer<'static>>,
+    /// Each CA that this one has replaced, and its signature on the next. With these, nodes that
+    /// trust only an old CA still believe the call that fences them (N3).
+    former: Vec<CertificateDer<'static>>,
 }
 
 /// Whom a certificate is for.
@@ -65,11 +71,30 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = KeyPair::generate()?;
         let own = params.self_signed(&key)?.der().clone();
-        Ok(Self { issuer: Issuer::new(params, key), trusted: vec![own.clone()], own })
+        Ok(Self {
+            issuer: Issuer::new(params, key),
+            trusted: vec![own.clone()],
+            own,
+            former: Vec::new(),
+        })
     }
 
     pub fn load(dir: &Path) -> Result<Self> {
-        Self::from_files(&dir.join(CA_CERT), &dir.join(CA_KEY))
+        let mut authority = Self::from_files(&dir.join(CA_CERT), &dir.join(CA_KEY))?;
+        if dir.join(FORMER_CAS).exists() {
+            authority.former = former_cas(&dir.join(FORMER_CAS))?;
+        }
+        Ok(authority)
+    }
+
+    /// Signs the CA that is about to replace this one in `dir`.
+    pub fn vouch_for(&self, next: &Self, dir: &Path) -> Result<()> {
+        let mut params = lasting(CA_DAYS, Vec::new(), "next")?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let link = self.sign(&params, next.issuer.key(), Some(name_of(&next.own)?))?;
+        let former = [&[link, self.own.clone()], &self.former[..]].concat();
+        save(&dir.join(FORMER_CAS), &labelled(FORMER_CA_LABEL, &former))
     }
 
     pub fn from_files(cert_path: &Path, key_path: &Path) -> Result<Self> {
@@ -86,7 +111,7 @@ impl Authority {
         let own = trusted.iter().find(has_key).cloned().with_context(|| {
             format!("{key_name} is not the key of a certificate in {cert_name} that is valid now")
         })?;
-        Ok(Self { issuer: issuer_of(&own, key)?, own, trusted })
+        Ok(Self { issuer: issuer_of(&own, key)?, own, trusted, former: Vec::new() })
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
@@ -117,12 +142,15 @@ impl Authority {
         let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let mut params = subject.params(days)?;
         params.use_authority_key_identifier_extension = true;
-        let mut chain = vec![self.sign(&params, &key)?];
+        let mut chain = vec![self.sign(&params, &key, None)?];
         // Clients may know only the root above an intermediate CA.
         if !has_signed(&self.own, &self.own) {
             chain.push(self.own.clone());
         }
-        let (ca, cert) = (to_pem(&self.trusted), to_pem(&chain));
+        let (ca, mut cert) = (to_pem(&self.trusted), to_pem(&chain));
+        if let Subject::Node(_) = subject {
+            cert += &labelled(FORMER_CA_LABEL, &self.former);
+        }
         let issued = Issued { ca, cert, key: key.serialize_pem() };
         try_out(&node_files(), &self.trusted, chain, key.into()).with_context(|| {
             format!("nodes would refuse what this CA signs; without {CA_KEY}, `init --add` writes a request for it")
@@ -131,11 +159,19 @@ impl Authority {
     }
 
     /// rcgen cannot spell an issuer like `DC=com, DC=example` or `CN=a+OU=b`. So the CA's name is
-    /// put in as it stands, and the certificate is signed again.
-    fn sign(&self, params: &CertificateParams, key: &KeyPair) -> Result<CertificateDer<'static>> {
+    /// put in as it stands, and the certificate is signed again. The same goes for a `subject`.
+    fn sign(
+        &self,
+        params: &CertificateParams,
+        key: &KeyPair,
+        subject: Option<Vec<u8>>,
+    ) -> Result<CertificateDer<'static>> {
         let mut certificate = fields_of(params.signed_by(key, &self.issuer)?.der())?;
         let mut body = fields_of(&certificate[0])?;
-        body[ISSUER_FIELD] = parse_x509_certificate(&self.own)?.1.subject().as_raw().to_vec();
+        body[ISSUER_FIELD] = name_of(&self.own)?;
+        if let Some(subject) = subject {
+            body[SUBJECT_FIELD] = subject;
+        }
         certificate[0] = sequence_of(&body)?;
         let signature = self.issuer.key().sign(&certificate[0])?;
         certificate[2] = BitString::new(0, &signature).to_der_vec()?;
@@ -218,6 +254,10 @@ fn lasting(days: u16, names: Vec<String>, common_name: &str) -> Result<Certifica
     Ok(params)
 }
 
+fn name_of(certificate: &CertificateDer) -> Result<Vec<u8>> {
+    Ok(parse_x509_certificate(certificate)?.1.subject().as_raw().to_vec())
+}
+
 fn fields_of(sequence: &[u8]) -> Result<Vec<Vec<u8>>> {
     let (_, sequence) = Sequence::from_der(sequence)?;
     sequence.der_iter::<Any, _>().map(|field| Ok(field?.to_der_vec()?)).collect()
@@ -228,8 +268,11 @@ fn sequence_of(fields: &[Vec<u8>]) -> Result<Vec<u8>> {
 }
 
 fn to_pem(certificates: &[CertificateDer]) -> String {
-    let blocks: Vec<_> =
-        certificates.iter().map(|it| Pem::new("CERTIFICATE", it.to_vec())).collect();
+    labelled("CERTIFICATE", certificates)
+}
+
+fn labelled(label: &str, certificates: &[CertificateDer]) -> String {
+    let blocks: Vec<_> = certificates.iter().map(|it| Pem::new(label, it.to_vec())).collect();
     pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF))
 }
 

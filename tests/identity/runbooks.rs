@@ -112,8 +112,8 @@ impl Runbook {
         Folder(self.folder.path().join(dir))
     }
 
-    fn admin(&self) -> Admin {
-        let [password, ca] = ["password", "ca.pem"].map(|it| self.files("cluster").0.join(it));
+    fn admin(&self, dir: &str) -> Admin {
+        let [password, ca] = ["password", "ca.pem"].map(|it| self.files(dir).0.join(it));
         Admin::new([]).with_password_file(Some(&password)).unwrap().with_ca(Some(&ca)).unwrap()
     }
 
@@ -124,7 +124,7 @@ impl Runbook {
             let command = files.node_command(&program(), id).unwrap();
             self.nodes.insert((dir, id), Process::spawn(command).unwrap());
             let address = files.configs().unwrap()[&id].me().client.to_string();
-            let ask = || self.admin().node_status(&address, false).ok();
+            let ask = || self.admin(dir).node_status(&address, false).ok();
             eventually("the node answers", ask);
         }
     }
@@ -160,7 +160,7 @@ impl Runbook {
         eventually("a node serves it", || {
             configs.values().find_map(|config| {
                 let address = config.me().client.to_string();
-                let client = braidstream_seats::bulk::connect(&self.admin(), &address, PATIENCE);
+                let client = braidstream_seats::bulk::connect(&self.admin(dir), &address, PATIENCE);
                 client.ok()?.call(request).ok().filter(|it| !matches!(it, OwnedReply::Error(_)))
             })
         })
@@ -224,5 +224,27 @@ fn losing_a_site() {
     (3..=6).for_each(|number| book.step(number));
     book.start_nodes("cluster", [5]);
     (7..=8).for_each(|number| book.step(number));
+    book.finish();
+}
+
+#[test]
+fn old_hosts_are_fenced_after_the_ca_has_been_replaced_twice() {
+    let mut book = Runbook::start("Move a whole cluster", 3);
+    book.step(1);
+    book.stop_nodes("cluster", 0..3);
+    book.shell("cp -r cluster old");
+    (0..3).for_each(|id| book.change_host("cluster", id, &ip_of("new", id)));
+    for step in ["new-ca", "reissue", "drop-old-ca"].repeat(2) {
+        book.shell(&format!("braidstream certs {step} --dir cluster"));
+    }
+    book.start_nodes("cluster", 0..3);
+    book.steps.retain(|(step, _)| *step == 6);
+    book.step(6);
+
+    book.start_nodes("old", 0..3);
+    for config in book.files("old").configs().unwrap().values() {
+        let ask = || book.admin("old").node_status(&config.me().client.to_string(), false).ok();
+        eventually("it is fenced", || ask().filter(|it| it.fenced));
+    }
     book.finish();
 }

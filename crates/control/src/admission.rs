@@ -13,7 +13,7 @@ use braidstream_config::Config;
 use braidstream_net::HANDSHAKE_TIMEOUT;
 use braidstream_replication::NodeId;
 use parking_lot::Mutex;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
@@ -288,10 +288,23 @@ impl Admission {
         match self.probe(node, address).await {
             Ok(peer) => peer.id() == node && !peer.standing.is_suspended(),
             Err(error) if matches!(error.kind(), InvalidData | BrokenPipe | ConnectionReset) => {
-                matches!(timeout(HANDSHAKE_TIMEOUT, listen).await, Ok(Some(_)))
+                let told = timeout(HANDSHAKE_TIMEOUT, self.tell_under_former_ca(node, address));
+                matches!(told.await, Ok(Ok(())))
+                    || matches!(timeout(HANDSHAKE_TIMEOUT, listen).await, Ok(Some(_)))
             }
             Err(_) => false,
         }
+    }
+
+    /// Introduces this node to one that has missed a change of the CA. The answer is thrown away.
+    async fn tell_under_former_ca(&self, node: NodeId, address: &str) -> io::Result<()> {
+        let mut stream = self.host.dial_former(&self.route(node, address)).await?;
+        let own = Introduction { is_probe: true, ..self.introduction() };
+        handshake::write(&mut stream, self.config.cluster_id, &own).await?;
+        // To hang up on unread bytes would reset the connection before the peer has read these.
+        let mut answer = stream.take(handshake::MAX_INTRODUCTION_BYTES as u64);
+        tokio::io::copy(&mut answer, &mut tokio::io::sink()).await.ok();
+        Ok(())
     }
 
     fn route(&self, node: NodeId, address: &str) -> String {

@@ -28,6 +28,11 @@ pub trait Host: Send + Sync {
 
     /// Succeeds if anything listens at `address`, even a process that is paused.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Opening>>;
+
+    /// See [`braidstream_net::Transport::dial_former`]. A host without TLS has no former CA.
+    fn dial_former<'a>(&'a self, _address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
+    }
 }
 
 impl dyn Host {

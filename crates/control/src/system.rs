@@ -49,6 +49,10 @@ impl Host for System {
             Ok(async move { tls.secure(socket).await.map(connection) }.boxed())
         })
     }
+
+    fn dial_former<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Connection>> {
+        Box::pin(async move { self.transport.dial_former(address).await.map(connection) })
+    }
 }
 
 fn connection(stream: AsyncStream) -> Connection {

@@ -42,7 +42,8 @@ pub use crate::lookup::{connect, connect_blocking};
 pub use crate::poller::Poller;
 pub use crate::stream::Stream;
 pub use crate::tls::{
-    CertificateSummary, PortTls, TlsError, certificates, presenting, private_key, trusting, try_out,
+    CertificateSummary, FORMER_CA_LABEL, PortTls, TlsError, certificates, former_cas, presenting,
+    private_key, trusting, try_out,
 };
 pub use crate::transport::{AsyncStream, HANDSHAKE_TIMEOUT, Transport};
 

@@ -20,6 +20,9 @@ use rustls::{
 use crate::chain::{end_of, parse, server_path};
 use crate::holder::{Holder, NODE_NAME};
 
+/// The PEM label of the CAs that a cluster has replaced, and of their signatures on their
+/// successors. Other programs skip such blocks, so clients never see them.
+pub const FORMER_CA_LABEL: &str = "FORMER_CA";
 const CERTIFICATE: &str = "a PEM certificate";
 const KEY: &str = "a PEM private key";
 const AUTHORITY: &str = "a CA certificate";
@@ -49,6 +52,8 @@ pub struct PortTls {
 pub(crate) struct MutualTls {
     pub files: NodeTls,
     pub client: Arc<ClientConfig>,
+    /// For calling nodes that know only a former CA.
+    pub former_client: Option<Arc<ClientConfig>>,
     pub server: Arc<ServerConfig>,
     pub summary: CertificateSummary,
 }
@@ -93,7 +98,9 @@ impl MutualTls {
     /// `node` is the id that the certificate must serve for, or `None` for an observer.
     pub fn load(files: &NodeTls, node: Option<NodeId>) -> Result<Self, TlsError> {
         let (authorities, chain) = (certificates(&files.ca)?, certificates(&files.cert)?);
-        Self::build(files, node, &authorities, chain, private_key(&files.key)?)
+        let key = private_key(&files.key)?;
+        let tls = Self::build(files, node, &authorities, chain.clone(), key.clone_key())?;
+        Ok(Self { former_client: former_client(files, chain, key)?, ..tls })
     }
 
     /// Takes what `files` hold, and uses their names only for errors and reloading.
@@ -133,8 +140,29 @@ impl MutualTls {
         server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
         let (client, server) = (Arc::new(client), Arc::new(server));
         let summary = CertificateSummary { holder, expires_at, trusted_cas: authorities.len() };
-        Ok(Self { files: files.clone(), client, server, summary })
+        Ok(Self { files: files.clone(), client, former_client: None, server, summary })
     }
+}
+
+fn former_client(
+    files: &NodeTls,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<Option<Arc<ClientConfig>>, TlsError> {
+    let former = former_cas(&files.cert)?;
+    if former.is_empty() {
+        return Ok(None);
+    }
+    let builder = client_builder().with_root_certificates(roots(&files.cert, &former)?);
+    let config = builder.with_client_auth_cert([chain, former].concat(), key);
+    Ok(Some(Arc::new(config.map_err(blame(&files.key, OWN_KEY))?)))
+}
+
+/// The blocks of a PEM file that have the [`FORMER_CA_LABEL`].
+pub fn former_cas(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+    let text = read_text(path).map_err(blame(path, CERTIFICATE))?;
+    let blocks = x509_parser::pem::Pem::iter_from_buffer(text.as_bytes()).map_while(Result::ok);
+    Ok(blocks.filter(|it| it.label == FORMER_CA_LABEL).map(|it| it.contents.into()).collect())
 }
 
 /// Fails if peers would refuse a certificate that is about to be written to `files`.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use braidstream_config::{Config, NodeTls};
 use braidstream_replication::NodeId;
+use rustls::ClientConfig;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -76,8 +77,14 @@ impl Transport {
     /// Shakes hands on a dialed socket, within [`HANDSHAKE_TIMEOUT`].
     pub async fn secure(&self, socket: TcpStream) -> io::Result<AsyncStream> {
         let Some(tls) = self.tls() else { return Ok(AsyncStream::Plain(socket)) };
-        let connector = TlsConnector::from(tls.client.clone());
-        AsyncStream::named(in_time(connector.connect(node_name(), socket)).await?.into())
+        secure_with(tls.client.clone(), socket).await
+    }
+
+    /// Dials a node whose certificate is from a CA that the cluster has replaced. That CA's key may
+    /// have leaked, so send no data on this connection, and believe nothing that comes from it.
+    pub async fn dial_former(&self, address: &str) -> io::Result<AsyncStream> {
+        let client = self.tls().and_then(|tls| tls.former_client.clone());
+        secure_with(client.ok_or(io::ErrorKind::Unsupported)?, crate::connect(address).await?).await
     }
 
     /// Shakes hands on an accepted socket, within [`HANDSHAKE_TIMEOUT`]. Give each call a task of
@@ -88,6 +95,11 @@ impl Transport {
         let acceptor = TlsAcceptor::from(tls.server.clone());
         AsyncStream::named(in_time(acceptor.accept(socket)).await?.into())
     }
+}
+
+async fn secure_with(client: Arc<ClientConfig>, socket: TcpStream) -> io::Result<AsyncStream> {
+    let handshake = TlsConnector::from(client).connect(node_name(), socket);
+    AsyncStream::named(in_time(handshake).await?.into())
 }
 
 async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
