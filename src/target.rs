@@ -37,6 +37,11 @@ impl Target {
         self.credentials.admin(&self.node)
     }
 
+    /// The password file or the CA's, which are usually in the folder that `init` wrote.
+    pub fn credentials_file(&self) -> Option<&PathBuf> {
+        self.credentials.password_file.as_ref().or(self.credentials.ca.as_ref())
+    }
+
     pub fn password(&self) -> Result<Option<String>> {
         Ok(match &self.credentials.password_file {
             Some(path) => Some(read_password(path)?),

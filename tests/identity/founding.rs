@@ -138,3 +138,15 @@ fn a_new_node_is_not_blamed_while_the_cluster_has_no_map() {
     site.settle();
     site.run(0, &add);
 }
+
+/// Neither the nodes nor the command have anything left that could tell.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn emptied_founders_are_not_founded_again_by_an_operator_who_has_no_files() {
+    let mut site = Site::running(1, 0);
+    site.run(0, "found");
+    site.wipe(0);
+    site.start(0).unwrap();
+    site.rig.wait_for_log(0, HINT);
+    assert!(!site.attempt(0, "found").0, "known bug: an empty cluster has been founded");
+}

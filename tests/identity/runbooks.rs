@@ -248,3 +248,20 @@ fn old_hosts_are_fenced_after_the_ca_has_been_replaced_twice() {
     }
     book.finish();
 }
+
+/// All the founders of a cluster that has sold a seat run with empty data folders.
+fn with_emptied_founders() -> Runbook {
+    let mut book = Runbook::start("Move a node", 3);
+    book.stop_nodes("cluster", 0..3);
+    book.shell("rm -r cluster/node*/data");
+    book.start_nodes("cluster", 0..3);
+    book
+}
+
+#[test]
+fn emptied_founders_are_founded_again_only_on_purpose() {
+    let mut book = with_emptied_founders();
+    book.shell("braidstream found 2>&1 | grep 'has been founded before'");
+    book.shell("braidstream found --again | grep 'founded the cluster'");
+    assert_eq!(book.call("cluster", &["SET", "seat", "bob", "NX"]).as_str(), Some("OK"));
+}

@@ -31,8 +31,8 @@ pub async fn send(node: Arc<Node>) {
             () = &mut due => {}
             () = node.process.outbox.news.notified(), if is_answered => {}
             _ = routes.changed() => {}
-            Some((via, reply)) = in_flight.next() => {
-                is_answered |= handle_reply(&node, via, reply);
+            Some((via, was_complete, reply)) = in_flight.next() => {
+                is_answered |= handle_reply(&node, via, was_complete, reply);
                 continue;
             }
         }
@@ -41,9 +41,10 @@ pub async fn send(node: Arc<Node>) {
         }
         let question =
             node.process.outbox.take().map_or(Question::Running(node.id), Question::Heartbeat);
+        let is_complete = matches!(&question, Question::Heartbeat(it) if it.complete);
         for via in recipients(&node, &mut relay_cursor) {
             let reply = node.put(via, question.clone(), TIMEOUT);
-            in_flight.push(async move { (via, reply.await) });
+            in_flight.push(async move { (via, is_complete, reply.await) });
         }
         is_answered = false;
         due.as_mut().reset(next_beat(&node, interval));
@@ -74,15 +75,21 @@ fn recipients(node: &Node, relay_cursor: &mut usize) -> Vec<NodeId> {
     recipients
 }
 
-/// Returns whether a leader answered.
-fn handle_reply(node: &Node, via: NodeId, reply: Result<Reply, CallError>) -> bool {
+/// Returns whether a leader is ready for more news. One that asks for everything when it has just
+/// been sent everything has not seen the registration yet, and must be given time for that.
+fn handle_reply(
+    node: &Node,
+    via: NodeId,
+    was_complete: bool,
+    reply: Result<Reply, CallError>,
+) -> bool {
     match reply {
         Ok(Reply::Leader { ballot, answer, .. }) => {
             node.route.confirm(Path { leader: ballot, via });
-            if let Ok(Answer::Heartbeat(reply)) = answer {
-                node.process.outbox.update(|reporter| reporter.handle_reply(reply));
-            }
-            return true;
+            let Ok(Answer::Heartbeat(reply)) = answer else { return true };
+            let was_ignored = was_complete && reply.wants_all;
+            node.process.outbox.update(|reporter| reporter.handle_reply(reply));
+            return !was_ignored;
         }
         Ok(Reply::Nothing) | Err(CallError::Gone) => node.route.lose(via),
         Ok(_) | Err(CallError::NoAnswer) => {}

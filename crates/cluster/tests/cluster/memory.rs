@@ -562,3 +562,16 @@ fn an_emptied_copy_does_not_lower_the_size_of_a_partition_that_waits() {
     assert!(world.partition(0).is_stopped);
     assert_eq!(world.map.size(0), 1000);
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_preferred_racks_can_change_while_a_rebuild_waits_for_room() {
+    let mut world = in_racks("abcabc", 16);
+    world.full.extend(1..6);
+    world.kill(0);
+    world.run(5000);
+    assert!(world.map.move_counts().queued > 0);
+    let request = Rebalance::SetPolicy { copies: None, preferred_racks: Some(vec!["c".into()]) };
+    let plan = braidstream_cluster::plan_rebalance(&world.map, &request);
+    assert!(plan.is_ok(), "known bug: {plan:?}");
+}

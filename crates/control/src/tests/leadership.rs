@@ -153,3 +153,14 @@ fn a_leader_steps_down_for_a_higher_ballot_in_its_own_name() {
     cluster.commit_something(leader);
     assert!(cluster.control(leader).node().feed.latest().log_id.unwrap().leader_id > ballot);
 }
+
+#[test]
+fn heartbeats_do_not_spin_while_the_controller_lacks_their_registration() {
+    let cluster = Cluster::running(1);
+    let (node, started) = (cluster.control(0).node(), std::time::Instant::now());
+    node.process.outbox.open(0, cluster.registered(0) + 1);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    let sent = node.process.outbox.take().unwrap().sequence;
+    let due = started.elapsed().as_millis() as u64 / node.settings.heartbeat_interval;
+    assert!(sent < 10 * due, "{sent} heartbeats were sent, and {due} were due");
+}
