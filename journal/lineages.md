@@ -110,7 +110,7 @@ The reader of the old format is 440 of those, and the checks of a recovery and t
 - A move needs a command, even for a cluster of one. A survivor that missed a recovery, or a disk from before one, must be emptied.
 - An old site that no survivor can reach goes on selling. Only switching it off prevents that.
 - `--replace` typed on an isolated copy fences the real cluster when they meet. Its data stays whole, and another `recover` brings it back.
-- Folders that run at the addresses that they record are the cluster, as far as they can tell. So a drill at identical addresses in another network is not noticed, and neither is a whole old snapshot at addresses that the cluster has left one node at a time.
+- Folders that run at the addresses that they record are the cluster, as far as they can tell. So a drill at identical addresses in another network is not noticed. [Addresses that `move` has left are called](bugs/x11-snapshots-at-left-addresses.md).
 - The lineage was only in the Raft file, [which lost data](bugs/x5-folder-without-its-raft-file.md).
 - An old site that had finished removing a survivor fences the survivors when it returns. Sparing them if they have other members would let both sides sell while those members are down.
 - At first, stale folders and machines of earlier releases could serve again. [The upgrade now takes a command](upgrade-command.md).

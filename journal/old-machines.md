@@ -30,7 +30,7 @@ With one old machine dead, that took seconds, so old nodes could sell although a
 Each address is now called by itself, every half second. `restart_old_site` in the control simulator checks that the two are fenced before they serve.
 
 `recover` used to ask only that the old nodes be off. It now names their addresses before it asks and again at its end, and says to disable their units and move their data away.
-The runbooks say the same. All three old nodes wait for nobody, so they can still serve until the next call.
+The runbooks say the same. [A new process now listens first, and a planned move is sealed](bugs/x10-old-hosts-sell-within-reach.md).
 
 A `move` of one node at a time leaves no such pair. The second node's old folder has the first move, so it refuses the first node's old address.
 
@@ -41,3 +41,8 @@ A `move` of one node at a time leaves no such pair. The second node's old folder
 | A clean stop gives up the vote | It helps only after a whole move, and only if not all three start. Every planned stop would need all three back. |
 | Clients carry the lineage | Redis clients carry nothing, and those that reach only the old side never learn it. |
 | An arbiter outside the cluster | It is a fourth voter, and can be out of reach too. A voter at a third site already makes `recover` needless. |
+
+## What is left
+
+Old nodes sell only if they are most of the members in their own map, their folders have no seal, and no call from the cluster reaches them, from a second after their start until one does.
+To them that is a plain restart, as the two runs above show. `hosts_that_were_never_sealed_serve_nothing_where_no_new_node_reaches_them` is expected to fail.

@@ -90,7 +90,7 @@ fn a_drill_starts_the_copy_of_a_node_that_has_since_been_removed() {
     live.start_all().unwrap();
     live.settle();
     live.insist(0, "rebalance --remove 3");
-    live.await_members(3);
+    until("the removed node exits", || !live.is_running(3));
     drill.start_all().unwrap();
     drill.assert_wait_for_a_command(0..4);
     drill.recover_copy(0..4);
