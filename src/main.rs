@@ -69,7 +69,7 @@ enum Command {
     Drain(drain::Args),
     /// Record a stopped node's new addresses
     Move(move_node::Args),
-    /// Move a node's time forward to its wall clock, when too few nodes run to correct it
+    /// Bring a node's time to the others', when too few nodes run to correct it
     ResetClock(reset_clock::Args),
     /// Compare all the copies of each partition
     Verify(verify::Args),

@@ -7,27 +7,41 @@ use crate::terminal::print;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The id of the node whose clock `status` says is behind
+    /// The id of the node whose clock `status` says is ahead
     id: u32,
 
     /// Do it. Without this, only say how far the clock would move
     #[arg(long)]
     yes: bool,
 
+    /// Move the node that is behind forward instead. Unless its machine was frozen, holds end early
+    #[arg(long)]
+    was_frozen: bool,
+
     #[command(flatten)]
     target: Target,
 }
 
-pub fn run(Args { id, yes, target }: Args) -> Result<()> {
+pub fn run(Args { id, yes, was_frozen, target }: Args) -> Result<()> {
     let admin = target.admin()?;
     let millis = admin.reset_clock(id, None)?;
-    let distance = format!("{:.1} s", millis as f64 / 1e3);
+    let distance = format!("{:.1} s", millis.abs() as f64 / 1e3);
+    let is_behind = millis > 0;
+    ensure!(
+        was_frozen || !is_behind,
+        "node {id} is {distance} behind, and moving it forward could end holds early by as much. \
+         Name the node that `status` says is ahead, or add --was-frozen if you know that this \
+         one's machine stood still for that long"
+    );
+    ensure!(is_behind || !was_frozen, "node {id} is not behind, so it was not frozen");
+    let (direction, risk) = match is_behind {
+        true => ("forward", "If its time is the right one, holds end early by as much"),
+        false => ("back", "If its time is the right one, holds last longer by as much"),
+    };
     ensure!(
         yes,
-        "this would move node {id}'s time forward by {distance}. If its time is the right one, \
-         holds end early by as much. To be safe, stop making holds and wait as long as the longest \
-         lasts. Then add --yes"
+        "this would move node {id}'s time {direction} by {distance}. {risk}. To do it, add --yes"
     );
     admin.reset_clock(id, Some(millis))?;
-    Ok(print(&format!("node {id}'s time has moved forward by {distance}"))?)
+    Ok(print(&format!("node {id}'s time has moved {direction} by {distance}"))?)
 }

@@ -55,7 +55,7 @@ pub use space::{Capacity, SizeChanges, Space};
 pub use succession::Succession;
 pub use time_base::{
     ClockLeads, ClockReport, LEASE, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD,
-    MAX_STEP_BACK, TimeBase, step_forward,
+    MAX_STEP_BACK, MAX_UNRECORDED_LEAD, TimeBase, step_forward,
 };
 pub use tolerance::Tolerance;
 pub use voters::{MAX_VOTERS, awaited_voters, voters, voters_without};

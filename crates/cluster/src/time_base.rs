@@ -16,6 +16,10 @@ pub const MAX_CLOCK_SKEW: i64 = 500;
 pub const LEAD_NOISE: i64 = 10;
 /// A right clock may lead by this much though no clock has moved.
 pub const MAX_RIGHT_LEAD: i64 = MAX_CLOCK_SPREAD + LEAD_NOISE;
+/// The leads are recorded at most this often.
+pub const LEADS_INTERVAL: Millis = 300;
+/// What a recorded lead may lack while there is a leader. The fastest slew is a twelfth.
+pub const MAX_UNRECORDED_LEAD: i64 = LEAD_NOISE / 2 + LEADS_INTERVAL as i64 / 12;
 /// Cluster time follows a step this far behind the floor. It is the widest gap between time zones.
 pub const MAX_STEP_BACK: i64 = 26 * 3_600_000;
 

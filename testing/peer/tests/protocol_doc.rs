@@ -82,7 +82,7 @@ fn the_example_frames_are_what_the_codec_writes() {
     let cost = put_data(&mut Vec::new(), PARTITION, 2, &changes);
     let end = |reason, seqno| ToConsumer::End { reason, seqno };
     let question = TimeQuestion { round: 3, asked_at: 900 };
-    let answer = TimeAnswer { question, steady: 30_000, wall: 30_002, lag: 2 };
+    let answer = TimeAnswer { question, steady: 30_000, wall: 30_002, lag: 2, is_guess: false };
     let bound = TimeBound { question, upper: 30_001 };
     let fragment =
         Fragment { lane: Lane::Changes, offset: 0, length: 300_000, bytes: &[0x30, 0xac, 2] };

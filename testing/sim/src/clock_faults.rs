@@ -126,6 +126,9 @@ pub struct WrongClocks {
     behind: BTreeMap<NodeId, Millis>,
     /// Those that have rebooted while the map lacked a step of most wall clocks.
     restarted: BTreeSet<NodeId>,
+    /// Those that have rebooted at all, and those that were frozen since they last did.
+    rebooted: BTreeSet<NodeId>,
+    frozen: BTreeSet<NodeId>,
     have_most_stepped: bool,
     /// What most wall clocks show, minus true time.
     most_walls: i64,
@@ -209,7 +212,21 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             self.count_wrong_clocks();
         }
+        if !knows_the_time && self.now > 0 {
+            self.wrong_clocks.rebooted.insert(node);
+            self.wrong_clocks.frozen.remove(&node);
+            self.allow_for_a_frozen_survivor();
+        }
         self.machines[node as usize].clock.monotonic(self.now)
+    }
+
+    /// Rebooted clocks yield to one that kept running, so its freeze may make holds late. None may end early.
+    fn allow_for_a_frozen_survivor(&mut self) {
+        let WrongClocks { rebooted, frozen, .. } = &self.wrong_clocks;
+        if !frozen.is_empty() && self.control.map.most_members(|it| rebooted.contains(&it)) {
+            self.history.times.note_outvoted();
+            self.history.holds.allow_late_ends(self.now);
+        }
     }
 
     /// Whether the processes whose clocks are right tell the time on most wall clocks.
@@ -247,6 +264,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         let node = self.pick_wrong_clock(node)?;
         self.stop_machine(node, duration, false)?;
         self.note_error(node, -(duration as i64));
+        self.wrong_clocks.frozen.insert(node);
+        self.allow_for_a_frozen_survivor();
         Some(())
     }
 

@@ -198,7 +198,7 @@ fn status_tells_how_to_mend_a_node_that_started_with_a_slow_clock() {
     for error_ms in [-300, 0] {
         set_ahead(&rig, 1, error_ms);
         assert_refused(&[eventually("node 0 answers", || rig.ask(0, &["TIME"]))]);
-        let advice = "set right and the node that is behind gets a `braidstream reset-clock`";
+        let advice = "set right and the node that is ahead gets a `braidstream reset-clock`";
         rig.wait_until(|status| status.problems.iter().any(|it| it.contains(advice)));
     }
     // Nobody has agreed with its steady clock, so a new process reads the wall clock again.
@@ -328,17 +328,39 @@ fn a_frozen_clock_beside_a_dead_node_is_mended_by_the_operators_word() {
     let names_it = |it: &String| it.starts_with("node 1 ") && it.contains("its own is behind");
     rig.wait_until(|status| status.problems.iter().any(names_it));
 
-    assert_refuses("0 --yes", "is not behind");
+    assert_refuses("0 --was-frozen --yes", "is not behind");
+    assert_refuses("1 --yes", "could end holds early");
     assert_refuses("7 --yes", "node 7 is not a member");
     set_clock(&rig, 1, ERROR_SECONDS);
     assert_refuses("1 --yes", "its wall clock is ahead");
     set_clock(&rig, 1, 0);
-    assert_refuses("1", "would move node 1's time forward by ");
+    assert_refuses("1 --was-frozen", "would move node 1's time forward by ");
     assert_refused(&[rig.ask(0, &["TIME"]).unwrap()]);
 
-    assert!(reset("1 --yes").0);
+    assert!(reset("1 --was-frozen --yes").0);
     assert!(time_error(0, || Some(rig.ask_until_served(&["TIME"]))).unwrap().abs() <= TOLERANCE_MS);
     assert_eq!(seats.assert_whole_or_absent(&rig, ends), seats.keys.len());
+}
+
+/// Node 0 is behind its wall clock, as after a freeze, but it alone has the time that the hold was made by.
+#[test]
+fn a_reset_after_a_step_and_a_reboot_cuts_no_hold_short() {
+    let mut rig = with_all_clocks_slow();
+    rig.ask_until_served(&["SET", "seat", "ada", "PX", &LONG_MS.to_string()]);
+    lose(&mut rig, 2);
+    sleep(FORGETTING_TIME);
+    shut_down(&mut rig, 1);
+    (0..2).for_each(|node| set_clock(&rig, node, 0));
+    rig.cluster.start(1).unwrap();
+    let is_behind = |it: &String| it.starts_with("node 0 ") && it.contains("its own is behind");
+    rig.wait_until(|status| status.problems.iter().any(is_behind));
+
+    let seed = rig.address(0);
+    let reset = |node| attempt(".".as_ref(), &format!("reset-clock {node} --yes --node {seed}")).0;
+    assert!(!reset(0), "the right clock was moved past the hold's end");
+    eventually("the clock that is ahead goes back", || reset(1).then_some(()));
+    assert!(time_error(0, || Some(rig.ask_until_served(&["TIME"]))).unwrap().abs() <= TOLERANCE_MS);
+    assert_eq!(rig.ask_until_served(&["GET", "seat"]).as_str(), Some("ada"));
 }
 
 #[test]

@@ -84,3 +84,18 @@ fn a_node_that_returns_with_a_step_does_not_hide_it() {
     seats.insist(&hold);
     assert_eq!(seats.assert_whole_or_absent(&rig, end..=end), seats.keys.len());
 }
+
+#[test]
+fn two_machines_that_boot_after_a_step_do_not_outvote_the_one_that_kept_running() {
+    const HOLD_MS: i64 = 300_000;
+    let mut rig = running(3);
+    wait_for_time(&mut rig, 0);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    let ends = seats.hold(HOLD_MS);
+    (1..3).for_each(|node| rig.cluster.power_off(node).unwrap());
+    (0..3).for_each(|node| set_clock(&rig, node, TEN_MINUTES));
+    (1..3).for_each(|node| rig.cluster.start(node).unwrap());
+    wait_for_time(&mut rig, TEN_MINUTES);
+    let ends = ends.start() + TEN_MINUTES * 1_000..=ends.end() + TEN_MINUTES * 1_000;
+    assert_eq!(seats.assert_whole_or_absent(&rig, ends), seats.keys.len());
+}

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use braidstream_replication::{Millis, NodeId};
 
 use super::view::{NodeTracker, View};
-use crate::time_base::LEAD_NOISE;
+use crate::time_base::{LEAD_NOISE, LEADS_INTERVAL};
 use crate::{
     ClockLeads, ClockReport, Command, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD,
     MAX_STEP_BACK, Map, TimeBase,
@@ -23,8 +23,6 @@ use crate::{
 const DISBELIEF: Millis = 300;
 /// How often the floor is raised. Machines that all boot with absurd clocks lose this much time.
 const FLOOR_INTERVAL: i64 = 600_000;
-/// The leads are recorded at most this often. The fastest slew moves a clock by 25 ms meanwhile.
-const LEADS_INTERVAL: Millis = 300;
 
 #[derive(Default)]
 pub(super) struct WallClocks {

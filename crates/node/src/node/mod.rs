@@ -530,7 +530,7 @@ impl<T: Table> Node<T> {
         self.time.status(clocks)
     }
 
-    /// How far the steady clock is behind the wall clock. With that as `accepted_ms`, it moves there.
+    /// How far the steady clock would go forward, or back if negative. With that as `accepted_ms`, it moves.
     pub fn reset_clock(
         &mut self,
         clocks: Clocks,

@@ -2,6 +2,7 @@
 
 mod asking;
 mod catch_up;
+mod reboots;
 mod reset;
 mod status;
 mod steering;
@@ -43,8 +44,12 @@ pub(crate) struct Timekeeper {
     /// The steady clock may move by a millisecond this often, to make up for its oscillator.
     correction_interval: Time,
     corrected_at: Time,
-    /// Most members have agreed with the steady clock at some time since the machine booted.
-    was_agreed: bool,
+    /// When this process first knew that most members had agreed with the steady clock.
+    agreed_at: Option<Time>,
+    /// See [`TimeAnswer::is_guess`].
+    is_guess: bool,
+    /// The newest round that had an answer when the readings began to call for a correction.
+    disputed_in: Option<Round>,
     saved: Option<SavedClock>,
     /// No reply waits longer than this.
     answer_timeout: Time,
@@ -102,7 +107,9 @@ impl Timekeeper {
             correction_interval: (1_000_000 / Time::from(settings.clock_correction_ppm.max(1)))
                 .max(1),
             corrected_at: clocks.monotonic,
-            was_agreed: false,
+            agreed_at: None,
+            is_guess: true,
+            disputed_in: None,
             saved: None,
             answer_timeout: 2 * settings.answer_limit as Time,
             unresponsive_after: settings.unresponsive_after as Time,
@@ -131,7 +138,7 @@ impl Timekeeper {
         self.catch_up.first_leads.clone_from(&map.clock_leads().first_leads);
         if let Some(saved) = self.estimate.saved.take() {
             (self.estimate.own_offset, self.corrected_at) = (saved.offset, saved.corrected_at);
-            self.was_agreed = true;
+            (self.agreed_at, self.is_guess) = (Some(self.clocks.monotonic), false);
         } else if self.estimate.version == 0 {
             let lead = map.clock_leads().of(self.node);
             let by_wall = self.clocks.monotonic + self.estimate.own_offset - lag - lead;
@@ -190,8 +197,9 @@ impl Timekeeper {
                 TimeMessage::Question(question) => {
                     let [steady, wall] =
                         [now + self.estimate.own_offset, wall].map(|it| it.max(0) as u64);
-                    let lag = self.estimate.lag;
-                    replicator.answer_time(peer, TimeAnswer { question, steady, wall, lag });
+                    let (lag, is_guess) = (self.estimate.lag, self.is_guess);
+                    let answer = TimeAnswer { question, steady, wall, lag, is_guess };
+                    replicator.answer_time(peer, answer);
                     let limit = self.estimate.own_offset + TOLERANCE as Time;
                     if self.readings.latest.get(&peer).is_some_and(|it| it.least_offset() > limit) {
                         let (round, expires_at) = (self.round + 1, now + self.answer_timeout);
@@ -251,7 +259,7 @@ impl Timekeeper {
         self.readings.latest.retain(|_, reading| reading.answered_at >= last_asked);
         self.extend_turn();
         let was_behind = self.steer();
-        self.was_agreed = self.was_agreed || self.is_agreed();
+        self.confirm_guess();
         let (own, lag) = (self.own_reading(), self.estimate.lag);
         let answered = self.estimate.answered();
         self.estimate.bounds = self.bounds(&own);
@@ -289,8 +297,8 @@ impl Timekeeper {
     fn own_reading(&self) -> Reading {
         let Clocks { monotonic, wall } = self.clocks;
         let steady = monotonic + self.estimate.own_offset;
-        let (round, lag) = (self.round, self.estimate.lag);
-        Reading { round, steady, wall, lag, asked_at: monotonic, answered_at: monotonic }
+        let (round, lag, is_guess) = (self.round, self.estimate.lag, self.is_guess);
+        Reading { round, steady, wall, lag, is_guess, asked_at: monotonic, answered_at: monotonic }
     }
 
     /// It compares the times in the answers as they are. By clocks' offsets, a leap could hide a freeze.
@@ -300,6 +308,8 @@ impl Timekeeper {
         let mut rounds: SmallVec<[_; 8]> = rounds.chain([(self.round, self.asked_at)]).collect();
         rounds.sort_unstable();
         rounds.dedup_by_key(|it| it.0);
+        // Guesses that are further ahead are about to go back, and must end no hold before they do.
+        let limit = self.limit_for_guesses().map_or(Time::MAX, |it| own.answered_at + it + SLACK);
         let bounds_from = |(round, asked_at)| {
             let fresh = readings.those(|it| it.round >= round);
             // This node's clock was read both when it asked and now, and either is an answer.
@@ -313,9 +323,9 @@ impl Timekeeper {
                     || fresh.floor(majority, own.wall, |it| it.wall)? < lag,
                 upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
                 wall_upper: fresh.ceiling(majority, wall_when_asked, |it| it.wall - lag)?,
-                reached: fresh.floor(majority, own.steady, |it| it.steady)?,
+                reached: fresh.floor(majority, own.steady, |it| it.steady)?.min(limit),
                 // A wall clock that is behind may be one of most that were set back (rule T3).
-                passed: fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?,
+                passed: fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?.min(limit),
             })
         };
         rounds.into_iter().map_while(bounds_from).collect()
@@ -384,7 +394,7 @@ impl Timekeeper {
     pub fn take_unsaved(&mut self) -> Option<SavedClock> {
         let clock =
             SavedClock { offset: self.estimate.own_offset, corrected_at: self.corrected_at };
-        (self.was_agreed && self.saved.replace(clock) != Some(clock)).then_some(clock)
+        (self.agreed_at.is_some() && self.saved.replace(clock) != Some(clock)).then_some(clock)
     }
 
     /// This node does not count yet, and most members have not answered it, so its clock may be

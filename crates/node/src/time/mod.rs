@@ -21,6 +21,7 @@ mod turns;
 
 use bounds::Bounds;
 pub(crate) use bounds::Timeline;
+use braidstream_cluster::{MAX_CLOCK_SPREAD, MAX_UNRECORDED_LEAD};
 pub(crate) use clock::Estimate;
 pub use clock::{ClusterClock, SavedClock};
 pub(crate) use keeper::Timekeeper;
@@ -37,10 +38,15 @@ pub(crate) type Time = i64;
 /// Counts a process's questions about the time.
 pub(crate) type Round = u64;
 
-/// A hold may be 100 ms off. This much of that is for the doubt about its start, and the rest for
-/// what right clocks differ by.
+/// How far a hold may end from its time.
+const MAX_ERROR: u64 = 100;
+/// This much of a late end is for the doubt about the hold's start.
 const TOLERANCE: u64 = 60;
-/// That rest. A request that is overtaken by no more than this is in no new doubt.
-const LEEWAY: u64 = 100 - TOLERANCE;
+/// The rest. A request that is overtaken by no more than this is in no new doubt.
+const LEEWAY: u64 = MAX_ERROR - TOLERANCE;
 /// For the rounding of readings.
 const SLACK: Time = 5;
+
+// A hold starts no earlier than one right clock shows, and ends once another has passed its deadline.
+// So it is short by at most what those differ by, and what the second has gained (docs/time.md).
+const _: () = assert!(MAX_CLOCK_SPREAD + SLACK + MAX_UNRECORDED_LEAD < MAX_ERROR as Time);

@@ -20,6 +20,8 @@ pub(super) struct Reading {
     pub wall: Time,
     /// By the peer's map.
     pub lag: Time,
+    /// See [`TimeAnswer::is_guess`].
+    pub is_guess: bool,
     /// By this node's monotonic clock.
     pub asked_at: Time,
     pub answered_at: Time,
@@ -30,7 +32,8 @@ impl Reading {
         let [steady, wall, asked_at] = [answer.steady, answer.wall, answer.question.asked_at]
             .map(|it| it.min(MAX_TIME) as Time);
         let lag = answer.lag.clamp(-(MAX_TIME as Time), MAX_TIME as Time);
-        Self { round: answer.question.round, steady, wall, lag, asked_at, answered_at }
+        let (round, is_guess) = (answer.question.round, answer.is_guess);
+        Self { round, steady, wall, lag, is_guess, asked_at, answered_at }
     }
 
     /// The cluster time that both of its clocks show to have come.

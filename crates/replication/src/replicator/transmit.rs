@@ -39,6 +39,9 @@ impl<S: State> Replicator<S> {
             LinkMessage::Hello(link.own_hello).put(out);
         } else if link.peer.is_some() {
             out.append(&mut link.control);
+            if link.time_answer.is_some_and(|it| it.is_guess) {
+                LinkMessage::TimeGuess.put(out);
+            }
             let question = link.time_question.take().map(TimeMessage::Question);
             for message in
                 link.time_answer.take().map(TimeMessage::Answer).into_iter().chain(question)

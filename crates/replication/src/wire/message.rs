@@ -21,6 +21,7 @@ const TIME_BOUND: u8 = 0x09;
 const OFFER: u8 = 0x0a;
 const MAP_VERSION: u8 = 0x0b;
 const WINDOW: u8 = 0x0c;
+const TIME_GUESS: u8 = 0x0d;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -110,6 +111,8 @@ pub enum LinkMessage {
     /// The version of the sender's cluster map.
     MapVersion(u64),
     Time(TimeMessage),
+    /// Sets [`TimeAnswer::is_guess`] in the next answer. Earlier releases skip it.
+    TimeGuess,
     /// The sender can put [fragments](super::Fragment) together.
     TakesFragments,
     /// An observer is still working through data whose credit it has not returned.
@@ -150,6 +153,8 @@ pub struct TimeAnswer {
     pub wall: u64,
     /// How far cluster time is behind Unix time, by the node's map.
     pub lag: i64,
+    /// The steady clock was set from the wall clock at a boot, and is not yet confirmed.
+    pub is_guess: bool,
 }
 
 /// Most members' steady clocks were not past `upper`, at some moments after the question arrived.
@@ -200,13 +205,14 @@ impl LinkMessage {
             Self::Time(TimeMessage::Question(TimeQuestion { round, asked_at })) => {
                 put(TIME_QUESTION, &[round, asked_at], &[]);
             }
-            Self::Time(TimeMessage::Answer(TimeAnswer { question, steady, wall, lag })) => {
+            Self::Time(TimeMessage::Answer(TimeAnswer { question, steady, wall, lag, .. })) => {
                 put(
                     TIME_ANSWER,
                     &[question.round, question.asked_at, steady, wall, lag as u64],
                     &[],
                 );
             }
+            Self::TimeGuess => put(TIME_GUESS, &[], &[]),
             Self::Time(TimeMessage::Bound(TimeBound { question, upper })) => {
                 put(TIME_BOUND, &[question.round, question.asked_at, upper], &[]);
             }
@@ -257,7 +263,9 @@ impl LinkMessage {
                 steady: reader.varint()?,
                 wall: reader.varint()?,
                 lag: reader.varint()? as i64,
+                is_guess: false,
             })),
+            TIME_GUESS => Self::TimeGuess,
             TIME_BOUND => Self::Time(TimeMessage::Bound(TimeBound {
                 question: TimeQuestion::read(&mut reader)?,
                 upper: reader.varint()?,

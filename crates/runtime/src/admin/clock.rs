@@ -7,8 +7,8 @@ use crate::admin::client::SLOW_TIMEOUT;
 use crate::admin::{Admin, Request};
 
 impl Admin {
-    /// How many milliseconds the node's steady clock is behind its wall clock. With that number as
-    /// `accepted_ms`, it moves there.
+    /// How many milliseconds the node's steady clock would go forward, or back if negative. With
+    /// that number as `accepted_ms`, it moves.
     pub fn reset_clock(&self, node: NodeId, accepted_ms: Option<i64>) -> Result<i64> {
         let address = self.status()?.address_of(node);
         let address = address.with_context(|| format!("node {node} is not a member"))?;

@@ -54,7 +54,7 @@ pub struct Holds {
     found: BTreeMap<Value, Millis>,
     /// When half of the clocks or more may have been wrong, so that nothing is promised.
     outvoted: Spans,
-    /// From a step back of most wall clocks, unless it is huge, until the time is mended. Holds may be late.
+    /// From when cluster time may have gone back, until the time is mended. Holds may be late.
     stepped: Spans,
     /// Most wall clocks minus true time, and when they showed each earlier value.
     wall_offset: i64,
@@ -114,6 +114,10 @@ impl Holds {
         self.outvoted.set(true, now);
     }
 
+    pub fn allow_late_ends(&mut self, now: Millis) {
+        self.stepped.set(true, now);
+    }
+
     pub fn note_mended(&mut self, now: Millis) {
         self.outvoted.set(false, now);
         self.stepped.set(false, now);
@@ -123,7 +127,7 @@ impl Holds {
     pub fn note_walls(&mut self, offset: i64, now: Millis, done_by: Millis) {
         self.earlier_walls.push((self.wall_offset, self.walls_set_at..done_by + 1));
         if (1..HUGE_STEP).contains(&(self.wall_offset - offset)) {
-            self.stepped.set(true, now);
+            self.allow_late_ends(now);
         }
         (self.wall_offset, self.walls_set_at) = (offset, now);
     }

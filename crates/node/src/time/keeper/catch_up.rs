@@ -43,7 +43,9 @@ impl Timekeeper {
     /// `None` while the wall clock is wrong, as it is if it stood still too.
     fn offset_before_freeze(&self) -> Option<Time> {
         let possible = self.estimate.own_offset - SLACK..=self.catch_up.limit?;
-        let wall = self.own_wall() - self.catch_up.small_step;
+        // A node that was cut off has noted no step. Only a step explains so large a gain of most clocks.
+        let missed_step = self.gain_of_most().filter(|&it| it > MAX_CLOCK_SPREAD).unwrap_or(0);
+        let wall = self.own_wall() - self.catch_up.small_step.max(missed_step);
         // The second is for a wall clock that has always been off.
         let places = [wall, wall - self.first_lead(self.node)];
         let place = places.into_iter().find(|it| possible.contains(it))?;
@@ -56,15 +58,20 @@ impl Timekeeper {
     /// others' alone means that their steady clocks went back.
     pub(super) fn note_small_step(&mut self) {
         let own = self.gain(self.node, &self.own_reading());
-        let peers = self.readings.latest.iter().map(|(&peer, it)| self.gain(peer, it));
-        let mut gains: SmallVec<[_; 16]> = peers.chain([own]).collect();
-        gains.sort_unstable();
-        let Some(&most) = gains.get(self.majority() - 1) else { return };
+        let Some(most) = self.gain_of_most() else { return };
         let CatchUp { limit, small_step, .. } = &mut self.catch_up;
         if limit.is_none() && (own - most).abs() <= MAX_RIGHT_LEAD {
             *small_step = own.max(*small_step);
         }
         *small_step = most.min(*small_step).max(0);
+    }
+
+    fn gain_of_most(&self) -> Option<Time> {
+        let peers = self.readings.latest.iter().map(|(&peer, it)| self.gain(peer, it));
+        let own = self.gain(self.node, &self.own_reading());
+        let mut gains: SmallVec<[_; 16]> = peers.chain([own]).collect();
+        gains.sort_unstable();
+        gains.get(self.majority() - 1).copied()
     }
 
     /// What a member's wall clock has gained on its steady clock. No delay blurs it, since one answer

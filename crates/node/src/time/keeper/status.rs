@@ -49,14 +49,17 @@ impl Timekeeper {
                 if skew_ms < -MAX_CLOCK_SKEW { skewed } else { heard }
             ))
         } else if gap > MAX_CLOCK_SKEW || is_split {
-            let side =
-                if self.reset_distance().is_ok() { ", of which its own is behind" } else { "" };
+            let side = match self.reset_distance() {
+                Ok(..0) => ", of which its own is ahead",
+                Ok(_) => ", of which its own is behind",
+                Err(_) => "",
+            };
             Some(format!(
                 "hears clocks that are {0} apart{side}, and too few to outvote either side; requests \
                  that depend on the difference wait or are refused until the wall clocks are set right \
-                 and the node that is behind gets a `braidstream reset-clock`{or_more}; before you \
+                 and the node that is ahead gets a `braidstream reset-clock`{or_more}; before you \
                  reset a clock or boot a machine, stop making holds and wait as long as the longest \
-                 lasts, or they can end early by {0}",
+                 lasts, or they can end early or late by {0}",
                 seconds(gap)
             ))
         } else if let Some([_, lead]) = leads.filter(|&[least, _]| least <= TOLERANCE as Time) {

@@ -2,11 +2,11 @@
 //!
 //! Everything here is an offset: a cluster time minus this node's monotonic clock.
 
-use braidstream_cluster::{MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_STEP_BACK};
+use braidstream_cluster::{MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD, MAX_STEP_BACK};
 
 use super::Timekeeper;
 use crate::time::readings::{Reading, Selection};
-use crate::time::{SLACK, Time};
+use crate::time::{Round, SLACK, TOLERANCE, Time};
 
 /// Each step back costs a backup some of its moments, so a slew is followed in steps this large.
 const MIN_STEP_BACK: Time = 30;
@@ -19,8 +19,7 @@ impl Timekeeper {
         self.relayed_offset = None;
         let moved = offset - std::mem::replace(&mut self.estimate.own_offset, offset);
         if moved < 0 {
-            self.turns.jump(before, self.own_unix_time(), self.max_silence());
-            self.catch_up.limit = None;
+            self.note_step_back(before);
         } else if moved > SLACK {
             self.begin_catching_up();
         }
@@ -29,18 +28,61 @@ impl Timekeeper {
         moved > SLACK
     }
 
+    pub(super) fn note_step_back(&mut self, unix_time_before: Time) {
+        self.turns.jump(unix_time_before, self.own_unix_time(), self.max_silence());
+        self.catch_up.limit = None;
+    }
+
     /// Moves only as far as most members show to be needed, so never past a right clock. Going back
     /// makes holds last longer, so most wall clocks may ask for that too.
-    fn corrected_offset(&self) -> Time {
-        let own = self.reached_by_most().into_iter().fold(self.estimate.own_offset, Time::max);
-        let steady = self.readings.ceiling(self.majority(), own, Reading::greatest_offset);
-        let limits = self.step_back(own).into_iter().chain(steady).chain(self.relayed_offset);
-        limits.filter(|&most| own > most + SLACK).fold(own, Time::min)
+    fn corrected_offset(&mut self) -> Time {
+        let own = self.settle_dispute();
+        let limits = [self.step_back(own), self.relayed_offset, self.limit_for_guesses()];
+        held_back(own, limits)
+    }
+
+    /// An old answer may be from a clock that has been corrected since. With a later one from another
+    /// wrong clock it would pass for a majority. So old answers can open a dispute, but not decide it.
+    fn settle_dispute(&mut self) -> Time {
+        let (own, disputed_in) = (self.estimate.own_offset, self.disputed_in.take());
+        if self.among_most(0) == own {
+            return own;
+        }
+        let newest = self.readings.latest.values().map(|it| it.round).max();
+        let since = disputed_in.or(newest).unwrap_or(0);
+        let offset = self.among_most(since);
+        if offset == own {
+            self.disputed_in = Some(since);
+            if disputed_in.is_none() {
+                self.ask_all();
+            }
+        }
+        offset
+    }
+
+    /// The nearest place among most steady clocks, by the answers from round `since` on.
+    fn among_most(&self, since: Round) -> Time {
+        let own = self.reached_by_most(since).into_iter().fold(self.estimate.own_offset, Time::max);
+        let answers = self.readings.those(|it| it.round >= since);
+        let most = answers.ceiling(self.majority(), own, Reading::greatest_offset);
+        held_back(own, [most, self.toward_earlier_half(own, since)])
+    }
+
+    /// Two halves can stand on either side of the wall clocks, each too near to call for a step back
+    /// or a higher lag. The later half then goes back to those clocks.
+    fn toward_earlier_half(&self, own: Time, since: Round) -> Option<Time> {
+        let answers = self.readings.those(|it| it.round >= since);
+        (answers.values((), |_| ()).count() == self.members()).then_some(())?;
+        let earlier = answers.floor(self.majority(), own, Reading::greatest_offset)?;
+        (own - earlier > TOLERANCE as Time).then_some(())?;
+        self.most_walls()
+            .filter(|walls| own - walls <= MAX_RIGHT_LEAD + MIN_STEP_BACK)
+            .map(|it| it.max(earlier))
     }
 
     /// What most steady clocks have reached, and most wall clocks too. A peer whose wall clock is
     /// behind its steady one may have gone back since it answered.
-    fn reached_by_most(&self) -> Option<Time> {
+    fn reached_by_most(&self, since: Round) -> Option<Time> {
         let (own, lag, majority) = (self.own_reading(), self.estimate.lag, self.majority());
         // Nobody follows a wall clock that is before the floor. But a peer that has yet to hear of a
         // lower lag may still go back, by the lag that it has.
@@ -52,8 +94,9 @@ impl Timekeeper {
         // machines that freeze in turn would take cluster time down to the earliest right clock.
         let steady =
             |it: &Reading| if wall(it) < it.steady - MAX_CLOCK_SKEW { wall(it) } else { it.steady };
-        let steady = self.readings.floor(majority, own.steady, steady)?;
-        Some(steady.min(self.readings.floor(majority, wall(&own), wall)?) - self.clocks.monotonic)
+        let answers = self.readings.those(|it| it.round >= since);
+        let steady = answers.floor(majority, own.steady, steady)?;
+        Some(steady.min(answers.floor(majority, wall(&own), wall)?) - self.clocks.monotonic)
     }
 
     /// Where the wall clocks take a steady clock at `own`, if they have been set back.
@@ -119,4 +162,9 @@ impl Timekeeper {
     fn greatest_wall(&self, reading: &Reading) -> Time {
         reading.wall - self.estimate.lag - reading.asked_at
     }
+}
+
+/// The least of `limits` that `own` is clearly past, or else `own`.
+fn held_back(own: Time, limits: impl IntoIterator<Item = Option<Time>>) -> Time {
+    limits.into_iter().flatten().filter(|&limit| own > limit + SLACK).fold(own, Time::min)
 }

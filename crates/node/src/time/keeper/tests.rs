@@ -1,4 +1,6 @@
+mod corrections;
 mod freezes;
+mod limits;
 
 use braidstream_cluster::{ClockLeads, Command, NodeInfo};
 
@@ -27,10 +29,14 @@ impl Asker {
     }
 
     fn with_lag(founders: NodeId, lag: Time) -> Self {
-        let (map, clocks) = (map_of(founders, lag), Clocks { monotonic: 0, wall: NOW + lag });
+        Self::booted_at(lag, &map_of(founders, lag))
+    }
+
+    fn booted_at(wall: Time, map: &Map) -> Self {
+        let clocks = Clocks { monotonic: 0, wall: NOW + wall };
         let mut keeper =
             Timekeeper::new(0, ClusterClock::new(clocks), &Settings::default(), clocks);
-        keeper.handle_map(&map);
+        keeper.handle_map(map);
         keeper.round = 1;
         Self(keeper, Timeline::default())
     }
@@ -49,9 +55,21 @@ impl Asker {
     }
 
     fn hear_with_lag(&mut self, peer: NodeId, steady: Time, wall: Time, lag: Time) {
+        self.take(peer, self.reading(steady, wall, lag));
+    }
+
+    /// From a machine that has just booted.
+    fn hear_guess(&mut self, peer: NodeId, time: Time) {
+        self.take(peer, Reading { is_guess: true, ..self.reading(time, time, 0) });
+    }
+
+    fn reading(&self, steady: Time, wall: Time, lag: Time) -> Reading {
         let Timekeeper { round, asked_at, clocks, .. } = self.0;
         let (steady, wall, answered_at) = (NOW + steady, NOW + wall, clocks.monotonic);
-        let reading = Reading { round, steady, wall, lag, asked_at, answered_at };
+        Reading { round, steady, wall, lag, is_guess: false, asked_at, answered_at }
+    }
+
+    fn take(&mut self, peer: NodeId, reading: Reading) {
         self.0.readings.latest.insert(peer, reading);
         self.0.review();
         self.1.follow(&self.0.clock);

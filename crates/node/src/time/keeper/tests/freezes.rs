@@ -48,16 +48,41 @@ impl Trio {
         let leads = |trio: &Self| trio.0.each_ref().map(|it| it.0.own_lead(it.0.clocks));
         self.exchange();
         let before = leads(self);
-        for node in 0..3 {
-            self.advance(300, 300);
-            let frozen = &mut self.0[node].0.clocks;
-            (frozen.monotonic, frozen.wall) = (frozen.monotonic - 300, frozen.wall - 300);
-            self.exchange();
-            self.0[node].0.clocks.wall += 300;
-            self.exchange();
-        }
+        self.freeze_and_set_in_turn(300, 300);
         [0, 1, 2].map(|node| before[node] - leads(self)[node])
     }
+
+    /// Returns the true time that it took.
+    fn freeze_and_set_in_turn(&mut self, freeze: Time, step: Time) -> Time {
+        for node in 0..3 {
+            self.advance(freeze, freeze);
+            let frozen = &mut self.0[node].0.clocks;
+            (frozen.monotonic, frozen.wall) = (frozen.monotonic - freeze, frozen.wall - freeze);
+            self.exchange();
+            self.0[node].0.clocks.wall += step;
+            self.exchange();
+        }
+        3 * (freeze + 4 * DELAY)
+    }
+}
+
+fn error_after_ten_turns(freeze: Time, step: Time) -> Time {
+    let mut trio = Trio::new([0; 3], [0; 3]);
+    let took: Time = (0..10).map(|_| trio.freeze_and_set_in_turn(freeze, step)).sum();
+    trio.0[0].steady() - took
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn freezes_that_are_shorter_than_a_links_delay_do_not_add_up() {
+    assert_eq!(error_after_ten_turns(300, 300), 0);
+    assert!(error_after_ten_turns(20, 20) >= -100, "known bug: they pass for steps");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn wall_clocks_that_are_set_too_far_after_each_freeze_end_no_hold_early() {
+    assert!(error_after_ten_turns(300, 320) <= 100, "known bug: the excess passes for the freeze");
 }
 
 #[test]

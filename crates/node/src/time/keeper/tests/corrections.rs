@@ -1,0 +1,66 @@
+//! Which answers may move a steady clock.
+
+use super::*;
+
+/// The clocks were slewed while it was cut off. One peer then leapt, and the other is a little ahead.
+#[test]
+fn a_node_that_is_found_behind_takes_up_no_slew_that_it_missed() {
+    let mut asker = Asker::one_of(3);
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 0, 0));
+    asker.ask();
+    asker.0.clocks = Clocks { monotonic: 200, wall: NOW + 318 };
+    asker.hear(1, 846, 854);
+    asker.hear(2, 239, 318);
+    assert_eq!(asker.steady(), 239);
+}
+
+#[test]
+fn two_clocks_that_were_wrong_at_different_times_are_no_majority() {
+    for error in [-300, 300] {
+        let mut asker = Asker::one_of(3);
+        asker.hear(2, 0, 0);
+        asker.hear(1, error, error);
+        asker.wait_until(100);
+        asker.ask();
+        asker.hear(2, 100 + error, 100 + error);
+        assert_eq!(asker.steady(), 100);
+        asker.hear(1, 100 + error, 100 + error);
+        assert_eq!(asker.steady(), 100 + error);
+    }
+}
+
+#[test]
+fn two_halves_on_either_side_of_the_wall_clocks_come_together() {
+    let mut asker = Asker::one_of(4);
+    asker.0.estimate.own_offset += 50;
+    asker.hear(1, 50, 50);
+    [2, 3].into_iter().for_each(|peer| asker.hear(peer, -55, 0));
+    assert_eq!(asker.0.take_unsaved().map(|it| it.offset), Some(NOW));
+}
+
+#[test]
+fn guesses_neither_move_a_clock_that_kept_running_nor_end_its_holds() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, 0, 0);
+    asker.ask();
+    [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, MINUTE));
+    assert_eq!((asker.steady(), asker.is_after(2, 1_000), asker.start(2)), (0, None, None));
+}
+
+#[test]
+fn a_guess_yields_to_one_running_clock_only_if_most_clocks_are_guesses() {
+    for (is_third_a_guess, expected) in [(true, -MINUTE), (false, 0)] {
+        let mut asker = Asker::one_of(3);
+        asker.hear(1, -MINUTE, 0);
+        asker.take(2, Reading { is_guess: is_third_a_guess, ..asker.reading(0, 0, 0) });
+        assert_eq!(asker.steady(), expected);
+    }
+}
+
+#[test]
+fn guesses_that_hear_each_other_first_still_yield() {
+    let mut asker = Asker::one_of(3);
+    asker.hear_guess(1, 0);
+    asker.hear(2, -MINUTE, 0);
+    assert_eq!(asker.steady(), -MINUTE);
+}

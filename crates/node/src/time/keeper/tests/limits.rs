@@ -1,0 +1,65 @@
+//! What can still mistime a hold: see "Limits" in docs/time.md. The true time starts at 0.
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_step_while_all_machines_are_off_ends_no_hold() {
+    let mut asker = Asker::booted_at(MINUTE, &map_of(3, 0));
+    [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, MINUTE));
+    assert_ne!(asker.is_after(1, 1_000), Some(true), "known bug: it passes for an outage");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_freeze_of_the_only_machine_that_does_not_reboot_lengthens_no_hold() {
+    let mut asker = Asker::one_of(3);
+    asker.hear_guess(1, 0);
+    asker.hear(2, -MINUTE, -MINUTE);
+    assert_ne!(asker.is_after(1, -1_000), Some(false), "known bug: it passes for a step");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn machines_that_boot_with_clocks_before_the_floor_lengthen_no_hold() {
+    let mut map = map_of(3, 0);
+    let (from, to) = (map.time_base(), TimeBase { lag: 0, floor: NOW - MINUTE });
+    map.apply(&Command::SetTimeBase { from, to }).unwrap();
+    let mut asker = Asker::booted_at(-NOW, &map);
+    asker.hear(1, asker.steady(), -NOW);
+    assert_ne!(asker.is_after(1, -1_000), Some(false), "known bug: time resumes at the floor");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_step_back_of_most_wall_clocks_lengthens_no_relative_hold() {
+    let mut asker = Asker::one_of(3);
+    asker.0.clocks.wall -= MINUTE;
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 0, -MINUTE));
+    assert_eq!(asker.steady(), 0, "known bug: cluster time follows, for the absolute ones' sake");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn an_absolute_hold_from_when_most_clocks_were_slow_ends_once_they_show_its_time() {
+    let mut asker = Asker::booted_at(-MINUTE, &map_of(3, 0));
+    asker.hear(1, -MINUTE, -MINUTE);
+    let deadline = asker.tell(1, |it| it.deadline_at(NOW - 1_000)).flatten().unwrap() - NOW;
+    asker.0.clocks.wall = NOW;
+    asker.0.handle_map(&map_of(3, MINUTE));
+    asker.ask();
+    asker.hear(1, -MINUTE, 0);
+    assert_ne!(asker.is_after(2, deadline), Some(false), "known bug: it has become relative");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn oscillators_that_are_500_ppm_slow_lengthen_no_hold() {
+    assert!(300 - gain_in_ten_minutes(300) <= 100, "known bug: their drift passes for a slew");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_slew_of_twenty_minutes_cuts_no_hold_short() {
+    assert!(2 * gain_in_ten_minutes(300) <= 100, "known bug: 100 ppm of it pass for drift");
+}
