@@ -42,7 +42,7 @@ They cannot be fixed. If most machines are off while their clocks are set forwar
 
 So a machine should not start its node before NTP has set its clock. The unit had `After=time-sync.target` for that. systemd's manual for `systemd-time-wait-sync.service` confirms that the
 target waits only if such a service is enabled. The unit does not pull one in: which one fits depends on the NTP daemon, and with no time server in reach that one waits for ever,
-though a single wrong clock is harmless. The manual has it as a step of the set-up.
+though a single wrong clock is harmless. The unit [now waits by itself](early-holds.md), and `reset-clock` has another default.
 
 ## Tests
 

@@ -114,6 +114,7 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| LinkMessage::MapVersion(42).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Question(question)).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Answer(answer)).put(out)),
+        frame(|out| LinkMessage::TimeGuess.put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Bound(bound)).put(out)),
         frame(|out| LinkMessage::TakesFragments.put(out)),
         frame(|out| fragment.put(out, PARTITION, 3)),

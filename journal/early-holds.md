@@ -1,0 +1,45 @@
+# When clocks leave a choice, holds end late
+
+[docs/time.md](../docs/time.md) describes the result. A model did this work.
+
+## The problem
+
+0.6.0 could end holds early after [reboots](bugs/new-reboots-outvote-a-running-clock.md), after [`reset-clock`](bugs/new-reset-cuts-holds-short.md),
+in [a slew](bugs/new-missed-slew-is-taken-up.md), and in freezes that meet small steps. In each the nodes cannot tell a step of the wall clocks from a freeze, and they took it for a freeze.
+
+## Rebooted clocks beside a running one
+
+| Option | Verdict |
+|---|---|
+| **They go back to it, if they alone are a majority** | Chosen. It needs no operator, and is right unless every survivor was frozen. |
+| Refuse until `reset-clock` | Never wrong, but two hardware clocks that are a little fast would stop all holds. Not built. |
+| Yield to any peer whose steady clock trails its wall clock | It needs no new message, but one reboot and one freeze would then outvote a right clock. Not built. |
+| Serve nothing after a boot until all members answer | It would also cover a survivor that is cut off, but one dead machine would stop a cluster after each power cut. Not built. |
+
+Answers have no room for another field, so `time_guess` is a message of its own. 0.6.0 skips it, and its own answers count as no guesses.
+
+## Freezes that meet small steps: a failed attempt
+
+We built option 1186 of [freezes-add-up.md](freezes-add-up.md) again, which `5cbd1fc2` has: a thawed node subtracts whatever most clocks have gained.
+We guessed that it had lost time only through [old answers](bugs/new-old-answers-make-a-majority.md), which were now fixed. That was wrong.
+
+| | 0.6.0 | Option 1186 |
+|---|---|---|
+| Seeds 0 to 2,499 in which a minority moved the lag | 0 | 2 |
+| The same of the first 600 seeds with storms of freezes | 3 | 9 |
+
+It also still gained over 100 ms in `wall_clocks_that_are_set_too_far_after_each_freeze_end_no_hold_early`. That is run 2 of [the proof](freezes-add-up.md#why-no-rule-ends-it).
+Only a node that never went on to its wall clock would pass it, and then [every plain freeze loses a link's delay](bugs/new-freezes-lose-time.md). So we kept just the part of 1186 that subtracts a gain of over 60 ms.
+
+## What can still mistime a hold
+
+Each has a test that is expected to fail, in `keeper/tests/limits.rs` or `keeper/tests/freezes.rs`.
+
+| Case | Holds end | Why it stays |
+|---|---|---|
+| Most machines boot with a step, and hear none that kept running | Early | It [looks like an outage](clock-leads.md#what-cannot-be-fixed). |
+| Most boot, and the rest were frozen | Late | It looks like a step, by the same proof. This is the price of the choice above. |
+| Freezes in turn, with errors under a link's delay | Either | [The proof](freezes-add-up.md#why-no-rule-ends-it), and the attempt above |
+| Most boot with clocks before the floor | Late | No clock saw the outage. Renewing the floor more often would save only the 10 minutes beyond it, and was not tried. |
+| A long slew, or oscillators over 100 ppm slow | Early, or late | Both show as wall clocks that gain on the oscillators, so any rate that is followed is wrong in one. |
+| A step back, or an absolute expiry from when most clocks were slow | Late | Relative and absolute deadlines share one scale. A mark on each deadline would mend both, but changes the format of tables, logs and backups. It was not tried. |
