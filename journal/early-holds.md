@@ -16,6 +16,8 @@ in [a slew](bugs/new-missed-slew-is-taken-up.md), and in freezes that meet small
 | Yield to any peer whose steady clock trails its wall clock | It needs no new message, but one reboot and one freeze would then outvote a right clock. Not built. |
 | Serve nothing after a boot until all members answer | It would also cover a survivor that is cut off, but one dead machine would stop a cluster after each power cut. Not built. |
 
+At first a guess was confirmed within 100 ms of most clocks. In seed 310 one that was 88 ms slow then took the others back with it, so it must now have caught up.
+
 Answers have no room for another field, so `time_guess` is a message of its own. 0.6.0 skips it, and its own answers count as no guesses.
 
 ## Freezes that meet small steps: a failed attempt
@@ -23,10 +25,7 @@ Answers have no room for another field, so `time_guess` is a message of its own.
 We built option 1186 of [freezes-add-up.md](freezes-add-up.md) again, which `5cbd1fc2` has: a thawed node subtracts whatever most clocks have gained.
 We guessed that it had lost time only through [old answers](bugs/new-old-answers-make-a-majority.md), which were now fixed. That was wrong.
 
-| | 0.6.0 | Option 1186 |
-|---|---|---|
-| Seeds 0 to 2,499 in which a minority moved the lag | 0 | 2 |
-| The same of the first 600 seeds with storms of freezes | 3 | 9 |
+Of the first 600 seeds with storms of freezes, a minority moved the lag in 3 on 0.6.0. With the other fixes it did in 1, and with option 1186 too in 9.
 
 It also still gained over 100 ms in `wall_clocks_that_are_set_too_far_after_each_freeze_end_no_hold_early`. That is run 2 of [the proof](freezes-add-up.md#why-no-rule-ends-it).
 Only a node that never went on to its wall clock would pass it, and then [every plain freeze loses a link's delay](bugs/new-freezes-lose-time.md). So we kept just the part of 1186 that subtracts a gain of over 60 ms.

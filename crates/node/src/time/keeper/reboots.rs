@@ -5,6 +5,7 @@
 //! apart, so the earlier time wins: a hold that ends late sells no seat twice.
 
 use super::Timekeeper;
+use crate::time::readings::Reading;
 use crate::time::{SLACK, Time};
 
 impl Timekeeper {
@@ -24,7 +25,10 @@ impl Timekeeper {
             let has_waited = now - *self.agreed_at.get_or_insert(now) >= self.answer_timeout;
             let mut confirmed = self.readings.latest.values().filter(|it| !it.is_guess);
             let is_backed = confirmed.any(|it| own <= it.greatest_offset() + SLACK);
-            self.is_guess = !(is_backed || has_waited || self.hears_all());
+            // One that is a little behind would otherwise take the remaining guesses back with it.
+            let most = self.readings.ceiling(self.majority(), own, Reading::least_offset);
+            let is_behind = most.is_some_and(|it| it > own + SLACK);
+            self.is_guess = is_behind || !(is_backed || has_waited || self.hears_all());
         }
     }
 }

@@ -64,3 +64,12 @@ fn guesses_that_hear_each_other_first_still_yield() {
     asker.hear(2, -MINUTE, 0);
     assert_eq!(asker.steady(), -MINUTE);
 }
+
+#[test]
+fn a_guess_that_is_a_little_behind_is_not_confirmed() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, 88, 88);
+    assert!(asker.0.is_guess);
+    asker.hear(2, 88, 88);
+    assert_eq!((asker.0.is_guess, asker.steady()), (false, 88));
+}
