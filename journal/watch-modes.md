@@ -37,15 +37,17 @@ Only the chosen ones were built. The others fail on a case that needs no measure
 - **The login `watch` makes no plain writes.** We first allowed them (`99b7d1c`), so that one client could do everything. A tester (a model) then sold 2 seats of 12 twice with phpredis,
   which [sends the rest of a broken transaction](bugs/new-phpredis-splits-a-transaction.md) to another node with no `MULTI`. Those bytes are a plain write's, so refusing all of them is the only fix. redis-py, valkey-py, valkey-glide, ioredis, iovalkey and node-redis held without it.
 - **A script's declared keys count as written**, unless it is run by `EVAL_RO`. It may write others of the slot, but the declared ones already show that the watch is there.
-- **The error in place of `MOVED` for nameless libraries is gone.** A library that follows the `MOVED` now gets `EXECABORT` at the other node. That ends [its price](bugs/new-abandoned-watch-errors-in-a-move.md) for all requests but one.
-  A second `WATCH` still gets the error once: followed to another node, it would pass there for the only one.
-- **A refused `WATCH` still hides the next `MOVED`**, and every one until `EXEC` for the login `phpredis`. That library reports no error from `WATCH`.
+- **The error in place of `MOVED` for nameless libraries is gone.** A library that follows the `MOVED` now gets `EXECABORT` at the other node. That ends [its price](bugs/new-abandoned-watch-errors-in-a-move.md).
+- **A second `WATCH` is refused** in the mode `required`: see [X56](bugs/x56-watch-login-loses-a-watch.md).
+- **A refused `WATCH` still hides the next `MOVED`.**
 - **Where only admins have a password**, any password logs in as `watch`, with no admin rights. The first draft left such clients no way to choose the mode.
 
 ## What no node can see
 
-- A connection that is replaced between two `WATCH`es, if the transaction writes only keys of the second. The manual says to name all keys in one.
-- Callers who share a connection and watch the same key. Their bytes are those of one caller who watches it twice.
+Programs that send two `WATCH`es, or share a connection, are refused whenever a node can see that. In two cases their bytes are exactly those of a correct program:
+
+- The connection is replaced between the two `WATCH`es.
+- Between them, a third caller who never watched sends `UNWATCH` or a transaction on the shared connection.
 
 ## Cost
 

@@ -5,18 +5,29 @@ use braidstream_rig::Rig;
 #[test]
 fn odd_transactions_end_as_on_valkey() {
     let rig = Rig::start(1);
-    let cases: [(&[&str], &str); 6] = [
+    let cases: [(&[&str], &str); 4] = [
         (&["multi", "cluster bogus", "set a 1", "exec", "exists a"], "0"),
         (&["multi", "cluster keyslot", "set a 1", "exec", "exists a"], "0"),
         (&["multi", "select 1", "set a 1", "exec", "exists a"], "1"),
-        (&["multi", "eval 'x(' 0", "set b 1", "exec", "exists b"], "1"),
-        (&["multi", "eval 'x(' 1 b", "set d 1", "exec", "exists d"], "0"),
         (&["multi", "set c 1", "exec x", "exists c"], "0"),
     ];
     for (requests, expected) in cases {
         let mut client = rig.wire(0);
         let replies = Vec::from_iter(requests.iter().map(|request| client.call(request)));
         assert_eq!(replies.last().unwrap(), expected, "{requests:?} got {replies:?}");
+    }
+}
+
+/// Valkey would run the other commands.
+#[test]
+fn a_script_that_cannot_run_leaves_no_half_transaction() {
+    let rig = Rig::start(1);
+    let forgotten = format!("evalsha {} 1 seat", "f".repeat(40));
+    for script in [&forgotten, "eval 'x(' 0", "eval 'x(' 1 seat", "eval 'x(' 1 other"] {
+        let mut client = rig.wire(0);
+        let replies = ["multi", "set seat sold", script, "exec"].map(|line| client.call(line));
+        assert!(replies[3].starts_with('-'), "{replies:?}");
+        assert_eq!(client.call("exists seat"), "0");
     }
 }
 

@@ -4,6 +4,7 @@ mod differences;
 mod maps;
 mod messages;
 mod order;
+mod recipes;
 mod redirections;
 mod watch_modes;
 mod watches;

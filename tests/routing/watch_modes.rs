@@ -85,9 +85,39 @@ fn a_library_that_follows_a_redirection_away_from_its_watch_sells_no_seat_twice(
 
     assert_says(&reader.call("get {seat}price"), "-MOVED");
     assert_says(&take_seat(&mut watcher(&rig)), "-EXECABORT");
-    assert_says(&second.call("watch {seat}price"), "-ERR keys have moved");
-    assert_says(&second.call("watch seat"), "-MOVED");
+    assert_says(&second.call("watch {seat}price"), "-ERR a second WATCH is refused");
+    assert_says(&second.call("watch {seat}price"), "-MOVED");
     until("Bob's seat is read", || rig.say("get seat") == "bob");
+}
+
+#[test]
+fn callers_who_share_a_connection_cannot_use_each_others_watches() {
+    let rig = Rig::start(1);
+    for bobs_ending in [&[][..], &["unwatch"], &["multi", "set seat bob", "exec"]] {
+        let mut shared = watcher(&rig);
+        assert_eq!(shared.call("watch seat"), "OK", "Ann's");
+        assert_says(&shared.call("watch seat"), "-ERR a second WATCH is refused");
+        bobs_ending.iter().for_each(|line| drop(shared.call(line)));
+        assert_eq!(rig.say("set seat dee"), "OK");
+        // Cy's watch would be newer than Dee's sale, and Ann's transaction would pass on it.
+        assert_says(&shared.call("watch seat"), "Use a new connection");
+        assert_says(&take_seat(&mut shared), "-EXECABORT");
+        assert_eq!(shared.call("get seat"), "dee");
+
+        assert_eq!([shared.call("watch next"), transact(&mut shared, "set next cy")], ["OK", "OK"]);
+    }
+}
+
+/// Such a program commits nothing while there is no fault. See journal/watch-modes.md.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_second_watch_is_refused_even_if_the_connection_was_replaced_before_it() {
+    let rig = Rig::start(1);
+    assert_eq!(watcher(&rig).call("watch {seat}hold"), "OK");
+    assert_eq!(rig.say("set {seat}hold bob"), "OK");
+    let mut replaced = watcher(&rig);
+    replaced.call("watch seat");
+    assert_ne!(take_seat(&mut replaced), "OK", "known bug: it ran without its first watch");
 }
 
 #[test]

@@ -35,12 +35,7 @@ pub fn command(
     let slot = common_slot(keys)?;
     if spec.script.is_some() {
         let Some(script) = script else {
-            // Only the key's own node says so. A client loads the script where it was told.
-            slot.ok_or(Refusal::NoScript)?;
-            let mut refusal = Vec::new();
-            Refusal::NoScript.write(&mut refusal);
-            reply(&refusal, out);
-            return Ok(Route { slot, writes: spec.writes });
+            return no_script(Route { slot, writes: spec.writes }, out);
         };
         put_head(out, spec, key_count);
         put_varint(out, slot.unwrap_or(NO_SLOT).into());
@@ -53,6 +48,15 @@ pub fn command(
         put_words(out, args.skip(1));
     }
     Ok(Route { slot, writes: spec.writes })
+}
+
+/// Only the keys' own node answers `NOSCRIPT`, since a client loads the script where it was told.
+pub(super) fn no_script(route: Route, out: &mut Vec<u8>) -> Result<Route, Refusal> {
+    route.slot.ok_or(Refusal::NoScript)?;
+    let mut refusal = Vec::new();
+    Refusal::NoScript.write(&mut refusal);
+    reply(&refusal, out);
+    Ok(route)
 }
 
 /// A blocking command, for the waiter with this number.

@@ -39,6 +39,10 @@ impl Transaction {
         args: Args<'_>,
         script: Option<&Script>,
     ) -> Result<(), Refusal> {
+        // A script that cannot run must undo its transaction, like one that raises an error.
+        if spec.script.is_some() && script.is_none() {
+            self.failure.get_or_insert(Refusal::NoScript);
+        }
         match self.push_step(|out| encode::command(spec, args, script, out)) {
             Ok(route) => {
                 self.writes |= route.writes;
@@ -57,7 +61,7 @@ impl Transaction {
     }
 
     /// Queues a command that will fail. Its keys still count toward the slot.
-    pub fn queue_failure(
+    fn queue_failure(
         &mut self,
         spec: &Spec,
         args: Args<'_>,
@@ -109,13 +113,17 @@ impl Transaction {
     /// Appends the program for `EXEC`. Either way, the transaction is empty afterwards.
     pub fn finish(&mut self, out: &mut Vec<u8>) -> Result<Route, Refusal> {
         let route = Route { slot: self.slot.take(), writes: std::mem::take(&mut self.writes) };
-        let outcome = self.failure.take().map_or(Ok(route), Err);
-        if outcome.is_ok() {
-            out.push(Opcode::Exec as u8);
-            put_bytes(out, &self.watches);
-            put_varint(out, self.step_count);
-            out.extend_from_slice(&self.steps);
-        }
+        let outcome = match self.failure.take() {
+            None => {
+                out.push(Opcode::Exec as u8);
+                put_bytes(out, &self.watches);
+                put_varint(out, self.step_count);
+                out.extend_from_slice(&self.steps);
+                Ok(route)
+            }
+            Some(Refusal::NoScript) => encode::no_script(route, out),
+            Some(refusal) => Err(refusal),
+        };
         self.release();
         outcome
     }

@@ -65,11 +65,23 @@ fn a_transaction_is_one_change_and_goes_on_after_a_commands_error() {
         "MULTI => OK
          SET {s}a x => QUEUED
          INCR {s}a => QUEUED
-         EVALSHA ffffffffffffffffffffffffffffffffffffffff 0 => QUEUED
          INCR {s}b => QUEUED
-         EXEC => [OK -ERR value is not an integer or out of range -NOSCRIPT No matching script. 1]",
+         EXEC => [OK -ERR value is not an integer or out of range 1]",
     );
     assert_eq!(session.seqno, 1);
+}
+
+#[test]
+fn a_script_that_is_not_cached_fails_its_whole_transaction() {
+    for keys in ["0", "1 {s}payments"] {
+        Session::default().expect(&format!(
+            "MULTI => OK
+             SET {{s}}seat sold => QUEUED
+             EVALSHA ffffffffffffffffffffffffffffffffffffffff {keys} => QUEUED
+             EXEC => -NOSCRIPT No matching script.
+             EXISTS {{s}}seat => 0"
+        ));
+    }
 }
 
 #[test]

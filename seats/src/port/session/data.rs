@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::acl::WatchMode;
-use crate::commands::{Refusal, Route, Spec, encode};
+use crate::commands::{Route, Spec, encode};
 use crate::resp::{Args, key_slot, write};
 
 use super::watches::ExecVerdict;
@@ -17,15 +17,7 @@ impl Session {
         args: Args,
         sink: &mut Sink,
     ) -> Result<(), Failure> {
-        let script = match script::named_by(spec, args, &sink.dispatch.shared) {
-            // Valkey finds this only when it runs the command.
-            Err(refusal @ Refusal::Compile(_)) if self.is_queueing => {
-                self.transaction.queue_failure(spec, args, &refusal)?;
-                self.mark_queued(1, sink);
-                return Ok(());
-            }
-            script => script?,
-        };
+        let script = script::named_by(spec, args, &sink.dispatch.shared)?;
         let script = match &self.user {
             Some(user) => script.map(|it| Arc::new(it.called_by(user.grant.clone()))),
             None => script,

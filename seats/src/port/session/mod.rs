@@ -45,7 +45,7 @@ use self::own::{Action, Own};
 pub(crate) use self::slow_log::SlowLog;
 use self::subscriptions::Subscriptions;
 use self::tracking::Tracking;
-use self::watches::{WatchedExecs, Watches};
+use self::watches::{BarredKeys, WatchedExecs, Watches};
 use crate::port::dispatch::Sink;
 use crate::port::phpredis;
 use crate::port::shared::Shared;
@@ -107,6 +107,7 @@ pub(crate) struct Session {
     is_watching: bool,
     watch_mode: WatchMode,
     watches: Watches,
+    barred_keys: BarredKeys,
     watched_execs: WatchedExecs,
     transaction: Transaction,
     /// About what `transaction` holds.
@@ -139,6 +140,7 @@ impl Session {
             is_watching: false,
             watch_mode: shared.config.watch.into(),
             watches: Watches::default(),
+            barred_keys: BarredKeys::default(),
             watched_execs: WatchedExecs::default(),
             transaction: Transaction::default(),
             transaction_bytes: 0,
@@ -165,6 +167,7 @@ impl Session {
     pub fn allocated_bytes(&self) -> usize {
         self.transaction.byte_len()
             + self.watches.allocated_bytes()
+            + self.barred_keys.bytes
             + self.wait.as_ref().map_or(0, |it| it.bytes)
             + self.subscriptions.as_ref().map_or(0, |it| it.bytes)
     }

@@ -24,6 +24,10 @@ const NAMED_WRITE_REFUSED: &str = "ERR a user with watch=required writes only in
     transactions; send other writes as another user";
 const PLAIN_WRITE_REFUSED: &str = "ERR the user 'watch' writes only in watched transactions; \
     send other writes through a client with the default login";
+const SECOND_WATCH_REFUSED: &str = "ERR a second WATCH is refused, and has ended the first. Name \
+    all keys in one WATCH, end it with EXEC or UNWATCH, and give each caller its own connection";
+const BARRED_KEY_REFUSED: &str = "ERR WATCH is refused, since an earlier watch of this key on this \
+    connection was never ended. Use a new connection";
 const MOVED_SINCE_WATCH: &str =
     "ERR keys have moved since WATCH; start again, after UNWATCH if this repeats";
 /// About what a set spends on a key, beside its bytes.
@@ -32,7 +36,7 @@ const KEY_OVERHEAD_BYTES: usize = 48;
 /// What a connection has asked to watch since its last transaction ended.
 #[derive(Default)]
 pub(super) struct Watches {
-    /// The keys of every `WATCH`, kept only in the mode `Required`. Those of a failed one are
+    /// The keys of the `WATCH`, kept only in the mode `Required`. Those of a failed one are
     /// harmless here, since `failed_slots` stops the transaction.
     keys: BTreeSet<Box<[u8]>>,
     key_bytes: usize,
@@ -42,6 +46,14 @@ pub(super) struct Watches {
     unwatched_write: Option<String>,
     /// A `MOVED` would take the `EXEC` to a node that does not know that its `WATCH` was refused.
     hides_moved: bool,
+}
+
+/// The keys of watches that a second `WATCH` ended. Their caller may still send its `EXEC`, at any
+/// time, which must not pass on another caller's watch. So the connection never watches them again.
+#[derive(Default)]
+pub(super) struct BarredKeys {
+    keys: BTreeSet<Box<[u8]>>,
+    pub bytes: usize,
 }
 
 pub(super) enum ExecVerdict {
@@ -94,7 +106,10 @@ impl Session {
         if let Some(protocol) = self.watched_execs.take(sequence) {
             RETRYABLE.iter().find(|code| reply.starts_with(code))?;
             write::null_array(&mut safer, protocol);
-        } else if reply.starts_with(b"-MOVED ") && self.must_hide_moved(sequence) {
+        } else if reply.starts_with(b"-MOVED ")
+            && self.watches.hides_moved
+            && self.is_routed(sequence)
+        {
             // The `EXEC` may never come, and the client must be able to learn where the keys are.
             self.watches.hides_moved = false;
             write::error(&mut safer, MOVED_SINCE_WATCH);
@@ -102,15 +117,6 @@ impl Session {
             return None;
         }
         Some(safer)
-    }
-
-    fn must_hide_moved(&self, sequence: u32) -> bool {
-        // A second `WATCH` that is followed to another node would pass there for the only one.
-        let would_split_watch = self.is_watching
-            && self.watch_mode == WatchMode::Required
-            && self.is_watch(sequence)
-            && self.watches.failed_slots.is_empty();
-        would_split_watch || (self.watches.hides_moved && self.is_routed(sequence))
     }
 
     pub(super) fn begin_watch<'a>(
@@ -122,8 +128,17 @@ impl Session {
                 self.watches.note_refusal();
                 return Err(self.account().map_or(WATCH_REFUSED, |_| NAMED_WATCH_REFUSED).into());
             }
+            WatchMode::Required if self.is_watching => {
+                self.barred_keys.keys.extend(std::mem::take(&mut self.watches.keys));
+                self.barred_keys.bytes += self.watches.key_bytes;
+                self.end_transaction();
+                return Err(SECOND_WATCH_REFUSED.into());
+            }
             WatchMode::Required => {
                 for key in keys {
+                    if self.barred_keys.keys.contains(key) {
+                        return Err(BARRED_KEY_REFUSED.into());
+                    }
                     if self.watches.keys.insert(key.into()) {
                         self.watches.key_bytes += key.len() + KEY_OVERHEAD_BYTES;
                     }

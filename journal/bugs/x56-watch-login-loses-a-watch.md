@@ -1,0 +1,26 @@
+# X56: the login `watch` loses a watch
+
+Rank 1. Fixed wherever a node can see it. One part cannot be fixed.
+
+**Found by** reading, and shown by a tester (a model) with ioredis and node-redis.
+
+- **Shared connection.** Ada and Bob watch a seat, and Ada buys it, which ends the connection's watch. Cy watches it anew, and Bob's `EXEC` passes on Cy's watch.
+- **Two `WATCH`es.** The node restarts between them, and the transaction runs with only the second.
+
+**Cause.** The node let a connection add to an open watch, so both kinds of program worked until they sold a seat twice.
+
+**Fix.** In the mode `required`, a second `WATCH` is refused and ends the first, whose keys that connection may never watch again.
+
+| Option | Judgement (on paper) |
+|---|---|
+| Refuse the second, and fail the next `EXEC` | The refused caller's `UNWATCH` clears that, and the first caller's `EXEC` then passes on a third's watch |
+| Close the connection | The callers share the next one, which knows nothing |
+| Refuse all later `WATCH`es on the connection | Safe, but one forgotten `UNWATCH` stops a whole program |
+| **Bar only the ended watch's keys** | As safe, since a transaction must watch all that it writes |
+
+**What cannot be fixed.** If the connection is replaced between two `WATCH`es, the new one carries a login, one `WATCH` and a transaction. So does a correct program's. Failing each connection's first transaction would starve every program that connects for each attempt.
+Likewise, a stray `UNWATCH` from a caller who never watched looks like the watcher's own. A program with two `WATCH`es now fails in every run with no fault, so it cannot be deployed unnoticed.
+
+**Cost.** Programs must name all keys in one `WATCH`, and end each watch. One that abandons a watch, or is redirected away from it, gets an error at that connection's next `WATCH`, and needs a new connection for those keys.
+
+**Tests.** `callers_who_share_a_connection_cannot_use_each_others_watches`, and the expected failure `a_second_watch_is_refused_even_if_the_connection_was_replaced_before_it`, in `tests/routing/watch_modes.rs`.
