@@ -14,6 +14,8 @@ use crate::waiting::await_leader;
 
 const UNCHANGED: &str = "nothing was changed. Starting the missing nodes ends the wait with no \
     loss. To go on without them instead, add --accept-data-loss";
+const UNCHANGED_AFTER_RECOVER: &str = "nothing was changed. The nodes that `recover` gave up must \
+    stay off. To go on without the missing nodes, add --accept-data-loss";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,7 +41,11 @@ pub fn run(args: Args) -> Result<()> {
         print("no partition is waiting for a lost copy; nothing was changed")?;
     } else {
         print_plan(&forcing)?;
-        ensure!(args.accept_data_loss, UNCHANGED);
+        let is_given_up = missing.iter().any(|&node| status.map.was_given_up(node));
+        ensure!(
+            args.accept_data_loss,
+            if is_given_up { UNCHANGED_AFTER_RECOVER } else { UNCHANGED }
+        );
         ensure!(
             unlisted.is_empty(),
             "nothing was changed: the last dry run did not list the loss of {}. Start what is down, \

@@ -288,8 +288,23 @@ fn after_a_power_cut_status_names_the_missing_voter_and_the_way_on() {
     site.rig.wait_for_log(0, "waits to hear from the Raft voters [2]");
     let said = site.run(0, "status");
     assert_says(&said, "Starting node 2 ends that, and loses nothing");
-    assert_says(&said, "no write is lost unless a disk of nodes 0, 1 was replaced or restored");
+    assert_says(&said, "any acknowledged write that only they have is lost");
     let command = said.split("run `braidstream ").nth(1).unwrap().split('`').next().unwrap();
     site.run_line(&format!("{command} --accept-data-loss --yes"));
     site.await_seats(0);
+}
+
+#[test]
+fn status_promises_nothing_without_a_node_that_has_the_only_copies() {
+    let mut site = Site::running(3, 0);
+    let mut status = site.settle();
+    let members = Vec::from_iter(status.map.members().map(|it| it.info.clone()));
+    let layout =
+        vec![braidstream_cluster::Placement { home: 2, copies: [2].into_iter().collect() }];
+    status.map = Default::default();
+    status.map.apply(&braidstream_cluster::Command::Found { members, layout }).unwrap();
+    status.nodes[2].state = braidstream_runtime::admin::NodeState::Down;
+    let advice = status.advice_without_leader();
+    assert!(!advice.contains("no write is lost"), "{advice}");
+    assert_says(&advice, "1 partitions lose all their keys");
 }

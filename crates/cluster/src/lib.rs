@@ -57,5 +57,5 @@ pub use time_base::{
     ClockLeads, ClockReport, LEASE, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD,
     MAX_STEP_BACK, MAX_UNRECORDED_LEAD, TimeBase, step_forward,
 };
-pub use tolerance::Tolerance;
+pub use tolerance::{CopiesLeft, Tolerance};
 pub use voters::{MAX_VOTERS, awaited_voters, voters, voters_without};

@@ -8,7 +8,7 @@ use braidstream_replication::NodeId;
 use serde::Serialize;
 
 use crate::Map;
-use crate::partition::majority_of;
+use crate::partition::{is_majority, majority_of};
 
 /// `Display` says it in one line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -33,6 +33,30 @@ impl Tolerance {
             nodes: spare_nodes(map, voters, &up.iter().map(|it| it.id).collect())?,
             any_rack: !racks.is_empty() && racks.iter().all(can_lose),
         })
+    }
+}
+
+/// How many partitions would have most, some or none of their copies on some surviving nodes.
+#[derive(Default)]
+pub struct CopiesLeft {
+    pub with_majority: usize,
+    pub with_minority: usize,
+    pub with_no_copy: usize,
+}
+
+impl CopiesLeft {
+    pub fn of(map: &Map, has_data: impl Fn(NodeId) -> bool) -> Self {
+        let mut left = Self::default();
+        for (_, partition) in map.partitions() {
+            if is_majority(&partition.assignment.copies, &has_data) {
+                left.with_majority += 1;
+            } else if partition.all_copies().into_iter().any(&has_data) {
+                left.with_minority += 1;
+            } else {
+                left.with_no_copy += 1;
+            }
+        }
+        left
     }
 }
 

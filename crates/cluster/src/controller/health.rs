@@ -43,6 +43,9 @@ pub struct Waiting {
     /// Empty unless the reason [needs an operator](WaitReason::needs_operator).
     #[serde(default)]
     pub risk: Risk,
+    /// A recovery has given up some of the nodes, so they can never return.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_given_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,7 +86,14 @@ pub(super) fn health(view: &View) -> Health {
     }
     for ((reason, nodes), partitions) in waiting {
         let risk = Risk::of(view, if reason.needs_operator() { &partitions } else { &[] });
-        health.waiting.push(Waiting { partitions, nodes: nodes.to_vec(), reason, risk });
+        let is_given_up = nodes.iter().any(|&node| view.map.was_given_up(node));
+        health.waiting.push(Waiting {
+            partitions,
+            nodes: nodes.to_vec(),
+            reason,
+            risk,
+            is_given_up,
+        });
     }
     health.healthy = view.map.is_bootstrapped()
         && health.degraded == 0
@@ -127,6 +137,11 @@ impl fmt::Display for Waiting {
         match self.reason {
             WaitReason::Electing => write!(f, "an election is under way"),
             WaitReason::Loading => write!(f, "waiting for {nodes} to finish loading"),
+            WaitReason::NodesDown if self.is_given_up => write!(
+                f,
+                "waiting for {nodes}. Those that `recover` gave up must stay off. Without them, {}",
+                self.risk
+            ),
             WaitReason::NodesDown => {
                 let (verb, them) =
                     if self.nodes.len() == 1 { ("is", "it") } else { ("are", "them") };

@@ -568,3 +568,61 @@ fn a_failed_copy_loses_a_tie_though_it_was_the_active() {
     world.run_until(500, |world| world.partition(0).active().is_some());
     assert_ne!(world.partition(0).active(), Some(active));
 }
+
+#[test]
+fn status_does_not_say_to_start_nodes_that_were_given_up() {
+    let mut world = World::running(3, 1);
+    (0..2).for_each(|node| world.kill(node));
+    let lineage = Lineage { id: LineageId(2), replaces: [LineageId(1)].into(), origin: None };
+    world.map.recover(lineage, &[info(2)], 1 << 32);
+    world.change_leader();
+    assert_waits(&mut world, WaitReason::NodesDown, &[0, 1]);
+    let said = world.controller.health().waiting[0].to_string();
+    assert!(said.contains("must stay off") && !said.contains("Starting"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn two_old_disks_of_three_are_noticed_after_a_reboot() {
+    let mut world = with_node_2_behind(3);
+    let committed = std::mem::take(&mut world.committed[0].0);
+    for node in 0..2 {
+        world.node(node).disk = world.node(2).disk.clone();
+        world.start(node);
+    }
+    assert!(world.node(2).disk[&0].log.len() < committed.len());
+    world.run(3000);
+    assert!(!world.serves(0), "known bug: it serves without its last commits");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn two_of_five_copies_that_are_cut_off_do_not_keep_winning() {
+    let mut world = World::with_five_copies(5, 1);
+    world.write_rate = 1.0;
+    (0..2).for_each(|node| (2..5).for_each(|peer| world.cut(node, peer)));
+    world.run(30_000);
+    let has_moved = world.partition(0).active().is_some_and(|node| node >= 2);
+    assert!(has_moved && world.serves(0), "known bug: nodes 0 and 1 take turns");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_without_links_does_not_keep_its_partition_after_a_reboot_of_all() {
+    let mut world = World::running(3, 1);
+    world.write_rate = 0.0;
+    world.run(100);
+    (1..3).for_each(|peer| world.cut(0, peer));
+    (0..3).for_each(|node| world.start(node));
+    world.run(30_000);
+    assert!(world.serves(0), "known bug: node 0 wins every election");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn nodes_that_return_do_not_undo_a_forced_election() {
+    let mut world = forced_among(12);
+    (0..5).for_each(|node| world.start(node));
+    world.run(30_000);
+    assert!(world.serves(0), "known bug: it waits, with every node up");
+}

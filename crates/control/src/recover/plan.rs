@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_cluster::{Lineage, LineageId, Map, NodeInfo, is_majority};
+use braidstream_cluster::{CopiesLeft, Lineage, LineageId, Map, NodeInfo};
 use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -191,7 +191,8 @@ fn count_losses(map: &Map, nodes: &[Remains]) -> RecoveryPlan {
         !old.client_address.is_empty()
             && nodes.get(&old.id).is_none_or(|it| it.info.client_address != old.client_address)
     };
-    let mut plan = RecoveryPlan {
+    let CopiesLeft { with_majority, with_minority, with_no_copy } = CopiesLeft::of(map, has_data);
+    RecoveryPlan {
         survivors: nodes.keys().copied().collect(),
         given_up: members()
             .map(|it| it.id)
@@ -202,16 +203,9 @@ fn count_losses(map: &Map, nodes: &[Remains]) -> RecoveryPlan {
             .map(|it| (it.id, it.client_address.clone()))
             .collect(),
         blank: nodes.keys().copied().filter(|&id| !has_data(id)).collect(),
+        with_majority,
+        with_minority,
+        with_no_copy,
         ..RecoveryPlan::default()
-    };
-    for (_, partition) in map.partitions() {
-        if is_majority(&partition.assignment.copies, has_data) {
-            plan.with_majority += 1;
-        } else if partition.all_copies().into_iter().any(has_data) {
-            plan.with_minority += 1;
-        } else {
-            plan.with_no_copy += 1;
-        }
     }
-    plan
 }

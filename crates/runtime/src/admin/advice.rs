@@ -1,7 +1,7 @@
 //! What an operator is told when the cluster cannot go on by itself: what is missing, what could be
 //! lost without it, and the command to type.
 
-use braidstream_cluster::{name_nodes, no_write_is_lost_unless};
+use braidstream_cluster::{CopiesLeft, name_nodes, no_write_is_lost_unless};
 
 use crate::admin::{ClusterStatus, NodeState, NodeStatus};
 
@@ -32,10 +32,14 @@ impl ClusterStatus {
         problems.join("\n  ")
     }
 
-    pub(super) fn advice_without_leader(&self) -> String {
+    /// It counts what is left as the plan of `recover` does.
+    pub fn advice_without_leader(&self) -> String {
         const PROBLEM: &str = "the Raft group has no leader, so nothing can fail over or move";
-        let (running, missing): (Vec<_>, Vec<_>) =
-            self.nodes.iter().partition(|it| it.state != NodeState::Down && !it.fenced);
+        let (running, missing): (Vec<_>, Vec<_>) = self
+            .nodes
+            .iter()
+            .filter(|it| !self.map.was_given_up(it.id))
+            .partition(|it| it.state != NodeState::Down && !it.fenced);
         let Some(lineage) = running.iter().find_map(|node| node.lineage.as_ref()) else {
             return format!("{PROBLEM}; start its voters");
         };
@@ -44,6 +48,8 @@ impl ClusterStatus {
         let addresses = Vec::from_iter(addresses).join(",");
         let command = format!("`braidstream recover --replace {} --nodes {addresses}`", lineage.id);
         let ids = |nodes: &[&NodeStatus]| Vec::from_iter(nodes.iter().map(|it| it.id));
+        let has_data = |id| running.iter().any(|it| it.id == id && it.lineage.is_some());
+        let left = CopiesLeft::of(&self.map, has_data);
         let risk = match missing.len() {
             0 => {
                 return format!(
@@ -51,8 +57,15 @@ impl ClusterStatus {
                      ports. If that is sound and this lasts, see what {command} would do"
                 );
             }
-            // Every acknowledged write is on two disks or more.
-            1 => no_write_is_lost_unless(&ids(&running)),
+            _ if left.with_no_copy > 0 => format!(
+                "any acknowledged write that only they have is lost, and {} partitions lose all \
+                 their keys",
+                left.with_no_copy
+            ),
+            // Two missing nodes may have moved copies since this map.
+            1 if left.with_majority > 0 && left.with_minority == 0 => {
+                no_write_is_lost_unless(&ids(&running))
+            }
             _ => "any acknowledged write that only they have is lost".into(),
         };
         let missing = name_nodes(&ids(&missing));
