@@ -172,3 +172,25 @@ fn a_script_that_lacks_a_block_does_not_spin_until_its_time_is_up() {
     let dropped = String::from_utf8_lossy(&session.dropped_replies);
     assert!(session.dropped_attempts > 1 && !dropped.contains("exceeded its limit"), "{dropped}");
 }
+
+#[test]
+fn members_that_the_index_cuts_short_keep_their_ranks() {
+    let (mut plain, mut layered, mut stack) = <(Session, Session, Stack)>::default();
+    let (mut rng, key) = (ChaCha8Rng::seed_from_u64(0), "k".repeat(70));
+    for step in 0..6_000 {
+        let member = format!("{:03}{}", rng.random_range(0..300), "x".repeat(1_500));
+        let (rank, from) = (rng.random_range(0..200).to_string(), format!("[{member}"));
+        let request = match rng.random_range(0..8) {
+            0..3 => vec!["ZADD", &key, "0", &member],
+            3 => vec!["ZREM", &key, &member],
+            4 => vec!["ZRANK", &key, &member],
+            5 => vec!["ZREVRANGEBYLEX", &key, &from, "-", "LIMIT", "0", "2"],
+            _ => vec!["ZRANGE", &key, &rank, &rank],
+        };
+        assert!(plain.send(&request) == layered.send(&request), "{step}: {}", request[0]);
+        if step % 100 == 99 {
+            spill(&mut layered, &mut stack);
+        }
+    }
+    assert!(layered.disk_reads > 50, "only {} reads went to the disk", layered.disk_reads);
+}

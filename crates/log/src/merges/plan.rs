@@ -106,7 +106,8 @@ pub(super) fn garbage_bytes(slot: &Slot) -> u64 {
         for (place, run) in slot.runs.iter().enumerate() {
             while offset < run.stored_bytes() {
                 let newer = &slot.runs[place + 1..];
-                let is_dead = run.line_at(offset).is_some_and(|line| is_hidden(line, newer));
+                let is_dead =
+                    run.block_at(offset).is_some_and(|block| starts_hidden(run, block, newer));
                 (offset, garbage) = (offset + stride, garbage + stride * u64::from(is_dead));
             }
             offset -= run.stored_bytes();
@@ -115,7 +116,18 @@ pub(super) fn garbage_bytes(slot: &Slot) -> u64 {
     })
 }
 
-fn is_hidden(Line { key, subkey, .. }: Line, newer: &[Arc<Run>]) -> bool {
+/// Whether a block's first entry is hidden. It reads the block only if the index has cut that name short.
+fn starts_hidden(run: &Run, block: usize, newer: &[Arc<Run>]) -> bool {
+    let Line { key, subkey, .. } = run.line(block);
+    let hash = key_hash(key, run.footer().seed);
+    match run.find(key, subkey, subkey.map_or(hash, |subkey| row_hash(subkey, hash))) {
+        Some(_) => is_hidden((key, subkey), newer),
+        None if newer.is_empty() => false,
+        None => run.read(block).is_ok_and(|block| is_hidden(block.entry(0).name(), newer)),
+    }
+}
+
+fn is_hidden((key, subkey): (&[u8], Option<&[u8]>), newer: &[Arc<Run>]) -> bool {
     newer.iter().any(|run| {
         let hash = key_hash(key, run.footer().seed);
         let Some(block) = run.find(key, None, hash) else { return false };

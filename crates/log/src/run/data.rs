@@ -16,6 +16,8 @@ const SAME_SEQNO: u8 = 1 << 4;
 const HAS_DEADLINE: u8 = 1 << 5;
 const SAME_DEADLINE: u8 = 1 << 6;
 const SAME_VALUE: u8 = 1 << 7;
+/// The index has a key or subkey of up to this size whole, so that merges can sample it with no read.
+const MAX_WHOLE_NAME_BYTES: usize = 64;
 
 /// A key's own value, or one of its rows. They are ordered by key and then by subkey.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +96,19 @@ impl Encoder {
         (self.previous.seqno, self.previous.deadline, self.value) = (0, 0, 0..0);
     }
 
+    /// A name that is after the previous entry's and not after this one's. It is this one's own,
+    /// unless that is long.
+    pub fn separator<'a>(&self, entry: &Entry<'a>) -> (&'a [u8], Option<&'a [u8]>) {
+        let cut = |previous: &[u8], name: &'a [u8]| match name.len() > MAX_WHOLE_NAME_BYTES {
+            true => name.get(..=shared_bytes(previous, name)).unwrap_or(name),
+            false => name,
+        };
+        match entry.subkey {
+            None => (cut(&self.previous.key, entry.key), None),
+            Some(subkey) => (entry.key, Some(cut(&self.previous.subkey, subkey))),
+        }
+    }
+
     #[inline]
     pub fn push(&mut self, entry: &Entry) {
         let Self { bytes, previous, value } = self;
@@ -123,10 +138,15 @@ impl Encoder {
 }
 
 #[inline]
-fn put_name(out: &mut Vec<u8>, previous: &mut Vec<u8>, name: &[u8]) {
+fn shared_bytes(previous: &[u8], name: &[u8]) -> usize {
     let words = previous.as_chunks::<8>().0.iter().zip(name.as_chunks::<8>().0);
-    let mut shared = 8 * words.take_while(|(a, b)| a == b).count();
-    shared += previous[shared..].iter().zip(&name[shared..]).take_while(|(a, b)| a == b).count();
+    let shared = 8 * words.take_while(|(a, b)| a == b).count();
+    shared + previous[shared..].iter().zip(&name[shared..]).take_while(|(a, b)| a == b).count()
+}
+
+#[inline]
+fn put_name(out: &mut Vec<u8>, previous: &mut Vec<u8>, name: &[u8]) {
+    let shared = shared_bytes(previous, name);
     put_varint(out, shared as u64);
     put_bytes(out, &name[shared..]);
     previous.truncate(shared);

@@ -11,7 +11,7 @@ use super::{INDEX, split_header};
 /// What the index says about a data block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Line<'a> {
-    /// Of its first entry.
+    /// Its separator: the name of its first entry, or enough of that to follow the block before.
     pub key: &'a [u8],
     pub subkey: Option<&'a [u8]>,
     pub newest: Seqno,

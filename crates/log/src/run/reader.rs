@@ -106,7 +106,7 @@ impl Run {
         self.index.admits((key, subkey), hash).then(|| self.seek(key, subkey))
     }
 
-    /// The last block whose first entry is not after this one, or else 0.
+    /// The last block whose separator is not after this name, or else 0.
     pub fn seek(&self, key: &[u8], subkey: Option<&[u8]>) -> usize {
         self.index.seek((key, subkey))
     }
@@ -115,9 +115,9 @@ impl Run {
         self.index.line(block).0
     }
 
-    /// The line of the block that is about this far into the run.
-    pub(crate) fn line_at(&self, offset: u64) -> Option<Line<'_>> {
-        Some(self.line(self.index.block_at(offset)?))
+    /// The block that is about this far into the run.
+    pub(crate) fn block_at(&self, offset: u64) -> Option<usize> {
+        self.index.block_at(offset)
     }
 
     /// It never waits for the disk. It finds a block for as long as anybody holds it.

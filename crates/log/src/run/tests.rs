@@ -134,3 +134,47 @@ fn a_compressed_block_gives_its_entries() {
     let read = Block::read(&block, &mut buffer);
     assert!(matches!(read, Ok(Block::Data(Entries(found))) if found == entries));
 }
+
+/// Writes a collection with these rows, and finds each again. Returns the run's memory and its size
+/// on disk, as shares of its data.
+fn cost_of_rows(key: &[u8], subkeys: impl Iterator<Item = Vec<u8>>) -> (f64, f64) {
+    let subkeys = Vec::from_iter(subkeys);
+    let head =
+        Entry { key, subkey: None, seqno: 1, deadline: None, kind: 1, value: b"", existed: false };
+    let rows = || subkeys.iter().map(|subkey| Entry { subkey: Some(subkey), ..head });
+    let push = |run: &mut RunWriter| [head].into_iter().chain(rows()).for_each(|it| run.push(&it));
+    let run = Stack::default().with_run(blocks(Footer::default(), push)).runs()[0].clone();
+    let (hash, mut held) = (key_hash(key, 0), Vec::new());
+    for subkey in &subkeys {
+        let block = run.read(run.find(key, Some(subkey), row_hash(subkey, hash)).unwrap()).unwrap();
+        assert!(block.search(key, Some(subkey)).is_ok());
+        held.push(block);
+    }
+    let data_bytes = rows().map(|row| row.loaded_bytes()).sum::<usize>() as f64;
+    (run.memory_bytes() as f64 / data_bytes, run.stored_bytes() as f64 / data_bytes)
+}
+
+fn member(prefix_bytes: usize, number: u64, suffix_bytes: usize) -> Vec<u8> {
+    [vec![b'p'; prefix_bytes], number.to_be_bytes().into(), vec![b's'; suffix_bytes]].concat()
+}
+
+#[test]
+fn a_long_key_is_not_stored_for_each_row() {
+    let (memory, disk) = cost_of_rows(&[b'k'; 5_000], (0..10_000).map(|it| member(0, it, 40)));
+    assert!(memory < 0.1 && disk < 1.1, "{memory} in memory and {disk} on disk");
+}
+
+#[test]
+fn long_members_stay_out_of_the_index() {
+    for (prefix, suffix, bound) in [(0, 500, 0.02), (0, 4_000, 0.013), (4_000, 0, 0.04)] {
+        let (memory, _) = cost_of_rows(b"jobs", (0..1_000).map(|it| member(prefix, it, suffix)));
+        assert!(memory < bound, "{memory}, with {prefix} bytes before and {suffix} after");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn members_that_share_their_first_megabyte_stay_out_of_the_index() {
+    let (memory, _) = cost_of_rows(b"jobs", (0..40).map(|it| member(1 << 20, it, 0)));
+    assert!(memory < 0.04, "known bug: the index takes {memory} of the data");
+}

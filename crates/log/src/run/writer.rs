@@ -15,6 +15,11 @@ use crate::layer::RUN_BLOCK_OVERHEAD_BYTES;
 const BLOCK_BYTES: usize = 4 << 10;
 /// ...or to this size once it is loaded.
 const LOADED_BLOCK_BYTES: usize = 64 << 10;
+/// Each block's separator stays in memory. So before a long one, a block goes on until it has this many
+/// times as much once loaded...
+const BLOCK_PER_SEPARATOR: usize = 32;
+/// ...unless it would pass this size.
+const MAX_LOADED_BLOCK_BYTES: usize = 4 << 20;
 /// An index block follows after this many entries, or when it has this size without its filter. A
 /// filter of that many is built within the processor's cache.
 const ENTRIES_PER_INDEX: usize = 32 << 10;
@@ -61,15 +66,18 @@ impl RunWriter {
     /// Entries must come in order, and a row only after its key's own entry.
     #[inline]
     pub fn push(&mut self, entry: &Entry) {
-        // A large value gets a block of its own, so that reading a neighbour does not read it too.
-        if entry.value.len() >= BLOCK_BYTES {
+        if self.ends_block_before(entry) {
             self.end_block();
+            if self.hashes.len() >= ENTRIES_PER_INDEX || self.index.len() >= INDEX_BYTES {
+                self.put_index();
+            }
         }
         let summary = self.summary.get_or_insert_with(|| {
+            let (key, subkey) = self.encoder.separator(entry);
             self.encoder.start(entry.key);
-            put_bytes(&mut self.index, entry.key);
-            put_varint(&mut self.index, entry.subkey.map_or(0, |subkey| subkey.len() as u64 + 1));
-            self.index.extend_from_slice(entry.subkey.unwrap_or_default());
+            put_bytes(&mut self.index, key);
+            put_varint(&mut self.index, subkey.map_or(0, |subkey| subkey.len() as u64 + 1));
+            self.index.extend_from_slice(subkey.unwrap_or_default());
             Summary::default()
         });
         self.encoder.push(entry);
@@ -85,12 +93,20 @@ impl RunWriter {
             self.key_hash = key_hash(entry.key, self.footer.seed);
             self.hashes.push(self.key_hash);
         }
-        if self.encoder.bytes.len() >= BLOCK_BYTES || summary.loaded_bytes >= LOADED_BLOCK_BYTES {
-            self.end_block();
-            if self.hashes.len() >= ENTRIES_PER_INDEX || self.index.len() >= INDEX_BYTES {
-                self.put_index();
-            }
+    }
+
+    #[inline]
+    fn ends_block_before(&self, next: &Entry) -> bool {
+        let Some(Summary { loaded_bytes, .. }) = self.summary else { return false };
+        let is_full = self.encoder.bytes.len() >= BLOCK_BYTES || loaded_bytes >= LOADED_BLOCK_BYTES;
+        // A large value gets a block of its own, so that reading a neighbour does not read it too.
+        if !is_full && next.value.len() < BLOCK_BYTES {
+            return false;
         }
+        let (key, subkey) = self.encoder.separator(next);
+        let worthwhile_bytes = BLOCK_PER_SEPARATOR * (key.len() + subkey.map_or(0, <[u8]>::len));
+        loaded_bytes.max(BLOCK_BYTES) >= worthwhile_bytes
+            || loaded_bytes + next.loaded_bytes() > MAX_LOADED_BLOCK_BYTES
     }
 
     /// Adds the last blocks. No entry may follow.

@@ -174,10 +174,12 @@ impl<'a> StoredRanks<'a> {
             blocks.push(disk.reads.block(run, index?));
         }
         blocks.into_iter().try_for_each(|block| {
-            let is_entry_before = |index| {
+            let mut is_entry_before = |index| {
                 let entry = block?.entry(index);
                 is_before(entry.key, entry.subkey)
             };
+            // The index may have had only the start of the first one.
+            is_entry_before(0)?;
             last_that(0..=block?.len() - 1, is_entry_before).map(drop)
         })
     }
