@@ -1,5 +1,6 @@
 //! Real nodes, with trouble around them: clocks, files, sectors and pipes.
 
+mod bad_checkpoints;
 mod bad_sectors;
 mod clocks;
 mod lost_files;

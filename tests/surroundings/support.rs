@@ -3,13 +3,15 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
+use std::process::Command;
 
 use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_cluster::Rebalance;
 use braidstream_control::node_info;
-use braidstream_rig::{Rig, Setup, attempt_in};
+use braidstream_rig::{Rig, Setup, attempt_in, stdout_of};
 use braidstream_runtime::admin::ClusterStatus;
+use tempfile::TempDir;
 
 pub const PARTITIONS: u32 = 16;
 /// Enough for some on every node.
@@ -76,4 +78,13 @@ pub fn delete_in_use(folder: &Path) {
 /// Whether it succeeded, and all that it printed.
 pub fn attempt(folder: &Path, line: &str) -> (bool, String) {
     attempt_in(folder, line).map_or_else(|text| (false, text), |text| (true, text))
+}
+
+/// Returns a folder with `shim.so`, a library to preload.
+pub fn compile_shim(c_source: &str) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("shim.c"), c_source).unwrap();
+    let flags = ["-shared", "-fPIC", "-o", "shim.so", "shim.c"];
+    stdout_of(Command::new("cc").args(flags).current_dir(&folder));
+    folder
 }

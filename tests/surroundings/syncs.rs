@@ -9,7 +9,7 @@ use braidstream_local::Process;
 use braidstream_rig::{Rig, Setup, command_in, eventually, stdout_of};
 use tempfile::TempDir;
 
-use crate::support::{assert_filled, fill, start_and_wait};
+use crate::support::{assert_filled, compile_shim, fill, start_and_wait};
 
 /// What `note_syncs.c` has seen.
 struct Syncs(TempDir);
@@ -19,11 +19,8 @@ type Need = (String, PathBuf);
 
 impl Syncs {
     fn new() -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        fs::write(folder.path().join("shim.c"), include_str!("note_syncs.c")).unwrap();
+        let folder = compile_shim(include_str!("note_syncs.c"));
         fs::write(folder.path().join("notes"), "").unwrap();
-        let flags = ["-shared", "-fPIC", "-o", "shim.so", "shim.c"];
-        stdout_of(Command::new("cc").args(flags).current_dir(&folder));
         Self(folder)
     }
 

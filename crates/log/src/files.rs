@@ -56,8 +56,11 @@ impl Files {
     pub fn create(&self, number: u64) -> io::Result<Box<dyn File>> {
         let (name, spare) = (FileName::Checkpoint(number), self.spares.lock().pop());
         let Some((spare, _)) = spare else { return self.disk.create(name) };
-        self.disk.rename(FileName::Checkpoint(spare), name)?;
-        self.disk.open(name)
+        match self.disk.open(FileName::Checkpoint(spare)) {
+            Ok(file) => self.disk.rename(FileName::Checkpoint(spare), name).map(|()| file),
+            Err(error) if is_media_error(&error) => self.disk.create(name),
+            Err(error) => Err(error),
+        }
     }
 
     /// Keeps a superseded file for reuse, or else removes it.
@@ -103,8 +106,13 @@ impl Files {
         let length = needed.next_multiple_of(block_bytes);
         buffer.resize(length + block_bytes, 0);
         let start = buffer.as_ptr().addr().wrapping_neg() % block_bytes;
-        let file = self.disk.open_to_read(FileName::Checkpoint(number))?;
-        let filled = file.read_at(&mut buffer[start..][..length], part.start - skipped as u64)?;
+        let mut read = || {
+            let file = self.disk.open_to_read(FileName::Checkpoint(number))?;
+            file.read_at(&mut buffer[start..][..length], part.start - skipped as u64)
+        };
+        // An error may pass, and a second try is far cheaper than a new copy.
+        let filled =
+            read().or_else(|error| if is_media_error(&error) { read() } else { Err(error) })?;
         if filled < needed { Err(io::ErrorKind::InvalidData.into()) } else { Ok(start + skipped) }
     }
 

@@ -63,6 +63,9 @@ pub struct Folder {
 
 struct DirectFile(fs::File);
 
+/// A checkpoint file whose inode is damaged. Each read fails as the opening did.
+struct Unopenable(Errno);
+
 /// A file that keeps its entry in the inventory true.
 struct WrittenFile {
     file: DirectFile,
@@ -111,8 +114,10 @@ impl Folder {
         self.inventory.add(self.path.clone(), &self.handle.metadata()?);
         let files = self.list()?.into_iter().map(|(name, _)| self.path_of(name));
         for path in files.chain([self.path.join(IDENTITY_FILE)]) {
-            let metadata = fs::metadata(&path)?;
-            self.inventory.add(path, &metadata);
+            match fs::metadata(&path) {
+                Err(error) if is_media_error(&error) => {}
+                metadata => drop(self.inventory.add(path, &metadata?)),
+            }
         }
         Ok(())
     }
@@ -160,8 +165,10 @@ impl Folder {
 
     fn open_direct(&self, name: FileName, options: &mut fs::OpenOptions) -> io::Result<DirectFile> {
         let file = options.read(true).mode(0o600).open(self.path_of(name));
-        let file =
-            file.map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
+        let file = file.map_err(|error| match is_damaged_checkpoint(name, &error) {
+            true => error,
+            false => io::Error::new(error.kind(), format!("{name}: {error}")),
+        })?;
         match fcntl_setfl(&file, OFlags::DIRECT) {
             // A file system without direct I/O says INVAL. Syncs make it just as durable.
             Ok(()) | Err(Errno::INVAL) => Ok(DirectFile(file)),
@@ -181,6 +188,10 @@ impl Folder {
     }
 }
 
+fn is_damaged_checkpoint(name: FileName, error: &io::Error) -> bool {
+    matches!(name, FileName::Checkpoint(_)) && is_media_error(error)
+}
+
 impl Disk for Folder {
     fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
         let mut files = Vec::new();
@@ -190,6 +201,7 @@ impl Disk for Folder {
                 match entry.metadata() {
                     // The log thread has just renamed it for reuse.
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    Err(error) if is_damaged_checkpoint(name, &error) => files.push((name, 0)),
                     metadata => files.push((name, metadata?.len())),
                 }
             }
@@ -207,7 +219,12 @@ impl Disk for Folder {
 
     /// Leaves the inventory to the writer, whose next write would otherwise look foreign.
     fn open_to_read(&self, name: FileName) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(self.open_direct(name, &mut fs::File::options())?))
+        match self.open_direct(name, &mut fs::File::options()) {
+            Err(error) if is_damaged_checkpoint(name, &error) => {
+                Ok(Box::new(Unopenable(Errno::from_io_error(&error).ok_or(error)?)))
+            }
+            file => Ok(Box::new(file?)),
+        }
     }
 
     fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
@@ -221,7 +238,11 @@ impl Disk for Folder {
 
     fn remove(&self, name: FileName) -> io::Result<()> {
         self.inventory.take(&self.path_of(name));
-        fs::remove_file(self.path_of(name))
+        match fs::remove_file(self.path_of(name)) {
+            // Only `fsck` can remove it. Nothing names it, and its number is never used again.
+            Err(error) if is_damaged_checkpoint(name, &error) => Ok(()),
+            removed => removed,
+        }
     }
 
     fn sync_folder(&self) -> io::Result<()> {
@@ -263,6 +284,28 @@ impl File for DirectFile {
 
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
+    }
+}
+
+impl File for Unopenable {
+    fn length(&self) -> io::Result<u64> {
+        Err(self.0.into())
+    }
+
+    fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<usize> {
+        Err(self.0.into())
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
+        Err(self.0.into())
+    }
+
+    fn truncate(&self, _: u64) -> io::Result<()> {
+        Err(self.0.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Err(self.0.into())
     }
 }
 

@@ -140,6 +140,11 @@ pub(crate) fn open_receipt(files: &Arc<Files>, receipt: &[u8]) -> io::Result<Sta
     Ok(Stack { runs: [run].into(), whole_bytes })
 }
 
+/// Keeps the file of a receipt that was not opened, for the next start to try.
+pub(crate) fn keep_file_of(files: &Files, receipt: &[u8]) -> Result<(), Malformed> {
+    Reader(receipt).varint().map(|file| files.pin(file))
+}
+
 /// Checks and writes the chunks. Its failures stop the log too. Clones share the work.
 #[derive(Clone)]
 pub struct Intake {

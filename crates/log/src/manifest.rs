@@ -51,6 +51,8 @@ pub(crate) struct Slot {
     pub garbage_bytes: OnceLock<u64>,
     /// The position of its last image, if that was taken since the store was loaded.
     pub imaged_at: Position,
+    /// This start could not read the layers. They stay as they are until an image replaces them.
+    pub is_unread: bool,
 }
 
 impl Slot {

@@ -272,7 +272,9 @@ impl Rounds {
         (self.began_at, self.idle_steps) = (resumed.is_none().then_some(synced), 0);
         self.is_owed = false;
         let request = |Wanted { partition, is_whole: merges }| {
-            let is_whole = merges || self.owe_whole.contains(&partition);
+            let is_unread = self.catalog.manifest.slots[usize::from(partition)].is_unread;
+            let is_whole = merges || is_unread || self.owe_whole.contains(&partition);
+            let merges = merges && !is_unread;
             Request { wanted: Wanted { partition, is_whole }, merges, is_overdue: false }
         };
         state.wanted = wanted.into_iter().map(request).collect();

@@ -61,6 +61,14 @@ impl<T: Table> Replay for Restored<T> {
         self.0.mark_damaged();
     }
 
+    fn stand_in(&mut self) {
+        self.0.stand_in();
+    }
+
+    fn is_stand_in(&self) -> bool {
+        self.0.is_stand_in()
+    }
+
     /// A durable table is never ahead of the journal's commit point, or behind its checkpoint, unless
     /// one of the two has been damaged or replaced. A table that has failed says nothing about the
     /// journal, which must be kept for the next start.

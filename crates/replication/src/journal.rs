@@ -33,6 +33,15 @@ pub trait Replay: Default + Send + 'static {
     /// Notes that entries after the ones replayed so far were lost.
     fn mark_damaged(&mut self);
 
+    /// Makes it an empty, damaged copy that stands in for one that cannot be read, and so ignores
+    /// that one's entries. If it cannot [be one](Self::is_stand_in), the unread copy is erased.
+    fn stand_in(&mut self) {}
+
+    /// Whether the unread copy has yet to be given up, so that the store must keep it.
+    fn is_stand_in(&self) -> bool {
+        false
+    }
+
     /// Asked after the last entry. A copy that says no is started afresh, as damaged.
     fn is_consistent(&self) -> bool {
         true

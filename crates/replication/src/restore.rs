@@ -17,14 +17,23 @@ pub struct StoredCopy<S> {
     pub(crate) gone_back: bool,
     /// It is not journaled, since the next start builds the state again from the log.
     pub(crate) state_failed: bool,
+    /// The journal holds another copy, which this start could not read and the next one may.
+    pub(crate) is_stand_in: bool,
     pub(crate) log: Log<S>,
 }
 
 impl<S> StoredCopy<S> {
     /// The same copy, with its state in another form.
     pub fn map_state<T>(self, convert: impl FnOnce(S) -> T) -> StoredCopy<T> {
-        let Self { log, promised, damaged, gone_back, state_failed } = self;
-        StoredCopy { log: log.map_state(convert), promised, damaged, gone_back, state_failed }
+        let Self { log, promised, damaged, gone_back, state_failed, is_stand_in } = self;
+        StoredCopy {
+            log: log.map_state(convert),
+            promised,
+            damaged,
+            gone_back,
+            state_failed,
+            is_stand_in,
+        }
     }
 
     /// Notes that the journal lacks a sync that the host knows of.
@@ -59,6 +68,7 @@ impl<S: State> StoredCopy<S> {
             damaged: false,
             gone_back: false,
             state_failed: false,
+            is_stand_in: false,
         })
     }
 
@@ -80,7 +90,7 @@ impl<S: State> StoredCopy<S> {
     /// Forgets everything. Returns the state, to be dropped.
     pub fn clear(&mut self) -> S {
         (self.promised, self.damaged, self.log.checkpointed) = (0, false, 0);
-        self.gone_back = false;
+        (self.gone_back, self.is_stand_in) = (false, false);
         self.log.abandon_snapshot();
         self.log.restart_at(0, History::default());
         let empty = self.log.state.empty();
@@ -121,6 +131,7 @@ impl<S: State> StoredCopy<S> {
 impl<S: State> Replay for StoredCopy<S> {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         match Entry::read(entry)? {
+            entry if self.is_stand_in && !matches!(entry, Entry::Promise(_) | Entry::Delete) => {}
             // A chunk can be journaled before it is refused. Its snapshot then has no end.
             Entry::Data(chunk @ Data::SnapshotChunk(_)) => {
                 if self.log.receive(&chunk, Epoch::MAX).is_err() {
@@ -151,6 +162,18 @@ impl<S: State> Replay for StoredCopy<S> {
 
     fn mark_damaged(&mut self) {
         self.damaged = true;
+    }
+
+    /// A durable state has only its own files, so there is no room for a second copy.
+    fn stand_in(&mut self) {
+        if !S::IS_DURABLE {
+            drop(self.clear());
+            (self.damaged, self.is_stand_in) = (true, true);
+        }
+    }
+
+    fn is_stand_in(&self) -> bool {
+        self.is_stand_in
     }
 }
 

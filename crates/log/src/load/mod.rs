@@ -132,7 +132,8 @@ struct Source<'a> {
 /// Rebuilds every copy on about `threads` cores, or on the caller's thread if that is 1, and opens the store.
 ///
 /// Damage is not an error. It is on disk before this returns, so every later load calls
-/// [`Replay::mark_damaged`] at the same point, until the partition has a newer image.
+/// [`Replay::mark_damaged`] at the same point, until the partition has a newer image. Only a copy
+/// that has a [stand-in](Replay::stand_in) is tried again.
 pub fn load<R: Restore, D: Disk>(
     disk: D,
     options: Options,

@@ -11,7 +11,7 @@ use braidstream_replication::{Malformed, PartitionId};
 use super::{Cause, Open, Restore, Source};
 use crate::files::is_damage;
 use crate::frame::Scanner;
-use crate::layer::LayerReader;
+use crate::layer::{Layer, LayerReader};
 use crate::manifest::Slot;
 use crate::run::Run;
 use crate::{FileName, Position};
@@ -27,6 +27,8 @@ pub(super) struct Rebuild<R> {
     pub last_entry: Position,
     /// For [`Slot::runs`].
     runs: Vec<Arc<Run>>,
+    /// The file of a layer that could not be read.
+    unread: Option<FileName>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +50,7 @@ impl<R: Replay> Rebuild<R> {
             lost_ahead,
             last_entry: 0,
             runs: Vec::new(),
+            unread: None,
         }
     }
 
@@ -67,31 +70,28 @@ impl<R: Replay> Rebuild<R> {
         if source.manifest_is_lost {
             return reset(FileName::Manifest);
         }
-        let mut copy = open(partition);
-        let runs = match open_runs(source, slot)? {
-            Ok(runs) => runs,
-            Err(name) => return reset(name),
-        };
-        let opened = Slot { runs, ..slot.clone() };
-        if let Some(stack) = opened.stack() {
-            let top = stack.runs()[0].layer;
-            let name = FileName::Checkpoint(top.file);
-            let (file, mut whole) = (source.disk.open_to_read(name)?, AsWhole(copy));
-            for mut reader in LayerReader::around_run(partition, top) {
-                if !reader.replay(&mut whole, (&*file, scanner), |_| true)? {
-                    return reset(name);
-                }
-            }
-            copy = whole.0;
-            if copy.open_stack(stack).is_err() {
-                return reset(name);
-            }
+        let is_missing = |layer: &&Layer| !source.checkpoints.contains_key(&layer.file);
+        if let Some(layer) = slot.layers.iter().find(is_missing) {
+            return reset(FileName::Checkpoint(layer.file));
         }
-        for layer in opened.replayed() {
-            let name = FileName::Checkpoint(layer.file);
-            if !source.checkpoints.contains_key(&layer.file) {
-                return reset(name);
+        let stand_in = || {
+            let mut copy = open(partition);
+            copy.stand_in();
+            Some(copy).filter(R::is_stand_in)
+        };
+        let (mut copy, runs, mut unread) = match from_runs(source, scanner, partition, open)? {
+            Ok((copy, runs)) => (copy, runs, None),
+            Err(name) => match stand_in() {
+                Some(copy) => (copy, Vec::new(), Some(name)),
+                None => return reset(name),
+            },
+        };
+        for layer in &slot.layers[runs.len()..] {
+            // Only carried entries can give up the unread copy.
+            if copy.is_stand_in() && layer.has_run() {
+                continue;
             }
+            let name = FileName::Checkpoint(layer.file);
             let (file, mut reader) =
                 (source.disk.open_to_read(name)?, LayerReader::new(partition, *layer));
             let advance = |bytes| {
@@ -99,10 +99,12 @@ impl<R: Replay> Rebuild<R> {
                 true
             };
             if !reader.replay(&mut copy, (&*file, scanner), advance)? {
-                return reset(name);
+                drop(copy);
+                let Some(empty) = stand_in() else { return reset(name) };
+                (copy, unread) = (empty, Some(name));
             }
         }
-        Ok(Self { runs: opened.runs, ..Self::new(copy, slot) })
+        Ok(Self { runs, unread, ..Self::new(copy, slot) })
     }
 
     /// Offers an entry of the log that ends at `end`.
@@ -155,6 +157,9 @@ impl<R: Replay> Rebuild<R> {
 
     pub fn cause(&self) -> Option<Cause> {
         match self.health {
+            Health::Intact if self.copy.is_stand_in() => {
+                Some(self.unread.map_or(Cause::Refused, Cause::File))
+            }
             Health::Intact => None,
             Health::Prefix(cause, _) | Health::Reset(cause) => Some(cause),
         }
@@ -163,7 +168,10 @@ impl<R: Replay> Rebuild<R> {
     /// Returns the copy, and changes its slot so that later loads rebuild the same one before
     /// they go on with the new run's entries, which start at `end`.
     pub fn finish(mut self, slot: &mut Slot, end: Position, open: impl FnOnce() -> R) -> R {
-        slot.runs = std::mem::take(&mut self.runs);
+        slot.is_unread = self.unread.is_some() || self.copy.is_stand_in();
+        if !slot.is_unread {
+            slot.runs = std::mem::take(&mut self.runs);
+        }
         let lost_from = match self.health {
             Health::Intact => {
                 self.reach(end);
@@ -185,15 +193,46 @@ impl<R: Replay> Rebuild<R> {
     }
 }
 
-/// The slot's runs that stay on disk, or else the file that is damaged.
-fn open_runs(source: &Source, slot: &Slot) -> io::Result<Result<Vec<Arc<Run>>, FileName>> {
+/// What was read, or else the file that is damaged.
+type Read<T> = io::Result<Result<T, FileName>>;
+
+/// The copy as its runs that stay on disk leave it, and those runs.
+fn from_runs<R: Restore>(
+    source: &Source,
+    scanner: &mut Scanner,
+    partition: PartitionId,
+    open: Open<R>,
+) -> Read<(R, Vec<Arc<Run>>)> {
+    let slot = &source.manifest.slots[usize::from(partition)];
+    let opened = match open_runs(source, slot)? {
+        Ok(runs) => Slot { runs, ..slot.clone() },
+        Err(name) => return Ok(Err(name)),
+    };
+    let mut whole = AsWhole(open(partition));
+    if let Some(stack) = opened.stack() {
+        let top = stack.runs()[0].layer;
+        let name = FileName::Checkpoint(top.file);
+        let file = source.disk.open_to_read(name)?;
+        for mut reader in LayerReader::around_run(partition, top) {
+            if !reader.replay(&mut whole, (&*file, scanner), |_| true)? {
+                return Ok(Err(name));
+            }
+        }
+        if whole.0.open_stack(stack).is_err() {
+            return Ok(Err(name));
+        }
+    }
+    Ok(Ok((whole.0, opened.runs)))
+}
+
+/// The slot's runs that stay on disk.
+fn open_runs(source: &Source, slot: &Slot) -> Read<Vec<Arc<Run>>> {
     let mut runs = Vec::new();
     for &layer in slot.layers.iter().take_while(|layer| layer.has_run()) {
-        let is_there = source.checkpoints.contains_key(&layer.file);
-        match is_there.then(|| Run::open(&source.files, layer)) {
-            Some(Ok(run)) if run.footer().stays_on_disk() => runs.push(run),
-            Some(Ok(_)) => break,
-            Some(Err(error)) if !is_damage(&error) => return Err(error),
+        match Run::open(&source.files, layer) {
+            Ok(run) if run.footer().stays_on_disk() => runs.push(run),
+            Ok(_) => break,
+            Err(error) if !is_damage(&error) => return Err(error),
             _ => return Ok(Err(FileName::Checkpoint(layer.file))),
         }
         source.progress.advance(layer.length);

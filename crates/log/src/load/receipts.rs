@@ -8,7 +8,7 @@ use braidstream_replication::journal::{Entry, Replay};
 
 use super::Restore;
 use crate::files::Files;
-use crate::intake::open_receipt;
+use crate::intake::{keep_file_of, open_receipt};
 use crate::run::{Run, Stack};
 
 /// A copy that is given a stack in place of each receipt.
@@ -25,18 +25,33 @@ impl<R: Restore> Replay for WithReceipts<R> {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         let Some(receipt) = Entry::receipt_in(entry) else { return self.copy.replay(entry) };
         let files = self.files.as_ref().ok_or(Malformed)?;
-        let stack = open_receipt(files, receipt).map_err(|error| {
-            if error.kind() != ErrorKind::NotFound {
+        if self.is_stand_in() {
+            return keep_file_of(files, receipt);
+        }
+        let stack = match open_receipt(files, receipt) {
+            Ok(stack) => stack,
+            Err(error) if error.kind() == ErrorKind::NotFound => return Err(Malformed),
+            Err(error) => {
                 files.report(error);
+                keep_file_of(files, receipt)?;
+                self.stand_in();
+                return if self.is_stand_in() { Ok(()) } else { Err(Malformed) };
             }
-            Malformed
-        })?;
+        };
         self.arrived.extend_from_slice(stack.runs());
         self.copy.open_stack(stack)
     }
 
     fn mark_damaged(&mut self) {
         self.copy.mark_damaged();
+    }
+
+    fn stand_in(&mut self) {
+        self.copy.stand_in();
+    }
+
+    fn is_stand_in(&self) -> bool {
+        self.copy.is_stand_in()
     }
 
     fn is_consistent(&self) -> bool {

@@ -61,6 +61,18 @@ impl Journal {
         }
     }
 
+    /// Gives up the unread copy that this one stands in for. The partition has an active by now,
+    /// which holds every committed write unless an operator has accepted their loss.
+    pub fn replace_unread<S>(&mut self, partition: PartitionId, copy: &mut StoredCopy<S>) {
+        if std::mem::take(&mut copy.is_stand_in) {
+            self.append(partition, &Entry::Delete);
+            self.append(partition, &Entry::Promise(copy.promised));
+            if copy.needs_repair() {
+                self.append(partition, &Entry::Damaged);
+            }
+        }
+    }
+
     /// Does `work` once everything appended so far is synced.
     #[inline(always)]
     pub fn after_sync(&mut self, work: AfterSync) {
@@ -83,8 +95,8 @@ pub enum Checkpoint<S: State> {
     Ready(CopyImage<S>),
     /// The node holds nothing of the partition.
     NoCopy,
-    /// A snapshot is arriving, the state has failed, or entries are waiting for `poll_journal`. Ask
-    /// again later.
+    /// A snapshot is arriving, the state has failed, the copy is a stand-in, or entries are waiting
+    /// for `poll_journal`. Ask again later.
     Busy,
 }
 
@@ -158,6 +170,7 @@ impl<S: State> Replicator<S> {
         if !is_between_batches
             || copy.stored.log.is_receiving_snapshot()
             || copy.stored.state_failed
+            || copy.stored.is_stand_in
         {
             return Checkpoint::Busy;
         }

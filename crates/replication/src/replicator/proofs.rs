@@ -32,6 +32,7 @@ impl<S: State> Replicator<S> {
     }
 
     pub(super) fn note_taking_part(&mut self, partition: PartitionId) {
+        self.journal.replace_unread(partition, &mut self.copies[usize::from(partition)].stored);
         let copy = &mut self.copies[usize::from(partition)];
         self.have_proofs_changed |= !std::mem::replace(&mut copy.has_taken_part, true);
     }

@@ -34,7 +34,7 @@ impl<S: State> Replicator<S> {
         (self.is_loaded, self.have_proofs_changed) = (true, true);
         for (partition, mut stored) in self.partitions().zip(stored) {
             self.retire(stored.log.abandon_snapshot());
-            if stored.damaged {
+            if stored.damaged && !stored.is_stand_in {
                 self.journal.append(partition, &Entry::Damaged);
             }
             if stored.gone_back {

@@ -1,0 +1,13 @@
+# X46: a checkpoint file that could not be opened stopped the node at every start
+
+Rank 2. Fixed. Found by a tester, a model.
+
+**How it showed.** With `EUCLEAN` from `open` and `stat` of one file, as from a bad inode, the node stopped 15 times in 30 s.
+
+**Cause.** Adding the file's name to the error dropped its number, so it was not known as damage. One failed `stat` also failed the whole listing.
+
+**Fix.** Such a file is listed, and acts as one whose reads fail. It is never reused, and stays if it cannot be removed. A log segment or manifest with a bad inode still stops the node.
+
+**Cost.** Its space is lost until `fsck`.
+
+**Test.** `a_checkpoint_that_cannot_be_opened_stops_no_node`.

@@ -1,0 +1,125 @@
+//! Checkpoint files that cannot be read, for a while or for good.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+use braidstream_chaos::lab::Knob;
+use braidstream_rig::{Rig, eventually};
+
+use crate::lost_files::newest_segment;
+use crate::support::{assert_filled, compile_shim, fill, running, start_and_wait};
+
+const NODE: u32 = 0;
+const DAMAGED: &str = "the data folder is damaged";
+
+/// Returns whether the node found damage.
+fn restart(rig: &mut Rig) -> bool {
+    rig.cluster.kill(NODE).unwrap();
+    rig.clear_log(NODE);
+    rig.cluster.start(NODE).unwrap();
+    rig.wait_for_log(NODE, "loaded");
+    rig.log(NODE).contains(DAMAGED)
+}
+
+/// Sells the seats, and returns the node's first checkpoint file. Restarts bring it on.
+fn fill_checkpoint(rig: &mut Rig) -> PathBuf {
+    fill(rig);
+    let file = rig.cluster.data_dir(NODE).join("checkpoint-0000000000");
+    while rig.node_status(NODE).usage.checkpoint_bytes == 0 {
+        restart(rig);
+        start_and_wait(rig);
+    }
+    file
+}
+
+fn start_with_unreadable(rig: &mut Rig, file: PathBuf) {
+    rig.cluster.kill(NODE).unwrap();
+    rig.turn(NODE, Knob::ReadErrno, libc::EIO.into()).unwrap();
+    rig.turn(NODE, Knob::UnreadableInode, file.metadata().unwrap().ino() as i64).unwrap();
+    assert!(restart(rig));
+}
+
+#[test]
+fn the_only_copy_outlasts_starts_that_cannot_read_it() {
+    let mut rig = running(1);
+    let file = fill_checkpoint(&mut rig);
+    let later = Vec::from_iter((0..16).map(|partition| rig.key(partition, "later")));
+    later.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "bo"])));
+    // Enough starts for another round, which must carry the later sales out of the log.
+    for _ in 0..5 {
+        start_with_unreadable(&mut rig, file.clone());
+        await_operator(&rig);
+    }
+    rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();
+    assert!(!restart(&mut rig));
+    assert_filled(&rig);
+    for key in &later {
+        assert_eq!(rig.ask_until_served(&["GET", key]).as_str(), Some("bo"));
+    }
+}
+
+fn await_operator(rig: &Rig) {
+    eventually("a partition that waits", || asks_for_operator(rig).then_some(()));
+}
+
+/// A partition can be forced only once its copy has answered, so one command may not do for all.
+fn accept_loss(rig: &Rig) {
+    await_operator(rig);
+    eventually("an active for every partition", || {
+        _ = rig.attempt("force-election --accept-data-loss");
+        rig.status().map.partitions().all(|(_, it)| it.active().is_some()).then_some(())
+    });
+}
+
+fn asks_for_operator(rig: &Rig) -> bool {
+    rig.attempt("force-election").is_err_and(|text| text.contains("--accept-data-loss"))
+}
+
+#[test]
+fn a_copy_that_was_given_up_does_not_come_back() {
+    let mut rig = running(1);
+    let keys = Vec::from_iter((0..16).map(|partition| rig.key(partition, "seat")));
+    keys.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "ada"])));
+    let file = fill_checkpoint(&mut rig);
+    start_with_unreadable(&mut rig, file);
+    accept_loss(&rig);
+    keys.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "bo"])));
+    rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();
+    assert!(!restart(&mut rig));
+    for key in &keys {
+        assert_eq!(rig.ask_until_served(&["GET", key]).as_str(), Some("bo"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_only_log_outlasts_a_start_that_cannot_read_it() {
+    let mut rig = running(1);
+    fill(&rig);
+    let segment = newest_segment(&rig.cluster.data_dir(NODE));
+    start_with_unreadable(&mut rig, segment);
+    rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();
+    restart(&mut rig);
+    let is_kept = eventually("the sale, or a call for the operator", || {
+        let is_sold = rig.ask(NODE, &["GET", "sold0"]).is_some_and(|it| it.as_str() == Some("ada"));
+        (is_sold || asks_for_operator(&rig)).then_some(is_sold)
+    });
+    assert!(is_kept, "known bug: a log that one start could not read is given up");
+}
+
+#[test]
+fn a_checkpoint_that_cannot_be_opened_stops_no_node() {
+    let (mut rig, shim) = (running(1), compile_shim(include_str!("bad_inode.c")));
+    fill_checkpoint(&mut rig);
+    rig.cluster.env(NODE).unwrap().insert("LD_PRELOAD".into(), shim.path().join("shim.so").into());
+    assert!(restart(&mut rig));
+    accept_loss(&rig);
+    start_and_wait(&mut rig);
+    fill(&rig);
+    // Enough starts for a round that frees the file, and for another that would reuse it.
+    for _ in 0..7 {
+        assert!(!restart(&mut rig));
+        start_and_wait(&mut rig);
+    }
+    assert_filled(&rig);
+}

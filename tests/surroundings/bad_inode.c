@@ -1,0 +1,23 @@
+/* Preloaded into a node, this makes its first checkpoint file act as one with a damaged inode. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+/* Rust's library passes no path when it probes for `statx`. */
+static int is_bad(const char *volatile path) {
+    return path && strstr(path, "checkpoint-0000000000") && (errno = EUCLEAN);
+}
+
+int open64(const char *path, int flags, ...) {
+    return is_bad(path) ? -1 : openat(AT_FDCWD, path, flags, 0600);
+}
+
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *out) {
+    return is_bad(path) ? -1 : syscall(SYS_statx, folder, path, flags, mask, out);
+}
+
+int unlink(const char *path) { return is_bad(path) ? -1 : unlinkat(AT_FDCWD, path, 0); }
