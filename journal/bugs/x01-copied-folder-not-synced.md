@@ -14,3 +14,6 @@ One `syncfs` would do too, but it waits for all that other programs have written
 **Cost.** A sync for each file and parent at a start. Not measured.
 
 **Test.** `a_node_syncs_a_copied_folder_and_the_way_to_it`.
+
+**A first version** synced the log and the checkpoints before the ports opened, so a node on a slow disk did not say that it was loading.
+`a_loading_node_refuses_every_stream_until_it_has_loaded` noticed. That sync is now part of the load.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
-use std::path::{Path, PathBuf, absolute};
+use std::path::{Path, absolute};
 
 /// Opens or creates a file for users' data or for secrets. Only its owner can read it, unless it
 /// was there already and had been shared with just its group.
@@ -80,8 +80,14 @@ pub fn sync_path(path: &Path) -> io::Result<()> {
 /// Syncs all that a folder holds, at any depth. What cannot be opened is passed over: it is either
 /// not the caller's, like `lost+found`, or damaged, which is for its reader to deal with.
 pub fn sync_contents(folder: &Path) -> io::Result<()> {
-    let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
-    for path in paths.collect::<io::Result<Vec<PathBuf>>>()? {
+    sync_contents_named(folder, |_| true)
+}
+
+/// The same for only some of the folder's own entries.
+pub fn sync_contents_named(folder: &Path, is_wanted: fn(&str) -> bool) -> io::Result<()> {
+    let entries = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+    let wanted = entries.iter().filter(|entry| is_wanted(&entry.file_name().to_string_lossy()));
+    for path in wanted.map(fs::DirEntry::path) {
         // Opening a pipe would wait for its writer.
         let opened = (path.is_file() || path.is_dir()).then(|| File::open(&path));
         let Some(Ok(file)) = opened else { continue };

@@ -61,6 +61,11 @@ pub trait Disk: Send + Sync + 'static {
 
     fn sync_folder(&self) -> io::Result<()>;
 
+    /// Before a load: also syncs the files, if another program can have put them there.
+    fn sync_found(&self) -> io::Result<()> {
+        self.sync_folder()
+    }
+
     /// How much the files can still grow by.
     fn free_bytes(&self) -> io::Result<u64>;
 }

@@ -75,7 +75,8 @@ struct WrittenFile {
 impl Folder {
     /// Locks the folder and checks its identity. A new folder is created and given this one.
     ///
-    /// All that it holds is synced first, since it may just have been copied here.
+    /// It may just have been copied here, so it is synced first. The store's files could take minutes,
+    /// in which the node must answer that it is loading, so those are left to [`Disk::sync_found`].
     pub fn open(path: impl AsRef<Path>, expected: Identity) -> Result<Self, Error> {
         let path = path.as_ref().to_owned();
         let cannot_open = |error| Error::Open { path: path.clone(), error };
@@ -85,7 +86,8 @@ impl Folder {
             TryLockError::WouldBlock => Error::Locked(path.clone()),
             TryLockError::Error(error) => cannot_open(error),
         })?;
-        braidstream_durable::sync_contents(&path).map_err(cannot_open)?;
+        braidstream_durable::sync_contents_named(&path, |name| FileName::parse(name).is_none())
+            .map_err(cannot_open)?;
         let folder = Self { path: path.clone(), handle, inventory: Arc::default() };
         match Self::read_identity(&path)? {
             Some((found, FORMAT)) if found == expected => {}
@@ -193,6 +195,13 @@ fn is_damaged_checkpoint(name: FileName, error: &io::Error) -> bool {
 }
 
 impl Disk for Folder {
+    fn sync_found(&self) -> io::Result<()> {
+        braidstream_durable::sync_contents_named(&self.path, |name| {
+            FileName::parse(name).is_some()
+        })?;
+        self.sync_folder()
+    }
+
     fn list(&self) -> io::Result<Vec<(FileName, u64)>> {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.path)? {

@@ -248,7 +248,7 @@ impl<'a> Source<'a> {
         progress: &'a LoadProgress,
     ) -> io::Result<Self> {
         // A killed process leaves changes that we can see, and a power loss could still undo.
-        disk.sync_folder()?;
+        disk.sync_found()?;
         let (mut segments, mut checkpoints) = (BTreeMap::new(), BTreeMap::new());
         let (mut manifest, mut was_used) = (None, false);
         for (name, length) in disk.list()? {
