@@ -105,6 +105,38 @@ fn a_folder_that_was_restored_with_its_boot_record_is_not_believed() {
 }
 
 #[test]
+fn a_machine_that_was_reverted_behind_what_its_peers_heard_is_not_believed() {
+    let mut site = Site::running(5, 0);
+    let map = site.settle().map;
+    let holds_both = |it: &[u32]| it.contains(&SUSPECT) && it.contains(&MISSING);
+    let shared = map.partitions().filter(|(_, it)| holds_both(&it.assignment.copies)).count();
+    let [data, record] = folders(&site);
+    site.pause(SUSPECT).unwrap();
+    [&data, &record].into_iter().for_each(|it| copy(it, &aside(it)));
+    site.resume(SUSPECT).unwrap();
+    site.settle();
+    // Longer than the wait between two counts of its syncs.
+    for round in 0..5 {
+        (0..8).for_each(|seat| site.sell(0, &format!("late{round}.{seat}")));
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    site.rig.verify();
+    [SUSPECT, MISSING].into_iter().for_each(|node| site.pause(node).unwrap());
+    [SUSPECT, MISSING].into_iter().for_each(|node| site.kill(node).unwrap());
+    put_back(&data);
+    // In place, so that the files are the same ones.
+    copy(&aside(&record).join("."), &record);
+    site.start(SUSPECT).unwrap();
+    let waits = |status: &braidstream_runtime::admin::ClusterStatus| matches!(&status.waiting[..], [it] if it.nodes == [MISSING] && it.partitions.len() == shared);
+    site.rig.wait_until(waits);
+    // By then it has heard from every peer.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    site.rig.wait_until(waits);
+    site.start(MISSING).unwrap();
+    site.wait_healthy(braidstream_rig::PATIENCE).unwrap();
+}
+
+#[test]
 fn a_machine_whose_node_has_run_elsewhere_is_not_believed() {
     assert_is_not_believed(|site| {
         site.kill(SUSPECT).unwrap();

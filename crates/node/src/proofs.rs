@@ -2,6 +2,7 @@
 //! through a restart without a reboot (rule F9).
 
 use braidstream_replication::PartitionId;
+use braidstream_replication::wire::SyncCount;
 
 /// A node's proven copies, and the two things on which that rests.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -11,6 +12,8 @@ pub struct Proofs {
     /// See [`braidstream_cluster::Succession::origin`]. It changes if another process has run as
     /// this node.
     pub succession_origin: u64,
+    /// No peer has heard a higher count, unless this record has gone back.
+    pub sync_count: SyncCount,
     /// One bit for each partition, from the lowest.
     pub bitmap: Vec<u8>,
     /// A bitmap of the copies that have neither led nor followed in this process. The next process does

@@ -96,6 +96,10 @@ pub struct Position {
     pub seqno: Seqno,
     /// Since its node started, the copy has been elected or has caught up with an active.
     pub proven: bool,
+    /// If an earlier process was proven instead, one bit for each of [`Assignment::copies`] that has
+    /// yet to say whether it heard more of that process than this one knows (rule F9).
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub unasked: u16,
     /// Loading found damage, and the copy has not been proven since.
     pub damaged: bool,
     /// Its disk is known to have gone back to an older state, and it has not been proven since.
@@ -104,6 +108,10 @@ pub struct Position {
     /// Its log counts as any other, but it could not serve.
     #[serde(default)]
     pub state_failed: bool,
+}
+
+fn is_zero(bits: &u16) -> bool {
+    *bits == 0
 }
 
 impl Position {

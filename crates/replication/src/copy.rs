@@ -233,6 +233,7 @@ impl<S: State> Copy<S> {
             branch_epoch: self.stored.log.history().last_epoch(),
             seqno: self.stored.log.last(),
             proven: self.is_proven,
+            unasked: 0,
             damaged: self.stored.damaged,
             gone_back: self.stored.gone_back,
             state_failed: self.stored.state_failed,

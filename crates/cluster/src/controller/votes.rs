@@ -15,7 +15,16 @@ pub(super) struct Votes<'a> {
 
 impl<'a> Votes<'a> {
     pub fn collect(view: &View, id: PartitionId, partition: &'a Partition) -> Self {
-        let answer = |node| Some((node, view.position(id, partition.assignment.epoch, node)?));
+        let position_of = |node| view.position(id, partition.assignment.epoch, node);
+        let answer = |node| {
+            let mut position = position_of(node)?;
+            // A proof from before a restart waits for the word of each copy that takes part (F9).
+            position.proven &=
+                !(0..).zip(&partition.assignment.copies).any(|(at, &peer): (u16, _)| {
+                    position.unasked >> at & 1 == 1 && position_of(peer).is_some()
+                });
+            Some((node, position))
+        };
         let answers = partition.all_copies().into_iter().filter_map(answer).collect();
         Self { partition, answers }
     }

@@ -179,6 +179,7 @@ impl<T: Table> Node<T> {
 
     /// Takes what this process has [inherited](Proofs::inherited_by). Call it before the first step.
     pub fn restore_proofs(&mut self, proofs: Proofs) {
+        self.replicator.restore_sync_count(proofs.sync_count);
         self.proofs = proofs;
     }
 
@@ -240,6 +241,10 @@ impl<T: Table> Node<T> {
         if let Some(proven) = self.replicator.poll_proofs().map(bitmap_of) {
             self.proofs.bitmap = proven;
             self.proofs.idle = bitmap_of(self.replicator.idle_copies());
+            host.save_proofs(&self.proofs);
+        }
+        if let Some(count) = self.replicator.poll_sync_count() {
+            self.proofs.sync_count = count;
             host.save_proofs(&self.proofs);
         }
         self.write_journal();

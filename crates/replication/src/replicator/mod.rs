@@ -14,6 +14,7 @@ mod proofs;
 mod rebuild;
 mod retention;
 mod roles;
+mod sync_counts;
 mod time;
 mod timers;
 mod transmit;
@@ -61,6 +62,7 @@ pub struct Replicator<S: State> {
     now: Millis,
     is_loaded: bool,
     have_proofs_changed: bool,
+    sync_counts: sync_counts::SyncCounts,
     fullness: Fullness,
     unreliable: Vec<NodeId>,
     copies: Vec<Copy<S>>,
@@ -122,6 +124,7 @@ impl<S: State> Replicator<S> {
             now,
             is_loaded: false,
             have_proofs_changed: false,
+            sync_counts: Default::default(),
             fullness: Fullness::HasRoom,
             unreliable: Vec::new(),
             copies: (0..identity.partitions).map(|_| Copy::default()).collect(),

@@ -21,6 +21,8 @@ const TIME_BOUND: u8 = 0x09;
 const OFFER: u8 = 0x0a;
 const MAP_VERSION: u8 = 0x0b;
 const WINDOW: u8 = 0x0c;
+const SYNCED: u8 = 0x0d;
+const HEARD: u8 = 0x0e;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -115,6 +117,24 @@ pub enum LinkMessage {
     /// An observer is still working through data whose credit it has not returned.
     Reading,
     Offer(Offer),
+    /// How far the sender has got.
+    Synced(SyncCount),
+    /// The last that the sender heard of how far the receiver's node had got.
+    Heard(SyncCount),
+}
+
+/// How far a node has got. It only rises, unless the node's machine is reverted (rule F9).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncCount {
+    pub incarnation: Incarnation,
+    /// The journal batches that this incarnation has synced.
+    pub batches: u64,
+}
+
+impl SyncCount {
+    fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { incarnation: reader.varint()?, batches: reader.varint()? })
+    }
 }
 
 /// Says that a stream goes on with a snapshot. It is a link's message, which older nodes skip.
@@ -194,6 +214,8 @@ impl LinkMessage {
             Self::Offer(Offer { partition, stream, bytes, is_needed }) => {
                 put(OFFER, &[partition.into(), stream, bytes, is_needed.into()], &[]);
             }
+            Self::Synced(it) => put(SYNCED, &[it.incarnation, it.batches], &[]),
+            Self::Heard(it) => put(HEARD, &[it.incarnation, it.batches], &[]),
             Self::Window(size) => put(WINDOW, &[size], &[]),
             Self::MapVersion(version) => put(MAP_VERSION, &[version], &[]),
             Self::Memory(fullness) => put(MEMORY, &[fullness as u64], &[]),
@@ -244,6 +266,8 @@ impl LinkMessage {
                 bytes: reader.varint()?,
                 is_needed: reader.varint()? > 0,
             }),
+            SYNCED => Self::Synced(SyncCount::read(&mut reader)?),
+            HEARD => Self::Heard(SyncCount::read(&mut reader)?),
             WINDOW => Self::Window(reader.varint()?),
             MAP_VERSION => Self::MapVersion(reader.varint()?),
             MEMORY => Self::Memory(match reader.varint()? {

@@ -14,6 +14,7 @@ use braidstream_cluster::MAX_PARTITIONS;
 use braidstream_config::Config;
 use braidstream_log::SyncMark;
 use braidstream_node::{Proofs, SetAside};
+use braidstream_replication::wire::SyncCount;
 use rustix::fs::OFlags;
 
 use super::{BootRecords, ensure_private};
@@ -30,6 +31,7 @@ enum Slot {
     SyncMark,
     Proofs,
     SetAside,
+    SyncCount,
 }
 
 impl Slot {
@@ -99,14 +101,26 @@ impl DiskRecord {
         Some(Proofs {
             log_origin: u64::from_le_bytes(*log_origin),
             succession_origin: u64::from_le_bytes(*succession_origin),
+            sync_count: self.sync_count().unwrap_or_default(),
             bitmap: bitmap.into(),
             idle: Vec::new(),
         })
     }
 
+    fn sync_count(&self) -> Option<SyncCount> {
+        let bytes = self.read_slot(Slot::SyncCount)?;
+        let [incarnation, batches] = bytes.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
+        Some(SyncCount { incarnation, batches })
+    }
+
     pub fn save_proofs(&self, proofs: &Proofs) {
         let origins = [proofs.log_origin, proofs.succession_origin].map(u64::to_le_bytes);
         self.write_slot(Slot::Proofs, &[origins.as_flattened(), &proofs.bitmap].concat());
+        let SyncCount { incarnation, batches } = proofs.sync_count;
+        self.write_slot(
+            Slot::SyncCount,
+            [incarnation, batches].map(u64::to_le_bytes).as_flattened(),
+        );
         if let Some(set_aside) = self.set_aside() {
             self.save_set_aside(set_aside.narrowed(proofs));
         }
@@ -183,8 +197,13 @@ mod tests {
     #[test]
     fn only_the_next_process_at_the_same_address_gets_the_record() {
         let (folder, _) = saved();
-        let proofs =
-            Proofs { log_origin: 1, succession_origin: 2, bitmap: vec![5; 2048], idle: vec![] };
+        let proofs = Proofs {
+            log_origin: 1,
+            succession_origin: 2,
+            sync_count: SyncCount { incarnation: 3, batches: 4 },
+            bitmap: vec![5; 2048],
+            idle: vec![],
+        };
         let first = open(&folder, 1);
         first.save_proofs(&proofs);
         let clone = open(&folder, 1);

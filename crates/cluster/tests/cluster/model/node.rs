@@ -56,6 +56,7 @@ impl Copy {
             branch_epoch: self.log.last().copied().unwrap_or(0),
             seqno: self.log.len() as u64,
             proven: self.proven,
+            unasked: 0,
             damaged: self.damaged,
             gone_back: self.gone_back,
             state_failed: self.state_failed,
