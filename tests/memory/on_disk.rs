@@ -241,8 +241,7 @@ fn the_only_current_copy_passes_on_what_is_not_in_its_bad_block() {
     rig.verify();
 }
 
-#[test]
-fn status_says_what_to_do_if_only_a_bad_block_has_a_write() {
+fn after_the_runbook_for_a_bad_block() -> Rig {
     let mut rig = with_a_bad_block_in_the_only_current_copy(write_note, write_seats);
     rig.wait_until(|it| {
         it.problems.concat().contains("stop node 0, and `braidstream force-election`")
@@ -258,8 +257,21 @@ fn status_says_what_to_do_if_only_a_bad_block_has_a_write() {
         (1..3).filter_map(|node| rig.ask(node, &["GET", "note"])).any(|reply| show(&reply) == "ada")
     });
     rig.start_all();
+    rig
+}
+
+#[test]
+fn status_says_what_to_do_if_only_a_bad_block_has_a_write() {
+    let rig = after_the_runbook_for_a_bad_block();
     assert_eq!(rig.ask_until_served(&["EXISTS", "seat:0"]), Value::Integer(0));
     rig.verify();
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_bad_block_costs_only_its_own_keys() {
+    let found = after_the_runbook_for_a_bad_block().ask_until_served(&["EXISTS", "seat:39"]);
+    assert_eq!(found.as_integer().unwrap(), 1, "known bug: sales in sound blocks were given up");
 }
 
 #[test]
