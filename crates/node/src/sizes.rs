@@ -8,11 +8,15 @@ use crate::Settings;
 const LIMIT_PER_EXCESS: u64 = 16;
 /// Two copies of the same data can differ by this fraction.
 const SIZE_PER_DIFFERENCE: u64 = 32;
+/// The snapshots that arrive at once may take this fraction of the memory limit, or the minimum.
+const LIMIT_PER_ARRIVING: u64 = 4;
+const MIN_ARRIVING_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Sizes {
     /// The most data that the node takes.
     pub capacity: u64,
     backlog_bytes: u64,
+    max_arriving_bytes: u64,
     tables: Vec<Size>,
     total: u64,
     /// The sum of the snapshots that are awaited.
@@ -35,7 +39,9 @@ impl Sizes {
     pub fn new(partitions: usize, settings: &Settings) -> Self {
         let (capacity, backlog_bytes) = (settings.data_limit_bytes, settings.table_backlog_bytes);
         let tables = vec![Size::default(); partitions];
-        Self { capacity, backlog_bytes, tables, total: 0, reserved: 0 }
+        let max_arriving_bytes =
+            MIN_ARRIVING_BYTES.max(settings.memory_limit_bytes / LIMIT_PER_ARRIVING);
+        Self { capacity, backlog_bytes, max_arriving_bytes, tables, total: 0, reserved: 0 }
     }
 
     pub fn present(&self, partition: PartitionId) -> u64 {
@@ -44,6 +50,16 @@ impl Sizes {
 
     pub fn awaits_snapshot(&self, partition: PartitionId) -> bool {
         self.tables[usize::from(partition)].reserved > 0
+    }
+
+    /// Whether the other tables' snapshots leave no room for this one, since no checkpoint can free
+    /// what half a snapshot takes. Each counts as at most half the room, so that one which never
+    /// ends does not keep out the rest.
+    pub fn is_crowded_out(&self, partition: PartitionId, bytes: u64) -> bool {
+        let counted = |bytes: u64| bytes.min(self.max_arriving_bytes / 2);
+        let all: u64 = self.tables.iter().map(|it| counted(it.reserved)).sum();
+        let others = all - counted(self.tables[usize::from(partition)].reserved);
+        others + counted(bytes) > self.max_arriving_bytes
     }
 
     pub fn set_present(&mut self, partition: PartitionId, bytes: u64) {
@@ -83,6 +99,21 @@ impl Sizes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn snapshots_that_arrive_at_once_take_a_quarter_of_the_limit() {
+        let settings = Settings { memory_limit_bytes: 400 << 20, ..Settings::default() };
+        let (mut sizes, bytes) = (Sizes::new(128, &settings), 10 << 20);
+        let admit = |&it: &_| !sizes.is_crowded_out(it, bytes) && sizes.reserve(it, bytes, true);
+        assert_eq!((0..128).filter(admit).count(), 10);
+        assert!(!sizes.is_crowded_out(0, bytes), "a repeated offer keeps its place");
+        sizes.note_installed(0);
+        assert!(!sizes.is_crowded_out(10, bytes));
+
+        (1..10).for_each(|it| sizes.note_installed(it));
+        sizes.reserve(0, 1 << 40, true);
+        assert!(!sizes.is_crowded_out(1, 1 << 40), "one alone keeps out no other");
+    }
 
     #[test]
     fn snapshots_share_the_room_and_one_that_adds_nothing_needs_none() {

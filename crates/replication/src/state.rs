@@ -95,6 +95,11 @@ pub trait State: Default + Send + 'static {
         0
     }
 
+    /// Whether a snapshot of this size should wait until others are in. It is offered again soon.
+    fn postpones_snapshot(&self, _bytes: u64) -> bool {
+        false
+    }
+
     /// Sets aside the memory for it to grow to this size by a snapshot, in place of what it had set
     /// aside. Returns whether it did, which it must if `is_forced`. If not, the copy stays behind.
     fn reserve(&mut self, _bytes: u64, _is_forced: bool) -> bool {

@@ -230,6 +230,10 @@ impl<T: Table> State for RemoteTable<T> {
         self.outbox().lock().sizes.present(self.partition)
     }
 
+    fn postpones_snapshot(&self, bytes: u64) -> bool {
+        T::READS_RUNS && self.outbox().lock().sizes.is_crowded_out(self.partition, bytes)
+    }
+
     fn reserve(&mut self, bytes: u64, is_forced: bool) -> bool {
         self.is_known_to_have_room = false;
         self.outbox().lock().sizes.reserve(self.partition, bytes, is_forced)

@@ -43,6 +43,11 @@ impl<S: State> Replicator<S> {
         if copy.inbound(link, stream).is_none() {
             return;
         }
+        // A stream that waited open would keep a window of chunks in memory.
+        if !is_needed && copy.stored.log.state.postpones_snapshot(bytes) {
+            copy.failures = (MAX_BACK_OFF / 4).ilog2();
+            return self.close_inbound(partition, EndReason::Closed);
+        }
         // One offer that is not needed must not clear the count: a very late disk syncs now and then.
         let before = copy.declined.filter(|it| is_needed || it.was_needed);
         let needed_offers = before.map_or(0, |it| it.needed_offers) + u32::from(is_needed);
