@@ -53,6 +53,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [one-loop](one-loop.md) | One thread for a node with one core, and what makes the tail |
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
 | | [link-cpu](link-cpu.md) | What a record costs on the links, and why frames are not acknowledged whole |
+| | [early-holds](early-holds.md) | How the allowances for clocks add up, and what can still mistime a hold |
 | | [witnesses](witnesses.md) | Asking fewer members for the time, and reads in one round trip |
 | | [unpipelined-clients](unpipelined-clients.md) | The kernel is the limit, and io_uring saves too little |
 | | [tls-handshakes](tls-handshakes.md) | Handshakes on their own threads, newest first |
@@ -108,6 +109,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [valkey-comparison](valkey-comparison.md) | Setting Valkey up in its own favour |
 | | [figures-0.6.0](figures-0.6.0.md) | Every target for speed and storage, met or missed, and what to try next |
 | | [separate-servers](separate-servers.md) | Power cuts, three sites, and turns with 0.5.0 on 8 and 32 servers |
+| | [cost-of-fixes](cost-of-fixes.md) | What the fixes since 0.6.0 cost in speed |
 | | [earlier-scale](earlier-scale.md), [earlier-figures](earlier-figures.md), [earlier-targets](earlier-targets.md) | The figures and missed targets of earlier releases |
 | | [traffic](traffic.md) | The first runs of the other workloads |
 
@@ -135,10 +137,9 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 ### Checks still owed
 
-- Seven of the simulators' 200,000 seeds [fail](final-check.md#the-simulators), and so do [19 full-size tests](full-size-tests.md).
+- The simulators' 200,000 seeds have not been run since [0.6.0](final-check.md#the-simulators). [19 full-size tests](full-size-tests.md) fail.
 - `.ci/run` has not passed five times in a row on one commit, nor beside 16 busy loops. `cargo test` has not been run on 2 cores.
 - Of the 188 mutations that are new in 0.6.0, 117 were run on the last code, and all were noticed. Two about clocks are noticed only by unit tests. The other 71, and the 165 older ones, were not run again.
-- The simulator does not notice a removed [lease](witnesses.md). Only unit tests guard that rule.
 - `power_losses_during_checkpoints_lose_no_seat` has waited in vain for a checkpoint beside the tests that write gigabytes. A busy disk is the likely cause, but that is not proven.
 - Each follower's cost in p99, alone, on separate machines.
 - The short `deep_pipelines` test fails on 2 busy cores with a bystander of 8 connections. It has 32, each 8 deep, and only the full size has 8.
