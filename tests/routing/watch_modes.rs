@@ -161,3 +161,18 @@ fn init_sets_the_mode_and_the_watch_login_needs_the_password() {
     assert_eq!([ann.call("watch {seat}b"), take_seat(&mut ann)], ["OK", "OK"]);
     assert_says(&take_seat(&mut watcher(&rig)), "-EXECABORT");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_watch_login_writes_no_unwatched_key_that_a_script_leaves_undeclared() {
+    let rig = Rig::start(1);
+    let mut ann = watcher(&rig);
+    let script = "eval redis.call([[set]],[[{seat}b]],[[ann]])";
+    assert_eq!(ann.call("watch seat"), "OK");
+    assert_says(&transact(&mut ann, &format!("{script} 2 seat {{seat}}b")), "does not watch");
+    assert_eq!(ann.call("watch seat"), "OK");
+    transact(&mut ann, &format!("{script} 1 seat"));
+    let owner = rig.say("get {seat}b");
+    assert!(["ann", "Null"].contains(&&*owner), "{owner}");
+    assert_eq!(owner, "Null", "known bug: only a script's declared keys are checked");
+}

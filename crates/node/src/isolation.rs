@@ -31,3 +31,24 @@ impl Isolation {
         &self.cut_off_from
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After ten seconds without links to nodes 1 and 2.
+    fn is_cut_off(map_version_at: impl Fn(Millis) -> u64) -> bool {
+        let mut isolation = Isolation::default();
+        for now in (0..=10_000).step_by(100) {
+            isolation.review(map_version_at(now), vec![1, 2], now);
+        }
+        isolation.is_cut_off()
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_node_without_links_is_cut_off_although_the_map_keeps_changing() {
+        assert!(is_cut_off(|_| 1));
+        assert!(is_cut_off(|now| now / 500), "known bug: each new map restarts the wait");
+    }
+}

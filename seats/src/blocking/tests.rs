@@ -1,6 +1,9 @@
 //! A seeded simulation of one table, its node and its port. Attempts are evaluated and answered in any
 //! order, and some are dropped, repeated or refused.
 
+mod costs;
+mod races;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;

@@ -139,3 +139,27 @@ fn counters(kind: Kind, start: &[u8]) -> impl Iterator<Item = &'static AtomicUsi
     let is_about_keys = kind != Kind::Shard && key_events::may_start_with(start);
     [&TOPICS].into_iter().chain(is_about_keys.then_some(&KEY_TOPICS))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::resp::Protocol;
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_message_that_is_on_its_way_does_not_reach_a_mailbox_that_has_left() {
+        let [stays, leaves] =
+            [(); 2].map(|()| Arc::new(Mailbox::new(Protocol::Resp2, None, || {})));
+        let message = Message { is_sharded: false, channel: b"on-its-way", payload: b"sold" };
+        let mut topics = Vec::new();
+        for mailbox in [&stays, &leaves] {
+            subscribe(Kind::Channel, message.channel, mailbox).unwrap();
+        }
+        find(message, &mut topics, |_| false);
+        unsubscribe(Kind::Channel, message.channel, &leaves);
+        let reached = topics[0].mailboxes.iter().filter(|it| it.put(&topics[0], message)).count();
+        unsubscribe(Kind::Channel, message.channel, &stays);
+        assert!([1, 2].contains(&reached));
+        assert_eq!(reached, 1, "known bug: a message follows its UNSUBSCRIBE");
+    }
+}

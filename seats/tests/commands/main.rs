@@ -5,12 +5,14 @@ mod collections;
 mod commands;
 mod field_expiry;
 mod limits;
+mod on_disk;
 mod programs;
 mod sandbox;
 mod scripts;
 #[path = "../support/mod.rs"]
 mod support;
 mod time_limit;
+mod unlike_valkey;
 
 use braidstream_seats::resp::{Reply, parse_reply};
 

@@ -4,6 +4,8 @@ mod connections;
 mod crowds;
 mod data;
 mod flow_control;
+mod late_attempts;
 mod node;
+mod restricted_users;
 mod scans;
 mod topology;

@@ -30,6 +30,10 @@ pub struct Engine {
     /// Requests to this partition get no answer.
     pub ignored: Mutex<Option<u16>>,
     pub is_scanned: Mutex<bool>,
+    /// The next batch is run only after the one that follows it.
+    pub swaps_next: Mutex<bool>,
+    /// While it is set, answers collect here, as if their commits were slow.
+    pub withheld: Mutex<Option<Vec<Answer>>>,
 }
 
 struct Queues {
@@ -148,7 +152,11 @@ impl Engine {
     fn run(&self, batches: &mpsc::Receiver<RequestBatch>, port: &Weak<Port>, started: Instant) {
         let mut tables: Vec<_> = (0..PARTITIONS).map(|_| (Table::default(), 0)).collect();
         let (mut workspace, mut random) = (Default::default(), ChaCha8Rng::seed_from_u64(0));
-        for batch in batches {
+        let in_order_of_running = batches.iter().flat_map(|batch| {
+            let swaps = std::mem::take(&mut *self.swaps_next.lock().unwrap());
+            batches.iter().take(swaps.into()).chain([batch])
+        });
+        for batch in in_order_of_running {
             drop(self.resumed.wait_while(self.paused.lock().unwrap(), |paused| *paused));
             *self.last_arrival.lock().unwrap() =
                 Some(started + Duration::from_nanos(batch.arrived_at));
@@ -181,6 +189,9 @@ impl Engine {
                 answers.push(Answer { request, outcome: Ok(reply.into()) });
             }
             answers.shuffle(&mut random);
+            if let Some(withheld) = &mut *self.withheld.lock().unwrap() {
+                withheld.append(&mut answers);
+            }
             let Some(port) = port.upgrade() else { return };
             if let Some(first) = answers.first() {
                 port.deliver(first.request.ticket.thread.into(), answers);

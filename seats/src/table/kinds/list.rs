@@ -71,4 +71,11 @@ mod tests {
         assert!(longest(|len| random.usize(..=len)) <= 32);
         assert!(longest(|len| len / 2) < 5_000, "the worst case adds under a byte each time");
     }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn positions_stay_short_if_every_insertion_is_in_the_middle() {
+        let bytes = longest(|len| len / 2);
+        assert!(bytes <= 256, "known bug: a position has {bytes} bytes");
+    }
 }

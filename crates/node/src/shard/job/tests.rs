@@ -1,5 +1,7 @@
 //! What the attempts of one request are told of the time.
 
+mod waiting;
+
 use braidstream_log::run::{Entry, Footer, RunWriter, Stack};
 
 use super::*;

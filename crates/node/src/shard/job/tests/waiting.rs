@@ -1,0 +1,87 @@
+//! What jobs that wait for blocks keep from the others.
+
+use super::*;
+use crate::messages::{Admission, Gate, Order};
+use crate::{Clocks, ClusterClock, Read, Replies, Results, Shard, ShardHost, ShardInput, Tasks};
+
+const CLOCKS: Clocks = Clocks { monotonic: 0, wall: 0 };
+
+#[derive(Default)]
+struct Host {
+    input: Option<ShardInput<ColdClock>>,
+    /// A node's threads take them in this order.
+    reads: Vec<Read>,
+}
+
+impl ShardHost<ColdClock> for Host {
+    fn poll_input(&mut self) -> Option<ShardInput<ColdClock>> {
+        self.input.take()
+    }
+
+    fn clocks(&mut self) -> Clocks {
+        CLOCKS
+    }
+
+    fn send_results(&mut self, _: Results) {}
+
+    fn send_replies(&mut self, _: &mut Replies) {}
+
+    fn start_read(&mut self, read: Read) {
+        self.reads.push(read);
+    }
+}
+
+fn shard() -> Shard<ColdClock> {
+    let settings = Settings { shards: 1, ..Settings::default() };
+    Shard::new(0, 2, settings, Budgets::new(&settings), ClusterClock::new(CLOCKS))
+}
+
+fn lack_of(blocks: usize) -> Lack {
+    let mut run = RunWriter::new(Footer { seqno: 1, ..Footer::default() });
+    let ((subkey, deadline, existed), value) = (Default::default(), &[7; 5_000]);
+    for key in (0..blocks).map(usize::to_be_bytes) {
+        run.push(&Entry { key: &key, seqno: 1, kind: 1, subkey, deadline, value, existed });
+    }
+    run.finish();
+    let stack = Stack::default().with_run(std::iter::from_fn(|| run.take_block()).collect());
+    let mut reads = Reads::default();
+    reads.defer();
+    assert!((0..blocks).all(|index| reads.block(&stack.runs()[0], index).is_none()));
+    *reads.resume().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn an_expiry_lets_go_of_its_blocks_when_its_active_moves() {
+    let (mut shard, mut host) = (shard(), Host::default());
+    let mut admit = |shard: &mut Shard<_>, admission, ends_tenure| {
+        let order = Order::Gate { gate: Gate { admission, ..Gate::closed(0) }, ends_tenure };
+        let tasks = Tasks { orders: vec![(0, order, 0..0)], ..Tasks::default() };
+        host.input = Some(ShardInput::Tasks(tasks));
+        shard.take_inputs(&mut host);
+        assert_eq!(shard.slots[0].gate.admission, admission);
+    };
+    admit(&mut shard, Admission::Open { tenure: 1, after: 0 }, false);
+    shard.await_blocks(0, (Work::Expire, None, lack_of(1)));
+    assert!(shard.reads[0].is_wanted());
+    admit(&mut shard, Admission::Moved(1), true);
+    assert!(!shard.reads[0].is_wanted(), "known bug: its pins stay until the active returns");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_small_read_does_not_wait_for_all_the_blocks_of_a_large_one() {
+    let (mut shard, mut host) = (shard(), Host::default());
+    for (partition, blocks) in [(0, 6_000), (1, 1)] {
+        let ticket = Ticket { thread: 0, connection: partition.into(), sequence: 0 };
+        let (may_write, allows_stale, is_keyless, tag) = Default::default();
+        let mut batch = RequestBatch::default();
+        batch.push(Request { ticket, partition, may_write, allows_stale, is_keyless, tag }, &[]);
+        let queued = Queued::new(Arc::new(batch), 0);
+        let work = Work::Request { queued, is_stale_read: false, is_latest: true };
+        shard.await_blocks(partition, (work, None, lack_of(blocks)));
+        shard.flush(&mut host);
+    }
+    let ahead = host.reads.iter().position(|read| read.partition == 1).unwrap();
+    assert!(ahead <= 64, "known bug: {ahead} reads of one request go first");
+}

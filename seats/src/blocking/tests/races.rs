@@ -1,0 +1,64 @@
+//! Orders of events that the simulation leaves out, or does not judge.
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_waiter_that_was_given_up_during_its_attempt_holds_up_no_other() {
+    let mut world = World::default();
+    world.block(&KEYS);
+    // The evaluation has found its waiter, and is still running when the client gets an error.
+    let (_, given_up) = world.clients.pop_first().unwrap();
+    given_up.waiter.finish(true);
+    let (_, program) = world.sent.lock().remove(0);
+    assert_eq!(world.evaluate(&program).0, [STILL_WAITING]);
+    drop(given_up);
+
+    world.push(KEYS[0], 1);
+    world.block(&KEYS);
+    assert_eq!(world.sent.lock().len(), 1);
+    world.run_attempt(0, None);
+    world.answer(0);
+    assert!(world.sent.lock().is_empty());
+    assert_eq!(world.received, [0], "known bug: it waits behind a waiter that has gone");
+}
+
+/// Checks that one of two waiters has got the only element, and says if that was the earlier one.
+fn serves_the_earlier_waiter(events: impl FnOnce(&mut World)) -> bool {
+    let mut world = World::default();
+    (0..2).for_each(|_| world.block(&KEYS));
+    let earlier = *world.clients.keys().next().unwrap();
+    events(&mut world);
+    world.settle();
+    assert_eq!((&world.received[..], world.clients.len()), (&[0][..], 1));
+    !world.clients.contains_key(&earlier)
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn waiters_keep_their_order_if_a_stall_ends_with_the_newest_request() {
+    let is_in_order = |first_to_run| {
+        serves_the_earlier_waiter(|world| {
+            world.push(KEYS[0], 1);
+            world.run_attempt(first_to_run, None);
+        })
+    };
+    assert!(is_in_order(0));
+    assert!(is_in_order(1), "known bug: a waiter has no place before its first attempt");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_waiter_keeps_its_place_while_its_pop_waits_for_the_write_budget() {
+    let is_in_order = |fault| {
+        serves_the_earlier_waiter(|world| {
+            world.run_attempt(0, None);
+            world.answer(0);
+            world.push(KEYS[0], 1);
+            assert_eq!(world.sent.lock().len(), 2);
+            world.run_attempt(1, fault);
+        })
+    };
+    assert!(is_in_order(None));
+    assert!(is_in_order(Some(true)), "known bug: it left its queue for a pop that was dropped");
+}

@@ -1,0 +1,116 @@
+//! What requests cost once their keys have left memory.
+
+use braidstream_log::run::Stack;
+use braidstream_node::{Eviction, PinBudget, Pins, Progress, Settings};
+use braidstream_replication::Snapshot;
+use braidstream_seats::commands::{encode, lookup};
+use braidstream_seats::resp::ArgsBuf;
+use braidstream_seats::table::Scratch;
+
+use crate::support::Session;
+
+const LARGE_BYTES: usize = 4 << 20;
+
+fn checkpoint(session: &mut Session, stack: &mut Stack) {
+    let (mut run, mut blocks) = (session.table.sorted_run(7), vec![Vec::new()]);
+    while run.next_chunk(blocks.last_mut().unwrap()) {
+        blocks.push(Vec::new());
+    }
+    *stack = stack.with_run(blocks);
+    session.table.take_stack(stack.clone());
+}
+
+fn evict_all(session: &mut Session) {
+    while session.table.evict(Eviction::All) {}
+}
+
+/// Whether an idle node has room for the request's blocks. If not, it answers `TRYAGAIN`.
+fn has_room_for(session: &mut Session, line: &str) -> bool {
+    let Session { table, executor, protocol, .. } = session;
+    let (words, mut program) = (ArgsBuf::from_iter(line.split(' ')), Vec::new());
+    encode::command(lookup(&words.args()[0]).unwrap(), words.args(), None, &mut program).unwrap();
+    let settings = Settings { memory_limit_bytes: 64 << 20, ..Settings::default() };
+    let (pins, mut scratch) = (Pins::new(&PinBudget::new(&settings)), Scratch::default());
+    table.reads().unwrap().release();
+    while pins.progress() == Progress::Ready {
+        table.reads().unwrap().defer();
+        executor.execute(&program, &mut table.begin(0, &mut scratch), *protocol, &mut Vec::new());
+        let Some(lack) = table.reads().unwrap().resume() else { return true };
+        pins.extend(0, *lack).into_iter().for_each(|read| _ = read.run());
+    }
+    assert_eq!(pins.progress(), Progress::NoRoom);
+    false
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_pop_needs_no_room_for_the_jobs_that_were_popped_before() {
+    let (mut session, mut stack) = (Session::default(), Stack::default());
+    let job = "j".repeat(LARGE_BYTES);
+    (0..45).for_each(|_| _ = session.send(["RPUSH", "jobs", &job]));
+    checkpoint(&mut session, &mut stack);
+    (0..40).for_each(|_| assert!(session.say("LPOP jobs") == job));
+    checkpoint(&mut session, &mut stack);
+    evict_all(&mut session);
+    assert_eq!(session.say("LLEN jobs"), "5");
+    assert!(has_room_for(&mut session, "RPOP jobs"));
+    assert!(has_room_for(&mut session, "LPOP jobs"), "known bug: it loads every deleted job");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_lone_request_has_room_however_many_blocks_it_needs() {
+    let (mut session, value) = (Session::default(), "v".repeat(LARGE_BYTES));
+    let keys = Vec::from_iter((0..40).map(|it| format!("{{map}}{it}")));
+    keys.iter().for_each(|key| _ = session.send(["SET", key, &value]));
+    let exists = |count: usize| format!("EXISTS {}", keys[..count].join(" "));
+    assert_eq!(session.say(&exists(40)), "40");
+    checkpoint(&mut session, &mut Stack::default());
+    evict_all(&mut session);
+    assert!(has_room_for(&mut session, &exists(20)));
+    assert!(has_room_for(&mut session, &exists(40)), "known bug: every try is refused");
+}
+
+/// How often `SMEMBERS` of 200 members starts again, after this many thousands have come and gone.
+fn attempts_after_churn(thousands: usize) -> usize {
+    let (mut session, mut stack) = (Session::default(), Stack::default());
+    let members =
+        |batch, count| String::from_iter((0..count).map(|it| format!(" {batch}:{it:030}")));
+    assert_eq!(session.say(&format!("SADD fans{}", members(0, 200))), "200");
+    checkpoint(&mut session, &mut stack);
+    for batch in 1..=thousands {
+        for command in ["SADD", "SREM"] {
+            assert_eq!(session.say(&format!("{command} fans{}", members(batch, 1_000))), "1000");
+        }
+    }
+    assert_eq!(session.say("SET other key"), "OK");
+    checkpoint(&mut session, &mut stack);
+    evict_all(&mut session);
+    assert!(session.send(["SMEMBERS", "fans"]).starts_with(b"*200\r\n"));
+    session.dropped_attempts
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_small_set_is_read_in_a_few_attempts_after_many_members_have_passed_through_it() {
+    assert!((1..30).contains(&attempts_after_churn(0)));
+    let attempts = attempts_after_churn(150);
+    assert!(attempts < 30, "known bug: the request started again {attempts} times");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_last_step_of_a_scan_can_be_repeated() {
+    let mut session = Session::default();
+    (0..1_000).for_each(|it| _ = session.say(&format!("SET seat:{it} sold")));
+    checkpoint(&mut session, &mut Stack::default());
+    evict_all(&mut session);
+    let (mut scratch, mut visits) = (Scratch::default(), 0);
+    let mut step = |cursor| session.table.begin(0, &mut scratch).scan(cursor, |_, _| visits += 1);
+    let cursors = std::iter::successors(Some(0), |&it| Some(step(it)).filter(|&next| next != 0));
+    let last = cursors.last().unwrap();
+    assert_eq!((visits, last != 0), (1_000, true));
+    // A node repeats a step if it met a key whose expiry was in doubt.
+    let next = session.table.begin(0, &mut scratch).scan(last, |_, _| {});
+    assert_eq!(next, 0, "known bug: the scan starts its partition again");
+}

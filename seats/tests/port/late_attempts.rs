@@ -1,0 +1,45 @@
+//! The dates of a command's later steps, from which the node counts its time limit.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use braidstream_runtime::ClientPort;
+
+use crate::node::Node;
+
+fn last_arrival(node: &Node) -> Instant {
+    node.engine.last_arrival.lock().unwrap().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_write_behind_a_flush_is_dated_from_the_end_of_the_flush() {
+    let node = Node::start();
+    let mut client = node.connect();
+    node.set_paused(true);
+    client.send("flushall\nset seat ada");
+    node.wait_for(|it| it.requests_in_flight > 0);
+    sleep(Duration::from_millis(500));
+    let resumed_at = Instant::now();
+    node.set_paused(false);
+    assert_eq!([client.receive(), client.receive()], ["OK", "OK"]);
+    assert!(last_arrival(&node) > resumed_at, "known bug: the flush uses up the write's time");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn no_attempt_of_a_blocking_read_is_dated_after_its_timeout() {
+    let node = Node::start();
+    let [mut worker, mut producer] = [(); 2].map(|()| node.connect());
+    let withheld = || node.engine.withheld.lock().unwrap();
+    *withheld() = Some(Vec::new());
+    worker.send("blpop jobs 0.05");
+    node.wait_for(|_| withheld().iter().flatten().count() == 1);
+    producer.send("rpush jobs first");
+    node.wait_for(|_| withheld().iter().flatten().count() == 2);
+    sleep(Duration::from_millis(100));
+    let (past_the_timeout, answers) = (Instant::now(), withheld().take().unwrap());
+    node.port.deliver(0, answers);
+    assert_eq!([producer.receive(), worker.receive()], ["1", "[jobs first]"]);
+    assert!(last_arrival(&node) < past_the_timeout, "known bug: it gets a whole new time limit");
+}

@@ -1,0 +1,54 @@
+//! When a user's rights are checked.
+
+use std::sync::Arc;
+
+use braidstream_cluster::{UserRecord, Users};
+use braidstream_seats::port::Topology;
+use braidstream_seats::table::MAX_KEY_BYTES;
+
+use crate::node::{Client, Node, PARTITIONS, topology};
+
+fn allow_keys(node: &Node, revision: u64, keys: &str) {
+    let rules = ["on", "nopass", "+@all", keys].map(String::from).into();
+    let by_name = [("worker".into(), UserRecord { created: 1, rules })].into();
+    let users = Arc::new(Users { revision, by_name });
+    node.port.set_topology(Topology { users, ..topology(&[0; PARTITIONS]) });
+}
+
+fn worker(node: &Node) -> Client {
+    let mut worker = node.connect();
+    assert_eq!(worker.call("auth worker none"), "OK");
+    worker
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_held_blocking_read_takes_no_job_that_came_after_its_rights_were_withdrawn() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~jobs");
+    let mut held = worker(&node);
+    *node.engine.swaps_next.lock().unwrap() = true;
+    held.send("blpop jobs 0");
+    node.wait_for(|_| !*node.engine.swaps_next.lock().unwrap());
+    allow_keys(&node, 2, "~other");
+    assert!(worker(&node).call("lpop jobs").starts_with("-NOPERM"));
+    assert_eq!(node.connect().call("rpush jobs secret"), "1");
+    let reply = held.receive();
+    assert!(reply == "[jobs secret]" || reply.starts_with("-NOPERM"), "{reply}");
+    assert_ne!(reply, "[jobs secret]", "known bug: rights are checked only as an attempt is sent");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_key_that_is_too_long_is_refused_before_any_pattern_is_matched() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~*{gig:7}*");
+    let [unrestricted, restricted] = [node.connect(), worker(&node)].map(|mut client| {
+        client.0.send(&["get", &"k".repeat(MAX_KEY_BYTES + 1)]).unwrap();
+        client.receive()
+    });
+    assert!(unrestricted.starts_with("-ERR"), "{unrestricted:.100}");
+    let is_alike = restricted == unrestricted;
+    assert!(is_alike || restricted.starts_with("-NOPERM"), "{restricted:.100}");
+    assert!(is_alike, "known bug: the port thread matches every rule against a key of any length");
+}
