@@ -70,6 +70,13 @@ pub struct Args {
     target: Target,
 }
 
+/// What one scan of the source does with the keys.
+#[derive(Clone, Copy)]
+enum Pass<'a> {
+    Check,
+    Copy { run: &'a Run<'a>, is_checked: bool },
+}
+
 /// What one scan of the source has found.
 struct Scanned {
     tally: Tally,
@@ -107,7 +114,7 @@ pub fn run(args: Args) -> Result<()> {
     if args.dry_run {
         approve(bulk::read_marker(&admin)?.as_deref())?;
         let source = survey()?;
-        let Scanned { tally, .. } = scan(&login, &source, None)?;
+        let Scanned { tally, .. } = scan(&login, &source, Pass::Check)?;
         source.ensure_unchanged(&login, None)?;
         refuse_unsupported(&tally)?;
         ensure_room(&admin, &tally)?;
@@ -118,7 +125,7 @@ pub fn run(args: Args) -> Result<()> {
     let run = Run::begin(&admin, json!({"import": login.seed.to_string()}), approve)?;
     let checked = survey().and_then(|source| {
         if !args.skip_unsupported {
-            let Scanned { tally, listed, .. } = scan(&login, &source, None)?;
+            let Scanned { tally, listed, .. } = scan(&login, &source, Pass::Check)?;
             refuse_unsupported(&tally)?;
             ensure_room(&admin, &tally)?;
             source.ensure_unchanged(&login, Some(&listed))?;
@@ -127,7 +134,8 @@ pub fn run(args: Args) -> Result<()> {
     });
     let source = checked.or_else(|refusal| run.finish().and(Err(refusal)));
     let source = source.context("Nothing was imported")?;
-    let copied = scan(&login, &source, Some(&run)).and_then(|scanned| {
+    let pass = Pass::Copy { run: &run, is_checked: !args.skip_unsupported };
+    let copied = scan(&login, &source, pass).and_then(|scanned| {
         source.ensure_unchanged(&login, Some(&scanned.listed))?;
         refuse_unsupported(&scanned.tally).map(|()| scanned)
     });
@@ -211,9 +219,8 @@ fn compare_clocks(login: &Login, primary: &Primary, admin: &Admin) -> Result<()>
     Ok(())
 }
 
-/// Copies the keys if there is a run, and otherwise only counts them.
-fn scan(login: &Login, source: &Source, run: Option<&Run>) -> Result<Scanned> {
-    let bar = progress_bar(if run.is_some() { "keys" } else { "keys checked" });
+fn scan(login: &Login, source: &Source, pass: Pass) -> Result<Scanned> {
+    let bar = progress_bar(if matches!(pass, Pass::Check) { "keys checked" } else { "keys" });
     bar.set_length(source.primaries.iter().map(Primary::keys).sum());
     let threads = (THREADS / source.primaries.len()).clamp(2, MAX_THREADS_PER_PRIMARY);
     let parts = source.primaries.iter().map(|primary| {
@@ -222,7 +229,7 @@ fn scan(login: &Login, source: &Source, run: Option<&Run>) -> Result<Scanned> {
     });
     let parts = parts.collect::<Result<Vec<_>>>()?;
     let work = |part| {
-        let result = scan_part(login, part, run, &bar);
+        let result = scan_part(login, part, pass, &bar);
         if result.is_err() {
             parts.iter().for_each(|it| it.listing.lock().expect("no holder panics").stop());
         }
@@ -243,13 +250,16 @@ fn scan(login: &Login, source: &Source, run: Option<&Run>) -> Result<Scanned> {
 }
 
 /// Takes pages of one primary's keys until there are none left.
-fn scan_part(login: &Login, part: &Part, run: Option<&Run>, bar: &ProgressBar) -> Result<Tally> {
+fn scan_part(login: &Login, part: &Part, pass: Pass, bar: &ProgressBar) -> Result<Tally> {
     let mut reader = Reader::new(part.primary.connect(login)?, part.primary, &part.headroom);
-    let mut writer = run.map(Run::writer);
+    let (mut writer, is_checked) = match pass {
+        Pass::Check => (None, false),
+        Pass::Copy { run, is_checked } => (Some(run.writer()), is_checked),
+    };
     while let Some(keys) = reader.next_page(&part.listing)? {
         match &mut writer {
             None => reader.check(&keys)?,
-            Some(writer) => reader.copy(&keys, writer)?,
+            Some(writer) => reader.copy(&keys, is_checked, writer)?,
         }
         bar.inc(keys.len() as u64);
     }

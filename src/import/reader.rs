@@ -87,10 +87,17 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    pub fn copy(&mut self, keys: &[Vec<u8>], writer: &mut BulkWriter) -> Result<()> {
+    /// `are_checked` says that [`Self::check`] has found none that must be left out.
+    pub fn copy(
+        &mut self,
+        keys: &[Vec<u8>],
+        are_checked: bool,
+        writer: &mut BulkWriter,
+    ) -> Result<()> {
         let Sorted { strings, collections } = self.sort(keys)?;
         pipelines(&strings).try_for_each(|keys| self.copy_strings(keys, writer))?;
-        pipelines(&collections).try_for_each(|keys| self.copy_collections(keys, writer))
+        pipelines(&collections)
+            .try_for_each(|keys| self.copy_collections(keys, are_checked, writer))
     }
 
     /// Most keys are strings, so one question gives both their type and their length.
@@ -165,16 +172,28 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    fn copy_collections(&mut self, keys: &[Weighed], writer: &mut BulkWriter) -> Result<()> {
+    fn copy_collections(
+        &mut self,
+        keys: &[Weighed],
+        are_checked: bool,
+        writer: &mut BulkWriter,
+    ) -> Result<()> {
         let all = self.read_collections(keys)?;
         self.ask_expiries(&Vec::from_iter(all.iter().map(|it| it.key)));
         for (expiry, collection) in self.expiries(all.len())?.into_iter().zip(all) {
             let Expiry::At(time) = expiry else { continue };
-            let kind = collection.kind;
-            let mut copy = OpenCollection::new(collection.key, kind, time);
+            let Collection { key, kind, step, weight, .. } = collection;
+            // The first part replaces the cluster's key, so the rest must be known to be acceptable.
+            if !are_checked && !collection.is_read() {
+                let rehearsal = Collection::unread(key, kind, step, weight);
+                if !self.pass_on(rehearsal, |_, _| Ok(()))? {
+                    continue;
+                }
+            }
+            let mut copy = OpenCollection::new(key, kind, time);
             let mut is_lasting = time.is_none();
             let add = |reader: &mut Self, part: &Collection| {
-                let deadlines = reader.field_deadlines(part)?;
+                let deadlines = reader.field_deadlines(part, |_| true)?;
                 is_lasting &= deadlines.is_empty();
                 writer.add_elements(&mut copy, part.elements())?;
                 writer.add_deadlines(&mut copy, deadlines)
@@ -213,12 +232,17 @@ impl<'a> Reader<'a> {
         mut collection: Collection,
         mut take: impl FnMut(&mut Self, &Collection) -> Result<()>,
     ) -> Result<bool> {
-        let (key, exists) = (collection.key, collection.bytes > 0);
+        let (key, mut exists) = (collection.key, false);
         loop {
+            exists |= collection.bytes > 0;
             if collection.elements().any(|it| packed_size(it) > collection.kind.max_element_bytes())
             {
                 let part = if collection.kind == Kind::Hash { "field" } else { "member or entry" };
                 self.refuse_size(key, part, collection.kind.max_element_bytes());
+                return Ok(false);
+            }
+            if !self.field_deadlines(&collection, |name| name.len() > MAX_KEY_BYTES)?.is_empty() {
+                self.refuse_size(key, "field that expires and has a name", MAX_KEY_BYTES);
                 return Ok(false);
             }
             take(self, &collection)?;
@@ -231,12 +255,16 @@ impl<'a> Reader<'a> {
     }
 
     /// In Unix time, for those that expire among the fields that have been read of a hash.
-    fn field_deadlines<'c>(&mut self, part: &'c Collection) -> Result<Vec<(&'c [u8], UnixMillis)>> {
+    fn field_deadlines<'c>(
+        &mut self,
+        part: &'c Collection,
+        is_wanted: impl Fn(&&[u8]) -> bool,
+    ) -> Result<Vec<(&'c [u8], UnixMillis)>> {
         let mut deadlines = Vec::new();
         if part.kind != Kind::Hash || !self.primary.has_expiring_fields() {
             return Ok(deadlines);
         }
-        let names = Vec::from_iter(part.elements().map(|(name, _)| name));
+        let names = Vec::from_iter(part.elements().map(|(name, _)| name).filter(is_wanted));
         for names in names.chunks(FIELDS_PER_QUESTION) {
             let count = names.len().to_string();
             let words = [&[b"HPEXPIRETIME", part.key, b"FIELDS", count.as_bytes()], names].concat();

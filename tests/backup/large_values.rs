@@ -71,3 +71,28 @@ fn a_restore_with_little_memory_does_not_hold_the_whole_backup() {
     memory_bytes(&mut target, KEYS as u64 * 4_000_000);
     assert!((1..224 << 10).contains(&peak_kib), "it took {} MiB", peak_kib >> 10);
 }
+
+/// A node may read a block for each row of a part, and refuses a request that needs too many.
+#[test]
+fn short_members_and_deadlines_are_restored_a_few_thousand_at_a_time() {
+    let site = Site::new();
+    let source = site.cluster(1, 2);
+    for (write, value, length, later_rows) in [
+        ("SADD seats", "", "SCARD", 40_000),
+        ("HSETEX seats EX 3600 FIELDS 8000", " x", "HLEN", 120_000),
+    ] {
+        let words = |from| (from..from + 8_000).map(|seat| format!(" {seat}{value}"));
+        let line = |from| write.to_owned() + &String::from_iter(words(from));
+        insist(&source, ["DEL seats".into()]);
+        insist(&source, (0..80_000).step_by(8_000).map(line));
+        site.run(&format!("backup --to b {}", node(&source)));
+        let target = site.cluster(1, 2);
+        site.run(&format!("restore --from b {}", node(&target)));
+        let (mut client, seed) = (Client::new(None, PATIENCE), target.client_address(0));
+        assert_eq!(client.call_via(&seed, &[length, "seats"]).unwrap().as_integer(), Some(80_000));
+        let info = client.call(&seed, &["INFO", "commandstats"]).unwrap();
+        let calls = info.as_str().unwrap().split_once("bulkset:calls=").unwrap().1;
+        let parts: usize = calls.split_once(',').unwrap().0.parse().unwrap();
+        assert!(parts > later_rows / 5_000, "{parts} parts");
+    }
+}

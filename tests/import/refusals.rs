@@ -107,3 +107,33 @@ fn a_valkey_that_does_not_fit_is_refused_in_the_rehearsal() {
     run_import(&rig, &valkey.flags()).unwrap();
     assert_eq!(key_count(&rig), 20);
 }
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_valkey_list_that_is_left_out_for_its_last_element_replaces_nothing() {
+    let (mut valkey, rig) = (Valkey::single(&[]), start(1));
+    let large = vec![b'x'; 9 << 20];
+    for key in ["waiting", "served"].repeat(12) {
+        valkey.call(&[b"RPUSH", key.as_bytes(), &large[..1 << 20]]);
+    }
+    valkey.call(&[b"RPUSH", b"waiting", &large]);
+    rig.say("HSET waiting own 1");
+    run_import(&rig, &format!("{} --skip-unsupported --overwrite", valkey.flags())).unwrap();
+    assert_eq!(rig.say("HGET waiting own"), "1");
+    assert_eq!(rig.say("LLEN served"), "12");
+    assert_eq!(key_count(&rig), 2);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_valkey_field_whose_name_is_too_long_to_expire_is_found_before_anything_is_written() {
+    let (mut valkey, rig) = (Valkey::single(&[]), start(1));
+    let name = "n".repeat(65 << 10);
+    valkey.say(&format!("HSETEX held EX 3600 FIELDS 1 {name} ada"));
+    valkey.say(&format!("HSET sold {name} ada"));
+    let refusal = run_import(&rig, &format!("{} --dry-run", valkey.flags())).unwrap_err();
+    assert_says(&refusal, "1 with a field that expires and has a name over 64.0 KiB");
+    run_import(&rig, &format!("{} --skip-unsupported", valkey.flags())).unwrap();
+    assert_copied(&rig, &mut valkey, b"sold");
+    assert_eq!(key_count(&rig), 1);
+}

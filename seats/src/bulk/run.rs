@@ -196,6 +196,13 @@ pub fn is_own_key(key: &[u8]) -> bool {
     key == MARKER_KEY || key.starts_with(FENCE_PREFIX.as_bytes())
 }
 
+/// The key that names a run from its first part of the collection `key` until its last. It is in the
+/// fence's slot, and outlasts a client's write to `key`.
+pub(crate) fn intent_key(fence: &[u8], key: &[u8]) -> Vec<u8> {
+    let digest = sha1_smol::Sha1::from(key).digest().to_string();
+    [FENCE_PREFIX.as_bytes(), b"{", fence, b"}", digest.as_bytes()].concat()
+}
+
 /// For each partition, the first numbered key that falls in it. Every run must choose the same ones.
 fn fence_keys(partitions: usize) -> Vec<String> {
     let (mut keys, mut missing) = (vec![String::new(); partitions], partitions);

@@ -17,6 +17,10 @@ const BATCH_COMMANDS: usize = 4096;
 const COMMAND_BYTES: usize = 64 << 10;
 /// A larger collection is sent in parts, each of which keeps its partition busy for a few milliseconds.
 const PART_BYTES: usize = 256 << 10;
+/// A node may read a block from disk for each row that it adds to a collection, and it limits what
+/// waiting requests hold of those. So a later part is cut at this much, by a rough size of a block.
+const PART_READ_BYTES: usize = 32 << 20;
+const BLOCK_BYTES: usize = 8 << 10;
 /// Fixed, so that a command's version can be replaced where it stands.
 const VERSION_DIGITS: usize = 19;
 
@@ -43,13 +47,28 @@ pub struct OpenCollection {
     /// Packed, and not yet sent.
     elements: Vec<u8>,
     deadlines: Vec<u8>,
+    /// What the node may have to read for those.
+    read_bytes: usize,
+    /// Of all elements so far.
+    count: usize,
+    bytes: usize,
     has_parts: bool,
 }
 
 impl OpenCollection {
     pub fn new(key: &[u8], kind: Kind, expires_at: Option<UnixMillis>) -> Self {
-        let (elements, deadlines) = Default::default();
-        Self { key: key.into(), kind, expires_at, elements, deadlines, has_parts: false }
+        let (elements, deadlines, read_bytes, count, bytes, has_parts) = Default::default();
+        Self {
+            key: key.into(),
+            kind,
+            expires_at,
+            elements,
+            deadlines,
+            read_bytes,
+            count,
+            bytes,
+            has_parts,
+        }
     }
 }
 
@@ -70,7 +89,9 @@ impl<'a> BulkWriter<'a> {
         elements: impl IntoIterator<Item = (&'e [u8], &'e [u8])>,
     ) -> Result<()> {
         for element in elements {
-            self.make_room(open, packed_size(element))?;
+            self.make_room(open, packed_size(element), BLOCK_BYTES)?;
+            open.count += 1;
+            open.bytes += packed_size(element);
             put_field(&mut open.elements, element);
         }
         Ok(())
@@ -82,24 +103,33 @@ impl<'a> BulkWriter<'a> {
         open: &mut OpenCollection,
         deadlines: impl IntoIterator<Item = (&'e [u8], UnixMillis)>,
     ) -> Result<()> {
+        // The node reads a field to give it a deadline.
+        let read_bytes = BLOCK_BYTES + open.bytes / open.count.max(1);
         for (name, time) in deadlines {
             let pair = (name, &time.min(i64::MAX as u64).to_be_bytes()[..]);
-            self.make_room(open, packed_size(pair))?;
+            self.make_room(open, packed_size(pair), read_bytes)?;
             put_field(&mut open.deadlines, pair);
         }
         Ok(())
     }
 
-    fn make_room(&mut self, open: &mut OpenCollection, bytes: usize) -> Result<()> {
+    fn make_room(
+        &mut self,
+        open: &mut OpenCollection,
+        bytes: usize,
+        read_bytes: usize,
+    ) -> Result<()> {
         let gathered = open.elements.len() + open.deadlines.len();
-        if gathered + bytes > PART_BYTES && gathered > 0 {
+        let reads_too_much = open.has_parts && open.read_bytes + read_bytes > PART_READ_BYTES;
+        if (gathered + bytes > PART_BYTES || reads_too_much) && gathered > 0 {
             self.add_part(open, if open.has_parts { "-middle" } else { "-first" })?;
             // Commands that are sent together may take effect in any order.
             self.flush()?;
             open.elements.clear();
             open.deadlines.clear();
-            open.has_parts = true;
+            (open.read_bytes, open.has_parts) = (0, true);
         }
+        open.read_bytes += read_bytes;
         Ok(())
     }
 

@@ -132,3 +132,30 @@ fn a_hash_that_has_lost_its_earlier_parts_is_never_finished() {
     assert_error(&session.say(&part("last", 'l', 99)), "CONFLICT");
     assert_eq!(session.table.len(), 1, "only the fence is left");
 }
+
+#[test]
+fn a_clients_hash_is_not_taken_for_the_finished_one_though_it_has_the_last_part() {
+    let mut session = opened();
+    session.expect(&format!("{} => OK\nHSET {{s}}a l v => 1", part("first", 'f', 0)));
+    assert_error(&session.say(&part("last", 'l', 0)), "CONFLICT");
+    for kind in ["middle", "last"] {
+        let only_a_deadline = "\0\x01f\x08\0\0\0\0\0\0\0\x01";
+        let request =
+            format!("BULKSET fence one 1 {{s}}a expiring-hash-{kind} 0 {only_a_deadline} 0");
+        assert_error(&session.say(&request), "CONFLICT");
+    }
+}
+
+#[test]
+fn a_field_may_be_missing_from_a_hash_only_once_its_time_is_up() {
+    let mut session = opened();
+    let hold = "\x04\x01f\x01v\x01f\x08\0\0\0\0\0\0\x10\0";
+    let request = |key| format!("BULKSET fence one 1 {key} expiring-hash 0 {hold} 0");
+    session.expect("HSET {s}a own 1 => 1");
+    assert_error(&session.say(&request("{s}a")), "CONFLICT");
+    assert_eq!(session.say(&request("{s}b")), "OK");
+    session.expect("HSET {s}b own 1 => 1");
+    session.now = 5_000;
+    session.expect("HGETALL {s}b => [own 1]");
+    assert_eq!(session.say(&request("{s}b")), "OK");
+}

@@ -8,7 +8,7 @@ use braidstream_node::Moment;
 use braidstream_replication::codec::Reader;
 
 use crate::Event;
-use crate::bulk::{RELEASE, WITH_DEADLINES};
+use crate::bulk::{RELEASE, WITH_DEADLINES, intent_key};
 use crate::resp::{Args, write};
 use crate::table::{Fields, Kind, Part, UnixMillis, Value, WriteError};
 
@@ -84,18 +84,31 @@ fn set_all(call: &mut Call, args: Args) -> Outcome {
     for at in starts {
         let [key, kind, expiry, bytes] = [0, 1, 2, 3].map(|offset| &words[at + offset]);
         let mut content = Content::parse(kind, bytes).ok_or(SYNTAX)?;
+        let intent = content.is_part().then(|| intent_key(fence, key));
+        let is_under_way = intent.as_ref().is_some_and(|intent| {
+            call.txn.get(intent).is_some_and(|entry| entry.value == Value::String(run))
+        });
+        let overdue = content.overdue_fields(call.txn.time()).ok_or(SYNTAX)?;
         match call.txn.stored(key).filter(|&(_, seqno)| seqno > opened_at) {
             Some((newer, _)) if newer.is_hidden() => {
                 // A first part that is sent again must keep the parts that followed it.
                 if let Content::Elements(_, part @ Part::First, ..) = &mut content {
                     *part = Part::Middle;
                 }
-                write_key(call, key, content, expiry)?;
             }
+            // The last part would have ended the intent, so a client has replaced the earlier ones.
+            Some(_) if is_under_way => return Err(conflict(key)),
             // An earlier attempt has written it.
-            Some((newer, _)) if content.is_in(newer) => {}
+            Some((newer, _)) if content.is_in(newer, &overdue) => continue,
             Some(_) => return Err(conflict(key)),
-            None => write_key(call, key, content, expiry)?,
+            None => {}
+        }
+        match (write_key(call, key, content, expiry)?, intent) {
+            (Written::Unfinished { until }, Some(intent)) => {
+                call.txn.set(&intent, run, Some(until))?
+            }
+            (Written::Whole, Some(intent)) => _ = call.txn.delete(&intent),
+            (_, None) => {}
         }
     }
     call.reply_ok()
@@ -105,7 +118,17 @@ fn conflict(key: &[u8]) -> Failure {
     Failure::Command(format!("CONFLICT a client has written the key '{}'", quoted(key)).into())
 }
 
-fn write_key(call: &mut Call, key: &[u8], mut content: Content, expiry: &[u8]) -> Outcome {
+enum Written {
+    Whole,
+    Unfinished { until: UnixMillis },
+}
+
+fn write_key(
+    call: &mut Call,
+    key: &[u8],
+    mut content: Content,
+    expiry: &[u8],
+) -> Result<Written, Failure> {
     let deadline = match expiry {
         b"0" => None,
         _ => Some(Unit::UNIX_MILLIS.positive_deadline(expiry, call.txn.time(), "bulkset")?),
@@ -135,10 +158,11 @@ fn write_key(call: &mut Call, key: &[u8], mut content: Content, expiry: &[u8]) -
         return Err(conflict(key));
     }
     written?;
-    if !is_unfinished {
-        notify_replaced(call.txn, content.event(), key, expires_at);
+    if let Some(until) = expires_at.filter(|_| is_unfinished) {
+        return Ok(Written::Unfinished { until });
     }
-    Ok(())
+    notify_replaced(call.txn, content.event(), key, expires_at);
+    Ok(Written::Whole)
 }
 
 fn in_cluster_time<'a>(deadlines: Fields<'a>, now: &Moment) -> Option<Vec<(&'a [u8], UnixMillis)>> {
@@ -182,18 +206,27 @@ impl<'a> Content<'a> {
             .then_some(Self::Elements(kind, part, elements, deadlines))
     }
 
+    fn is_part(self) -> bool {
+        matches!(self, Self::Elements(_, Part::First | Part::Middle | Part::Last, ..))
+    }
+
+    fn overdue_fields(self, now: &Moment) -> Option<HashSet<&'a [u8]>> {
+        let Self::Elements(.., deadlines) = self else { return Some(HashSet::new()) };
+        let deadlines = in_cluster_time(deadlines, now)?.into_iter();
+        Some(deadlines.filter(|&(_, time)| time <= now.start()).map(|(name, _)| name).collect())
+    }
+
     /// The order of the elements does not count, since a source may give them in another.
-    fn is_in(self, whole: Value) -> bool {
+    fn is_in(self, whole: Value, overdue: &HashSet<&[u8]>) -> bool {
         let element = |name| match whole {
             Value::Collection(rows) => rows.element(name),
             _ => whole.as_hash()?.get(name),
         };
         match self {
             Self::String(bytes) => whole == Value::String(bytes),
-            Self::Elements(kind, _, some, deadlines) => {
-                let expiring = HashSet::<_>::from_iter(deadlines.iter().map(|(name, _)| name));
+            Self::Elements(kind, _, some, _) => {
                 let is_written = |(name, value)| {
-                    element(name).map_or_else(|| expiring.contains(name), |found| found == value)
+                    element(name).map_or_else(|| overdue.contains(name), |found| found == value)
                 };
                 whole.kind() == Some(kind) && some.iter().all(is_written)
             }
