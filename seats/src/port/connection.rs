@@ -184,6 +184,9 @@ impl Connection {
         self.reply_estimate -= self.reply_estimate / ESTIMATE_STEP;
         self.reply_estimate += length / ESTIMATE_STEP;
         if is_open && is_part {
+            if self.socket.as_ref().is_some_and(|socket| socket.hung_up || socket.ended) {
+                self.session.abandon_sweep();
+            }
             let mut sink = Sink { dispatch, output: &mut self.output, connection };
             self.session.gather(sequence, &reply, &mut sink);
         }
@@ -314,6 +317,9 @@ impl Connection {
         let is_input_full = self.input.len() - self.consumed >= PIPELINE_BYTES;
         if self.is_readable() && (is_input_full || !dispatch.shared.budget.has_plenty()) {
             self.session.note_unread_input();
+        }
+        if self.consumed == self.input.len() && !self.is_readable() {
+            self.session.note_input_drained();
         }
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
         self.send(dispatch);

@@ -206,10 +206,10 @@ fn scan_and_dbsize_cover_exactly_this_nodes_partitions() {
     let partition = |key: &String| partition_of(key_slot(key.as_bytes()), PARTITIONS);
     keys.retain(|key| partition(key).is_multiple_of(2));
     assert_eq!(scan_all(&mut client, "count 3"), keys);
-    node.engine.refusing.lock().unwrap().push((0, braidstream_node::Refusal::Moved(1)));
-    keys.retain(|key| partition(key) != 0);
-    assert!(client.call("scan 0").starts_with("-ERR partitions have moved"));
     assert_eq!(client.call("dbsize"), keys.len().to_string());
+    node.engine.refusing.lock().unwrap().push((0, braidstream_node::Refusal::Moved(1)));
+    assert!(client.call("scan 0").starts_with("-ERR partitions have moved"));
+    assert!(client.call("dbsize").starts_with("-ERR partitions have moved"));
 
     *node.engine.refusing.lock().unwrap() = vec![(0, braidstream_node::Refusal::Loading)];
     assert_eq!(

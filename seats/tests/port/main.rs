@@ -5,6 +5,7 @@ mod crowds;
 mod data;
 mod flow_control;
 mod late_attempts;
+mod libraries;
 mod node;
 mod restricted_users;
 mod scans;

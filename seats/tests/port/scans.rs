@@ -125,7 +125,7 @@ fn keys_lists_all_that_match_or_fails() {
     assert_eq!(listed(&client.call("keys *99")), all);
 
     node.engine.refusing.lock().unwrap().push((37, Refusal::Moved(1)));
-    assert!(client.call("keys *").starts_with("-TRYAGAIN"));
+    assert!(client.call("keys *").starts_with("-ERR partitions have moved"));
     node.engine.refusing.lock().unwrap().clear();
 
     for batch in 0..100 {

@@ -51,6 +51,9 @@ pub(super) fn cluster(
         }
         _ => return Err(subcommand.unknown()),
     }
+    if matches!(subcommand.name(), "slots" | "shards") {
+        session.coverage.mapped_at = dispatch.now;
+    }
     Ok(())
 }
 

@@ -40,6 +40,7 @@ impl Session {
         if route.slot.is_none() && sink.dispatch.shared.is_removed() {
             route.slot = args.iter().nth(1).map(key_slot);
         }
+        self.note_pipelined(sink.output.next_sequence(), route);
         self.submit(route, sink);
         Ok(())
     }

@@ -3,7 +3,7 @@
 use crate::commands::{Route, encode};
 use crate::resp::{Args, Reply, Value, parse_reply, write};
 
-use super::cluster::NO_MAP;
+use super::coverage::MOVED_MEANWHILE;
 use super::keyspace::Sweep;
 use super::scan::Step;
 use super::{Failure, Session};
@@ -46,8 +46,7 @@ impl Session {
         !self.identity.library.is_empty() && self.is_routed(sequence)
     }
 
-    /// Whether a `MOVED` for this request would reach the client. A count or a scan takes that for a
-    /// partition that it need not cover.
+    /// Whether a `MOVED` for this request would reach the client.
     pub(super) fn is_routed(&self, sequence: u32) -> bool {
         !self.is_gathering(sequence) || self.is_watch(sequence)
     }
@@ -62,6 +61,13 @@ impl Session {
         gather.parts[sequence.wrapping_sub(gather.first) as usize] = reply.to_vec();
         gather.missing -= 1;
         self.finish_if_gathered(sink);
+    }
+
+    /// A flush whose client has given up would delete writes that were made long afterwards.
+    pub fn abandon_sweep(&mut self) {
+        if let Some(Gather { purpose: Purpose::Sweep(sweep), .. }) = self.gather.as_deref_mut() {
+            sweep.is_abandoned = true;
+        }
     }
 
     /// Waits for the reply that was just deferred.
@@ -124,9 +130,7 @@ pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
 
 pub(super) fn count_keys(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
     let view = sink.dispatch.shared.view();
-    if !view.has_map() {
-        return Err(NO_MAP.into());
-    }
+    session.check_coverage(&view)?;
     for partition in view.my_partitions() {
         encode::key_count(&mut sink.dispatch.program);
         session.submit(read_of(partition, view.partitions()), sink);
@@ -147,14 +151,16 @@ pub(super) fn decode(part: &[u8]) -> Result<Reply<'_>, Failure> {
     }
 }
 
-/// A partition that has just left is no longer this node's to report.
 pub(super) fn has_moved(part: &[u8]) -> bool {
     part.starts_with(b"-MOVED ")
 }
 
 pub(super) fn total_keys(parts: &[Vec<u8>]) -> Result<i64, Failure> {
     let mut total = 0;
-    for part in parts.iter().filter(|part| !has_moved(part)) {
+    for part in parts {
+        if has_moved(part) {
+            return Err(MOVED_MEANWHILE.into());
+        }
         total += decode(part)?.as_integer().ok_or(UNEXPECTED)?;
     }
     Ok(total)

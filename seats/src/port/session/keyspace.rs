@@ -3,7 +3,7 @@
 
 use foldhash::HashSet;
 
-use super::cluster::NO_MAP;
+use super::coverage::MOVED_MEANWHILE;
 use super::gather::{Purpose, UNEXPECTED, decode, has_moved, read_of, total_keys};
 use super::scan::read_page;
 use super::{Failure, Session};
@@ -15,7 +15,6 @@ use crate::table::scan_cursor_at;
 
 /// How many partitions are asked at once.
 const ROUND_PARTITIONS: usize = 64;
-const MOVED_MEANWHILE: &str = "TRYAGAIN partitions have moved meanwhile";
 
 pub(super) struct Sweep {
     goal: Goal,
@@ -23,6 +22,7 @@ pub(super) struct Sweep {
     left: Vec<(u16, u64)>,
     /// The view's count at the start.
     reshuffles: u64,
+    pub is_abandoned: bool,
 }
 
 enum Goal {
@@ -59,11 +59,9 @@ pub(super) fn flush(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
 impl Sweep {
     fn start(goal: Goal, session: &mut Session, sink: &mut Sink) -> Result<(), Failure> {
         let view = sink.dispatch.shared.view();
-        if !view.has_map() {
-            return Err(NO_MAP.into());
-        }
+        session.check_coverage(&view)?;
         let left = view.my_partitions().map(|partition| (partition, 0)).collect();
-        Self { goal, left, reshuffles: view.reshuffles }.ask(session, sink);
+        Self { goal, left, reshuffles: view.reshuffles, is_abandoned: false }.ask(session, sink);
         Ok(())
     }
 
@@ -93,6 +91,7 @@ impl Sweep {
             && !parts.iter().any(|part| has_moved(part));
         let outcome =
             if has_same_partitions { self.take(parts) } else { Err(MOVED_MEANWHILE.into()) };
+        let has_client_left = self.is_abandoned || session.is_killed();
         match (outcome, &self.goal) {
             // The step's own error may say that nothing was applied, but other steps were.
             (Err(Failure(cause)), Goal::Flush) => {
@@ -102,6 +101,9 @@ impl Sweep {
                 ));
             }
             (Err(Failure(text)), _) => sink.fail(text),
+            (Ok(()), Goal::Flush) if has_client_left && !self.left.is_empty() => {
+                sink.fail("AMBIGUOUS some keys may be left, since the connection is closing");
+            }
             (Ok(()), _) if !self.left.is_empty() => self.ask(session, sink),
             (Ok(()), Goal::List { keys, .. }) => sink.output.push_with(|out| {
                 write::request(out, &Vec::from_iter(keys));

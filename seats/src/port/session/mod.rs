@@ -8,11 +8,13 @@ mod client;
 mod client_filter;
 mod client_list;
 mod cluster;
+mod coverage;
 mod data;
 mod gather;
 mod info;
 mod keyspace;
 mod own;
+mod pipelines;
 mod scan;
 mod script;
 mod server;
@@ -40,8 +42,10 @@ use self::blocking::Wait;
 use self::client::Identity;
 pub(crate) use self::client_list::{Buffers, ClientList};
 use self::client_list::{Client, Listing, Usage};
+use self::coverage::Coverage;
 use self::gather::Gather;
 use self::own::{Action, Own};
+use self::pipelines::Pipelines;
 pub(crate) use self::slow_log::SlowLog;
 use self::subscriptions::Subscriptions;
 use self::tracking::Tracking;
@@ -115,6 +119,8 @@ pub(crate) struct Session {
     /// The command that is waiting for partitions. No later one starts meanwhile.
     gather: Option<Box<Gather>>,
     wait: Option<Box<Wait>>,
+    coverage: Coverage,
+    pipelines: Pipelines,
     tracking: Tracking,
     subscriptions: Option<Box<Subscriptions>>,
 }
@@ -146,6 +152,8 @@ impl Session {
             transaction_bytes: 0,
             gather: None,
             wait: None,
+            coverage: Coverage::new(now),
+            pipelines: Pipelines::default(),
             tracking: Tracking::Off,
             subscriptions: None,
         };

@@ -7,7 +7,7 @@ use crate::commands::{Route, encode};
 use crate::resp::{Args, ArgsBuf, SLOT_COUNT, Value, key_slot, parse_integer, write};
 use crate::table::{SCAN_POSITION_BITS, scan_cursor_at};
 
-use super::cluster::NO_MAP;
+use super::coverage::MOVED_MEANWHILE;
 use super::gather::{Purpose, UNEXPECTED, decode, has_moved};
 use super::{Failure, Session};
 use crate::port::dispatch::Sink;
@@ -21,9 +21,6 @@ const STAMP_BITS: u32 = f64::MANTISSA_DIGITS - STAMP_SHIFT;
 /// How many partitions one step asks at once. One at a time, a sparse node takes 512 calls.
 const STEP_PARTITIONS: usize = 16;
 const DEFAULT_COUNT: usize = 10;
-
-const MOVED_MEANWHILE: &str =
-    "ERR partitions have moved since this scan began; start again, or use CLUSTERSCAN";
 
 /// Tells this process's cursors from others, whose positions mean nothing here.
 static PROCESS: LazyLock<u32> = LazyLock::new(|| RandomState::new().hash_one(0) as u32);
@@ -63,9 +60,7 @@ enum Scope {
 pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let cursor = number(&args[1]).ok_or("ERR invalid cursor")?;
     let view = sink.dispatch.shared.view();
-    if !view.has_map() {
-        return Err(NO_MAP.into());
-    }
+    session.check_coverage(&view)?;
     let stamp = (u64::from(*PROCESS) + view.reshuffles) % (1 << STAMP_BITS);
     if cursor != 0 && cursor >> STAMP_SHIFT != stamp {
         return Err(MOVED_MEANWHILE.into());

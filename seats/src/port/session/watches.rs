@@ -7,13 +7,15 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use super::pipelines::SPLIT_PIPELINE;
 use super::{Failure, Session, quoted};
 use crate::acl::WatchMode;
 use crate::commands::Spec;
 use crate::resp::{Args, Protocol, write};
 
 /// The errors after which a request may be sent again.
-const RETRYABLE: [&[u8]; 4] = [b"-MOVED ", b"-TRYAGAIN ", b"-LOADING ", b"-CLUSTERDOWN "];
+pub(super) const RETRYABLE: [&[u8]; 4] =
+    [b"-MOVED ", b"-TRYAGAIN ", b"-LOADING ", b"-CLUSTERDOWN "];
 const WATCH_REFUSED: &str = "ERR WATCH is refused, since a library can lose a watch in silence. \
     Watch through a client with the user name 'watch' and the same password, or use a script or \
     SET IFEQ. To take that risk instead, add the line watch = \"unguarded\" to every node's config";
@@ -103,7 +105,9 @@ impl Session {
     /// What to send in place of a reply after which the client would go on without its watch.
     pub fn safer_reply(&mut self, sequence: u32, reply: &[u8]) -> Option<Vec<u8>> {
         let mut safer = Vec::new();
-        if let Some(protocol) = self.watched_execs.take(sequence) {
+        if self.would_repeat_writes(sequence, reply) {
+            write::error(&mut safer, SPLIT_PIPELINE);
+        } else if let Some(protocol) = self.watched_execs.take(sequence) {
             RETRYABLE.iter().find(|code| reply.starts_with(code))?;
             write::null_array(&mut safer, protocol);
         } else if reply.starts_with(b"-MOVED ")
