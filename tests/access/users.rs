@@ -76,6 +76,10 @@ fn every_command_is_held_to_the_rules_alone_in_a_transaction_and_in_a_script() {
                 (0..10).map(|words| nobody.call(&(name.to_owned() + &" 1".repeat(words))));
             assert_says(&replies.find(|it| !it.contains("wrong number")).unwrap(), "NOPERM");
         }
+        if name == "multi" {
+            assert!(nobody.0.call(&["PING"]).is_err(), "that refusal closes the connection");
+            nobody = new_user(&rig, "nobody", "~* &*");
+        }
     }
 
     let mut tenant = new_user(&rig, "tenant", "+@all ~1");

@@ -1,6 +1,6 @@
 //! Odd requests end as on Valkey 9.1, from which the expected replies and events were taken.
 
-use braidstream_rig::Rig;
+use braidstream_rig::{Rig, until};
 
 #[test]
 fn odd_transactions_end_as_on_valkey() {
@@ -29,6 +29,17 @@ fn a_script_that_cannot_run_leaves_no_half_transaction() {
         assert!(replies[3].starts_with('-'), "{replies:?}");
         assert_eq!(client.call("exists seat"), "0");
     }
+}
+
+#[test]
+fn the_commands_behind_a_refused_multi_do_not_run() {
+    let rig = Rig::start(1);
+    assert_eq!(rig.say("acl setuser writer on >secret ~* +@write"), "OK");
+    let mut writer = rig.wire(0);
+    until("the user can log in", || writer.call("auth writer secret") == "OK");
+    assert!(writer.call("multi").starts_with("-NOPERM"));
+    assert!(writer.0.call(&["set", "seat", "sold"]).is_err());
+    assert_eq!(rig.say("exists seat"), "0");
 }
 
 #[test]

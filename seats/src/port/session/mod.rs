@@ -221,8 +221,11 @@ impl Session {
             sink.dispatch.counters.errors.count(&text);
             return Flow::Close;
         }
+        // The commands behind a refused `MULTI` would run one by one, outside their transaction.
+        let splits_transaction =
+            args[0].eq_ignore_ascii_case(b"multi") && text.starts_with("NOPERM");
         sink.fail(text);
-        Flow::Continue
+        if splits_transaction { Flow::Close } else { Flow::Continue }
     }
 
     fn is_phpredis(&self) -> bool {
