@@ -46,3 +46,29 @@ Three later changes were each read by a model that had not written it.
 | The old disk in `chaos` | `3f117d5b`: its wait accepts one node with a slow network. | Slightly looser | A false mark on another node that ends before the next healing does. Excuse only the delayed node. |
 | `a_node_loading_4_gb_refuses_every_stream` | `5be2945e`: it holds the load open, repeats refused writes in its fill, and counts the keys. | As strict about streams | A refusal of a write in the fill |
 | The four identity tests that compare the map's version before and after | They first wait until the map has each member's clock and capacity. One failed in a whole run, by one version. A first lead came after the set-up in 29 starts of 240. With the wait, the version held in 200 of 200. | As strict | |
+
+## Since 0.6.0
+
+Models that wrote none of these changes checked them by reading, except where a row says that nobody has.
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `the_default_login_may_not_watch_whatever_its_library` | Lost its phpredis case, since that login is now refused `MULTI` | As strict: `check_error_codes` and `check_transactions` demand that the real library throws at both |
+| `a_library_that_ignores_the_refusal_is_not_redirected_before_its_exec` | The same | As strict: that login has no transaction left to protect |
+| `flow.php`, `one_client.php` | No longer call `getLastError()`, which hid X49 | As strict for refusals, which throw. Slightly looser otherwise: a script's own error is no longer raised where it happens, and shows only through its effect. |
+| `odd_transactions_end_as_on_valkey` | Two cases with a script that does not compile moved to `a_script_that_cannot_run_leaves_no_half_transaction` | As strict: all now demand an error and no effect |
+| `a_transaction_is_one_change_and_goes_on_after_a_commands_error` | Its `EVALSHA` step moved to `a_script_that_is_not_cached_fails_its_whole_transaction` | As strict |
+| `a_library_that_follows_a_redirection_away_from_its_watch_sells_no_seat_twice` | Demands the second `WATCH`'s refusal, and then `MOVED` for the other key | As strict |
+| `a_script_cannot_catch_a_panic_and_runs_no_further` | Moved to `lua/tests.rs` | As strict: the same three assertions |
+| `a_scan_finds_a_key_whose_return_is_staged_while_its_deletion_is_written` | Scans until it reaches the runs before the checkpoint, in place of one step | As strict: it still demands every key. Not rerun without the fix. |
+| `scan_and_dbsize_cover_exactly_this_nodes_partitions` | `DBSIZE` must fail, not skip a moved partition | As strict: the exact count is checked before the move |
+| `keys_lists_all_that_match_or_fails` | Demands `ERR partitions have moved` in place of `TRYAGAIN` | As strict |
+| The control simulator's `wait_for_a_slow_disk` | `85f007a2` | Slightly looser: partitions where the slow node did not count may now go on |
+| `two_old_disks_of_five_wait_for_a_process_that_has_yet_to_register` | `85f007a2`: its timer is gone | Its replacement waits more strictly, but has no old disks and no returning fifth node |
+| The other tests of five copies, `AllButOneRebooted`, `restart_old_site` | Four no longer go on alone | As strict |
+| Four of the controller's memory tests, and `third_copies_*` on real nodes | `0f9def81`: an operator gives up the dead half | The same assertions, but no longer a rebuild that the timer starts |
+| The control plane's `upgrade.rs` and `verdict::ordered` | Cluster version 2, and addresses that were left | As strict |
+| The simulator's `allow_for_a_frozen_survivor` | `2e151975`: holds may end late once most members have rebooted beside a frozen one | **Looser**, by its author's account. No second reader yet. |
+| The tests of witnesses, `a_round_waits_only_for_one_that_is_under_way`, and two of `reset-clock` | `4faf0d74`, `2e151975`: they demanded what was removed | No second reader yet |
+| `every_opcode_is_summarised_prefetched_and_evaluated` | Draws no transaction with an unknown script, since that is now only a refusal | No second reader yet |
+| `copy_folder`, `move_a_whole_cluster`, the test of `status` after a reboot, and the refusal of `MULTI` in `tests/access` | They follow new files, steps and replies | No second reader yet |

@@ -1,12 +1,67 @@
 # Bugs
 
 Rank 1 loses confirmed data, sells a seat twice, misleads about lost data, or stops a node. Rank 2 is any other wrong answer, or an
-outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `9a762b6`; those named `new` were found later. The testers are all models.
+outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `9a762b6`; those named `x` were known at `b7778e03`, and those named `new` were found at other times. The testers are all models.
 
 | Rank | State | Bug |
 |---|---|---|
+| 3 | Open | [A node without links does not call itself cut off while the map keeps changing](new-busy-map-hides-cut.md) |
+| 1 | Partly fixed | [`found` on emptied founders served an empty cluster](new-founded-twice.md) |
+| 1 | Fixed | [Two halves of a cluster stayed 105 ms apart](new-halves-straddle-the-wall-clocks.md) |
+| 2 | Fixed | [Heartbeats spun just after a recovery](new-heartbeats-spin.md) |
+| 2 | Open | [`LINSERT` in the very middle makes a small list too costly to search](new-linsert-positions-grow.md) |
+| 1 | Fixed | [A node took up a slew that it had missed](new-missed-slew-is-taken-up.md) |
+| 1 | Fixed | [Two clocks that were wrong at different times made a majority](new-old-answers-make-a-majority.md) |
+| 1 | Partly fixed | [Rebooted machines outvoted one that had kept running](new-reboots-outvote-a-running-clock.md) |
+| 1 | Fixed | [The commands behind a refused `MULTI` run as plain writes](new-refused-multi-splits-a-transaction.md) |
+| 1 | Partly fixed | [`reset-clock` cut holds short](new-reset-cuts-holds-short.md) |
+| 3 | Open | [Three small faults in `WATCH`, Lua and `ACL SETUSER`](new-small-faults-of-clients-commands.md) |
+| 1 | Fixed | [A `WATCH` from before a forced election overwrote a later sale](new-watch-outlives-a-forced-election.md) |
+| 1 | Fixed | [X1: a power cut soon after a move lost sales](x01-copied-folder-not-synced.md) |
+| 1 | Fixed | [X2: a data folder's own name was never synced](x02-folder-name-not-synced.md) |
+| 1 | Fixed | [A copy that returned 64 elections after a forced one kept the writes that were given up](x03-no-branch-in-common.md) |
+| 1 | Fixed | [Three nodes of nine called the others lost, and sold again](x04-minority-calls-the-rest-lost.md) |
+| 1 | Partly fixed | [X6: one read error at a start erased a sound copy](x06-read-error-erases-copy.md) |
+| 1 | Open | [One bad block can cost every write that only its copy had](x07-bad-block-costs-the-partition.md) |
+| 1 | Fixed | [Two old disks of five, and a fifth machine that booted late, lost sales](x08-four-do-not-wait-for-the-fifth.md) |
+| 1 | Open | [A machine that is reverted with its boot record counts as proven](x09-reverted-machine-is-proven.md) |
+| 1 | Fixed | [After a whole move, old hosts sold although the new ones could reach them](x10-old-hosts-sell-within-reach.md) |
+| 1 | Fixed | [Snapshots at the addresses that `move` had left sold for good](x11-snapshots-at-left-addresses.md) |
+| 1 | Fixed | [A lost site was never fenced once the survivors had a new CA](x12-new-ca-ends-fencing.md) |
+| 1 | Fixed | [Five wrong clocks of twelve ended holds early or late](x18-five-clocks-outvote-seven.md) |
+| 1 | Fixed | [Five frozen nodes sold seats again after a forced election](x19-frozen-five-sell-again.md) |
+| 1 | Fixed | [A script that read streams from disk overwrote the heap](x20-script-overruns-lua-stack.md) |
+| 1 | Fixed | [A script at both of Lua's limits made the node exit](x21-lua-exits.md) |
+| 1 | Fixed | [One small request took gigabytes, or a partition for 10 s](x22-uncounted-names.md) |
+| 1 | Fixed | [A scan missed a key that existed throughout](x23-scan-misses-recreated-key.md) |
+| 1 | Partly fixed | [A draw that was seeded from `TIME` favoured the keys in memory](x24-draw-by-time.md) |
+| 2 | Fixed | [A script that took jobs until none was left failed on disk](x28-script-spins-on-unread-rows.md) |
+| 2 | Partly fixed | [A script never ended, and its partition stayed down](x29-script-never-ends.md) |
+| 1 | Partly fixed | [X36 and X39: long keys and members filled the indexes](x36-long-names-in-the-index.md) |
+| 2 | Partly fixed | [X37: a returning replica stops its partitions' writes](x37-returning-replica-stops-writes.md) |
+| 2 | Fixed | [X46: a checkpoint file that could not be opened stopped the node at every start](x46-unopenable-checkpoint.md) |
+| 1 | Fixed | [X49: phpredis takes the node's refusals for nil](x49-phpredis-takes-errors-for-nil.md) |
+| 1 | Fixed | [A drill's folder without its Raft file replaced the real data](x5-folder-without-its-raft-file.md) |
+| 1 | Fixed | [X50: after a failed `EXEC`, phpredis stays one reply behind](x50-phpredis-falls-a-reply-behind.md) |
+| 1 | Partly fixed | [X52: redis-rs and redis-rb apply part of a pipeline twice](x52-pipeline-runs-twice.md) |
+| 1 | Partly fixed | [X53: `KEYS`, `SCAN` and flushes miss keys in silence](x53-listings-miss-a-node.md) |
+| 1 | Fixed | [X54: a flush goes on after its client has left](x54-flush-outlives-its-connection.md) |
+| 1 | Fixed | [X55: the manual's recipe denies a sale that succeeded](x55-confirm-recipe-denies-a-sale.md) |
+| 1 | Partly fixed | [X56: the login `watch` loses a watch](x56-watch-login-loses-a-watch.md) |
+| 1 | Partly fixed | [A worker that had closed or vanished took a job](x57-gone-worker-takes-a-job.md) |
+| 1 | Fixed | [X58: `NOSCRIPT` inside `MULTI` commits the rest](x58-noscript-leaves-half-a-transaction.md) |
+| 1 | Fixed | [A restricted user could spell out hidden keys from `SCAN`'s cursor](x59-cursor-tells-hidden-keys.md) |
+| 1 | Fixed | [X69: `restore` and `import` succeeded without a hash](x69-restore-succeeds-without-a-hash.md) |
+| 1 | Partly fixed | [X70: `import --overwrite` deleted a key that it did not bring](x70-overwrite-deletes-a-key.md) |
+| 1 | Fixed | [X71: `init`, `certs` and `dev` synced nothing](x71-init-syncs-nothing.md) |
+| 1 | Fixed | [`status` promised that no write is lost without the node that had the only copies](x72-status-promises-no-loss.md) |
+| 1 | Fixed | [X73: `tail` erased its earlier output after a rotation and a power cut](x73-tail-erases-rotated-output.md) |
+| 2 | Partly fixed | [X74: a large hash whose fields expire could not be restored](x74-cold-expiring-hash.md) |
+| 3 | Fixed | [X79: a long expiring field passed the dry run, and failed the import](x79-long-expiring-field.md) |
+| 3 | Fixed | [A `move` took effect after its undoing had reported success](x80-move-after-its-undoing.md) |
+| 3 | Fixed | [A drill could not start a node that the original had since removed](x82-drill-of-a-removed-node.md) |
 | 2 | Partly fixed | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
-| 1 | No fix exists | [phpredis runs half of a transaction when its node fails](new-phpredis-splits-a-transaction.md) |
+| 1 | Fixed | [phpredis runs half of a transaction when its node fails](new-phpredis-splits-a-transaction.md) |
 | 2 | Partly fixed | [Many freezes on slow links leave cluster time behind](../freezes-add-up.md) |
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |

@@ -24,3 +24,5 @@ Nodes that still run 0.6.0 keep the bug for their own partitions.
 
 **Tests.** `the_same_leap_of_five_nodes_of_eleven_ends_no_hold` on real nodes, and `half_of_the_members_decide_nothing_at_any_size`.
 The simulator now fails any request that is evaluated before most members were heard.
+
+[The cost](../cost-of-fixes.md) was measured on 12 and 48 nodes.

@@ -19,3 +19,5 @@ Rank 1. Fixed for libraries that name themselves. Some cases remain.
 **Cost.** After a node's return, listing or flushing takes a new client. After a move, each connection gets one error.
 
 **Tests.** The first three in `seats/tests/port/libraries.rs`. The third is an expected failure.
+
+**A new bug, of rank 2.** A tester found that phpredis's `keys()` takes this error as fatal, and ends PHP, in the 10 s after a move. The fix stays, since the old answer was wrong in silence. Sparing connections whose map is newer than the move is untried.

@@ -28,10 +28,10 @@ $stdout.sync = true
 client = nil
 until IO.select([$stdin], nil, nil, PAUSE_S)
   begin
-    client ||= Redis.new(cluster: ["redis://#{ARGV.join(":")}"], id: "redis-rb", timeout: TIMEOUT_S, reconnect_attempts: 0)
+    client ||= Redis.new(cluster: ["redis://#{ARGV.join(":")}"], timeout: TIMEOUT_S, reconnect_attempts: 0)
     sell(client)
   rescue Redis::BaseError => e
-    report("error", detail: e.inspect) unless e.message.include?("is refused for now")
+    report("error", detail: e.inspect)
     # A timeout does not make it fetch the slot map, so only a new client leaves a frozen node.
     client = nil
   end

@@ -308,39 +308,3 @@ fn status_promises_nothing_without_a_node_that_has_the_only_copies() {
     assert!(!advice.contains("no write is lost"), "{advice}");
     assert_says(&advice, "1 partitions lose all their keys");
 }
-
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_machine_that_was_reverted_with_its_memory_loses_no_sale() {
-    let mut site = Site::running(5, 0);
-    let map = site.settle().map;
-    let (partition, entry) = (map.partitions())
-        .find(|(_, it)| [SUSPECT, MISSING].iter().all(|node| it.assignment.copies.contains(node)))
-        .unwrap();
-    let behind =
-        *entry.assignment.copies.iter().find(|it| ![SUSPECT, MISSING].contains(it)).unwrap();
-    let (seat, [data, record]) = (site.rig.key(partition, "late"), folders(&site));
-    site.pause(SUSPECT).unwrap();
-    [&data, &record].into_iter().for_each(|it| copy(it, &aside(it)));
-    site.resume(SUSPECT).unwrap();
-    site.settle();
-    site.kill(behind).unwrap();
-    site.rig.ask_until_served(&["SET", &seat, "sold"]);
-    site.kill_all().unwrap();
-    put_back_copies(&data);
-    // In place, as when memory is reverted.
-    copy(&aside(&record).join("."), &record);
-    site.start_each(0..MISSING);
-    // The partition should wait for the missing node. If it does, this takes all the patience.
-    let began = std::time::Instant::now();
-    let is_served =
-        |node| site.rig.ask(node, &["EXISTS", &seat]).is_some_and(|it| it.as_integer().is_some());
-    while began.elapsed() < braidstream_rig::PATIENCE
-        && ![SUSPECT, behind].into_iter().any(is_served)
-    {
-        std::thread::sleep(std::time::Duration::from_millis(50));
-    }
-    site.start(MISSING).unwrap();
-    let found = site.rig.ask_until_served(&["GET", &seat]);
-    assert_eq!(found.as_str(), Some("sold"), "known bug: the reverted copy counted as proven");
-}

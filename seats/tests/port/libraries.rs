@@ -78,8 +78,7 @@ fn a_flush_stops_when_its_client_is_killed() {
 fn a_library_that_resends_whole_pipelines_is_not_told_to() {
     let node = Node::start();
     give_away(&node, 1);
-    let (mut rust, mut ruby) = (library(&node, "redis-rs"), node.connect());
-    assert_eq!(ruby.call("client setname redis-rb"), "OK");
+    let mut rust = library(&node, "redis-rs");
     refuse_jobs(&node, Refusal::Overloaded);
     node.set_paused(true);
     rust.send("rpush jobs 1\nrpush jobs 2");
@@ -89,7 +88,6 @@ fn a_library_that_resends_whole_pipelines_is_not_told_to() {
 
     refuse_jobs(&node, Refusal::Moved(1));
     assert!(rust.call("rpush jobs 1\nrpush jobs 2").starts_with("-MOVED"), "nothing was applied");
-    assert!(ruby.call("rpush jobs 1").contains("of its pipeline"));
 }
 
 #[test]

@@ -1,7 +1,7 @@
-//! Keeps redis-rs and redis-rb from applying part of a pipeline twice.
+//! Keeps redis-rs from applying part of a pipeline twice.
 //!
-//! If one request says "send me again", they send its whole pipeline again. So where another
-//! request of that pipeline may have written, they get an error that they pass to their caller.
+//! If one request says "send me again", it sends its whole pipeline again. So where another
+//! request of that pipeline may have written, it gets an error that it passes to its caller.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,8 +11,6 @@ use super::Session;
 use super::watches::RETRYABLE;
 use crate::commands::Route;
 
-/// It names itself only if it is given this as its `id`.
-pub(super) const REDIS_RB: &str = "redis-rb";
 pub(super) const SPLIT_PIPELINE: &str =
     "ERR this request is refused for now, but other requests of its pipeline may have been applied";
 
@@ -62,8 +60,7 @@ impl Session {
     pub(super) fn would_repeat_writes(&mut self, sequence: u32, reply: &[u8]) -> bool {
         let is_moved = reply.starts_with(b"-MOVED ");
         let Some(member) = self.pipelines.unanswered.remove(&sequence) else {
-            // redis-rb sends a pipeline's requests one by one, for any slots, so it has no bursts.
-            return is_moved && self.identity.library == REDIS_RB && self.is_routed(sequence);
+            return false;
         };
         let Member { burst, earlier_writes, writes } = member;
         let is_split = if is_moved {

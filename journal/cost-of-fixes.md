@@ -1,0 +1,17 @@
+# What the fixes since 0.6.0 cost
+
+0.6.0 (`b7778e03`) and `9fc396ad` ran in turns, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. The later fixes to listings, pipelines and restores were not timed.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| On-sale: p99, ms | 16.2, 7.0, 7.0 | 7.5, 7.7, 7.0 |
+| On-sale: CPU a write, µs | 31.2, 29.8, 29.8 | 29.7, 29.8, 29.7 |
+| 12 nodes: one client's median `GET`, ms | 0.45, 0.47, 0.45 | 0.48, 0.49, 0.49 |
+| 12 nodes: 32 clients, thousand `GET`s a second | 40.7, 37.8, 38.1 | 37.8, 38.5, 37.5 |
+| 48 nodes: one client's median `GET`, ms | 0.51, 0.58, 0.57 | 0.98, 1.08, 1.10 |
+| 48 nodes: 32 clients, thousand `GET`s a second | 27.9, 30.8, 28.6 | 13.2, 12.9, 13.2 |
+
+The on-sale is `scripts/costs --dir /dev/shm --rate 700000`. Every run held that rate with no error. The machine's host was busier during 0.6.0's first.
+The `GET`s came from one Python process, with no pipelining: 500 on one connection, and then 3 s on 32. That client may be the limit on 12 nodes.
+
+So the on-sale on 8 nodes shows no clear change. On 48 nodes, [going by most clocks](bugs/x18-five-clocks-outvote-seven.md) doubles a request's time. 0.5.0 was not timed.
