@@ -68,7 +68,16 @@ Models that wrote none of these changes checked them by reading, except where a 
 | The other tests of five copies, `AllButOneRebooted`, `restart_old_site` | Four no longer go on alone | As strict |
 | Four of the controller's memory tests, and `third_copies_*` on real nodes | `0f9def81`: an operator gives up the dead half | The same assertions, but no longer a rebuild that the timer starts |
 | The control plane's `upgrade.rs` and `verdict::ordered` | Cluster version 2, and addresses that were left | As strict |
-| The simulator's `allow_for_a_frozen_survivor` | `2e151975`: holds may end late once most members have rebooted beside a frozen one | **Looser**, by its author's account. No second reader yet. |
-| The tests of witnesses, `a_round_waits_only_for_one_that_is_under_way`, and two of `reset-clock` | `4faf0d74`, `2e151975`: they demanded what was removed | No second reader yet |
 | `every_opcode_is_summarised_prefetched_and_evaluated` | Draws no transaction with an unknown script, since that is now only a refusal | No second reader yet |
 | `copy_folder`, `move_a_whole_cluster`, the test of `status` after a reboot, and the refusal of `MULTI` in `tests/access` | They follow new files, steps and replies | No second reader yet |
+| `a_folder_of_format_1_is_marked_...` | The draft has a new name, and format 5 is expected. | As strict. Its name still says format 3. |
+| `a_newer_or_unidentified_folder_is_refused` (unlisted) | The newer format is now 6. | As strict. |
+| `surroundings/syncs.rs` (unlisted) | The shim's compilation moved to a shared function. | As strict. |
+| `keeper/tests/witnesses.rs`, 7 tests | Witnesses and leases are gone. Two tests demand most members instead. | Stricter on who decides. `a_tenure_begins_only_once_most_members_have_answered` has no direct successor; the function that it tested is gone. |
+| Simulator: `check_fence` | Five witnesses no longer do. | Stricter. |
+| Simulator: `WitnessesCutOff` became `HalfCutOff` | Half of the members are cut off, for four steps instead of a lease and two steps. | As strict. |
+| `a_round_waits_only_for_one_that_is_under_way` | 10 ms instead of 2 on 48 nodes, as rounds are larger. | Still exact, but it accepts a wait five times as long. That is a cost of the fix. |
+| `a_frozen_clock_beside_a_dead_node_is_mended_by_the_operators_word` | Adds `--was-frozen`, and demands a refusal without it. | As strict. Naming the node that is ahead is now allowed by design, and has its own test. |
+| `status_tells_how_to_mend_a_node_that_started_with_a_slow_clock` | The advice says "ahead". | As strict. |
+| Simulator: `allow_for_a_frozen_survivor` | Allows late holds once most members have rebooted beside a frozen one. | **Looser, and by more than the fix needs.** The reboots need not overlap, and the freeze may come after all of them, when no clock is a guess. Lateness is not bounded by the freeze's length. It also sets the time checker's `was_outvoted`, which is never cleared: for the rest of the run a minority may move the lag, and `TIME` has wider bounds, also ahead. The check for early ends stands. |
+| The keeper's `Asker` and `Trio`, `reads.rs`, `protocol_doc.rs`, `assert_network_is_spared`, four mutations in `time.toml` (unlisted) | A new field, a failure message, and code that moved. | As strict. |

@@ -8,7 +8,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Open | [A node without links does not call itself cut off while the map keeps changing](new-busy-map-hides-cut.md) |
 | 1 | Partly fixed | [`found` on emptied founders served an empty cluster](new-founded-twice.md) |
 | 1 | Fixed | [Two halves of a cluster stayed 105 ms apart](new-halves-straddle-the-wall-clocks.md) |
-| 2 | Fixed | [Heartbeats spun just after a recovery](new-heartbeats-spin.md) |
+| 2 | Partly fixed | [Heartbeats spun just after a recovery](new-heartbeats-spin.md) |
 | 2 | Open | [`LINSERT` in the very middle makes a small list too costly to search](new-linsert-positions-grow.md) |
 | 1 | Fixed | [A node took up a slew that it had missed](new-missed-slew-is-taken-up.md) |
 | 1 | Fixed | [Two clocks that were wrong at different times made a majority](new-old-answers-make-a-majority.md) |

@@ -1,6 +1,6 @@
 # Heartbeats spun just after a recovery
 
-Rank 2, fixed. Found by control seed 59529, and traced by a tester (a model). It was not seen on real processes.
+Rank 2. The fix is unverified, since its test also passes without it. Found by control seed 59529, and traced by a tester (a model). It was not seen on real processes.
 
 **Cause.** Until the controller has seen a registration, it answers each of that node's heartbeats by asking for all reports. The leader's own were answered at once, so that loop starved the controller on one thread.
 

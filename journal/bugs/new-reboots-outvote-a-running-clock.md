@@ -13,3 +13,5 @@ Rank 1. Fixed if they hear that machine. Otherwise it [cannot be fixed](../early
 **Cost.** If all machines that stayed up were frozen meanwhile, holds are late by the freeze. With no time server in reach, a booted machine starts no node.
 
 **Test.** `two_machines_that_boot_after_a_step_do_not_outvote_the_one_that_kept_running`. The unit has not run under systemd.
+
+**Still open with five nodes.** A tester, a model, rebooted four of five after a step of 300 s. Holds ended at once in 8 of 19 rounds, though the fifth was reachable; with three nodes, in none of 15. By our reading, three rebooted nodes end holds before the survivor's first answer. It has no test yet.

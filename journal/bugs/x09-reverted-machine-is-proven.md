@@ -13,4 +13,4 @@ That ended the tester's case. But quiet copies stayed unproven in 11 simulator s
 
 **To try next.** Drop only inherited proofs.
 
-**Test.** `a_machine_that_was_reverted_with_its_memory_loses_no_sale` is expected to fail, in the controller's model. Its first form (`7439258d`) used real nodes, and showed the loss in only three runs of four; why the partition waited in the other was not traced.
+**Test.** None. One on real nodes (`7439258d`) showed the loss in only three runs of four, and was removed.

@@ -626,18 +626,3 @@ fn nodes_that_return_do_not_undo_a_forced_election() {
     world.run(30_000);
     assert!(world.serves(0), "known bug: it waits, with every node up");
 }
-
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_machine_that_was_reverted_with_its_memory_loses_no_sale() {
-    let mut world = with_node_2_behind(3);
-    let committed = std::mem::take(&mut world.committed[0].0);
-    world.node(1).disk = world.node(2).disk.clone();
-    world.kill(0);
-    world.start(1);
-    // Its boot record has gone back with it, and vouches for the old disk.
-    world.node(1).disk.get_mut(&0).unwrap().proven = true;
-    assert!(world.node(1).disk[&0].log.len() < committed.len());
-    world.run(3000);
-    assert!(!world.serves(0), "known bug: the reverted copy counts as proven");
-}

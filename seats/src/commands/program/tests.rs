@@ -59,17 +59,10 @@ fn requests_with(opcode: Opcode) -> BoxedStrategy<Request> {
         Opcode::Exec => {
             let queued = prop_oneof![
                 3 => Union::new(COMMANDS.iter().map(command)),
-                1 => Just(Request::UnknownScript),
                 1 => Just(Request::Ping),
                 1 => Just(Request::Time),
             ];
-            vec(queued, 0..8)
-                .prop_map(|mut requests| {
-                    // With one, there would be no transaction, but only its refusal.
-                    requests.retain(|it| !matches!(it, Request::UnknownScript));
-                    Request::Exec(requests)
-                })
-                .boxed()
+            vec(queued, 0..8).prop_map(Request::Exec).boxed()
         }
     }
 }
