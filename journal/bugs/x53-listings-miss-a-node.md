@@ -12,12 +12,13 @@ Rank 1. Fixed for libraries that name themselves. Some cases remain.
 |---|---|
 | Answer `MOVED` | The library would take the other node's keys for this one's |
 | Answer for the whole cluster | Libraries add up the nodes' answers |
+| Spare a connection whose slot map is newer than the move | Libraries refresh the map in the middle of a listing. And they fetch it from one node, so the others would still refuse |
 | Refuse an old client only once | Its second try misses the same keys |
 
-**What remains.** A client that names no library looks like a tool that asks one node. One with an old map and only new connections looks like a new client. And a node that is first dialled over 10 s after a move does not report it.
+**What remains.** A client that names no library looks like a tool that asks one node. redis-rb names itself by its `id`, and Predis cannot. One with an old map and only new connections looks like a new client. And a node that is first dialled over 10 s after a move does not report it.
 
 **Cost.** After a node's return, listing or flushing takes a new client. After a move, each connection gets one error.
 
 **Tests.** The first three in `seats/tests/port/libraries.rs`. The third is an expected failure.
 
-**A new bug, of rank 2.** A tester found that phpredis's `keys()` takes this error as fatal, and ends PHP, in the 10 s after a move. The fix stays, since the old answer was wrong in silence. Sparing connections whose map is newer than the move is untried.
+The fix made [phpredis's `keys()` fatal](new-phpredis-keys-is-fatal.md) after a move, which is fixed too.

@@ -19,6 +19,7 @@ Rank 1. Fixed wherever a node can see it. One part cannot be fixed.
 | **Bar only the ended watch's keys** | As safe, since a transaction must watch all that it writes |
 
 **What cannot be fixed.** If the connection is replaced between two `WATCH`es, the new one carries a login, one `WATCH` and a transaction. So does a correct program's. Failing each connection's first transaction would starve every program that connects for each attempt.
+A Valkey 9.1 cluster does the same: with ioredis and a restart between the two `WATCH`es, it wrote the order although the hold had changed.
 Likewise, a stray `UNWATCH` from a caller who never watched looks like the watcher's own. A program with two `WATCH`es now fails in every run with no fault, so it cannot be deployed unnoticed.
 
 **Cost.** Programs must name all keys in one `WATCH`, and end each watch. One that abandons a watch, or is redirected away from it, gets an error at that connection's next `WATCH`, and needs a new connection for those keys.

@@ -10,6 +10,7 @@ CHECKS = [
     php_answers.check_error_codes,
     php_answers.check_transactions,
     php_answers.check_refusals,
+    php_answers.check_listings,
 ]
 
 

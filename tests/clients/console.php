@@ -5,6 +5,7 @@
 declare(strict_types=1);
 
 ini_set('display_errors', 'stderr');
+error_reporting(E_ALL & ~E_WARNING);
 $client = new RedisCluster(null, [$argv[1]], 2.0, 2.0, false, [$argv[2], 'none']);
 while (($call = fgets(STDIN)) !== false) {
     try {

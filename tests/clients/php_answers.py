@@ -7,7 +7,7 @@ from pathlib import Path
 
 from driver import show_on_node
 from nodes import HOST, NODES, Nodes
-from processes import ask, process, require
+from processes import ask, process, require, wait_until
 
 CONSOLE = Path(__file__).with_name("console.php")
 NODE = 1
@@ -73,3 +73,21 @@ def check_transactions(nodes: Nodes) -> None:
         watcher(f"multi()->set('{seat}', 'unwatched')->exec()", "threw")
         watcher(f"get('{seat}')", '"ann"')
         watcher(f"strlen('{seat}')", "3")
+
+
+def check_listings(nodes: Nodes) -> None:
+    with phpredis(nodes) as expect:
+        expect("set('listed', 'ann')", "true")
+        expect("keys(str_repeat('*', 2000))", "threw")
+        expect("get('listed')", '"ann"')
+        nodes.admin("drain", NODE)
+        expect("keys('listed')", "threw")
+
+    def lists() -> bool:
+        with process(["php", str(CONSOLE), f"{HOST}:{nodes.port}", "phpredis"]) as child:
+            result = ask(child, "keys('listed')")
+        require([] if result in ("threw", '["listed"]') else [f"keys gave {result!r}"])
+        return result != "threw"
+
+    wait_until("a new client to list the key", lists)
+    nodes.admin("drain", "--undo", NODE)

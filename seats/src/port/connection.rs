@@ -145,12 +145,11 @@ impl Connection {
         }
     }
 
-    fn take_reply(&mut self, ticket: Ticket, reply: Reply, dispatch: &mut Dispatch) {
+    fn take_reply(&mut self, ticket: Ticket, mut reply: Reply, dispatch: &mut Dispatch) {
         let (connection, mut sequence) = (ticket.connection as usize, ticket.sequence);
-        let (Reply { bytes: mut reply, reservation }, is_open) = (reply, self.socket.is_some());
-        match self.session.note_reply(sequence, &reply, dispatch) {
+        match self.session.note_reply(sequence, &reply.bytes, dispatch) {
             Progress::Answered => {}
-            Progress::Blocked => reply.clear(),
+            Progress::Blocked => reply.bytes.clear(),
             Progress::StillBlocked => return,
             Progress::Unblocked => {
                 self.arrivals.note_unblocked(dispatch.now);
@@ -158,6 +157,14 @@ impl Connection {
                     Sink { dispatch, output: &mut self.output, connection }.reserve(0).sequence;
             }
         }
+        if let Some(reply) = self.session.hold_pipelined(sequence, reply) {
+            self.pass_on(connection, sequence, reply, dispatch);
+        }
+    }
+
+    fn pass_on(&mut self, connection: usize, sequence: u32, reply: Reply, dispatch: &mut Dispatch) {
+        let Reply { bytes: mut reply, reservation } = reply;
+        let is_open = self.socket.is_some();
         let (is_part, length) = (self.session.is_gathering(sequence), reply.len());
         if let Some((messages, rest)) = messages::detach(&reply) {
             self.publications.add(sequence, messages);
@@ -189,6 +196,9 @@ impl Connection {
             }
             let mut sink = Sink { dispatch, output: &mut self.output, connection };
             self.session.gather(sequence, &reply, &mut sink);
+            if self.output.is_cut_short {
+                self.phase = Phase::Closing;
+            }
         }
     }
 
@@ -312,7 +322,7 @@ impl Connection {
     }
 
     /// Writes what it can, and moves on towards closing if the time has come.
-    pub fn settle(&mut self, is_stopping: bool, dispatch: &mut Dispatch) {
+    pub fn settle(&mut self, index: usize, is_stopping: bool, dispatch: &mut Dispatch) {
         self.end_wait_if_closing(is_stopping);
         let is_input_full = self.input.len() - self.consumed >= PIPELINE_BYTES;
         if self.is_readable() && (is_input_full || !dispatch.shared.budget.has_plenty()) {
@@ -320,6 +330,10 @@ impl Connection {
         }
         if self.consumed == self.input.len() && !self.is_readable() {
             self.session.note_input_drained();
+        }
+        let can_start_more = self.wants_turn() && self.has_share(dispatch);
+        for (sequence, reply) in self.session.release_pipelined(can_start_more) {
+            self.pass_on(index, sequence, reply, dispatch);
         }
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
         self.send(dispatch);

@@ -52,6 +52,8 @@ pub(crate) struct Output {
     total_sent: u64,
     /// Its refusals must be [ones at which that library throws](super::phpredis).
     pub is_for_phpredis: bool,
+    /// The last reply is unfinished, so the connection must close behind it.
+    pub is_cut_short: bool,
 }
 
 impl Output {

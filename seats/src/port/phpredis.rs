@@ -20,6 +20,9 @@ const REFUSAL_WORDS: [&str; 8] = [
     "writes only in",
 ];
 
+/// Any error from `KEYS` ends PHP, past every `catch`. It throws at this, once the connection closes.
+pub(crate) const UNFINISHED_LISTING: &[u8] = b"*1\r\n$100\r\nKEYS failed";
+
 /// What to send in place of `reply`, if that is a refusal or an unknown outcome.
 pub(crate) fn throwing_reply(reply: &[u8]) -> Option<Vec<u8>> {
     let error = String::from_utf8_lossy(reply.strip_prefix(b"-")?);

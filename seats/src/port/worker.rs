@@ -414,7 +414,7 @@ impl Worker {
             } else {
                 _ = entry.connection.guarded(&mut self.dispatch, |connection, dispatch| {
                     connection.read_ahead(&mut self.scratch, dispatch);
-                    connection.settle(self.stop_by.is_some(), dispatch);
+                    connection.settle(index, self.stop_by.is_some(), dispatch);
                 });
             }
             self.review(index);

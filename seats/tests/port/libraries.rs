@@ -1,6 +1,7 @@
 //! Replies that keep a cluster library from missing keys, or from repeating writes.
 
 use braidstream_node::Refusal;
+use braidstream_runtime::ClientPort;
 use braidstream_seats::port::partition_of;
 use braidstream_seats::resp::key_slot;
 
@@ -74,20 +75,54 @@ fn a_flush_stops_when_its_client_is_killed() {
     assert_ne!(other.call("dbsize"), "0");
 }
 
+/// The replies to two writes in one pipeline, with the slot's refusal of each, if any.
+fn pipeline(name: &str, refusals: [Option<Refusal>; 2]) -> [String; 2] {
+    let node = Node::start();
+    let mut client = library(&node, name);
+    let withheld = || node.engine.withheld.lock().unwrap();
+    *withheld() = Some(Vec::new());
+    client.send("rpush jobs 1\nrpush jobs 2");
+    node.wait_for(|_| withheld().iter().flatten().count() == 2);
+    let mut answers = withheld().take().unwrap();
+    answers.sort_by_key(|it| it.request.ticket.sequence);
+    for (mut answer, refusal) in answers.into_iter().zip(refusals) {
+        answer.outcome = refusal.map_or(answer.outcome, Err);
+        node.port.deliver(0, vec![answer]);
+        node.connect().call("ping");
+    }
+    [client.receive(), client.receive()]
+}
+
 #[test]
 fn a_library_that_resends_whole_pipelines_is_not_told_to() {
-    let node = Node::start();
-    give_away(&node, 1);
-    let mut rust = library(&node, "redis-rs");
-    refuse_jobs(&node, Refusal::Overloaded);
-    node.set_paused(true);
-    rust.send("rpush jobs 1\nrpush jobs 2");
-    node.wait_for(|counters| counters.requests_in_flight == 2);
-    node.set_paused(false);
-    assert!([rust.receive(), rust.receive()].iter().all(|it| it.contains("of its pipeline")));
+    let moved = Some(Refusal::Moved(1));
+    for name in ["redis-rs", "redis-rb"] {
+        assert!(pipeline(name, [None, moved])[1].contains("of its pipeline"), "{name}");
+        assert!(pipeline(name, [moved, None])[0].contains("of its pipeline"), "{name}");
+        assert!(pipeline(name, [moved, moved]).iter().all(|it| it.starts_with("-MOVED")), "{name}");
+    }
+    let overloaded = Some(Refusal::Overloaded);
+    assert!(pipeline("redis-rs", [None, overloaded])[1].contains("of its pipeline"));
+    assert!(pipeline("redis-rs", [overloaded, None])[0].contains("of its pipeline"));
+}
 
+#[test]
+fn redis_rb_is_redirected_only_from_slots_that_it_has_not_written_here() {
+    let node = Node::start();
+    let mut ruby = node.connect();
+    assert_eq!(ruby.call("client setname redis-rb\nset seat ada"), "OK | OK");
     refuse_jobs(&node, Refusal::Moved(1));
-    assert!(rust.call("rpush jobs 1\nrpush jobs 2").starts_with("-MOVED"), "nothing was applied");
+    assert!(ruby.call("zunion 1 jobs").starts_with("-MOVED"), "it finds some slots only so");
+
+    // The rest of a pipeline can come at any time after its head.
+    node.engine.refusing.lock().unwrap().clear();
+    ruby.send("rpush jobs 1");
+    assert!(ruby.0.receive().is_err(), "after a MOVED, only a malformed reply stops it");
+    let mut ruby = library(&node, "redis-rb");
+    assert_eq!(ruby.call("rpush jobs 2"), "2");
+    refuse_jobs(&node, Refusal::Moved(1));
+    assert!(ruby.call("rpush jobs 3").contains("of its pipeline"));
+    assert!(ruby.call("rpush jobs 3").starts_with("-MOVED"));
 }
 
 #[test]

@@ -9,6 +9,7 @@ use crate::commands::Refusal;
 use crate::resp::{Args, Protocol, parse_integer, write};
 
 use super::access::{DEFAULT_USER, NamedUser};
+use super::pipelines::REDIS_RB;
 use super::server::{COMPATIBLE_VERSION, integer};
 use super::{Failure, Session, Subcommand, client_list, quoted};
 use crate::port::dispatch::{Dispatch, Sink};
@@ -267,6 +268,9 @@ pub(super) fn client(session: &mut Session, args: Args, sink: &mut Sink) -> Resu
         }
         ("setname", 3) => {
             Arc::make_mut(&mut session.identity).name = checked_name("Client names", &args[2])?;
+            if session.identity.name.starts_with(REDIS_RB) {
+                Arc::make_mut(&mut session.identity).library = REDIS_RB.into();
+            }
             output.push_with(write::ok);
         }
         ("setinfo", 4) => {

@@ -85,6 +85,9 @@ pub(super) fn exec(session: &mut Session, _: Args, sink: &mut Sink) -> Result<()
             ExecVerdict::Run => {
                 if session.is_watching {
                     session.watched_execs.add(sink.output.next_sequence(), session.protocol);
+                } else if session.is_redis_rb() {
+                    // Its pipelines can hold transactions.
+                    session.note_pipelined(sink.output.next_sequence(), route);
                 }
                 return session.submit(route, sink);
             }

@@ -100,7 +100,7 @@ impl Sweep {
                     "AMBIGUOUS some keys may be left, so repeat the flush ({cause})"
                 ));
             }
-            (Err(Failure(text)), _) => sink.fail(text),
+            (Err(Failure(text)), _) => session.fail_listing(text, sink),
             (Ok(()), Goal::Flush) if has_client_left && !self.left.is_empty() => {
                 sink.fail("AMBIGUOUS some keys may be left, since the connection is closing");
             }

@@ -176,6 +176,7 @@ impl Session {
         self.transaction.byte_len()
             + self.watches.allocated_bytes()
             + self.barred_keys.bytes
+            + self.pipelines.allocated_bytes()
             + self.wait.as_ref().map_or(0, |it| it.bytes)
             + self.subscriptions.as_ref().map_or(0, |it| it.bytes)
     }
@@ -221,11 +222,24 @@ impl Session {
             sink.dispatch.counters.errors.count(&text);
             return Flow::Close;
         }
+        if args[0].eq_ignore_ascii_case(b"keys") {
+            self.fail_listing(text, sink);
+            return if sink.output.is_cut_short { Flow::Close } else { Flow::Continue };
+        }
         // The commands behind a refused `MULTI` would run one by one, outside their transaction.
         let splits_transaction =
             args[0].eq_ignore_ascii_case(b"multi") && text.starts_with("NOPERM");
         sink.fail(text);
         if splits_transaction { Flow::Close } else { Flow::Continue }
+    }
+
+    fn fail_listing(&self, text: String, sink: &mut Sink) {
+        if !self.is_phpredis() {
+            return sink.fail(text);
+        }
+        sink.dispatch.counters.errors.count(&text);
+        sink.output.push(phpredis::UNFINISHED_LISTING);
+        sink.output.is_cut_short = true;
     }
 
     fn is_phpredis(&self) -> bool {

@@ -1,76 +1,155 @@
-//! Keeps redis-rs from applying part of a pipeline twice.
+//! Keeps redis-rs and redis-rb from applying part of a pipeline twice.
 //!
-//! If one request says "send me again", it sends its whole pipeline again. So where another
-//! request of that pipeline may have written, it gets an error that it passes to its caller.
+//! If one request says "send me again", they send its whole pipeline again. So such a reply waits
+//! for the rest of the pipeline. If any of that has written, it becomes an error that they raise.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::collections::{BTreeMap, BTreeSet};
+
+use braidstream_node::Reply;
 
 use super::Session;
 use super::watches::RETRYABLE;
 use crate::commands::Route;
 
-pub(super) const SPLIT_PIPELINE: &str =
-    "ERR this request is refused for now, but other requests of its pipeline may have been applied";
+/// It names itself only if it is given this as its `id`.
+pub(super) const REDIS_RB: &str = "redis-rb";
+const SPLIT_PIPELINE: &[u8] = b"-ERR this request is refused for now, but other requests of its \
+    pipeline may have been applied\r\n";
+/// redis-rb acts on a pipeline's first error. After a `MOVED`, only a malformed reply stops it.
+const MALFORMED: &[u8] = b"?this write may have been applied, after a MOVED for its slot\r\n";
+/// About what a map spends on a slot.
+const BYTES_PER_SLOT: usize = 16;
 
-/// Consecutive requests for one slot that arrived together, as a pipeline of redis-rs does.
+/// A request's sequence number, and what to answer.
+pub(crate) type DueReply = (u32, Reply);
+
+/// Requests that arrived together, and so may be one pipeline.
 #[derive(Default)]
 struct Burst {
-    writes: AtomicU32,
-    moved_writes: AtomicU32,
+    unanswered: usize,
+    has_written: bool,
+    /// The replies after which the library would send it all again.
+    held: Vec<(Option<u16>, DueReply)>,
 }
 
-struct Member {
-    burst: Arc<Burst>,
-    earlier_writes: u32,
-    writes: bool,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Written,
+    Redirected,
 }
 
 #[derive(Default)]
 pub(super) struct Pipelines {
-    /// With its slot.
-    latest: Option<(Option<u16>, Arc<Burst>)>,
-    /// A refusal has been replaced since the last pause in the input.
-    was_split: bool,
-    unanswered: BTreeMap<u32, Member>,
+    /// By the sequence number of their first request.
+    bursts: BTreeMap<u32, Burst>,
+    /// The burst that the next request may join, with its slot.
+    latest: Option<(u32, Option<u16>)>,
+    /// Each with its burst.
+    unanswered: BTreeMap<u32, (u32, Route)>,
+    /// The bursts that hold replies.
+    refused: BTreeSet<u32>,
+    /// What last happened to a request for each slot. redis-rb sends a pipeline's requests one by
+    /// one, with pauses of any length, so that request may be of the same pipeline as the next.
+    fates: BTreeMap<Option<u16>, Fate>,
+}
+
+impl Pipelines {
+    pub fn allocated_bytes(&self) -> usize {
+        self.fates.len() * BYTES_PER_SLOT
+    }
+
+    fn end_latest(&mut self) {
+        if let Some((first, _)) = self.latest.take() {
+            self.forget_if_over(first);
+        }
+    }
+
+    fn forget_if_over(&mut self, first: u32) {
+        let is_latest = self.latest.is_some_and(|(latest, _)| latest == first);
+        if !is_latest && self.bursts[&first].unanswered == 0 && !self.refused.contains(&first) {
+            self.bursts.remove(&first);
+        }
+    }
 }
 
 impl Session {
+    pub(super) fn is_redis_rb(&self) -> bool {
+        self.identity.library == REDIS_RB
+    }
+
     pub(super) fn note_pipelined(&mut self, sequence: u32, route: Route) {
-        if !self.identity.library.starts_with("redis-rs") {
+        if self.identity.library.starts_with("redis-rs") {
+            // Its callers share a connection, and each pipeline has one slot.
+            let is_another = |(_, slot)| route.slot.is_some() && slot != route.slot;
+            if self.pipelines.latest.is_some_and(is_another) {
+                self.pipelines.end_latest();
+            }
+        } else if !self.is_redis_rb() {
             return;
         }
-        let Pipelines { latest, unanswered, .. } = &mut self.pipelines;
-        latest.take_if(|(slot, _)| route.slot.is_some() && *slot != route.slot);
-        let burst = latest.get_or_insert_with(|| (route.slot, Arc::default())).1.clone();
-        let earlier_writes = burst.writes.fetch_add(route.writes.into(), Relaxed);
-        unanswered.insert(sequence, Member { burst, earlier_writes, writes: route.writes });
+        let Pipelines { bursts, latest, unanswered, .. } = &mut self.pipelines;
+        let (first, _) = *latest.get_or_insert((sequence, route.slot));
+        bursts.entry(first).or_default().unanswered += 1;
+        unanswered.insert(sequence, (first, route));
     }
 
     /// Every request that has arrived has been started. While some are unanswered, more of their
-    /// pipeline may come. But a split burst must end, or a busy connection would never see `MOVED`.
+    /// pipeline may come. But a refused burst must end, or a busy connection would never hear of it.
     pub fn note_input_drained(&mut self) {
-        if std::mem::take(&mut self.pipelines.was_split) || self.pipelines.unanswered.is_empty() {
-            self.pipelines.latest = None;
+        let Pipelines { bursts, latest, .. } = &self.pipelines;
+        let burst = latest.and_then(|(first, _)| bursts.get(&first));
+        if burst.is_some_and(|burst| burst.unanswered == 0 || !burst.held.is_empty()) {
+            self.pipelines.end_latest();
         }
     }
 
-    /// Takes every reply, and tells whether it would make the library repeat a write.
-    pub(super) fn would_repeat_writes(&mut self, sequence: u32, reply: &[u8]) -> bool {
-        let is_moved = reply.starts_with(b"-MOVED ");
-        let Some(member) = self.pipelines.unanswered.remove(&sequence) else {
-            return false;
+    /// Takes every reply, and gives it back unless it is held for now.
+    #[inline]
+    pub fn hold_pipelined(&mut self, sequence: u32, mut reply: Reply) -> Option<Reply> {
+        let Some((first, route)) = self.pipelines.unanswered.remove(&sequence) else {
+            return Some(reply);
         };
-        let Member { burst, earlier_writes, writes } = member;
-        let is_split = if is_moved {
-            burst.moved_writes.load(Relaxed) < earlier_writes
-        } else {
-            RETRYABLE.iter().any(|code| reply.starts_with(code))
-                && burst.writes.load(Relaxed) > u32::from(writes)
-        };
-        burst.moved_writes.fetch_add((is_moved && writes && !is_split).into(), Relaxed);
-        self.pipelines.was_split |= is_split;
-        is_split
+        let is_redis_rb = self.is_redis_rb();
+        let Pipelines { bursts, refused, fates, .. } = &mut self.pipelines;
+        let burst = bursts.entry(first).or_default();
+        burst.unanswered -= 1;
+        let is_refused = RETRYABLE.iter().any(|code| reply.bytes.starts_with(code));
+        if is_refused && (!is_redis_rb || reply.bytes.starts_with(b"-MOVED ")) {
+            burst.held.push((route.slot, (sequence, reply)));
+            refused.insert(first);
+            return None;
+        }
+        if route.writes && !is_refused {
+            burst.has_written = true;
+            if is_redis_rb && fates.insert(route.slot, Fate::Written) == Some(Fate::Redirected) {
+                reply = MALFORMED.to_vec().into();
+            }
+        }
+        self.pipelines.forget_if_over(first);
+        Some(reply)
+    }
+
+    /// The held replies whose bursts are over. The latest is not, while more requests can start.
+    #[inline]
+    pub fn release_pipelined(&mut self, can_start_more: bool) -> Vec<DueReply> {
+        let mut due = Vec::new();
+        let is_redis_rb = !self.pipelines.refused.is_empty() && self.is_redis_rb();
+        for first in self.pipelines.refused.clone() {
+            let Pipelines { bursts, latest, refused, fates, .. } = &mut self.pipelines;
+            let burst = bursts.entry(first).or_default();
+            if burst.unanswered > 0 || (can_start_more && latest.is_some_and(|it| it.0 == first)) {
+                continue;
+            }
+            let mut is_split = burst.has_written;
+            for (slot, _) in burst.held.iter().filter(|_| is_redis_rb) {
+                is_split |= fates.insert(*slot, Fate::Redirected) == Some(Fate::Written);
+            }
+            due.extend(burst.held.drain(..).map(|(_, (sequence, reply))| {
+                (sequence, if is_split { SPLIT_PIPELINE.to_vec().into() } else { reply })
+            }));
+            refused.remove(&first);
+            self.pipelines.forget_if_over(first);
+        }
+        due
     }
 }

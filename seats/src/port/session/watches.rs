@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::pipelines::SPLIT_PIPELINE;
 use super::{Failure, Session, quoted};
 use crate::acl::WatchMode;
 use crate::commands::Spec;
@@ -105,9 +104,7 @@ impl Session {
     /// What to send in place of a reply after which the client would go on without its watch.
     pub fn safer_reply(&mut self, sequence: u32, reply: &[u8]) -> Option<Vec<u8>> {
         let mut safer = Vec::new();
-        if self.would_repeat_writes(sequence, reply) {
-            write::error(&mut safer, SPLIT_PIPELINE);
-        } else if let Some(protocol) = self.watched_execs.take(sequence) {
+        if let Some(protocol) = self.watched_execs.take(sequence) {
             RETRYABLE.iter().find(|code| reply.starts_with(code))?;
             write::null_array(&mut safer, protocol);
         } else if reply.starts_with(b"-MOVED ")
