@@ -279,6 +279,9 @@ fn stage(map: &Map, partition: &Partition) -> (&'static str, Vec<u32>) {
     match partition.active() {
         None => ("need an election among", assignment.copies.to_vec()),
         Some(_) if !dead.is_empty() => ("need the start of", dead),
+        Some(active) if assignment.withdrawn_handovers > 0 => {
+            ("are retrying a handover that slow commits or a lagging copy held up on", vec![active])
+        }
         Some(_) if partition.is_joint() => (
             "are switching over to",
             if newcomers.is_empty() { to.copies.to_vec() } else { newcomers },

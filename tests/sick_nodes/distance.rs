@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_bench::client::{Client, hash_tags};
 use braidstream_chaos::lab::network::Trouble;
-use braidstream_rig::Setup;
+use braidstream_rig::{Setup, actives_on};
 
 use crate::under_load::{TIMEOUT, finish, start_with_load};
 
@@ -28,5 +28,16 @@ fn waiting_for_the_members_time_is_no_queue() {
             std::thread::sleep(Duration::from_millis(200));
         }
     });
+    finish(rig, load);
+}
+
+/// A handover takes two round trips, which is more than its first attempt gets.
+#[test]
+fn a_node_is_drained_between_far_racks() {
+    let (rig, load) = start_with_load(Setup::nodes(3));
+    let far = (rig.status().raft_leader.unwrap() + 1) % 3;
+    rig.network.trouble(Trouble::Delay(Duration::from_millis(100)), |_| true);
+    rig.run(&format!("drain {far}"));
+    assert_eq!(actives_on(&rig.status(), far), 0);
     finish(rig, load);
 }

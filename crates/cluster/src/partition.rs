@@ -216,6 +216,7 @@ impl Partition {
         self.assignment.epoch += 1;
         self.assignment.active = None;
         self.successor = self.assignment.handover_to.take();
+        self.assignment.withdrawn_handovers = 0;
     }
 
     /// Replaces the move. Learners that the new one does not need are dropped.
@@ -285,7 +286,11 @@ impl Partition {
             }
             Step::StartMove => self.assignment.learners = self.newcomers(),
             Step::StopMove => self.assignment.learners.clear(),
-            Step::HandOver(to) => self.assignment.handover_to = *to,
+            Step::HandOver(Some(to)) => self.assignment.handover_to = Some(*to),
+            Step::HandOver(None) => {
+                let withdrawn = self.assignment.handover_to.take();
+                self.assignment.withdrawn_handovers += u32::from(withdrawn.is_some());
+            }
             Step::EnterJoint => {
                 self.lent_to = None;
                 self.assignment.learners.clear();

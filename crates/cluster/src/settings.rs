@@ -20,7 +20,7 @@ pub struct Settings {
     pub cut_off_timeout: Millis,
     /// The least time between two such replacements in one partition.
     pub replacement_damping: Millis,
-    /// A handover that has not drained after this long is withdrawn.
+    /// An epoch's first handover is withdrawn if it has not drained after this long.
     pub handover_timeout: Millis,
     /// One from a node with a low weight gets this long, since its last changes wait in that node's
     /// queue. It must end before the requests that it holds are refused.

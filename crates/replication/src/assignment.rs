@@ -3,10 +3,12 @@
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Incarnation, NodeId, Seqno};
+use crate::{Epoch, Incarnation, Millis, NodeId, Seqno};
 
 /// The most nodes that may hold one partition at a time, learners included.
 pub const MAX_COPIES: usize = 10;
+
+const MAX_HANDOVER_DOUBLINGS: u32 = 4;
 
 /// Some of a partition's nodes.
 pub type NodeList = ArrayVec<NodeId, MAX_COPIES>;
@@ -37,11 +39,24 @@ pub struct Assignment {
     pub excluded: NodeList,
     /// Asks the active to stop admitting requests until this node holds its whole log.
     pub handover_to: Option<NodeId>,
+    /// How many handovers have been withdrawn in this epoch, because they did not end in time.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub withdrawn_handovers: u32,
     /// The last epoch whose election an operator forced. Copies from before it may be discarded.
     pub forced_epoch: Epoch,
 }
 
+fn is_zero(count: &u32) -> bool {
+    *count == 0
+}
+
 impl Assignment {
+    /// What one of a handover's time limits is now. Slow commits and far copies need more than the
+    /// `first` attempt gets, so each withdrawn one doubles it.
+    pub fn handover_limit(&self, first: Millis) -> Millis {
+        first << self.withdrawn_handovers.min(MAX_HANDOVER_DOUBLINGS)
+    }
+
     /// Every node that should hold the partition, once each.
     pub fn holders(&self) -> NodeList {
         let mut holders = NodeList::new();

@@ -50,7 +50,7 @@ pub struct Settings {
     pub silence_limit: Millis,
     /// A snapshot or an open that makes no progress for this long is given up.
     pub stall_limit: Millis,
-    /// A handover's pause ends by itself after this long.
+    /// The pause of an epoch's first handover ends by itself after this long.
     pub pause_limit: Millis,
 }
 

@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 
-use braidstream_replication::NodeId;
+use braidstream_replication::{Millis, NodeId};
 
 use super::reconciler::{Decision, Reconciler};
 use super::view::backed_off;
 use crate::partition::nodes_where;
-use crate::{LowWeight, Settings, Step};
+use crate::{LowWeight, Settings, Step, Vitals};
 
 impl Reconciler<'_> {
     pub(super) fn decide_with_active(&mut self, active: NodeId) -> Decision {
@@ -167,11 +167,21 @@ impl Reconciler<'_> {
         let Some(successor) = self.successor_among(candidates, in_step) else {
             return Decision::Idle;
         };
-        let damping = backed_off(self.view.settings.handover_damping, self.timers.failed_handovers);
+        let withdrawn = self.partition.assignment.withdrawn_handovers;
+        let damping = backed_off(self.view.settings.handover_damping, withdrawn);
         if self.timers.last_handover.is_some_and(|at| self.view.now - at < damping) {
             return Decision::Requeue;
         }
         Decision::Batched(Step::HandOver(Some(successor)))
+    }
+
+    /// A successor that lags must not stop a partition whose commits are quick. So a pause may
+    /// outlast the patience of requests only if the active's own commits are slow.
+    fn longest_pause(&self, active: NodeId) -> Millis {
+        let commit_ms = self.view.vitals(active).map_or(0, |Vitals { delays, .. }| {
+            delays.disk_ms + delays.round_trips_ms.iter().map(|&(_, ms)| ms).min().unwrap_or(0)
+        });
+        self.view.settings.relief_timeout + 2 * commit_ms
     }
 
     fn follow_handover(
@@ -185,7 +195,12 @@ impl Reconciler<'_> {
         let is_relief = view.is_relieving(partition);
         let is_urgent = is_relief && view.map.low_weight(active).is_some_and(LowWeight::is_urgent);
         let Settings { handover_timeout, relief_timeout, .. } = view.settings;
-        let timeout = if is_relief && !is_urgent { relief_timeout } else { handover_timeout };
+        let first = if is_relief && !is_urgent { relief_timeout } else { handover_timeout };
+        let can_replace = self.can_evict(active) || (is_urgent && self.can_do_without(active));
+        let timeout = match can_replace {
+            true => first,
+            false => partition.assignment.handover_limit(first).min(self.longest_pause(active)),
+        };
         let is_late = |started| view.now - started >= timeout;
         if is_drained && view.is_up(successor) {
             if partition.destination().copies.contains(&successor) && self.can_enter_joint(in_step)
@@ -197,9 +212,7 @@ impl Reconciler<'_> {
             }
         }
         if !view.is_up(successor) || self.timers.last_handover.is_none_or(is_late) {
-            if (self.can_evict(active) || (is_urgent && self.can_do_without(active)))
-                && let urgent @ Decision::Urgent(_) = self.replace_active()
-            {
+            if can_replace && let urgent @ Decision::Urgent(_) = self.replace_active() {
                 return urgent;
             }
             return Decision::Urgent(Step::HandOver(None));

@@ -27,8 +27,6 @@ pub(super) struct Timers {
     /// When a cut-off or slow active was last replaced, and in which epoch it had been the active.
     pub last_replacement: Option<(Millis, Epoch)>,
     pub last_handover: Option<Millis>,
-    /// Handovers that were withdrawn in this epoch.
-    pub failed_handovers: u32,
 }
 
 impl Timers {
@@ -39,13 +37,10 @@ impl Timers {
             self.decisive_since = None;
             self.cut_off_since = None;
             self.evicting_since = None;
-            self.failed_handovers = 0;
         }
         let handover_before = same_epoch.and_then(|entry| entry.assignment.handover_to);
-        match (handover_before, after.assignment.handover_to) {
-            (None, Some(_)) => self.last_handover = Some(now),
-            (Some(_), None) => self.failed_handovers += 1,
-            _ => {}
+        if handover_before.is_none() && after.assignment.handover_to.is_some() {
+            self.last_handover = Some(now);
         }
     }
 }

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use braidstream_cluster::{MemberState, Placement, Plan, Rebalance, Settings, plan_rebalance};
-use braidstream_replication::NodeId;
+use braidstream_cluster::{
+    Delays, MemberState, Placement, Plan, Rebalance, Settings, plan_rebalance,
+};
+use braidstream_replication::{Millis, NodeId};
 
 use crate::model::{TICK, World, info};
 
@@ -181,6 +183,30 @@ fn a_handover_that_does_not_drain_is_withdrawn_and_tried_again() {
     assert_eq!(world.partition(0).active(), Some(0));
     world.stalled.clear();
     world.settle();
+}
+
+/// How long each of the first six handovers lasts, if the successor never gets the last records.
+fn pauses_beside_a_stalled_successor(disk_ms: Millis) -> [Millis; 6] {
+    let mut world = moving();
+    world.write_rate = 1.0;
+    world.delays = (0..4).map(|node| (node, Delays { disk_ms, ..Delays::default() })).collect();
+    world.run_until(500, |world| world.nodes[3].disk.get(&0).is_some_and(|copy| copy.proven));
+    world.stalled.insert(3);
+    [(); 6].map(|()| {
+        world.run_until(40_000, |world| world.partition(0).assignment.handover_to.is_some());
+        world.run_until(10_000, |world| world.partition(0).assignment.handover_to.is_none()) / 100
+            * 100
+    })
+}
+
+#[test]
+fn a_handover_gets_longer_each_time_while_commits_are_slow() {
+    assert_eq!(pauses_beside_a_stalled_successor(1500), [300, 600, 1200, 2400, 4000, 4000]);
+}
+
+#[test]
+fn a_lagging_successor_pauses_quick_commits_for_at_most_a_second() {
+    assert_eq!(pauses_beside_a_stalled_successor(0), [300, 600, 1000, 1000, 1000, 1000]);
 }
 
 #[test]

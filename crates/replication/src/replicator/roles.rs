@@ -128,7 +128,7 @@ impl<S: State> Replicator<S> {
         let copy = &mut self.copies[usize::from(partition)];
         let Role::Active(active) = &mut copy.role else { return };
         if is_new_handover {
-            let resume_at = self.now + self.settings.pause_limit;
+            let resume_at = self.now + copy.assignment.handover_limit(self.settings.pause_limit);
             active.paused_until = copy.assignment.handover_to.map(|_| resume_at);
             // The successor may be a new copy, without the records that observers have yet to get.
             for stream in &mut active.streams {
