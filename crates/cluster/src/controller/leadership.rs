@@ -202,7 +202,7 @@ impl Reconciler<'_> {
             false => partition.assignment.handover_limit(first).min(self.longest_pause(active)),
         };
         let is_late = |started| view.now - started >= timeout;
-        if is_drained && view.is_up(successor) {
+        if is_drained && view.is_up(successor) && !self.timers.is_withdrawing {
             if partition.destination().copies.contains(&successor) && self.can_enter_joint(in_step)
             {
                 return Decision::Urgent(Step::EnterJoint);
@@ -215,8 +215,11 @@ impl Reconciler<'_> {
             if can_replace && let urgent @ Decision::Urgent(_) = self.replace_active() {
                 return urgent;
             }
-            return Decision::Urgent(Step::HandOver(None));
+            self.timers.is_withdrawing = true;
         }
-        Decision::Requeue
+        match self.timers.is_withdrawing {
+            true => Decision::Urgent(Step::HandOver(None)),
+            false => Decision::Requeue,
+        }
     }
 }

@@ -27,6 +27,9 @@ pub(super) struct Timers {
     /// When a cut-off or slow active was last replaced, and in which epoch it had been the active.
     pub last_replacement: Option<(Millis, Epoch)>,
     pub last_handover: Option<Millis>,
+    /// The handover's withdrawal has been proposed. An election that followed it would find the
+    /// active taking writes again, and elect it once more.
+    pub is_withdrawing: bool,
 }
 
 impl Timers {
@@ -40,7 +43,7 @@ impl Timers {
         }
         let handover_before = same_epoch.and_then(|entry| entry.assignment.handover_to);
         if handover_before.is_none() && after.assignment.handover_to.is_some() {
-            self.last_handover = Some(now);
+            (self.last_handover, self.is_withdrawing) = (Some(now), false);
         }
     }
 }

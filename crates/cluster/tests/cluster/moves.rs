@@ -185,6 +185,25 @@ fn a_handover_that_does_not_drain_is_withdrawn_and_tried_again() {
     world.settle();
 }
 
+#[test]
+fn a_handover_that_drains_while_its_withdrawal_is_on_its_way_starts_no_election() {
+    let mut world = World::running(3, 1);
+    world.write_rate = 1.0;
+    world.stalled.extend([1, 2]);
+    world.run(50);
+    world.ask_to_stop(0);
+    world.run_until(500, |world| world.partition(0).assignment.handover_to.is_some());
+    let epoch = world.partition(0).assignment.epoch;
+    world.holds_proposals = true;
+    world.run(350);
+    world.stalled.clear();
+    world.run(350);
+    world.holds_proposals = false;
+    world.tick();
+    let assignment = &world.partition(0).assignment;
+    assert_eq!((assignment.epoch, assignment.handover_to), (epoch, None));
+}
+
 /// How long each of the first six handovers lasts, if the successor never gets the last records.
 fn pauses_beside_a_stalled_successor(disk_ms: Millis) -> [Millis; 6] {
     let mut world = moving();

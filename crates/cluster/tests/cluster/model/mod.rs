@@ -72,6 +72,8 @@ pub struct World {
     /// For each partition, the records known to be committed and the last epoch to commit any.
     pub committed: Vec<(Log, Epoch)>,
     pub rng: ChaCha8Rng,
+    /// Raft commits nothing, and keeps what is proposed for later.
+    pub holds_proposals: bool,
     proposals: Vec<Command>,
 }
 
@@ -135,6 +137,7 @@ impl World {
             applied: Vec::new(),
             committed: vec![Default::default(); partitions],
             rng: ChaCha8Rng::seed_from_u64(seed),
+            holds_proposals: false,
             proposals: Vec::new(),
         }
     }

@@ -15,6 +15,9 @@ impl World {
             }
         }
         self.proposals.extend(self.controller.poll(self.now));
+        if self.holds_proposals {
+            return;
+        }
         for command in std::mem::take(&mut self.proposals) {
             // A kept proposal is applied later, or again, and out of order.
             if self.has_trouble() {
