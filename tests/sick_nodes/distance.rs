@@ -34,10 +34,14 @@ fn waiting_for_the_members_time_is_no_queue() {
 /// A handover takes two round trips, which is more than its first attempt gets.
 #[test]
 fn a_node_is_drained_between_far_racks() {
-    let (rig, load) = start_with_load(Setup::nodes(3));
+    // With few partitions, each has writes in flight at all times.
+    let (rig, load) = start_with_load(Setup::nodes(3).partitions(4));
     let far = (rig.status().raft_leader.unwrap() + 1) % 3;
     rig.network.trouble(Trouble::Delay(Duration::from_millis(100)), |_| true);
+    let epochs = || rig.status().map.partitions().map(|(_, it)| it.assignment.epoch).sum::<u64>();
+    let (before, actives) = (epochs(), actives_on(&rig.status(), far) as u64);
     rig.run(&format!("drain {far}"));
     assert_eq!(actives_on(&rig.status(), far), 0);
+    assert!(epochs() <= before + actives, "an election followed a handover that had failed");
     finish(rig, load);
 }
