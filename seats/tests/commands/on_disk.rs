@@ -114,3 +114,21 @@ fn the_last_step_of_a_scan_can_be_repeated() {
     let next = session.table.begin(0, &mut scratch).scan(last, |_, _| {});
     assert_eq!(next, 0, "known bug: the scan starts its partition again");
 }
+
+/// This is how `import --overwrite` fills a set over its earlier copy.
+#[test]
+fn a_collection_that_is_filled_again_reads_none_of_the_one_that_it_replaced() {
+    let (mut session, mut stack) = (Session::default(), Stack::default());
+    let members = Vec::from_iter((0..50_000).map(|it| format!("{it:030}")));
+    let add_all = format!("SADD fans {}", members.join(" "));
+    assert_eq!(session.say(&add_all), "50000");
+    checkpoint(&mut session, &mut stack);
+    session.expect("DEL fans => 1\nSADD fans first => 1");
+    assert_eq!(session.say(&format!("SADD fans {}", "m".repeat(5_000))), "1");
+    checkpoint(&mut session, &mut stack);
+    evict_all(&mut session);
+    let before = session.disk_reads;
+    assert_eq!(session.say(&add_all), "50000");
+    assert!(session.disk_reads - before < 5, "{} reads", session.disk_reads - before);
+    session.expect("SADD fans first => 0\nSCARD fans => 50002");
+}

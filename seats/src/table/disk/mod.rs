@@ -82,12 +82,24 @@ impl Disk {
         key: &[u8],
         subkey: Option<&[u8]>,
     ) -> impl Iterator<Item = (usize, Entry<'a>)> {
+        self.versions_in(|_| true, key, subkey)
+    }
+
+    /// The same, from only the runs whose places are wanted.
+    #[inline]
+    fn versions_in<'a>(
+        &'a self,
+        is_wanted: impl Fn(usize) -> bool,
+        key: &[u8],
+        subkey: Option<&[u8]>,
+    ) -> impl Iterator<Item = (usize, Entry<'a>)> {
         let hash = key_hash(key, self.footer.seed);
         let hash = subkey.map_or(hash, |subkey| row_hash(subkey, hash));
         let locate =
             move |(depth, run): (_, &'a Arc<Run>)| Some((depth, run, run.find(key, subkey, hash)?));
         // A filter is seldom wrong, so the runs below a block that is missing are not worth reading.
         let blocks = self.stack.runs().iter().enumerate().filter_map(locate);
+        let blocks = blocks.filter(move |&(depth, ..)| is_wanted(depth));
         let blocks = blocks.map_while(|(depth, run, at)| Some((depth, self.reads.block(run, at)?)));
         blocks.filter_map(move |(depth, block)| {
             Some((depth, block.entry(block.search(key, subkey).ok()?)))

@@ -38,12 +38,13 @@ impl<'a> StoredRows<'a> {
     }
 
     pub fn get(self, subkey: &[u8]) -> Option<Row<'a>> {
-        let (depth, entry) = self.disk.versions(self.key, Some(subkey)).next()?;
-        let counts = match self.known_extents() {
+        // Other runs have only the rows of collections that it replaced, which must cost no read.
+        let is_in_run = |depth| match self.known_extents() {
             Some(extents) => extents.iter().any(|it| it.depth == depth),
             None => self.heads().any(|(it, _)| it == depth),
         };
-        self.row_in(entry).filter(|_| counts)
+        let (_, entry) = self.disk.versions_in(is_in_run, self.key, Some(subkey)).next()?;
+        self.row_in(entry)
     }
 
     /// Each run's rows, the newest run first, going away from the place just before this subkey.
