@@ -23,6 +23,8 @@ const FIELDS_PER_QUESTION: usize = 1024;
 /// What reading a key takes beside its name and value, and what a field takes beside its memory.
 const KEY_OVERHEAD_BYTES: usize = 128;
 const FIELD_OVERHEAD_BYTES: usize = 32;
+/// What `XINFO` and `XPENDING` say of a key that has expired. Other reads give an empty page.
+const STREAM_IS_GONE: [&str; 2] = ["ERR no such key", "NOGROUP"];
 
 pub struct Reader<'a> {
     server: Server,
@@ -105,7 +107,7 @@ impl<'a> Reader<'a> {
         let (mut strings, mut collections, mut others) = (Vec::new(), Vec::new(), Vec::new());
         keys.iter().for_each(|key| self.server.queue(&[b"STRLEN", key]));
         for key in keys {
-            let length = self.server.reply_unless("WRONGTYPE")?;
+            let length = self.server.reply_unless(&["WRONGTYPE"])?;
             match length.map(|it| it.as_integer().ok_or_else(|| self.server.malformed())) {
                 _ if key.len() > MAX_KEY_BYTES => self.refuse_size(key, "name", MAX_KEY_BYTES),
                 None => others.push(key),
@@ -219,7 +221,10 @@ impl<'a> Reader<'a> {
         while all.iter().any(Collection::wants_more) {
             all.iter().filter(|it| it.wants_more()).for_each(|it| it.ask(&mut self.server));
             for collection in all.iter_mut().filter(|it| it.wants_more()) {
-                collection.take(self.server.reply()?).ok_or_else(|| self.server.malformed())?;
+                match self.server.reply_unless(&STREAM_IS_GONE)? {
+                    Some(page) => collection.take(page).ok_or_else(|| self.server.malformed())?,
+                    None => collection.pages.clear(),
+                }
             }
         }
         Ok(())

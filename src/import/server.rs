@@ -25,10 +25,12 @@ impl Server {
         write::request(&mut self.queued, words);
     }
 
-    /// The next reply, or `None` if it is an error that starts with `expected`.
-    pub fn reply_unless(&mut self, expected: &str) -> Result<Option<OwnedReply>> {
+    /// The next reply, or `None` if it is an error that starts with one of `expected`.
+    pub fn reply_unless(&mut self, expected: &[&str]) -> Result<Option<OwnedReply>> {
         match self.receive()? {
-            Value::Error(text) if text.starts_with(expected.as_bytes()) => Ok(None),
+            Value::Error(text) if expected.iter().any(|it| text.starts_with(it.as_bytes())) => {
+                Ok(None)
+            }
             reply => self.judge(reply).map(Some),
         }
     }

@@ -11,7 +11,7 @@ const HARMLESS: &str = "acl auth bgrewriteaof bgsave client cluster command comm
     config|rewrite config|set dbsize discard echo exec hello hpttl info keys lastsave latency memory \
     multi object ping psubscribe psync publish pubsub punsubscribe quit readonly readwrite replconf \
     role save scan script select slowlog spublish ssubscribe subscribe sunsubscribe sync time \
-    unsubscribe unwatch wait watch";
+    unsubscribe unwatch wait watch xinfo";
 
 pub fn ensure_none(before: &Info, after: &Info) -> Result<()> {
     const CHANGES: &str = "rdb_changes_since_last_save";

@@ -135,6 +135,41 @@ fn an_import_fails_if_valkey_takes_a_write_or_evicts_but_not_if_it_saves_or_keys
 
 #[test]
 #[ignore = "needs valkey-server"]
+fn an_import_does_not_take_its_own_reads_of_any_type_for_writes_when_valkey_saves() {
+    let (mut valkey, (rig, line)) = (Valkey::single(&[]), behind_a_line());
+    let writes = "SET seat:1 free;HSET h f v;HEXPIRE h 3600 FIELDS 1 f;SADD s m;ZADD z 1 m;\
+                  RPUSH l e;XADD x * f v;XGROUP CREATE x g 0;XREADGROUP GROUP g c STREAMS x >";
+    writes.split(';').for_each(|it| drop(valkey.say(it)));
+    line.fail_at("seat:");
+    let import = spawn_import(&rig, &valkey.flags());
+    line.wait_for_failure();
+    valkey.say("SAVE");
+    line.mend();
+    assert_says(&import.join().unwrap().unwrap(), "imported");
+    assert_eq!(key_count(&rig), 6);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn streams_may_expire_while_they_are_imported_from_valkey() {
+    let (mut valkey, rig) = (Valkey::single(&[]), start(1));
+    let script = "for n = 1, 20000 do
+        redis.call('XADD', n, '*', 'job', n)
+        redis.call('XGROUP', 'CREATE', n, 'workers', 0)
+        redis.call('PEXPIRE', n, 500 + math.floor(n / 8))
+    end";
+    valkey.call(&[b"EVAL", script.as_bytes(), b"0"]);
+    valkey.say("XADD lasting * job 1");
+    until("the streams have expired", || {
+        run_import(&rig, &format!("{} --overwrite", valkey.flags())).unwrap();
+        valkey.say("DBSIZE").as_integer() == Some(1)
+    });
+    until("their copies have too", || key_count(&rig) == 1);
+    assert_eq!(rig.say("XLEN lasting"), "1");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
 fn a_valkey_whose_writes_are_paused_is_imported_although_it_keeps_overdue_keys() {
     let (mut valkey, rig) = (Valkey::single(&[]), start(1));
     fill(&mut valkey, 100);
