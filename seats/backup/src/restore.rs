@@ -181,7 +181,7 @@ fn write(
 fn is_restored(effect: &Effect) -> bool {
     match effect {
         Effect::Put { key, .. } => !is_own_key(key),
-        Effect::EditRows { edits, .. } => edits.head().kind.is_finished(),
+        Effect::EditRows { key, edits, .. } => !is_own_key(key) && edits.head().kind.is_finished(),
         _ => false,
     }
 }

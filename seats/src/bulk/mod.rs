@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use braidstream_runtime::admin::{Admin, Stream};
 
-pub(crate) use self::run::{MARKER_KEY, intent_key};
+pub(crate) use self::run::{MARKER_KEY, intents_key};
 pub use self::run::{Run, is_own_key, read_marker};
 pub use self::writer::{BulkWriter, OpenCollection};
 use crate::resp::Connection;

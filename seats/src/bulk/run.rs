@@ -191,16 +191,16 @@ fn marker(pipeline: &mut Pipeline) -> Result<Option<Vec<u8>>> {
     Ok(pipeline.call(&[b"GET", MARKER_KEY])?.as_bytes().map(Vec::from))
 }
 
-/// A backup that was taken during a run holds such keys.
+/// Only a run can write such keys. A backup that was taken during one holds them.
+#[inline]
 pub fn is_own_key(key: &[u8]) -> bool {
     key == MARKER_KEY || key.starts_with(FENCE_PREFIX.as_bytes())
 }
 
-/// The key that names a run from its first part of the collection `key` until its last. It is in the
-/// fence's slot, and outlasts a client's write to `key`.
-pub(crate) fn intent_key(fence: &[u8], key: &[u8]) -> Vec<u8> {
-    let digest = sha1_smol::Sha1::from(key).digest().to_string();
-    [FENCE_PREFIX.as_bytes(), b"{", fence, b"}", digest.as_bytes()].concat()
+/// A hash in the fence's slot. Each collection is one of its fields from its first part until its
+/// last, even if a client writes to that key meanwhile.
+pub(crate) fn intents_key(fence: &[u8]) -> Vec<u8> {
+    [FENCE_PREFIX.as_bytes(), b"{", fence, b"}intents"].concat()
 }
 
 /// For each partition, the first numbered key that falls in it. Every run must choose the same ones.

@@ -33,6 +33,15 @@ impl Txn<'_, '_> {
     /// A key that exists all along is visited at least once, however the table grows or shrinks.
     /// A cursor from another process starts the scan again, because its order is different.
     pub fn scan(&mut self, cursor: u64, mut visit: impl FnMut(&[u8], Entry)) -> u64 {
+        self.scan_with_hidden(cursor, |key, entry| {
+            if !entry.value.is_hidden() {
+                visit(key, entry);
+            }
+        })
+    }
+
+    /// The same, with the collections that are unfinished.
+    pub fn scan_with_hidden(&mut self, cursor: u64, mut visit: impl FnMut(&[u8], Entry)) -> u64 {
         let table = self.base.table;
         self.depends_on = self.base.newest();
         let origin = u64::from(table.hasher.fingerprint());
@@ -72,15 +81,14 @@ impl Txn<'_, '_> {
         let is_here = |key: &Key| (key.hash ^ position) & mask == 0;
 
         for write in self.scratch.writes().iter().filter(|write| is_here(&write.key())) {
-            let entry = write.entry(|| base.entry(write.key()));
-            if let Some(entry) = entry.filter(|entry| !entry.value.is_hidden()) {
+            if let Some(entry) = write.entry(|| base.entry(write.key())) {
                 visit(write.key().bytes, entry);
             }
         }
         for key in keys_under(mask) {
             if self.scratch.position(key).is_none()
                 && !self.is_left_to_runs(key)
-                && let Some(entry) = self.touch(key)
+                && let Some(entry) = self.touch_even_if_hidden(key)
             {
                 visit(key.bytes, entry);
             }
@@ -111,7 +119,11 @@ impl Txn<'_, '_> {
         mut visit: impl FnMut(&[u8], Entry),
     ) -> Option<u32> {
         let (keys, next) = disk.scan(bookmark);
-        keys.into_iter().for_each(|key| _ = self.get(key).map(|entry| visit(key, entry)));
+        for key in keys {
+            if let Some(entry) = self.touch_even_if_hidden(self.key(key)) {
+                visit(key, entry);
+            }
+        }
         Some(IN_RUNS | next?)
     }
 }

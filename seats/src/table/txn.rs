@@ -6,6 +6,7 @@ use braidstream_node::Moment;
 use braidstream_replication::{MAX_CHANGE_BYTES, Seqno};
 
 use crate::blocking::WaitQueues;
+use crate::bulk::is_own_key;
 use crate::stats::Lookups;
 use crate::table::change::{EFFECT_OVERHEAD_BYTES, UNVOUCHED};
 use crate::table::draft::Content;
@@ -26,6 +27,8 @@ use crate::{Event, KeyEvents};
 pub enum WriteError {
     #[error("key is longer than {MAX_KEY_BYTES} bytes")]
     KeyTooLong,
+    #[error("this key is reserved for restore and import")]
+    ReservedKey,
     #[error("the name of a field that expires may have at most {MAX_KEY_BYTES} bytes")]
     FieldTooLong,
     #[error("many fields of this hash have just expired, and are still being deleted")]
@@ -56,6 +59,7 @@ pub struct Txn<'table, 'scratch> {
     pub(super) depends_on: Seqno,
     /// Set it to have the keyspace events recorded.
     pub events: Option<KeyEvents>,
+    pub(crate) may_write_reserved_keys: bool,
     pub(crate) lookups: Lookups,
     /// Those of its lookups that `INFO` counts.
     pub(crate) read_lookups: Lookups,
@@ -140,6 +144,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
             time,
             depends_on: 0,
             events: None,
+            may_write_reserved_keys: false,
             lookups: Lookups::default(),
             read_lookups: Lookups::default(),
         }
@@ -309,6 +314,14 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         exists
     }
 
+    /// Deletes a collection that [`Self::set_part`] has begun, which [`Self::delete`] does not see.
+    pub fn delete_if_unfinished(&mut self, key: &[u8]) {
+        let key = self.key(key);
+        if self.touch_even_if_hidden(key).is_some_and(|entry| entry.value.is_hidden()) {
+            self.bury(key);
+        }
+    }
+
     /// Sets or clears the expiry; one in the past deletes the key. Returns whether it existed.
     pub fn set_expiry(&mut self, key: &[u8], expires_at: Option<UnixMillis>) -> bool {
         let key = self.key(key);
@@ -458,7 +471,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     }
 
     #[inline(always)]
-    fn touch_even_if_hidden(&mut self, key: Key) -> Option<Entry<'_>> {
+    pub(super) fn touch_even_if_hidden(&mut self, key: Key) -> Option<Entry<'_>> {
         let base = self.base;
         self.lookups.total += 1;
         if let Some(at) = self.scratch.position(key) {
@@ -510,6 +523,8 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         let added_bytes = key.bytes.len() + body_len + EFFECT_OVERHEAD_BYTES;
         if key.bytes.len() > MAX_KEY_BYTES {
             Err(WriteError::KeyTooLong)
+        } else if is_own_key(key.bytes) && !self.may_write_reserved_keys {
+            Err(WriteError::ReservedKey)
         } else if value_len > MAX_VALUE_BYTES {
             Err(WriteError::ValueTooLarge)
         } else if self.scratch.bytes + added_bytes > MAX_CHANGE_BYTES

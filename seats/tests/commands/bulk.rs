@@ -159,3 +159,26 @@ fn a_field_may_be_missing_from_a_hash_only_once_its_time_is_up() {
     session.expect("HGETALL {s}b => [own 1]");
     assert_eq!(session.say(&request("{s}b")), "OK");
 }
+
+#[test]
+fn the_next_run_deletes_what_an_earlier_one_left_unfinished() {
+    let mut session = opened();
+    for key in ["{s}a", "{s}b"] {
+        session.expect(&format!("{} => OK", part("first", 'f', 0).replace("{s}a", key)));
+    }
+    session.expect("SET {s}b ada => OK\nBULKFENCE fence 1 two => 1\nGET {s}b => ada");
+    assert_eq!(session.table.len(), 2, "only the fence and the client's key are left");
+}
+
+#[test]
+fn a_client_can_delete_a_reserved_key_and_cannot_write_one() {
+    let mut session = opened();
+    for key in ["braidstream:unfinished-restore", "braidstream:fence:7"] {
+        for request in ["HSET KEY f v", "APPEND KEY v", "RPUSH KEY v", "MSET KEY v", "INCR KEY"] {
+            assert_error(&session.say(&request.replace("KEY", key)), "reserved");
+        }
+        session.expect(&format!("SET {{{key}}} v => OK"));
+        assert_error(&session.say(&format!("RENAME {{{key}}} {key}")), "reserved");
+        session.expect(&format!("BULKFENCE {key} 0 one => 1\nDEL {key} => 1"));
+    }
+}

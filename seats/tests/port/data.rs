@@ -231,3 +231,13 @@ fn command_tells_clients_where_the_keys_are() {
     assert_eq!(client.call("config get save APPENDONLY"), "[appendonly yes save ]");
     assert_eq!(client.call("info cluster"), "# Cluster\r\ncluster_enabled:1\r\n");
 }
+
+#[test]
+fn a_flush_deletes_a_collection_that_a_restore_left_unfinished() {
+    let node = Node::start();
+    let mut client = node.connect();
+    assert_eq!(client.call("bulkfence {s}fence 0 one"), "1");
+    let first_part = "bulkset {s}fence one 1 {s}fans hash-first 0 \x01f\x01v 0";
+    assert_eq!(client.call(&format!("{first_part}\nexists {{s}}fans")), "OK | 0");
+    assert_eq!(client.call("flushall\ndbsize"), "OK | 0");
+}

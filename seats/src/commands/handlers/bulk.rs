@@ -8,9 +8,9 @@ use braidstream_node::Moment;
 use braidstream_replication::codec::Reader;
 
 use crate::Event;
-use crate::bulk::{RELEASE, WITH_DEADLINES, intent_key};
-use crate::resp::{Args, write};
-use crate::table::{Fields, Kind, Part, UnixMillis, Value, WriteError};
+use crate::bulk::{RELEASE, WITH_DEADLINES, intents_key};
+use crate::resp::{Args, ArgsBuf, write};
+use crate::table::{Fields, Kind, Part, Txn, UnixMillis, Value, WriteError};
 
 use super::SYNTAX;
 use super::expiry::{Unit, notify_replaced};
@@ -21,7 +21,8 @@ use crate::commands::call::{Call, Failure, Outcome, integer, quoted};
 const UNFINISHED_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// `BULKFENCE key release` gives the key's string and version. `BULKFENCE key version value` sets it,
-/// unless it has changed since. Unlike `WATCH`, this can be pipelined.
+/// unless it has changed since, and deletes what the runs that this ends have left unfinished. Unlike
+/// `WATCH`, this can be pipelined.
 ///
 /// A run starts with the first form, so a program of another release fails before it has written.
 pub fn fence(call: &mut Call, args: Args) -> Outcome {
@@ -37,13 +38,28 @@ pub fn fence(call: &mut Call, args: Args) -> Outcome {
         3 => {
             let is_unchanged = !call.txn.changed_since(key, integer(&args[1])? as u64);
             if is_unchanged {
-                call.txn.set(key, &args[2], None)?;
+                as_a_run(call, |call| Ok(call.txn.set(key, &args[2], None)?))?;
+                discard_unfinished(call.txn, &intents_key(key));
                 call.txn.notify(Event::Set, key);
             }
             call.reply_integer(is_unchanged)
         }
         _ => Err(SYNTAX),
     }
+}
+
+fn as_a_run(call: &mut Call, work: impl FnOnce(&mut Call) -> Outcome) -> Outcome {
+    call.txn.may_write_reserved_keys = true;
+    let outcome = work(call);
+    call.txn.may_write_reserved_keys = false;
+    outcome
+}
+
+fn discard_unfinished(txn: &mut Txn, intents: &[u8]) {
+    let listed = txn.get(intents).and_then(|entry| entry.value.as_hash()).unwrap_or_default();
+    let keys = ArgsBuf::from_iter(listed.iter().map(|(key, _)| key));
+    keys.args().iter().for_each(|key| txn.delete_if_unfinished(key));
+    txn.delete(intents);
 }
 
 #[cold]
@@ -62,7 +78,8 @@ pub(super) fn other_release() -> Failure {
 /// version. A run that is alive sends that back, and one that was killed cannot.
 pub fn set(call: &mut Call, args: Args) -> Outcome {
     // A key may be refused after earlier ones have been written.
-    set_all(call, args).map_err(|failure| Failure::Program(failure.as_bytes().into()))
+    as_a_run(call, |call| set_all(call, args))
+        .map_err(|failure| Failure::Program(failure.as_bytes().into()))
 }
 
 fn set_all(call: &mut Call, args: Args) -> Outcome {
@@ -84,10 +101,9 @@ fn set_all(call: &mut Call, args: Args) -> Outcome {
     for at in starts {
         let [key, kind, expiry, bytes] = [0, 1, 2, 3].map(|offset| &words[at + offset]);
         let mut content = Content::parse(kind, bytes).ok_or(SYNTAX)?;
-        let intent = content.is_part().then(|| intent_key(fence, key));
-        let is_under_way = intent.as_ref().is_some_and(|intent| {
-            call.txn.get(intent).is_some_and(|entry| entry.value == Value::String(run))
-        });
+        let intents = content.is_part().then(|| intents_key(fence));
+        let intent = intents.as_ref().and_then(|it| call.txn.get(it)?.value.as_hash()?.get(key));
+        let is_under_way = intent.is_some();
         let overdue = content.overdue_fields(call.txn.time()).ok_or(SYNTAX)?;
         match call.txn.stored(key).filter(|&(_, seqno)| seqno > opened_at) {
             Some((newer, _)) if newer.is_hidden() => {
@@ -103,11 +119,14 @@ fn set_all(call: &mut Call, args: Args) -> Outcome {
             Some(_) => return Err(conflict(key)),
             None => {}
         }
-        match (write_key(call, key, content, expiry)?, intent) {
-            (Written::Unfinished { until }, Some(intent)) => {
-                call.txn.set(&intent, run, Some(until))?
+        match (write_key(call, key, content, expiry)?, intents) {
+            (Written::Unfinished { until }, Some(intents)) => {
+                if !is_under_way {
+                    call.txn.hash_set(&intents, [(key, &[][..])])?;
+                }
+                call.txn.set_expiry(&intents, Some(until));
             }
-            (Written::Whole, Some(intent)) => _ = call.txn.delete(&intent),
+            (Written::Whole, Some(intents)) => _ = call.txn.hash_delete(&intents, [key])?,
             (_, None) => {}
         }
     }

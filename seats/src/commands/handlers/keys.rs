@@ -42,8 +42,12 @@ fn type_name(value: Value) -> &'static str {
 /// One step of `FLUSHALL`. As on Valkey, it causes no keyspace events.
 pub fn flush(call: &mut Call, cursor: u64) -> Outcome {
     let mut visited = ArgsBuf::default();
-    let next = call.txn.scan(cursor, |key, _| visited.push(key));
-    visited.args().iter().for_each(|key| _ = call.txn.delete(key));
+    let next = call.txn.scan_with_hidden(cursor, |key, _| visited.push(key));
+    for key in visited.args().iter() {
+        if !call.txn.delete(key) {
+            call.txn.delete_if_unfinished(key);
+        }
+    }
     call.reply_integer(next as i64)
 }
 
