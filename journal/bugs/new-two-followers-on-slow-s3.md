@@ -23,5 +23,9 @@ so its second run could have taken the other line. The same went for a copy of a
 **Cost.** On such a server a backup only grows: the operator starts a new place and deletes the old one. Two followers there both go on, as in 0.3.0. Every drop on S3 makes four
 more requests, and one that is killed among them leaves a file of 5 bytes.
 
-**Tests.** `without_conditional_writes_a_drop_is_refused_and_two_followers_damage_nothing` in `tests/backup/bucket.rs`, and `an_interrupted_restore_can_be_run_again…` in
+**Later, such servers were refused altogether.** Two runs there both printed a moment as complete, and one of those could then not be restored. No order of plain reads and
+writes prevents that, since a rival's `head` can land at any later time. So every claim of `head` or `base` now starts with the probe. That costs each run three
+requests, and those servers' users must back up to a folder and copy it. What they have stored can still be restored.
+
+**Tests.** `a_server_that_ignores_conditional_writes_can_only_be_read` in `tests/backup/bucket.rs`, and `an_interrupted_restore_can_be_run_again…` in
 `tests/backup/refusals.rs`. The test with SeaweedFS shows that drops work there, and that one of two followers stops.

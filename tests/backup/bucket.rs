@@ -1,4 +1,4 @@
-//! A stand-in for S3 on loopback, which by default ignores the conditions of writes, and misbehaves on request.
+//! A stand-in for S3 on loopback, which misbehaves on request.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -18,7 +18,7 @@ struct Bucket {
     ever_written: Mutex<BTreeSet<String>>,
     holds_listings: AtomicBool,
     rejects_conditions: AtomicBool,
-    obeys_conditions: AtomicBool,
+    ignores_conditions: AtomicBool,
     /// In `If-Match`, only a tag without its quotes can match. Otherwise only one with them can.
     wants_bare_tags: AtomicBool,
     /// Any tag without quotes matches.
@@ -27,8 +27,6 @@ struct Bucket {
     wants_checksums: AtomicBool,
     /// The next write of `base` waits while this is 2. It sets that in place of 1.
     base_hold: AtomicUsize,
-    /// Writes take 0.6 s.
-    is_slow: AtomicBool,
     /// So many segments are not stored, and get an error with the status 200.
     failures_left: AtomicUsize,
 }
@@ -85,9 +83,6 @@ impl Bucket {
         while name.is_empty() && self.holds_listings.load(Relaxed) {
             std::thread::sleep(Duration::from_millis(20));
         }
-        if method == "PUT" && self.is_slow.load(Relaxed) {
-            std::thread::sleep(Duration::from_millis(600));
-        }
         if (method, name) == ("PUT", "base")
             && self.base_hold.compare_exchange(1, 2, Relaxed, Relaxed).is_ok()
         {
@@ -108,7 +103,7 @@ impl Bucket {
         let is_unmet = condition.is_some_and(|it| it != holding && !is_ignored(it));
         match method {
             _ if condition.is_some() && self.rejects_conditions.load(Relaxed) => (501, Vec::new()),
-            _ if is_unmet && self.obeys_conditions.load(Relaxed) => (412, Vec::new()),
+            _ if is_unmet && !self.ignores_conditions.load(Relaxed) => (412, Vec::new()),
             "GET" if name.is_empty() => {
                 let entry = |name| format!("<Contents><Key>{name}</Key><Size>1</Size></Contents>");
                 let entries = String::from_iter(files.keys().map(entry));
@@ -154,13 +149,16 @@ fn a_server_that_rejects_conditional_writes_is_refused_for_that() {
     fill(&source, "a");
     bucket.rejects_conditions.store(true, Relaxed);
     site.refuses(&backup, "rejects conditional writes");
-    assert!(bucket.files.lock().unwrap().is_empty());
+    assert!(bucket.files.lock().unwrap().keys().eq(["probe"]));
 
     bucket.rejects_conditions.store(false, Relaxed);
     site.run(&backup);
     bucket.rejects_conditions.store(true, Relaxed);
     site.refuses(&backup, "rejects conditional writes");
-    site.refuses(&format!("backup --to {PLACE} --drop-older-than 0s"), "no conditional writes");
+    site.refuses(
+        &format!("backup --to {PLACE} --drop-older-than 0s"),
+        "rejects conditional writes",
+    );
     assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
 }
 
@@ -168,7 +166,7 @@ fn a_server_that_rejects_conditional_writes_is_refused_for_that() {
 fn a_bucket_may_want_checksums_and_tags_without_quotes() {
     let mut site = Site::new();
     let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
-    for switch in [&bucket.obeys_conditions, &bucket.wants_bare_tags, &bucket.wants_checksums] {
+    for switch in [&bucket.wants_bare_tags, &bucket.wants_checksums] {
         switch.store(true, Relaxed);
     }
     let backup = format!("backup --to {PLACE} {}", node(&source));
@@ -241,7 +239,6 @@ fn a_follower_starts_before_the_place_is_listed_and_stops_if_a_file_is_missing()
 fn a_drop_that_another_overtakes_fails_and_damages_nothing() {
     let mut site = Site::new();
     let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
-    bucket.obeys_conditions.store(true, Relaxed);
     let backup = format!("backup --to {PLACE} {}", node(&source));
     let drop_all = format!("backup --to {PLACE} --drop-older-than 0s");
     // The first round finds no `base`, and the second replaces one.
@@ -267,28 +264,21 @@ fn a_drop_that_another_overtakes_fails_and_damages_nothing() {
 }
 
 #[test]
-fn without_conditional_writes_a_drop_is_refused_and_two_followers_damage_nothing() {
+fn a_server_that_ignores_conditional_writes_can_only_be_read() {
     let mut site = Site::new();
     let (bucket, source) = (Bucket::start(&mut site), site.cluster(1, 4));
     let backup = format!("backup --to {PLACE} {}", node(&source));
     fill(&source, "a");
     site.run(&backup);
     let (first, (moment, _)) = (contents(&source), site.spans(PLACE)[0]);
-    let drop_all = format!("backup --to {PLACE} --drop-older-than 0s");
     let files = bucket.files.lock().unwrap().clone();
-    site.refuses(&drop_all, "no conditional writes");
-    assert!(*bucket.files.lock().unwrap() == files);
 
-    bucket.is_slow.store(true, Relaxed);
-    let mut followers = [(); 2].map(|()| site.spawn(&format!("{backup} --follow")));
+    bucket.ignores_conditions.store(true, Relaxed);
     say(&source, ["DEL a:sold:1"]);
-    wait_for(|| (bucket.files.lock().unwrap().len() >= files.len() + 2).then_some(()));
-    site.refuses(&drop_all, "no conditional writes");
+    for flags in ["", "--follow", "--drop-older-than 0s"] {
+        site.refuses(&format!("{backup} {flags}"), "no conditional writes");
+    }
+    assert!(*bucket.files.lock().unwrap() == files);
     site.run(&format!("backup --to {PLACE} --check"));
-    assert!(followers.iter_mut().all(|it| it.try_wait().unwrap().is_none()));
-    drop(followers);
-    // A write that was under way lands before the next run's, which is as slow.
-    site.run(&backup);
-    assert_eq!(site.restored(&format!("--from {PLACE}")), contents(&source));
     assert_eq!(site.restored(&format!("--from {PLACE} --until {moment}")), first);
 }

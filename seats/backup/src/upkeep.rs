@@ -71,12 +71,6 @@ pub fn drop_older_than(
     progress: &ProgressBar,
 ) -> Result<Listing> {
     Catalog::load(place)?;
-    // Otherwise a rival's `head` or `base` could land at any later time, and name deleted files.
-    ensure!(
-        place.notices_rivals()?,
-        "the server has no conditional writes, so a drop could destroy the backup, and nothing was \
-         dropped; back up to a new place, and delete this one when its moments are no longer needed"
-    );
     let (_, mut replace) = place.claim(BASE)?;
     let catalog = &Catalog::load(place)?;
     let (timeline, mut base) = (catalog.timeline(), catalog.base);

@@ -90,10 +90,6 @@ impl Store for Folder {
     fn has_locks(&self) -> bool {
         true
     }
-
-    fn notices_rivals(&self) -> Result<bool> {
-        Ok(true)
-    }
 }
 
 fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

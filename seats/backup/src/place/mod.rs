@@ -25,8 +25,6 @@ trait Store: Send + Sync {
     fn claim(&self, name: &str) -> Result<(Option<Vec<u8>>, Replacer<'_>)>;
     /// Whether a claim shuts a rival out from the start, and not only once it replaces the file.
     fn has_locks(&self) -> bool;
-    /// Whether a replacement fails after a rival's. It may find out with a scratch file.
-    fn notices_rivals(&self) -> Result<bool>;
 }
 
 /// Replaces one file in one step. It fails if another process has taken the file over.
@@ -69,10 +67,6 @@ impl Place {
 
     pub(crate) fn has_locks(&self) -> bool {
         self.store.has_locks()
-    }
-
-    pub(crate) fn notices_rivals(&self) -> Result<bool> {
-        self.store.notices_rivals().with_context(|| self.unwritable("a file"))
     }
 
     fn unwritable(&self, name: &str) -> String {

@@ -25,7 +25,7 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 const SIGNATURE_LIFE: Duration = Duration::from_secs(900);
 const MAX_FILE_BYTES: u64 = 512 << 20;
-/// The file on which conditional writes are tested.
+/// The file on which conditional writes are tested. It stays, since another run may be using it.
 const PROBE: &str = "probe";
 const ELSEWHERE: &str = "back up to another server, or to a folder";
 
@@ -179,6 +179,7 @@ impl S3 {
         let mut action = self.bucket.put_object(Some(&self.credentials), &key);
         let headers = action.headers_mut();
         headers.insert("content-md5", BASE64_STANDARD.encode(Md5::digest(bytes)));
+        let is_conditional = condition.is_some();
         match condition {
             Some(Condition::Absent) => headers.insert("if-none-match", "*"),
             Some(Condition::Tagged(tag)) if self.wants_bare_tags.load(Relaxed) => {
@@ -187,7 +188,25 @@ impl S3 {
             Some(Condition::Tagged(tag)) => headers.insert("if-match", tag),
             None => {}
         }
-        self.send(action, bytes)
+        let answer = self.send(action, bytes)?;
+        ensure!(
+            answer.status != StatusCode::NOT_IMPLEMENTED || !is_conditional,
+            "the server rejects conditional writes, which keep two backups apart; {ELSEWHERE} ({})",
+            answer.refusal()
+        );
+        Ok(answer)
+    }
+
+    /// Tests whether a replacement fails after a rival's.
+    fn notices_rivals(&self) -> Result<bool> {
+        self.put(PROBE, b"probe")?;
+        let refuses = |condition| {
+            let answer = self.write(PROBE, b"probe", Some(condition))?;
+            let is_refused = answer.status == StatusCode::PRECONDITION_FAILED;
+            if is_refused { Ok(true) } else { answer.ok().map(|_| false) }
+        };
+        let wrong_tag = format!("\"{:032}\"", 0);
+        Ok(refuses(Condition::Tagged(&wrong_tag))? && refuses(Condition::Absent)?)
     }
 
     /// Replaces the file if it is still `old`. Some servers match a tag only without its quotes,
@@ -211,11 +230,6 @@ impl S3 {
         let tag = old.and_then(|old| old.etag.as_deref());
         let answer =
             self.write(name, bytes, Some(tag.map_or(Condition::Absent, Condition::Tagged)))?;
-        ensure!(
-            answer.status != StatusCode::NOT_IMPLEMENTED,
-            "the server rejects conditional writes, which keep two backups apart; {ELSEWHERE} ({})",
-            answer.refusal()
-        );
         if answer.status != StatusCode::PRECONDITION_FAILED {
             return Ok(Some(File { etag: answer.ok()?.etag, contents: bytes.into() }));
         }
@@ -264,6 +278,11 @@ impl Store for S3 {
     fn claim(&self, name: &str) -> Result<(Option<Vec<u8>>, Replacer<'_>)> {
         // Some servers store it as a slash, and then do not list the files. Others' can still be read.
         ensure!(!self.prefix.contains('\\'), "the prefix has a backslash; use another");
+        // Otherwise a rival's `head` or `base` could land at any later time, and undo this one's.
+        ensure!(
+            self.notices_rivals()?,
+            "the server has no conditional writes, which keep two backups apart; {ELSEWHERE}"
+        );
         let (name, mut file) = (name.to_owned(), self.fetch(name)?);
         let contents = file.as_ref().map(|file| file.contents.clone());
         let replace = move |bytes: &[u8]| {
@@ -275,25 +294,6 @@ impl Store for S3 {
 
     fn has_locks(&self) -> bool {
         false
-    }
-
-    fn notices_rivals(&self) -> Result<bool> {
-        self.put(PROBE, b"probe")?;
-        let refuses = |condition| -> Result<bool> {
-            let answer = self.write(PROBE, b"probe", Some(condition))?;
-            match answer.status {
-                StatusCode::PRECONDITION_FAILED => Ok(true),
-                StatusCode::NOT_IMPLEMENTED => Ok(false),
-                _ => answer.ok().map(|_| false),
-            }
-        };
-        let wrong_tag = format!("\"{:032}\"", 0);
-        let refuses_both = refuses(Condition::Tagged(&wrong_tag))? && refuses(Condition::Absent)?;
-        // Where drops can run it stays, since another may be testing with it.
-        if !refuses_both {
-            self.delete(PROBE)?;
-        }
-        Ok(refuses_both)
     }
 }
 
