@@ -14,6 +14,8 @@ use crate::tail::LinkTls;
 use crate::target::Target;
 use crate::terminal::{bytes, interrupt_flag, print, progress_bar};
 
+const PATIENCE: Duration = Duration::from_secs(60);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// A folder, or s3://BUCKET/PREFIX. A later run adds only what has changed
@@ -105,6 +107,7 @@ fn capture(place: &Place, args: &Args) -> Result<()> {
         admin: args.target.admin()?,
         transport: args.link_tls.transport()?,
         follows: args.follow,
+        patience: PATIENCE,
         lineage: args.lineage,
         is_stopping: &*interrupt_flag()?,
         progress: &progress_bar("partitions"),

@@ -1,6 +1,8 @@
 //! A follower, through the procedures of docs/operations.md that stop nodes.
 
-use crate::rig::{PATIENCE, Site, contents, fill, node};
+use braidstream_bench::client::Client;
+
+use crate::rig::{PATIENCE, Site, contents, fill, node, wait_for};
 
 #[test]
 fn a_follower_loses_no_moment_while_the_nodes_are_upgraded_in_turn() {
@@ -35,11 +37,37 @@ fn a_follower_goes_on_with_the_survivors_of_a_lost_site() {
     let survivor = source.client_address(2);
     site.recover(&source, &[2], "--accept-data-loss");
     site.run(&format!("rebalance --node {survivor}"));
-    let mut client = braidstream_bench::client::Client::new(None, PATIENCE);
+    let mut client = Client::new(None, PATIENCE);
     assert_eq!(client.call(&survivor, &["DEL", "a:sold:1"]).unwrap().as_integer(), Some(1));
     site.wait_for_backup("b");
 
     site.run(&format!("restore --from b {}", node(&twin)));
     let restored = contents(&twin);
     assert!(restored.len() == 119 && !restored.contains_key("a:sold:1"), "{}", restored.len());
+}
+
+#[test]
+fn what_a_restarted_follower_stores_while_a_partition_waits_is_in_the_newest_state() {
+    let site = Site::new();
+    let mut source = site.cluster(5, 16);
+    let backup = format!("backup --to b {}", node(&source));
+    site.run(&backup);
+    // Nodes that have restarted have no changes in memory, so the follower gets snapshots.
+    fill(&source, "a");
+    source.ids().into_iter().for_each(|id| _ = source.stop(id, PATIENCE).unwrap());
+    source.start_all().unwrap();
+    source.wait_healthy(PATIENCE).unwrap();
+    [3, 4].into_iter().for_each(|id| source.kill(id).unwrap());
+    source.wait_until(PATIENCE, |it| !it.map.is_alive(3) && !it.map.is_alive(4)).unwrap();
+    let _follower = site.spawn(&format!("{backup} --follow"));
+
+    let (mut client, mut seats) = (Client::new(None, PATIENCE), 0..);
+    let seat = wait_for(|| {
+        let seat = format!("seat:{}", seats.next()?);
+        let reply = client.call(&source.client_address(0), &["SET", &seat, "ada"]).ok()?;
+        (reply.as_str() == Some("OK")).then_some(seat)
+    });
+    let moments = site.spans("b");
+    wait_for(|| site.restored("--from b").contains_key(&seat).then_some(()));
+    assert_eq!(site.spans("b"), moments, "no partition was waiting");
 }

@@ -25,9 +25,6 @@ use crate::{Place, Time, envelope};
 const INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A single run gives up when no partition has caught up for this long, and a follower warns when it
-/// has added no moment.
-const PATIENCE: Duration = Duration::from_secs(60);
 /// How long a follower that is told to stop waits for the last writes.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// A single run fails if it has no exact moment after this many goals.
@@ -44,6 +41,9 @@ pub struct Capture<'a> {
     pub transport: Transport,
     /// Goes on until `is_stopping`.
     pub follows: bool,
+    /// A single run gives up when it has got no further for this long, and a follower warns when it
+    /// has added no moment.
+    pub patience: Duration,
     /// The operator's word on which lineage a backup from before 0.6.0 belongs to.
     pub lineage: Option<LineageId>,
     pub is_stopping: &'a AtomicBool,
@@ -73,7 +73,8 @@ struct Run<'scope, 'env> {
     goals_reached: u32,
     /// The listing of the place, until it has shown that no file is missing.
     inspection: Option<ScopedJoinHandle<'scope, Result<()>>>,
-    /// When a partition last reached a goal, and why there may be none.
+    catch_up_bytes: u64,
+    /// When a partition last reached a goal or came closer to it, and why there may be none.
     advanced_at: Instant,
     trouble: String,
 }
@@ -148,10 +149,11 @@ impl Capture<'_> {
                 next_attempt_at: now,
                 goals_reached: 0,
                 inspection: inspects_later.then(|| scope.spawn(inspect)),
+                catch_up_bytes: 0,
                 advanced_at: now,
                 trouble: String::new(),
             };
-            let is_finished = run.go_on(follows, self.is_stopping, self.progress)?;
+            let is_finished = run.go_on(follows, self.patience, self.is_stopping, self.progress)?;
             run.commit()?;
             let (stored_bytes, received_bytes) = (run.uploader.finish()?, run.received_bytes);
             run.inspection.map_or(Ok(()), join)?;
@@ -186,10 +188,11 @@ impl Run<'_, '_> {
     fn go_on(
         &mut self,
         follows: bool,
+        patience: Duration,
         is_stopping: &AtomicBool,
         progress: &ProgressBar,
     ) -> Result<bool> {
-        let (mut stopped_at, mut warn_at) = (None, Instant::now() + PATIENCE);
+        let (mut stopped_at, mut warn_at) = (None, Instant::now() + patience);
         loop {
             if is_stopping.load(Relaxed) && stopped_at.is_none() {
                 (stopped_at, self.next_attempt_at) = (Some(Instant::now()), Instant::now());
@@ -210,16 +213,20 @@ impl Run<'_, '_> {
                     return Ok(false);
                 } else if is_exact && stopped_at.is_none() {
                     (self.next_attempt_at, warn_at) =
-                        (asked_at + INTERVAL, Instant::now() + PATIENCE);
+                        (asked_at + INTERVAL, Instant::now() + patience);
                 }
             } else if self.committed_at.elapsed() > INTERVAL {
                 self.commit()?;
             }
-            if !follows && self.advanced_at.elapsed() > PATIENCE {
+            if self.catch_up_bytes < self.consumer.catch_up_bytes() {
+                (self.catch_up_bytes, self.advanced_at) =
+                    (self.consumer.catch_up_bytes(), Instant::now());
+            }
+            if !follows && self.advanced_at.elapsed() > patience {
                 return Ok(false);
             } else if follows && warn_at < Instant::now() {
                 tracing::warn!("the backup is adding no moments{}", self.trouble);
-                warn_at = Instant::now() + PATIENCE;
+                warn_at = Instant::now() + patience;
             }
         }
     }
@@ -249,7 +256,7 @@ impl Run<'_, '_> {
                     self.received_bytes += bytes.len() as u64;
                 }
                 Raw::Chunk(bytes) => {
-                    // A large partition takes long to reach its goal.
+                    // A large snapshot also takes long to store.
                     self.advanced_at = Instant::now();
                     self.received_bytes += bytes.len() as u64;
                 }
@@ -302,7 +309,7 @@ impl Run<'_, '_> {
         let timeline = &mut self.head.timeline;
         let doubt = match goal.time {
             Ok((ref sighting @ Sighting { time, .. }, ref passage)) => {
-                let point = Point { time, whole: attempt.after, through, clock_lag };
+                let point = Point::new(time, attempt.after, through, clock_lag);
                 timeline.reach(point, attempt.is_exact, passage);
                 timeline.last_sighting = Some(sighting.clone());
                 timeline.came_twice(time).then(|| SET_BACK.into())

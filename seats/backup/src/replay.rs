@@ -1,5 +1,6 @@
 //! Rebuilds a backup's tables in memory.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -53,17 +54,43 @@ pub struct Pass {
 pub struct Partition {
     table: Table,
     is_past_the_point: bool,
-    /// A record's segment and index, and the last time that counts there.
-    unapplied: Vec<(Arc<Segment>, usize, u64)>,
+    refill: Refill,
+    /// A record's segment and index, and how much of it counts.
+    unapplied: Vec<(Arc<Segment>, usize, Limit)>,
+}
+
+#[derive(Clone, Copy)]
+struct Limit {
+    last_time: u64,
+    is_past_the_last_goal: bool,
+}
+
+/// After a forced election a partition gets a full snapshot with no chunk, and then its history from
+/// the start. Only a goal shows where that ends, so until one does, the old table is the better.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Refill {
+    #[default]
+    None,
+    /// A full snapshot has begun, and counts if a chunk follows.
+    InDoubt,
+    /// Records are passed over until the next full snapshot.
+    Skipped,
 }
 
 impl Replay<'_> {
     /// Each pass checks every segment that is needed, so damage shows in the first.
     pub fn passes(&self) -> impl Iterator<Item = Result<Pass>> {
         let head = &self.catalog.head;
+        // The nodes' estimate is only a first guess: a pass hands back what it has no room for.
         let count = head.peak_memory_bytes.div_ceil(self.memory_bytes.max(1));
         let count = (count as usize).clamp(1, head.partitions);
-        (0..count).map(move |index| self.pass(index, count))
+        let ids = (0..count).flat_map(|first| (first..head.partitions).step_by(count));
+        let (mut left, mut number) = (VecDeque::from_iter(ids.map(|id| id as PartitionId)), 0);
+        std::iter::from_fn(move || {
+            let ids = Vec::from_iter(left.drain(..left.len().min(head.partitions.div_ceil(count))));
+            number += 1;
+            (!ids.is_empty()).then(|| self.pass(number, ids, &mut left))
+        })
     }
 
     pub fn thread_pool(&self) -> Result<rayon::ThreadPool> {
@@ -75,18 +102,24 @@ impl Replay<'_> {
         (self.memory_bytes / WORKING_BYTES).clamp(1, WINDOW as u64) as usize
     }
 
-    fn pass(&self, index: usize, count: usize) -> Result<Pass> {
+    fn pass(
+        &self,
+        number: usize,
+        mut ids: Vec<PartitionId>,
+        left: &mut VecDeque<PartitionId>,
+    ) -> Result<Pass> {
         let Self { place, catalog, point, progress, .. } = *self;
-        let ids = (index..catalog.head.partitions).step_by(count).map(|id| id as PartitionId);
-        let mut partitions = Vec::from_iter(ids.clone().map(|_| Partition::default()));
+        ids.sort();
+        let mut partitions = Vec::from_iter(ids.iter().map(|_| Partition::default()));
         let names = Vec::from_iter(catalog.names(point.through));
         let last_time = point.time.0.saturating_sub_signed(point.clock_lag);
         let whole = point.whole.max(catalog.dropped());
         let mut through = catalog.dropped();
-        let tables_bytes = catalog.head.peak_memory_bytes / count as u64;
+        let tables_bytes =
+            catalog.head.peak_memory_bytes / catalog.head.partitions as u64 * ids.len() as u64;
         let (mut held, room) =
             (0, tables_bytes.min(self.memory_bytes.saturating_sub(tables_bytes)));
-        start_stage(progress, names.len(), format!("reading, pass {} of {count}", index + 1));
+        start_stage(progress, names.len(), format!("reading, pass {number}"));
         for window in names.chunks(self.width()) {
             let read = |&name| catalog.segment(place, name);
             let (results, mut segments) = (window.par_iter().map(read).collect::<Vec<_>>(), vec![]);
@@ -109,30 +142,45 @@ impl Replay<'_> {
                 if self.takes_whole_segments && !is_whole {
                     break;
                 }
-                segments.push((Arc::new(segment), if is_whole { u64::MAX } else { last_time }));
+                let limit = Limit {
+                    last_time: if is_whole { u64::MAX } else { last_time },
+                    is_past_the_last_goal: point
+                        .last_goal
+                        .is_some_and(|it| name.number > it.max(catalog.dropped())),
+                };
+                segments.push((Arc::new(segment), limit));
                 through = name.number;
             }
-            for (segment, last_time) in &segments {
+            for (segment, limit) in &segments {
                 held += segment.bytes();
-                let ids = segment.partitions().map(usize::from).enumerate();
-                for (record, id) in ids.filter(|(_, id)| id % count == index) {
-                    partitions[id / count].unapplied.push((
-                        Arc::clone(segment),
-                        record,
-                        *last_time,
-                    ));
+                for (record, id) in segment.partitions().enumerate() {
+                    if let Ok(at) = ids.binary_search(&id) {
+                        partitions[at].unapplied.push((Arc::clone(segment), record, *limit));
+                    }
                 }
             }
             if held > room {
                 partitions.par_iter_mut().for_each(Partition::apply);
                 held = 0;
+                partitions.truncate(self.fitting(&partitions));
+                left.extend(ids.drain(partitions.len()..));
             }
             progress.inc(window.len() as u64);
             if segments.len() < window.len() {
                 break;
             }
         }
-        Ok(Pass { partitions: ids.zip(partitions).collect(), through })
+        Ok(Pass { partitions: ids.into_iter().zip(partitions).collect(), through })
+    }
+
+    /// How many of the first partitions there is memory for. One is never split.
+    fn fitting(&self, partitions: &[Partition]) -> usize {
+        let mut bytes = 0;
+        let fitting = partitions.iter().take_while(|it| {
+            bytes += it.table.memory_bytes() as u64;
+            bytes <= self.memory_bytes
+        });
+        fitting.count().max(1)
     }
 
     /// The second goal that was reached after a segment was also asked for after it.
@@ -152,8 +200,8 @@ impl Replay<'_> {
 
 impl Partition {
     pub fn apply(&mut self) {
-        for (segment, record, last_time) in std::mem::take(&mut self.unapplied) {
-            self.take(segment.record(record), last_time);
+        for (segment, record, limit) in std::mem::take(&mut self.unapplied) {
+            self.take(segment.record(record), limit);
         }
     }
 
@@ -162,8 +210,18 @@ impl Partition {
         self.table
     }
 
-    fn take(&mut self, raw: Raw, last_time: u64) {
+    fn take(&mut self, raw: Raw, Limit { last_time, is_past_the_last_goal }: Limit) {
+        self.refill = match (raw, self.refill) {
+            (Raw::Snapshot { is_full: true }, _) if is_past_the_last_goal => Refill::InDoubt,
+            (Raw::Chunk(_), Refill::InDoubt) => {
+                self.table = Table::default();
+                Refill::None
+            }
+            (_, Refill::None) => Refill::None,
+            _ => Refill::Skipped,
+        };
         match raw {
+            _ if self.refill != Refill::None => {}
             Raw::Changes(bytes) => {
                 for (seqno, change) in changes(bytes).map_while(Result::ok) {
                     self.is_past_the_point |= change_time(change).is_some_and(|it| it > last_time);
@@ -212,6 +270,89 @@ mod tests {
     use crate::envelope;
     use crate::segment::{Builder, Name};
 
+    fn put_head(place: &Place, partitions: usize, segments: usize) {
+        let head = json!({
+            "id": 0, "partitions": partitions, "segments": segments, "runs": {}, "peak_memory_bytes": 9_999,
+            "position": {"format": "v1", "cluster": "1".repeat(32), "partitions": []},
+            "timeline": {"spans": [], "is_open": false},
+        });
+        place.put("head", &envelope::seal_json(&head).unwrap()).unwrap();
+    }
+
+    /// A record of one change.
+    fn set(seqno: u64, key: &str, value: &[u8]) -> Vec<u8> {
+        let (table, mut scratch, mut bytes) = (Table::default(), Scratch::default(), Vec::new());
+        let mut txn = table.begin(1, &mut scratch);
+        txn.set(key.as_bytes(), value, None).unwrap();
+        put_varint(&mut bytes, seqno);
+        put_bytes(&mut bytes, txn.finish().unwrap());
+        bytes
+    }
+
+    /// Each pass's tables, from a backup with one record in each segment.
+    fn replay(
+        records: &[(PartitionId, Raw)],
+        last_goal: u64,
+        memory_bytes: u64,
+    ) -> Vec<Vec<(PartitionId, Table)>> {
+        let folder = tempfile::tempdir().unwrap();
+        let place = &Place::open(folder.path().to_str().unwrap()).unwrap();
+        for (number, &(partition, raw)) in (1..).zip(records) {
+            let (name, mut builder) = (Name { number, part: 0, run: 0 }, Builder::default());
+            builder.push(partition, raw);
+            let file = envelope::seal(&builder.finish(name, Time(0))).unwrap();
+            place.put(&name.to_string(), &file).unwrap();
+        }
+        let (partitions, all) = (records.iter().map(|it| it.0).max().unwrap() + 1, records.len());
+        put_head(place, partitions.into(), all);
+        let point = Point::new(Time(1), all as u64, all as u64, 0);
+        let replay = Replay {
+            place,
+            catalog: &Catalog::load(place).unwrap(),
+            point: Point { last_goal: Some(last_goal), ..point },
+            takes_whole_segments: false,
+            memory_bytes,
+            progress: &ProgressBar::hidden(),
+        };
+        let tables = |pass: Pass| pass.partitions.into_iter().map(|(id, it)| (id, it.into_table()));
+        replay.passes().map(|pass| tables(pass.unwrap()).collect()).collect()
+    }
+
+    #[test]
+    fn no_pass_outgrows_the_memory_however_low_the_nodes_estimate_was() {
+        let changes = [(1, "ada"), (2, "bob")].map(|(seqno, key)| set(seqno, key, &[7; 100_000]));
+        let records = changes.iter().flat_map(|it| (0..10).map(|id| (id, Raw::Changes(it))));
+        let passes = replay(&Vec::from_iter(records), 20, 700_000);
+        for pass in &passes {
+            assert!(pass.iter().map(|(_, table)| table.memory_bytes()).sum::<usize>() <= 700_000);
+        }
+        let mut keys =
+            Vec::from_iter(passes.iter().flatten().map(|(id, table)| (*id, table.len())));
+        keys.sort();
+        assert!(keys.into_iter().eq((0..10).map(|id| (id, 2))) && passes.len() <= 5);
+    }
+
+    #[test]
+    fn a_partition_that_was_emptied_after_the_last_goal_keeps_its_keys_until_it_is_whole_again() {
+        let changes =
+            [(1, "a"), (2, "b"), (3, "c"), (4, "d")].map(|(seqno, key)| set(seqno, key, b""));
+        let [a, b, c, d] = changes.each_ref().map(|it| Raw::Changes(it));
+        let (mut partition, mut image) = (Partition::default(), Vec::new());
+        let limit = Limit { last_time: u64::MAX, is_past_the_last_goal: false };
+        [a, b, c].into_iter().for_each(|raw| partition.take(raw, limit));
+        assert!(!partition.table.snapshot(0).next_chunk(&mut image));
+        let [full, partial] = [true, false].map(|is_full| Raw::Snapshot { is_full });
+        let keys = |last_goal, later: &[Raw]| {
+            let records = Vec::from_iter([a, b].iter().chain(later).map(|&raw| (0, raw)));
+            replay(&records, last_goal, u64::MAX)[0][0].1.len()
+        };
+        assert_eq!(keys(2, &[full, a]), 2);
+        assert_eq!(keys(4, &[full, a]), 1);
+        assert_eq!(keys(2, &[full, partial, Raw::Chunk(&image)]), 2);
+        assert_eq!(keys(2, &[full, a, full, Raw::Chunk(&image), d]), 4);
+        assert_eq!(keys(2, &[partial, Raw::Chunk(&image), d]), 4);
+    }
+
     /// Each segment is given as when it was covered and ended, and its changes' cluster times.
     fn keys_at(time: u64, clock_lag: i64, segments: &[(u64, u64, &[u64])]) -> Option<usize> {
         let folder = tempfile::tempdir().unwrap();
@@ -234,23 +375,13 @@ mod tests {
             put_varint(&mut content, ended_by);
             place.put(&name.to_string(), &envelope::seal(&content).unwrap()).unwrap();
         }
-        let head = json!({
-            "id": 0, "partitions": 1, "segments": segments.len(), "runs": {}, "peak_memory_bytes": 9_999,
-            "position": {"format": "v1", "cluster": "1".repeat(32), "partitions": []},
-            "timeline": {"spans": [], "is_open": false},
-        });
-        place.put("head", &envelope::seal_json(&head).unwrap()).unwrap();
+        put_head(place, 1, segments.len());
         // The records are applied as they are read, and then only at the end.
         let [early, late] = [1, u64::MAX].map(|memory_bytes| {
             let replay = Replay {
                 place,
                 catalog: &Catalog::load(place).unwrap(),
-                point: Point {
-                    time: Time(time),
-                    whole: 0,
-                    through: segments.len() as u64,
-                    clock_lag,
-                },
+                point: Point::new(Time(time), 0, segments.len() as u64, clock_lag),
                 takes_whole_segments: false,
                 memory_bytes,
                 progress: &ProgressBar::hidden(),

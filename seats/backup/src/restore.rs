@@ -26,8 +26,8 @@ struct Marker {
     backup: u64,
     until: Option<Time>,
     point: Point,
-    /// The run that wrote the point's last segment. Copies of one backup that have grown apart, or
-    /// two runs on a server without conditional writes, give the same numbers to other segments.
+    /// The run that wrote the point's last segment. Copies of one backup that have grown apart
+    /// give the same numbers to other segments.
     #[serde(default)]
     segment_run: Option<u64>,
 }

@@ -54,6 +54,16 @@ pub struct Point {
     pub through: u64,
     /// Unix time minus the cluster time that the segments are in.
     pub clock_lag: i64,
+    /// The segments after this one are past the last goal, and may end while a partition that was
+    /// emptied is still being filled.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_goal: Option<u64>,
+}
+
+impl Point {
+    pub fn new(time: Time, whole: u64, through: u64, clock_lag: i64) -> Self {
+        Self { time, whole, through, clock_lag, last_goal: None }
+    }
 }
 
 impl Span {
@@ -62,7 +72,7 @@ impl Span {
     }
 
     fn at(&self, time: Time) -> Point {
-        Point { time, whole: self.after, through: self.through, clock_lag: self.clock_lag }
+        Point::new(time, self.after, self.through, self.clock_lag)
     }
 }
 
@@ -83,7 +93,7 @@ impl Timeline {
 
     /// Notes that `point` is held. If it `is_exact`, no snapshot lies after its whole segments.
     pub fn reach(&mut self, point: Point, is_exact: bool, passage: &Passage) {
-        let Point { time, whole, through, clock_lag } = point;
+        let Point { time, whole, through, clock_lag, .. } = point;
         let last = self.complete.replace(Point { whole: through, ..point });
         let is_in_order = |last: &Point| last.time <= time && last.clock_lag == clock_lag;
         match (passage, last.filter(is_in_order)) {
@@ -154,8 +164,8 @@ impl Timeline {
 
     /// The newest state, given that there are this many segments.
     pub fn latest(&self, segments: u64) -> Option<Point> {
-        let all = |point| Point { whole: segments, through: segments, ..point };
-        self.complete.map(|point| if self.is_open { all(point) } else { point })
+        let point = self.complete?;
+        Some(Point { whole: segments, through: segments, last_goal: Some(point.through), ..point })
     }
 
     /// Leaves out what is before `point`.
@@ -219,7 +229,11 @@ mod tests {
     use super::*;
 
     fn point(time: u64, whole: u64, through: u64) -> Point {
-        Point { time: Time(time), whole, through, clock_lag: 0 }
+        Point::new(Time(time), whole, through, 0)
+    }
+
+    fn latest(time: u64, last_goal: u64, segments: u64) -> Option<Point> {
+        Some(Point { last_goal: Some(last_goal), ..point(time, segments, segments) })
     }
 
     #[test]
@@ -227,12 +241,12 @@ mod tests {
         let mut line = Timeline::default();
         line.reach(point(1, 0, 3), false, &Passage::Steady);
         assert!(line.at(Time(1)).is_err());
-        assert_eq!(line.latest(4), Some(point(1, 3, 3)));
+        assert_eq!(line.latest(4), latest(1, 3, 4));
         line.reach(point(10, 3, 4), true, &Passage::Steady);
         line.reach(point(20, 4, 5), true, &Passage::Steady);
-        assert_eq!(line.latest(6), Some(point(20, 6, 6)));
+        assert_eq!(line.latest(6), latest(20, 5, 6));
         line.interrupt();
-        assert_eq!(line.latest(7), Some(point(20, 5, 5)));
+        assert_eq!(line.latest(7), latest(20, 5, 7));
         line.reach(point(30, 8, 9), true, &Passage::Steady);
 
         assert_eq!(line.at(Time(15)).unwrap(), point(15, 3, 5));

@@ -1,5 +1,7 @@
 //! The application's end of the following.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -23,6 +25,7 @@ pub struct Consumer {
     deliveries: Receiver<Result<Delivery>>,
     outbox: Outbox,
     has_batch: bool,
+    catch_up_bytes: Arc<AtomicU64>,
 }
 
 impl Consumer {
@@ -33,10 +36,25 @@ impl Consumer {
         ensure_seat_store(&status.nodes)?;
         let position = position.map_or_else(|| Position::start_of(&status), Ok)?;
         position.check_cluster(&status)?;
-        let (outbox, deliveries) =
-            Follower::spawn(admin.clone(), transport.clone(), &position, Start::First)?;
+        let catch_up_bytes = Arc::default();
+        let (outbox, deliveries) = Follower::spawn(
+            admin.clone(),
+            transport.clone(),
+            &position,
+            Start::First,
+            Arc::clone(&catch_up_bytes),
+        )?;
         let histories = position.histories();
-        Ok(Self { admin, transport, position, histories, deliveries, outbox, has_batch: false })
+        Ok(Self {
+            admin,
+            transport,
+            position,
+            histories,
+            deliveries,
+            outbox,
+            has_batch: false,
+            catch_up_bytes,
+        })
     }
 
     /// Waits up to `patience` for events. An error is final.
@@ -75,8 +93,13 @@ impl Consumer {
 
     fn restart_follower(&mut self) -> Result<()> {
         let (admin, transport) = (self.admin.clone(), self.transport.clone());
-        (self.outbox, self.deliveries) =
-            Follower::spawn(admin, transport, &self.position, Start::Again)?;
+        (self.outbox, self.deliveries) = Follower::spawn(
+            admin,
+            transport,
+            &self.position,
+            Start::Again,
+            Arc::clone(&self.catch_up_bytes),
+        )?;
         Ok(())
     }
 
@@ -109,6 +132,12 @@ impl Consumer {
     /// The position after the last batch that was returned.
     pub fn position(&self) -> &Position {
         &self.position
+    }
+
+    /// How much has arrived for partitions that were behind. It rises while a snapshot is on its
+    /// way, which no batch shows until its end.
+    pub fn catch_up_bytes(&self) -> u64 {
+        self.catch_up_bytes.load(Relaxed)
     }
 
     /// Whether the batches so far hold all that `partition` had committed at `point`.

@@ -1,6 +1,8 @@
 //! The thread that runs an observer's replicator. Its journal is thrown away, and counts as synced
 //! once the application has dealt with the changes in it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -99,6 +101,8 @@ pub struct Follower {
     reading_due: Millis,
     delivery_due: Millis,
     catch_up_bytes_delivered: u64,
+    /// The consumer reads it.
+    catch_up_bytes: Arc<AtomicU64>,
 
     check_due: Millis,
     report_due: Millis,
@@ -111,6 +115,7 @@ impl Follower {
         transport: Transport,
         origin: &Position,
         start: Start,
+        catch_up_bytes: Arc<AtomicU64>,
     ) -> Result<(Outbox, Receiver<Result<Delivery>>)> {
         let copies = origin.copies()?;
         let node = rand::random_range(FIRST_OBSERVER_ID..=NodeId::MAX);
@@ -148,6 +153,7 @@ impl Follower {
             reading_due: 0,
             delivery_due: 0,
             catch_up_bytes_delivered: 0,
+            catch_up_bytes,
             check_due: 0,
             report_due: TROUBLE_LIMIT,
             last_trouble: String::new(),
@@ -182,7 +188,10 @@ impl Follower {
                     Message::Stop => return Ok(()),
                 }
             }
+            let received = self.replicator.counters().catch_up_bytes_received;
             self.sockets.receive(&mut self.replicator);
+            let more = self.replicator.counters().catch_up_bytes_received - received;
+            self.catch_up_bytes.fetch_add(more, Relaxed);
             // A reset must be queued before the stream that follows it can open.
             self.handle_events()?;
             if let Some(batch) = self.replicator.poll_journal(|| std::mem::take(&mut spare)) {
