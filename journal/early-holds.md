@@ -14,7 +14,10 @@ in [a slew](bugs/new-missed-slew-is-taken-up.md), and in freezes that meet small
 | **They go back to it, if they alone are a majority** | Chosen. It needs no operator, and is right unless every survivor was frozen. |
 | Refuse until `reset-clock` | Never wrong, but two hardware clocks that are a little fast would stop all holds. Not built. |
 | Yield to any peer whose steady clock trails its wall clock | It needs no new message, but one reboot and one freeze would then outvote a right clock. Not built. |
-| Serve nothing after a boot until all members answer | It would also cover a survivor that is cut off, but one dead machine would stop a cluster after each power cut. Not built. |
+| Serve nothing after a boot until all members answer | One dead machine would stop a cluster after each power cut. Not built. |
+| End holds by guesses until the survivor answers | Built first. With five nodes, three guesses linked up before it did, and holds ended at once in 8 of 19 rounds. |
+| End none for the first 3.5 s | It only moves the case to a survivor that is paused or cut off for longer. Not built. |
+| **Start and end no hold by guesses alone while a member is silent** | Added. It costs holds only, and after a power cut a dead machine usually needs the operator anyway. |
 
 At first a guess was confirmed within 100 ms of most clocks. In seed 310 one that was 88 ms slow then took the others back with it, so it must now have caught up.
 
@@ -36,7 +39,7 @@ Each has a test that is expected to fail, in `keeper/tests/limits.rs` or `keeper
 
 | Case | Holds end | Why it stays |
 |---|---|---|
-| Most machines boot with a step, and hear none that kept running | Early | It [looks like an outage](clock-leads.md#what-cannot-be-fixed). |
+| All machines boot with a step, or all but those that are `lost` or that the operator gave up | Early | It [looks like an outage](clock-leads.md#what-cannot-be-fixed). |
 | Most boot, and the rest were frozen | Late | It looks like a step, by the same proof. This is the price of the choice above. |
 | Freezes in turn, with errors under a link's delay | Either | [The proof](freezes-add-up.md#why-no-rule-ends-it), and the attempt above |
 | Most boot with clocks before the floor | Late | No clock saw the outage. Renewing the floor more often would save only the 10 minutes beyond it, and was not tried. |

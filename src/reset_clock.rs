@@ -7,7 +7,7 @@ use crate::terminal::print;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The id of the node whose clock `status` says is ahead
+    /// The id of the node whose clock `status` says is ahead, or has booted
     id: u32,
 
     /// Do it. Without this, only say how far the clock would move
@@ -25,6 +25,15 @@ pub struct Args {
 pub fn run(Args { id, yes, was_frozen, target }: Args) -> Result<()> {
     let admin = target.admin()?;
     let millis = admin.reset_clock(id, None)?;
+    if millis == 0 {
+        ensure!(
+            yes,
+            "this would take node {id}'s time since its boot for right. If the wall clocks were set \
+             forward while it was off, holds end early by as much. To do it, add --yes"
+        );
+        admin.reset_clock(id, Some(0))?;
+        return Ok(print(&format!("node {id}'s time now counts as right"))?);
+    }
     let distance = format!("{:.1} s", millis.abs() as f64 / 1e3);
     let is_behind = millis > 0;
     ensure!(

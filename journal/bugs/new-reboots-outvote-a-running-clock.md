@@ -1,6 +1,6 @@
 # Rebooted machines outvoted one that had kept running
 
-Rank 1. Fixed if they hear that machine. Otherwise it [cannot be fixed](../early-holds.md#what-can-still-mistime-a-hold) without waiting for dead machines.
+Rank 1. Fixed. If all machines reboot, it [cannot be](../early-holds.md#what-can-still-mistime-a-hold).
 
 **Found by** a model that read the manual, which admitted it.
 
@@ -14,4 +14,15 @@ Rank 1. Fixed if they hear that machine. Otherwise it [cannot be fixed](../early
 
 **Test.** `two_machines_that_boot_after_a_step_do_not_outvote_the_one_that_kept_running`. The unit has not run under systemd.
 
-**Still open with five nodes.** A tester, a model, rebooted four of five after a step of 300 s. Holds ended at once in 8 of 19 rounds, though the fifth was reachable; with three nodes, in none of 15. By our reading, three rebooted nodes end holds before the survivor's first answer. It has no test yet.
+## The first fix was not whole
+
+**Found by** a tester, a model, who rebooted four of five after a step of 300 s. Holds ended at once in 8 of 19 rounds, though the fifth was reachable.
+
+**Cause.** Guesses yielded only to a clock that they had heard, and took 3.5 s of silence for proof that there was none. They were also saved as soon as they agreed, so a restart made them pass for running clocks.
+
+**Fix.** While a node hears only guesses, and some member is silent, it starts and ends no hold and saves no clock.
+
+**Cost.** If all boot but one, holds are refused until that one answers or is `lost`, which takes 10 minutes by default. A forced election or `reset-clock` ends the wait.
+A survivor that stays cut off until it is `lost` no longer protects the holds.
+
+**Tests.** `four_machines_that_boot_after_a_step_wait_for_the_one_that_kept_running`, `machines_that_boot_without_one_start_holds_on_the_operators_word`, `guesses_end_no_hold_however_long_a_member_is_silent`.

@@ -7,7 +7,7 @@ use braidstream_chaos::lab::network::{Plane, Trouble};
 
 use super::sale::{FIVE_MINUTES, Sale};
 use super::seats::{SEAT, Seats, assert_refused};
-use super::{TEN_MINUTES, set_clock, shut_down, unix_millis, wait_for_time};
+use super::{TEN_MINUTES, set_clock, shut_down, unix_millis, wait_for_time, while_paused};
 
 use crate::support::{running, small, start_and_wait};
 
@@ -98,4 +98,39 @@ fn two_machines_that_boot_after_a_step_do_not_outvote_the_one_that_kept_running(
     wait_for_time(&mut rig, TEN_MINUTES);
     let ends = ends.start() + TEN_MINUTES * 1_000..=ends.end() + TEN_MINUTES * 1_000;
     assert_eq!(seats.assert_whole_or_absent(&rig, ends), seats.keys.len());
+}
+
+/// The pause keeps up what is otherwise a moment: the booted nodes hear each other first.
+#[test]
+fn four_machines_that_boot_after_a_step_wait_for_the_one_that_kept_running() {
+    const HOLD_MS: i64 = 300_000;
+    let mut rig = running(5);
+    wait_for_time(&mut rig, 0);
+    let mut seats = Seats::of(&mut rig, &[1], "seat");
+    let ends = seats.hold(HOLD_MS);
+    (1..5).for_each(|node| rig.cluster.power_off(node).unwrap());
+    (0..5).for_each(|node| set_clock(&rig, node, TEN_MINUTES));
+    while_paused(&mut rig, &[0], |rig| {
+        (1..5).for_each(|node| rig.cluster.start(node).unwrap());
+        rig.wait_until(|status| status.raft_leader.is_some());
+        // Longer than a node waits for any answer.
+        sleep(Duration::from_secs(5));
+    });
+    wait_for_time(&mut rig, TEN_MINUTES);
+    let ends = ends.start() + TEN_MINUTES * 1_000..=ends.end() + TEN_MINUTES * 1_000;
+    assert_eq!(seats.assert_whole_or_absent(&rig, ends), seats.keys.len());
+}
+
+#[test]
+fn machines_that_boot_without_one_start_holds_on_the_operators_word() {
+    let mut rig = running(3);
+    wait_for_time(&mut rig, 0);
+    shut_down(&mut rig, 2);
+    (0..2).for_each(|node| shut_down(&mut rig, node));
+    (0..2).for_each(|node| rig.cluster.start(node).unwrap());
+    rig.wait_until(|status| status.problems.iter().any(|it| it.contains("only node 2 can tell")));
+    rig.ask_until_served(&["SET", "buyer", "ada"]);
+    assert_refused(&[rig.ask(0, &["TIME"]).unwrap()]);
+    braidstream_rig::until_obeyed(|| rig.attempt("reset-clock 0 --yes"));
+    assert_eq!(rig.ask_until_served(&["SET", "seat", "ada", "PX", "1000"]).as_str(), Some("OK"));
 }

@@ -57,6 +57,8 @@ pub(crate) struct Timekeeper {
     unresponsive_after: Time,
     /// The other members whose clocks count.
     peers: Vec<NodeId>,
+    /// Those of them that may have kept running while this machine was off.
+    possible_survivors: Vec<NodeId>,
     readings: Readings,
     /// The last round of questions, and when it was asked.
     round: Round,
@@ -114,6 +116,7 @@ impl Timekeeper {
             answer_timeout: 2 * settings.answer_limit as Time,
             unresponsive_after: settings.unresponsive_after as Time,
             peers: Vec::new(),
+            possible_survivors: Vec::new(),
             readings: Readings::default(),
             round: 0,
             asked_at: clocks.monotonic,
@@ -159,6 +162,8 @@ impl Timekeeper {
             self.ask_all();
         }
         self.peers = map.counted().map(|it| it.info.id).filter(|&id| id != self.node).collect();
+        self.possible_survivors =
+            reboots::possible_survivors(map).filter(|&id| id != self.node).collect();
         self.schedule.peers = self.peers.len();
         self.readings.omits_own = !map.counts(self.node);
         self.readings.latest.retain(|peer, _| self.peers.contains(peer));
@@ -310,6 +315,8 @@ impl Timekeeper {
         rounds.dedup_by_key(|it| it.0);
         // Guesses that are further ahead are about to go back, and must end no hold before they do.
         let limit = self.limit_for_guesses().map_or(Time::MAX, |it| own.answered_at + it + SLACK);
+        // A clock that has yet to answer may be behind them by any amount.
+        let last_end = if self.awaits_a_survivor() { 0 } else { limit };
         let bounds_from = |(round, asked_at)| {
             let fresh = readings.those(|it| it.round >= round);
             // This node's clock was read both when it asked and now, and either is an answer.
@@ -325,7 +332,7 @@ impl Timekeeper {
                 wall_upper: fresh.ceiling(majority, wall_when_asked, |it| it.wall - lag)?,
                 reached: fresh.floor(majority, own.steady, |it| it.steady)?.min(limit),
                 // A wall clock that is behind may be one of most that were set back (rule T3).
-                passed: fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?.min(limit),
+                passed: fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?.min(last_end),
             })
         };
         rounds.into_iter().map_while(bounds_from).collect()

@@ -4,11 +4,33 @@
 //! A clock that ran through that time may have been frozen instead. Nothing tells the two cases
 //! apart, so the earlier time wins: a hold that ends late sells no seat twice.
 
+use braidstream_cluster::{Map, Member};
+use braidstream_replication::NodeId;
+
 use super::Timekeeper;
 use crate::time::readings::Reading;
 use crate::time::{SLACK, Time};
 
+/// The members whose steady clocks may have run through the others' reboots. A forced election is the
+/// operator's word that those which were dead then have not.
+pub(super) fn possible_survivors(map: &Map) -> impl Iterator<Item = NodeId> {
+    let is_given_up = |it: &Member| !it.state.is_alive() && it.revision < map.last_forced();
+    map.counted().filter(move |it| it.incarnation > 0 && !is_given_up(it)).map(|it| it.info.id)
+}
+
 impl Timekeeper {
+    /// While all the clocks that it hears are guesses, the silent members that may know better.
+    pub(super) fn awaited_survivors(&self) -> impl Iterator<Item = NodeId> {
+        let heard = &self.readings.latest;
+        let are_all_guesses = self.is_guess && heard.values().all(|it| it.is_guess);
+        let survivors = if are_all_guesses { &self.possible_survivors[..] } else { &[] };
+        survivors.iter().copied().filter(|it| !heard.contains_key(it))
+    }
+
+    pub(super) fn awaits_a_survivor(&self) -> bool {
+        self.awaited_survivors().next().is_some()
+    }
+
     /// While guesses alone are a majority, the offset of the latest steady clock that is no guess.
     pub(super) fn limit_for_guesses(&self) -> Option<Time> {
         let all = self.readings.those(|_| true);
@@ -18,9 +40,10 @@ impl Timekeeper {
         offsets().flatten().max()
     }
 
-    /// Guesses confirm each other only once the other members have had time to answer.
+    /// One that is a little ahead of the running clocks stays a guess for a while, so that it still
+    /// goes back if more machines turn out to have rebooted.
     pub(super) fn confirm_guess(&mut self) {
-        if self.is_guess && self.is_agreed() {
+        if self.is_guess && self.is_agreed() && !self.awaits_a_survivor() {
             let (now, own) = (self.clocks.monotonic, self.estimate.own_offset);
             let has_waited = now - *self.agreed_at.get_or_insert(now) >= self.answer_timeout;
             let mut confirmed = self.readings.latest.values().filter(|it| !it.is_guess);

@@ -27,16 +27,19 @@ pub enum ResetRefusal {
 
 impl Timekeeper {
     /// How far the steady clock would go forward, or back if negative. It moves only by what was accepted,
-    /// so a late or repeated request does no harm.
+    /// so a late or repeated request does no harm. A guess that awaits a survivor is confirmed as it is.
     pub fn reset(&mut self, clocks: Clocks, accepted: Option<Time>) -> Result<Time, ResetRefusal> {
         self.clocks = clocks;
         let distance = self.reset_distance()?;
         if let Some(accepted) = accepted {
-            if accepted.abs_diff(distance) > TOLERANCE {
+            if accepted.abs_diff(distance) > TOLERANCE || accepted.signum() != distance.signum() {
                 return Err(ResetRefusal::Changed);
             }
             let before = self.own_unix_time();
             self.estimate.own_offset += distance;
+            if distance == 0 {
+                (self.agreed_at, self.is_guess) = (Some(clocks.monotonic), false);
+            }
             if distance < 0 {
                 self.note_step_back(before);
             }
@@ -55,7 +58,7 @@ impl Timekeeper {
         if self.estimate.answered() == 0 {
             Err(ResetRefusal::TooFewAnswer)
         } else if self.estimate.steady_gap <= TOLERANCE {
-            Err(ResetRefusal::NotSplit)
+            self.awaits_a_survivor().then_some(0).ok_or(ResetRefusal::NotSplit)
         } else if own - earliest > TOLERANCE as Time {
             Ok(earliest - own)
         } else if wall - own <= TOLERANCE as Time {

@@ -1,6 +1,6 @@
 //! Tells the operator what is wrong with the clocks, and what to do.
 
-use braidstream_cluster::MAX_CLOCK_SKEW;
+use braidstream_cluster::{MAX_CLOCK_SKEW, name_nodes};
 
 use super::{MAX_LEAD, Timekeeper};
 use crate::UnixMillis;
@@ -41,7 +41,15 @@ impl Timekeeper {
         let is_split = self.estimate.steady_gap > TOLERANCE && leads.is_some();
         let is_one_silent = !self.hears_all();
         let or_more = if is_one_silent { ", or more nodes answer" } else { "" };
-        let problem = if gap > MAX_CLOCK_SKEW && self.estimate.steady_gap <= TOLERANCE {
+        let problem = if self.reset_distance() == Ok(0) {
+            Some(format!(
+                "has booted, as have all that it hears, and only {} can tell whether the wall clocks \
+                 were set meanwhile; holds neither start nor end until that is known, or for the \
+                 `rebuild_delay`; if no clock was set, run `braidstream reset-clock {}`",
+                name_nodes(&Vec::from_iter(self.awaited_survivors())),
+                self.node
+            ))
+        } else if gap > MAX_CLOCK_SKEW && self.estimate.steady_gap <= TOLERANCE {
             let heard = format!("hears a wall clock that is {} behind", seconds(gap));
             Some(format!(
                 "{}, and no majority outvotes it; new holds, TIME and PTTL wait or are refused \

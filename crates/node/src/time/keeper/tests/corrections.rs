@@ -73,3 +73,46 @@ fn a_guess_that_is_a_little_behind_is_not_confirmed() {
     asker.hear(2, 88, 88);
     assert_eq!((asker.0.is_guess, asker.steady()), (false, 88));
 }
+
+/// Node 0 of five that have all run. Four have booted after a step of a minute, and node 4 is silent.
+fn four_of_five_after_a_boot() -> Asker {
+    let mut map = map_of(5, 0);
+    for info in Vec::from_iter(map.members().map(|it| it.info.clone())) {
+        map.apply(&Command::Register { info, token: 1, replaces: 0 }).unwrap();
+    }
+    let mut asker = Asker::booted_at(MINUTE, &map);
+    for time in [0, MINUTE] {
+        asker.0.clocks = Clocks { monotonic: time, wall: NOW + MINUTE + time };
+        asker.ask();
+        (1..4).for_each(|peer| asker.hear_guess(peer, MINUTE + time));
+    }
+    asker
+}
+
+#[test]
+fn guesses_end_no_hold_however_long_a_member_is_silent() {
+    let mut asker = four_of_five_after_a_boot();
+    let (round, deadline) = (asker.0.round, MINUTE + 1_000);
+    assert_eq!((asker.is_after(round, deadline), asker.start(round)), (None, None));
+    assert_eq!(asker.0.take_unsaved(), None, "the next process would take it for no guess");
+    assert!(asker.stamp(round).is_some(), "a write that needs no clock is served");
+    asker.hear(4, MINUTE, 2 * MINUTE);
+    assert_eq!((asker.steady(), asker.is_after(round, deadline)), (MINUTE, None));
+}
+
+#[test]
+fn guesses_are_confirmed_by_the_last_members_guess_or_by_the_operator() {
+    let ways: [fn(&mut Asker); 2] = [
+        |it| it.hear_guess(4, 2 * MINUTE),
+        |it| assert_eq!(it.0.reset(it.0.clocks, Some(0)), Ok(0)),
+    ];
+    for confirm in ways {
+        let mut asker = four_of_five_after_a_boot();
+        let problem = asker.0.status(asker.0.clocks).problem.unwrap();
+        assert!(problem.contains("only node 4 can tell"), "{problem}");
+        confirm(&mut asker);
+        asker.hear_guess(1, 2 * MINUTE);
+        assert_eq!(asker.start(asker.0.round), Some(2 * MINUTE));
+        assert!(asker.0.take_unsaved().is_some());
+    }
+}
