@@ -126,9 +126,8 @@ pub struct WrongClocks {
     behind: BTreeMap<NodeId, Millis>,
     /// Those that have rebooted while the map lacked a step of most wall clocks.
     restarted: BTreeSet<NodeId>,
-    /// Those that have rebooted at all, and those that were frozen since they last did.
-    rebooted: BTreeSet<NodeId>,
-    frozen: BTreeSet<NodeId>,
+    /// For how long each machine was frozen since it booted, less what the checks already allow for.
+    frozen: BTreeMap<NodeId, Millis>,
     have_most_stepped: bool,
     /// What most wall clocks show, minus true time.
     most_walls: i64,
@@ -201,8 +200,7 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     /// Notes that a process starts, and returns its machine's monotonic time.
     pub fn start_clocks(&mut self, node: NodeId) -> Millis {
-        let clock = &self.machine(node).clock;
-        let knows_the_time = clock.must_remember || clock.saved.is_some();
+        let knows_the_time = self.machine(node).clock.knows_the_time();
         if self.wrong_clocks.have_most_stepped && !knows_the_time && !self.is_step_recorded() {
             self.wrong_clocks.restarted.insert(node);
             // After a huge step it may start at the floor, which can be as old as the run.
@@ -212,20 +210,24 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             self.count_wrong_clocks();
         }
-        if !knows_the_time && self.now > 0 {
-            self.wrong_clocks.rebooted.insert(node);
+        if !knows_the_time {
             self.wrong_clocks.frozen.remove(&node);
             self.allow_for_a_frozen_survivor();
         }
         self.machines[node as usize].clock.monotonic(self.now)
     }
 
-    /// Rebooted clocks yield to one that kept running, so its freeze may make holds late. None may end early.
-    fn allow_for_a_frozen_survivor(&mut self) {
-        let WrongClocks { rebooted, frozen, .. } = &self.wrong_clocks;
-        if !frozen.is_empty() && self.control.map.most_members(|it| rebooted.contains(&it)) {
-            self.history.times.note_outvoted();
-            self.history.holds.allow_late_ends(self.now);
+    /// While most machines have only a guess of the time, they yield to one that kept running. Cluster
+    /// time may then lose what that one has lost in freezes, and no more.
+    pub fn allow_for_a_frozen_survivor(&mut self) {
+        let guesses = |node: NodeId| !self.machines[node as usize].clock.knows_the_time();
+        if self.control.map.most_members(guesses) {
+            let survivors = self.wrong_clocks.frozen.extract_if(.., |&node, _| !guesses(node));
+            if let Some(loss) = survivors.map(|(_, frozen_for)| frozen_for).max() {
+                trace!(self, "cluster time may lose {loss}");
+                self.history.times.allow_loss(loss);
+                self.history.holds.allow_loss(loss, self.now);
+            }
         }
     }
 
@@ -264,7 +266,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         let node = self.pick_wrong_clock(node)?;
         self.stop_machine(node, duration, false)?;
         self.note_error(node, -(duration as i64));
-        self.wrong_clocks.frozen.insert(node);
+        *self.wrong_clocks.frozen.entry(node).or_default() += duration;
         self.allow_for_a_frozen_survivor();
         Some(())
     }

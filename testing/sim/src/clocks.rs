@@ -64,6 +64,10 @@ impl MachineClock {
         }
     }
 
+    pub fn knows_the_time(&self) -> bool {
+        self.must_remember || self.saved.is_some()
+    }
+
     pub fn reboot(&mut self) {
         (self.must_remember, self.saved) = (false, None);
     }

@@ -56,6 +56,8 @@ pub struct Holds {
     outvoted: Spans,
     /// From when cluster time may have gone back, until the time is mended. Holds may be late.
     stepped: Spans,
+    /// The same for losses of a known size. Holds may be late by that much.
+    losses: Vec<(Millis, Range<Millis>)>,
     /// Most wall clocks minus true time, and when they showed each earlier value.
     wall_offset: i64,
     earlier_walls: Vec<(i64, Range<Millis>)>,
@@ -114,20 +116,21 @@ impl Holds {
         self.outvoted.set(true, now);
     }
 
-    pub fn allow_late_ends(&mut self, now: Millis) {
-        self.stepped.set(true, now);
+    pub fn allow_loss(&mut self, loss: Millis, now: Millis) {
+        self.losses.push((loss, now..Millis::MAX));
     }
 
     pub fn note_mended(&mut self, now: Millis) {
         self.outvoted.set(false, now);
         self.stepped.set(false, now);
+        self.losses.iter_mut().for_each(|(_, during)| during.end = during.end.min(now));
     }
 
     /// Most wall clocks are being set to `offset`, and the last of them is by `done_by`.
     pub fn note_walls(&mut self, offset: i64, now: Millis, done_by: Millis) {
         self.earlier_walls.push((self.wall_offset, self.walls_set_at..done_by + 1));
         if (1..HUGE_STEP).contains(&(self.wall_offset - offset)) {
-            self.allow_late_ends(now);
+            self.stepped.set(true, now);
         }
         (self.wall_offset, self.walls_set_at) = (offset, now);
     }
@@ -187,8 +190,10 @@ impl Holds {
         let is_judged = |&&at: &&Millis| self.is_end_promised(hold.sent_at, at.max(began_by));
         if let Some(&found_at) = self.found.get(&hold.value).filter(is_judged) {
             let late_by = found_at.saturating_sub(self.due_at(hold, began_by, began_by, i64::min));
+            let is_met = |it: &Range<_>| it.start <= found_at.max(began_by) && hold.sent_at < it.end;
+            let lost: Millis = self.losses.iter().filter(|it| is_met(&it.1)).map(|it| it.0).sum();
             ensure!(
-                late_by <= TOLERANCE,
+                late_by <= TOLERANCE + lost,
                 "a hold was found {late_by} ms after its time, at {found_at} (T2): {hold:?}"
             );
             coverage.count(Reached::HoldsFoundInTime);

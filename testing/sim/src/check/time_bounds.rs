@@ -22,6 +22,8 @@ pub struct TimeBounds {
     ahead: Millis,
     /// Most members may have been ahead together.
     was_outvoted: bool,
+    /// What cluster time may have lost with no majority of wrong clocks. The lag may make up for it.
+    loss: Millis,
     /// Each lag that a map has had, beside 0.
     lags: Vec<i64>,
 }
@@ -43,9 +45,17 @@ impl TimeBounds {
         self.was_outvoted = true;
     }
 
+    pub fn allow_loss(&mut self, loss: Millis) {
+        self.loss += loss;
+    }
+
     pub fn check_lag(&mut self, lag: i64) -> Result<()> {
         if self.lags.last().unwrap_or(&0) != &lag {
-            ensure!(self.was_outvoted, "a minority of the clocks moved the lag to {lag} (T1)");
+            let is_lost = self.loss > 0 && (0..=(self.loss + TOLERANCE) as i64).contains(&lag);
+            ensure!(
+                self.was_outvoted || is_lost,
+                "a minority of the clocks moved the lag to {lag} (T1)"
+            );
             self.lags.push(lag);
         }
         Ok(())
@@ -86,8 +96,9 @@ impl TimeBounds {
 
     pub fn window(&self, sent_at: Millis, ended_at: Millis) -> Window {
         let lag = self.lags.iter().max().map_or(0, |&lag| lag.max(0) as Millis);
+        let lost = if self.was_outvoted { lag } else { lag.max(self.loss) };
         Window {
-            now: (FIRST_UNIX_TIME + sent_at).saturating_sub(self.effect_of(self.behind) + lag)
+            now: (FIRST_UNIX_TIME + sent_at).saturating_sub(self.effect_of(self.behind) + lost)
                 ..=self.latest(ended_at),
             latest_start: FIRST_UNIX_TIME + ended_at + self.effect_of(self.ahead),
             lags: self.lags.iter().copied().chain([0]).collect(),
