@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::Knob;
 use braidstream_chaos::lab::network::{Plane, Trouble};
-use braidstream_rig::{PATIENCE, Rig, eventually};
+use braidstream_rig::{PATIENCE, Rig, eventually, show};
 use braidstream_seats::resp::{Connection, write};
 
 use super::seats::{SEAT, Seats, assert_left, assert_refused, ends_of, is_error};
@@ -462,4 +462,30 @@ fn a_short_hold_that_waits_for_a_slow_clock_is_granted_on_a_busy_partition() {
             busy.call(&["GET", SEAT]);
         }
     });
+}
+
+#[test]
+fn a_job_queue_goes_on_by_the_right_time_while_a_wall_clock_is_in_doubt() {
+    let mut rig = running(3);
+    lose(&mut rig, 2);
+    for error_seconds in [ERROR_SECONDS, -ERROR_SECONDS] {
+        set_clock(&rig, 1, error_seconds);
+        let is_refused = |node| rig.ask(node, &["TIME"]).is_some_and(|it| is_error(&it));
+        eventually("TIME is refused", || (0..2).all(is_refused).then_some(()));
+        let queue = format!("jobs{error_seconds}");
+        let ask = |line: &str| {
+            let line = line.replace("<queue>", &queue);
+            rig.ask_until_served(&Vec::from_iter(line.split(' ')))
+        };
+        ask("XGROUP CREATE <queue> workers 0 MKSTREAM");
+        let (id, added) = timed(|| ask("XADD <queue> * seat 7"));
+        let id = id.as_str().unwrap();
+        let millis = id.split_once('-').unwrap().0.parse().unwrap();
+        assert!(ends_of(added, 0).contains(&millis), "{id}");
+        let has_job = |line: &str| show(&ask(line)).contains(id);
+        assert!(has_job("XREADGROUP GROUP workers ada STREAMS <queue> >"));
+        assert!(has_job("XPENDING <queue> workers - + 1"));
+        assert!(!has_job(&format!("XAUTOCLAIM <queue> workers bob {WITHIN_THE_ERROR_MS} 0")));
+        eventually("it is idle", || has_job("XAUTOCLAIM <queue> workers bob 50 0").then_some(()));
+    }
 }

@@ -323,6 +323,8 @@ impl Timekeeper {
             let when_asked = asked_at + self.estimate.own_offset;
             let wall_when_asked = asked_at + self.own_wall();
             let [least_lead, greatest_lead] = self.leads(own, |it| it.round >= round)?;
+            // A wall clock that is behind may be one of most that were set back (rule T3).
+            let passed = fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?;
             Some(Bounds {
                 round,
                 is_lag_in_doubt: least_lead > TOLERANCE as Time
@@ -331,8 +333,7 @@ impl Timekeeper {
                 upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
                 wall_upper: fresh.ceiling(majority, wall_when_asked, |it| it.wall - lag)?,
                 reached: fresh.floor(majority, own.steady, |it| it.steady)?.min(limit),
-                // A wall clock that is behind may be one of most that were set back (rule T3).
-                passed: fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?.min(last_end),
+                passed: passed.min(last_end),
             })
         };
         rounds.into_iter().map_while(bounds_from).collect()

@@ -130,6 +130,14 @@ impl Moment {
         self.present().saturating_add_signed(self.lag())
     }
 
+    /// The Unix time by the steady clocks alone, for a label that starts and ends no hold. It takes up
+    /// a step of the wall clocks only once the map has, so no wall clock can put it in doubt.
+    pub fn steady_unix_time(&self) -> UnixMillis {
+        self.doubt(self.turn().saturating_sub(self.reached + TOLERANCE));
+        self.tells_time.set(true);
+        self.turn().saturating_add_signed(self.lag)
+    }
+
     /// The time to record in a change: one that has come, and that is at most 60 ms before the
     /// request did. `None` if the members that answer cannot agree on any.
     #[inline]

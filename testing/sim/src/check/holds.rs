@@ -190,7 +190,8 @@ impl Holds {
         let is_judged = |&&at: &&Millis| self.is_end_promised(hold.sent_at, at.max(began_by));
         if let Some(&found_at) = self.found.get(&hold.value).filter(is_judged) {
             let late_by = found_at.saturating_sub(self.due_at(hold, began_by, began_by, i64::min));
-            let is_met = |it: &Range<_>| it.start <= found_at.max(began_by) && hold.sent_at < it.end;
+            let is_met =
+                |it: &Range<_>| it.start <= found_at.max(began_by) && hold.sent_at < it.end;
             let lost: Millis = self.losses.iter().filter(|it| is_met(&it.1)).map(|it| it.0).sum();
             ensure!(
                 late_by <= TOLERANCE + lost,

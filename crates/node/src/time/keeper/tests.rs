@@ -229,6 +229,33 @@ fn a_wall_clock_that_went_back_leaves_starts_and_ends_in_doubt_until_it_is_outvo
 }
 
 #[test]
+fn no_wall_clock_puts_a_streams_time_in_doubt() {
+    for wall in [-MINUTE, MINUTE] {
+        let mut asker = Asker::one_of(3);
+        asker.hear(1, 0, wall);
+        assert_eq!(asker.tell(1, Moment::unix_time), None);
+        assert_eq!(asker.tell(1, Moment::steady_unix_time), Some(NOW as u64));
+    }
+}
+
+#[test]
+fn an_overtaken_request_gives_a_stream_no_old_time() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, 0, -MINUTE);
+    let moment = asker.1.moment(1).unwrap().following(NOW as u64 + 700);
+    assert_eq!(moment.steady_unix_time(), moment.latest() - LEEWAY);
+    assert_ne!(moment.shortfall(), 0, "most steady clocks have yet to show that time");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_stream_has_a_time_while_two_steady_clocks_are_apart() {
+    let mut asker = Asker::one_of(3);
+    asker.hear(1, MINUTE, MINUTE);
+    assert!(asker.tell(1, Moment::steady_unix_time).is_some(), "known bug: job queues stop");
+}
+
+#[test]
 fn a_slow_link_costs_one_round_trip() {
     let mut asker = Asker::one_of(3);
     asker.wait_until(150);

@@ -1,0 +1,23 @@
+# Doubt about the Unix time stopped job queues
+
+Rank 4. Fixed for wall clocks. Open while steady clocks are apart.
+
+**Found by** a model that read the manual.
+
+**How it showed.** Beside a dead node, one wall clock that was off by 100 ms made `XADD *`, `XREADGROUP`, `XPENDING` and the claims answer `TRYAGAIN`.
+
+**Cause.** They asked for the time as `TIME` does, which needs most wall clocks to agree. But an id or an idle time starts and ends no hold.
+
+**Fix.** They go by most steady clocks plus the map's lag. With right clocks that is the same time.
+The first version forgot that a request can be overtaken, and would have given it an id from before a `TIME` that had not seen its entry.
+
+**Cost.** Ids take up a step of most wall clocks only once the map has it, which needs a Raft leader.
+
+**What is left.** If too few nodes answer to outvote a wrong *steady* clock, they are still refused, until [`reset-clock`](../../docs/time.md#clocks-that-are-apart). We went through both ways to serve them, on paper:
+
+| Go by | If that is the wrong clock |
+|---|---|
+| The earlier | Once it is mended, a fresh job seems old. It is claimed from its worker, or `XTRIM MINID` drops it. |
+| The later | Ids stay in the future, and nobody can claim a dead worker's job until that time comes. It may be years away. |
+
+**Tests.** `a_job_queue_goes_on_by_the_right_time_while_a_wall_clock_is_in_doubt`. `a_stream_has_a_time_while_two_steady_clocks_are_apart` is expected to fail.
