@@ -25,7 +25,20 @@ The price is a second commit between a push and its pop, in which a plain `LPOP`
 - **The timeout sends one more attempt.** A nil from the port's timer could come from a node that was deposed long before.
 - **`$` is fixed by the first confirmed reply.** An id taken at evaluation could be that of an entry that is then aborted.
 
-A seeded simulation in `seats/src/blocking/tests.rs` reorders, drops, repeats and refuses attempts. `testing/mutations/blocking.toml` breaks five parts of the rule.
+A seeded simulation in `seats/src/blocking/tests.rs` reorders, drops, repeats and refuses attempts, and `tests/orders.rs` beside it tries every order of five events. `testing/mutations/blocking.toml` breaks five parts of the rule.
+
+## One owner
+
+A waiter's state was first spread over its connection, its own lock and its table's queues, and it had a place only between two evaluations. [Five bugs](bugs/x60-waiters-without-an-owner.md) came of that.
+Now each partition has one `Lines`, under one lock, which the port and the table share. It holds all that changes about a waiter, from arrival to end, and ignores any event of a waiter that it does not hold.
+
+| Event | Who reports it | Effect |
+|---|---|---|
+| Arrival | The port | It gets its place and its deadline |
+| Evaluation | The table | Its rights and its turn are checked. It keeps its place |
+| Its pop is staged | The table | It leaves, and the next is woken |
+| The tenure ends | The table | It gets its place back, and all are woken |
+| The last reply, or any error | The port | It is forgotten |
 
 ## How many to wake
 

@@ -95,6 +95,7 @@ impl braidstream_node::Table for Table {
         let (events, lookups) = (txn.events.take(), txn.read_lookups);
         let change = txn.finish().expect("the executor undoes a change that is too large");
         self.events.note_evaluated(change, events);
+        self.wait_queues.note_evaluated(change);
         // A script may stop at the first key that it lacks. Its others can be read at the same time.
         if self.items.residency.cold().is_some_and(|disk| disk.reads.is_incomplete()) {
             for_each_key(call.body, |key| {
@@ -111,6 +112,7 @@ impl braidstream_node::Table for Table {
     fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
         Table::stage(self, seqno, change);
         self.events.note_staged(seqno);
+        self.wait_queues.note_staged(change);
         Ok(())
     }
 

@@ -56,6 +56,8 @@ pub struct Request {
 pub struct RequestBatch {
     /// When the oldest of them reached the port.
     pub arrived_at: Millis,
+    /// Their tickets have been answered once already, so they say nothing new of their connections.
+    pub repeats_tickets: bool,
     /// The first round of questions about the time that is asked after all of them were here.
     pub(crate) round: Round,
     entries: Vec<(Request, Range<usize>)>,

@@ -1,91 +1,102 @@
-//! One table's waiters, in a queue for each need, and the choice of whom to wake.
+//! A table's side of its partition's [lines](super::lines): it tells them what there is to take.
 
-use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Need, Waiter, Want};
+use super::{Need, SharedLines, Waiter, Want};
 use crate::table::Txn;
+use crate::table::stream::Id;
 
-/// How many of a queue's first waiters are woken at once. Each that leaves lets in the next, so this
-/// only bounds the work of one evaluation.
-const WAKE_WINDOW: usize = 128;
-
-/// It holds nothing until somebody waits, so other tables' writes pay one test.
+/// It holds nothing until a blocking command comes, so other tables' writes pay one test.
 #[derive(Default)]
-pub struct WaitQueues(OnceCell<Arc<Queues>>);
+pub struct WaitQueues {
+    lines: OnceCell<SharedLines>,
+    /// Of the last evaluation, if that gave a waiter its last reply.
+    departure: Cell<Option<Box<Departure>>>,
+}
 
-#[derive(Default)]
-pub(super) struct Queues(Mutex<Contents>);
-
-/// By number.
-type Queue = BTreeMap<u64, Arc<Waiter>>;
-
-#[derive(Default)]
-struct Contents {
-    by_key: HashMap<Arc<[u8]>, BTreeMap<Want, Queue>>,
-    /// By waiter. They are kept until its last answer, since its pop may yet be refused.
-    needs: HashMap<u64, Vec<Need>>,
+/// A waiter leaves only once its pop is staged, since the node may drop the pop before that.
+struct Departure {
+    number: u64,
+    needs: Arc<[Need]>,
+    /// What it leaves for the others.
+    supplies: Vec<usize>,
+    /// `None` until the evaluation ends.
+    change_hash: Option<u64>,
 }
 
 impl WaitQueues {
     /// Whether an earlier waiter is owed something that this one could take.
-    pub fn has_rival(&self, waiter: &Waiter, needs: &[Need], txn: &mut Txn) -> bool {
-        let Some(queues) = self.0.get() else { return false };
-        let is_behind = |need| {
-            queues.0.lock().queue(need).next().is_some_and(|first| first.number < waiter.number)
-        };
+    pub fn has_rival(waiter: &Waiter, needs: &[Need], txn: &mut Txn) -> bool {
+        let is_behind =
+            |need| waiter.lines.lock().first(need).is_some_and(|first| first < waiter.number);
         let mut contested = needs.iter().filter(|need| !matches!(need.want, Want::EntryAfter(_)));
         contested.any(|need| is_behind(need) && need.supply(txn) > 0)
     }
 
     /// Ends the evaluation of an attempt.
-    pub fn note_attempt(&self, waiter: &Arc<Waiter>, needs: Vec<Need>, waits: bool, txn: &mut Txn) {
-        if !waits && self.0.get().is_none() {
-            return;
-        }
+    pub fn note_attempt(&self, waiter: &Waiter, needs: Arc<[Need]>, waits: bool, txn: &mut Txn) {
         let Some(supplies) = supplies(&needs, txn) else { return };
-        let queues = self.0.get_or_init(Arc::default);
-        let mut contents = queues.0.lock();
-        waiter.note_evaluated(Arc::downgrade(queues));
-        // An id such as `+` means another entry each time.
-        if let Some(old) = contents.needs.remove(&waiter.number).filter(|old| *old != needs) {
-            old.iter().for_each(|need| contents.pass_turn(need, waiter.number));
+        let mut lines = self.lines.get_or_init(|| waiter.lines.clone()).lock();
+        lines.note_evaluated(waiter.number, &needs);
+        if waits {
+            needs.iter().zip(supplies).for_each(|(need, supply)| lines.wake(need, supply));
+        } else {
+            let departure = Departure { number: waiter.number, needs, supplies, change_hash: None };
+            self.departure.set(Some(Box::new(departure)));
         }
-        for (need, supply) in needs.iter().zip(supplies) {
-            match waits {
-                true => contents.join(need, waiter),
-                false => contents.leave(need, waiter.number),
-            }
-            contents.wake(need, supply);
-        }
-        contents.needs.insert(waiter.number, needs);
     }
 
     /// Wakes those for whom a transaction has brought something. If its change is then dropped, they
     /// find nothing, and keep their places.
     #[inline]
     pub fn note_writes(&self, txn: &mut Txn) {
-        if let Some(queues) = self.0.get() {
-            queues.note_writes(txn);
+        if let Some(lines) = self.lines.get() {
+            wake_for_writes(lines, txn);
         }
+    }
+
+    /// Ends every evaluation.
+    #[inline]
+    pub fn note_evaluated(&self, change: &[u8]) {
+        match self.departure.take().filter(|it| it.change_hash.is_none()) {
+            Some(departure) if change.is_empty() => self.depart(&departure),
+            Some(mut departure) => {
+                departure.change_hash = Some(xxh3_64(change));
+                self.departure.set(Some(departure));
+            }
+            None => {}
+        }
+    }
+
+    #[inline]
+    pub fn note_staged(&self, change: &[u8]) {
+        let departure = self.departure.take();
+        if let Some(departure) = departure.filter(|it| it.change_hash == Some(xxh3_64(change))) {
+            self.depart(&departure);
+        }
+    }
+
+    fn depart(&self, Departure { number, needs, supplies, .. }: &Departure) {
+        let Some(mut lines) = self.lines.get().map(|lines| lines.lock()) else { return };
+        lines.note_leaving(*number);
+        needs.iter().zip(supplies).for_each(|(need, supply)| lines.wake(need, *supply));
     }
 
     /// A group ends with its stream, which its consumers must be told.
     pub fn note_expired(&self, key: &[u8]) {
-        if let Some(contents) = self.0.get().map(|queues| queues.0.lock()) {
-            contents.needs_for(key).for_each(|need| contents.wake(&need, 1));
+        if let Some(mut lines) = self.lines.get().map(|lines| lines.lock()) {
+            lines.needs_for(key, Id::default()).iter().for_each(|need| lines.wake(need, 1));
         }
     }
 
     /// For the end of a tenure. Each waiter is then redirected, or finds what an aborted pop has left.
     pub fn wake_all(&self) {
-        let Some(contents) = self.0.get().map(|queues| queues.0.lock()) else { return };
-        let queues = contents.by_key.values().flat_map(BTreeMap::values);
-        queues.flat_map(Queue::values).for_each(|waiter| waiter.retry());
+        if let Some(lines) = self.lines.get() {
+            lines.lock().wake_all();
+        }
     }
 }
 
@@ -95,76 +106,16 @@ impl Drop for WaitQueues {
     }
 }
 
-impl Queues {
-    #[inline(never)]
-    fn note_writes(&self, txn: &mut Txn) {
-        let contents = self.0.lock();
-        let needs = Vec::from_iter(txn.written_keys().flat_map(|key| contents.needs_for(key)));
-        drop(contents);
-        for (need, supply) in needs.iter().zip(supplies(&needs, txn).unwrap_or_default()) {
-            self.0.lock().wake(need, supply);
-        }
+#[inline(never)]
+fn wake_for_writes(lines: &SharedLines, txn: &mut Txn) {
+    let keys = Vec::from_iter(txn.written_keys().filter_map(|key| lines.lock().awaited(key)));
+    let mut needs = Vec::new();
+    for key in keys {
+        let last_id = super::last_id(&key, txn);
+        needs.extend(lines.lock().needs_for(&key, last_id));
     }
-
-    /// Sends a waiter that has become free to go, and those that it held up.
-    pub fn resume_at(&self, number: u64) {
-        let contents = self.0.lock();
-        contents.needs.get(&number).into_iter().flatten().for_each(|need| contents.send_due(need));
-    }
-
-    /// After an error, what the waiter was woken for may still be there.
-    pub fn forget(&self, number: u64, is_error: bool) {
-        let mut contents = self.0.lock();
-        for need in contents.needs.remove(&number).filter(|_| is_error).unwrap_or_default() {
-            contents.pass_turn(&need, number);
-        }
-    }
-}
-
-impl Contents {
-    fn needs_for(&self, key: &[u8]) -> impl Iterator<Item = Need> + use<'_> {
-        self.by_key.get_key_value(key).into_iter().flat_map(|(key, queues)| {
-            queues.keys().map(|want| Need { key: key.clone(), want: want.clone() })
-        })
-    }
-
-    fn queue(&self, need: &Need) -> impl Iterator<Item = &Arc<Waiter>> + use<'_> {
-        let queue = self.by_key.get(&need.key).and_then(|queues| queues.get(&need.want));
-        queue.into_iter().flat_map(Queue::values)
-    }
-
-    fn join(&mut self, need: &Need, waiter: &Arc<Waiter>) {
-        let queues = self.by_key.entry(need.key.clone()).or_default();
-        queues.entry(need.want.clone()).or_default().insert(waiter.number, waiter.clone());
-    }
-
-    fn leave(&mut self, need: &Need, number: u64) {
-        let Some(queues) = self.by_key.get_mut(&need.key) else { return };
-        let Some(queue) = queues.get_mut(&need.want) else { return };
-        queue.remove(&number);
-        if queue.is_empty() {
-            queues.remove(&need.want);
-        }
-        if queues.is_empty() {
-            self.by_key.remove(&need.key);
-        }
-    }
-
-    /// Leaves a queue whose supply is unknown, and has one more waiter look.
-    fn pass_turn(&mut self, need: &Need, number: u64) {
-        self.leave(need, number);
-        self.queue(need).take(WAKE_WINDOW).any(|waiter| waiter.make_due());
-        self.send_due(need);
-    }
-
-    fn wake(&self, need: &Need, supply: usize) {
-        self.queue(need).take(supply.min(WAKE_WINDOW)).for_each(|waiter| _ = waiter.make_due());
-        self.send_due(need);
-    }
-
-    /// They are sent in order, since one that is evaluated before its turn has to try again.
-    fn send_due(&self, need: &Need) {
-        self.queue(need).take(WAKE_WINDOW).all(|waiter| waiter.send_if_due());
+    for (need, supply) in needs.iter().zip(supplies(&needs, txn).unwrap_or_default()) {
+        lines.lock().wake(need, supply);
     }
 }
 

@@ -2,6 +2,7 @@
 //! order, and some are dropped, repeated or refused.
 
 mod costs;
+mod orders;
 mod races;
 
 use std::collections::BTreeMap;
@@ -11,7 +12,7 @@ use std::time::Instant;
 use braidstream_node::{Call, Request, Table as _, Ticket};
 use parking_lot::Mutex;
 
-use super::{Cancellation, STILL_WAITING, Waiter};
+use super::{Attempts, Cancellation, STILL_WAITING, SharedLines, Waiter};
 use crate::commands::{Executor, encode, lookup};
 use crate::resp::{ArgsBuf, parse_reply};
 use crate::table::{Scratch, Table};
@@ -25,9 +26,17 @@ struct Client {
     has_gone: bool,
 }
 
+impl Client {
+    fn close(&mut self) {
+        self.has_gone = true;
+        self.waiter.cancel(Cancellation::WithError("ERR gone"));
+    }
+}
+
 #[derive(Default)]
 struct World {
     table: Table,
+    lines: SharedLines,
     workspace: (Executor, Scratch),
     seqno: u64,
     clients: BTreeMap<u64, Client>,
@@ -36,6 +45,17 @@ struct World {
     pushed: u32,
     received: Vec<u32>,
 }
+
+/// Why an attempt's result is not kept.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Repeated,
+    Refused,
+    /// The client gets an error while the attempt is still to be evaluated.
+    GivenUp,
+}
+
+const FAULTS: [Fault; 3] = [Fault::Repeated, Fault::Refused, Fault::GivenUp];
 
 /// A waiter's number, and a program or a reply.
 type Message = (u64, Vec<u8>);
@@ -55,6 +75,7 @@ impl World {
     fn commit(&mut self, change: &[u8]) {
         if !change.is_empty() {
             self.seqno += 1;
+            braidstream_node::Table::stage(&mut self.table, self.seqno, change).unwrap();
             self.table.apply(self.seqno, change).unwrap();
         }
     }
@@ -92,21 +113,32 @@ impl World {
     }
 
     fn block(&mut self, keys: &'static [&'static str]) {
-        let (number, sent, mut program) = (Waiter::next_number(), self.sent.clone(), Vec::new());
-        let words = ArgsBuf::from_iter([&["BLPOP"], keys, &["0"]].concat());
-        encode::attempt(number, lookup(b"blpop").unwrap(), words.args(), &mut program).unwrap();
-        let submit = move |program: &[u8], _| sent.lock().push((number, program.to_vec()));
-        submit(&program, Instant::now());
-        let waiter = Waiter::new(number, program, Box::new(submit));
-        self.clients.insert(number, Client { waiter, keys, is_queued: false, has_gone: false });
+        self.block_in(&format!("BLPOP {} 0", keys.join(" ")), keys);
     }
 
-    /// With a `fault`, the result is dropped. The attempt is then repeated if that is true, or refused.
-    fn run_attempt(&mut self, index: usize, fault: Option<bool>) {
+    fn block_in(&mut self, line: &str, keys: &'static [&'static str]) {
+        let (number, sent, mut program) = (Waiter::next_number(), self.sent.clone(), Vec::new());
+        let words = ArgsBuf::from_iter(line.split(' '));
+        let (args, spec) = (words.args(), lookup(&words.args()[0]).unwrap());
+        encode::attempt(number, spec, args, &mut program).unwrap();
+        let submit = move |program: &[u8], _| sent.lock().push((number, program.to_vec()));
+        submit(&program, Instant::now());
+        let needs = spec.blocking.unwrap().claims(spec.info.keys(args).unwrap(), args.skip(1));
+        let attempts = Attempts::new(program, None, Box::new(submit));
+        let waiter = Waiter::arrive(number, self.lines.clone(), needs, attempts, None);
+        self.clients.insert(number, Client { waiter, keys, is_queued: true, has_gone: false });
+    }
+
+    fn run_attempt(&mut self, index: usize, fault: Option<Fault>) {
         let (number, program) = self.sent.lock().remove(index);
+        if fault == Some(Fault::GivenUp) {
+            let client = self.clients.remove(&number).expect("two last answers");
+            client.waiter.end(true);
+            return assert_eq!(self.evaluate(&program).1, b"", "an ended waiter took an element");
+        }
         let (reply, change) = self.evaluate(&program);
         let client = self.clients.get_mut(&number).expect("an attempt came after the last answer");
-        client.is_queued = reply[0] == STILL_WAITING;
+        client.is_queued = reply[0] == STILL_WAITING || (fault.is_some() && !change.is_empty());
         let Client { keys, has_gone, .. } = *client;
         assert!(change.is_empty() || !has_gone, "a client that had gone took an element");
         assert!(reply != b"*-1\r\n" || self.are_empty(keys), "nil beside an element");
@@ -115,8 +147,8 @@ impl World {
             assert!(!earlier.any(|it| it.is_queued && it.keys.contains(&&*key)), "out of turn");
         }
         match fault {
-            Some(true) => self.sent.lock().push((number, program)),
-            Some(false) => self.replies.push((number, b"-TRYAGAIN\r\n".into())),
+            Some(Fault::Repeated) => self.sent.lock().push((number, program)),
+            Some(_) => self.replies.push((number, b"-TRYAGAIN\r\n".into())),
             None => {
                 self.commit(&change);
                 self.replies.push((number, reply));
@@ -129,7 +161,7 @@ impl World {
         if let [STILL_WAITING, program @ ..] = &reply[..] {
             return self.clients[&number].waiter.keep_waiting(program);
         }
-        self.clients.remove(&number).expect("two last answers").waiter.finish(reply[0] == b'-');
+        self.clients.remove(&number).expect("two last answers").waiter.end(reply[0] == b'-');
         self.received.extend(popped(&reply).map(|(_, element)| element));
     }
 
@@ -149,6 +181,17 @@ impl World {
         }
     }
 
+    /// Returns whether each element has gone to exactly one waiter, once there are enough of those.
+    fn serves_each_element_once(&mut self) -> bool {
+        self.settle();
+        while !self.are_empty(&KEYS) {
+            self.block(&KEYS);
+            self.settle();
+        }
+        self.received.sort_unstable();
+        self.received.iter().copied().eq(0..self.pushed)
+    }
+
     fn step(&mut self, random: &mut fastrand::Rng) {
         let (key, sent) = (KEYS[random.usize(..2)], self.sent.lock().len());
         let index = random.usize(..=self.clients.len());
@@ -156,16 +199,13 @@ impl World {
             (0..6, _) => self.block([&KEYS[..1], &KEYS[1..], &KEYS[..]][random.usize(..3)]),
             (6..8, _) => self.push(key, random.u32(1..4)),
             (8, Some(client)) => client.waiter.time_out(Instant::now()),
-            (9, Some(client)) => {
-                client.has_gone = true;
-                client.waiter.cancel(Cancellation::WithError("ERR gone"));
-            }
+            (9, Some(client)) => client.close(),
             (10, _) => self.abort_a_pop(key, random),
             (11, _) => self.settle(),
             (12..26, _) if sent > 0 => {
                 self.run_attempt(
                     random.usize(..sent),
-                    (random.u32(..4) == 0).then(|| random.bool()),
+                    (random.u32(..4) == 0).then(|| FAULTS[random.usize(..3)]),
                 );
             }
             _ if !self.replies.is_empty() => self.answer(random.usize(..self.replies.len())),
@@ -185,13 +225,7 @@ fn each_element_goes_to_one_waiter_in_turn_and_none_sleeps_beside_one() {
     for seed in 0..300 {
         let (mut world, mut random) = (World::default(), fastrand::Rng::with_seed(seed));
         (0..400).for_each(|_| world.step(&mut random));
-        world.settle();
-        while !world.are_empty(&KEYS) {
-            world.block(&KEYS);
-            world.settle();
-        }
-        world.received.sort_unstable();
-        assert_eq!(world.received, Vec::from_iter(0..world.pushed), "seed {seed}");
+        assert!(world.serves_each_element_once(), "seed {seed}");
     }
 }
 

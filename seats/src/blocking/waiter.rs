@@ -1,4 +1,4 @@
-//! One blocked command, which its port thread and its table share.
+//! The handle of one blocking command. Its connection decides when it ends.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
@@ -7,57 +7,29 @@ use std::time::Instant;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use super::queues::Queues;
+use super::Need;
+use super::attempts::{Attempts, Cancellation, Purpose};
+use super::lines::Lines;
+
+pub const GONE: &str = "ERR the client has gone";
+const NO_LONGER_ALLOWED: &str = "NOPERM the user may no longer run this command";
 
 /// A program is only bytes, so an attempt finds its waiter here, by number.
 static WAITERS: LazyLock<Mutex<HashMap<u64, Weak<Waiter>>>> = LazyLock::new(Mutex::default);
 static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
 
-/// Sends a program to the node, as a request that arrived at the given time.
-type Submit = Box<dyn Fn(&[u8], Instant) + Send + Sync>;
+/// Whether the user may still run the command.
+pub type Guard = Box<dyn Fn() -> bool + Send + Sync>;
+
+/// One partition's waiters, which the port and the partition's table share.
+pub type SharedLines = Arc<Mutex<Lines>>;
 
 pub struct Waiter {
     /// Lower numbers are served first.
     pub number: u64,
-    submit: Submit,
-    /// Never lock the queues while holding this.
-    state: Mutex<State>,
-}
-
-struct State {
-    program: Vec<u8>,
-    stage: Stage,
-    /// Something has happened since its last attempt was evaluated, so it needs another.
-    is_due: bool,
-    /// Its next attempt is sent as soon as it can be, wherever it stands in its queues.
-    skips_queue: bool,
-    timed_out_at: Option<Instant>,
-    purpose: Purpose,
-    queues: Weak<Queues>,
-}
-
-/// Where its latest attempt is. A second one in flight could take a second element.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    Sent,
-    Evaluated,
-    Answered,
-}
-
-/// What the attempt in flight is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
-    Start,
-    TakeOrWait,
-    /// It was sent after the timeout, so its nil is a read like any other (rule W6).
-    TakeOrGiveUp,
-    Cancel(Cancellation),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Cancellation {
-    WithNil,
-    WithError(&'static str),
+    /// They hold all that changes about it, until it ends.
+    pub(super) lines: SharedLines,
+    guard: Option<Guard>,
 }
 
 impl Waiter {
@@ -65,18 +37,17 @@ impl Waiter {
         NEXT_NUMBER.fetch_add(1, Relaxed)
     }
 
-    /// The caller sends the first attempt, behind its connection's earlier requests.
-    pub fn new(number: u64, program: Vec<u8>, submit: Submit) -> Arc<Self> {
-        let state = Mutex::new(State {
-            program,
-            stage: Stage::Sent,
-            is_due: false,
-            skips_queue: false,
-            timed_out_at: None,
-            purpose: Purpose::Start,
-            queues: Weak::new(),
-        });
-        let waiter = Arc::new(Self { number, submit, state });
+    /// Takes its place in the line for each of `needs`. The caller then sends the first attempt,
+    /// behind its connection's earlier requests.
+    pub fn arrive(
+        number: u64,
+        lines: SharedLines,
+        needs: Vec<Need>,
+        attempts: Attempts,
+        guard: Option<Guard>,
+    ) -> Arc<Self> {
+        lines.lock().arrive(number, attempts, Need::distinct(needs));
+        let waiter = Arc::new(Self { number, lines, guard });
         WAITERS.lock().insert(number, Arc::downgrade(&waiter));
         waiter
     }
@@ -85,92 +56,45 @@ impl Waiter {
         WAITERS.lock().get(&number)?.upgrade()
     }
 
+    /// What an attempt that is evaluated now is for.
     pub fn purpose(&self) -> Purpose {
-        self.state.lock().purpose
+        if self.guard.as_ref().is_some_and(|is_allowed| !is_allowed()) {
+            return Purpose::Cancel(Cancellation::WithError(NO_LONGER_ALLOWED));
+        }
+        let purpose = self.lines.lock().attempts(self.number).map(|it| it.purpose);
+        purpose.unwrap_or(Purpose::Cancel(Cancellation::WithError(GONE)))
     }
 
     /// The port has been told that the attempt goes on waiting.
     pub fn keep_waiting(&self, new_program: &[u8]) {
-        let mut state = self.state.lock();
-        state.stage = Stage::Answered;
-        if !new_program.is_empty() {
-            state.program = new_program.to_vec();
-        }
-        if state.skips_queue {
-            self.send_if_answered(&mut state);
-        }
-        let queues = state.queues.upgrade().filter(|_| state.is_due);
-        drop(state);
-        if let Some(queues) = queues {
-            queues.resume_at(self.number);
-        }
+        self.lines.lock().keep_waiting(self.number, new_program);
     }
 
-    /// The port has its last answer.
-    pub fn finish(&self, is_error: bool) {
-        let queues = self.state.lock().queues.upgrade();
-        if let Some(queues) = queues {
-            queues.forget(self.number, is_error);
-        }
+    /// The port has its last answer, which may have come while an attempt still runs.
+    pub fn end(&self, is_error: bool) {
+        self.lines.lock().end(self.number, is_error);
     }
 
     pub fn time_out(&self, at: Instant) {
-        let mut state = self.state.lock();
-        state.timed_out_at = Some(at);
-        self.send_soon(&mut state);
+        if let Some(attempts) = self.lines.lock().attempts(self.number) {
+            attempts.deadline = Some(at);
+            attempts.send_soon();
+        }
     }
 
     /// No attempt that is evaluated from now on takes anything.
     pub fn cancel(&self, how: Cancellation) {
-        let mut state = self.state.lock();
-        state.purpose = Purpose::Cancel(how);
-        self.send_soon(&mut state);
-    }
-
-    pub(super) fn retry(&self) {
-        self.send_soon(&mut self.state.lock());
-    }
-
-    pub(super) fn note_evaluated(&self, queues: Weak<Queues>) {
-        let mut state = self.state.lock();
-        (state.stage, state.is_due, state.queues) = (Stage::Evaluated, false, queues);
-    }
-
-    /// Returns false if it was due already.
-    pub(super) fn make_due(&self) -> bool {
-        !std::mem::replace(&mut self.state.lock().is_due, true)
-    }
-
-    /// Returns false if it is due but cannot be sent yet, so that those behind it must wait.
-    pub(super) fn send_if_due(&self) -> bool {
-        let mut state = self.state.lock();
-        if state.is_due {
-            self.send_if_answered(&mut state);
+        if let Some(attempts) = self.lines.lock().attempts(self.number) {
+            attempts.purpose = Purpose::Cancel(how);
+            attempts.send_soon();
         }
-        !state.is_due || state.stage == Stage::Sent
-    }
-
-    fn send_soon(&self, state: &mut State) {
-        state.skips_queue = true;
-        self.send_if_answered(state);
-    }
-
-    fn send_if_answered(&self, state: &mut State) {
-        if state.stage != Stage::Answered {
-            return;
-        }
-        (state.stage, state.skips_queue) = (Stage::Sent, state.timed_out_at.is_some());
-        match (state.purpose, state.timed_out_at) {
-            (Purpose::Cancel(_), _) => {}
-            (_, None) => state.purpose = Purpose::TakeOrWait,
-            (_, Some(_)) => state.purpose = Purpose::TakeOrGiveUp,
-        }
-        (self.submit)(&state.program, state.timed_out_at.unwrap_or_else(Instant::now));
     }
 }
 
 impl Drop for Waiter {
     fn drop(&mut self) {
         WAITERS.lock().remove(&self.number);
+        // A connection that panics lets go of it without a last answer.
+        self.end(true);
     }
 }

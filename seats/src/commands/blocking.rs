@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::blocking::{Cancellation, Need, Purpose, STILL_WAITING, Waiter, Want};
+use crate::blocking::{Cancellation, GONE, Need, Purpose, STILL_WAITING, WaitQueues, Waiter, Want};
 use crate::commands::call::{Call, Failure, Outcome};
 use crate::commands::handlers::streams::reads;
 use crate::commands::program::Command;
@@ -38,6 +38,19 @@ impl Blocking {
             Self::Streams => reads::timeout(words),
         }
     }
+
+    /// What it would take from other waiters. `XREAD` takes nothing.
+    pub fn claims<'a>(self, keys: impl Iterator<Item = &'a [u8]>, words: Args) -> Vec<Need> {
+        let (want, most) = match self {
+            Self::Pop(kind) | Self::MultiPop(kind) => (Want::Element(kind), usize::MAX),
+            Self::Move => (Want::Element(Kind::List), 1),
+            Self::Streams => match reads::group(words) {
+                Some(group) => (Want::Undelivered(group.into()), usize::MAX),
+                None => return Vec::new(),
+            },
+        };
+        keys.take(most).map(|key| Need { key: key.into(), want: want.clone() }).collect()
+    }
 }
 
 pub(super) fn seconds(word: &[u8]) -> Outcome<Duration> {
@@ -61,24 +74,19 @@ fn checked_timeout(millis: i64) -> Outcome<Duration> {
 
 /// Runs the command for the waiter with this number, or has that go on waiting.
 pub(super) fn attempt(call: &mut Call, number: u64, command: &Command, words: Args) -> Outcome {
-    // Only a port that has stopped drops a waiter before its answer.
-    let waiter = Waiter::find(number).ok_or(Failure::text("ERR the client has gone"))?;
-    let elements = |kind, most| {
-        let need = |key: &[u8]| Need { key: key.into(), want: Want::Element(kind) };
-        Vec::from_iter(command.keys().take(most).map(need))
-    };
-    let needs = match command.spec.blocking {
-        Some(Blocking::Pop(kind) | Blocking::MultiPop(kind)) => elements(kind, usize::MAX),
-        Some(Blocking::Move) => elements(Kind::List, 1),
+    let waiter = Waiter::find(number).ok_or(Failure::text(GONE))?;
+    let named = match command.spec.blocking {
         Some(Blocking::Streams) => reads::needs(call, words)?,
+        Some(blocking) => blocking.claims(command.keys(), words),
         None => Vec::new(),
     };
+    let needs = Need::distinct(named.clone());
     let outcome = serve(call, &waiter, &needs, |call| call.run(command.spec, words));
     let waits = matches!(outcome, Ok(false));
     if waits {
         call.out.truncate(call.reply_start);
         call.out.push(STILL_WAITING);
-        if let Some(words) = reads::with_fixed_ids(words, &needs) {
+        if let Some(words) = reads::with_fixed_ids(words, &named) {
             encode::next_attempt(number, command, words.args(), call.out);
         }
     }
@@ -93,7 +101,7 @@ fn serve(
     needs: &[Need],
     run: impl FnOnce(&mut Call) -> Outcome,
 ) -> Outcome<bool> {
-    let has_rival = call.txn.wait_queues().has_rival(waiter, needs, call.txn);
+    let has_rival = WaitQueues::has_rival(waiter, needs, call.txn);
     let mut has_supply = || needs.iter().any(|need| need.supply(call.txn) > 0);
     match waiter.purpose() {
         Purpose::Cancel(Cancellation::WithError(text)) => return Err(Failure::text(text)),

@@ -102,6 +102,11 @@ impl Dispatch {
         }
     }
 
+    /// When the request that is being started arrived.
+    pub fn arrival(&self) -> Instant {
+        self.arrival.unwrap_or_else(Instant::now)
+    }
+
     /// Adds [`Self::program`] to its shard's batch, and empties it.
     #[inline]
     pub fn send(&mut self, request: Request) {

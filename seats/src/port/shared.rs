@@ -6,10 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use braidstream_net::mailbox::Outbox;
+use braidstream_replication::PartitionId;
 use braidstream_runtime::Gateway;
 use braidstream_runtime::admin::ClientActivity;
 
 use crate::acl::Accounts;
+use crate::blocking::SharedLines;
 use crate::port::budget::Budget;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::{self, HotKeys};
@@ -28,6 +30,8 @@ pub(crate) struct Shared {
     pub clients: ClientList,
     pub budget: Budget,
     pub accounts: Accounts,
+    /// By partition.
+    lines: Vec<SharedLines>,
     slow_log: Mutex<SlowLog>,
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
@@ -72,6 +76,7 @@ impl Shared {
     ) -> io::Result<Self> {
         Ok(Self {
             budget: Budget::new(config.memory_limit),
+            lines: (0..config.partitions).map(|_| SharedLines::default()).collect(),
             config,
             gateway,
             threads,
@@ -119,6 +124,10 @@ impl Shared {
 
     pub fn is_fenced(&self) -> bool {
         self.is_fenced.load(Ordering::Relaxed)
+    }
+
+    pub fn lines(&self, partition: PartitionId) -> SharedLines {
+        self.lines[partition as usize].clone()
     }
 
     pub fn scripts(&self) -> MutexGuard<'_, ScriptCache> {

@@ -27,7 +27,6 @@ fn a_write_behind_a_flush_is_dated_from_the_end_of_the_flush() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn no_attempt_of_a_blocking_read_is_dated_after_its_timeout() {
     let node = Node::start();
     let [mut worker, mut producer] = [(); 2].map(|()| node.connect());
@@ -41,5 +40,5 @@ fn no_attempt_of_a_blocking_read_is_dated_after_its_timeout() {
     let (past_the_timeout, answers) = (Instant::now(), withheld().take().unwrap());
     node.port.deliver(0, answers);
     assert_eq!([producer.receive(), worker.receive()], ["1", "[jobs first]"]);
-    assert!(last_arrival(&node) < past_the_timeout, "known bug: it gets a whole new time limit");
+    assert!(last_arrival(&node) < past_the_timeout, "it gets a whole new time limit");
 }

@@ -22,7 +22,6 @@ fn worker(node: &Node) -> Client {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_held_blocking_read_takes_no_job_that_came_after_its_rights_were_withdrawn() {
     let node = Node::start();
     allow_keys(&node, 1, "~jobs");
@@ -35,7 +34,7 @@ fn a_held_blocking_read_takes_no_job_that_came_after_its_rights_were_withdrawn()
     assert_eq!(node.connect().call("rpush jobs secret"), "1");
     let reply = held.receive();
     assert!(reply == "[jobs secret]" || reply.starts_with("-NOPERM"), "{reply}");
-    assert_ne!(reply, "[jobs secret]", "known bug: rights are checked only as an attempt is sent");
+    assert_ne!(reply, "[jobs secret]", "rights are checked only as an attempt is sent");
 }
 
 #[test]

@@ -63,7 +63,9 @@ impl<T: Table> Shard<T> {
         for index in 0..batch.len() {
             let queued = Queued::new(Arc::clone(&batch), index);
             let request = queued.request();
-            self.lanes.note_arrival(request.ticket);
+            if !batch.repeats_tickets {
+                self.lanes.note_arrival(request.ticket);
+            }
             match self.judge(&queued) {
                 Verdict::Refuse(refusal) => self.replies.push(request, Err(refusal)),
                 verdict => {

@@ -216,18 +216,4 @@ mod tests {
         lanes.note_arrival(ticket(2));
         assert_eq!(lanes.lane_of((0, 0)), Lane::New);
     }
-
-    #[test]
-    #[should_panic(expected = "known bug:")]
-    fn a_second_attempt_of_a_blocking_read_is_not_taken_for_a_new_connection() {
-        let lane_of_second_attempt = |sequence: u32| {
-            let mut lanes = after((0..=sequence).map(|_| CHEAP));
-            lanes.note_arrival(ticket(sequence));
-            lanes.lane_of((0, 0))
-        };
-        assert_eq!(lane_of_second_attempt(2), Lane::Quick);
-        let lane = lane_of_second_attempt(0);
-        assert!([Lane::New, Lane::Quick].contains(&lane));
-        assert_eq!(lane, Lane::Quick, "known bug: it goes in the lane that runs newest first");
-    }
 }

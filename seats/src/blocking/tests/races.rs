@@ -1,17 +1,24 @@
-//! Orders of events that the simulation leaves out, or does not judge.
+//! Orders of events that have gone wrong on real nodes.
 
 use super::*;
+use crate::blocking::{Need, Want};
+use crate::table::Kind;
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_waiter_that_was_given_up_during_its_attempt_holds_up_no_other() {
     let mut world = World::default();
     world.block(&KEYS);
     // The evaluation has found its waiter, and is still running when the client gets an error.
     let (_, given_up) = world.clients.pop_first().unwrap();
-    given_up.waiter.finish(true);
-    let (_, program) = world.sent.lock().remove(0);
-    assert_eq!(world.evaluate(&program).0, [STILL_WAITING]);
+    given_up.waiter.end(true);
+    world.sent.lock().clear();
+    let needs = Need::distinct(vec![Need {
+        key: KEYS[0].as_bytes().into(),
+        want: Want::Element(Kind::List),
+    }]);
+    let mut txn = world.table.begin(1, &mut world.workspace.1);
+    world.table.wait_queues.note_attempt(&given_up.waiter, needs, true, &mut txn);
+    drop(txn);
     drop(given_up);
 
     world.push(KEYS[0], 1);
@@ -20,7 +27,7 @@ fn a_waiter_that_was_given_up_during_its_attempt_holds_up_no_other() {
     world.run_attempt(0, None);
     world.answer(0);
     assert!(world.sent.lock().is_empty());
-    assert_eq!(world.received, [0], "known bug: it waits behind a waiter that has gone");
+    assert_eq!(world.received, [0], "it waits behind a waiter that has gone");
 }
 
 /// Checks that one of two waiters has got the only element, and says if that was the earlier one.
@@ -35,7 +42,6 @@ fn serves_the_earlier_waiter(events: impl FnOnce(&mut World)) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn waiters_keep_their_order_if_a_stall_ends_with_the_newest_request() {
     let is_in_order = |first_to_run| {
         serves_the_earlier_waiter(|world| {
@@ -44,11 +50,10 @@ fn waiters_keep_their_order_if_a_stall_ends_with_the_newest_request() {
         })
     };
     assert!(is_in_order(0));
-    assert!(is_in_order(1), "known bug: a waiter has no place before its first attempt");
+    assert!(is_in_order(1), "a waiter has no place before its first attempt");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_waiter_keeps_its_place_while_its_pop_waits_for_the_write_budget() {
     let is_in_order = |fault| {
         serves_the_earlier_waiter(|world| {
@@ -60,5 +65,5 @@ fn a_waiter_keeps_its_place_while_its_pop_waits_for_the_write_budget() {
         })
     };
     assert!(is_in_order(None));
-    assert!(is_in_order(Some(true)), "known bug: it left its queue for a pop that was dropped");
+    assert!(is_in_order(Some(Fault::Repeated)), "it left its queue for a pop that was dropped");
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use braidstream_node::{RequestBatch, shard_of};
 
 use super::{Failure, Session};
-use crate::blocking::{Cancellation, STILL_WAITING, Waiter};
+use crate::blocking::{Attempts, Cancellation, Guard, STILL_WAITING, Waiter};
 use crate::commands::{Spec, encode};
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::resp::{Args, ArgsBuf};
@@ -16,7 +16,8 @@ const BYTES_PER_KEY: usize = 1024;
 const CLOSING: &str = "TRYAGAIN the connection is closing; nothing was applied";
 const TOO_MUCH_BEHIND: &str =
     "TRYAGAIN too many requests wait behind this blocking command; nothing was applied";
-const NO_LONGER_ALLOWED: &[u8] = b"-NOPERM the user may no longer run this command\r\n";
+/// It joins the lines of any further keys at its first attempt, where that holds up no port thread.
+const KEYS_CLAIMED_ON_ARRIVAL: usize = 1024;
 
 /// No later request of the connection starts while it has this.
 pub(super) struct Wait {
@@ -49,35 +50,42 @@ impl Session {
         timeout: Duration,
         sink: &mut Sink,
     ) -> Result<(), Failure> {
-        let (number, keys) = (Waiter::next_number(), spec.info.keys(args)?.len());
+        let (number, keys) = (Waiter::next_number(), spec.info.keys(args)?);
         let route = encode::attempt(number, spec, args, &mut sink.dispatch.program)?;
         // Only the active sees a write as it is evaluated, so this is never a stale read.
         let request = sink.request(route, self.protocol, false);
-        let (gateway, program) = (sink.dispatch.shared.gateway.clone(), &sink.dispatch.program);
-        let guard = self.account().map(|it| (it.clone(), ArgsBuf::from_iter(args.iter())));
-        let copies = 2 + usize::from(guard.is_some());
+        let Dispatch { shared, program, .. } = &*sink.dispatch;
+        let gateway = shared.gateway.clone();
         let submit = move |program: &[u8], arrival| {
-            let mut refusal = Vec::new();
-            if let Some((account, words)) = &guard
-                && !account.may(|it| it.check(&spec.info, words.args()).is_ok())
-            {
-                encode::reply(NO_LONGER_ALLOWED, &mut refusal);
-            }
-            let program = if refusal.is_empty() { program } else { &refusal };
             let mut batch = RequestBatch::default();
-            batch.arrived_at = gateway.millis(arrival);
+            (batch.arrived_at, batch.repeats_tickets) = (gateway.millis(arrival), true);
             batch.push(request, program);
             gateway.submit(shard_of(request.partition, gateway.shards()), batch);
         };
+        let deadline = sink.dispatch.arrival().checked_add(timeout).filter(|_| !timeout.is_zero());
+        let attempts = Attempts::new(program.clone(), deadline, Box::new(submit));
+        let guard = self.guard(spec, args);
+        let bytes = (2 + usize::from(guard.is_some())) * program.len() + keys.len() * BYTES_PER_KEY;
+        let keys = keys.take(KEYS_CLAIMED_ON_ARRIVAL);
+        let needs = spec.blocking.map(|it| it.claims(keys, args.skip(1))).unwrap_or_default();
+        let lines = shared.lines(request.partition);
         self.wait = Some(Box::new(Wait {
-            waiter: Waiter::new(number, program.clone(), Box::new(submit)),
+            waiter: Waiter::arrive(number, lines, needs, attempts, guard),
             sequence: request.ticket.sequence,
-            deadline: Instant::now().checked_add(timeout).filter(|_| !timeout.is_zero()),
+            deadline,
             is_blocked: false,
-            bytes: copies * program.len() + keys * BYTES_PER_KEY,
+            bytes,
         }));
         sink.dispatch.send(request);
         Ok(())
+    }
+
+    fn guard(&self, spec: &'static Spec, args: Args) -> Option<Guard> {
+        let (account, checked) = (self.account()?.clone(), self.grant()?);
+        let words = ArgsBuf::from_iter(args.iter());
+        Some(Box::new(move || {
+            !checked.is_outdated() || account.may(|it| it.check(&spec.info, words.args()).is_ok())
+        }))
     }
 
     #[inline]
@@ -109,7 +117,7 @@ impl Session {
     }
 
     fn end_wait(&self, wait: &Wait, reply: &[u8], dispatch: &mut Dispatch) -> Progress {
-        wait.waiter.finish(reply.starts_with(b"-"));
+        wait.waiter.end(reply.starts_with(b"-"));
         if !wait.is_blocked {
             return Progress::Answered;
         }

@@ -48,6 +48,10 @@ pub fn timeout(args: Args) -> Option<Duration> {
     timeout.filter(|_| reader.is_none() || ids.iter().all(|id| id == b">"))
 }
 
+pub fn group(args: Args<'_>) -> Option<&[u8]> {
+    Request::parse(args, true).ok()?.reader.map(|(group, _)| group)
+}
+
 /// What a request that has a [`timeout`] waits for.
 pub fn needs(call: &mut Call, args: Args) -> Outcome<Vec<Need>> {
     let Ok(request) = Request::parse(args, true) else { return Ok(Vec::new()) };

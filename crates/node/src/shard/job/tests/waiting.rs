@@ -1,7 +1,8 @@
-//! What jobs that wait for blocks keep from the others.
+//! What jobs that wait, for blocks or for elements, keep from the others.
 
 use super::*;
 use crate::messages::{Admission, Gate, Order};
+use crate::shard::lanes::Lane;
 use crate::{Clocks, ClusterClock, Read, Replies, Results, Shard, ShardHost, ShardInput, Tasks};
 
 const CLOCKS: Clocks = Clocks { monotonic: 0, wall: 0 };
@@ -84,4 +85,22 @@ fn a_small_read_does_not_wait_for_all_the_blocks_of_a_large_one() {
     }
     let ahead = host.reads.iter().position(|read| read.partition == 1).unwrap();
     assert!(ahead <= 64, "known bug: {ahead} reads of one request go first");
+}
+
+#[test]
+fn a_second_attempt_of_a_blocking_read_is_not_taken_for_a_new_connection() {
+    let lane_of_repeat = |sequence, repeats_tickets| {
+        let (mut shard, ticket) = (shard(), Ticket { thread: 0, connection: 0, sequence });
+        shard.lanes.note_arrival(ticket);
+        (0..=sequence).for_each(|_| shard.lanes.note_cost(ticket, 5_000));
+        let (partition, may_write, allows_stale, is_keyless, tag) = Default::default();
+        let mut batch = RequestBatch::default();
+        batch.push(Request { ticket, partition, may_write, allows_stale, is_keyless, tag }, &[]);
+        batch.repeats_tickets = repeats_tickets;
+        let input = Some(ShardInput::Requests(batch));
+        shard.take_inputs(&mut Host { input, ..Host::default() });
+        shard.lanes.lane_of(ticket.client())
+    };
+    assert_eq!(lane_of_repeat(0, false), Lane::New);
+    assert_eq!([0, 2].map(|sequence| lane_of_repeat(sequence, true)), [Lane::Quick; 2]);
 }
