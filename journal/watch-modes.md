@@ -36,7 +36,7 @@ Only the chosen ones were built. The others fail on a case that needs no measure
 - **Every written key must be watched**, and not just some key. In a pool, a connection may carry a watch that another caller left open.
 - **The login `watch` makes no plain writes.** We first allowed them (`99b7d1c`), so that one client could do everything. A tester (a model) then sold 2 seats of 12 twice with phpredis,
   which [sends the rest of a broken transaction](bugs/new-phpredis-splits-a-transaction.md) to another node with no `MULTI`. Those bytes are a plain write's, so refusing all of them is the only fix. redis-py, valkey-py, valkey-glide, ioredis, iovalkey and node-redis held without it.
-- **A script's declared keys count as written**, unless it is run by `EVAL_RO`. It may write others of the slot, but the declared ones already show that the watch is there.
+- **A script's declared keys count as written**, unless it is run by `EVAL_RO`. It may write others of the slot only if they are watched too.
 - **The error in place of `MOVED` for nameless libraries is gone.** A library that follows the `MOVED` now gets `EXECABORT` at the other node. That ends [its price](bugs/new-abandoned-watch-errors-in-a-move.md).
 - **A second `WATCH` is refused** in the mode `required`: see [X56](bugs/x56-watch-login-loses-a-watch.md).
 - **A refused `WATCH` still hides the next `MOVED`.**

@@ -163,7 +163,6 @@ fn init_sets_the_mode_and_the_watch_login_needs_the_password() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn the_watch_login_writes_no_unwatched_key_that_a_script_leaves_undeclared() {
     let rig = Rig::start(1);
     let mut ann = watcher(&rig);
@@ -174,5 +173,12 @@ fn the_watch_login_writes_no_unwatched_key_that_a_script_leaves_undeclared() {
     transact(&mut ann, &format!("{script} 1 seat"));
     let owner = rig.say("get {seat}b");
     assert!(["ann", "Null"].contains(&&*owner), "{owner}");
-    assert_eq!(owner, "Null", "known bug: only a script's declared keys are checked");
+    assert_eq!(owner, "Null", "only a script's declared keys are checked");
+
+    assert_eq!(ann.call("watch seat"), "OK");
+    let hides_the_error = "eval redis.pcall([[mset]],KEYS[1],1,[[{seat}b]],1) 1 seat";
+    assert_says(&transact(&mut ann, hides_the_error), "does not watch '{seat}b'");
+    assert_eq!(ann.call("watch seat {seat}b"), "OK");
+    transact(&mut ann, &format!("{script} 1 seat"));
+    assert_eq!(rig.say("mget seat {seat}b"), "Null ann");
 }

@@ -1,6 +1,7 @@
 //! What a command's handler works with, and how it fails.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use crate::resp::{Args, Protocol, parse_integer, write};
@@ -73,6 +74,8 @@ pub(crate) struct Limits {
     memory_full: bool,
     /// Set by the first script.
     pub script_budget: Option<Rc<Budget>>,
+    /// If set, scripts may write no others.
+    pub writable_keys: Option<BTreeSet<Box<[u8]>>>,
     /// What they have published.
     pub messages: Vec<u8>,
     /// Each command brings its seed.
@@ -85,6 +88,7 @@ impl Limits {
             work_left: MAX_WORK_BYTES,
             memory_full,
             script_budget: None,
+            writable_keys: None,
             messages: Vec::new(),
             random: fastrand::Rng::with_seed(0),
         }

@@ -1,5 +1,7 @@
 //! Evaluates programs against a table.
 
+use std::collections::BTreeSet;
+
 use crate::resp::{Args, Protocol, Span, write};
 use crate::stats::Timing;
 use crate::table::{Txn, WriteError};
@@ -69,6 +71,9 @@ impl Executor {
                 write::null_array(call.out, call.protocol);
                 return Ok(());
             }
+            if let Some(keys) = &mut call.limits.writable_keys {
+                keys.insert(key.into());
+            }
         }
         write::array(call.out, steps.iter().len());
         for step in steps.iter() {
@@ -101,7 +106,10 @@ impl Executor {
             }
             Step::Flush { cursor } => keys::flush(call, cursor)?,
             Step::Watch(keys) => watch(call, keys.index(&mut self.spans)?),
-            Step::Exec { watches, steps } => self.transaction(call, Reader(watches), steps)?,
+            Step::Exec { watches, confines_scripts, steps } => {
+                call.limits.writable_keys = confines_scripts.then(BTreeSet::new);
+                self.transaction(call, Reader(watches), steps)?;
+            }
         }
         Ok(())
     }

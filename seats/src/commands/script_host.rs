@@ -58,8 +58,18 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
         } else if spec.info.keys(args)?.any(|key| key_slot(key) != self.script.slot) {
             Err(OTHER_SLOT)
         } else {
-            Ok(())
+            self.check_watches(spec, args)
         }
+    }
+
+    fn check_watches(&self, spec: &Spec, args: Args<'_>) -> Outcome {
+        let Some(watched) = &self.limits.writable_keys else { return Ok(()) };
+        let Some(key) = spec.written_keys(args).find(|&key| !watched.contains(key)) else {
+            return Ok(());
+        };
+        let text =
+            format!("ERR this connection does not watch '{}', which a script writes", quoted(key));
+        Err(Failure::Program(text.into()))
     }
 
     fn authorize(&self, info: &CommandInfo, args: Args<'_>) -> Outcome {

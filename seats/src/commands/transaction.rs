@@ -20,6 +20,7 @@ pub struct Transaction {
     step_count: u64,
     slot: Option<u16>,
     writes: bool,
+    confines_scripts: bool,
     /// What `EXEC` will be refused with.
     failure: Option<Refusal>,
 }
@@ -92,6 +93,11 @@ impl Transaction {
         self.check_size()
     }
 
+    /// Makes `EXEC` fail if a script writes a key that is not watched, which only running it shows.
+    pub(crate) fn confine_scripts(&mut self) {
+        self.confines_scripts = true;
+    }
+
     /// What is watched and queued. A step holds the whole script that it names.
     pub fn byte_len(&self) -> usize {
         self.watches.len() + self.steps.len()
@@ -117,6 +123,7 @@ impl Transaction {
             None => {
                 out.push(Opcode::Exec as u8);
                 put_bytes(out, &self.watches);
+                out.push(self.confines_scripts.into());
                 put_varint(out, self.step_count);
                 out.extend_from_slice(&self.steps);
                 Ok(route)
@@ -156,6 +163,6 @@ impl Transaction {
             buffer.clear();
             buffer.shrink_to(4 << 10);
         }
-        self.step_count = 0;
+        (self.step_count, self.confines_scripts) = (0, false);
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! program := step
-//! step    := EXEC bytes(watches) count (length step)* | WATCH words | SCAN cursor caller words
+//! step    := EXEC bytes(watches) confines count (length step)* | WATCH words | SCAN cursor caller words
 //!          | COUNT | FLUSH cursor | REPLY reply | TIME | ATTEMPT waiter command | command
 //! command := command-id key-count [seed] [slot sha bytes(body) caller] words
 //! caller  := bytes(user) [bytes(permissions)]
@@ -68,6 +68,8 @@ pub(super) enum Step<'a> {
     Watch(Words<'a>),
     Exec {
         watches: &'a [u8],
+        /// Its scripts may write only the watched keys.
+        confines_scripts: bool,
         steps: Steps<'a>,
     },
 }
@@ -122,6 +124,7 @@ impl<'a> Step<'a> {
             Some(Opcode::Watch) => Self::Watch(Words(reader.0)),
             Some(Opcode::Exec) => Self::Exec {
                 watches: reader.bytes()?,
+                confines_scripts: reader.byte()? != 0,
                 steps: Steps { count: reader.narrow()?, bytes: reader.0 },
             },
         })

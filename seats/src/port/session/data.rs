@@ -27,7 +27,7 @@ impl Session {
         }
         if self.is_queueing {
             self.transaction.queue(spec, args, script.as_deref())?;
-            self.note_queued_writes(spec.written_keys(args));
+            self.note_queued_writes(spec, args);
             self.mark_queued(args.iter().map(<[u8]>::len).sum(), sink);
             return Ok(());
         }

@@ -150,10 +150,13 @@ impl Session {
         Ok(())
     }
 
-    pub(super) fn note_queued_writes<'a>(&mut self, mut keys: impl Iterator<Item = &'a [u8]>) {
+    pub(super) fn note_queued_writes(&mut self, spec: &Spec, args: Args) {
         if self.watch_mode == WatchMode::Required && self.watches.unwatched_write.is_none() {
-            let unwatched = keys.find(|&key| !self.watches.keys.contains(key));
+            let unwatched = spec.written_keys(args).find(|&key| !self.watches.keys.contains(key));
             self.watches.unwatched_write = unwatched.map(quoted);
+            if spec.script.is_some() {
+                self.transaction.confine_scripts();
+            }
         }
     }
 
