@@ -60,7 +60,7 @@ impl Arrivals {
         }
     }
 
-    /// Time behind a blocked command does not count, since the client asked for that.
+    /// Time behind a blocked command, `KEYS` or a flush does not count, since the client asked for that.
     pub fn note_unblocked(&mut self, now: Instant) {
         self.steps.clear();
         self.floor = Some(now);

@@ -194,6 +194,9 @@ impl Connection {
             if self.socket.as_ref().is_some_and(|socket| socket.hung_up || socket.ended) {
                 self.session.abandon_sweep();
             }
+            if self.session.is_sweeping() && !reply.starts_with(b"-") {
+                self.arrivals.note_unblocked(dispatch.now);
+            }
             let mut sink = Sink { dispatch, output: &mut self.output, connection };
             self.session.gather(sequence, &reply, &mut sink);
             if self.output.is_cut_short {

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 
-use super::mailbox::Mailbox;
+use super::mailbox::{Mailbox, Subscriber};
 use super::messages::Message;
 use super::{Kind, key_events};
 
@@ -26,7 +26,7 @@ static KEY_TOPICS: AtomicUsize = AtomicUsize::new(0);
 pub struct Topic {
     pub kind: Kind,
     pub name: Vec<u8>,
-    pub mailboxes: Vec<Arc<Mailbox>>,
+    pub subscribers: Vec<Arc<Subscriber>>,
 }
 
 #[derive(Default)]
@@ -56,7 +56,7 @@ pub fn subscribe(kind: Kind, name: &[u8], mailbox: &Arc<Mailbox>) -> Result<(), 
     let Board { topics, start_lengths } = &mut *BOARD.write();
     let (topics, start) = (&mut topics[kind as usize], fixed_start(kind, name));
     if let Some(topic) = topics.get_mut(start).into_iter().flatten().find(|it| it.name == name) {
-        Arc::make_mut(topic).mailboxes.push(mailbox.clone());
+        Arc::make_mut(topic).subscribers.push(Subscriber::new(mailbox));
         return Ok(());
     }
     if kind == Kind::Pattern {
@@ -65,20 +65,21 @@ pub fn subscribe(kind: Kind, name: &[u8], mailbox: &Arc<Mailbox>) -> Result<(), 
         }
         *start_lengths.entry(start.len()).or_default() += 1;
     }
-    let topic = Topic { kind, name: name.to_vec(), mailboxes: vec![mailbox.clone()] };
+    let topic = Topic { kind, name: name.to_vec(), subscribers: vec![Subscriber::new(mailbox)] };
     topics.entry(start.to_vec()).or_default().push(Arc::new(topic));
     counters(kind, start).for_each(|count| _ = count.fetch_add(1, Relaxed));
     Ok(())
 }
 
+/// No message of the topic enters the mailbox after its next [`Mailbox::take`].
 pub fn unsubscribe(kind: Kind, name: &[u8], mailbox: &Arc<Mailbox>) {
     let Board { topics, start_lengths } = &mut *BOARD.write();
     let (topics, start) = (&mut topics[kind as usize], fixed_start(kind, name));
     let Some(alike) = topics.get_mut(start) else { return };
     let Some(at) = alike.iter().position(|topic| topic.name == name) else { return };
-    let mailboxes = &mut Arc::make_mut(&mut alike[at]).mailboxes;
-    mailboxes.retain(|other| !Arc::ptr_eq(other, mailbox));
-    if !mailboxes.is_empty() {
+    let subscribers = &mut Arc::make_mut(&mut alike[at]).subscribers;
+    subscribers.extract_if(.., |it| Arc::ptr_eq(&it.mailbox, mailbox)).for_each(|it| it.leave());
+    if !subscribers.is_empty() {
         return;
     }
     alike.swap_remove(at);
@@ -125,7 +126,7 @@ pub fn subscriber_count(kind: Kind, channel: &[u8]) -> usize {
         .get(channel)
         .into_iter()
         .flatten()
-        .map(|it| it.mailboxes.len())
+        .map(|it| it.subscribers.len())
         .sum()
 }
 
@@ -146,7 +147,6 @@ mod tests {
     use crate::resp::Protocol;
 
     #[test]
-    #[should_panic(expected = "known bug:")]
     fn a_message_that_is_on_its_way_does_not_reach_a_mailbox_that_has_left() {
         let [stays, leaves] =
             [(); 2].map(|()| Arc::new(Mailbox::new(Protocol::Resp2, None, || {})));
@@ -157,9 +157,9 @@ mod tests {
         }
         find(message, &mut topics, |_| false);
         unsubscribe(Kind::Channel, message.channel, &leaves);
-        let reached = topics[0].mailboxes.iter().filter(|it| it.put(&topics[0], message)).count();
+        let reached = topics[0].subscribers.iter().filter(|it| it.put(&topics[0], message)).count();
         unsubscribe(Kind::Channel, message.channel, &stays);
         assert!([1, 2].contains(&reached));
-        assert_eq!(reached, 1, "known bug: a message follows its UNSUBSCRIBE");
+        assert_eq!(reached, 1, "a message follows its UNSUBSCRIBE");
     }
 }

@@ -111,9 +111,9 @@ fn give_up(parcels: &mpsc::Receiver<Parcel>) {
 
 /// A closed connection tells a subscriber that it has missed something.
 pub fn drop_subscribers() {
-    for mailbox in board::all_topics().iter().flat_map(|topic| &topic.mailboxes) {
-        mailbox.close();
-        mailbox.wake();
+    for subscriber in board::all_topics().iter().flat_map(|topic| &topic.subscribers) {
+        subscriber.mailbox.close();
+        subscriber.mailbox.wake();
     }
 }
 
@@ -128,13 +128,13 @@ impl Round {
     fn deliver(&mut self, message: Message) {
         board::find(message, &mut self.topics, |pattern| glob::is_match(pattern, message.channel));
         for topic in &self.topics {
-            for mailbox in &topic.mailboxes {
+            for subscriber in &topic.subscribers {
                 while waiting_bytes() > MAX_WAITING_BYTES {
                     wake(&mut self.filled);
                     thread::sleep(Duration::from_millis(1));
                 }
-                if mailbox.put(topic, message) {
-                    self.filled.push(mailbox.clone());
+                if subscriber.put(topic, message) {
+                    self.filled.push(subscriber.mailbox.clone());
                 }
             }
         }

@@ -1,7 +1,7 @@
 //! One subscriber's messages, encoded, until its port thread takes them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -51,29 +51,6 @@ impl Mailbox {
         Self { protocol, account, mail: Mutex::new(Some(Mail::default())), wake: Box::new(wake) }
     }
 
-    /// Returns whether it was empty, so that its owner has to be woken.
-    pub fn put(&self, topic: &Topic, message: Message) -> bool {
-        let may_hear = |it: Permissions| {
-            it.may_subscribe(topic.kind, &topic.name)
-                && key_in(message.channel, Some(message.payload)).is_none_or(|key| it.may_read(key))
-        };
-        if self.account.as_ref().is_some_and(|account| !account.may(may_hear)) {
-            return false;
-        }
-        let Some(Mail { bytes: mail, counted }) = &mut *self.mail.lock() else { return false };
-        let (before, is_pattern) = (mail.len(), topic.kind == Kind::Pattern);
-        write::push(mail, self.protocol, 3 + usize::from(is_pattern));
-        write::bulk(mail, ["message", "pmessage", "smessage"][topic.kind as usize]);
-        if is_pattern {
-            write::bulk(mail, &topic.name);
-        }
-        write::bulk(mail, message.channel);
-        write::bulk(mail, message.payload);
-        WAITING_BYTES.fetch_add(mail.len() - before, Relaxed);
-        *counted += mail.len() - before;
-        before == 0
-    }
-
     pub fn wake(&self) {
         (self.wake)();
     }
@@ -86,6 +63,51 @@ impl Mailbox {
 
     pub fn close(&self) {
         *self.mail.lock() = None;
+    }
+}
+
+/// A mailbox's subscription to one topic. The courier may still hold it after it has ended.
+pub struct Subscriber {
+    pub mailbox: Arc<Mailbox>,
+    has_left: AtomicBool,
+}
+
+impl Subscriber {
+    pub(super) fn new(mailbox: &Arc<Mailbox>) -> Arc<Self> {
+        Arc::new(Self { mailbox: mailbox.clone(), has_left: AtomicBool::new(false) })
+    }
+
+    pub(super) fn leave(&self) {
+        self.has_left.store(true, Relaxed);
+    }
+
+    /// Returns whether the mailbox was empty, so that its owner has to be woken.
+    pub fn put(&self, topic: &Topic, message: Message) -> bool {
+        let may_hear = |it: Permissions| {
+            it.may_subscribe(topic.kind, &topic.name)
+                && key_in(message.channel, Some(message.payload)).is_none_or(|key| it.may_read(key))
+        };
+        if self.mailbox.account.as_ref().is_some_and(|account| !account.may(may_hear)) {
+            return false;
+        }
+        let Some(Mail { bytes: mail, counted }) = &mut *self.mailbox.mail.lock() else {
+            return false;
+        };
+        // Under the lock, so that it is ordered with the owner's last collection.
+        if self.has_left.load(Relaxed) {
+            return false;
+        }
+        let (before, is_pattern) = (mail.len(), topic.kind == Kind::Pattern);
+        write::push(mail, self.mailbox.protocol, 3 + usize::from(is_pattern));
+        write::bulk(mail, ["message", "pmessage", "smessage"][topic.kind as usize]);
+        if is_pattern {
+            write::bulk(mail, &topic.name);
+        }
+        write::bulk(mail, message.channel);
+        write::bulk(mail, message.payload);
+        WAITING_BYTES.fetch_add(mail.len() - before, Relaxed);
+        *counted += mail.len() - before;
+        before == 0
     }
 }
 

@@ -12,7 +12,6 @@ fn last_arrival(node: &Node) -> Instant {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_write_behind_a_flush_is_dated_from_the_end_of_the_flush() {
     let node = Node::start();
     let mut client = node.connect();
@@ -23,7 +22,22 @@ fn a_write_behind_a_flush_is_dated_from_the_end_of_the_flush() {
     let resumed_at = Instant::now();
     node.set_paused(false);
     assert_eq!([client.receive(), client.receive()], ["OK", "OK"]);
-    assert!(last_arrival(&node) > resumed_at, "known bug: the flush uses up the write's time");
+    assert!(last_arrival(&node) > resumed_at, "the flush uses up the write's time");
+}
+
+#[test]
+fn each_step_of_a_listing_has_its_own_date() {
+    let node = Node::start();
+    let mut client = node.connect();
+    node.set_paused(true);
+    client.send("dbsize\nkeys *");
+    node.wait_for(|it| it.requests_in_flight > 0);
+    sleep(Duration::from_millis(100));
+    let while_it_waited = Instant::now();
+    sleep(Duration::from_millis(100));
+    node.set_paused(false);
+    assert_eq!([client.receive(), client.receive()], ["0", "[]"]);
+    assert!(last_arrival(&node) > while_it_waited, "its later steps would be refused as overdue");
 }
 
 #[test]

@@ -63,6 +63,10 @@ impl Session {
         self.finish_if_gathered(sink);
     }
 
+    pub fn is_sweeping(&self) -> bool {
+        matches!(self.gather.as_deref(), Some(Gather { purpose: Purpose::Sweep(_), .. }))
+    }
+
     /// A flush whose client has given up would delete writes that were made long afterwards.
     pub fn abandon_sweep(&mut self) {
         if let Some(Gather { purpose: Purpose::Sweep(sweep), .. }) = self.gather.as_deref_mut() {

@@ -104,7 +104,11 @@ impl Sweep {
             (Ok(()), Goal::Flush) if has_client_left && !self.left.is_empty() => {
                 sink.fail("AMBIGUOUS some keys may be left, since the connection is closing");
             }
-            (Ok(()), _) if !self.left.is_empty() => self.ask(session, sink),
+            (Ok(()), _) if !self.left.is_empty() => {
+                // Each round has a time limit of its own.
+                sink.dispatch.set_arrival(None);
+                self.ask(session, sink);
+            }
             (Ok(()), Goal::List { keys, .. }) => sink.output.push_with(|out| {
                 write::request(out, &Vec::from_iter(keys));
             }),

@@ -207,9 +207,9 @@ impl Session {
     }
 
     fn leave(&mut self, kind: Kind, names: &[Vec<u8>], output: &mut Output) {
-        self.collect_mail(output);
         for name in names {
             self.subscriptions.iter_mut().for_each(|it| it.remove(kind, name));
+            self.collect_mail(output);
             self.confirm(kind, "unsubscribe", Some(name), output);
         }
         self.subscriptions.take_if(|it| it.bytes == 0);
