@@ -15,9 +15,13 @@ use braidstream_replication::codec::{Reader, put_bytes};
 
 use super::Selector;
 use super::catalog::{self, Entry, Needs, READ, Rights};
-use crate::commands::{CommandInfo, glob};
+use crate::commands::CommandInfo;
+use crate::commands::glob::Matcher;
 use crate::pubsub::Kind;
 use crate::resp::Args;
+
+/// For all the patterns of one check, which runs on a port thread. A compared byte counts twice.
+const MAX_CHECK_WORK: usize = 16_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Permissions<'a>(pub &'a [u8]);
@@ -30,6 +34,7 @@ pub enum Denial<'a> {
     EveryKey(&'static str),
     Key(usize, &'a [u8]),
     Channel(usize, &'a [u8]),
+    TooMuchWork,
 }
 
 impl Denial<'_> {
@@ -44,6 +49,10 @@ impl Denial<'_> {
             }
             Self::Key(..) => "No permissions to access a key".into(),
             Self::Channel(..) => "No permissions to access a channel".into(),
+            Self::TooMuchWork => format!(
+                "Checking a request may take {} comparisons; name fewer or shorter keys or channels",
+                MAX_CHECK_WORK / 2
+            ),
         }
     }
 }
@@ -74,9 +83,11 @@ impl<'a> Permissions<'a> {
         }
         let entry = catalog::find(info.name, args).ok_or(Denial::Command(info.name))?;
         let mut greatest = Denial::Command(entry.name);
+        let mut matcher = Matcher::new(MAX_CHECK_WORK);
         for selector in self.selectors() {
-            match selector.check(entry, info, args) {
+            match selector.check(entry, info, args, &mut matcher) {
                 Ok(()) => return Ok(()),
+                Err(_) if matcher.is_spent => return Err(Denial::TooMuchWork),
                 Err(denial) => greatest = greatest.max(denial),
             }
         }
@@ -85,11 +96,13 @@ impl<'a> Permissions<'a> {
 
     /// Whether a scan or an event may show this key.
     pub fn may_read(self, key: &[u8]) -> bool {
-        self.selectors().any(|selector| selector.has_key(key, READ))
+        let mut matcher = Matcher::new(MAX_CHECK_WORK);
+        self.selectors().any(|it| it.key_patterns(READ).any(|it| matcher.is_match(it, key)))
     }
 
     pub fn may_subscribe(self, kind: Kind, name: &[u8]) -> bool {
-        self.selectors().any(|selector| selector.has_channel(name, kind == Kind::Pattern))
+        let mut matcher = Matcher::new(MAX_CHECK_WORK);
+        self.selectors().any(|it| it.has_channel(name, kind == Kind::Pattern, &mut matcher))
     }
 
     fn selectors(self) -> impl Iterator<Item = FlatSelector<'a>> {
@@ -111,36 +124,57 @@ impl FlatSelector<'_> {
         entry: &Entry,
         info: &CommandInfo,
         args: Args<'r>,
+        matcher: &mut Matcher,
     ) -> Result<(), Denial<'r>> {
         if self.commands.get(entry.index / 8).is_none_or(|it| it & 1 << (entry.index % 8) == 0) {
             return Err(Denial::Command(entry.name));
         }
-        let denied_key = |first, others| {
-            // A request whose keys cannot be found is refused for that before it runs.
-            let mut keys = info.keys(args).into_iter().flatten().enumerate();
-            let denied =
-                keys.find(|&(at, key)| !self.has_key(key, if at == 0 { first } else { others }));
-            denied.map(|(at, key)| Denial::Key(at, key))
-        };
-        let denied_channel = |names: Args<'r>, is_pattern| {
-            let denied = names.iter().enumerate().find(|(_, it)| !self.has_channel(it, is_pattern));
-            denied.map(|(at, name)| Denial::Channel(at, name))
-        };
+        // A request whose keys cannot be found is refused for that before it runs.
+        let keys = || info.keys(args).into_iter().flatten();
         let denial = match entry.needs {
             Needs::Nothing => None,
-            Needs::Keys(first, others) => denied_key(first, others),
-            Needs::KeysByOptions(rights) => denied_key(rights(args), catalog::BOTH),
+            Needs::Keys(first, others) => self.denied_key(keys(), [first, others], matcher),
+            Needs::KeysByOptions(rights) => {
+                self.denied_key(keys(), [rights(args), catalog::BOTH], matcher)
+            }
             Needs::EveryKey(rights) if self.key_patterns(rights).any(|it| it == b"*") => None,
             Needs::EveryKey(_) => Some(Denial::EveryKey(entry.name)),
-            Needs::Channel => denied_channel(args.skip(1).take(1), false),
-            Needs::Channels => denied_channel(args.skip(1), false),
-            Needs::ChannelPatterns => denied_channel(args.skip(1), true),
+            Needs::Channel => self.denied_channel(args.skip(1).take(1), false, matcher),
+            Needs::Channels => self.denied_channel(args.skip(1), false, matcher),
+            Needs::ChannelPatterns => self.denied_channel(args.skip(1), true, matcher),
         };
         denial.map_or(Ok(()), Err)
     }
 
-    fn has_key(&self, key: &[u8], rights: Rights) -> bool {
-        self.key_patterns(rights).any(|pattern| glob::is_match(pattern, key))
+    fn denied_key<'r>(
+        &self,
+        keys: impl Iterator<Item = &'r [u8]>,
+        [first, others]: [Rights; 2],
+        matcher: &mut Matcher,
+    ) -> Option<Denial<'r>> {
+        // A request's keys share a tag, so the rule that allowed one is tried first for the next.
+        let mut likely = None;
+        for (at, key) in keys.enumerate() {
+            let patterns = self.key_patterns(if at == 0 { first } else { others });
+            let found = likely.into_iter().chain(patterns).find(|it| matcher.is_match(it, key));
+            if found.is_none() {
+                return Some(Denial::Key(at, key));
+            }
+            // The first key's rule may lack the rights that the others need.
+            likely = found.filter(|_| at > 0);
+        }
+        None
+    }
+
+    fn denied_channel<'r>(
+        &self,
+        names: Args<'r>,
+        is_pattern: bool,
+        matcher: &mut Matcher,
+    ) -> Option<Denial<'r>> {
+        let mut names = names.iter().enumerate();
+        let (at, name) = names.find(|(_, name)| !self.has_channel(name, is_pattern, matcher))?;
+        Some(Denial::Channel(at, name))
     }
 
     /// The key patterns that give all of `rights`.
@@ -151,11 +185,11 @@ impl FlatSelector<'_> {
     }
 
     /// A subscriber's pattern could match more than the rule that matches it, so it must equal one.
-    fn has_channel(&self, name: &[u8], is_pattern: bool) -> bool {
+    fn has_channel(&self, name: &[u8], is_pattern: bool, matcher: &mut Matcher) -> bool {
         let mut reader = Reader(self.channels);
         from_fn(|| reader.bytes().ok()).any(|allowed| match is_pattern {
             true => allowed == name || allowed == b"*",
-            false => glob::is_match(allowed, name),
+            false => matcher.is_match(allowed, name),
         })
     }
 }

@@ -94,6 +94,10 @@ impl Limits {
         }
     }
 
+    pub fn with_work(work_left: usize) -> Self {
+        Self { work_left, ..Self::new(false) }
+    }
+
     #[inline]
     pub fn charge(&mut self, bytes: usize) -> Outcome {
         self.work_left = self.work_left.checked_sub(bytes).ok_or_else(|| {

@@ -8,6 +8,27 @@ pub(crate) fn is_match(pattern: &[u8], text: &[u8]) -> bool {
     matches(pattern, text, &mut Limits::new(false)).unwrap_or(false)
 }
 
+/// Matches any number of patterns, within one limit on work. Past that, nothing matches.
+pub(crate) struct Matcher {
+    limits: Limits,
+    pub is_spent: bool,
+}
+
+impl Matcher {
+    pub fn new(work: usize) -> Self {
+        Self { limits: Limits::with_work(work), is_spent: false }
+    }
+
+    pub fn is_match(&mut self, pattern: &[u8], text: &[u8]) -> bool {
+        if self.is_spent {
+            return false;
+        }
+        let outcome = matches(pattern, text, &mut self.limits);
+        self.is_spent = outcome.is_err();
+        outcome.unwrap_or(false)
+    }
+}
+
 /// The names that match, or `None` past one request's limit on work.
 pub(crate) fn filter<'a>(
     pattern: &[u8],

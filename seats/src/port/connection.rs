@@ -29,6 +29,8 @@ const MAX_COPIED_REPLY_BYTES: usize = 128 << 10;
 const RATIONED_GROWTH: usize = 8;
 /// Reading the clock costs a fifth of what a plain request does.
 const REQUESTS_PER_CLOCK_READ: usize = 8;
+/// A longer request can use up a turn by itself, as when a user's rules are matched against it.
+const PLAIN_REQUEST_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -262,10 +264,11 @@ impl Connection {
             if self.phase != Phase::Serving || self.needs_input || !self.may_start_request() {
                 break;
             }
+            let unread = self.input.len() - self.consumed;
             self.start_request(index, dispatch);
-            if !self.has_share(dispatch)
-                || (count % REQUESTS_PER_CLOCK_READ == 0 && started.elapsed() > TURN_TIME)
-            {
+            let reads_clock = count % REQUESTS_PER_CLOCK_READ == 0
+                || unread > self.input.len() - self.consumed + PLAIN_REQUEST_BYTES;
+            if !self.has_share(dispatch) || (reads_clock && started.elapsed() > TURN_TIME) {
                 break;
             }
         }

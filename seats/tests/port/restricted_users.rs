@@ -9,7 +9,7 @@ use braidstream_seats::table::MAX_KEY_BYTES;
 use crate::node::{Client, Node, PARTITIONS, topology};
 
 fn allow_keys(node: &Node, revision: u64, keys: &str) {
-    let rules = ["on", "nopass", "+@all", keys].map(String::from).into();
+    let rules = format!("on nopass +@all {keys}").split(' ').map(String::from).collect();
     let by_name = [("worker".into(), UserRecord { created: 1, rules })].into();
     let users = Arc::new(Users { revision, by_name });
     node.port.set_topology(Topology { users, ..topology(&[0; PARTITIONS]) });
@@ -38,7 +38,6 @@ fn a_held_blocking_read_takes_no_job_that_came_after_its_rights_were_withdrawn()
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_key_that_is_too_long_is_refused_before_any_pattern_is_matched() {
     let node = Node::start();
     allow_keys(&node, 1, "~*{gig:7}*");
@@ -49,5 +48,29 @@ fn a_key_that_is_too_long_is_refused_before_any_pattern_is_matched() {
     assert!(unrestricted.starts_with("-ERR"), "{unrestricted:.100}");
     let is_alike = restricted == unrestricted;
     assert!(is_alike || restricted.starts_with("-NOPERM"), "{restricted:.100}");
-    assert!(is_alike, "known bug: the port thread matches every rule against a key of any length");
+    assert!(is_alike, "the port thread matches every rule against a key of any length");
+}
+
+#[test]
+fn all_the_patterns_of_a_request_share_one_limit_on_work() {
+    let node = Node::start();
+    let rules = Vec::from_iter((0..200).map(|gig| format!("~*{{gig:{gig}}}* &*{{gig:{gig}}}*")));
+    allow_keys(&node, 1, &rules.join(" "));
+    let mut promoter = worker(&node);
+    let long_name = format!("{}{{gig:199}}", "k".repeat(60_000));
+    for command in ["get", "subscribe"] {
+        promoter.0.send(&[command, &long_name]).unwrap();
+        let reply = promoter.receive();
+        assert!(reply.starts_with("-NOPERM Checking a request may take"), "{reply:.100}");
+    }
+    // Many keys that one rule allows are far from the limit.
+    promoter.0.send(&[&["exists"][..], &["seat:{gig:199}"; 50_000]].concat()).unwrap();
+    assert_eq!(promoter.receive(), "0");
+}
+
+#[test]
+fn the_rule_for_a_first_key_gives_the_others_no_further_rights() {
+    let node = Node::start();
+    allow_keys(&node, 1, "%W~{gig}*");
+    assert!(worker(&node).call("sunionstore {gig}all {gig}secret").starts_with("-NOPERM"));
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::{Failure, Flow, Session, own};
 use crate::acl::{Account, Grant};
+use crate::commands::{MAX_KEY_BYTES, Refusal};
 use crate::resp::Args;
 
 pub(super) const DEFAULT_USER: &str = "default";
@@ -12,6 +13,8 @@ pub(super) struct NamedUser {
     pub account: Arc<Account>,
     /// The rules that its last request was checked against.
     pub grant: Arc<Grant>,
+    /// The rules that all its subscriptions were last checked against.
+    pub topics_grant: Arc<Grant>,
 }
 
 impl Session {
@@ -24,8 +27,14 @@ impl Session {
         let (Some(info), Some(NamedUser { grant, .. })) = (own::find(&args[0]), &self.user) else {
             return Ok(Flow::Continue);
         };
-        let Err(denial) = grant.permissions().check(info, args) else { return Ok(Flow::Continue) };
-        let mut text = format!("NOPERM {}", denial.describe(&grant.name));
+        let mut text = if info.keys(args).into_iter().flatten().any(|key| key.len() > MAX_KEY_BYTES)
+        {
+            Refusal::KeyTooLong.to_string()
+        } else if let Err(denial) = grant.permissions().check(info, args) {
+            format!("NOPERM {}", denial.describe(&grant.name))
+        } else {
+            return Ok(Flow::Continue);
+        };
         match info.name {
             // Some libraries hide the error, and go on to `EXEC`.
             "watch" => self.watches.note_refusal(),
@@ -56,10 +65,13 @@ impl Session {
     }
 
     /// Whether its user has been deleted, or may no longer have one of its subscriptions.
-    pub fn has_lost_access(&self) -> bool {
-        self.account().is_some_and(|account| {
-            !account.may(|it| self.topics().all(|(kind, name)| it.may_subscribe(kind, name)))
-        })
+    pub fn has_lost_access(&mut self) -> bool {
+        let Some(user) = self.user.as_mut().filter(|user| user.topics_grant.is_outdated()) else {
+            return false;
+        };
+        let Some(grant) = user.account.grant() else { return true };
+        user.topics_grant = grant.clone();
+        !self.topics().all(|(kind, name)| grant.permissions().may_subscribe(kind, name))
     }
 
     /// Whether a list of keys may show this one.

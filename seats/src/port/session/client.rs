@@ -160,7 +160,7 @@ fn log_in(
     } else if accounts.are_known() {
         let named = accounts.find(name).and_then(|account| {
             let grant = account.grant().filter(|grant| grant.user.accepts(password))?;
-            Some(NamedUser { account, grant })
+            Some(NamedUser { account, topics_grant: grant.clone(), grant })
         });
         (named.is_some().then(Login::without_password), named)
     } else {
