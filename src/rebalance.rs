@@ -105,6 +105,9 @@ pub fn run(args: Args) -> Result<()> {
     if plan.moves.is_empty() && plan.added.is_empty() && plan.removed.is_empty() {
         return plan.policy.map_or(Ok(()), |it| print_changes(before.map.policy(), &it));
     }
+    if plan.policy.is_some() && before.moves.remaining() > 0 {
+        return follow_actives(&admin, &plan, &before.map);
+    }
     let after = watch(&admin, |status, stalled_for| {
         status.map.plan_id() > before.map.plan_id() && is_over(status, stalled_for)
     })?;
@@ -112,6 +115,24 @@ pub fn run(args: Args) -> Result<()> {
     let seconds = started.elapsed().as_secs_f64();
     print(&format!("moved {} partitions in {seconds:.1} s", plan.moves.len()))?;
     print_changes(before.map.policy(), after.map.policy())
+}
+
+/// Beside moves that are stuck, a new preference is done once the actives have stopped moving.
+fn follow_actives(admin: &Admin, plan: &Plan, before: &Map) -> Result<()> {
+    let after = watch(admin, |ClusterStatus { map, .. }, stalled_for| {
+        map.plan_id() > before.plan_id()
+            && stalled_for > SETTLING_TIME
+            && map.partitions().all(|(_, it)| it.assignment.handover_to.is_none())
+    })?;
+    check_policy(plan, &after.map)?;
+    print(&format!("{} moves are still waiting", after.moves.remaining()))?;
+    print_changes(before.policy(), after.map.policy())
+}
+
+fn check_policy(plan: &Plan, after: &Map) -> Result<()> {
+    let has_policy = plan.policy.as_ref().is_none_or(|it| it == after.policy());
+    ensure!(has_policy, "the change was cancelled or replaced");
+    Ok(())
 }
 
 fn split_racks(list: &str) -> Vec<String> {
@@ -324,8 +345,7 @@ fn check_outcome(plan: &Plan, before: &ClusterStatus, after: &ClusterStatus) -> 
         name_nodes(&Vec::from_iter(full))
     );
     ensure!(undone == 0, "{undone} of the {planned} moves were cancelled or replaced");
-    let has_policy = plan.policy.as_ref().is_none_or(|it| it == after.map.policy());
-    ensure!(has_policy, "the change was cancelled or replaced");
+    check_policy(plan, &after.map)?;
     let stayed = plan.removed.iter().find(|&&id| after.map.member(id).is_some());
     ensure!(stayed.is_none(), "the removal of node {} was cancelled", stayed.unwrap_or(&0));
     Ok(())

@@ -4,7 +4,7 @@ Rank 1. Fixed.
 
 While some partition had no active, a restarted `backup --follow` stored the other partitions' sales. A restore without `--until` lacked them all, though the manual says that they count.
 
-**Found by** a tester, a model.
+**Found by** a model, who listed it as a known issue. The first test below shows it on real processes.
 
 **Cause.** After any snapshot, the newest state ended at the last goal, and no goal is reached while a partition waits. That rule guarded against one case:
 after a forced election a partition is emptied and filled again, and only a goal shows when it is whole.

@@ -1,8 +1,10 @@
 //! Five copies and preferred racks, through an operator's commands.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use braidstream_rig::{Setup, assert_refused, assert_says, attempt_in};
+use braidstream_config::ByteSize;
+use braidstream_rig::{Setup, assert_refused, assert_says, attempt_in, until};
 use braidstream_runtime::admin::ClusterStatus;
 
 use crate::site::Site;
@@ -125,4 +127,30 @@ fn actives_follow_the_preferred_racks_through_a_failover_and_a_return() {
     let status = site.settle();
     assert!(status.preferred_racks.is_empty() && status.nodes.iter().all(|it| it.actives >= 5));
     site.assert_seats_are_held(0);
+}
+
+#[test]
+fn actives_follow_a_new_preference_while_a_lost_racks_rebuild_waits_for_room() {
+    let mut site = Site::in_racks("abcabc");
+    site.run(0, "rebalance --prefer-racks a,b");
+    let poster = "x".repeat(20_000);
+    for key in (0..400).map(|it| format!("poster:{it}")) {
+        until("it is set", || site.call(0, &["SET", &key, &poster]).as_str() == Some("OK"));
+    }
+    site.kill_all().unwrap();
+    for id in site.ids() {
+        site.edit_config(id, |config| {
+            config.data_limit = Some(ByteSize::mib(6));
+            config.rebuild_delay = Duration::from_secs(3);
+        })
+        .unwrap();
+    }
+    site.start_all().unwrap();
+    site.settle();
+    [0, 3].into_iter().for_each(|node| site.kill(node).unwrap());
+    site.rig.wait_until(|it| !it.lacking_room.is_empty() && it.moves.running == 0);
+
+    assert_says(&site.run(1, "rebalance --prefer-racks c,b"), "actives prefer rack c, then b");
+    await_actives_on(&mut site, [2, 5]);
+    assert!(site.admin().status().unwrap().moves.remaining() > 0);
 }

@@ -105,7 +105,10 @@ pub fn plan_rebalance_within(
             shuffle::shuffle(&mut draft, *count)?;
             Ok(plan_for(map, draft.into_placements()))
         }
-        (0, Rebalance::SetPolicy { copies, preferred_racks }) => {
+        // A lost rack's rebuild may wait for good, and the application may have left that rack.
+        (remaining, Rebalance::SetPolicy { copies, preferred_racks })
+            if remaining == 0 || (wants_nodes && copies.is_none()) =>
+        {
             plan_policy(map, room, changed_policy(map, *copies, preferred_racks.as_deref())?)
         }
         (remaining, _) => Err(PlanError::Busy(remaining)),

@@ -564,7 +564,6 @@ fn an_emptied_copy_does_not_lower_the_size_of_a_partition_that_waits() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn the_preferred_racks_can_change_while_a_rebuild_waits_for_room() {
     let mut world = in_racks("abcabc", 16);
     world.full.extend(1..6);
@@ -572,6 +571,8 @@ fn the_preferred_racks_can_change_while_a_rebuild_waits_for_room() {
     world.run(5000);
     assert!(world.map.move_counts().queued > 0);
     let request = Rebalance::SetPolicy { copies: None, preferred_racks: Some(vec!["c".into()]) };
-    let plan = braidstream_cluster::plan_rebalance(&world.map, &request);
-    assert!(plan.is_ok(), "known bug: {plan:?}");
+    let plan = braidstream_cluster::plan_rebalance(&world.map, &request).unwrap();
+    world.map.apply(&plan.into()).unwrap();
+    assert_eq!(world.map.policy().preferred_racks, ["c"]);
+    assert!(world.map.partitions().all(|(_, it)| !it.destination().copies.contains(&0)));
 }
