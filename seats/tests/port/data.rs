@@ -241,3 +241,12 @@ fn a_flush_deletes_a_collection_that_a_restore_left_unfinished() {
     assert_eq!(client.call(&format!("{first_part}\nexists {{s}}fans")), "OK | 0");
     assert_eq!(client.call("flushall\ndbsize"), "OK | 0");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn info_counts_the_keys_that_have_an_expiry() {
+    let node = Node::start();
+    let said = node.connect().call("info keyspace");
+    assert!(said.contains(",expires="), "{said}");
+    assert!(said.contains(",expires=0,"), "known bug: {said}");
+}
