@@ -83,7 +83,7 @@ A failed copy gave no snapshot, by a rule that was made for panics. So a partiti
 
 | Option | Verdict |
 |---|---|
-| Fetch that block's keys from a peer | It would also mend two copies with different bad blocks. But it needs a new message, and proof that the peer's versions are the right ones. Not built. |
+| Fetch that block's keys from a peer | It would also mend two copies with different bad blocks. But it needs a new message, and proof that the peer's versions are the right ones. [Built later](bad-blocks.md). |
 | Go on serving the other keys | Each command would need an answer for a key that cannot be read, and the copy could never be moved. Not built. |
 | **Fail, but go on applying changes and giving snapshots** | Kept. A read harms nothing in a table. The snapshot skips blocks with nothing new, and the handover and the rebuild are the usual ones. |
 

@@ -15,6 +15,7 @@ mod hottest;
 mod import;
 mod init;
 mod interrupts;
+mod mend;
 mod move_node;
 mod node;
 mod rebalance;
@@ -71,6 +72,8 @@ enum Command {
     Move(move_node::Args),
     /// Bring a node's time to the others', when too few nodes run to correct it
     ResetClock(reset_clock::Args),
+    /// Bring back the partitions whose actives have bad blocks
+    Mend(mend::Args),
     /// Compare all the copies of each partition
     Verify(verify::Args),
     /// Print committed changes as JSON lines, resuming from a saved position
@@ -116,6 +119,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Drain(args) => drain::run(args),
         Command::Move(args) => move_node::run(args),
         Command::ResetClock(args) => reset_clock::run(args),
+        Command::Mend(args) => mend::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Tail(args) => tail::run(args),
         Command::Import(args) => import::run(args),

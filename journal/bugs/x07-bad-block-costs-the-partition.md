@@ -1,13 +1,14 @@
-# One bad block can cost every write that only its copy had
+# X7: one bad block cost every write that only its copy had
 
-Rank 1. Open. No fix has been tried.
+Rank 1. Fixed. Found by reading, and shown by a tester, a model.
 
-One bad byte, a dead second copy and [the runbook](../../docs/monitoring.md#after-a-bad-block) lost 3,000 sales, where the block held about 20.
+**How it showed.** One bad byte, a dead second copy and [the runbook](../../docs/monitoring.md#after-a-bad-block) lost 3,000 sales, where the block held about 20.
+Two copies with different bad blocks both failed, and neither could rebuild the other.
 
-**Found by** reading, and shown by a tester of the runbooks, a model.
+**Cause.** A snapshot could not leave a block out, so the only way on was to give up the whole copy.
 
-**Cause.** A snapshot cannot leave a block out, so the only way on is to give up the whole copy.
+**Fix.** `braidstream mend` fetches the block's keys from another copy. With `--accept-data-loss` it gives up only those. [The design](../bad-blocks.md) has the options that lost, and what is left.
 
-**To try.** Send every readable key, and give up only the block's range, after `--accept-data-loss`.
+**Cost.** It takes an operator, and a whole snapshot for each other copy.
 
-**Test.** `a_bad_block_costs_only_its_own_keys` is expected to fail.
+**Tests.** `a_bad_block_costs_only_its_own_keys`, `a_change_that_needed_a_bad_block_costs_no_other_key` and `two_copies_with_different_bad_blocks_mend_each_other`.

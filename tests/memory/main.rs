@@ -2,6 +2,7 @@
 //!
 //! The short tests run in CI. For the full sizes, add `--release -- --ignored`.
 
+mod bad_blocks;
 mod cases;
 mod declined;
 mod default_limit;

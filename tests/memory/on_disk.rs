@@ -172,11 +172,15 @@ fn holds_on_new_seats_do_not_read_the_disk() {
 }
 
 fn spoil(rig: &Rig, node: u32, seat: u64) {
+    spoil_text(rig, node, &buyer(seat));
+}
+
+pub fn spoil_text(rig: &Rig, node: u32, text: &str) {
     let mut spoilt = 0;
     for file in std::fs::read_dir(rig.cluster.data_dir(node)).unwrap().map(Result::unwrap) {
         if file.file_name().to_string_lossy().starts_with("checkpoint") {
             let mut bytes = std::fs::read(file.path()).unwrap();
-            for at in Vec::from_iter(memchr::memmem::find_iter(&bytes, &buyer(seat))) {
+            for at in Vec::from_iter(memchr::memmem::find_iter(&bytes, text)) {
                 (bytes[at], spoilt) = (b'!', spoilt + 1);
             }
             std::fs::write(file.path(), bytes).unwrap();
@@ -239,39 +243,6 @@ fn the_only_current_copy_passes_on_what_is_not_in_its_bad_block() {
     let read = |key| show(&rig.ask_until_served(&["GET", key]));
     assert!(read("seat:0") == buyer(0).repeat(250) && read("note") == "ada");
     rig.verify();
-}
-
-fn after_the_runbook_for_a_bad_block() -> Rig {
-    let mut rig = with_a_bad_block_in_the_only_current_copy(write_note, write_seats);
-    rig.wait_until(|it| {
-        it.problems.concat().contains("stop node 0, and `braidstream force-election`")
-    });
-    rig.wait_until(|it| {
-        it.nodes.iter().filter(|node| node.incarnation > 0 && node.raft_leader.is_some()).count()
-            == 3
-    });
-    rig.cluster.kill(0).unwrap();
-    let force = || rig.command_to(2, "force-election --accept-data-loss").output().unwrap();
-    within(TIMEOUT, "the partition goes on from node 2", || {
-        force();
-        (1..3).filter_map(|node| rig.ask(node, &["GET", "note"])).any(|reply| show(&reply) == "ada")
-    });
-    rig.start_all();
-    rig
-}
-
-#[test]
-fn status_says_what_to_do_if_only_a_bad_block_has_a_write() {
-    let rig = after_the_runbook_for_a_bad_block();
-    assert_eq!(rig.ask_until_served(&["EXISTS", "seat:0"]), Value::Integer(0));
-    rig.verify();
-}
-
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_bad_block_costs_only_its_own_keys() {
-    let found = after_the_runbook_for_a_bad_block().ask_until_served(&["EXISTS", "seat:39"]);
-    assert_eq!(found.as_integer().unwrap(), 1, "known bug: sales in sound blocks were given up");
 }
 
 #[test]

@@ -4,12 +4,12 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use braidstream_log::run::Stack;
+use braidstream_log::run::{Outgoing, Stack};
 use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
 
 use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
-use crate::run_snapshot::RunPolicy;
+use crate::run_snapshot::{Mend, RunPolicy};
 use crate::time::Wanted;
 use crate::{Eviction, Moment, Nanos, Reply, Request, RequestBatch, Table};
 
@@ -128,6 +128,7 @@ pub(crate) enum Task<T: Table> {
     DropMark,
     TakeStack(Stack),
     Visit(Box<dyn FnOnce(&mut T) + Send>),
+    LendRuns(Box<dyn FnOnce(Stack, Option<Outgoing>) + Send>),
 
     Freeze {
         since: Seqno,
@@ -157,6 +158,8 @@ pub(crate) enum Task<T: Table> {
 pub(crate) enum Purpose {
     Observer,
     Copy(Box<RunPolicy>),
+    /// For the copy itself.
+    Mend(Box<Mend>),
     /// With the seed for its [image](crate::Table::image).
     Checkpoint(u64),
 }

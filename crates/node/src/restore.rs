@@ -9,7 +9,7 @@ use braidstream_replication::{Malformed, PartitionId, Seqno, Snapshot, State, St
 
 use crate::arrival::Arrival;
 use crate::panics::{Panicked, contain};
-use crate::{Application, Spools, Table};
+use crate::{Application, Reads, Spools, Table};
 
 /// One copy, for [`braidstream_log::load_with`].
 pub struct Restored<T: Table>(StoredCopy<Restoring<T>>);
@@ -41,7 +41,16 @@ impl<T: Table> Restored<T> {
         }
         let mut state = Restoring::default();
         let copy = self.0.map_state(|restoring| state = restoring);
-        Ok((if state.has_panicked { copy.with_failed_state() } else { copy }, state.table?))
+        let mut table = state.table?;
+        if !state.has_panicked && !state.is_tainted {
+            return Ok((copy, table));
+        }
+        // This tells the shard whether the table has followed the log, and so can be mended.
+        _ = contain(|| match table.reads() {
+            Some(reads) if state.has_panicked => *reads = Reads::default(),
+            reads => reads.into_iter().for_each(|reads| reads.fail()),
+        });
+        Ok((copy.with_failed_state(), table))
     }
 }
 
@@ -87,6 +96,8 @@ struct Restoring<T> {
     has_gap: bool,
     /// The table is unfit for use, unless a whole snapshot later in the journal replaces it.
     has_panicked: bool,
+    /// Likewise, since a change needed a bad block. Its other keys are sound, so it goes on.
+    is_tainted: bool,
     spools: Option<Spools>,
     /// `Some` in a successor. A checkpoint's delta has none: the table itself absorbs that.
     arrival: Option<Arrival>,
@@ -99,6 +110,7 @@ impl<T> Default for Restoring<T> {
             kept: 0,
             has_gap: false,
             has_panicked: false,
+            is_tainted: false,
             spools: None,
             arrival: None,
         }
@@ -109,7 +121,7 @@ impl<T: Table> Restoring<T> {
     fn change(&mut self, change: impl FnOnce(&mut T) -> io::Result<()>) {
         let (Ok(table), false) = (&mut self.table, self.has_panicked) else { return };
         match contain(|| change(table)) {
-            Ok(Ok(())) => self.has_panicked = table.reads().is_some_and(|it| it.has_failed()),
+            Ok(Ok(())) => self.is_tainted |= table.reads().is_some_and(|it| it.has_failed()),
             Ok(Err(error)) => self.table = Err(error),
             Err(Panicked) => self.has_panicked = true,
         }
@@ -128,7 +140,10 @@ impl<T: Table> Restoring<T> {
         };
         let begun = if self.has_panicked && is_partial { Err(Panicked) } else { contain(begin) };
         match begun {
-            Ok((table, arrival)) => Self { table, has_gap, spools, arrival, ..Self::default() },
+            Ok((table, arrival)) => {
+                let is_tainted = self.is_tainted && is_partial;
+                Self { table, has_gap, is_tainted, spools, arrival, ..Self::default() }
+            }
             Err(Panicked) => Self { has_gap, spools, has_panicked: true, ..Self::default() },
         }
     }
@@ -193,7 +208,7 @@ impl<T: Table> State for Restoring<T> {
         if has_error || new.has_gap || (1..=self.kept).contains(&seqno) {
             return new;
         }
-        self.has_panicked = new.has_panicked;
+        (self.has_panicked, self.is_tainted) = (new.has_panicked, new.is_tainted);
         match (new.table, new.arrival.take()) {
             (Err(_), _) if new.has_panicked => {}
             (Ok(successor), Some(arrival)) => {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use braidstream_log::run::{Footer, Outgoing, Stack};
+use braidstream_log::run::{Excerpt, Footer, Hole, Outgoing, Stack};
 use braidstream_replication::Seqno;
 
 use crate::{Settings, Table, TableSnapshot};
@@ -16,6 +16,14 @@ pub(crate) struct RunPolicy {
     min_stack_bytes: u64,
     max_partial_bytes: u64,
     chunk_bytes: usize,
+}
+
+/// How a copy is to be rebuilt without its bad blocks (rule D5).
+pub(crate) struct Mend {
+    pub policy: RunPolicy,
+    pub holes: Vec<Hole>,
+    pub excerpt: Option<Excerpt>,
+    pub seqno: Seqno,
 }
 
 struct RunSnapshot {
@@ -44,6 +52,14 @@ impl RunPolicy {
             }
             None => Box::new(items),
         })
+    }
+}
+
+impl Mend {
+    pub fn snapshot(self, table: &impl Table, is_tainted: bool) -> Option<Box<dyn TableSnapshot>> {
+        let (stack, whole) = table.as_runs()?;
+        let outgoing = whole.mended((&stack, self.holes), self.excerpt, self.seqno, !is_tainted)?;
+        Some(Box::new(RunSnapshot { outgoing, chunk_bytes: self.policy.chunk_bytes }))
     }
 }
 

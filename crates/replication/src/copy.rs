@@ -6,7 +6,7 @@ use crate::credit::ReceiveWindow;
 use crate::log::Log;
 use crate::outbound::Outbound;
 use crate::prefetch::{prefetch, prefetch_all, prefetch_before};
-use crate::replicator::RebuildBackOff;
+use crate::replicator::{Mending, RebuildBackOff};
 use crate::sending::Interrupted;
 use crate::wire::{Part, Resume, StreamId};
 use crate::{
@@ -99,8 +99,10 @@ impl Deferred {
 
 pub(crate) struct Active<S: State> {
     pub streams: Vec<Outbound<S::Snapshot>>,
-    /// The seqno of this epoch's branch record.
+    /// The seqno of this epoch's branch record, or of its last mending.
     pub branch: Seqno,
+    /// A mending has committed up to `branch`, which no majority has synced yet.
+    pub is_unconfirmed: bool,
     pub journaled: Seqno,
     pub synced: Seqno,
     /// A copy that counts, or an observer, has no stream. It is expected back, so its records
@@ -108,6 +110,7 @@ pub(crate) struct Active<S: State> {
     pub misses_a_stream: bool,
     /// When a handover's pause ends by itself.
     pub paused_until: Option<Millis>,
+    pub mending: Option<Box<Mending<S>>>,
 }
 
 impl<S: State> Active<S> {
@@ -123,7 +126,7 @@ impl<S: State> Active<S> {
 
     /// Rule W2.
     pub fn is_established(&self, log: &Log<S>) -> bool {
-        log.commit() >= self.branch
+        log.commit() >= self.branch && !self.is_unconfirmed
     }
 
     /// Frees the committed records that no consumer still needs.

@@ -89,9 +89,13 @@ impl<S: State> Log<S> {
     pub fn is_ready_for(&self, part: Part) -> bool {
         match &self.arriving {
             Some(_) if part.ends_snapshot() => self.has_absorbed(),
-            Some(arriving) => self.state.has_room() && arriving.state.has_room(),
+            Some(_) => self.has_room_for_chunk(),
             None => self.state.has_room(),
         }
+    }
+
+    pub fn has_room_for_chunk(&self) -> bool {
+        self.state.has_room() && self.arriving.as_ref().is_some_and(|it| it.state.has_room())
     }
 
     /// Whether every chunk of the snapshot that is arriving, if one is, is known to be good.

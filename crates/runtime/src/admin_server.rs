@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use crate::digests::Digests;
 use crate::gauges::Gauges;
 use crate::link_thread::{Message, call};
+use crate::mending::Mender;
 use crate::status::fill_status;
 use crate::storage::Storage;
 use crate::timing::read_clocks;
@@ -25,7 +26,7 @@ use crate::{AdminAnswer, ClientPort, Credentials};
 pub const MAX_QUEUED_COMMANDS: usize = 256;
 
 /// Room for a list of all partitions, or for what a forced election may lose in each.
-const MAX_REQUEST_BYTES: usize = 4 << 20;
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 
 const SOLE_FOUNDER: &str = "a cluster of one node cannot grow: with its disk restored to before then, \
     that node would know of no others, and would serve old data; found one with at least 3 nodes";
@@ -109,6 +110,15 @@ impl<T: Table> Admin<T> {
                 let partitions = self.checked(partitions)?;
                 Response::Digests(self.digests(token, partitions).await)
             }
+            Request::BadRanges { partition } => {
+                Response::Ranges(self.mender(partition)?.bad_ranges().await?)
+            }
+            Request::Excerpt { partition, ranges } => {
+                Response::Excerpt(self.mender(partition)?.excerpt(ranges).await?)
+            }
+            Request::Mend { partition, ranges, excerpt } => {
+                self.mender(partition)?.mend(ranges, excerpt).await.map(|()| Response::Done)?
+            }
         })
     }
 
@@ -138,6 +148,10 @@ impl<T: Table> Admin<T> {
                 control.force(accepted).await.map(|()| Response::Done)?
             }
         })
+    }
+
+    fn mender(&self, partition: PartitionId) -> anyhow::Result<Mender<'_, T>> {
+        self.checked(vec![partition]).map(|_| Mender { outbox: &self.outbox, partition })
     }
 
     fn checked(&self, partitions: Vec<PartitionId>) -> anyhow::Result<Vec<PartitionId>> {

@@ -22,6 +22,7 @@ mod link_admission;
 mod link_thread;
 pub mod logging;
 pub mod memory;
+mod mending;
 mod one_loop;
 mod owner;
 mod port;

@@ -78,6 +78,16 @@ impl Merge {
         Self { scans, since, ties, state, row_depth, generation, head, existed }
     }
 
+    /// Leaves out these blocks of the runs that are in files. It must not have started.
+    pub(super) fn skip_blocks(&mut self, is_skipped: &dyn Fn(&Run, usize) -> bool) {
+        self.scans.iter_mut().for_each(|scan| scan.blocks.skip(is_skipped));
+    }
+
+    /// How many of the runs, from the newest on, the current key may draw on.
+    pub(super) fn runs_used(&self) -> usize {
+        self.row_depth
+    }
+
     /// The current entry, or `None` at the end.
     #[inline]
     pub fn peek(&mut self) -> Result<Option<Entry<'_>>, BadBlock> {
@@ -163,7 +173,7 @@ impl Merge {
 
 /// Gives the blocks of one run that replaces several.
 pub(crate) struct MergedRun {
-    merge: Merge,
+    pub merge: Merge,
     /// The runs that stay below it.
     below: Vec<Arc<Run>>,
     purged: Seqno,

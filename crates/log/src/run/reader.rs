@@ -1,5 +1,6 @@
 //! A run in its file, of which memory has only the index and the filters.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -7,10 +8,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::{fmt, io};
 
 use braidstream_replication::{Malformed, Seqno};
+use parking_lot::Mutex;
 
 use super::index::Index;
 use super::{DataBlock, Footer, Line};
-use crate::files::Files;
+use crate::files::{Files, is_damage};
 use crate::layer::{Layer, RUN_BLOCK_OVERHEAD_BYTES, Records, is_intact_run_block};
 
 /// A block could not be read. Its run [is damaged](Run::is_damaged) from then on.
@@ -28,6 +30,7 @@ pub struct Run {
     start: u64,
     files: Arc<Files>,
     is_damaged: AtomicBool,
+    failed_lookups: Mutex<BTreeSet<usize>>,
 }
 
 impl Run {
@@ -62,6 +65,7 @@ impl Run {
             start,
             files: Arc::clone(files),
             is_damaged: false.into(),
+            failed_lookups: Mutex::default(),
         })
     }
 
@@ -115,6 +119,12 @@ impl Run {
         self.index.line(block).0
     }
 
+    /// No key of the block comes before the first of these, or after the second.
+    pub(super) fn key_range(&self, block: usize) -> (&[u8], Option<&[u8]>) {
+        let next = (block + 1 < self.block_count()).then(|| self.line(block + 1).key);
+        (self.line(block).key, next)
+    }
+
     /// The block that is about this far into the run.
     pub(crate) fn block_at(&self, offset: u64) -> Option<usize> {
         self.index.block_at(offset)
@@ -134,10 +144,28 @@ impl Run {
             files.block_reads.fetch_add(1, Relaxed);
             read_block(files, file, part, &mut buffer)
                 .and_then(|block| decoded.decode(block).map_err(invalid))
+                .inspect_err(|_| _ = self.failed_lookups.lock().insert(block))
                 .map_err(|error| self.fail(error))?;
             decoded.shrink_to_fit();
             Ok(Arc::new(decoded))
         })
+    }
+
+    /// The blocks for which [`Self::read`] has failed.
+    pub(super) fn failed_lookups(&self) -> BTreeSet<usize> {
+        self.failed_lookups.lock().clone()
+    }
+
+    /// Reads all of its data.
+    pub(super) fn find_bad_blocks(self: &Arc<Self>) -> io::Result<BTreeSet<usize>> {
+        let (mut blocks, mut bad) = (Sequential::new(self, 0), BTreeSet::new());
+        for block in 0..self.block_count() {
+            match blocks.read(block) {
+                Err(error) if is_damage(&error) => _ = bad.insert(block),
+                result => _ = result?,
+            }
+        }
+        Ok(bad)
     }
 
     pub(crate) fn fail(&self, error: io::Error) -> BadBlock {
@@ -226,6 +254,9 @@ impl RunOpener {
 pub(super) trait Blocks: Send {
     /// Returns whether there was another.
     fn decode_next(&mut self, block: &mut DataBlock) -> Result<bool, BadBlock>;
+
+    /// Leaves out these blocks, if the run is in a file.
+    fn skip(&mut self, _is_skipped: &dyn Fn(&Run, usize) -> bool) {}
 }
 
 /// Goes through a run in large reads, past the cache.
@@ -238,13 +269,15 @@ pub(super) struct Sequential {
     since: Seqno,
     /// What is left of the blocks that it has entered. No key has entries both in and after them.
     unread: Range<usize>,
+    /// Empty if no block is.
+    is_skipped: Vec<bool>,
 }
 
 impl Sequential {
     /// It may leave out keys that have not changed after `since`, with all their rows.
     pub fn new(run: &Arc<Run>, since: Seqno) -> Self {
-        let (buffer, held, held_at) = Default::default();
-        Self { run: Arc::clone(run), buffer, held, held_at, since, unread: 0..0 }
+        let (buffer, held, held_at, is_skipped) = Default::default();
+        Self { run: Arc::clone(run), buffer, held, held_at, since, unread: 0..0, is_skipped }
     }
 
     fn next_block(&mut self) -> Option<usize> {
@@ -263,8 +296,11 @@ impl Sequential {
         if part.end > self.held.end {
             let ahead = part.start + files.options.transfer_bytes as u64 / 2;
             let wanted = part.start..ahead.min(layer.offset + layer.length).max(part.end);
-            self.held_at = files.read(layer.file, wanted.clone(), &mut self.buffer)?;
-            self.held = wanted;
+            let mut read = |part: Range<u64>| {
+                files.read(layer.file, part.clone(), &mut self.buffer).map(|at| (at, part))
+            };
+            // A bad sector further on is no fault of this block's.
+            (self.held_at, self.held) = read(wanted).or_else(|_| read(part.clone()))?;
         }
         let bytes = &self.buffer[self.held_at + (part.start - self.held.start) as usize..];
         check_block(bytes, layer.file, part)
@@ -273,8 +309,17 @@ impl Sequential {
 
 impl Blocks for Sequential {
     fn decode_next(&mut self, block: &mut DataBlock) -> Result<bool, BadBlock> {
-        let Some(index) = self.next_block() else { return Ok(false) };
+        let index = loop {
+            let Some(index) = self.next_block() else { return Ok(false) };
+            if self.is_skipped.get(index) != Some(&true) {
+                break index;
+            }
+        };
         let decoded = self.read(index).and_then(|bytes| block.decode(bytes).map_err(invalid));
         decoded.map(|()| true).map_err(|error| self.run.fail(error))
+    }
+
+    fn skip(&mut self, is_skipped: &dyn Fn(&Run, usize) -> bool) {
+        self.is_skipped = (0..self.run.block_count()).map(|it| is_skipped(&self.run, it)).collect();
     }
 }

@@ -4,9 +4,10 @@
 //! once loaded, and then data blocks, each after its length. The receiver builds its own index and
 //! filters, so it need trust neither.
 
-use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
+use braidstream_replication::{Malformed, Seqno};
 
+use super::mending::{self, Excerpt, Hole, KeyRange, Mending};
 use super::reader::{Blocks, Sequential};
 use super::{
     BadBlock, Block, DataBlock, Entry, Footer, Merge, MergedRun, RunWriter, Stack, is_data,
@@ -27,6 +28,7 @@ pub struct Outgoing {
     footer: Footer,
     whole_bytes: u64,
     has_entries: bool,
+    mending: Option<Box<Mending>>,
 }
 
 impl Outgoing {
@@ -42,7 +44,31 @@ impl Outgoing {
             stack.runs().iter().map(|run| Box::new(Sequential::new(run, 0)) as Box<dyn Blocks>);
         let merge = Merge::of([Box::new(Unwritten(top)) as _].into_iter().chain(stored), 0);
         let merged = MergedRun::of(merge, footer, &[]);
-        Self { merged, footer, whole_bytes, has_entries: true }
+        Self { merged, footer, whole_bytes, has_entries: true, mending: None }
+    }
+
+    /// The same copy at a later `seqno`, without the holes in its `stack`. Their keys come from the
+    /// excerpt, if there is one. `None` if a lookup has met a further bad block.
+    pub fn mended(
+        mut self,
+        (stack, holes): (&Stack, Vec<Hole>),
+        excerpt: Option<Excerpt>,
+        seqno: Seqno,
+        trusts_memory: bool,
+    ) -> Option<Self> {
+        let mending = Mending::new(&mut self.merged.merge, stack, holes, excerpt, trusts_memory)?;
+        // The lost keys leave no tombstones, so whoever is behind this seqno needs everything.
+        let footer = Footer { seqno, purged: seqno, ..self.footer };
+        Some(Self { footer, mending: Some(Box::new(mending)), ..self })
+    }
+
+    /// The blocks of an [`Excerpt`]. `None` if they would take more than `max_bytes`.
+    pub fn excerpt(
+        self,
+        ranges: &[KeyRange],
+        max_bytes: usize,
+    ) -> Result<Option<Vec<Vec<u8>>>, BadBlock> {
+        mending::excerpt(self.merged, ranges, max_bytes)
     }
 
     /// Appends a chunk of about this size. Returns whether more follow.
@@ -59,7 +85,12 @@ impl Outgoing {
                     }
                 }
                 Some(_) => {}
-                None if self.has_entries => self.has_entries = self.merged.step()?,
+                None if self.has_entries => {
+                    self.has_entries = match &mut self.mending {
+                        Some(mending) => mending.step(&mut self.merged)?,
+                        None => self.merged.step()?,
+                    }
+                }
                 None => {
                     out[start + MAGIC.len()] = 1;
                     return Ok(false);
@@ -70,7 +101,7 @@ impl Outgoing {
     }
 }
 
-struct Unwritten<I>(I);
+pub(super) struct Unwritten<I>(pub I);
 
 impl<I: Iterator<Item = Vec<u8>> + Send> Blocks for Unwritten<I> {
     fn decode_next(&mut self, block: &mut DataBlock) -> Result<bool, BadBlock> {
@@ -86,6 +117,7 @@ pub type IsValid = fn(Entry) -> bool;
 pub(crate) struct Assembler {
     pub writer: RunWriter,
     pub whole_bytes: u64,
+    /// Its keys are counted as they come. A sender that skips a bad block cannot know their number.
     footer: Footer,
     is_valid: IsValid,
     /// The last entry's key and subkey, and whether rows may follow.
@@ -102,7 +134,7 @@ impl Assembler {
         if purged > seqno || key_count.max(whole_bytes) >= 1 << 46 {
             return Err(Malformed);
         }
-        let footer = Footer { since: 0, seqno, purged, key_count, ..own };
+        let footer = Footer { since: 0, seqno, purged, key_count: 0, ..own };
         let (writer, key, subkey) = (RunWriter::new(footer), None, None);
         Ok(Self { writer, whole_bytes, footer, is_valid, key, subkey, is_collection: false })
     }
@@ -117,6 +149,7 @@ impl Assembler {
             }
         }
         if is_last == 1 {
+            self.writer.set_key_count(self.footer.key_count);
             self.writer.finish();
         }
         Ok(is_last == 1)
@@ -139,6 +172,7 @@ impl Assembler {
         if let Some(subkey) = entry.subkey {
             subkey.clone_into(self.subkey.get_or_insert_default());
         } else {
+            self.footer.key_count += u64::from(entry.kind != 0);
             entry.key.clone_into(self.key.get_or_insert_default());
             (self.subkey, self.is_collection) = (None, entry.split_head().is_some());
         }

@@ -109,6 +109,10 @@ impl RunWriter {
             || loaded_bytes + next.loaded_bytes() > MAX_LOADED_BLOCK_BYTES
     }
 
+    pub(super) fn set_key_count(&mut self, count: u64) {
+        self.footer.key_count = count;
+    }
+
     /// Adds the last blocks. No entry may follow.
     pub fn finish(&mut self) {
         self.end_block();

@@ -2,6 +2,7 @@
 
 mod answers;
 mod memory;
+mod mending;
 
 use std::collections::BTreeSet;
 use std::io;

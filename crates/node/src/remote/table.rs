@@ -13,7 +13,7 @@ use crate::disk_queue::RemoteQueue;
 use crate::frozen::Frozen;
 use crate::messages::{Generation, Order, Purpose, Task};
 use crate::panics::contain;
-use crate::run_snapshot::RunPolicy;
+use crate::run_snapshot::{Mend, RunPolicy};
 
 /// Stands for a table in the replicator. `Default` stands for one that is not loaded yet.
 pub struct RemoteTable<T: Table> {
@@ -99,6 +99,10 @@ impl<T: Table> RemoteTable<T> {
         let frozen = self.freeze(true, |into| Task::Freeze { since, purpose, into });
         let reader = ChunkReader { outbox: self.outbox().clone(), partition: self.partition };
         RemoteSnapshot { frozen, reader: Some(reader), has_failed: false }
+    }
+
+    pub(crate) fn mended(&self, mend: Mend) -> RemoteSnapshot<T> {
+        self.freeze_for_stream(0, Purpose::Mend(Box::new(mend)))
     }
 
     /// Of the chunks of a run, which the store has yet to check and write.

@@ -130,7 +130,7 @@ impl<T: Table> Shard<T> {
                 self.offer_tasks(index);
             }
             Order::Load { table, has_failed } => {
-                slot.tables.insert(Tables::new(table)).has_failed = has_failed;
+                slot.tables = Some(Tables::loaded(table, has_failed));
                 slot.failed_at = has_failed.then_some(self.now / NANOS_PER_MILLI);
                 slot.is_loaded = true;
                 self.count_usage(index);

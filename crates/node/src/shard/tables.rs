@@ -20,9 +20,11 @@ pub(super) struct Tables<T> {
     frozen: FrozenList,
     /// A panic or a bad block may have left `current` half changed (rule I7).
     pub has_failed: bool,
-    /// It failed by a bad block that no change needed. So it still follows the log, and can give other
-    /// copies what they lack, unless that is in the block (rule D4).
+    /// It failed by a bad block. So it still follows the log, and can give other copies what they
+    /// lack, unless that is in the block (rule D4).
     is_salvageable: bool,
+    /// A change needed that block, so the block's keys may be wrong. It can only be mended (rule D5).
+    is_tainted: bool,
     /// What the shard has yet to tell the node.
     pub unreported: Option<TableCondition>,
 }
@@ -69,11 +71,12 @@ enum Access {
 }
 
 impl<T: Table> Task<T> {
-    fn is_needed_for_salvage(&self) -> bool {
-        matches!(
-            self,
-            Self::Apply(_) | Self::DiscardStaged | Self::Freeze { purpose: Purpose::Copy(_), .. }
-        )
+    fn is_needed_for_salvage(&self, is_tainted: bool) -> bool {
+        match self {
+            Self::Freeze { purpose: Purpose::Copy(_), .. } => !is_tainted,
+            Self::Freeze { purpose, .. } => matches!(purpose, Purpose::Mend(_)),
+            _ => matches!(self, Self::Apply(_) | Self::DiscardStaged | Self::LendRuns(_)),
+        }
     }
 
     /// Whether the table must first apply the changes that it has deferred.
@@ -81,6 +84,7 @@ impl<T: Table> Task<T> {
         match self {
             Self::Freeze { purpose, .. } => !matches!(purpose, Purpose::Checkpoint(_)),
             Self::BeginSuccessor { is_partial } => *is_partial,
+            Self::LendRuns(_) => true,
             _ => matches!(self, Self::Mark { .. } | Self::Visit(_) | Self::Sync { .. }),
         }
     }
@@ -90,9 +94,11 @@ impl<T: Table> Task<T> {
             Self::ReadChunk(_) | Self::Spool(_) | Self::Release(_) | Self::DropSuccessor => {
                 Access::None
             }
-            Self::Mark { .. } | Self::DropMark | Self::Visit(_) | Self::Freeze { .. } => {
-                Access::Reads
-            }
+            Self::Mark { .. }
+            | Self::DropMark
+            | Self::Visit(_)
+            | Self::LendRuns(_)
+            | Self::Freeze { .. } => Access::Reads,
             Self::Apply(_)
             | Self::DiscardStaged
             | Self::Forget { .. }
@@ -114,8 +120,22 @@ impl<T: Table> Tables<T> {
             frozen: FrozenList::default(),
             has_failed: false,
             is_salvageable: false,
+            is_tainted: false,
             unreported: None,
         })
+    }
+
+    /// Loading leaves the table's reads failed if a bad block, and no panic, has failed it.
+    pub fn loaded(table: T, has_failed: bool) -> Box<Self> {
+        let mut tables = Self::new(table);
+        let is_tainted = has_failed && tables.has_lacked_block();
+        (tables.has_failed, tables.is_salvageable, tables.is_tainted) =
+            (has_failed, is_tainted, is_tainted);
+        tables
+    }
+
+    fn has_lacked_block(&mut self) -> bool {
+        contain(|| self.current.reads().is_some_and(|it| it.has_failed())).unwrap_or(false)
     }
 
     #[cold]
@@ -245,7 +265,7 @@ impl<T: Table> Tables<T> {
         let (access, adds_changes) =
             (task.access(), matches!(task, Task::Apply(_) | Task::Install(_)));
         if self.has_failed && matches!(access, Access::Reads | Access::Changes) {
-            if !(self.is_salvageable && task.is_needed_for_salvage()) {
+            if !(self.is_salvageable && task.is_needed_for_salvage(self.is_tainted)) {
                 return Ok(effect);
             }
             self.current.reads().map(std::mem::take);
@@ -255,11 +275,11 @@ impl<T: Table> Tables<T> {
             Err(Panicked) if matches!(access, Access::None | Access::Reads) => {}
             Err(Panicked) => self.fail(),
         }
-        if adds_changes
-            && self.follows_log()
-            && self.current.reads().is_some_and(|it| it.has_failed())
-        {
-            self.fail();
+        if adds_changes && self.follows_log() && self.has_lacked_block() {
+            if !self.has_failed {
+                self.fail();
+            }
+            (self.is_salvageable, self.is_tainted) = (true, true);
         }
         Ok(effect)
     }
@@ -284,11 +304,20 @@ impl<T: Table> Tables<T> {
             }
             Task::DropMark => drop(table.take_digest()),
             Task::Visit(visit) => visit(table),
+            Task::LendRuns(take) => {
+                if let Some((stack, whole)) = table.as_runs() {
+                    take(stack, (!self.is_tainted).then_some(whole));
+                }
+            }
 
             Task::Freeze { since, purpose, into } => {
                 into.fill(Some(match purpose {
                     Purpose::Observer => Box::new(table.snapshot(since)?),
                     Purpose::Copy(policy) => policy.snapshot(table, since)?,
+                    Purpose::Mend(mend) => match mend.snapshot(table, self.is_tainted) {
+                        Some(snapshot) => snapshot,
+                        None => return Ok(()),
+                    },
                     Purpose::Checkpoint(seed) => table.image(since, seed)?,
                 }));
                 self.frozen.add(&into);
@@ -339,6 +368,7 @@ impl<T: Table> Tables<T> {
                     self.frozen.spool_all(spools)?;
                 }
                 arrival.install(successor, table, seqno)?;
+                self.is_tainted = false;
                 if std::mem::take(&mut self.has_failed) {
                     self.unreported = Some(TableCondition::Rebuilt);
                 }

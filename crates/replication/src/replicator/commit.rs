@@ -199,12 +199,16 @@ impl<S: State> Replicator<S> {
         if active.paused_until.is_some() {
             self.unreported.insert(partition);
         }
-        if log.commit() < log.last() {
+        if log.commit() < log.last() || active.is_unconfirmed {
             let synced = copy.assignment.majority_value(|node| match active.stream_to(node) {
                 Some(stream) => stream.acked,
                 None if node == self.identity.node => active.synced,
                 None => 0,
             });
+            if active.is_unconfirmed && active.mending.is_none() && synced >= active.branch {
+                (active.is_unconfirmed, copy.is_readable) = (false, true);
+                self.unreported.insert(partition);
+            }
             let commit = log.commit_point_within(synced);
             // Earlier epochs' records commit only together with this one's branch (rule W2).
             if commit > log.commit() && commit >= active.branch {

@@ -106,6 +106,7 @@ impl<S: State> Replicator<S> {
     pub fn poll_journal(&mut self, spare: impl FnOnce() -> Vec<u8>) -> Option<(u64, Vec<u8>)> {
         self.finish_synced_work();
         self.flush_proposals();
+        self.advance_mending();
         let journal = &mut self.journal;
         if journal.open_batch.is_empty() {
             return None;

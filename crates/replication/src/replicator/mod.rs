@@ -8,6 +8,7 @@ mod inspect;
 mod journaling;
 mod links;
 mod map_versions;
+mod mending;
 mod offers;
 mod producer;
 mod proofs;
@@ -31,6 +32,7 @@ use crate::link::{Link, LinkName};
 use crate::wire::StreamId;
 use crate::{Event, Identity, LinkId, Millis, NodeId, PartitionId, Report, Settings, State};
 use journaling::Journal;
+pub(crate) use mending::Mending;
 pub(crate) use rebuild::RebuildBackOff;
 
 /// How many partitions are prefetched together.
@@ -93,6 +95,7 @@ pub struct Replicator<S: State> {
     unreported: BTreeSet<PartitionId>,
     /// Actives whose writes had outrun a copy's snapshot at the last sweep.
     outrun: Vec<PartitionId>,
+    mending: BTreeSet<PartitionId>,
     events: VecDeque<Event>,
 
     snapshot_steps_left: u32,
@@ -142,6 +145,7 @@ impl<S: State> Replicator<S> {
             became_readable: BTreeSet::new(),
             unreported: BTreeSet::new(),
             outrun: Vec::new(),
+            mending: BTreeSet::new(),
             events: VecDeque::new(),
             snapshot_steps_left: timers::SNAPSHOT_STEPS_PER_TURN,
             sweep_due: now,

@@ -110,6 +110,9 @@ impl<S: State> Replicator<S> {
         if peer < FIRST_OBSERVER_ID && !copy.assignment.is_held_by(peer) {
             return Err((EndReason::NotAHolder, 0));
         }
+        if peer >= FIRST_OBSERVER_ID && copy.active().is_some_and(|it| it.is_unconfirmed) {
+            return Err((EndReason::NotActive, 0));
+        }
         let (history, last) = (copy.stored.log.history(), copy.stored.log.last());
         // A snapshot alone would not tell an observer that changes which it passed on may be gone.
         let must_hear_of_force =

@@ -113,6 +113,8 @@ impl<S: State> Replicator<S> {
             synced: 0,
             misses_a_stream: true,
             paused_until: None,
+            is_unconfirmed: false,
+            mending: None,
         });
         let abandoned = copy.abandon_snapshot();
         self.proposed.push(partition);

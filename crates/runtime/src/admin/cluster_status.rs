@@ -172,7 +172,7 @@ impl ClusterStatus {
                 let remedy = match counters.damaged_runs {
                     0 => format!("restart node {id}"),
                     _ => format!(
-                        "no other copy has what is in a bad block of its disk: stop node {id}, and `braidstream force-election` lists what would be lost without it, or restore a backup"
+                        "node {id} has a bad block that the other copies need: run `braidstream mend`"
                     ),
                 };
                 self.problems.push(format!(

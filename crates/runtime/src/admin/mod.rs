@@ -16,6 +16,7 @@ pub mod framing;
 mod histogram;
 mod http;
 mod lag;
+mod mend;
 mod metrics;
 mod node_status;
 mod recover;
@@ -36,5 +37,5 @@ pub use crate::admin::node_status::{
     Counters, LinkStatus, NodeState, NodeStatus, PartitionStatus, Role, Usage,
 };
 pub(crate) use crate::admin::request::DROPPED;
-pub use crate::admin::request::{Digest, Operation, Request, Response};
+pub use crate::admin::request::{Digest, Excerpt, Operation, Request, Response};
 pub use crate::admin::verify::{MARKS_PER_NODE, Verification};

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{Health, LineageId, Map, NodeInfo, Plan, Rebalance};
 use braidstream_control::{Forcing, Preparation, Remains, Ticket};
-use braidstream_replication::{NodeId, PartitionId, Seqno};
+use braidstream_log::run::KeyRange;
+use braidstream_replication::{Epoch, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::NodeStatus;
@@ -58,6 +59,13 @@ pub enum Request {
     /// Gives [`Response::Millis`]: how far this node's steady clock is behind its wall clock. With
     /// that as `accepted_ms`, the steady clock moves there.
     ResetClock { accepted_ms: Option<i64> },
+    /// Reads this node's whole copy, and gives [`Response::Ranges`]: one for each bad block.
+    BadRanges { partition: PartitionId },
+    /// Gives [`Response::Excerpt`].
+    Excerpt { partition: PartitionId, ranges: Vec<KeyRange> },
+    /// Gives [`Response::Done`], once this failed active has replaced the bad blocks with these
+    /// ranges. Without an excerpt, their keys are lost.
+    Mend { partition: PartitionId, ranges: Vec<KeyRange>, excerpt: Option<Excerpt> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +108,8 @@ pub enum Response {
     Marked(Vec<PartitionId>),
     Digests(Vec<Digest>),
     Millis(i64),
+    Ranges(Vec<KeyRange>),
+    Excerpt(Excerpt),
     Done,
 }
 
@@ -109,6 +119,14 @@ pub struct Digest {
     pub partition: PartitionId,
     pub seqno: Seqno,
     pub digest: u64,
+}
+
+/// Some ranges of keys, as a copy had them at the record with this epoch and seqno.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub epoch: Epoch,
+    pub seqno: Seqno,
+    pub blocks: Vec<Vec<u8>>,
 }
 
 impl Request {
@@ -137,6 +155,8 @@ impl Request {
             && !matches!(
                 self,
                 Self::Ticket
+                    | Self::BadRanges { .. }
+                    | Self::Excerpt { .. }
                     | Self::Found { dry_run: true }
                     | Self::ResetClock { accepted_ms: None }
             )

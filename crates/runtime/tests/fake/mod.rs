@@ -136,6 +136,9 @@ impl World {
             | Request::SwapListed(_)
             | Request::Ticket
             | Request::Order(..)
+            | Request::BadRanges { .. }
+            | Request::Excerpt { .. }
+            | Request::Mend { .. }
             | Request::Operate(_) => return None,
             Request::Mark { token, partitions } => {
                 self.most_marks_at_once = self.most_marks_at_once.max(partitions.len());

@@ -1,0 +1,77 @@
+//! `braidstream mend`: brings back the partitions whose actives have bad blocks.
+
+use anyhow::{Context, Result, ensure};
+use braidstream_replication::{NodeId, PartitionId};
+use braidstream_runtime::admin::{Admin, ClusterStatus};
+
+use crate::target::Target;
+use crate::terminal::print;
+use crate::waiting::await_leader;
+
+#[derive(clap::Args)]
+pub struct Args {
+    // It gains service when no copy can supply a block's keys. It is off because they are then gone.
+    // Turn it on once the dry run has been read: journal/bad-blocks.md.
+    /// Give up the keys that no other copy can supply. Without this, only name their range
+    #[arg(long)]
+    accept_data_loss: bool,
+
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Args { accept_data_loss, target }: Args) -> Result<()> {
+    let admin = target.admin()?;
+    let status = await_leader(&admin)?;
+    let failed = status.nodes.iter().flat_map(|it| it.failed_copies.iter().map(|&p| (p, it.id)));
+    let stopped = Vec::from_iter(failed.filter(|&(partition, node)| {
+        status.map.partition(partition).is_some_and(|it| it.active() == Some(node))
+    }));
+    if stopped.is_empty() {
+        return Ok(print("no partition's active has failed; nothing was changed")?);
+    }
+    let mut left = 0;
+    for active @ (partition, _) in stopped {
+        if let Err(error) = mend(&admin, &status, active, accept_data_loss) {
+            print(&format!("partition {partition} still serves nothing: {error:#}"))?;
+            left += 1;
+        }
+    }
+    ensure!(left == 0, "{left} partitions were not mended");
+    Ok(())
+}
+
+fn mend(
+    admin: &Admin,
+    status: &ClusterStatus,
+    (partition, active): (PartitionId, NodeId),
+    accepts_loss: bool,
+) -> Result<()> {
+    let address = |node| status.address_of(node).context("the map has no such node");
+    let own = address(active)?;
+    let ranges = admin.bad_ranges(&own, partition)?;
+    for (first, last) in &ranges {
+        let last =
+            last.as_ref().map_or("the last".into(), |it| format!("\"{}\"", it.escape_ascii()));
+        print(&format!(
+            "partition {partition}: a bad block on node {active} held keys from \"{}\" to {last}",
+            first.escape_ascii()
+        ))?;
+    }
+    let holders =
+        status.map.partition(partition).into_iter().flat_map(|it| it.assignment.holders());
+    for other in holders.filter(|&node| node != active) {
+        let excerpt = admin.excerpt(&address(other)?, partition, &ranges);
+        match excerpt.and_then(|it| admin.mend(&own, partition, &ranges, Some(it))) {
+            Ok(()) => return Ok(print(&format!("  mended from node {other}; nothing was lost"))?),
+            Err(error) => print(&format!("  node {other} cannot supply them: {error:#}"))?,
+        }
+    }
+    ensure!(
+        accepts_loss,
+        "start any node that has another copy, and run this again. To give up the keys of those \
+         blocks instead, add --accept-data-loss"
+    );
+    admin.mend(&own, partition, &ranges, None)?;
+    Ok(print("  the keys of those blocks were given up, and every other key was kept")?)
+}

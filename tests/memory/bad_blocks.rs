@@ -1,0 +1,179 @@
+//! Bad blocks that no sound copy can replace (rule D5).
+
+use std::fs;
+use std::path::PathBuf;
+
+use braidstream_config::ByteSize;
+use braidstream_rig::{Rig, assert_says, show, within};
+use braidstream_seats::resp::Value;
+
+use crate::limits::{MIB, TIMEOUT, limited};
+use crate::writer::{Request, send_each};
+
+const LIMIT: u64 = 8 * MIB;
+const SEATS: u64 = 600;
+/// A block ends once it has 4 KiB.
+const SEATS_IN_A_BLOCK: usize = 5;
+const BLOCKS: [&str; 3] = ["block:a", "block:b", "block:c"];
+const FIELDS: u64 = 30;
+
+fn key(seat: u64) -> String {
+    format!("seat:{seat:03}")
+}
+
+fn value(name: &str) -> String {
+    format!("<{name}>").repeat(1_000 / (name.len() + 2) + 1)
+}
+
+fn write(rig: &Rig, words: &[&str]) {
+    assert!(!matches!(rig.ask_until_served(words), Value::Error(_)));
+}
+
+fn start() -> Rig {
+    let mut rig = limited(3, 1, LIMIT).open();
+    rig.edit_configs(|config| config.data_limit = None);
+    rig.start_all();
+    rig
+}
+
+/// Writes seats and hashes, and then enough to push them out of these nodes' logs and into runs.
+fn sell(rig: &Rig, nodes: &[u32]) {
+    write(rig, &["SET", "note", "ada"]);
+    let sale = |seat| Some(Request::set(&key(seat), &value(&key(seat))));
+    within(TIMEOUT, "the seats are sold", || send_each(rig, SEATS, sale) == 0);
+    for (block, field) in BLOCKS.iter().flat_map(|it| (0..FIELDS).map(move |field| (it, field))) {
+        write(rig, &["HSET", block, &format!("{field:02}"), &value(&format!("{block}/{field}"))]);
+    }
+    let (chart, mut charts) = ("v".repeat(MIB as usize / 4), 0);
+    within(TIMEOUT, "the sales are in runs", || {
+        charts += 1;
+        write(rig, &["SET", &format!("chart:{charts}"), &chart]);
+        charts >= 40 && nodes.iter().all(|&node| rig.node_status(node).usage.runs > 0)
+    });
+}
+
+fn stop_all(rig: &mut Rig, nodes: &[u32]) {
+    nodes.iter().for_each(|&node| rig.cluster.kill(node).unwrap());
+    rig.disconnect();
+    rig.edit_configs(|config| config.memory_limit = Some(ByteSize::b(8 * LIMIT)));
+}
+
+fn spoil(rig: &Rig, node: u32, name: &str) {
+    crate::on_disk::spoil_text(rig, node, &value(name));
+}
+
+fn start_until_failed(rig: &mut Rig, nodes: &[u32], failed: usize) {
+    nodes.iter().for_each(|&node| rig.cluster.start(node).unwrap());
+    rig.wait_until(|status| {
+        status.nodes.iter().filter(|it| !it.failed_copies.is_empty()).count() == failed
+            && status.problems.concat().contains("braidstream mend")
+    });
+}
+
+/// Returns where node 1's folder now is.
+fn start_without_disk_1(rig: &mut Rig) -> PathBuf {
+    let old_disk = rig.cluster.data_dir(1).with_extension("old");
+    fs::rename(rig.cluster.data_dir(1), &old_disk).unwrap();
+    start_until_failed(rig, &[0, 1, 2], 1);
+    old_disk
+}
+
+/// The seats and the hashes that are gone. Any other must be whole.
+fn lost(rig: &Rig) -> (Vec<u64>, Vec<&'static str>) {
+    let is_seat_lost = |&seat: &u64| match rig.ask_until_served(&["GET", &key(seat)]) {
+        Value::Null => true,
+        reply => {
+            assert_eq!(show(&reply), value(&key(seat)));
+            false
+        }
+    };
+    let is_block_lost = |block: &&str| {
+        let fields = show(&rig.ask_until_served(&["HVALS", block]));
+        let found = (0..FIELDS).filter(|it| fields.contains(&value(&format!("{block}/{it}"))));
+        let is_lost = rig.ask_until_served(&["EXISTS", block]) == Value::Integer(0);
+        assert_eq!(found.count() as u64, if is_lost { 0 } else { FIELDS });
+        is_lost
+    };
+    ((0..SEATS).filter(is_seat_lost).collect(), BLOCKS.into_iter().filter(is_block_lost).collect())
+}
+
+/// Nodes 0 and 1 have the sales, and then `last` in their logs. Node 2 has none. All are stopped.
+fn sold_without_node_2(last: &[&[&str]]) -> Rig {
+    let mut rig = start();
+    rig.verify();
+    rig.cluster.kill(2).unwrap();
+    rig.disconnect();
+    sell(&rig, &[0, 1]);
+    last.iter().for_each(|words| write(&rig, words));
+    stop_all(&mut rig, &[0, 1]);
+    rig
+}
+
+fn assert_unserved(rig: &Rig, key: &str) {
+    let reply = rig.ask(0, &["EXISTS", key]);
+    assert!(matches!(reply, None | Some(Value::Error(_))), "{reply:?}");
+}
+
+#[test]
+fn a_bad_block_costs_only_its_own_keys() {
+    let mut rig = sold_without_node_2(&[]);
+    spoil(&rig, 0, &key(300));
+    let old_disk = start_without_disk_1(&mut rig);
+    let refusal = rig.attempt("mend").unwrap_err();
+    assert_says(&refusal, "a bad block on node 0 held keys from");
+    assert_says(&refusal, "add --accept-data-loss");
+    assert_unserved(&rig, &key(300));
+
+    rig.run("mend --accept-data-loss");
+    let (seats, blocks) = lost(&rig);
+    assert!(seats.contains(&300) && seats.len() <= SEATS_IN_A_BLOCK, "{seats:?}");
+    assert!(blocks.is_empty(), "{blocks:?}");
+
+    // That disk still has those seats, and must give them up too.
+    rig.settle();
+    stop_all(&mut rig, &[1]);
+    fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
+    fs::rename(old_disk, rig.cluster.data_dir(1)).unwrap();
+    rig.start_all();
+    rig.verify();
+    stop_all(&mut rig, &[0, 1, 2]);
+    rig.start_all();
+    assert_eq!(lost(&rig).0, seats);
+    let keys = rig.ask_until_served(&["KEYS", "*"]).as_array().unwrap().len();
+    let node = rig.active_of("note");
+    assert_eq!(rig.ask(node, &["DBSIZE"]), Some(Value::Integer(keys as i64)));
+}
+
+/// The last two changes cannot be applied without their blocks, and must leave no half of a value.
+#[test]
+fn a_change_that_needed_a_bad_block_costs_no_other_key() {
+    let mut rig = sold_without_node_2(&[
+        &["HSET", "block:b", "late", "bo"],
+        &["APPEND", &key(300), "!"],
+        &["SET", "note", "cy"],
+    ]);
+    ["block:b/0", "block:b/20", &key(300)].iter().for_each(|name| spoil(&rig, 0, name));
+    start_without_disk_1(&mut rig);
+    rig.run("mend --accept-data-loss");
+    let seat = rig.ask_until_served(&["GETDEL", &key(300)]);
+    assert!(seat == Value::Null || show(&seat) == value(&key(300)) + "!", "{}", show(&seat));
+    let (seats, blocks) = lost(&rig);
+    assert!(seats.len() <= SEATS_IN_A_BLOCK, "{seats:?}");
+    assert!(blocks.contains(&"block:b") && !blocks.contains(&"block:c"), "{blocks:?}");
+    assert_eq!(show(&rig.ask_until_served(&["GET", "note"])), "cy");
+    rig.start_all();
+    rig.verify();
+}
+
+#[test]
+fn two_copies_with_different_bad_blocks_mend_each_other() {
+    let mut rig = sold_without_node_2(&[]);
+    [(0, &*key(100)), (0, "block:a/10"), (1, &key(500)), (1, "block:c/20")]
+        .iter()
+        .for_each(|&(node, name)| spoil(&rig, node, name));
+    start_until_failed(&mut rig, &[0, 1], 2);
+    assert_says(&rig.run("mend"), "nothing was lost");
+    assert_eq!(lost(&rig), (vec![], vec![]));
+    rig.start_all();
+    rig.verify();
+}
