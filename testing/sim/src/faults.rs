@@ -384,22 +384,15 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.control.map.assignment(partition).is_some_and(|entry| entry.is_held_by(node))
     }
 
-    /// The holders whose disks last forgot, unless their copies are proven again, and the failed ones.
+    /// The holders whose disks last forgot, unless their copies are proven again.
     fn forgetful_copies(&mut self, partition: PartitionId) -> Vec<NodeId> {
         let is_proven = |node: NodeId| {
-            self.machines[node as usize].node().is_some_and(|it| {
-                let status = it.replicator().copy_status(partition);
-                status.position.proven && !status.state_failed
-            })
+            let running = self.machines[node as usize].node();
+            running.is_some_and(|it| it.replicator().copy_status(partition).position.proven)
         };
         let mut forgetful = self.ledgers[usize::from(partition)].forgetful.clone();
         forgetful.retain(|&node| !is_proven(node) && self.holds(node, partition));
         self.ledgers[usize::from(partition)].forgetful.clone_from(&forgetful);
-        for &node in &self.ledgers[usize::from(partition)].failed {
-            if !forgetful.contains(&node) && self.holds(node, partition) {
-                forgetful.push(node);
-            }
-        }
         forgetful
     }
 

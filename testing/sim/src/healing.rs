@@ -1,6 +1,6 @@
 //! The end of a run: every fault is lifted, and the cluster must come to rest by itself.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use braidstream_cluster::MemberState;
 use braidstream_node::{Table, shard_of};
 use braidstream_replication::{Millis, PartitionId, State};
@@ -20,6 +20,16 @@ const FRAGMENT_GAP: Millis = 200;
 const CHECK_INTERVAL: Millis = 40;
 /// A late command from before the healing can still move an active once or twice.
 pub const WRITE_ATTEMPTS: usize = 5;
+
+/// Ends a run early, and is no failure. It takes a bad block beside another disk's fault.
+#[derive(Debug)]
+pub struct NeedsMending;
+
+impl std::fmt::Display for NeedsMending {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a partition waits for an operator to mend it (D5)")
+    }
+}
 
 impl<const DURABLE: bool> World<DURABLE> {
     pub fn heal(&mut self) -> Result<()> {
@@ -43,7 +53,6 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         self.schedule(0, Event::Control(ControlEvent::ElectLeader));
         self.settle()?;
-        self.ledgers.iter_mut().for_each(|it| it.failed.clear());
         self.let_writes_finish();
         for partition in self.partition_ids() {
             let may_doubt = !self.wrong_clocks.is_empty() && self.now < healed_at + MENDING_TIME;
@@ -119,9 +128,29 @@ impl<const DURABLE: bool> World<DURABLE> {
             let has_room = self.make_room()?.then_some(()).context("large values are left");
             match self.check_at_rest().and(has_room) {
                 Err(_) if self.now < give_up_at => {}
+                Err(_) if self.partition_ids().any(|it| self.needs_mending(it)) => {
+                    let mut others = self.partition_ids().filter(|&it| !self.needs_mending(it));
+                    others.try_for_each(|partition| self.check_converged(partition))?;
+                    bail!(NeedsMending);
+                }
                 result => return result.context("the cluster did not come to rest"),
             }
         }
+    }
+
+    /// Whether its active has met a bad block, and no good copy has all that is committed.
+    fn needs_mending(&self, partition: PartitionId) -> bool {
+        let entry = self.control.map.partition(partition).expect("it is in range");
+        let has_failed = |node| {
+            let running = self.machines[node as usize].node();
+            running.is_some_and(|it| it.replicator().copy_status(partition).state_failed)
+        };
+        let is_behind = |node| {
+            self.machines[node as usize].disk_watch.synced(partition).last
+                < self.ledgers[usize::from(partition)].commit()
+        };
+        entry.active().is_some_and(has_failed)
+            && entry.assignment.holders().into_iter().all(|it| has_failed(it) || is_behind(it))
     }
 
     /// A window lets only so much through in each round trip, and some are of a few bytes.

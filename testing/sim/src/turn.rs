@@ -276,10 +276,8 @@ impl<const DURABLE: bool> World<DURABLE> {
             Happening::StateFailed { partition } => {
                 trace!(self, "node {node} p{partition} has failed");
                 ensure!(self.machine(node).was_corrupted, "a copy has failed on an intact disk");
-                self.ledgers[usize::from(partition)].failed.push(node);
             }
             Happening::StateRebuilt { partition, .. } => {
-                self.ledgers[usize::from(partition)].failed.retain(|&it| it != node);
                 self.coverage.count(Reached::CopiesRebuiltAfterABadBlock)
             }
             Happening::Report(partition, report) => {

@@ -11,6 +11,7 @@ use crate::clock_faults::{RightClocks, Slew, WrongClocks};
 use crate::control::{Control, ControlEvent};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
+use crate::healing::NeedsMending;
 use crate::machine::{Machine, ProcessEvent, ProcessId};
 use crate::memory::MemoryWatch;
 use crate::network::Network;
@@ -99,6 +100,13 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     pub fn run(&mut self) -> Result<()> {
+        match self.run_storms() {
+            Err(error) if !error.is::<NeedsMending>() => Err(error),
+            _ => self.finish(),
+        }
+    }
+
+    fn run_storms(&mut self) -> Result<()> {
         self.found();
         // A wrong clock at the founding would decide which of those is the first time.
         let are_clocks_far_apart = matches!(self.shape.right_clocks, RightClocks::FarApart(_));
@@ -119,7 +127,7 @@ impl<const DURABLE: bool> World<DURABLE> {
                 self.heal()?;
             }
         }
-        self.finish()
+        Ok(())
     }
 
     /// Makes the checks that need the whole history.

@@ -32,8 +32,6 @@ pub struct Ledger {
     pub shown: Vec<Seqno>,
     /// The holders whose disks last forgot.
     pub forgetful: Vec<NodeId>,
-    /// Those that have met a bad block in this storm, and are not rebuilt. They may be proven.
-    pub failed: Vec<NodeId>,
 }
 
 struct Vote {
@@ -75,7 +73,6 @@ impl Ledger {
             answers: BTreeMap::new(),
             shown: vec![0; nodes],
             forgetful: Vec::new(),
-            failed: Vec::new(),
         }
     }
 
