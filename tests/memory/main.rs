@@ -8,6 +8,7 @@ mod declined;
 mod default_limit;
 mod hot_tag;
 mod huge_pages;
+mod hung_reads;
 mod limits;
 mod moves;
 mod on_disk;

@@ -11,7 +11,7 @@ use braidstream_seats::resp::Value;
 use crate::limits::{MIB, TIMEOUT, limited, usage};
 use crate::writer::{Request, send_each, spread_key};
 
-const LIMIT: u64 = 8 * MIB;
+pub const LIMIT: u64 = 8 * MIB;
 const PARTITIONS: u32 = 16;
 const VALUE_BYTES: usize = 1_000;
 const SEATS: u64 = 5 * LIMIT / VALUE_BYTES as u64;
@@ -23,7 +23,7 @@ fn start(nodes: u32) -> Rig {
     rig
 }
 
-fn buyer(seat: u64) -> String {
+pub fn buyer(seat: u64) -> String {
     format!("{seat:09} ").repeat(VALUE_BYTES / 10)
 }
 
@@ -223,7 +223,7 @@ fn write_seats(rig: &Rig) {
 }
 
 /// The first of these seats are then in a run, and no longer in the log.
-fn outgrow_memory(rig: &Rig, first: u64) {
+pub fn outgrow_memory(rig: &Rig, first: u64) {
     for seat in first..first + 40 {
         assert_ok(rig.ask_until_served(&[
             "SET",

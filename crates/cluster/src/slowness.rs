@@ -111,7 +111,7 @@ impl fmt::Display for Overload {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let what = match self.cause {
             SlowCause::Process => "its process stalled for",
-            SlowCause::Disk => "its disk kept a sync waiting for",
+            SlowCause::Disk => "its disk kept a sync or a read waiting for",
             SlowCause::Tables => "its tables kept requests waiting for",
             SlowCause::Network => "its network kept messages waiting for",
         };

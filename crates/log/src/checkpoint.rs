@@ -1,4 +1,4 @@
-//! The checkpoint thread's work: it advances checkpoint rounds and the scrubber, and tracks disk space.
+//! The checkpoint thread's work: it advances checkpoint rounds, and tracks disk space.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -25,7 +25,7 @@ pub struct Checkpointer {
     rounds: Arc<Mutex<Rounds>>,
     /// It gets every other step, until it is taken to a thread of its own.
     pub(crate) merger: Option<Merger>,
-    scrubber: Scrubber,
+    pub(crate) scrubber: Option<Scrubber>,
     /// The ids of the damaged runs whose tables have been told.
     damaged: BTreeSet<u64>,
     steps: u64,
@@ -38,11 +38,12 @@ impl Checkpointer {
         manifest: Manifest,
         files: BTreeMap<u64, u64>,
     ) -> io::Result<Self> {
-        let scrubber = Scrubber::new(&shared, random.clone().random_range(0..manifest.slots.len()));
+        let first_scrubbed = random.clone().random_range(0..manifest.slots.len());
         let rounds = Rounds::new(&shared.files, random, Catalog::open(&shared, manifest, files)?);
         measure_room(&shared, &rounds)?;
         let rounds = Arc::new(Mutex::new(rounds));
         let merger = Some(Merger::new(&shared, &rounds));
+        let scrubber = Some(Scrubber::new(&shared, &rounds, first_scrubbed));
         Ok(Self { shared, rounds, merger, scrubber, damaged: BTreeSet::new(), steps: 0 })
     }
 
@@ -55,7 +56,7 @@ impl Checkpointer {
 
     /// Checks up to one transfer of the runs on disk. The next step reports what it has found.
     pub fn scrub(&mut self) {
-        self.scrubber.step(&self.shared, &self.rounds.lock().catalog.manifest);
+        self.scrubber.iter_mut().for_each(Scrubber::step);
     }
 
     /// Call it once.

@@ -1,5 +1,6 @@
 //! What the store needs from a file system: one flat folder.
 
+use std::time::Duration;
 use std::{fmt, io};
 
 use rustix::io::Errno;
@@ -68,6 +69,11 @@ pub trait Disk: Send + Sync + 'static {
 
     /// How much the files can still grow by.
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// How long the oldest unfinished read has taken. It must not wait for the disk.
+    fn read_delay(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// What a disk with no limit has free. Sums of it do not overflow.

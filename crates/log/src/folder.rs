@@ -4,7 +4,7 @@ use std::fs::{self, TryLockError};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use std::{fmt, io};
 
 use braidstream_replication::NodeId;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::UNLIMITED_BYTES;
 use crate::inventory::{Entry, FileStamp, Inventory};
+use crate::pending_reads::PendingReads;
 use crate::{Disk, Error, File, FileName, Watch, is_media_error};
 
 /// Covers every file of the store. Raise it when any of their layouts changes.
@@ -59,9 +60,10 @@ pub struct Folder {
     /// The folder itself, which carries the lock.
     handle: fs::File,
     inventory: Arc<Inventory>,
+    reads: Arc<PendingReads>,
 }
 
-struct DirectFile(fs::File);
+struct DirectFile(fs::File, Arc<PendingReads>);
 
 /// A checkpoint file whose inode is damaged. Each read fails as the opening did.
 struct Unopenable(Errno);
@@ -88,7 +90,8 @@ impl Folder {
         })?;
         braidstream_durable::sync_contents_named(&path, |name| FileName::parse(name).is_none())
             .map_err(cannot_open)?;
-        let folder = Self { path: path.clone(), handle, inventory: Arc::default() };
+        let (inventory, reads) = Default::default();
+        let folder = Self { path: path.clone(), handle, inventory, reads };
         match Self::read_identity(&path)? {
             Some((found, FORMAT)) if found == expected => {}
             // Before any other file changes: the older program would take a new one for damage.
@@ -173,7 +176,7 @@ impl Folder {
         })?;
         match fcntl_setfl(&file, OFlags::DIRECT) {
             // A file system without direct I/O says INVAL. Syncs make it just as durable.
-            Ok(()) | Err(Errno::INVAL) => Ok(DirectFile(file)),
+            Ok(()) | Err(Errno::INVAL) => Ok(DirectFile(file, Arc::clone(&self.reads))),
             Err(error) => Err(error.into()),
         }
     }
@@ -228,7 +231,7 @@ impl Disk for Folder {
 
     /// Leaves the inventory to the writer, whose next write would otherwise look foreign.
     fn open_to_read(&self, name: FileName) -> io::Result<Box<dyn File>> {
-        match self.open_direct(name, &mut fs::File::options()) {
+        match self.reads.during(|| self.open_direct(name, &mut fs::File::options())) {
             Err(error) if is_damaged_checkpoint(name, &error) => {
                 Ok(Box::new(Unopenable(Errno::from_io_error(&error).ok_or(error)?)))
             }
@@ -263,6 +266,10 @@ impl Disk for Folder {
         // A file system with no limit, such as ramfs, says that it has no blocks.
         Ok(if sizes.f_blocks == 0 { UNLIMITED_BYTES } else { sizes.f_bavail * sizes.f_frsize })
     }
+
+    fn read_delay(&self) -> Duration {
+        self.reads.longest()
+    }
 }
 
 impl File for DirectFile {
@@ -275,7 +282,7 @@ impl File for DirectFile {
         let mut filled = 0;
         // Not `read_exact_at`: a direct read must ask for whole blocks, even past the end.
         while filled < available {
-            match self.0.read_at(&mut buffer[filled..], offset + filled as u64)? {
+            match self.1.during(|| self.0.read_at(&mut buffer[filled..], offset + filled as u64))? {
                 0 => break,
                 count => filled += count,
             }

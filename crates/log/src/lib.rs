@@ -29,6 +29,7 @@ mod manifest;
 mod merges;
 mod options;
 mod pacer;
+mod pending_reads;
 mod plan;
 mod priority;
 mod rounds;

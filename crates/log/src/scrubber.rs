@@ -6,15 +6,18 @@ use std::sync::Arc;
 
 use braidstream_replication::journal::Replay;
 use braidstream_replication::{Malformed, PartitionId};
+use parking_lot::Mutex;
 
 use crate::FileName;
 use crate::frame::Scanner;
 use crate::layer::LayerReader;
-use crate::manifest::Manifest;
+use crate::rounds::Rounds;
 use crate::run::Run;
 use crate::store::Shared;
 
 pub(crate) struct Scrubber {
+    pub shared: Arc<Shared>,
+    rounds: Arc<Mutex<Rounds>>,
     scanner: Scanner,
     partition: usize,
     /// How many of its runs have been begun, oldest first.
@@ -36,14 +39,16 @@ impl Replay for Discard {
 
 impl Scrubber {
     /// Begin at random, or a node that restarts often would never reach its last partitions.
-    pub fn new(shared: &Shared, partition: usize) -> Self {
-        Self { scanner: Scanner::new(&shared.files.options), partition, begun: 0, current: None }
+    pub fn new(shared: &Arc<Shared>, rounds: &Arc<Mutex<Rounds>>, partition: usize) -> Self {
+        let scanner = Scanner::new(&shared.files.options);
+        let (shared, rounds) = (Arc::clone(shared), Arc::clone(rounds));
+        Self { shared, rounds, scanner, partition, begun: 0, current: None }
     }
 
-    /// Checks up to about one transfer.
-    pub fn step(&mut self, shared: &Shared, manifest: &Manifest) {
-        let Some((run, mut reader)) = self.next(manifest) else { return };
-        let (files, mut bytes) = (&shared.files, 0);
+    /// Checks up to about one transfer. It holds no lock meanwhile, since a bad sector may hang.
+    pub fn step(&mut self) {
+        let Some((run, mut reader)) = self.next() else { return };
+        let (files, mut bytes) = (&self.shared.files, 0);
         let has_room = |length| {
             bytes += length;
             bytes < files.options.transfer_bytes as u64 * 7 / 8
@@ -55,20 +60,22 @@ impl Scrubber {
             Ok(false) => _ = run.fail(io::ErrorKind::InvalidData.into()),
             Err(error) => _ = run.fail(error),
         }
-        shared.state.lock().stats.scrubbed_bytes += bytes;
+        self.shared.state.lock().stats.scrubbed_bytes += bytes;
     }
 
-    fn next<'m>(&mut self, manifest: &'m Manifest) -> Option<(&'m Arc<Run>, LayerReader)> {
+    fn next(&mut self) -> Option<(Arc<Run>, LayerReader)> {
+        let manifest = &self.rounds.lock().catalog.manifest;
         if let Some((id, reader)) = self.current.take()
             && let Some(run) = manifest.slots[self.partition].runs.iter().find(|it| it.id() == id)
         {
-            return Some((run, reader));
+            return Some((Arc::clone(run), reader));
         }
         for _ in 0..=manifest.slots.len() {
             let slot = &manifest.slots[self.partition];
             if let Some(run) = slot.runs.get(self.begun).filter(|_| !slot.is_damaged()) {
                 self.begun += 1;
-                return Some((run, LayerReader::new(self.partition as PartitionId, run.layer)));
+                let reader = LayerReader::new(self.partition as PartitionId, run.layer);
+                return Some((Arc::clone(run), reader));
             }
             (self.partition, self.begun) = ((self.partition + 1) % manifest.slots.len(), 0);
         }

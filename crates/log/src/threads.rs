@@ -1,4 +1,4 @@
-//! The threads that drive the log, the checkpointer, the merges and the intake in a real node.
+//! The threads that drive the log, the checkpointer, the merges, the scrubber and the intake in a real node.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +12,7 @@ use crate::pacer::{
     Pacer, Work, bounding_bytes, braking_range, folder_limit, log_limit, log_pause,
 };
 use crate::priority::Priority;
+use crate::scrubber::Scrubber;
 use crate::store::{Shared, State};
 use crate::{Cause, Checkpointer, Damage, Error, FileName, Intake, Log, Stats, SyncMark};
 
@@ -65,6 +66,8 @@ impl Threads {
         }
         let merger = checkpointer.merger.take().expect("only the threads take it");
         threads.start("merge", Arc::clone(&notify), |notify| run_merger(merger, notify))?;
+        let scrubber = checkpointer.scrubber.take().expect("only the threads take it");
+        threads.start("scrub", Arc::clone(&notify), |_| run_scrubber(scrubber))?;
         threads.start("checkpoint", notify, |notify| run_checkpointer(checkpointer, notify))?;
         Ok(threads)
     }
@@ -89,6 +92,7 @@ impl Drop for Threads {
         self.shared.intake_has_work.notify_all();
         self.shared.wake_merger();
         for handle in self.handles.drain(..) {
+            handle.thread().unpark();
             // The panic hook has already reported a thread that panicked.
             let _ = handle.join();
         }
@@ -186,12 +190,8 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
     let shared = Arc::clone(&checkpointer.shared);
     let mut pacer = Pacer::new(Work::Rounds, Instant::now());
     let mut image_wait = FIRST_IMAGE_WAIT;
-    let (mut scrubbed_at, mut looked_at) = (Instant::now(), Instant::now());
+    let mut looked_at = Instant::now();
     while !shared.has_failed() {
-        if scrubbed_at.elapsed() >= SCRUB_INTERVAL {
-            scrubbed_at = Instant::now();
-            checkpointer.scrub();
-        }
         let worked = checkpointer.step()?;
         report(&shared, notify);
         let mut state = shared.state.lock();
@@ -234,6 +234,16 @@ fn run_merger(mut merger: Merger, notify: &Notify) -> Result<(), Error> {
         while !state.stopping && pacer.must_wait(shared.stats(&state), Instant::now()) {
             shared.merger_has_work.wait_for(&mut state, PACING_WAIT);
         }
+    }
+    Ok(())
+}
+
+fn run_scrubber(mut scrubber: Scrubber) -> Result<(), Error> {
+    Priority::Background.apply();
+    let shared = Arc::clone(&scrubber.shared);
+    while !shared.has_failed() && !shared.state.lock().stopping {
+        scrubber.step();
+        thread::park_timeout(SCRUB_INTERVAL);
     }
     Ok(())
 }

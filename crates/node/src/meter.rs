@@ -69,6 +69,11 @@ impl Meter {
         while self.unsynced.pop_front_if(|(issued, _)| *issued <= batch).is_some() {}
     }
 
+    /// A read of the disk has taken this long so far.
+    pub fn note_reading(&mut self, delay: Duration) {
+        self.worst.disk_ms = self.worst.disk_ms.max(delay.as_millis() as Millis);
+    }
+
     #[inline]
     pub fn note_evaluated(&mut self, request: Request, wait: Millis) {
         self.queueing.note(request, wait);

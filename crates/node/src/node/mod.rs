@@ -445,6 +445,7 @@ impl<T: Table> Node<T> {
         self.tombstones.visit_due(&self.replicator, &self.outbox, &settings, supply, now);
         let requests = self.counters.writes + self.counters.reads;
         let sent_bytes = self.replicator.counters().wire_bytes_sent;
+        self.store.iter().for_each(|store| self.meter.note_reading(store.read_delay()));
         let delays = self.meter.take(&links, requests, now);
         for (partition, waiter) in self.waiters.firsts() {
             self.load_meter.note_wait(partition, now.saturating_sub(waiter.arrived_at));
