@@ -29,7 +29,7 @@ fn a_node_whose_reads_hang_is_slow_and_another_answers() {
 
 #[test]
 fn a_hung_scrubber_stops_no_checkpoint() {
-    let mut rig = with_seats_on_disk(1);
+    let rig = with_seats_on_disk(1);
     let scrubbed = || rig.node_status(0).counters.scrubbed_bytes;
     within(TIMEOUT, "the scrubber has work", || scrubbed() > 0);
     rig.turn(0, Knob::ReadsStalled, 1).unwrap();

@@ -277,7 +277,7 @@ impl<const DURABLE: bool> World<DURABLE> {
                 trace!(self, "node {node} p{partition} has failed");
                 ensure!(self.machine(node).was_corrupted, "a copy has failed on an intact disk");
             }
-            Happening::StateRebuilt { partition, .. } => {
+            Happening::StateRebuilt { .. } => {
                 self.coverage.count(Reached::CopiesRebuiltAfterABadBlock)
             }
             Happening::Report(partition, report) => {
