@@ -42,6 +42,21 @@ Each has a test that is expected to fail, in `keeper/tests/limits.rs` or `keeper
 | All machines boot with a step, or all but those that are `lost` or that the operator gave up | Early | It [looks like an outage](clock-leads.md#what-cannot-be-fixed). |
 | Most boot, and the rest were frozen | Late | It looks like a step, by the same proof. This is the price of the choice above. |
 | Freezes in turn, with errors under a link's delay | Either | [The proof](freezes-add-up.md#why-no-rule-ends-it), and the attempt above |
-| Most boot with clocks before the floor | Late | No clock saw the outage. Renewing the floor more often would save only the 10 minutes beyond it, and was not tried. |
-| A long slew, or oscillators over 100 ppm slow | Early, or late | Both show as wall clocks that gain on the oscillators, so any rate that is followed is wrong in one. |
-| A step back, or an absolute expiry from when most clocks were slow | Late | Relative and absolute deadlines share one scale. A mark on each deadline would mend both, but changes the format of tables, logs and backups. It was not tried. |
+| Most boot with clocks before the floor, or with such a step undone | Late | [No clock saw the outage](#a-boot-with-absurd-clocks). Renewing the floor more often would save only the 10 minutes beyond it, and was not tried. |
+| A long slew, or oscillators over 100 ppm slow | Early, or late | Both show as wall clocks that gain on the oscillators, so any rate that is followed is wrong in one. [A fast slew](bugs/new-long-slew-cuts-holds-short.md) is no longer followed. |
+| An absolute expiry from when most clocks were slow | Late | Setting them right [looks like a wrong step](bugs/new-huge-step-mended-by-reboots.md#absolute-expiries-that-are-set-meanwhile), even with a mark on the deadline. |
+| A relative expiry through a step back | Late | [One scale cannot serve both kinds](#a-step-back). Two could, and were not tried. |
+
+### A boot with absurd clocks
+
+A hold has five minutes left when all machines lose power. They boot in 1970, after one minute in the first run and after an hour in the second.
+Disks, wall clocks and uptimes are the same in both, so whatever ends the hold in the second ends it early in the first.
+
+Nor does it help that the clocks are set later, while running or in another boot. If the first run's are set 59 minutes too far, the runs are still the same.
+
+### A step back
+
+Two holds end in the same millisecond, one by `PX` and one by `PXAT`, so their stored deadlines are equal. All wall clocks then go back a minute.
+Now the second must end a minute after the first, and no rule that reads only the deadline can do that. If cluster time stays, the second ends early. So it follows, and the first ends late.
+
+This proves nothing for a deadline that is marked as absolute. That would change the format of tables, logs and backups, and the search for overdue keys would need both scales. It is the fix that is left to try.

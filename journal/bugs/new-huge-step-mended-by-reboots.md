@@ -71,6 +71,7 @@ To refuse the request would also be safe, but the second run has right clocks, s
 | They went back earlier, or are before the floor | They were fast, and NTP set them right. Nothing ever ends that doubt, so one such mistake would stop far deadlines for the cluster's life. | Served |
 | A minority is ahead | That minority is wrong, which must stop no absolute expiry | Served, and `status` names the clocks that differ |
 | They are before the day on which this program was built | The builder's clock was fast | Served |
+| The kernel calls them unsynchronized | NTP is out of reach, or was never set up | Served. The shipped unit waits for that flag before it starts a node. |
 | The deadline is far away | The client means it | Served |
 
 Only the client knows what it meant. It can say so with `PX`, or by adding the hold's length to `TIME`.

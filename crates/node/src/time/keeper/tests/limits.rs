@@ -32,6 +32,17 @@ fn machines_that_boot_with_clocks_before_the_floor_lengthen_no_hold() {
 
 #[test]
 #[should_panic(expected = "known bug:")]
+fn machines_that_boot_with_a_huge_step_back_undone_lengthen_no_hold() {
+    let mut map = map_of(3, 0);
+    let (from, to) = (map.time_base(), TimeBase { lag: -48 * 60 * MINUTE, floor: NOW - MINUTE });
+    map.apply(&Command::SetTimeBase { from, to }).unwrap();
+    let mut asker = Asker::booted_at(0, &map);
+    asker.hear(1, asker.steady(), 0);
+    assert_ne!(asker.is_after(1, -1_000), Some(false), "known bug: time resumes at the floor");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
 fn a_step_back_of_most_wall_clocks_lengthens_no_relative_hold() {
     let mut asker = Asker::one_of(3);
     asker.0.clocks.wall -= MINUTE;
@@ -60,6 +71,6 @@ fn oscillators_that_are_500_ppm_slow_lengthen_no_hold() {
 
 #[test]
 #[should_panic(expected = "known bug:")]
-fn a_slew_of_twenty_minutes_cuts_no_hold_short() {
-    assert!(2 * gain_in_ten_minutes(300) <= 100, "known bug: 100 ppm of it pass for drift");
+fn a_slew_of_100_ppm_for_twenty_minutes_cuts_no_hold_short() {
+    assert!(2 * gain_in_ten_minutes(60) <= 100, "known bug: it passes for drift");
 }
