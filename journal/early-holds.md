@@ -43,7 +43,7 @@ Each has a test that is expected to fail, in `keeper/tests/limits.rs` or `keeper
 | Most boot, and the rest were frozen | Late | It looks like a step, by the same proof. This is the price of the choice above. |
 | Freezes in turn, with errors under a link's delay | Either | [The proof](freezes-add-up.md#why-no-rule-ends-it), and the attempt above |
 | Most boot with clocks before the floor, or with such a step undone | Late | [No clock saw the outage](#a-boot-with-absurd-clocks). Renewing the floor more often would save only the 10 minutes beyond it, and was not tried. |
-| A long slew, or oscillators over 100 ppm slow | Early, or late | Both show as wall clocks that gain on the oscillators, so any rate that is followed is wrong in one. [A fast slew](bugs/new-long-slew-cuts-holds-short.md) is no longer followed. |
+| A long slew, or oscillators over 100 ppm slow | Early, or late | Both show as wall clocks that gain on the oscillators, so any rate that is followed is wrong in one. [Ignoring fast slews](#ignoring-a-fast-slew-a-failed-attempt) was tried. |
 | An absolute expiry from when most clocks were slow | Late | Setting them right [looks like a wrong step](bugs/new-huge-step-mended-by-reboots.md#absolute-expiries-that-are-set-meanwhile), even with a mark on the deadline. |
 | A relative expiry through a step back | Late | [One scale cannot serve both kinds](#a-step-back). Two could, and were not tried. |
 
@@ -60,3 +60,9 @@ Two holds end in the same millisecond, one by `PX` and one by `PXAT`, so their s
 Now the second must end a minute after the first, and no rule that reads only the deadline can do that. If cluster time stays, the second ends early. So it follows, and the first ends late.
 
 This proves nothing for a deadline that is marked as absolute. That would change the format of tables, logs and backups, and the search for overdue keys would need both scales. It is the fix that is left to try.
+
+### Ignoring a fast slew: a failed attempt
+
+In "Follow no part of a fast slew", a node made no correction forward if its wall clock had gained over 3 ms in the 10 s since the last. In a unit test, a slew of 500 ppm then took nothing from a hold of ten minutes, where it had taken 60 ms.
+
+But of the first 1,000 seeds with storms of freezes, a minority moved the lag in 4 with it, and in NOSLEW without. Probably the corrections that it skips also make up for what freezes lose; we did not trace that. It was undone.

@@ -44,8 +44,6 @@ pub(crate) struct Timekeeper {
     /// The steady clock may move by a millisecond this often, to make up for its oscillator.
     correction_interval: Time,
     corrected_at: Time,
-    /// The wall clock minus the monotonic one, at the last correction.
-    wall_when_corrected: Time,
     /// When this process first knew that most members had agreed with the steady clock.
     agreed_at: Option<Time>,
     /// See [`TimeAnswer::is_guess`].
@@ -111,7 +109,6 @@ impl Timekeeper {
             correction_interval: (1_000_000 / Time::from(settings.clock_correction_ppm.max(1)))
                 .max(1),
             corrected_at: clocks.monotonic,
-            wall_when_corrected: clocks.wall - clocks.monotonic,
             agreed_at: None,
             is_guess: true,
             disputed_in: None,

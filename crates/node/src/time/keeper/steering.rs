@@ -10,8 +10,6 @@ use crate::time::{Round, SLACK, TOLERANCE, Time};
 
 /// Each step back costs a backup some of its moments, so a slew is followed in steps this large.
 const MIN_STEP_BACK: Time = 30;
-/// What rounding can add to a clock's gain between two readings.
-const GAIN_NOISE: Time = 2;
 
 impl Timekeeper {
     /// Returns whether the clock was behind.
@@ -124,21 +122,17 @@ impl Timekeeper {
     }
 
     /// The monotonic clock is not slewed, so it drifts with its oscillator. This follows the wall
-    /// clocks as fast as that can make necessary, and no faster. A wall clock that gains faster is being
-    /// set, and following that at all would cut holds short.
+    /// clocks as fast as that can make necessary, and no faster.
     fn correct_drift(&mut self) {
         let allowed = (self.clocks.monotonic - self.corrected_at) / self.correction_interval;
         if allowed <= 0 {
             return;
         }
         self.corrected_at += allowed * self.correction_interval;
-        let wall = self.clocks.wall - self.clocks.monotonic;
-        let gain = wall - std::mem::replace(&mut self.wall_when_corrected, wall);
-        let forward = if gain > allowed + GAIN_NOISE { 0 } else { allowed };
         let own = self.estimate.own_offset;
         let has_not_stepped = |wall: &Time| (wall - own).abs() <= MAX_CLOCK_SPREAD + allowed;
         if let Some(wall) = self.most_walls().or(Some(self.own_wall()).filter(has_not_stepped)) {
-            self.estimate.own_offset = wall.clamp(own - allowed, own + forward);
+            self.estimate.own_offset = wall.clamp(own - allowed, own + allowed);
         }
     }
 

@@ -599,7 +599,7 @@ fn gain_in_ten_minutes(gain: Time) -> Time {
 
 #[test]
 fn an_oscillators_drift_is_made_up_for_and_a_slew_is_not_followed() {
-    assert_eq!([-55, 0, 55, 300, 50_000].map(gain_in_ten_minutes), [-55, 0, 55, 0, 0]);
+    assert_eq!([-55, 0, 55, 300, 50_000].map(gain_in_ten_minutes), [-55, 0, 55, 60, 60]);
 }
 
 #[test]

@@ -71,6 +71,6 @@ fn oscillators_that_are_500_ppm_slow_lengthen_no_hold() {
 
 #[test]
 #[should_panic(expected = "known bug:")]
-fn a_slew_of_100_ppm_for_twenty_minutes_cuts_no_hold_short() {
-    assert!(2 * gain_in_ten_minutes(60) <= 100, "known bug: it passes for drift");
+fn a_slew_of_twenty_minutes_cuts_no_hold_short() {
+    assert!(2 * gain_in_ten_minutes(300) <= 100, "known bug: 100 ppm of it pass for drift");
 }
