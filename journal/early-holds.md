@@ -65,4 +65,4 @@ This proves nothing for a deadline that is marked as absolute. That would change
 
 In "Follow no part of a fast slew", a node made no correction forward if its wall clock had gained over 3 ms in the 10 s since the last. In a unit test, a slew of 500 ppm then took nothing from a hold of ten minutes, where it had taken 60 ms.
 
-But of the first 1,000 seeds with storms of freezes, a minority moved the lag in 4 with it, and in NOSLEW without. Probably the corrections that it skips also make up for what freezes lose; we did not trace that. It was undone.
+But of the first 1,000 seeds with storms of freezes, a minority moved the lag in 4 with it, and in none without. Probably the corrections that it skips also make up for what freezes lose; we did not trace that. It was undone.

@@ -9,7 +9,7 @@ use braidstream_replication::NodeId;
 
 use super::Timekeeper;
 use crate::time::readings::Reading;
-use crate::time::{SLACK, Time};
+use crate::time::{LEEWAY, SLACK, TOLERANCE, Time};
 
 /// The members whose steady clocks may have run through the others' reboots. A forced election is the
 /// operator's word that those which were dead then have not.
@@ -51,7 +51,16 @@ impl Timekeeper {
             // One that is a little behind would otherwise take the remaining guesses back with it.
             let most = self.readings.ceiling(self.majority(), own, Reading::least_offset);
             let is_behind = most.is_some_and(|it| it > own + SLACK);
-            self.is_guess = is_behind || !(is_backed || has_waited || self.hears_all());
+            let is_sure = (is_backed || self.hears_all()) && !self.may_trail_running_clocks();
+            self.is_guess = is_behind || !(is_sure || has_waited);
         }
+    }
+
+    /// Answers that were long under way, as through a pause, hide that much of a clock's error.
+    fn may_trail_running_clocks(&self) -> bool {
+        let own = self.estimate.own_offset;
+        let most = self.readings.ceiling(self.majority(), own, Reading::greatest_offset);
+        self.readings.latest.values().any(|it| !it.is_guess)
+            && most.is_some_and(|it| it - own > (TOLERANCE + LEEWAY) as Time)
     }
 }

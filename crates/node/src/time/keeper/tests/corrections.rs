@@ -116,3 +116,14 @@ fn guesses_are_confirmed_by_the_last_members_guess_or_by_the_operator() {
         assert!(asker.0.take_unsaved().is_some());
     }
 }
+
+#[test]
+fn answers_that_waited_out_a_pause_confirm_no_guess() {
+    let mut asker = Asker::booted_at(-2_000, &map_of(3, 0));
+    asker.0.clocks = Clocks { monotonic: 750, wall: NOW - 1_250 };
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 0, 0));
+    assert_eq!((asker.0.is_guess, asker.steady()), (true, 0));
+    asker.ask();
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 750, 750));
+    assert_eq!((asker.0.is_guess, asker.steady()), (false, 750));
+}

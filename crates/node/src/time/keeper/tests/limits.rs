@@ -74,3 +74,12 @@ fn oscillators_that_are_500_ppm_slow_lengthen_no_hold() {
 fn a_slew_of_twenty_minutes_cuts_no_hold_short() {
     assert!(2 * gain_in_ten_minutes(300) <= 100, "known bug: 100 ppm of it pass for drift");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_guess_that_may_be_far_behind_is_not_saved() {
+    let mut asker = Asker::booted_at(-2_000, &map_of(3, 0));
+    asker.0.clocks = Clocks { monotonic: 750, wall: NOW - 1_250 };
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 0, 0));
+    assert_eq!(asker.0.take_unsaved(), None, "known bug: the next process takes it for no guess");
+}
