@@ -19,9 +19,15 @@ the nodes in reach may be out of date. The error needs one of three proofs:
 
 Always starting again after 5 s would be simpler, but would abandon every large snapshot while one partition lacks an active.
 
-**What is left.** A partition remembers 64 branches. If all of them are later than the observer's position, nothing shows whether that position was in this history.
-After a forced election the observer is [told of a loss anyway](x03-no-branch-in-common.md). If all disks went back with no `recover`, it gets a whole snapshot, so the contents
-are right, but there is no error. To refuse it would also stop every sound backup that has been off for 64 elections, and to remember all branches would make each open grow without bound.
-`an_observer_hears_that_all_disks_went_back_however_long_ago` is expected to fail.
+**Beyond 64 elections.** A partition remembers 64 branches. If all of them are later than the observer's position, nothing shows whether that position was in this history.
+If all disks had gone back with no `recover`, the observer then got a whole snapshot and no error. A backup that had been refused would start to succeed, and a drop would
+delete the only copy of the lost sales. Now every such observer is told of a divergence, as it [already was after a forced election](x03-no-branch-in-common.md).
 
-**Tests.** The three `histories::observers_stop_beside` tests in `tests/backup`.
+That has a cost: a sound backup or `tail` that has been off for 64 elections of one partition is refused too, and must start afresh. An active of 0.6.0 still lets it in.
+
+| Option, not built | Why not |
+|---|---|
+| Remember all branches | Each open and checkpoint would grow without bound. |
+| Warn, and go on | A scheduled run's exit code would still say that all is well. |
+
+**Tests.** The three `histories::observers_stop_beside` tests in `tests/backup`, and `an_observer_hears_that_all_disks_went_back_however_long_ago` in `crates/replication/tests/scenarios/rollback.rs`.

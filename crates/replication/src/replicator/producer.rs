@@ -114,14 +114,12 @@ impl<S: State> Replicator<S> {
             return Err((EndReason::NotActive, 0));
         }
         let (history, last) = (copy.stored.log.history(), copy.stored.log.last());
-        // A snapshot alone would not tell an observer that changes which it passed on may be gone.
-        let must_hear_of_force =
-            peer >= FIRST_OBSERVER_ID && open.history.last_epoch() < copy.assignment.forced_epoch;
         let is_from_before =
             open.history.epoch_at(open.commit).is_some_and(|it| history.starts_after(it));
         let (kept, prefix) = match history.shared_seqno(last, &open.history, open.last) {
             Some(shared) => (shared, Prefix::Shared),
-            None if is_from_before && !must_hear_of_force => {
+            // A snapshot alone would not tell an observer that what it passed on may be gone.
+            None if is_from_before && peer < FIRST_OBSERVER_ID => {
                 (open.commit.min(history.forgotten_up_to()), Prefix::Unknown)
             }
             None => (0, Prefix::Shared),

@@ -227,8 +227,6 @@ fn an_observer_hears_that_its_branch_is_not_among_those_remembered_of_its_time()
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn an_observer_hears_that_all_disks_went_back_however_long_ago() {
-    let has_heard = observer_hears_of_the_loss(diverge_beyond_memory(OBSERVER, 0, 70));
-    assert!(has_heard, "known bug: it gets a whole snapshot, and no error");
+    assert!(observer_hears_of_the_loss(diverge_beyond_memory(OBSERVER, 0, 70)));
 }
