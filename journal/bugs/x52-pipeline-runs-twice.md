@@ -28,4 +28,4 @@ Also open: redis-rb with no `id`, a blocking read in a pipeline, and a redis-rb 
 
 **Cost.** redis-rb with its `id` gets one error when a slot that it has written moves. Concurrent redis-rs requests for one slot can get one too.
 
-**Tests.** The last three in `seats/tests/port/libraries.rs`. The third is an expected failure.
+**Tests.** Those on pipelines and on redis-rb in `seats/tests/port/libraries.rs`. `a_pipeline_whose_rest_is_delayed_across_a_move_is_not_resent` is an expected failure.

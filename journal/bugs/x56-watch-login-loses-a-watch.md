@@ -9,14 +9,14 @@ Rank 1. Fixed wherever a node can see it. One part cannot be fixed.
 
 **Cause.** The node let a connection add to an open watch, so both kinds of program worked until they sold a seat twice.
 
-**Fix.** In the mode `required`, a second `WATCH` is refused and ends the first, whose keys that connection may never watch again.
+**Fix.** In the mode `required`, a second `WATCH` is refused and ends the first. Unless a move explains the first, that connection never watches again.
 
 | Option | Judgement (on paper) |
 |---|---|
 | Refuse the second, and fail the next `EXEC` | The refused caller's `UNWATCH` clears that, and the first caller's `EXEC` then passes on a third's watch |
 | Close the connection | The callers share the next one, which knows nothing |
-| Refuse all later `WATCH`es on the connection | Safe, but one forgotten `UNWATCH` stops a whole program |
-| **Bar only the ended watch's keys** | As safe, since a transaction must watch all that it writes |
+| **Refuse all later `WATCH`es on the connection** | Safe, though one forgotten `UNWATCH` stops a whole client |
+| Bar only the ended watch's keys | Built first, and [wrong in two ways](new-barred-keys-miss-a-third-caller.md) |
 
 A script could also write a key that it did not declare, since the port checks only declared keys. Now the transaction's program says that its scripts are confined to the watched keys, and the table checks each of their writes.
 `redis.pcall` cannot hide that failure. Confining them to their declared keys would have been simpler, but would refuse a safe script.
@@ -25,6 +25,6 @@ A script could also write a key that it did not declare, since the port checks o
 A Valkey 9.1 cluster does the same: with ioredis and a restart between the two `WATCH`es, it wrote the order although the hold had changed.
 Likewise, a stray `UNWATCH` from a caller who never watched looks like the watcher's own. A program with two `WATCH`es now fails in every run with no fault, so it cannot be deployed unnoticed.
 
-**Cost.** Programs must name all keys in one `WATCH`, and end each watch. One that abandons a watch, or is redirected away from it, gets an error at that connection's next `WATCH`, and needs a new connection for those keys.
+**Cost.** Programs must name all keys in one `WATCH`, and end each watch. One that abandons a watch needs a new connection. One that a move takes away from its watch gets one error at that connection's next `WATCH`, and then one nil.
 
 **Tests.** `callers_who_share_a_connection_cannot_use_each_others_watches`, `the_watch_login_writes_no_unwatched_key_that_a_script_leaves_undeclared`, and the expected failure `a_second_watch_is_refused_even_if_the_connection_was_replaced_before_it`, in `tests/routing/watch_modes.rs`.

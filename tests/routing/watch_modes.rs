@@ -103,9 +103,38 @@ fn callers_who_share_a_connection_cannot_use_each_others_watches() {
         assert_says(&shared.call("watch seat"), "Use a new connection");
         assert_says(&take_seat(&mut shared), "-EXECABORT");
         assert_eq!(shared.call("get seat"), "dee");
-
-        assert_eq!([shared.call("watch next"), transact(&mut shared, "set next cy")], ["OK", "OK"]);
     }
+}
+
+#[test]
+fn a_caller_whose_watch_was_ended_cannot_end_a_later_one_in_silence() {
+    let rig = Rig::start(1);
+    for anns_ending in
+        [&["unwatch"][..], &["multi", "set first ann", "exec"], &["multi", "discard"]]
+    {
+        let mut shared = watcher(&rig);
+        assert_eq!(shared.call("watch first"), "OK", "Ann's");
+        assert_says(&shared.call("watch second"), "-ERR a second WATCH is refused");
+        let cys_watch = shared.call("watch seat");
+        anns_ending.iter().for_each(|line| drop(shared.call(line)));
+        assert_eq!(rig.say("set seat dee"), "OK");
+        let eves_watch = shared.call("watch seat");
+        assert_says(&transact(&mut shared, "set seat cy"), "-EXECABORT");
+        [cys_watch, eves_watch].iter().for_each(|it| assert_says(it, "Use a new connection"));
+        assert_eq!(shared.call("get seat"), "dee");
+    }
+}
+
+#[test]
+fn a_transaction_on_other_keys_than_the_watched_shows_that_callers_share() {
+    let rig = Rig::start(1);
+    let mut shared = watcher(&rig);
+    assert_eq!(shared.call("watch seat"), "OK", "Cy's");
+    // Ann's watch was on the connection that this one has replaced.
+    assert_says(&transact(&mut shared, "set {seat}b ann"), "-EXECABORT");
+    assert_eq!(rig.say("set seat dee"), "OK");
+    assert_says(&shared.call("watch seat"), "Use a new connection");
+    assert_says(&transact(&mut shared, "set seat cy"), "-EXECABORT");
 }
 
 /// Such a program commits nothing while there is no fault. See journal/watch-modes.md.

@@ -9,8 +9,18 @@ use crate::resp::write;
 const REFUSAL_CODES: [&str; 7] =
     ["TRYAGAIN", "AMBIGUOUS", "CLUSTERDOWN", "LOADING", "OOM", "NOPERM", "EXECABORT"];
 /// The words that tell a refusal from a command's own error, where both have the code `ERR`.
-const REFUSAL_WORDS: [&str; 8] = [
+const REFUSAL_WORDS: [&str; 18] = [
     "limit",
+    "at most",
+    "larger than",
+    "longer than",
+    "too large",
+    "too many",
+    "exceeds maximum",
+    "excessive nesting",
+    "not enough memory",
+    "a node takes",
+    "ACL failure",
     "a request may",
     "nothing was applied",
     "internal error",

@@ -29,6 +29,8 @@ pub(crate) struct View {
     listed: Vec<Option<u32>>,
     /// Counts the changes to the partitions for which this node is listed.
     pub reshuffles: u64,
+    /// For each partition, what `reshuffles` became when it last left this node.
+    left_with: Vec<u64>,
     /// When this node last gained or lost a partition, other than in the cluster's first elections.
     pub moved_at: Option<Instant>,
     /// When another node that was listed for no partition last gained one.
@@ -91,6 +93,9 @@ impl View {
             let was_served = last.served.get(partition) == Some(&true);
             self.served.push(was_served || placement.active.is_some());
             let to = self.listed[partition];
+            let has_left = to != myself && last.listed.get(partition) == Some(&myself);
+            let before = last.left_with.get(partition).copied().unwrap_or(0);
+            self.left_with.push(if has_left { self.reshuffles } else { before });
             if !was_served || last.listed[partition] == to {
                 continue;
             }
@@ -118,6 +123,12 @@ impl View {
 
     pub fn partitions(&self) -> usize {
         self.topology.placements.len()
+    }
+
+    /// Whether `slot` has left this node since the view with this count, even if it is back.
+    pub fn has_left_since(&self, slot: u16, reshuffles: u64) -> bool {
+        let left_with = self.left_with.get(usize::from(partition_of(slot, self.partitions())));
+        left_with.is_some_and(|&it| it > reshuffles)
     }
 
     /// This node, if it is the one listed for `slot`.

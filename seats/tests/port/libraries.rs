@@ -126,6 +126,69 @@ fn redis_rb_is_redirected_only_from_slots_that_it_has_not_written_here() {
 }
 
 #[test]
+fn redis_rb_is_not_told_to_resend_a_pipeline_that_has_published() {
+    let node = Node::start();
+    refuse_jobs(&node, Refusal::Moved(1));
+    let mut ruby = library(&node, "redis-rb");
+    for _ in 0..2 {
+        assert!(ruby.call("zunion 1 jobs").starts_with("-MOVED"), "that takes no move");
+        assert_eq!(ruby.call("publish news sold"), "0");
+    }
+    assert!(ruby.call("rpush jobs 1").contains("of its pipeline"));
+    assert!(ruby.call("rpush jobs 2").starts_with("-MOVED"));
+    ruby.send("publish news sold");
+    assert!(ruby.0.receive().is_err());
+}
+
+#[test]
+fn a_watch_that_a_move_left_behind_does_not_stop_its_connection() {
+    for is_redirected in [false, true] {
+        let node = Node::start();
+        let mut buyer = node.connect();
+        assert_eq!(buyer.call("auth watch none\nwatch jobs"), "OK | OK");
+        if is_redirected {
+            refuse_jobs(&node, Refusal::Moved(1));
+            assert!(buyer.call("get jobs").starts_with("-MOVED"));
+            node.engine.refusing.lock().unwrap().clear();
+        } else {
+            // Its library hears of the move on another connection.
+            for active in [1, 0] {
+                node.port.set_topology(topology(&[active; PARTITIONS]));
+            }
+        }
+        assert!(buyer.call("watch jobs").starts_with("-ERR a second WATCH"));
+        // The refused caller may have pipelined its transaction, so the next one fails too.
+        for outcome in ["Null", "[OK]"] {
+            let replies = buyer.call("watch jobs\nmulti\nset jobs 1\nexec");
+            assert_eq!(replies, format!("OK | OK | QUEUED | {outcome}"));
+        }
+    }
+}
+
+#[test]
+fn phpredis_is_made_to_throw_at_each_limit_on_sizes() {
+    let node = Node::start();
+    let (mut php, large) = (node.connect(), "x".repeat(6 << 20));
+    assert_eq!(php.call("auth phpredis none"), "OK");
+    let mut call = |words: &[&str]| {
+        php.0.send(words).unwrap();
+        php.receive()
+    };
+    assert_eq!(call(&["set", "{gig}", &large]), "OK");
+    for script in [
+        "for i = 1, 4 do redis.call('copy', KEYS[1], KEYS[1] .. i) end",
+        "redis.call('setrange', KEYS[1], 9e6, 'x')",
+        "redis.call('set', KEYS[1] .. string.rep('k', 7e4), 1)",
+        "redis.call('hsetex', '{gig}h', 'ex', 9, 'fields', 1, string.rep('f', 7e4), 1)",
+    ] {
+        assert_eq!(call(&["eval", script, "1", "{gig}"]), "-MOVED ERR", "{script}");
+    }
+    assert_eq!(call(&["append", "{gig}", &large]), "-MOVED ERR");
+    assert_eq!(call(&["zadd", "{gig}z", "1", &large]), "-MOVED ERR");
+    assert!(call(&["incr", "{gig}"]).starts_with("-ERR"), "its own errors stay Valkey's");
+}
+
+#[test]
 #[should_panic(expected = "known bug:")]
 fn a_pipeline_whose_rest_is_delayed_across_a_move_is_not_resent() {
     let node = Node::start();

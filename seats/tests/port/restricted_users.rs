@@ -74,3 +74,11 @@ fn the_rule_for_a_first_key_gives_the_others_no_further_rights() {
     allow_keys(&node, 1, "%W~{gig}*");
     assert!(worker(&node).call("sunionstore {gig}all {gig}secret").starts_with("-NOPERM"));
 }
+
+#[test]
+fn phpredis_is_made_to_throw_at_a_denial_in_a_script() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~{gig}");
+    let lines = "auth phpredis:worker none\neval return(redis.call([[get]],[[{gig}seat]])) 1 {gig}";
+    assert_eq!(node.connect().call(lines), "OK | -MOVED ERR");
+}

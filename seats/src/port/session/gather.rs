@@ -121,9 +121,11 @@ impl Session {
 pub(super) const UNEXPECTED: &str = "ERR a partition gave an unexpected reply";
 
 pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    let route = session.begin_watch(args.skip(1).iter());
+    let view = sink.dispatch.shared.view();
+    let route = session.begin_watch(args.skip(1).iter(), &view);
     let route = route.and_then(|()| Ok(encode::watch(args, &mut sink.dispatch.program)?));
     let route = route.inspect_err(|_| session.watches.note_failure(None))?;
+    session.watches.origin = route.slot.map(|slot| (slot, view.reshuffles));
     // Only for the routing: the keys are not watched until the partition has answered.
     let was_watching = std::mem::replace(&mut session.is_watching, true);
     session.submit(route, sink);

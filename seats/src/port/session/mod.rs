@@ -49,7 +49,7 @@ use self::pipelines::Pipelines;
 pub(crate) use self::slow_log::SlowLog;
 use self::subscriptions::Subscriptions;
 use self::tracking::Tracking;
-use self::watches::{BarredKeys, WatchedExecs, Watches};
+use self::watches::{WatchedExecs, Watches};
 use crate::port::dispatch::Sink;
 use crate::port::phpredis;
 use crate::port::shared::Shared;
@@ -111,7 +111,9 @@ pub(crate) struct Session {
     is_watching: bool,
     watch_mode: WatchMode,
     watches: Watches,
-    barred_keys: BarredKeys,
+    /// Two callers' watches have overlapped here. Either may send `EXEC` or `UNWATCH` at any later time,
+    /// which would use or end a third's watch. So it never watches again.
+    is_shared: bool,
     watched_execs: WatchedExecs,
     transaction: Transaction,
     /// About what `transaction` holds.
@@ -146,7 +148,7 @@ impl Session {
             is_watching: false,
             watch_mode: shared.config.watch.into(),
             watches: Watches::default(),
-            barred_keys: BarredKeys::default(),
+            is_shared: false,
             watched_execs: WatchedExecs::default(),
             transaction: Transaction::default(),
             transaction_bytes: 0,
@@ -175,7 +177,6 @@ impl Session {
     pub fn allocated_bytes(&self) -> usize {
         self.transaction.byte_len()
             + self.watches.allocated_bytes()
-            + self.barred_keys.bytes
             + self.pipelines.allocated_bytes()
             + self.wait.as_ref().map_or(0, |it| it.bytes)
             + self.subscriptions.as_ref().map_or(0, |it| it.bytes)
@@ -264,6 +265,7 @@ impl Session {
     }
 
     fn leave_transaction(&mut self) {
+        self.is_shared |= self.is_watching && self.watches.is_for_other_keys();
         (self.is_queueing, self.is_watching, self.transaction_bytes) = (false, false, 0);
         self.watches = Watches::default();
     }

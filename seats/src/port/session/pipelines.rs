@@ -29,7 +29,7 @@ struct Burst {
     unanswered: usize,
     has_written: bool,
     /// The replies after which the library would send it all again.
-    held: Vec<(Option<u16>, DueReply)>,
+    held: Vec<(Route, DueReply)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -115,7 +115,7 @@ impl Session {
         burst.unanswered -= 1;
         let is_refused = RETRYABLE.iter().any(|code| reply.bytes.starts_with(code));
         if is_refused && (!is_redis_rb || reply.bytes.starts_with(b"-MOVED ")) {
-            burst.held.push((route.slot, (sequence, reply)));
+            burst.held.push((route, (sequence, reply)));
             refused.insert(first);
             return None;
         }
@@ -141,8 +141,12 @@ impl Session {
                 continue;
             }
             let mut is_split = burst.has_written;
-            for (slot, _) in burst.held.iter().filter(|_| is_redis_rb) {
-                is_split |= fates.insert(*slot, Fate::Redirected) == Some(Fate::Written);
+            for (route, _) in burst.held.iter().filter(|_| is_redis_rb) {
+                // A `PUBLISH` has no slot, so it may be in any write's pipeline. Reads are left out,
+                // since redis-rb has some of them redirected with no move.
+                for slot in [route.slot].into_iter().chain(route.writes.then_some(None)) {
+                    is_split |= fates.insert(slot, Fate::Redirected) == Some(Fate::Written);
+                }
             }
             due.extend(burst.held.drain(..).map(|(_, (sequence, reply))| {
                 (sequence, if is_split { SPLIT_PIPELINE.to_vec().into() } else { reply })

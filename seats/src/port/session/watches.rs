@@ -10,6 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 use super::{Failure, Session, quoted};
 use crate::acl::WatchMode;
 use crate::commands::Spec;
+use crate::port::view::View;
 use crate::resp::{Args, Protocol, write};
 
 /// The errors after which a request may be sent again.
@@ -27,8 +28,8 @@ const PLAIN_WRITE_REFUSED: &str = "ERR the user 'watch' writes only in watched t
     send other writes through a client with the default login";
 const SECOND_WATCH_REFUSED: &str = "ERR a second WATCH is refused, and has ended the first. Name \
     all keys in one WATCH, end it with EXEC or UNWATCH, and give each caller its own connection";
-const BARRED_KEY_REFUSED: &str = "ERR WATCH is refused, since an earlier watch of this key on this \
-    connection was never ended. Use a new connection";
+const SHARED_WATCH_REFUSED: &str = "ERR WATCH is refused, since watches on this connection have \
+    overlapped. Use a new connection, and give each caller its own";
 const MOVED_SINCE_WATCH: &str =
     "ERR keys have moved since WATCH; start again, after UNWATCH if this repeats";
 /// About what a set spends on a key, beside its bytes.
@@ -47,14 +48,12 @@ pub(super) struct Watches {
     unwatched_write: Option<String>,
     /// A `MOVED` would take the `EXEC` to a node that does not know that its `WATCH` was refused.
     hides_moved: bool,
-}
-
-/// The keys of watches that a second `WATCH` ended. Their caller may still send its `EXEC`, at any
-/// time, which must not pass on another caller's watch. So the connection never watches them again.
-#[derive(Default)]
-pub(super) struct BarredKeys {
-    keys: BTreeSet<Box<[u8]>>,
-    pub bytes: usize,
+    /// Whether a queued command writes one of `keys`.
+    has_watched_write: bool,
+    /// The slot of the `WATCH`, and the view's count of reshuffles then.
+    pub origin: Option<(u16, u64)>,
+    /// A request for that slot has been answered `MOVED` since.
+    is_redirected: bool,
 }
 
 pub(super) enum ExecVerdict {
@@ -77,6 +76,17 @@ impl Watches {
 
     pub fn allocated_bytes(&self) -> usize {
         self.key_bytes
+    }
+
+    /// Whether a move explains why its caller has not ended it here.
+    fn is_left_behind(&self, view: &View) -> bool {
+        self.is_redirected
+            || self.origin.is_some_and(|(slot, count)| view.has_left_since(slot, count))
+    }
+
+    /// Whether the queued transaction cannot be that of the caller who watches.
+    pub fn is_for_other_keys(&self) -> bool {
+        self.unwatched_write.is_some() && !self.has_watched_write
     }
 
     /// Whether a failed `WATCH` was meant to guard a transaction on `slot`. A client that was
@@ -103,6 +113,11 @@ impl WatchedExecs {
 impl Session {
     /// What to send in place of a reply after which the client would go on without its watch.
     pub fn safer_reply(&mut self, sequence: u32, reply: &[u8]) -> Option<Vec<u8>> {
+        if let Some((slot, _)) = self.watches.origin
+            && let Some(target) = reply.strip_prefix(b"-MOVED ")
+        {
+            self.watches.is_redirected |= target.starts_with(format!("{slot} ").as_bytes());
+        }
         let mut safer = Vec::new();
         if let Some(protocol) = self.watched_execs.take(sequence) {
             RETRYABLE.iter().find(|code| reply.starts_with(code))?;
@@ -123,23 +138,21 @@ impl Session {
     pub(super) fn begin_watch<'a>(
         &mut self,
         keys: impl Iterator<Item = &'a [u8]>,
+        view: &View,
     ) -> Result<(), Failure> {
         match self.watch_mode {
             WatchMode::Refused => {
                 self.watches.note_refusal();
                 return Err(self.account().map_or(WATCH_REFUSED, |_| NAMED_WATCH_REFUSED).into());
             }
+            WatchMode::Required if self.is_shared => return Err(SHARED_WATCH_REFUSED.into()),
             WatchMode::Required if self.is_watching => {
-                self.barred_keys.keys.extend(std::mem::take(&mut self.watches.keys));
-                self.barred_keys.bytes += self.watches.key_bytes;
+                self.is_shared = !self.watches.is_left_behind(view);
                 self.end_transaction();
                 return Err(SECOND_WATCH_REFUSED.into());
             }
             WatchMode::Required => {
                 for key in keys {
-                    if self.barred_keys.keys.contains(key) {
-                        return Err(BARRED_KEY_REFUSED.into());
-                    }
                     if self.watches.keys.insert(key.into()) {
                         self.watches.key_bytes += key.len() + KEY_OVERHEAD_BYTES;
                     }
@@ -151,12 +164,18 @@ impl Session {
     }
 
     pub(super) fn note_queued_writes(&mut self, spec: &Spec, args: Args) {
-        if self.watch_mode == WatchMode::Required && self.watches.unwatched_write.is_none() {
-            let unwatched = spec.written_keys(args).find(|&key| !self.watches.keys.contains(key));
-            self.watches.unwatched_write = unwatched.map(quoted);
-            if spec.script.is_some() {
-                self.transaction.confine_scripts();
+        if self.watch_mode != WatchMode::Required {
+            return;
+        }
+        for key in spec.written_keys(args) {
+            if self.watches.keys.contains(key) {
+                self.watches.has_watched_write = true;
+            } else {
+                self.watches.unwatched_write.get_or_insert_with(|| quoted(key));
             }
+        }
+        if spec.script.is_some() {
+            self.transaction.confine_scripts();
         }
     }
 
