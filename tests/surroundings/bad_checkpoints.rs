@@ -1,19 +1,19 @@
 //! Checkpoint files that cannot be read, for a while or for good.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use braidstream_chaos::lab::Knob;
 use braidstream_rig::{Rig, eventually};
+use tempfile::TempDir;
 
-use crate::lost_files::newest_segment;
 use crate::support::{assert_filled, compile_shim, fill, running, start_and_wait};
 
-const NODE: u32 = 0;
+pub const NODE: u32 = 0;
 const DAMAGED: &str = "the data folder is damaged";
 
 /// Returns whether the node found damage.
-fn restart(rig: &mut Rig) -> bool {
+pub fn restart(rig: &mut Rig) -> bool {
     rig.cluster.kill(NODE).unwrap();
     rig.clear_log(NODE);
     rig.cluster.start(NODE).unwrap();
@@ -22,7 +22,7 @@ fn restart(rig: &mut Rig) -> bool {
 }
 
 /// Sells the seats, and returns the node's first checkpoint file. Restarts bring it on.
-fn fill_checkpoint(rig: &mut Rig) -> PathBuf {
+pub fn fill_checkpoint(rig: &mut Rig) -> PathBuf {
     fill(rig);
     let file = rig.cluster.data_dir(NODE).join("checkpoint-0000000000");
     while rig.node_status(NODE).usage.checkpoint_bytes == 0 {
@@ -32,7 +32,7 @@ fn fill_checkpoint(rig: &mut Rig) -> PathBuf {
     file
 }
 
-fn start_with_unreadable(rig: &mut Rig, file: PathBuf) {
+pub fn start_with_unreadable(rig: &mut Rig, file: PathBuf) {
     rig.cluster.kill(NODE).unwrap();
     rig.turn(NODE, Knob::ReadErrno, libc::EIO.into()).unwrap();
     rig.turn(NODE, Knob::UnreadableInode, file.metadata().unwrap().ino() as i64).unwrap();
@@ -58,12 +58,12 @@ fn the_only_copy_outlasts_starts_that_cannot_read_it() {
     }
 }
 
-fn await_operator(rig: &Rig) {
+pub fn await_operator(rig: &Rig) {
     eventually("a partition that waits", || asks_for_operator(rig).then_some(()));
 }
 
 /// A partition can be forced only once its copy has answered, so one command may not do for all.
-fn accept_loss(rig: &Rig) {
+pub fn accept_loss(rig: &Rig) {
     await_operator(rig);
     eventually("an active for every partition", || {
         _ = rig.attempt("force-election --accept-data-loss");
@@ -91,27 +91,19 @@ fn a_copy_that_was_given_up_does_not_come_back() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug:")]
-fn the_only_log_outlasts_a_start_that_cannot_read_it() {
-    let mut rig = running(1);
-    fill(&rig);
-    let segment = newest_segment(&rig.cluster.data_dir(NODE));
-    start_with_unreadable(&mut rig, segment);
-    rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();
-    restart(&mut rig);
-    let is_kept = eventually("the sale, or a call for the operator", || {
-        let is_sold = rig.ask(NODE, &["GET", "sold0"]).is_some_and(|it| it.as_str() == Some("ada"));
-        (is_sold || asks_for_operator(&rig)).then_some(is_sold)
-    });
-    assert!(is_kept, "known bug: a log that one start could not read is given up");
+/// From the node's next start on, until the result is dropped.
+pub fn break_inode(rig: &mut Rig, file: &Path) -> TempDir {
+    let (shim, env) = (compile_shim(include_str!("bad_inode.c")), rig.cluster.env(NODE).unwrap());
+    env.insert("LD_PRELOAD".into(), shim.path().join("shim.so").into());
+    env.insert("BAD_INODE".into(), file.metadata().unwrap().ino().to_string().into());
+    shim
 }
 
 #[test]
 fn a_checkpoint_that_cannot_be_opened_stops_no_node() {
-    let (mut rig, shim) = (running(1), compile_shim(include_str!("bad_inode.c")));
-    fill_checkpoint(&mut rig);
-    rig.cluster.env(NODE).unwrap().insert("LD_PRELOAD".into(), shim.path().join("shim.so").into());
+    let mut rig = running(1);
+    let file = fill_checkpoint(&mut rig);
+    let _fault = break_inode(&mut rig, &file);
     assert!(restart(&mut rig));
     accept_loss(&rig);
     start_and_wait(&mut rig);

@@ -1,15 +1,17 @@
-/* Preloaded into a node, this makes its first checkpoint file act as one with a damaged inode. */
+/* Preloaded into a node, this makes the inode that BAD_INODE names act as a damaged one. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
-#include <string.h>
+#include <stdlib.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 /* Rust's library passes no path when it probes for `statx`. */
 static int is_bad(const char *volatile path) {
-    return path && strstr(path, "checkpoint-0000000000") && (errno = EUCLEAN);
+    struct stat file;
+    return path && !stat(path, &file) && file.st_ino == strtoull(getenv("BAD_INODE"), 0, 10)
+        && (errno = EUCLEAN);
 }
 
 int open64(const char *path, int flags, ...) {

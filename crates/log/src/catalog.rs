@@ -79,7 +79,9 @@ impl Catalog {
     pub fn retire_unpinned(&mut self) -> io::Result<()> {
         self.superseded.extend(self.shared.state.lock().received_files.drain(..));
         let files = &self.shared.files;
-        for (file, length) in self.superseded.extract_if(.., |&file, _| !files.is_pinned(file)) {
+        let unkept = self.manifest.fallbacks.kept().next_checkpoint..;
+        for (file, length) in self.superseded.extract_if(unkept, |&file, _| !files.is_pinned(file))
+        {
             files.retire(file, length)?;
             self.shared.wake_merger();
         }

@@ -17,7 +17,7 @@ use crate::rounds::Rounds;
 use crate::scrubber::Scrubber;
 use crate::space::{Space, Supply};
 use crate::store::Shared;
-use crate::{Error, Intake};
+use crate::{Error, Intake, fallback};
 
 /// Writes images, merges runs and reclaims what they supersede. Its failures stop the log too.
 pub struct Checkpointer {
@@ -79,6 +79,7 @@ impl Checkpointer {
 
     fn step_round(&self, shared: &Shared) -> io::Result<bool> {
         let (mut rounds, options) = (self.rounds.lock(), &shared.files.options);
+        fallback::drop_if_released(shared, &mut rounds.catalog)?;
         rounds.catalog.retire_unpinned()?;
         let space = measure_room(shared, &rounds)?;
         if shared.supply() != Supply::Plentiful {

@@ -11,6 +11,8 @@ pub enum FileName {
     Manifest,
     /// The next manifest, until it is complete.
     ManifestDraft,
+    /// The manifest as a start found it that met damage, and began its log in this segment.
+    OldManifest(u64),
     Segment(u64),
     Checkpoint(u64),
 }
@@ -21,7 +23,8 @@ impl FileName {
         let name = match text.split_once('-') {
             Some(("log", number)) => Self::Segment(number.parse().ok()?),
             Some(("checkpoint", number)) => Self::Checkpoint(number.parse().ok()?),
-            Some(_) => Self::ManifestDraft,
+            Some(("manifest", "draft")) => Self::ManifestDraft,
+            Some((_, number)) => Self::OldManifest(number.parse().ok()?),
             None => Self::Manifest,
         };
         (name.to_string() == text).then_some(name)
@@ -33,6 +36,7 @@ impl fmt::Display for FileName {
         match self {
             Self::Manifest => f.write_str("manifest"),
             Self::ManifestDraft => f.write_str("manifest-draft"),
+            Self::OldManifest(number) => write!(f, "manifest-{number:010}"),
             Self::Segment(number) => write!(f, "log-{number:010}"),
             Self::Checkpoint(number) => write!(f, "checkpoint-{number:010}"),
         }
@@ -118,6 +122,20 @@ pub fn is_media_error(error: &io::Error) -> bool {
 }
 
 impl dyn Disk + '_ {
+    /// Opens the spare file and gives it this name, unless there is none or its inode is damaged.
+    pub(crate) fn reuse(
+        &self,
+        spare: Option<FileName>,
+        name: FileName,
+    ) -> io::Result<Option<Box<dyn File>>> {
+        let Some(spare) = spare else { return Ok(None) };
+        match self.open(spare) {
+            Ok(file) => self.rename(spare, name).map(|()| Some(file)),
+            Err(error) if is_media_error(&error) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Listed, not counted: damage may have taken some.
     pub(crate) fn segments_in(&self, range: std::ops::Range<u64>) -> io::Result<Vec<u64>> {
         let numbers = self.list()?.into_iter().filter_map(|(name, _)| match name {

@@ -55,12 +55,8 @@ impl Files {
     /// Makes the file with this number, out of a spare if there is one.
     pub fn create(&self, number: u64) -> io::Result<Box<dyn File>> {
         let (name, spare) = (FileName::Checkpoint(number), self.spares.lock().pop());
-        let Some((spare, _)) = spare else { return self.disk.create(name) };
-        match self.disk.open(FileName::Checkpoint(spare)) {
-            Ok(file) => self.disk.rename(FileName::Checkpoint(spare), name).map(|()| file),
-            Err(error) if is_media_error(&error) => self.disk.create(name),
-            Err(error) => Err(error),
-        }
+        let reused = self.disk.reuse(spare.map(|(spare, _)| FileName::Checkpoint(spare)), name)?;
+        reused.map_or_else(|| self.disk.create(name), Ok)
     }
 
     /// Keeps a superseded file for reuse, or else removes it.

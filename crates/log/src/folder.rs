@@ -65,7 +65,7 @@ pub struct Folder {
 
 struct DirectFile(fs::File, Arc<PendingReads>);
 
-/// A checkpoint file whose inode is damaged. Each read fails as the opening did.
+/// A file whose inode is damaged. It is not empty, and each read fails as the opening did.
 struct Unopenable(Errno);
 
 /// A file that keeps its entry in the inventory true.
@@ -170,7 +170,7 @@ impl Folder {
 
     fn open_direct(&self, name: FileName, options: &mut fs::OpenOptions) -> io::Result<DirectFile> {
         let file = options.read(true).mode(0o600).open(self.path_of(name));
-        let file = file.map_err(|error| match is_damaged_checkpoint(name, &error) {
+        let file = file.map_err(|error| match is_media_error(&error) {
             true => error,
             false => io::Error::new(error.kind(), format!("{name}: {error}")),
         })?;
@@ -193,10 +193,6 @@ impl Folder {
     }
 }
 
-fn is_damaged_checkpoint(name: FileName, error: &io::Error) -> bool {
-    matches!(name, FileName::Checkpoint(_)) && is_media_error(error)
-}
-
 impl Disk for Folder {
     fn sync_found(&self) -> io::Result<()> {
         braidstream_durable::sync_contents_named(&self.path, |name| {
@@ -213,7 +209,7 @@ impl Disk for Folder {
                 match entry.metadata() {
                     // The log thread has just renamed it for reuse.
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    Err(error) if is_damaged_checkpoint(name, &error) => files.push((name, 0)),
+                    Err(error) if is_media_error(&error) => files.push((name, 0)),
                     metadata => files.push((name, metadata?.len())),
                 }
             }
@@ -232,7 +228,7 @@ impl Disk for Folder {
     /// Leaves the inventory to the writer, whose next write would otherwise look foreign.
     fn open_to_read(&self, name: FileName) -> io::Result<Box<dyn File>> {
         match self.reads.during(|| self.open_direct(name, &mut fs::File::options())) {
-            Err(error) if is_damaged_checkpoint(name, &error) => {
+            Err(error) if is_media_error(&error) => {
                 Ok(Box::new(Unopenable(Errno::from_io_error(&error).ok_or(error)?)))
             }
             file => Ok(Box::new(file?)),
@@ -252,7 +248,7 @@ impl Disk for Folder {
         self.inventory.take(&self.path_of(name));
         match fs::remove_file(self.path_of(name)) {
             // Only `fsck` can remove it. Nothing names it, and its number is never used again.
-            Err(error) if is_damaged_checkpoint(name, &error) => Ok(()),
+            Err(error) if is_media_error(&error) => Ok(()),
             removed => removed,
         }
     }
@@ -305,7 +301,7 @@ impl File for DirectFile {
 
 impl File for Unopenable {
     fn length(&self) -> io::Result<u64> {
-        Err(self.0.into())
+        Ok(1)
     }
 
     fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<usize> {
@@ -320,8 +316,9 @@ impl File for Unopenable {
         Err(self.0.into())
     }
 
+    /// Nothing has been read from it that a power loss could undo.
     fn sync(&self) -> io::Result<()> {
-        Err(self.0.into())
+        Ok(())
     }
 }
 

@@ -15,6 +15,7 @@ mod compression;
 mod disk;
 mod error;
 mod fake;
+mod fallback;
 mod files;
 mod folder;
 mod frame;

@@ -51,9 +51,10 @@ struct Writer {
 
 /// Puts a segment in the folder, reusing a free one if given: overwriting changes no metadata.
 pub(crate) fn add_segment(disk: &dyn Disk, segment: u64, free: Option<u64>) -> io::Result<()> {
-    match free {
-        Some(free) => disk.rename(FileName::Segment(free), FileName::Segment(segment)),
-        None => disk.create(FileName::Segment(segment))?.sync(),
+    let name = FileName::Segment(segment);
+    match disk.reuse(free.map(FileName::Segment), name)? {
+        Some(_) => Ok(()),
+        None => disk.create(name)?.sync(),
     }
 }
 

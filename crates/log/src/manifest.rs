@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_varint};
 
+use crate::fallback::{Fallback, Fallbacks, Generation};
 use crate::frame::{Blocks, Scanner};
 use crate::layer::{Layer, Records};
 use crate::{Disk, FileName, Options, Position, run};
@@ -95,12 +96,13 @@ pub(crate) struct Manifest {
     pub round_cut: Option<Mark>,
     pub runs: Vec<Run>,
     pub slots: Vec<Slot>,
+    pub fallbacks: Fallbacks,
 }
 
 impl Manifest {
     /// Returns `None` if no copy is intact.
-    pub fn read(disk: &dyn Disk, options: &Options) -> io::Result<Option<Self>> {
-        let file = disk.open_to_read(FileName::Manifest)?;
+    pub fn read(name: FileName, disk: &dyn Disk, options: &Options) -> io::Result<Option<Self>> {
+        let file = disk.open_to_read(name)?;
         let mut found = None;
         Scanner::new(options).scan(&*file, 0..file.length()?, TAG, |frame, _| {
             found = found.take().or_else(|| Self::decode(frame.payload).ok());
@@ -113,6 +115,10 @@ impl Manifest {
 
     /// Replaces the manifest on disk, atomically and durably.
     pub fn publish(&self, disk: &dyn Disk, options: &Options) -> io::Result<()> {
+        self.publish_as(FileName::Manifest, disk, options)
+    }
+
+    pub fn publish_as(&self, name: FileName, disk: &dyn Disk, options: &Options) -> io::Result<()> {
         let payload = [self.encode()];
         let mut blocks = Blocks::new(options.block_bytes);
         (0..COPIES).for_each(|_| blocks.put_frame(TAG, 0, &payload));
@@ -121,7 +127,7 @@ impl Manifest {
         draft.sync()?;
         // The files that it names must be in the folder before it is.
         disk.sync_folder()?;
-        disk.rename(FileName::ManifestDraft, FileName::Manifest)?;
+        disk.rename(FileName::ManifestDraft, name)?;
         disk.sync_folder()
     }
 
@@ -166,6 +172,11 @@ impl Manifest {
             Some(it) => put(&[1, it.end, it.run_start, it.run_footer, it.run_end]),
             None => put(&[0]),
         });
+        put(&[self.fallbacks.0.len() as u64]);
+        for (&index, Fallback { generation: it, end }) in &self.fallbacks.0 {
+            put(&[index as u64, it.next_segment, it.next_checkpoint, end.is_some().into()]);
+            end.iter().for_each(|&(epoch, seqno)| put(&[epoch, seqno]));
+        }
         out
     }
 
@@ -191,6 +202,7 @@ impl Manifest {
             round_cut: list(&mut reader, mark)?.pop(),
             runs: list(&mut reader, |r| Ok(Run { start: mark(r)?, salt: r.varint()? }))?,
             slots: list(&mut reader, slot)?,
+            fallbacks: Fallbacks::default(),
         };
         // Format 1 ends here. Each of its partitions has at most one image, which is whole.
         if !reader.is_empty() {
@@ -210,6 +222,16 @@ impl Manifest {
             for layer in manifest.slots.iter_mut().flat_map(|slot| &mut slot.layers) {
                 layer.records = list(&mut reader, records)?.pop();
             }
+        }
+        if !reader.is_empty() {
+            let fallback = |r: &mut Reader| {
+                let index = Some(r.narrow()?).filter(|&it| it < manifest.slots.len());
+                let generation =
+                    Generation { next_segment: r.varint()?, next_checkpoint: r.varint()? };
+                let end = list(r, |r| Ok((r.varint()?, r.varint()?)))?.pop();
+                Ok((index.ok_or(Malformed)?, Fallback { generation, end }))
+            };
+            manifest.fallbacks.0.extend(list(&mut reader, fallback)?);
         }
         reader.finish().map(|()| manifest)
     }

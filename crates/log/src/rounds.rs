@@ -432,7 +432,8 @@ impl Rounds {
     fn end_round(&mut self, shared: &Shared, cut: Mark) -> io::Result<()> {
         self.outstanding = None;
         self.draw_segment_limit();
-        let first = shared.state.lock().first_segment;
+        let kept = self.catalog.manifest.fallbacks.kept();
+        let first = shared.state.lock().first_segment.max(kept.next_segment);
         let freed = self.disk.segments_in(first..cut.segment)?;
         let whole_bytes = self.catalog.manifest.whole_bytes();
         let tolerated = 2 * (whole_bytes + self.options.checkpoint_file_bytes);

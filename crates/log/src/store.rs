@@ -169,6 +169,8 @@ pub(crate) struct State {
     pub received_files: Vec<(u64, u64)>,
     /// Oldest first.
     pub arrived: Vec<Arrived>,
+    /// Some copy may yet need its [fallback](crate::fallback).
+    pub needs_fallbacks: bool,
     pub stopping: bool,
     pub stats: Stats,
 }

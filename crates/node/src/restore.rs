@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use braidstream_log::Restore;
 use braidstream_log::run::Stack;
-use braidstream_replication::journal::Replay;
+use braidstream_replication::journal::{Replay, Standing};
 use braidstream_replication::{Malformed, PartitionId, Seqno, Snapshot, State, StoredCopy};
 
 use crate::arrival::Arrival;
@@ -76,6 +76,10 @@ impl<T: Table> Replay for Restored<T> {
 
     fn is_stand_in(&self) -> bool {
         self.0.is_stand_in()
+    }
+
+    fn standing(&self) -> Option<Standing> {
+        self.0.standing()
     }
 
     /// A durable table is never ahead of the journal's commit point, or behind its checkpoint, unless

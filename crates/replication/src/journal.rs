@@ -2,7 +2,7 @@
 
 use crate::codec::{Reader, put_bytes, put_varint};
 pub use crate::entry::Entry;
-use crate::{Malformed, PartitionId};
+use crate::{Epoch, Malformed, PartitionId, Seqno};
 
 /// Appends one entry to a batch.
 pub fn put_entry(batch: &mut Vec<u8>, partition: PartitionId, entry: &[u8]) {
@@ -25,6 +25,15 @@ pub fn entries(batch: &[u8]) -> impl Iterator<Item = Result<(PartitionId, &[u8])
     })
 }
 
+/// How far a copy has come. It changes whenever the copy gets anything from an active, or becomes one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    /// Its last record.
+    pub end: (Epoch, Seqno),
+    /// It has yet to be repaired.
+    pub is_damaged: bool,
+}
+
 /// Rebuilds one copy from its entries, on any thread. `Default` is a node that has no copy.
 pub trait Replay: Default + Send + 'static {
     /// Takes the copy's next entry: first those of its [`Image`]s, then those journaled after.
@@ -40,6 +49,12 @@ pub trait Replay: Default + Send + 'static {
     /// Whether the unread copy has yet to be given up, so that the store must keep it.
     fn is_stand_in(&self) -> bool {
         false
+    }
+
+    /// `None` if it cannot go back to what it was before some damage. The store then gives up for good
+    /// what it cannot read.
+    fn standing(&self) -> Option<Standing> {
+        None
     }
 
     /// Asked after the last entry. A copy that says no is started afresh, as damaged.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::entry::Entry;
-use crate::journal::{Image, Replay};
+use crate::journal::{Image, Replay, Standing};
 use crate::log::Log;
 use crate::wire::Data;
 use crate::{Epoch, History, Malformed, Seqno, Snapshot, State};
@@ -174,6 +174,11 @@ impl<S: State> Replay for StoredCopy<S> {
 
     fn is_stand_in(&self) -> bool {
         self.is_stand_in
+    }
+
+    fn standing(&self) -> Option<Standing> {
+        let end = (self.log.history().last_epoch(), self.log.last());
+        (!S::IS_DURABLE).then_some(Standing { end, is_damaged: self.damaged })
     }
 }
 

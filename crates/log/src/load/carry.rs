@@ -52,10 +52,10 @@ pub(crate) enum Carried {
 
 /// Gathers entries into batches. An empty batch stands for a mark of damage.
 #[derive(Default)]
-struct Recorder {
+pub(super) struct Recorder {
     partition: PartitionId,
     batch_bytes: usize,
-    batches: VecDeque<Vec<u8>>,
+    pub batches: VecDeque<Vec<u8>>,
     is_start: Option<IsStart>,
     starts: usize,
     /// It records nothing until it has met this many starts. `None` while it only counts them.
@@ -63,6 +63,12 @@ struct Recorder {
 }
 
 impl Recorder {
+    /// It records every entry. The default one records none.
+    pub fn new(partition: PartitionId, options: &Options) -> Self {
+        let batch_bytes = options.transfer_bytes / 2;
+        Self { partition, batch_bytes, first_start: Some(0), ..Self::default() }
+    }
+
     fn is_recording(&self) -> bool {
         self.first_start.is_some_and(|first| self.starts >= first)
     }
@@ -103,8 +109,7 @@ impl Carry {
             Scope::All => (slot.replayed(), None, Some(0)),
             Scope::Arriving(is_start) => (slot.replayed(), Some(is_start), None),
         };
-        let batch_bytes = options.transfer_bytes / 2;
-        let recorder = Recorder { partition, batch_bytes, is_start, first_start, ..<_>::default() };
+        let recorder = Recorder { is_start, first_start, ..Recorder::new(partition, options) };
         Ok(Self {
             options: *options,
             partition,

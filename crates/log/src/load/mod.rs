@@ -1,12 +1,13 @@
 //! Loading: rebuilds every copy, records any damage, and begins a new run of the log.
 
 mod carry;
+mod falling_back;
 mod rebuild;
 mod receipts;
 mod segments;
 mod workers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,6 +21,7 @@ use rand::{RngExt, SeedableRng};
 pub(crate) use self::carry::{Carried, Carry, Scope};
 use self::receipts::WithReceipts;
 use self::segments::Extent;
+use crate::fallback::{Generation, remove_old_manifests};
 use crate::files::Files;
 use crate::intake::Arrived;
 use crate::log::add_segment;
@@ -124,6 +126,9 @@ struct Source<'a> {
     progress: &'a LoadProgress,
     manifest: Manifest,
     manifest_is_lost: bool,
+    /// The files that hold one, readable or not.
+    manifests: BTreeSet<FileName>,
+    generation: Generation,
     /// The length of each file, by number.
     segments: BTreeMap<u64, u64>,
     checkpoints: BTreeMap<u64, u64>,
@@ -132,8 +137,9 @@ struct Source<'a> {
 /// Rebuilds every copy on about `threads` cores, or on the caller's thread if that is 1, and opens the store.
 ///
 /// Damage is not an error. It is on disk before this returns, so every later load calls
-/// [`Replay::mark_damaged`] at the same point, until the partition has a newer image. Only a copy
-/// that has a [stand-in](Replay::stand_in) is tried again.
+/// [`Replay::mark_damaged`] at the same point, until the partition has a newer image. But a copy
+/// that has a [stand-in](Replay::stand_in) or a [standing](Replay::standing) is tried again, for as
+/// long as it has got nothing better.
 pub fn load<R: Restore, D: Disk>(
     disk: D,
     options: Options,
@@ -155,18 +161,24 @@ pub fn load_with<R: Restore, D: Disk>(
     open: Open<R>,
 ) -> Result<Loaded<R>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(disk);
-    let source = Source::survey(&disk, &options, progress)?;
-    let files = Arc::clone(&source.files);
-    let open = &|partition| WithReceipts {
+    let open = |files: &Arc<Files>, partition| WithReceipts {
         copy: open(partition),
-        files: Some(Arc::clone(&files)),
+        files: Some(Arc::clone(files)),
         arrived: Vec::new(),
     };
-    let (rebuilt, Extent { end, used_bytes }) = workers::rebuild_all(&source, threads, open)?;
-    // An error that says nothing about the data must not be recorded as damage.
-    files.take_damage()?;
+    let (mut source, rebuilt, Extent { end, used_bytes }) = loop {
+        let mut source = Source::survey(&disk, &options, progress)?;
+        let open = &|partition| open(&source.files, partition);
+        let (rebuilt, extent) = workers::rebuild_all(&source, threads, open)?;
+        // An error that says nothing about the data must not be recorded as damage.
+        source.files.take_damage()?;
+        if !source.fall_back(&rebuilt, extent.end)? {
+            break (source, rebuilt, extent);
+        }
+    };
+    source.set_aside(&rebuilt)?;
     progress.done.store(progress.bytes_total(), Relaxed);
-    let Source { mut manifest, segments, checkpoints, .. } = source;
+    let Source { files, mut manifest, generation, segments, checkpoints, .. } = source;
 
     let (mut copies, mut last_entry, mut arrived) = (Vec::new(), Vec::new(), Vec::new());
     let mut damage = BTreeMap::<Cause, Vec<PartitionId>>::new();
@@ -177,7 +189,7 @@ pub fn load_with<R: Restore, D: Disk>(
         }
         last_entry.push(AtomicU64::new(rebuild.last_entry));
         let (partition, position) = (index as PartitionId, Some(end));
-        let finished = rebuild.finish(slot, end, || open(partition));
+        let finished = rebuild.finish(slot, end, || open(&files, partition));
         arrived.extend(finished.arrived.into_iter().map(|run| Arrived {
             partition,
             run,
@@ -191,11 +203,17 @@ pub fn load_with<R: Restore, D: Disk>(
     }
 
     let mut random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
-    let (run, state) = begin_run(&*disk, &mut manifest, &segments, end, random.random())?;
+    let start = Mark { segment: generation.next_segment, position: end };
+    let run = Run { start, salt: random.random() };
+    let state = begin_run(&*disk, &mut manifest, &segments, run)?;
     manifest.publish(&*disk, &options)?;
+    let needs_fallbacks = !manifest.fallbacks.0.is_empty();
+    if !needs_fallbacks {
+        remove_old_manifests(&*disk)?;
+    }
     let shared = Arc::new(Shared::new(
         Arc::clone(&files),
-        State { closed_segments: used_bytes, arrived, ..state },
+        State { closed_segments: used_bytes, arrived, needs_fallbacks, ..state },
         last_entry,
     ));
     Ok(Loaded {
@@ -219,26 +237,23 @@ fn begin_run(
     disk: &dyn Disk,
     manifest: &mut Manifest,
     segments: &BTreeMap<u64, u64>,
-    position: u64,
-    salt: u64,
-) -> io::Result<(Run, State)> {
-    let marks = manifest.runs.iter().map(|run| run.start).chain(manifest.round_cut);
-    let named = marks.chain([manifest.log_start]).map(|mark| mark.segment);
-    let segment = named.chain(segments.keys().copied()).max().unwrap_or_default() + 1;
-    let run = Run { start: Mark { segment, position }, salt };
+    run: Run,
+) -> io::Result<State> {
+    let head @ Mark { segment, position } = run.start;
     if manifest.runs.is_empty() {
         manifest.log_start = run.start;
     }
     manifest.runs.push(run);
     let first_segment = manifest.log_start.segment;
     let mut free_segments: Vec<_> = segments.range(..first_segment).map(|(at, _)| *at).collect();
+    let kept = manifest.fallbacks.kept();
+    free_segments.retain(|&free| free >= kept.next_segment);
     for segment in [segment, segment + 1] {
         add_segment(disk, segment, free_segments.pop())?;
         // One at a time: the second without the first would look like a missing segment.
         disk.sync_folder()?;
     }
-    let head = run.start;
-    Ok((run, State { synced: position, head, first_segment, free_segments, ..State::default() }))
+    Ok(State { synced: position, head, first_segment, free_segments, ..State::default() })
 }
 
 impl<'a> Source<'a> {
@@ -250,16 +265,18 @@ impl<'a> Source<'a> {
         // A killed process leaves changes that we can see, and a power loss could still undo.
         disk.sync_found()?;
         let (mut segments, mut checkpoints) = (BTreeMap::new(), BTreeMap::new());
-        let (mut manifest, mut was_used) = (None, false);
+        let (mut manifests, mut was_used) = (BTreeSet::new(), false);
         for (name, length) in disk.list()? {
             match name {
                 FileName::ManifestDraft => continue,
-                FileName::Manifest => manifest = Manifest::read(&**disk, options)?,
+                FileName::Manifest | FileName::OldManifest(_) => manifests.extend([name]),
                 FileName::Segment(number) => segments.extend([(number, length)]),
                 FileName::Checkpoint(number) => checkpoints.extend([(number, length)]),
             }
-            was_used |= length > 0 || name == FileName::Manifest;
+            was_used |= length > 0 || manifests.contains(&name);
         }
+        let read = |&name| Manifest::read(name, &**disk, options);
+        let manifest = manifests.get(&FileName::Manifest).map(read).transpose()?.flatten();
         let manifest_is_lost = was_used && manifest.is_none();
         let manifest = manifest.unwrap_or_else(|| Manifest {
             slots: vec![Default::default(); options.partitions],
@@ -271,6 +288,9 @@ impl<'a> Source<'a> {
         progress.total.store(layer_bytes + log_bytes, Relaxed);
         let named = manifest.layers().map(|layer| layer.file);
         let next_file = named.chain(checkpoints.keys().copied()).max().map_or(0, |last| last + 1);
+        let marks = manifest.runs.iter().map(|run| run.start).chain(manifest.round_cut);
+        let named = marks.chain([manifest.log_start]).map(|mark| mark.segment);
+        let next_segment = named.chain(segments.keys().copied()).max().unwrap_or_default() + 1;
         let (files, disk) = (Files::new(Arc::clone(disk), *options, next_file), &**disk);
         Ok(Self {
             disk,
@@ -279,6 +299,8 @@ impl<'a> Source<'a> {
             progress,
             manifest,
             manifest_is_lost,
+            manifests,
+            generation: Generation { next_segment, next_checkpoint: next_file },
             segments,
             checkpoints,
         })

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use braidstream_replication::Malformed;
-use braidstream_replication::journal::{Entry, Replay};
+use braidstream_replication::journal::{Entry, Replay, Standing};
 
 use super::Restore;
 use crate::files::Files;
@@ -52,6 +52,10 @@ impl<R: Restore> Replay for WithReceipts<R> {
 
     fn is_stand_in(&self) -> bool {
         self.copy.is_stand_in()
+    }
+
+    fn standing(&self) -> Option<Standing> {
+        self.copy.standing()
     }
 
     fn is_consistent(&self) -> bool {

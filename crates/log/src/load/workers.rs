@@ -69,7 +69,7 @@ fn join<T>(thread: ScopedJoinHandle<T>) -> T {
     thread.join().expect("a loading thread panicked")
 }
 
-fn replay_alone<R: Replay>(
+pub(super) fn replay_alone<R: Replay>(
     source: &Source,
     mut rebuilds: Vec<Rebuild<R>>,
 ) -> io::Result<(Vec<Rebuild<R>>, Extent)> {

@@ -27,6 +27,9 @@ impl<T: Table> Node<T> {
         let usage = self.usage();
         let Some(store) = &mut self.store else { return };
         self.outbox.lock().disk_room = store.disk_room();
+        if store.has_fallbacks() && self.replicator.are_all_proven() {
+            store.release_fallbacks();
+        }
         if !T::READS_RUNS {
             return;
         }

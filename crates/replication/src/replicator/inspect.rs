@@ -84,6 +84,11 @@ pub struct LinkStatus {
 }
 
 impl<S: State> Replicator<S> {
+    /// Whether every copy that it has is proven, so that none needs what its disk may have lost.
+    pub fn are_all_proven(&self) -> bool {
+        self.copies.iter().all(|copy| copy.is_proven || !copy.is_stored())
+    }
+
     /// Whether [`handle_loaded`](Self::handle_loaded) has been called.
     pub fn is_loaded(&self) -> bool {
         self.is_loaded

@@ -1,0 +1,132 @@
+//! Loading's part in [fallbacks](crate::fallback): it sets a manifest aside, and tries it again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use braidstream_replication::PartitionId;
+use braidstream_replication::journal::{Replay, Standing};
+
+use super::carry::Recorder;
+use super::rebuild::Rebuild;
+use super::workers::replay_alone;
+use super::{Cause, LoadProgress, Source};
+use crate::fallback::{Fallback, Generation};
+use crate::image_file::ImageWriter;
+use crate::manifest::{Manifest, Slot};
+use crate::{FileName, Position};
+
+/// Whether the copy has got nothing since the damage.
+fn still_waits<R: Replay>(rebuild: &Rebuild<R>, fallback: &Fallback) -> bool {
+    let is_unchanged = |it: Standing| it.is_damaged && fallback.end.is_none_or(|end| end == it.end);
+    rebuild.cause().is_none() && rebuild.copy.standing().is_some_and(is_unchanged)
+}
+
+impl Source<'_> {
+    /// Gives a fallback to each copy that has lost entries in this load, and takes it from each that
+    /// has gone on. The slots must not have been changed yet.
+    pub(super) fn set_aside<R: Replay>(&mut self, rebuilt: &[Rebuild<R>]) -> io::Result<()> {
+        let generation = self.generation;
+        let new = BTreeMap::from_iter(rebuilt.iter().enumerate().filter_map(|(index, it)| {
+            let Cause::File(FileName::Segment(_) | FileName::Manifest) = it.cause()? else {
+                return None;
+            };
+            let end = Some(it.copy.standing()?.end).filter(|_| !it.copy.is_stand_in());
+            Some((index, Fallback { generation, end }))
+        }));
+        let is_kept = !new.is_empty() && self.keep_manifest()?;
+        let fallbacks = &mut self.manifest.fallbacks.0;
+        fallbacks.retain(|&at, it| rebuilt[at].copy.is_stand_in() || still_waits(&rebuilt[at], it));
+        fallbacks.extend(new.into_iter().filter(|_| is_kept));
+        Ok(())
+    }
+
+    /// Returns whether there is one. A start that was cut short may have kept it already.
+    fn keep_manifest(&self) -> io::Result<bool> {
+        let name = self.generation.manifest();
+        if self.manifests.contains(&name) {
+            return Ok(true);
+        }
+        match self.manifest_is_lost {
+            false => self.manifest.publish_as(name, self.disk, self.options)?,
+            true if self.manifests.contains(&FileName::Manifest) => {
+                self.disk.rename(FileName::Manifest, name)?;
+            }
+            true => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// Publishes the old copies that can now be read, in place of those that still wait. The log ends
+    /// at `end`. Returns whether there were any, so that loading must start again.
+    pub(super) fn fall_back<R: Replay>(
+        &mut self,
+        rebuilt: &[Rebuild<R>],
+        end: Position,
+    ) -> io::Result<bool> {
+        let mut waiting = BTreeMap::<Generation, BTreeSet<usize>>::new();
+        for (&index, fallback) in &self.manifest.fallbacks.0 {
+            if still_waits(&rebuilt[index], fallback) {
+                waiting.entry(fallback.generation).or_default().insert(index);
+            }
+        }
+        waiting.retain(|generation, _| self.manifests.contains(&generation.manifest()));
+        for (generation, partitions) in waiting {
+            if self.take_slots(generation, &partitions, end)? {
+                return self.manifest.publish(self.disk, self.options).map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Each slot gets its old layers, and one more with its entries from the old log.
+    fn take_slots(
+        &mut self,
+        generation: Generation,
+        partitions: &BTreeSet<usize>,
+        end: Position,
+    ) -> io::Result<bool> {
+        let Some(manifest) = Manifest::read(generation.manifest(), self.disk, self.options)? else {
+            return Ok(false);
+        };
+        let mut old = Source {
+            files: Arc::clone(&self.files),
+            progress: &LoadProgress::default(),
+            manifest,
+            manifests: BTreeSet::new(),
+            segments: self.segments.clone(),
+            checkpoints: BTreeMap::new(),
+            ..*self
+        };
+        old.segments.retain(|&segment, _| segment < generation.next_segment);
+        let recorders = old.manifest.slots.iter().enumerate().map(|(index, slot)| {
+            let recorder = || Recorder::new(index as PartitionId, self.options);
+            Rebuild::new(partitions.contains(&index).then(recorder).unwrap_or_default(), slot)
+        });
+        let (recorded, old_log) = replay_alone(&old, recorders.collect())?;
+        let (mut writer, mut has_taken) = (ImageWriter::new(&self.files), false);
+        for (index, (mut rebuild, slot)) in recorded.into_iter().zip(old.manifest.slots).enumerate()
+        {
+            let has_files = slot.layers.iter().all(|it| self.checkpoints.contains_key(&it.file));
+            if !partitions.contains(&index) || rebuild.cause().is_some() || !has_files {
+                continue;
+            }
+            rebuild.stop_at(old_log.end);
+            let mut layer = writer.end();
+            for batch in rebuild.copy.batches {
+                writer.put_batch(&mut layer, &batch, true)?;
+                if writer.unwritten_bytes() >= self.options.transfer_bytes {
+                    writer.write()?;
+                }
+            }
+            writer.end_layer(&mut layer);
+            self.manifest.slots[index] =
+                Slot { position: end, lost: Vec::new(), ..slot }.with(layer, None);
+            self.manifest.fallbacks.0.remove(&index);
+            self.manifest.fallbacks.0.extend(old.manifest.fallbacks.0.remove_entry(&index));
+            has_taken = true;
+        }
+        writer.write()?;
+        writer.close().map(|_| has_taken)
+    }
+}

@@ -1,0 +1,111 @@
+//! Logs and manifests that cannot be read, for a while or for good.
+
+use std::fs;
+use std::path::PathBuf;
+
+use braidstream_chaos::lab::Knob;
+use braidstream_rig::{Rig, eventually};
+
+use crate::bad_checkpoints::{
+    NODE, accept_loss, await_operator, break_inode, fill_checkpoint, restart, start_with_unreadable,
+};
+use crate::lost_files::newest_segment;
+use crate::support::{assert_filled, fill, running, start_and_wait};
+
+fn segment(rig: &Rig) -> PathBuf {
+    newest_segment(&rig.cluster.data_dir(NODE))
+}
+
+fn manifest(rig: &Rig) -> PathBuf {
+    rig.cluster.data_dir(NODE).join("manifest")
+}
+
+/// Enough starts for a round that would free the unread files, and for others to reuse them.
+fn restart_while_waiting(rig: &mut Rig) {
+    for _ in 0..5 {
+        restart(rig);
+        await_operator(rig);
+    }
+}
+
+fn await_release(rig: &Rig) {
+    eventually("the removal of the old manifests", || {
+        let mut files = fs::read_dir(rig.cluster.data_dir(NODE)).unwrap().map(Result::unwrap);
+        files.all(|it| !it.file_name().to_string_lossy().starts_with("manifest-0")).then_some(())
+    });
+}
+
+#[test]
+fn the_only_log_outlasts_starts_that_cannot_read_it() {
+    let mut rig = running(1);
+    fill(&rig);
+    let file = segment(&rig);
+    start_with_unreadable(&mut rig, file);
+    restart_while_waiting(&mut rig);
+    rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();
+    for _ in 0..2 {
+        assert!(!restart(&mut rig));
+        assert_filled(&rig);
+    }
+    await_release(&rig);
+}
+
+#[test]
+fn the_only_current_log_of_three_outlasts_a_start_that_cannot_open_it() {
+    let mut rig = running(3);
+    rig.cluster.kill(2).unwrap();
+    fill(&rig);
+    [0, 1].into_iter().for_each(|node| rig.cluster.kill(node).unwrap());
+    fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
+    let file = segment(&rig);
+    let fault = break_inode(&mut rig, &file);
+    (0..3).for_each(|node| rig.cluster.start(node).unwrap());
+    await_operator(&rig);
+    drop(fault);
+    assert!(!restart(&mut rig));
+    assert_filled(&rig);
+}
+
+#[test]
+fn the_only_copy_outlasts_two_manifests_that_cannot_be_opened() {
+    let mut rig = running(1);
+    fill_checkpoint(&mut rig);
+    rig.ask_until_served(&["SET", "later", "bo"]);
+    for _ in 0..2 {
+        rig.cluster.kill(NODE).unwrap();
+        let file = manifest(&rig);
+        let _fault = break_inode(&mut rig, &file);
+        restart_while_waiting(&mut rig);
+    }
+    assert!(!restart(&mut rig));
+    assert_filled(&rig);
+    assert_eq!(rig.ask_until_served(&["GET", "later"]).as_str(), Some("bo"));
+}
+
+#[test]
+fn a_log_that_was_given_up_does_not_come_back() {
+    let mut rig = running(1);
+    rig.ask_until_served(&["SET", "seat", "ada"]);
+    let file = segment(&rig);
+    start_with_unreadable(&mut rig, file);
+    accept_loss(&rig);
+    rig.ask_until_served(&["SET", "seat", "bo"]);
+    rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();
+    assert!(!restart(&mut rig));
+    assert_eq!(rig.ask_until_served(&["GET", "seat"]).as_str(), Some("bo"));
+}
+
+#[test]
+fn a_segment_that_cannot_be_opened_stops_no_node() {
+    let mut rig = running(3);
+    fill(&rig);
+    let file = segment(&rig);
+    let _fault = break_inode(&mut rig, &file);
+    assert!(restart(&mut rig));
+    await_release(&rig);
+    for _ in 0..6 {
+        assert!(!restart(&mut rig));
+    }
+    start_and_wait(&mut rig);
+    assert_filled(&rig);
+}
