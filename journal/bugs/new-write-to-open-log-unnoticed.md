@@ -1,8 +1,8 @@
 # Another program's write into the open log file is not noticed
 
-Rank 3. Partly fixed.
+Rank 3. The harm is fixed: it is found and repaired. The node still does not stop for the write itself.
 
-A node stops if another program changes its files, but not if that falls between its own write to the file and the sync, which on a busy node is most of the time. The checksums then find the damage only when that file is next read.
+A node stops if another program changes its files, but not if that falls between its own write to the file and the sync, which on a busy node is most of the time.
 
 **Found by** the tester (a model) who tried to break [the fix to the inventory](k61-refill-stops-node.md). Earlier releases have it too.
 
@@ -15,6 +15,9 @@ and needs no privilege for that. With it, the write was noticed. But a tester (a
 at every start with no log line, in 3 runs of 3. That is far worse than this bug. A killed node's process also ended 7 to 33 ms after the signal, against 5 to 11 ms, in 12 kills each.
 Leaving the call out under any filter would leave it out in most containers and hardened services, for a mechanism that still misses writes through `mmap`.
 
+**The fix for the harm.** The scrubber now reads the log back, again and again, at 0.5 MB/s. A busy node's log is replaced by a checkpoint before that gets far, and a quiet node's takes up to about ten minutes.
+On a bad frame the node logs the file, writes images from memory, and leaves the segment at its next commit. That also repairs a sector that goes bad. The log of earlier starts is not read again.
+
 **What is left.** No other way tells the writers apart.
 
 | Way | Why not |
@@ -24,4 +27,4 @@ Leaving the call out under any filter would leave it out in most containers and 
 | A lease | A reader breaks it too, and must wait |
 | Read each file back when it is closed | It would find them all, but doubles the disk's traffic |
 
-**Tests.** In `crates/log/tests/store/folder.rs`: `a_foreign_write_to_the_open_file_is_noticed_though_commits_follow`, and `a_foreign_write_during_a_commit_is_noticed`, which is expected to fail.
+**Tests.** `a_log_that_goes_bad_under_its_node_is_replaced`. In `crates/log/tests/store/folder.rs`: `a_foreign_write_to_the_open_file_is_noticed_though_commits_follow`, and `a_foreign_write_during_a_commit_is_noticed`, which is expected to fail.

@@ -1,6 +1,7 @@
 //! Logs and manifests that cannot be read, for a while or for good.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use braidstream_chaos::lab::Knob;
@@ -107,5 +108,26 @@ fn a_segment_that_cannot_be_opened_stops_no_node() {
         assert!(!restart(&mut rig));
     }
     start_and_wait(&mut rig);
+    assert_filled(&rig);
+}
+
+/// Another program's write that falls inside a commit is found in the same way.
+#[test]
+fn a_log_that_goes_bad_under_its_node_is_replaced() {
+    let mut rig = running(1);
+    fill(&rig);
+    let file = segment(&rig);
+    rig.turn(NODE, Knob::ReadErrno, libc::EIO.into()).unwrap();
+    rig.turn(NODE, Knob::UnreadableInode, file.metadata().unwrap().ino() as i64).unwrap();
+    rig.wait_for_log(NODE, "the data folder is damaged");
+    let bad_bytes = rig.node_status(NODE).usage.log_bytes;
+    rig.ask_until_served(&["SET", "later", "bo"]);
+    eventually("a round that frees it", || {
+        (rig.node_status(NODE).usage.log_bytes < bad_bytes).then_some(())
+    });
+    rig.cluster.kill(NODE).unwrap();
+    rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();
+    fs::write(file, "").unwrap();
+    assert!(!restart(&mut rig));
     assert_filled(&rig);
 }

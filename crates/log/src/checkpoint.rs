@@ -17,7 +17,7 @@ use crate::rounds::Rounds;
 use crate::scrubber::Scrubber;
 use crate::space::{Space, Supply};
 use crate::store::Shared;
-use crate::{Error, Intake, fallback};
+use crate::{Cause, Damage, Error, FileName, Intake, fallback};
 
 /// Writes images, merges runs and reclaims what they supersede. Its failures stop the log too.
 pub struct Checkpointer {
@@ -103,7 +103,8 @@ impl Checkpointer {
                 catalog.announce(partition);
                 let mut state = self.shared.state.lock();
                 state.stats.damaged_runs += 1;
-                state.damage.push((partition, run.layer.file));
+                let cause = Cause::File(FileName::Checkpoint(run.layer.file));
+                state.damage.push(Damage { cause, partitions: vec![partition] });
                 is_new = true;
             }
         }

@@ -26,6 +26,7 @@ mod inventory;
 mod layer;
 mod load;
 mod log;
+mod log_scrubber;
 mod manifest;
 mod merges;
 mod options;

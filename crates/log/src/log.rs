@@ -9,6 +9,7 @@ use braidstream_replication::journal::entries;
 
 use crate::compression::{Compressor, DiskSpeed};
 use crate::frame::{Blocks, frame_bytes};
+use crate::log_scrubber::LogScrubber;
 use crate::manifest::{Mark, Run};
 use crate::store::{Batch, Shared};
 use crate::zeros::{ZERO_AHEAD_BLOCKS, Zeros};
@@ -84,6 +85,10 @@ impl Log {
             large_frame: None,
         };
         Ok(Self { shared, origin: run.salt, writer })
+    }
+
+    pub(crate) fn scrubber(&self) -> LogScrubber {
+        LogScrubber::new(self.writer.run, self.options())
     }
 
     pub(crate) fn options(&self) -> &Options {
@@ -172,7 +177,8 @@ impl Writer {
         let largest = frame_bytes(payload_bytes, block_bytes);
         let is_full = self.offset + largest as u64 > segment_bytes
             || self.written - self.head.position > MAX_EXPANSION * segment_bytes;
-        if self.offset > 0 && is_full {
+        let is_bad = shared.state.lock().bad_segment == Some(self.head.segment);
+        if self.offset > 0 && (is_full || is_bad) {
             self.rotate(shared)?;
         }
         let is_large = payload_bytes >= self.options.compression_floor_bytes;

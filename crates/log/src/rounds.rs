@@ -244,7 +244,16 @@ impl Rounds {
         let logged = shared.state.lock().synced - self.began_at.unwrap_or(start.position);
         let outweighs_room =
             logged > space.round_bytes(shared.disk_room.load(Relaxed), &self.options);
-        is_log_long || outweighs_room || has_arrivals || has_shrunk || makes_room || self.is_owed
+        // Images save what a bad head held. It can be freed once the next commit has left it.
+        let bad_segment = shared.state.lock().bad_segment.filter(|&bad| bad >= start.segment);
+        let replaces_damage = bad_segment.is_some_and(|bad| bad < head.segment || logged > 0);
+        replaces_damage
+            || is_log_long
+            || outweighs_room
+            || has_arrivals
+            || has_shrunk
+            || makes_room
+            || self.is_owed
     }
 
     /// Starts a round, or resumes the one that a restart interrupted.

@@ -154,8 +154,10 @@ pub(crate) struct State {
     /// As last measured.
     pub space: Space,
     pub stacks: VecDeque<(PartitionId, Stack)>,
-    /// Damaged runs, by partition and file, for the threads to report.
-    pub damage: Vec<(PartitionId, u64)>,
+    /// For the threads to report.
+    pub damage: Vec<crate::Damage>,
+    /// The last one in which the scrubber has found damage. The log leaves it, and a round frees it.
+    pub bad_segment: Option<u64>,
     /// How long the log has ever been full, or memory short.
     pub full_time: Duration,
     /// For the intake to take up, and for the link thread to look at again.

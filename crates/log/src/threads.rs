@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 
+use crate::log_scrubber::LogScrubber;
 use crate::merges::Merger;
 use crate::pacer::{
     Pacer, Work, bounding_bytes, braking_range, folder_limit, log_limit, log_pause,
@@ -14,7 +15,7 @@ use crate::pacer::{
 use crate::priority::Priority;
 use crate::scrubber::Scrubber;
 use crate::store::{Shared, State};
-use crate::{Cause, Checkpointer, Damage, Error, FileName, Intake, Log, Stats, SyncMark};
+use crate::{Checkpointer, Damage, Error, Intake, Log, Stats, SyncMark};
 
 /// Each waits for the disk about half the time, and several peers send at once.
 const INTAKE_THREADS: usize = 4;
@@ -27,6 +28,8 @@ const FIRST_IMAGE_WAIT: Duration = Duration::from_micros(50);
 const FULL_WAIT: Duration = Duration::from_millis(5);
 /// The scrubber checks up to one transfer in this time, which comes to 200 GB in about a day.
 const SCRUB_INTERVAL: Duration = Duration::from_millis(190);
+/// The same for the log, of which a quiet node keeps about ten minutes' worth.
+const LOG_SCRUB_INTERVAL: Duration = Duration::from_millis(900);
 
 /// What the threads tell the link thread.
 #[derive(Debug)]
@@ -60,6 +63,7 @@ impl Threads {
     ) -> Result<Self, Error> {
         let mut threads = Self { shared: Arc::clone(&log.shared), handles: Vec::new() };
         let notify: Notify = Arc::new(notify);
+        let log_scrubber = log.scrubber();
         threads.start("log", Arc::clone(&notify), |notify| run_log(log, notify))?;
         for intake in std::iter::repeat_n(checkpointer.intake(), INTAKE_THREADS) {
             threads.start("intake", Arc::clone(&notify), |notify| run_intake(intake, notify))?;
@@ -67,7 +71,7 @@ impl Threads {
         let merger = checkpointer.merger.take().expect("only the threads take it");
         threads.start("merge", Arc::clone(&notify), |notify| run_merger(merger, notify))?;
         let scrubber = checkpointer.scrubber.take().expect("only the threads take it");
-        threads.start("scrub", Arc::clone(&notify), |_| run_scrubber(scrubber))?;
+        threads.start("scrub", Arc::clone(&notify), |_| run_scrubber(scrubber, log_scrubber))?;
         threads.start("checkpoint", notify, |notify| run_checkpointer(checkpointer, notify))?;
         Ok(threads)
     }
@@ -238,11 +242,15 @@ fn run_merger(mut merger: Merger, notify: &Notify) -> Result<(), Error> {
     Ok(())
 }
 
-fn run_scrubber(mut scrubber: Scrubber) -> Result<(), Error> {
+fn run_scrubber(mut scrubber: Scrubber, mut log_scrubber: LogScrubber) -> Result<(), Error> {
     Priority::Background.apply();
-    let shared = Arc::clone(&scrubber.shared);
+    let (shared, mut log_scrubbed_at) = (Arc::clone(&scrubber.shared), Instant::now());
     while !shared.has_failed() && !shared.state.lock().stopping {
         scrubber.step();
+        if log_scrubbed_at.elapsed() >= LOG_SCRUB_INTERVAL {
+            log_scrubber.step(&shared);
+            log_scrubbed_at = Instant::now();
+        }
         thread::park_timeout(SCRUB_INTERVAL);
     }
     Ok(())
@@ -253,10 +261,7 @@ fn report(shared: &Shared, notify: &Notify) {
     let has_news = state.wanted_image().is_some() || !state.stacks.is_empty();
     let damage = std::mem::take(&mut state.damage);
     drop(state);
-    for (partition, file) in damage {
-        let cause = Cause::File(FileName::Checkpoint(file));
-        notify(Event::Damaged(Damage { cause, partitions: vec![partition] }));
-    }
+    damage.into_iter().for_each(|damage| notify(Event::Damaged(damage)));
     if has_news {
         notify(Event::ImageWanted);
     }
