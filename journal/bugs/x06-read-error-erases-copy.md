@@ -1,6 +1,6 @@
 # X6: one read error at a start erased a sound copy
 
-Rank 1. Fixed for checkpoint files. Open for the log and the manifest. Found by a tester, a model.
+Rank 1. Fixed, except for durable tables. Found by a tester, a model.
 
 **How it showed.** One read of a footer failed with `EIO`, once. The partition's only current copy was gone for good.
 
@@ -16,9 +16,24 @@ Rounds carry the unread copy's entries, and each start tries it again. Only when
 | Treat it as a failed copy, which keeps its vote | Its position may be in the unread bytes. |
 | **A stand-in** | Kept. It needs no new format. |
 
-**What is left.** A block of the log, or both copies of the manifest, that fail two reads in a row are still given up for good. So are the layers of a durable table. A round cannot carry entries that it cannot read,
-so the segment would have to be kept outside the log. That has not been tried. The old copy also goes when its replacement begins to arrive, and not when that is complete.
+## The log and the manifest
+
+These were still given up after two failed reads. A round cannot carry entries that it cannot read, so a stand-in was no help.
+
+**Fix.** The start sets the manifest aside, and no file that it found is reused until every copy is proven. It then goes on as before, with damaged copies.
+A later start tries the old files again for each copy that is still damaged and has the same last record. If they read whole, the copy gets its old layers back, and one more with its entries from the old log.
+One new manifest publishes that, so a crash changes nothing. A manifest that is set aside keeps its own fallbacks, so several bad starts in a row lose nothing either.
+
+| Option | Verdict |
+|---|---|
+| Stay loading until the peers have every partition | After a power loss on all, they wait for this node's answer, so one bad sector would stop the cluster. |
+| Empty stand-ins | A forced election would lose the readable part too, and every copy would need a refill. |
+| Free no log while a copy waits | The log would fill, and stop the node's other partitions. |
+| **Set the manifest aside** | Kept. The manifest gains a list, within format 5. |
+
+**What is left.** A durable table has no room for a second copy, so it still gives up what a start cannot read. An old copy goes when its replacement begins to arrive, and not when that is complete.
+If a sector that failed later reads as zeros at the very end of the log, that passes for a torn write, and rule F3 covers it. After a lost manifest, a disk that is over half full may have no room for the refill: empty its folder.
 
 **Cost.** The unread files take their space until the copy is replaced.
 
-**Tests.** `the_only_copy_outlasts_starts_that_cannot_read_it` and `a_copy_that_was_given_up_does_not_come_back`. `the_only_log_outlasts_a_start_that_cannot_read_it` is expected to fail.
+**Tests.** `the_only_copy_outlasts_starts_that_cannot_read_it` and `a_copy_that_was_given_up_does_not_come_back`. For the log and the manifest, `tests/surroundings/bad_logs.rs`.

@@ -6,8 +6,10 @@ Rank 2. Fixed. Found by a tester, a model.
 
 **Cause.** Adding the file's name to the error dropped its number, so it was not known as damage. One failed `stat` also failed the whole listing.
 
-**Fix.** Such a file is listed, and acts as one whose reads fail. It is never reused, and stays if it cannot be removed. A log segment or manifest with a bad inode still stops the node.
+**Fix.** Such a file is listed, and acts as one whose reads fail. It is never reused, and stays if it cannot be removed. The same goes for a log segment and the manifest.
+
+**What is left.** A manifest that cannot even be renamed stops the node, since a new one needs its name. Nothing is given up.
 
 **Cost.** Its space is lost until `fsck`.
 
-**Test.** `a_checkpoint_that_cannot_be_opened_stops_no_node`.
+**Tests.** `a_checkpoint_that_cannot_be_opened_stops_no_node`, `a_segment_that_cannot_be_opened_stops_no_node` and `the_only_copy_outlasts_two_manifests_that_cannot_be_opened`.
