@@ -31,5 +31,6 @@ An excerpt is the range as another copy has it at its commit point. It is used o
 
 - The active commits its own log before it mends, since a snapshot holds only committed state, and it may have no majority. It serves nothing until a majority has the result.
   If it dies first and the others elect without it, its copy has diverged, and stays out of step until its folder is emptied.
-- An excerpt must fit in one admin request, which holds about 800 KB of keys. `mend` says so, and gives nothing up unless it is told to.
-- A bad index block or footer is [another case](bugs/x06-read-error-erases-copy.md): the next start cannot open the run, so the whole copy waits.
+- An excerpt is held in memory, and may have 24 MiB. A larger collection, or the wide range of a small run's block, cannot be fetched. `mend` says so, and gives nothing up unless it is told to.
+- A start builds a bad index block again from the run's data. But a footer, and the few entries around the newest run, have no second copy. A running node can be mended without them.
+  After a restart [the whole copy waits](bugs/x06-read-error-erases-copy.md), and forcing it loses what no other has. A second copy would change the layout of a layer, and has not been tried.

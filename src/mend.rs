@@ -50,6 +50,12 @@ fn mend(
     let address = |node| status.address_of(node).context("the map has no such node");
     let own = address(active)?;
     let ranges = admin.bad_ranges(&own, partition)?;
+    if ranges.is_empty() {
+        admin.mend(&own, partition, &ranges, None)?;
+        return Ok(print(&format!(
+            "partition {partition} was mended; the bad block held no keys"
+        ))?);
+    }
     for (first, last) in &ranges {
         let last =
             last.as_ref().map_or("the last".into(), |it| format!("\"{}\"", it.escape_ascii()));

@@ -25,12 +25,17 @@ fn value(name: &str) -> String {
     format!("<{name}>").repeat(1_000 / (name.len() + 2) + 1)
 }
 
+/// It is too large for one admin request.
+fn plan() -> String {
+    value("plan") + &"p".repeat(2 * MIB as usize)
+}
+
 fn write(rig: &Rig, words: &[&str]) {
     assert!(!matches!(rig.ask_until_served(words), Value::Error(_)));
 }
 
-fn start() -> Rig {
-    let mut rig = limited(3, 1, LIMIT).open();
+fn start(nodes: u32) -> Rig {
+    let mut rig = limited(nodes, 1, LIMIT).open();
     rig.edit_configs(|config| config.data_limit = None);
     rig.start_all();
     rig
@@ -44,6 +49,7 @@ fn sell(rig: &Rig, nodes: &[u32]) {
     for (block, field) in BLOCKS.iter().flat_map(|it| (0..FIELDS).map(move |field| (it, field))) {
         write(rig, &["HSET", block, &format!("{field:02}"), &value(&format!("{block}/{field}"))]);
     }
+    write(rig, &["SET", "plan", &plan()]);
     let (chart, mut charts) = ("v".repeat(MIB as usize / 4), 0);
     within(TIMEOUT, "the sales are in runs", || {
         charts += 1;
@@ -99,7 +105,7 @@ fn lost(rig: &Rig) -> (Vec<u64>, Vec<&'static str>) {
 
 /// Nodes 0 and 1 have the sales, and then `last` in their logs. Node 2 has none. All are stopped.
 fn sold_without_node_2(last: &[&[&str]]) -> Rig {
-    let mut rig = start();
+    let mut rig = start(3);
     rig.verify();
     rig.cluster.kill(2).unwrap();
     rig.disconnect();
@@ -168,12 +174,43 @@ fn a_change_that_needed_a_bad_block_costs_no_other_key() {
 #[test]
 fn two_copies_with_different_bad_blocks_mend_each_other() {
     let mut rig = sold_without_node_2(&[]);
-    [(0, &*key(100)), (0, "block:a/10"), (1, &key(500)), (1, "block:c/20")]
+    [(0, &*key(100)), (0, "block:a/10"), (0, "plan"), (1, &key(500)), (1, "block:c/20")]
         .iter()
         .for_each(|&(node, name)| spoil(&rig, node, name));
     start_until_failed(&mut rig, &[0, 1], 2);
     assert_says(&rig.run("mend"), "nothing was lost");
     assert_eq!(lost(&rig), (vec![], vec![]));
+    assert!(show(&rig.ask_until_served(&["GET", "plan"])) == plan());
     rig.start_all();
     rig.verify();
+}
+
+/// Each block of the only copy that starts like this is bad.
+fn alone_with_bad(header: &str) -> Rig {
+    let mut rig = start(1);
+    sell(&rig, &[0]);
+    stop_all(&mut rig, &[0]);
+    crate::on_disk::spoil_text(&rig, 0, header);
+    rig
+}
+
+#[test]
+fn a_bad_index_costs_no_key() {
+    let mut rig = alone_with_bad("BSR\x03");
+    start_until_failed(&mut rig, &[0], 1);
+    assert_says(&rig.run("mend"), "the bad block held no keys");
+    assert_eq!(lost(&rig), (vec![], vec![]));
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_bad_footer_costs_no_key() {
+    let mut rig = alone_with_bad("BSR\x04");
+    rig.cluster.start(0).unwrap();
+    let needs_force =
+        || rig.attempt("force-election").is_err_and(|it| it.contains("--accept-data-loss"));
+    within(TIMEOUT, "an active, or a call for the operator", || {
+        needs_force() || rig.node_status(0).actives > 0 && rig.node_status(0).usage.keys > 0
+    });
+    assert!(!needs_force(), "known bug: the whole copy must be given up");
 }

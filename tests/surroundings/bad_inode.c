@@ -23,3 +23,8 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
 }
 
 int unlink(const char *path) { return is_bad(path) ? -1 : unlinkat(AT_FDCWD, path, 0); }
+
+int rename(const char *from, const char *to) {
+    if (getenv("KEEPS_NAME") && (is_bad(from) || is_bad(to))) return -1;
+    return syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
+}

@@ -11,7 +11,7 @@ use crate::bad_checkpoints::{
     NODE, accept_loss, await_operator, break_inode, fill_checkpoint, restart, start_with_unreadable,
 };
 use crate::lost_files::newest_segment;
-use crate::support::{assert_filled, fill, running, start_and_wait};
+use crate::support::{assert_filled, fill, running};
 
 fn segment(rig: &Rig) -> PathBuf {
     newest_segment(&rig.cluster.data_dir(NODE))
@@ -104,10 +104,11 @@ fn a_segment_that_cannot_be_opened_stops_no_node() {
     let _fault = break_inode(&mut rig, &file);
     assert!(restart(&mut rig));
     await_release(&rig);
+    // Enough starts for a round that frees it, and for another that would reuse it.
     for _ in 0..6 {
         assert!(!restart(&mut rig));
+        rig.wait_for_log(NODE, "registered");
     }
-    start_and_wait(&mut rig);
     assert_filled(&rig);
 }
 
@@ -130,4 +131,19 @@ fn a_log_that_goes_bad_under_its_node_is_replaced() {
     fs::write(file, "").unwrap();
     assert!(!restart(&mut rig));
     assert_filled(&rig);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_manifest_that_cannot_be_renamed_stops_no_node() {
+    let mut rig = running(1);
+    rig.cluster.kill(NODE).unwrap();
+    rig.clear_log(NODE);
+    let file = manifest(&rig);
+    let _fault = break_inode(&mut rig, &file);
+    rig.cluster.env(NODE).unwrap().insert("KEEPS_NAME".into(), "1".into());
+    rig.cluster.start(NODE).unwrap();
+    let has_ended = |log: &String| log.contains("loaded") || log.contains("cannot load");
+    let log = eventually("the end of loading", || Some(rig.log(NODE)).filter(has_ended));
+    assert!(log.contains("loaded"), "known bug: the node stops at every start");
 }

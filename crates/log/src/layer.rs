@@ -105,6 +105,12 @@ impl LayerReader {
         })
     }
 
+    /// A reader of some blocks of a layer's run. `part` counts from the start of that.
+    pub fn within_run(layer: Layer, part: Range<u64>) -> Self {
+        let start = layer.offset + layer.records.unwrap_or_default().run_start;
+        Self { partition: 0, layer, unread: start + part.start..start + part.end }
+    }
+
     pub fn is_done(&self) -> bool {
         self.unread.is_empty()
     }

@@ -116,7 +116,12 @@ impl<T: Table> Admin<T> {
             Request::Excerpt { partition, ranges } => {
                 Response::Excerpt(self.mender(partition)?.excerpt(ranges).await?)
             }
-            Request::Mend { partition, ranges, excerpt } => {
+            Request::StageExcerpt { offset, piece } => {
+                self.storage.staged_excerpt.put(offset, &piece).map(|()| Response::Done)?
+            }
+            Request::Mend { partition, ranges, checksum } => {
+                let excerpt =
+                    checksum.map(|it| self.storage.staged_excerpt.take(it)).transpose()?;
                 self.mender(partition)?.mend(ranges, excerpt).await.map(|()| Response::Done)?
             }
         })

@@ -7,16 +7,36 @@ use braidstream_log::run::{self, Hole, KeyRange, Outgoing, Stack};
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::Table;
 use braidstream_replication::{Epoch, PartitionId, Seqno};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use crate::admin::Excerpt;
-use crate::admin_server::MAX_REQUEST_BYTES;
 use crate::link_thread::{Message, call};
 
-/// An excerpt must fit in a request, where JSON takes up to four characters for a byte.
-const MAX_EXCERPT_BYTES: usize = MAX_REQUEST_BYTES / 5;
+/// Both nodes hold an excerpt in memory, also as JSON, which takes up to four characters for a byte.
+const MAX_EXCERPT_BYTES: usize = 24 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The JSON of an excerpt, as far as it has come.
+#[derive(Default)]
+pub struct StagedExcerpt(Mutex<Vec<u8>>);
+
+impl StagedExcerpt {
+    pub fn put(&self, offset: usize, piece: &str) -> Result<()> {
+        ensure!(offset <= 5 * MAX_EXCERPT_BYTES, "the excerpt is too large");
+        let mut json = self.0.lock();
+        json.truncate(offset);
+        json.extend_from_slice(piece.as_bytes());
+        Ok(())
+    }
+
+    pub fn take(&self, checksum: u32) -> Result<Excerpt> {
+        let json = std::mem::take(&mut *self.0.lock());
+        ensure!(crc_fast::crc32_iscsi(&json) == checksum, "another `mend` has come between");
+        Ok(serde_json::from_slice(&json)?)
+    }
+}
 
 pub struct Mender<'a, T: Table> {
     pub outbox: &'a Outbox<Message<T>>,
@@ -39,7 +59,7 @@ impl<T: Table> Mender<'_, T> {
     pub async fn mend(&self, ranges: Vec<KeyRange>, excerpt: Option<Excerpt>) -> Result<()> {
         let (holes, partition) = (self.holes().await?, self.partition);
         ensure!(holes.iter().map(Hole::range).eq(ranges), "its bad blocks have changed");
-        let is_loss = excerpt.is_none();
+        let is_loss = excerpt.is_none() && !holes.is_empty();
         let excerpt =
             excerpt.map(|Excerpt { epoch, seqno, blocks }| (epoch, run::Excerpt { seqno, blocks }));
         let has_begun = call(self.outbox, move |node, _| node.mend(partition, holes, excerpt));
@@ -66,7 +86,7 @@ impl<T: Table> Mender<'_, T> {
     async fn holes(&self) -> Result<Vec<Hole>> {
         let (_, stack, _) = self.borrow_runs().await?;
         let holes = spawn_blocking(move || stack.find_holes()).await??;
-        holes.filter(|it| !it.is_empty()).context("what had failed can be read again: restart it")
+        holes.context("what had failed can be read again: restart it")
     }
 
     async fn borrow_runs(&self) -> Result<((Epoch, Seqno), Stack, Option<Outgoing>)> {

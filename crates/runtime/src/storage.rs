@@ -17,6 +17,7 @@ use crate::admin::Histogram;
 use crate::boot_record::DiskRecord;
 use crate::link_thread::Message;
 use crate::memory::resident_bytes;
+use crate::mending::StagedExcerpt;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Nodes that share a machine have fewer table threads, and so leave their neighbours some cores.
@@ -29,6 +30,7 @@ pub struct Storage {
     pub progress: LoadProgress,
     pub monitor: OnceLock<Monitor>,
     pub sync_times: Mutex<Histogram>,
+    pub staged_excerpt: StagedExcerpt,
     record: Arc<DiskRecord>,
 }
 
@@ -51,8 +53,8 @@ pub fn spools(config: &Config) -> Spools {
 
 impl Storage {
     pub fn new(record: Arc<DiskRecord>) -> Self {
-        let (progress, monitor, sync_times) = Default::default();
-        Self { progress, monitor, sync_times, record }
+        let (progress, monitor, sync_times, staged_excerpt) = Default::default();
+        Self { progress, monitor, sync_times, staged_excerpt, record }
     }
 
     /// Returns only if the store fails or loses its files, which must stop the node (rule W1).

@@ -15,6 +15,7 @@ mod index;
 mod mending;
 mod merge;
 mod reader;
+mod reindex;
 mod stack;
 #[cfg(test)]
 mod tests;

@@ -11,6 +11,7 @@ use braidstream_replication::{Malformed, Seqno};
 use parking_lot::Mutex;
 
 use super::index::Index;
+use super::reindex::reindex;
 use super::{DataBlock, Footer, Line};
 use crate::files::{Files, is_damage};
 use crate::layer::{Layer, RUN_BLOCK_OVERHEAD_BYTES, Records, is_intact_run_block};
@@ -42,9 +43,15 @@ impl Run {
         let (footer, index_blocks) =
             Footer::read(read_block(files, layer.file, last, &mut buffer)?).map_err(invalid)?;
         let (mut index, mut data_at) = (Index::default(), 0);
-        for [offset, length] in index_blocks {
+        for &[offset, length] in &index_blocks {
             let part = start + offset..start + offset + length;
-            let block = read_block(files, layer.file, part, &mut buffer)?;
+            let block = match read_block(files, layer.file, part, &mut buffer) {
+                Err(error) if is_damage(&error) => {
+                    let opener = reindex(files, layer, footer, &index_blocks)?;
+                    return opener.and_then(|it| it.finish(files, layer)).ok_or(error);
+                }
+                block => block?,
+            };
             index.push(block, data_at..offset).map_err(invalid)?;
             data_at = offset + length;
         }

@@ -109,6 +109,11 @@ impl RunWriter {
             || loaded_bytes + next.loaded_bytes() > MAX_LOADED_BLOCK_BYTES
     }
 
+    /// Each one's offset and length.
+    pub(super) fn index_blocks(&self) -> &[[u64; 2]] {
+        &self.index_blocks
+    }
+
     pub(super) fn set_key_count(&mut self, count: u64) {
         self.footer.key_count = count;
     }

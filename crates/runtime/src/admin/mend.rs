@@ -7,9 +7,11 @@ use braidstream_log::run::KeyRange;
 use braidstream_replication::PartitionId;
 
 use crate::admin::{Admin, Excerpt, Request};
+use crate::admin_server::MAX_REQUEST_BYTES;
 
 /// Each request may read the whole partition.
 const TIMEOUT: Duration = Duration::from_secs(60 * 60);
+const PIECE_BYTES: usize = MAX_REQUEST_BYTES / 2;
 
 impl Admin {
     /// The keys that each bad block of this node's copy may have held.
@@ -34,6 +36,17 @@ impl Admin {
         ranges: &[KeyRange],
         excerpt: Option<Excerpt>,
     ) -> Result<()> {
-        self.call(address, &Request::Mend { partition, ranges: ranges.to_vec(), excerpt }, TIMEOUT)
+        let checksum = excerpt.map(|it| self.stage(address, &it)).transpose()?;
+        self.call(address, &Request::Mend { partition, ranges: ranges.to_vec(), checksum }, TIMEOUT)
+    }
+
+    /// Returns the excerpt's checksum.
+    fn stage(&self, address: &str, excerpt: &Excerpt) -> Result<u32> {
+        let json = serde_json::to_vec(excerpt)?;
+        for (index, piece) in json.chunks(PIECE_BYTES).enumerate() {
+            let (offset, piece) = (index * PIECE_BYTES, String::from_utf8(piece.into())?);
+            self.call::<()>(address, &Request::StageExcerpt { offset, piece }, TIMEOUT)?;
+        }
+        Ok(crc_fast::crc32_iscsi(&json))
     }
 }

@@ -63,9 +63,11 @@ pub enum Request {
     BadRanges { partition: PartitionId },
     /// Gives [`Response::Excerpt`].
     Excerpt { partition: PartitionId, ranges: Vec<KeyRange> },
+    /// Gives [`Response::Done`]. It is a piece of an [`Excerpt`]'s JSON, which may not fit in one request.
+    StageExcerpt { offset: usize, piece: String },
     /// Gives [`Response::Done`], once this failed active has replaced the bad blocks with these
-    /// ranges. Without an excerpt, their keys are lost.
-    Mend { partition: PartitionId, ranges: Vec<KeyRange>, excerpt: Option<Excerpt> },
+    /// ranges. Their keys come from the staged excerpt with this CRC-32C, or else are lost.
+    Mend { partition: PartitionId, ranges: Vec<KeyRange>, checksum: Option<u32> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,6 +159,7 @@ impl Request {
                 Self::Ticket
                     | Self::BadRanges { .. }
                     | Self::Excerpt { .. }
+                    | Self::StageExcerpt { .. }
                     | Self::Found { dry_run: true }
                     | Self::ResetClock { accepted_ms: None }
             )

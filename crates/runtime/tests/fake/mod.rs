@@ -138,6 +138,7 @@ impl World {
             | Request::Order(..)
             | Request::BadRanges { .. }
             | Request::Excerpt { .. }
+            | Request::StageExcerpt { .. }
             | Request::Mend { .. }
             | Request::Operate(_) => return None,
             Request::Mark { token, partitions } => {
