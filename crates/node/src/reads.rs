@@ -5,7 +5,7 @@
 //! Its [`Pins`] keep every block that it has used so far in memory, so each attempt gets further.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -134,6 +134,7 @@ pub struct Pins(Arc<Mutex<Pinned>>);
 pub(crate) struct Pinned {
     blocks: HashMap<BlockId, Arc<DataBlock>>,
     bytes: u64,
+    unstarted: VecDeque<(Arc<Run>, usize)>,
     unfinished_reads: usize,
     progress: Progress,
     budget: PinBudget,
@@ -149,20 +150,30 @@ pub enum Progress {
 
 impl Pins {
     pub fn new(budget: &PinBudget) -> Self {
-        let (blocks, bytes, unfinished_reads) = Default::default();
+        let (blocks, bytes, unstarted, unfinished_reads) = Default::default();
         let (progress, budget) = (Progress::Ready, budget.clone());
-        Self(Arc::new(Mutex::new(Pinned { blocks, bytes, unfinished_reads, progress, budget })))
+        let pinned = Pinned { blocks, bytes, unstarted, unfinished_reads, progress, budget };
+        Self(Arc::new(Mutex::new(pinned)))
     }
 
     /// Pins what an attempt used, and returns the reads that will pin what it lacked.
     pub fn extend(&self, partition: PartitionId, lack: Lack) -> Vec<Read> {
-        let missing = Vec::from_iter(lack.missing.into_iter().map(|(id, run)| (run, id.1)));
-        let reads = Vec::from_iter(missing.chunks(BLOCKS_PER_READ).map(|blocks| Read {
-            partition,
-            what: What::Blocks(blocks.to_vec(), Arc::downgrade(&self.0)),
-        }));
+        self.extend_by(usize::MAX, partition, lack)
+    }
+
+    /// The same, with only so many reads at once. Each of the others is in a [`ReadDone`].
+    pub(crate) fn extend_by(
+        &self,
+        at_once: usize,
+        partition: PartitionId,
+        lack: Lack,
+    ) -> Vec<Read> {
         let mut pinned = self.0.lock();
-        (pinned.progress, pinned.unfinished_reads) = (Progress::Reading, reads.len());
+        pinned.unstarted = lack.missing.into_iter().map(|(id, run)| (run, id.1)).collect();
+        pinned.unfinished_reads = pinned.unstarted.len().div_ceil(BLOCKS_PER_READ);
+        pinned.progress = Progress::Reading;
+        let reads = std::iter::from_fn(|| pinned.next_read(Arc::downgrade(&self.0)));
+        let reads = reads.take(at_once).map(|what| Read::new(partition, what)).collect();
         lack.used.into_iter().for_each(|(id, block)| pinned.add(id, block));
         reads
     }
@@ -173,6 +184,12 @@ impl Pins {
 }
 
 impl Pinned {
+    fn next_read(&mut self, this: Weak<Mutex<Self>>) -> Option<What> {
+        let count = self.unstarted.len().min(BLOCKS_PER_READ);
+        (count > 0 && self.progress == Progress::Reading)
+            .then(|| What::Blocks(self.unstarted.drain(..count).collect(), this))
+    }
+
     fn add(&mut self, id: BlockId, block: Arc<DataBlock>) {
         let bytes = block.memory_bytes() as u64;
         if self.blocks.insert(id, block).is_none() {
@@ -202,6 +219,8 @@ impl Drop for Pinned {
 pub struct Read {
     pub(crate) partition: PartitionId,
     pub(crate) what: What,
+    /// It is for the search for overdue keys, so no request waits for it.
+    pub is_background: bool,
 }
 
 pub(crate) enum What {
@@ -216,18 +235,27 @@ pub(crate) enum What {
 pub struct ReadDone {
     pub(crate) partition: PartitionId,
     pub(crate) has_chunk: bool,
+    /// The same job's next read. The shard starts it, unless the host takes it out to do so.
+    pub next: Option<Read>,
 }
 
 impl Read {
+    pub(crate) fn new(partition: PartitionId, what: What) -> Self {
+        Self { partition, what, is_background: false }
+    }
+
     /// Whether anything still waits for it. If not, the host may drop it.
     pub fn is_wanted(&self) -> bool {
         !matches!(&self.what, What::Blocks(_, pins) if pins.strong_count() == 0)
     }
 
     pub fn run(self) -> ReadDone {
-        let mut has_chunk = false;
+        let (mut has_chunk, mut next) = (false, None);
         match self.what {
-            What::Blocks(blocks, pins) => _ = read_blocks(&blocks, &pins),
+            What::Blocks(blocks, pins) => {
+                read_blocks(&blocks, &pins);
+                next = pins.upgrade().and_then(|it| it.lock().next_read(pins));
+            }
             // Without its last chunk the stream stalls, and starts another.
             What::Chunk(frozen) => match contain(|| frozen.read_asked()) {
                 Ok(Ok(has_news)) => has_chunk = has_news,
@@ -239,7 +267,8 @@ impl Read {
                 has_chunk = true;
             }
         }
-        ReadDone { partition: self.partition, has_chunk }
+        let next = next.map(|what| Self { what, ..self });
+        ReadDone { partition: self.partition, has_chunk, next }
     }
 }
 

@@ -17,25 +17,48 @@ pub struct ReadThreads<T: Table> {
 }
 
 struct State<T: Table> {
-    queue: VecDeque<(Read, Arc<ShardQueue<T>>)>,
+    lines: Lines<(Read, Arc<ShardQueue<T>>)>,
     threads: usize,
+}
+
+/// Reads in the background have a line of their own, and the two lines take turns. A thousand
+/// searches for overdue keys would otherwise use up every request's time.
+struct Lines<R> {
+    lines: [VecDeque<R>; 2],
+    turn: usize,
+}
+
+impl<R> Lines<R> {
+    fn new() -> Self {
+        Self { lines: Default::default(), turn: 0 }
+    }
+
+    fn line(&mut self, is_background: bool) -> &mut VecDeque<R> {
+        &mut self.lines[usize::from(is_background)]
+    }
+
+    fn pop(&mut self) -> Option<R> {
+        self.turn ^= 1;
+        self.lines[self.turn].pop_front().or_else(|| self.lines[self.turn ^ 1].pop_front())
+    }
 }
 
 impl<T: Table> ReadThreads<T> {
     pub fn new() -> Arc<Self> {
-        let state = Mutex::new(State { queue: VecDeque::new(), threads: 0 });
+        let state = Mutex::new(State { lines: Lines::new(), threads: 0 });
         Arc::new(Self { state, has_work: Condvar::new() })
     }
 
     pub fn start(self: &Arc<Self>, read: Read, shard: Arc<ShardQueue<T>>) {
         let mut state = self.state.lock();
+        let line = state.lines.line(read.is_background);
         // On a hung disk, the reads of requests that have been refused would pile up.
-        if state.queue.len() == state.queue.capacity() {
-            state.queue.retain(|(read, _)| read.is_wanted());
-            let wanted = state.queue.len();
-            state.queue.reserve(wanted);
+        if line.len() == line.capacity() {
+            line.retain(|(read, _)| read.is_wanted());
+            let wanted = line.len();
+            line.reserve(wanted);
         }
-        state.queue.push_back((read, shard));
+        line.push_back((read, shard));
         if !self.has_work.notify_one() && state.threads < MAX_THREADS {
             let this = Arc::clone(self);
             match std::thread::Builder::new().name("read".into()).spawn(move || this.serve()) {
@@ -45,13 +68,35 @@ impl<T: Table> ReadThreads<T> {
         }
     }
 
-    fn serve(&self) {
+    fn serve(self: Arc<Self>) {
         loop {
             let mut state = self.state.lock();
-            self.has_work.wait_while(&mut state, |state| state.queue.is_empty());
-            let (read, shard) = state.queue.pop_front().expect("it has waited for one");
+            let Some((read, shard)) = state.lines.pop() else {
+                self.has_work.wait(&mut state);
+                continue;
+            };
             drop(state);
-            shard.send(ShardInput::ReadDone(read.run()));
+            let mut done = read.run();
+            if let Some(next) = done.next.take() {
+                self.start(next, Arc::clone(&shard));
+            }
+            shard.send(ShardInput::ReadDone(done));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_line_waits_for_all_of_the_other() {
+        for is_background in [false, true] {
+            let mut lines = Lines::new();
+            lines.line(!is_background).extend(1..=1_000);
+            lines.line(is_background).push_back(0);
+            let order = Vec::from_iter(std::iter::from_fn(|| lines.pop()));
+            assert!(order[..2].contains(&0) && order.len() == 1_001);
         }
     }
 }

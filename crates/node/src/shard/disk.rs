@@ -6,7 +6,10 @@ use super::Shard;
 use super::flows::Blocker;
 use super::job::Work;
 use crate::messages::Report;
-use crate::{Eviction, Lack, Pins, ReadDone, Table};
+use crate::{Eviction, Lack, Pins, Read, ReadDone, Table};
+
+/// A job's other reads start as these end, so a small job never waits for all of a large one's.
+const READS_PER_JOB: usize = 32;
 
 /// Goes round the tables, which take one step each.
 #[derive(Default)]
@@ -25,7 +28,9 @@ impl<T: Table> Shard<T> {
     ) {
         let (index, pins) =
             (self.slot_of(partition), pins.unwrap_or_else(|| Pins::new(&self.budgets.pins)));
-        self.reads.extend(pins.extend(partition, lack));
+        let (reads, is_background) =
+            (pins.extend_by(READS_PER_JOB, partition, lack), matches!(work, Work::Expire));
+        self.reads.extend(reads.into_iter().map(|read| Read { is_background, ..read }));
         let slot = &mut self.slots[index];
         match work {
             Work::Request { queued, .. } => {
@@ -45,7 +50,8 @@ impl<T: Table> Shard<T> {
         }
     }
 
-    pub(super) fn finish_read(&mut self, ReadDone { partition, has_chunk }: ReadDone) {
+    pub(super) fn finish_read(&mut self, ReadDone { partition, has_chunk, next }: ReadDone) {
+        self.reads.extend(next);
         let index = self.slot_of(partition);
         if has_chunk {
             self.results.reports.push((partition, Report::ChunkRead));

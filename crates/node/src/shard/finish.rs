@@ -213,7 +213,7 @@ impl<T: Table> Shard<T> {
             Effect::TookStack => {
                 (self.slots[index].evicted, self.eviction.exhausted) = (None, None)
             }
-            Effect::HandedOff(what) => self.reads.push(Read { partition, what }),
+            Effect::HandedOff(what) => self.reads.push(Read::new(partition, what)),
             Effect::ChunkRead => self.report(partition, Report::ChunkRead),
             Effect::Applied { count, .. } if self.slots[index].gate.tenure().is_none() => {
                 self.traffic.changes += count;

@@ -126,8 +126,7 @@ impl<T: Table> Shard<T> {
                     Some(_) => (Arc::clone(buffer), bytes),
                     None => (Arc::new(buffer[bytes.clone()].to_vec()), 0..bytes.len()),
                 };
-                slot.tasks.push_back(TaskWithBytes { task, buffer, bytes });
-                self.offer_tasks(index);
+                self.add_task(index, TaskWithBytes { task, buffer, bytes });
             }
             Order::Load { table, has_failed } => {
                 slot.tables = Some(Tables::loaded(table, has_failed));
@@ -166,6 +165,7 @@ impl<T: Table> Shard<T> {
             self.expiry.come_back_to(index);
         }
         if ends_tenure {
+            slot.expiry_pins = None;
             self.results.reports.push((partition, Report::Closed));
         }
         self.count_usage(index);

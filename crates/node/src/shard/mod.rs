@@ -20,6 +20,7 @@ mod schedule;
 mod slot;
 mod tables;
 mod time;
+mod upkeep;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -31,7 +32,7 @@ use self::lanes::{Lane, Lanes};
 pub use self::load::Load;
 use self::{
     commit_time::CommitTime, compaction::Compaction, deferral::Traffic, disk::EvictionHand,
-    expiry::Expiry, flows::Flows, schedule::Turn, slot::Slot, time::ShardTime,
+    expiry::Expiry, flows::Flows, schedule::Turn, slot::Slot, time::ShardTime, upkeep::Upkeep,
 };
 use crate::messages::{Pressure, Report};
 use crate::write_budget::Holdings;
@@ -127,9 +128,7 @@ pub struct Shard<T: Table> {
     turns: VecDeque<Turn>,
     swept_at: Millis,
     sweep_due: Millis,
-    /// The slots whose next task has yet to have its turn.
-    with_tasks: VecDeque<usize>,
-    prefers_tasks: bool,
+    upkeep: Upkeep,
     expiry: Expiry,
     compaction: Compaction,
     eviction: EvictionHand,
@@ -193,8 +192,7 @@ impl<T: Table> Shard<T> {
             turns: VecDeque::new(),
             swept_at: 0,
             sweep_due: 0,
-            with_tasks: VecDeque::new(),
-            prefers_tasks: false,
+            upkeep: Upkeep::default(),
             running: Vec::new(),
             results: Results::default(),
             flushed_at: 0,

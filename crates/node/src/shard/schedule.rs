@@ -7,7 +7,7 @@ use braidstream_replication::prefetch::prefetch_all;
 use super::flows::{Blocker, FlowId};
 use super::job::{Job, TaskWithBytes, Work};
 use super::lanes::Lane;
-use super::slot::{Verdict, is_reading};
+use super::slot::Verdict;
 use super::{NANOS_PER_MILLI, Nanos, Running, Shard, ShardHost};
 use crate::messages::Task;
 use crate::panics::contain;
@@ -214,66 +214,12 @@ impl<T: Table> Shard<T> {
         }
     }
 
-    /// The node's tasks and the shard's own work go first in turn.
-    fn next_upkeep(&mut self) -> Option<Job<T>> {
-        self.prefers_tasks = !self.prefers_tasks;
-        let (index, work) = match self.prefers_tasks {
-            true => self.next_task().or_else(|| self.next_chore()),
-            false => self.next_chore().or_else(|| self.next_task()),
-        }?;
-        let pins = match work {
-            Work::Task(_) => self.slots[index].task_pins.take(),
-            Work::Expire => self.slots[index].expiry_pins.take(),
-            _ => None,
-        };
-        Some(self.begin(self.partition_in(index), Lane::Upkeep, work, pins))
-    }
-
-    fn next_chore(&mut self) -> Option<(usize, Work<T>)> {
-        let (answered, pressure) = (self.time.answered(), self.pressure);
-        let readiness = |index: usize| {
-            self.slots[index].readiness_for_expiry(answered, pressure, &self.settings)
-        };
-        let expiring = self.expiry.next(self.millis(), self.pressure.is_memory_short, readiness);
-        expiring.map(|index| (index, Work::Expire)).or_else(|| self.next_eviction()).or_else(|| {
-            let index = self.compaction.next(|index| self.slots[index].tables.is_some())?;
-            Some((index, Work::Compact))
-        })
-    }
-
-    fn next_task(&mut self) -> Option<(usize, Work<T>)> {
-        loop {
-            let index = self.with_tasks.pop_front()?;
-            let slot = &mut self.slots[index];
-            slot.has_offered_tasks = false;
-            if slot.tables.is_some() && !is_reading(&slot.task_pins) {
-                if slot.must_catch_up() {
-                    return Some((index, Work::CatchUp));
-                }
-                let Some(task) = slot.tasks.pop_front() else { continue };
-                slot.tasks_before_gate = slot.tasks_before_gate.saturating_sub(1);
-                let defers = matches!(task.task, Task::Apply(_)) && slot.may_defer(&self.traffic);
-                return Some((index, if defers { Work::Defer(task) } else { Work::Task(task) }));
-            }
-        }
-    }
-
-    /// Gives a table's next task a place in the line, unless it has one.
-    #[inline]
-    pub(super) fn offer_tasks(&mut self, index: usize) {
-        let slot = &mut self.slots[index];
-        let has_work = !slot.tasks.is_empty() || slot.must_catch_up();
-        if has_work && !std::mem::replace(&mut slot.has_offered_tasks, true) {
-            self.with_tasks.push_back(index);
-        }
-    }
-
     pub(super) fn unblock(&mut self, index: usize) {
         self.flows.unblock(index, |client| self.lanes.lane_of(client));
     }
 
     #[inline(always)]
-    fn begin(
+    pub(super) fn begin(
         &mut self,
         partition: PartitionId,
         lane: Lane,

@@ -56,6 +56,16 @@ impl ClusterClock {
         Self(Arc::new(Shared { estimate: Mutex::new(estimate), asked: AtomicU64::new(0) }))
     }
 
+    /// One whose first round has been answered, by clocks that all say 0.
+    #[cfg(test)]
+    pub(crate) fn answered() -> Self {
+        let clock = Self::new(Clocks { monotonic: 0, wall: 0 });
+        let (upper, wall_upper, reached, passed, is_lag_in_doubt) = Default::default();
+        let bounds = Bounds { round: 1, upper, wall_upper, reached, passed, is_lag_in_doubt };
+        clock.publish(&Estimate { version: 1, bounds: [bounds][..].into(), ..Estimate::default() });
+        clock
+    }
+
     /// Goes on with an earlier process's steady clock instead. Call it before the node is made.
     pub fn restore(&self, saved: Option<SavedClock>) {
         self.0.estimate.lock().saved = saved;

@@ -292,7 +292,7 @@ impl<S: State> Replicator<S> {
             }
             let reads = stream.sending.as_ref().is_some_and(|sending| sending.reads_next());
             self.snapshot_steps_left -= u32::from(reads);
-            let (kept, start) = (self.settings.stream_window_bytes, out.len());
+            let (kept, start) = (link.stretch() * self.settings.stream_window_bytes, out.len());
             let (bytes, finished) = stream.put_snapshot_step(out, partition, log, kept, self.now);
             self.events.extend(finished.map(|snapshot| Event::Retired(Box::new(snapshot))));
             self.counters.catch_up_bytes_sent += bytes;

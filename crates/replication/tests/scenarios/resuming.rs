@@ -3,7 +3,7 @@
 use braidstream_replication::journal::{self, Entry, Image};
 use braidstream_replication::{Fullness, Settings};
 
-use crate::harness::{Cluster, Message};
+use crate::harness::{Cluster, Message, small_settings};
 
 /// `overflow_memory` sets this many keys, and each takes a chunk.
 const CHUNKS: usize = 40;
@@ -125,4 +125,22 @@ fn a_late_refusal_of_a_chunk_spares_the_next_stream() {
     assert_eq!(ends_after_a_refusal(&mut cluster), 1);
     assert_eq!(ends_after_a_refusal(&mut cluster), 0);
     assert_eq!(cluster.text(2, 0), cluster.text(0, 0));
+}
+
+#[test]
+fn a_snapshot_resumes_on_a_far_link_whose_windows_have_grown() {
+    let settings = Settings { catch_up_window_bytes: 4096, ..small_settings() };
+    let mut cluster = Cluster::with_settings(1, settings);
+    cluster.cut(0, 2);
+    for key in 0..1_000 {
+        cluster.commit(0, &format!("k{key:03}={}", "v".repeat(100)));
+    }
+    cluster.run(100);
+    (cluster.node(0).uplink.bytes_per_milli, cluster.node(0).uplink.delay) = (1 << 20, 70);
+    cluster.connect(0, 2);
+    cluster.run_until(|it| it.count(0, 2, Message::SnapshotChunk) > 800);
+    let lost: usize = cluster.wire(0, 2).in_flight.iter().map(Vec::len).sum();
+    assert!(lost as u64 > 2 * settings.stream_window_bytes, "only {lost} bytes are on their way");
+    cluster.wire(0, 2).is_delayed = true;
+    assert_eq!(snapshots_if_cut(&mut cluster, |it| it.node(0).uplink.delay = 0), 1);
 }

@@ -1,4 +1,4 @@
-//! What jobs that wait, for blocks or for elements, keep from the others.
+//! What waiting jobs keep from the others.
 
 use super::*;
 use crate::messages::{Admission, Gate, Order};
@@ -52,7 +52,6 @@ fn lack_of(blocks: usize) -> Lack {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn an_expiry_lets_go_of_its_blocks_when_its_active_moves() {
     let (mut shard, mut host) = (shard(), Host::default());
     let mut admit = |shard: &mut Shard<_>, admission, ends_tenure| {
@@ -66,11 +65,10 @@ fn an_expiry_lets_go_of_its_blocks_when_its_active_moves() {
     shard.await_blocks(0, (Work::Expire, None, lack_of(1)));
     assert!(shard.reads[0].is_wanted());
     admit(&mut shard, Admission::Moved(1), true);
-    assert!(!shard.reads[0].is_wanted(), "known bug: its pins stay until the active returns");
+    assert!(!shard.reads[0].is_wanted(), "its pins stay until the active returns");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_small_read_does_not_wait_for_all_the_blocks_of_a_large_one() {
     let (mut shard, mut host) = (shard(), Host::default());
     for (partition, blocks) in [(0, 6_000), (1, 1)] {
@@ -84,7 +82,49 @@ fn a_small_read_does_not_wait_for_all_the_blocks_of_a_large_one() {
         shard.flush(&mut host);
     }
     let ahead = host.reads.iter().position(|read| read.partition == 1).unwrap();
-    assert!(ahead <= 64, "known bug: {ahead} reads of one request go first");
+    assert!(ahead <= 64, "{ahead} reads of one request go first");
+}
+
+/// Which of its jobs `is_wanted`, if each of 1,000 actives has tasks queued and is always due for a
+/// search for overdue keys. `last` comes behind all those tasks.
+fn place_on_a_busy_shard(last: Task<ColdClock>, is_wanted: fn(&Work<ColdClock>) -> bool) -> usize {
+    const PARTITIONS: PartitionId = 1_000;
+    let (settings, mut host) = (Settings { shards: 1, ..Settings::default() }, Host::default());
+    let clock = ClusterClock::answered();
+    let mut shard = Shard::new(0, PARTITIONS.into(), settings, Budgets::new(&settings), clock);
+    let mut tasks = Tasks::default();
+    (tasks.pressure.is_memory_short, tasks.pressure.eviction) = (true, Some(Eviction::All));
+    for partition in 0..PARTITIONS {
+        let table = ColdClock { stack: Stack::default(), reads: Reads::default() };
+        tasks.orders.push((partition, Order::Load { table, has_failed: false }, 0..0));
+        tasks.orders.extend((0..3).map(|_| (partition, Order::Work(Task::DiscardStaged), 0..0)));
+        shard.slots[usize::from(partition)].gate.admission =
+            Admission::Open { tenure: 1, after: 0 };
+    }
+    tasks.orders.push((PARTITIONS - 1, Order::Work(last), 0..0));
+    host.input = Some(ShardInput::Tasks(tasks));
+    let mut workspace = Workspace::new(Budgets::new(&settings), Spools::in_memory(0), &settings);
+    let is_next = |millis: u64| {
+        let job = shard.next_job(millis * 1_000_000, &mut host).unwrap();
+        let is_next = is_wanted(&job.work);
+        shard.finish(job.run(&mut workspace), millis * 1_000_000, None);
+        is_next
+    };
+    (1..10_000).position(is_next).unwrap_or(usize::MAX)
+}
+
+#[test]
+fn a_checkpoint_waits_only_for_its_own_tables_tasks() {
+    let is_stack =
+        |work: &Work<_>| matches!(work, Work::Task(TaskWithBytes { task: Task::TakeStack(_), .. }));
+    let place = place_on_a_busy_shard(Task::TakeStack(Stack::default()), is_stack);
+    assert!(place < 20, "{place} jobs went first");
+}
+
+#[test]
+fn eviction_does_not_wait_for_the_search_for_overdue_keys() {
+    let place = place_on_a_busy_shard(Task::DiscardStaged, |it| matches!(it, Work::Evict(_)));
+    assert!(place < 4, "{place} jobs went first");
 }
 
 #[test]

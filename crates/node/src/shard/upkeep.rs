@@ -1,0 +1,131 @@
+//! Shares the lane of upkeep, so that the work that frees memory never queues behind the work that
+//! fills it (rule D2).
+
+use std::collections::VecDeque;
+
+use super::Shard;
+use super::job::{Job, TaskWithBytes, Work};
+use super::lanes::Lane;
+use super::slot::is_reading;
+use crate::Table;
+use crate::messages::{Purpose, Task};
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Task,
+    /// A task of a table that a checkpoint waits for. A checkpoint asks for only a few tables at a
+    /// time, so it would never end if each had to wait for all the others' tasks.
+    AwaitedTask,
+    Expiry,
+    EvictionOrCompaction,
+}
+
+/// Each turn goes to the first kind in its row that has work. Tasks get half of the turns.
+const TURNS: [[Kind; 4]; 4] = {
+    use Kind::{AwaitedTask, EvictionOrCompaction, Expiry, Task};
+    [
+        [Task, AwaitedTask, Expiry, EvictionOrCompaction],
+        [Expiry, EvictionOrCompaction, Task, AwaitedTask],
+        [AwaitedTask, Task, EvictionOrCompaction, Expiry],
+        [EvictionOrCompaction, Expiry, AwaitedTask, Task],
+    ]
+};
+
+#[derive(Default)]
+pub(super) struct Upkeep {
+    turn: usize,
+    /// The slots whose next task has yet to have its turn.
+    with_tasks: VecDeque<usize>,
+    /// The slot of each queued task that is a checkpoint's.
+    awaited: VecDeque<usize>,
+}
+
+fn is_for_checkpoint<T: Table>(task: &Task<T>) -> bool {
+    matches!(task, Task::Freeze { purpose: Purpose::Checkpoint(_), .. } | Task::TakeStack(_))
+}
+
+impl<T: Table> Shard<T> {
+    #[inline]
+    pub(super) fn add_task(&mut self, index: usize, task: TaskWithBytes<T>) {
+        self.upkeep.awaited.extend(is_for_checkpoint(&task.task).then_some(index));
+        self.slots[index].tasks.push_back(task);
+        self.offer_tasks(index);
+    }
+
+    /// Gives a table's next task a place in the line, unless it has one.
+    #[inline]
+    pub(super) fn offer_tasks(&mut self, index: usize) {
+        let slot = &mut self.slots[index];
+        let has_work = !slot.tasks.is_empty() || slot.must_catch_up();
+        if has_work && !std::mem::replace(&mut slot.has_offered_tasks, true) {
+            self.upkeep.with_tasks.push_back(index);
+        }
+    }
+
+    pub(super) fn next_upkeep(&mut self) -> Option<Job<T>> {
+        let kinds = TURNS[self.upkeep.turn];
+        self.upkeep.turn = (self.upkeep.turn + 1) % TURNS.len();
+        let (index, work) = kinds.into_iter().find_map(|kind| match kind {
+            Kind::Task => self.next_task(),
+            Kind::AwaitedTask => self.next_awaited_task(),
+            Kind::Expiry => self.next_expiry(),
+            Kind::EvictionOrCompaction => self.next_eviction().or_else(|| self.next_compaction()),
+        })?;
+        let pins = match work {
+            Work::Task(_) => self.slots[index].task_pins.take(),
+            Work::Expire => self.slots[index].expiry_pins.take(),
+            _ => None,
+        };
+        Some(self.begin(self.partition_in(index), Lane::Upkeep, work, pins))
+    }
+
+    fn next_expiry(&mut self) -> Option<(usize, Work<T>)> {
+        let (answered, pressure) = (self.time.answered(), self.pressure);
+        let readiness = |index: usize| {
+            self.slots[index].readiness_for_expiry(answered, pressure, &self.settings)
+        };
+        let index = self.expiry.next(self.millis(), pressure.is_memory_short, readiness)?;
+        Some((index, Work::Expire))
+    }
+
+    fn next_compaction(&mut self) -> Option<(usize, Work<T>)> {
+        let index = self.compaction.next(|index| self.slots[index].tables.is_some())?;
+        Some((index, Work::Compact))
+    }
+
+    fn next_task(&mut self) -> Option<(usize, Work<T>)> {
+        loop {
+            let index = self.upkeep.with_tasks.pop_front()?;
+            self.slots[index].has_offered_tasks = false;
+            if let Some(work) = self.take_task(index) {
+                return Some((index, work));
+            }
+        }
+    }
+
+    fn next_awaited_task(&mut self) -> Option<(usize, Work<T>)> {
+        (0..self.upkeep.awaited.len()).find_map(|place| {
+            let index = self.upkeep.awaited[place];
+            Some((index, self.take_task(index)?))
+        })
+    }
+
+    #[inline]
+    fn take_task(&mut self, index: usize) -> Option<Work<T>> {
+        let slot = &mut self.slots[index];
+        if slot.tables.is_none() || is_reading(&slot.task_pins) {
+            return None;
+        } else if slot.must_catch_up() {
+            return Some(Work::CatchUp);
+        }
+        let task = slot.tasks.pop_front()?;
+        slot.tasks_before_gate = slot.tasks_before_gate.saturating_sub(1);
+        if is_for_checkpoint(&task.task)
+            && let Some(place) = self.upkeep.awaited.iter().position(|&it| it == index)
+        {
+            self.upkeep.awaited.remove(place);
+        }
+        let defers = matches!(task.task, Task::Apply(_)) && slot.may_defer(&self.traffic);
+        Some(if defers { Work::Defer(task) } else { Work::Task(task) })
+    }
+}
