@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use braidstream_replication::Millis;
+use braidstream_replication::{Millis, Seqno};
 
 use crate::Settings;
 
@@ -19,6 +19,11 @@ const URGENT_SPEEDUP: u64 = 10;
 /// The round goes before unfinished searches, for this many visits in a row. Most find nothing, so
 /// together they take about as long as one search that runs out of budget.
 const VISITS_IN_A_ROW: u32 = 256;
+/// Staged deletions count against the write budget but never wait for it, so they could keep every
+/// write out. No search begins while a shard has this many...
+const MAX_STAGED: u64 = 4_096;
+/// ...and one more for this much credit to come. That is about as many as it has new keys staged.
+const CREDIT_PER_STAGED: u64 = 8;
 
 pub(super) struct Expiry {
     slots: u64,
@@ -35,6 +40,9 @@ pub(super) struct Expiry {
     credit: i64,
     credit_to_come: u64,
     credited_at: Millis,
+    /// For each slot, the seqnos of its staged expiries, with how many keys each deletes.
+    staged: Vec<VecDeque<(Seqno, u64)>>,
+    staged_keys: u64,
 }
 
 #[derive(PartialEq, Eq)]
@@ -57,6 +65,8 @@ impl Expiry {
             credit: 0,
             credit_to_come: 0,
             credited_at: 0,
+            staged: vec![VecDeque::new(); slots],
+            staged_keys: 0,
         }
     }
 
@@ -69,6 +79,19 @@ impl Expiry {
         self.credit -= keys as i64;
         if more {
             self.come_back_to(slot);
+        }
+    }
+
+    pub fn note_staged(&mut self, slot: usize, seqno: Seqno, keys: u64) {
+        self.staged[slot].push_back((seqno, keys));
+        self.staged_keys += keys;
+    }
+
+    /// The slot's changes up to `last` have been applied or given up.
+    #[inline]
+    pub fn note_ended(&mut self, slot: usize, last: Seqno) {
+        while let Some((_, keys)) = self.staged[slot].pop_front_if(|(seqno, _)| *seqno <= last) {
+            self.staged_keys -= keys;
         }
     }
 
@@ -91,7 +114,8 @@ impl Expiry {
         self.credit_to_come -= share;
         let earned = (elapsed * self.per_milli + share) as i64;
         self.credit = if is_urgent { 1 } else { (self.credit + earned).min(MAX_BURST as i64) };
-        if self.credit <= 0 {
+        let max_staged = MAX_STAGED + self.credit_to_come / CREDIT_PER_STAGED;
+        if self.credit <= 0 || self.staged_keys >= max_staged {
             return None;
         }
         let due = self.clock * self.slots / self.interval;
@@ -157,6 +181,20 @@ mod tests {
             let pace = 10_000 * EXPIRIES_PER_MILLI / 4;
             assert!(searches[CROWDED] * KEYS_PER_SEARCH >= pace, "{}", searches[CROWDED]);
         }
+    }
+
+    #[test]
+    fn deletions_that_are_not_applied_stop_the_search() {
+        let mut expiry = Expiry::new(SLOTS, &Settings::default());
+        let search = |expiry: &mut Expiry, seqno: Seqno| {
+            expiry.come_back_to(CROWDED);
+            let slot = expiry.next(0, true, |_| Readiness::Ready);
+            slot.inspect(|&slot| expiry.note_staged(slot, seqno, KEYS_PER_SEARCH)).is_some()
+        };
+        let searches = (1..1_000).take_while(|&seqno| search(&mut expiry, seqno)).count();
+        assert_eq!(searches as u64, MAX_STAGED / KEYS_PER_SEARCH);
+        expiry.note_ended(CROWDED, 1);
+        assert_eq!([1_000, 1_001].map(|seqno| search(&mut expiry, seqno)), [true, false]);
     }
 
     #[test]

@@ -80,6 +80,7 @@ impl<T: Table> Shard<T> {
                 self.expiry.note_expired(index, keys, more);
                 if let Some(position) = position.filter(|_| !change.is_empty()) {
                     self.usage.expiries += keys;
+                    self.expiry.note_staged(index, position.1, keys);
                     self.propose(partition, position, change, None);
                 }
             }
@@ -194,6 +195,7 @@ impl<T: Table> Shard<T> {
         {
             (slot.applied, slot.staged_weight) = (last, slot.staged_weight.saturating_sub(weight));
             self.commit_time.note_ended(index, last, now);
+            self.expiry.note_ended(index, last);
             while slot.shares.pop_front_if(|(seqno, _)| *seqno <= last).is_some() {}
         }
         if slot.weight_done - slot.weight_reported > self.settings.table_backlog_bytes / 4 {

@@ -166,6 +166,7 @@ impl<T: Table> Shard<T> {
         }
         if ends_tenure {
             slot.expiry_pins = None;
+            self.expiry.note_ended(index, Seqno::MAX);
             self.results.reports.push((partition, Report::Closed));
         }
         self.count_usage(index);
