@@ -5,4 +5,5 @@
 mod checkpoints;
 mod hot_partition;
 mod power_loss;
+mod short_memory;
 mod writers;

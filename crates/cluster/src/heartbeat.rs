@@ -40,6 +40,9 @@ pub struct Vitals {
 pub struct Delays {
     /// The longest that a journal batch waited for its sync.
     pub disk_ms: Millis,
+    /// The longest that writes waited for late checkpoints. `disk_ms` leaves that out.
+    #[serde(default)]
+    pub checkpoints_ms: Millis,
     /// The longest that a table thread left its queue unread. One slow request does not count.
     pub tables_ms: Millis,
     /// The usual time from a request's arrival to its evaluation. It follows the load, which moves

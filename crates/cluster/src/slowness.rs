@@ -39,11 +39,14 @@ pub enum SlowCause {
     Disk,
     Tables,
     Network,
+    /// From cluster version 2 on.
+    Checkpoints,
 }
 
 impl SlowCause {
     /// Each can show up as any later one: a starved process also syncs and answers pings late.
-    pub const ALL: [Self; 4] = [Self::Process, Self::Disk, Self::Tables, Self::Network];
+    pub const ALL: [Self; 5] =
+        [Self::Process, Self::Disk, Self::Tables, Self::Network, Self::Checkpoints];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -51,6 +54,7 @@ impl SlowCause {
             Self::Disk => "disk",
             Self::Tables => "tables",
             Self::Network => "network",
+            Self::Checkpoints => "checkpoints",
         }
     }
 }
@@ -63,6 +67,7 @@ impl Delays {
             SlowCause::Disk => Some(self.disk_ms),
             SlowCause::Tables => Some(self.tables_ms),
             SlowCause::Network => None,
+            SlowCause::Checkpoints => Some(self.checkpoints_ms),
         }
     }
 
@@ -114,6 +119,7 @@ impl fmt::Display for Overload {
             SlowCause::Disk => "its disk kept a sync or a read waiting for",
             SlowCause::Tables => "its tables kept requests waiting for",
             SlowCause::Network => "its network kept messages waiting for",
+            SlowCause::Checkpoints => "its late checkpoints kept writes waiting for",
         };
         write!(f, "{what} {} ms", self.delay_ms)
     }

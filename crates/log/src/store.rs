@@ -87,6 +87,8 @@ pub struct Stats {
     pub checkpoint_running: bool,
     /// The running round is late once the log is synced past here.
     pub round_deadline: Position,
+    /// How long a sync may lately have waited while the log rested for a late round (rule D1).
+    pub log_pause_millis: u64,
     /// See [`Store::is_log_full`].
     pub is_log_full: bool,
     /// What [`Store::set_memory_short`] was last told.
@@ -392,6 +394,11 @@ impl Store {
         state.imaged = position;
         drop(state);
         self.shared.checkpointer_has_work.notify_one();
+    }
+
+    /// Without the figures of the block cache, which a [`Monitor`] has.
+    pub fn stats(&self) -> Stats {
+        self.shared.stats(&self.shared.state.lock())
     }
 
     /// See [`crate::SyncMark::origin`].

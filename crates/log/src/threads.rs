@@ -110,7 +110,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
     let shared = Arc::clone(&log.shared);
     let floor_bytes = log.options().log_floor_bytes;
     let (mut state, mut looked_at) = (shared.state.lock(), Instant::now());
-    let mut measured_at = 0;
+    let (mut measured_at, mut last_pause) = (0, Duration::ZERO);
     while !state.stopping && !shared.has_failed() {
         let written = state.stats.log_written_bytes;
         if written - measured_at >= log.options().transfer_bytes as u64
@@ -153,6 +153,8 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
         }
         let written_bytes = state.stats.log_written_bytes - log_written_bytes;
         let pause = log_pause(shared.stats(&state), written_bytes, floor_bytes);
+        let longer = pause.max(std::mem::replace(&mut last_pause, pause));
+        state.stats.log_pause_millis = longer.as_millis() as u64;
         if !pause.is_zero() {
             MutexGuard::unlocked(&mut state, || thread::sleep(pause));
         }

@@ -4,6 +4,7 @@
 //! it. Whatever else takes memory is given up in time, so that the process stays under a ceiling a
 //! little above the limit. Growth is refused at the limit, the ceiling or the capacity.
 
+use braidstream_log::Stats;
 use braidstream_replication::{Fullness, Millis};
 
 use crate::{Eviction, Usage};
@@ -27,8 +28,10 @@ const CHECKPOINT_AT: u64 = 11;
 const HOLD_SNAPSHOTS_AT: u64 = 13;
 /// The block cache gets what the tables leave of this many sixteenths, and at least one.
 const TABLES_AND_CACHE: u64 = 12;
-/// Writes and snapshots stop waiting for a checkpoint that has made no room for this long.
-const CHECKPOINT_TIMEOUT: Millis = 5_000;
+/// Eviction and compaction get this long to make room, once checkpoints have done what they can.
+const EVICTION_TIMEOUT: Millis = 5_000;
+/// The writes that are on their way at the limit or the ceiling may take this much more.
+const OVERRUN_BYTES: u64 = 32 * MIB;
 
 /// What a process holds when it refuses growth, whatever its data. An allocator rounds a size up by
 /// as much as a quarter.
@@ -48,9 +51,11 @@ pub(crate) struct Memory {
     /// See [`Table::READS_RUNS`](crate::Table::READS_RUNS).
     can_evict: bool,
     cache_bytes: u64,
-    last_under_limit: Millis,
-    /// While snapshots should wait: since when nothing was freed, and what the tables last held.
-    crowded: Option<(Millis, u64)>,
+    /// While it is at the limit or the ceiling, and while snapshots should wait.
+    over: Option<Shortage>,
+    crowded: Option<Shortage>,
+    /// Its peers have gone on without it, and it must take no more from them.
+    pub is_overrun: bool,
     resident: u64,
     /// The least that the process has held beyond its data, since it last did what it could.
     unavoidable: u64,
@@ -62,6 +67,31 @@ pub(crate) struct Memory {
     next_try: Millis,
     stage: Stage,
     late_release: Option<Millis>,
+}
+
+/// A lack of memory is taken to be passing until a whole round of checkpoints has not ended it.
+#[derive(Clone, Copy)]
+struct Shortage {
+    since: Millis,
+    /// The count of rounds at which one has begun and ended since then.
+    last_round: u64,
+    /// When one of those rounds was last seen running.
+    checkpointed_at: Millis,
+}
+
+impl Shortage {
+    fn after(before: Option<Self>, store: &Stats, now: Millis) -> Self {
+        let last_round = store.checkpoints_done + 1 + u64::from(store.checkpoint_running);
+        let mut shortage = before.unwrap_or(Self { since: now, last_round, checkpointed_at: now });
+        if store.checkpoint_running && store.checkpoints_done < shortage.last_round {
+            shortage.checkpointed_at = now;
+        }
+        shortage
+    }
+
+    fn is_passing(self, now: Millis) -> bool {
+        now < self.checkpointed_at + EVICTION_TIMEOUT
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,8 +122,9 @@ impl Memory {
             data_limit: (capacity < u64::MAX).then_some(capacity),
             can_evict,
             cache_bytes: 0,
-            last_under_limit: 0,
+            over: None,
             crowded: None,
+            is_overrun: false,
             resident: 0,
             unavoidable: 0,
             compaction: 0,
@@ -105,15 +136,13 @@ impl Memory {
     }
 
     /// A node that stays close to its limit makes writes wait only the first time (rule H3).
-    pub fn review(&mut self, usage: Usage, now: Millis) {
+    pub fn review(&mut self, usage: Usage, store: &Stats, now: Millis) {
         let held = self.held(usage);
         let is_over = held >= self.limit || self.is_at_ceiling();
-        if !is_over {
-            self.last_under_limit = now;
-        }
+        self.over = is_over.then(|| Shortage::after(self.over, store, now));
         let is_full = usage.data_bytes >= self.capacity || (is_over && !self.can_evict);
-        let since = self.crowded.filter(|&(_, before)| held >= before).map_or(now, |it| it.0);
-        self.crowded = self.has_reached(HOLD_SNAPSHOTS_AT, usage).then_some((since, held));
+        let is_crowded = self.has_reached(HOLD_SNAPSHOTS_AT, usage);
+        self.crowded = is_crowded.then(|| Shortage::after(self.crowded, store, now));
         if is_full {
             self.filled_at.get_or_insert(now);
         } else if held < nearly(self.limit) && usage.data_bytes < nearly(self.capacity) {
@@ -121,11 +150,20 @@ impl Memory {
         }
         self.fullness = match self.filled_at {
             Some(since) if now < since + TIME_TO_MAKE_ROOM => Fullness::MakingRoom,
-            _ if is_full || now >= self.last_under_limit + CHECKPOINT_TIMEOUT => Fullness::Full,
+            _ if is_full || self.over.is_some_and(|it| !it.is_passing(now)) => Fullness::Full,
             // Writes that outrun checkpoints or compactions go at their pace.
-            _ if is_over => Fullness::MakingRoom,
+            _ if is_over => Fullness::Checkpointing,
             _ => Fullness::HasRoom,
         };
+        let over_ceiling = self.resident.saturating_sub(resident_ceiling(self.limit));
+        self.is_overrun = self.fullness == Fullness::Checkpointing
+            && held.saturating_sub(self.limit).max(over_ceiling) >= OVERRUN_BYTES;
+    }
+
+    /// For how long writes have been waiting for a checkpoint.
+    pub fn checkpoint_wait(&self, now: Millis) -> Millis {
+        let over = self.over.filter(|_| self.fullness == Fullness::Checkpointing);
+        over.map_or(0, |it| now - it.since)
     }
 
     /// A table that reads runs needs its tombstones until they are written.
@@ -150,7 +188,7 @@ impl Memory {
 
     /// A snapshot is absorbed in memory, so the next waits until earlier ones have been written.
     pub fn holds_snapshots(&self, now: Millis) -> bool {
-        self.crowded.is_some_and(|(since, _)| now < since + CHECKPOINT_TIMEOUT)
+        self.crowded.is_some_and(|it| it.is_passing(now))
     }
 
     /// The block cache's size, if that must change. It moves in steps, since a change takes all its locks.
@@ -283,16 +321,51 @@ mod tests {
 
     #[test]
     fn writes_wait_for_checkpoints_for_as_long_as_those_make_room() {
-        use Fullness::{Full, HasRoom, MakingRoom};
+        use Fullness::{Checkpointing, Full, HasRoom};
         let mut memory = Memory::new(160, u64::MAX, true);
-        let steps =
-            [(160, 0), (160, 4_000), (159, 4_001), (160, 9_000), (160, 9_001), (159, 9_002)];
+        let steps = [
+            (160, 0),
+            (160, 4_000),
+            (159, 4_001),
+            (160, 4_001),
+            (160, 9_000),
+            (160, 9_001),
+            (159, 9_002),
+        ];
         let seen = steps.map(|(bytes, now)| fullness_at(&mut memory, bytes, now));
-        assert_eq!(seen, [MakingRoom, MakingRoom, HasRoom, MakingRoom, Full, HasRoom]);
+        assert_eq!(
+            seen,
+            [Checkpointing, Checkpointing, HasRoom, Checkpointing, Checkpointing, Full, HasRoom]
+        );
+    }
+
+    #[test]
+    fn a_node_is_full_only_after_a_whole_round_has_made_no_room() {
+        use Fullness::{Checkpointing, Full};
+        let mut memory = Memory::new(160, u64::MAX, true);
+        let steps = [(0, 0), (0, 60_000), (1, 120_000), (2, 124_000), (9, 125_000)];
+        let seen = steps.map(|(checkpoints_done, now)| {
+            let store = Stats { checkpoints_done, checkpoint_running: true, ..Stats::default() };
+            memory.review(data(160), &store, now);
+            memory.fullness
+        });
+        assert_eq!(seen, [Checkpointing, Checkpointing, Checkpointing, Checkpointing, Full]);
+    }
+
+    #[test]
+    fn a_trickle_of_writes_does_not_hold_snapshots_for_ever() {
+        let mut memory = Memory::new(160, u64::MAX, true);
+        let holds = Vec::from_iter((0..100).map(|step| {
+            let store =
+                Stats { checkpoints_done: step, checkpoint_running: true, ..Stats::default() };
+            memory.review(data(140 + step % 2), &store, 100 * step);
+            memory.holds_snapshots(100 * step)
+        }));
+        assert!(holds[0] && !holds[60..].contains(&true));
     }
 
     fn fullness_at(memory: &mut Memory, bytes: u64, now: Millis) -> Fullness {
-        memory.review(data(bytes), now);
+        memory.review(data(bytes), &Stats::default(), now);
         memory.fullness
     }
 }

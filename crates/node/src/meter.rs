@@ -110,6 +110,13 @@ impl Meter {
     }
 }
 
+/// Syncs have waited while the log rested for `log_pause`, which is no fault of the disk.
+pub(crate) fn blame_checkpoints(delays: &mut Delays, log_pause: Millis, memory_wait: Millis) {
+    let paused = log_pause.min(delays.disk_ms);
+    delays.disk_ms -= paused;
+    delays.checkpoints_ms = paused.max(memory_wait);
+}
+
 /// Samples how long requests wait to be evaluated. No two samples share a partition or a
 /// connection, so the queue of a costly partition or client is not taken for the node's.
 struct Queueing {
@@ -164,6 +171,16 @@ mod tests {
             queueing.note(request, wait);
         }
         queueing.take_median()
+    }
+
+    #[test]
+    fn the_logs_rest_is_not_held_against_the_disk() {
+        let mut meter = Meter::new(1);
+        meter.note_issued(1, 0);
+        meter.note_synced(1, 190);
+        let mut delays = meter.take(&[], 0, 200);
+        blame_checkpoints(&mut delays, 180, 0);
+        assert_eq!((delays.disk_ms, delays.checkpoints_ms), (10, 180));
     }
 
     #[test]

@@ -179,7 +179,9 @@ impl Reconciler<'_> {
     /// outlast the patience of requests only if the active's own commits are slow.
     fn longest_pause(&self, active: NodeId) -> Millis {
         let commit_ms = self.view.vitals(active).map_or(0, |Vitals { delays, .. }| {
-            delays.disk_ms + delays.round_trips_ms.iter().map(|&(_, ms)| ms).min().unwrap_or(0)
+            delays.disk_ms
+                + delays.checkpoints_ms
+                + delays.round_trips_ms.iter().map(|&(_, ms)| ms).min().unwrap_or(0)
         });
         self.view.settings.relief_timeout + 2 * commit_ms
     }

@@ -23,6 +23,8 @@ fn limit(cause: SlowCause) -> Limit {
         SlowCause::Disk => Limit { floor_ms: 100, ratio: 10, duration_ms: 900 },
         SlowCause::Tables => Limit { floor_ms: 250, ratio: 10, duration_ms: 900 },
         SlowCause::Network => Limit { floor_ms: 35, ratio: 3, duration_ms: 1000 },
+        // Shorter waits go round the nodes in any overload.
+        SlowCause::Checkpoints => Limit { floor_ms: 750, ratio: 10, duration_ms: 500 },
     }
 }
 

@@ -15,6 +15,7 @@ fn sicken(world: &mut World, node: NodeId, cause: SlowCause) {
     match cause {
         SlowCause::Disk => return world.hang_disk(node),
         SlowCause::Tables => delays.tables_ms = 1000,
+        SlowCause::Checkpoints => delays.checkpoints_ms = 5000,
         SlowCause::Network => drop(world.late_ms.insert(node, 50)),
         SlowCause::Process => {
             (delays.process_ms, delays.disk_ms) = (300, 300);

@@ -56,18 +56,45 @@ impl<T: Table> Node<T> {
         self.memory.fullness == Fullness::Full
     }
 
+    /// Whether all members know [`Fullness::Checkpointing`], and that cause of slowness.
+    pub(super) fn may_lag_for_checkpoints(&self) -> bool {
+        self.map.cluster_version() >= 2
+    }
+
+    /// What this node's own actives go by.
+    pub(super) fn own_fullness(&self) -> Fullness {
+        obeyed(self.memory.fullness, true)
+    }
+
     pub(super) fn share_fullness(&mut self) {
         self.exchange_with_store();
-        self.memory.review(self.usage(), self.now);
+        let store = self.store.as_ref().filter(|_| self.memory.eviction(self.usage()).is_some());
+        let stats = store.map(|store| store.stats()).unwrap_or_default();
+        self.memory.review(self.usage(), &stats, self.now);
         self.review_snapshots();
-        self.replicator.set_fullness(self.memory.fullness);
+        self.replicator.set_fullness(match self.may_lag_for_checkpoints() {
+            true => self.memory.fullness,
+            false => self.own_fullness(),
+        });
         // A node that is away cannot say that it is full, so the map does.
         let outgrown = self.outgrown.iter().map(|&node| (node, Fullness::Full));
         let full_peers = || self.replicator.full_peers().chain(outgrown.clone());
         if !full_peers().eq(self.full_peers.iter().copied()) {
             self.full_peers = full_peers().collect();
-            (0..self.identity.partitions).for_each(|it| self.review_fullness(it as PartitionId));
+            self.review_all_fullness();
         }
+    }
+
+    pub(super) fn review_all_fullness(&mut self) {
+        (0..self.identity.partitions).for_each(|it| self.review_fullness(it as PartitionId));
+    }
+
+    /// Whether the copies that have room are enough to commit.
+    fn has_majority_with_room(&self, partition: PartitionId) -> bool {
+        let is_well = |node| {
+            !self.gates.is_gone(node) && self.full_peers.iter().all(|&(peer, _)| peer != node)
+        };
+        self.replicator.commits_with(partition, is_well)
     }
 
     fn review_snapshots(&mut self) {
@@ -85,7 +112,8 @@ impl<T: Table> Node<T> {
     pub(super) fn review_fullness(&mut self, partition: PartitionId) {
         let assignment = self.replicator.assignment(partition);
         let holders = self.full_peers.iter().filter(|(peer, _)| assignment.is_held_by(*peer));
-        let fullest = holders.map(|(_, fullness)| *fullness).max().unwrap_or_default();
+        let fullest = holders.map(|&(_, it)| obeyed(it, !self.has_majority_with_room(partition)));
+        let fullest = fullest.max().unwrap_or_default();
         if std::mem::replace(&mut self.fullest_peers[usize::from(partition)], fullest) != fullest {
             self.outbox.lock().queue(partition, Order::FullestPeer(fullest), &[]);
         }
@@ -102,5 +130,14 @@ impl<T: Table> Node<T> {
             is_short_of_memory: self.memory.is_at_ceiling(),
             declined,
         }
+    }
+}
+
+/// A copy that waits for its checkpoint holds up only the commits that need it.
+fn obeyed(fullness: Fullness, is_needed: bool) -> Fullness {
+    match fullness {
+        Fullness::Checkpointing if is_needed => Fullness::MakingRoom,
+        Fullness::Checkpointing => Fullness::HasRoom,
+        other => other,
     }
 }

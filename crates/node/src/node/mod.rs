@@ -20,7 +20,7 @@ use crate::isolation::Isolation;
 use crate::load_meter::LoadMeter;
 use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
-use crate::meter::Meter;
+use crate::meter::{Meter, blame_checkpoints};
 use crate::panics::contain;
 use crate::proofs::bitmap_of;
 use crate::remote::{ShardOutbox, SharedOutbox};
@@ -93,7 +93,7 @@ pub struct Node<T: Table> {
     spare_batch: Vec<u8>,
     last_issued: u64,
     last_synced: u64,
-    /// The last batch whose sync counts. It stands still while the log is full.
+    /// The last batch whose sync counts. It stands still while the log is full, or memory overrun.
     last_counted: u64,
     /// Until when requests wait for the disk, if it is too far behind.
     disk_hold: Option<Millis>,
@@ -271,9 +271,13 @@ impl<T: Table> Node<T> {
     /// peers get no credit, its clients are refused, and its actives leave (rule D1).
     fn count_syncs(&mut self) {
         let is_log_full = self.store.as_ref().is_some_and(Store::is_log_full);
-        if self.last_counted != self.last_synced && !is_log_full {
+        if self.last_counted == self.last_synced || is_log_full {
+            return;
+        }
+        self.meter.note_synced(self.last_synced, self.now);
+        // Without credit it falls behind, like any slow replica, and its memory keeps its bound.
+        if !(self.memory.is_overrun && self.may_lag_for_checkpoints()) {
             self.last_counted = self.last_synced;
-            self.meter.note_synced(self.last_counted, self.now);
         }
     }
 
@@ -438,6 +442,10 @@ impl<T: Table> Node<T> {
             (0..self.identity.partitions).for_each(|index| self.review_gate(index as PartitionId));
         }
         self.replicator.set_unreliable(self.unreliable_nodes());
+        // Whether such a peer is needed changes with the other copies' streams.
+        if self.full_peers.iter().any(|&(_, it)| it == Fullness::Checkpointing) {
+            self.review_all_fullness();
+        }
         for shard in (0..settings.shards).filter(|&shard| self.meter.begin_ping(shard, now)) {
             self.outbox.lock().ping(shard);
         }
@@ -446,7 +454,11 @@ impl<T: Table> Node<T> {
         let requests = self.counters.writes + self.counters.reads;
         let sent_bytes = self.replicator.counters().wire_bytes_sent;
         self.store.iter().for_each(|store| self.meter.note_reading(store.read_delay()));
-        let delays = self.meter.take(&links, requests, now);
+        let mut delays = self.meter.take(&links, requests, now);
+        if self.may_lag_for_checkpoints() {
+            let pause = self.store.as_ref().map_or(0, |store| store.stats().log_pause_millis);
+            blame_checkpoints(&mut delays, pause, self.memory.checkpoint_wait(now));
+        }
         for (partition, waiter) in self.waiters.firsts() {
             self.load_meter.note_wait(partition, now.saturating_sub(waiter.arrived_at));
         }
@@ -468,7 +480,7 @@ impl<T: Table> Node<T> {
         let hold_until = self.disk_hold.unwrap_or(self.now + self.settings.hold_limit);
         self.disk_hold = (!self.replicator.has_journal_room()).then_some(hold_until);
         self.outbox.lock().set_pressure(Pressure {
-            fullness: self.memory.fullness,
+            fullness: self.own_fullness(),
             is_memory_short: self.memory.supply(self.usage()) == Supply::Short
                 || !self.full_peers.is_empty(),
             eviction: self.memory.eviction(self.usage()),

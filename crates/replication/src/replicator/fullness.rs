@@ -2,7 +2,7 @@
 
 use super::Replicator;
 use crate::wire::LinkMessage;
-use crate::{FIRST_OBSERVER_ID, NodeId, State};
+use crate::{FIRST_OBSERVER_ID, NodeId, PartitionId, State};
 
 /// What a node asks of the actives of the partitions that it holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -14,6 +14,8 @@ pub enum Fullness {
     MakingRoom = 1,
     /// Refuse what would take memory.
     Full = 2,
+    /// Hold the writes that cannot commit without this node, until its checkpoint has freed memory.
+    Checkpointing = 3,
 }
 
 impl<S: State> Replicator<S> {
@@ -26,6 +28,15 @@ impl<S: State> Replicator<S> {
                 LinkMessage::Memory(fullness).put(&mut link.control);
             }
         }
+    }
+
+    /// Whether this active could commit with only the copies that are in step, and `is_well`.
+    pub fn commits_with(&self, partition: PartitionId, is_well: impl Fn(NodeId) -> bool) -> bool {
+        let copy = self.copy(partition);
+        let follows = |node| copy.active()?.stream_to(node).filter(|it| it.is_in_step);
+        let counts =
+            |node| node == self.identity.node || (follows(node).is_some() && is_well(node));
+        copy.active().is_some() && copy.assignment.majority_value(|node| counts(node).into()) > 0
     }
 
     /// The nodes that have no room. What a node has said ends with its link.

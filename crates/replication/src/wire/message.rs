@@ -255,6 +255,7 @@ impl LinkMessage {
             MEMORY => Self::Memory(match reader.varint()? {
                 0 => Fullness::HasRoom,
                 1 => Fullness::MakingRoom,
+                3 => Fullness::Checkpointing,
                 _ => Fullness::Full,
             }),
             TIME_QUESTION => Self::Time(TimeMessage::Question(TimeQuestion::read(&mut reader)?)),
