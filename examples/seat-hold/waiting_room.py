@@ -11,12 +11,18 @@ from redis import RedisCluster
 from seats import BLOCK_MS, HOLD_MS, until_answered
 
 # Every visit also drops the fans whose time is up, and lets in as many as there is room for.
+# It does at most 100 of each: a script that ran out of time would be undone, at every visit.
 VISIT = """
 local line, inside, tickets = unpack(KEYS)
 local action, fan, pass, capacity, stay_ms = unpack(ARGV)
 local time = redis.call('TIME')
 local now = time[1] * 1000 + math.floor(time[2] / 1000)
-redis.call('ZREMRANGEBYSCORE', inside, '-inf', now)
+local most = 100
+redis.call('ZPOPMIN', inside, math.min(most, redis.call('ZCOUNT', inside, '-inf', now)))
+local stays_until = redis.call('ZSCORE', inside, fan)
+if stays_until and tonumber(stays_until) <= now then
+  redis.call('ZREM', inside, fan)
+end
 if action == 'leave' then
   redis.call('ZREM', line, fan)
   redis.call('ZREM', inside, fan)
@@ -24,7 +30,8 @@ if action == 'leave' then
 elseif not redis.call('ZSCORE', line, fan) and not redis.call('ZSCORE', inside, fan) then
   redis.call('ZADD', line, redis.call('INCR', tickets), fan)
 end
-local admitted = redis.call('ZPOPMIN', line, math.max(0, capacity - redis.call('ZCARD', inside)))
+local room = math.max(0, capacity - redis.call('ZCARD', inside))
+local admitted = redis.call('ZPOPMIN', line, math.min(most, room))
 for i = 1, #admitted, 2 do
   redis.call('ZADD', inside, now + stay_ms, admitted[i])
   redis.call('XADD', pass .. admitted[i], '*', 'until', now + stay_ms)

@@ -11,4 +11,4 @@ Giving the `PUBLISH` the previous request's slot would cover one, and would fail
 
 **Cost.** A connection that both publishes and writes can get one more error in a move.
 
-**Test.** `redis_rb_is_not_told_to_resend_a_pipeline_that_has_published`.
+**Tests.** `redis_rb_is_not_told_to_resend_a_pipeline_that_has_published`, and the expected failure after it.

@@ -3,6 +3,9 @@
 import argparse
 from contextlib import ExitStack
 
+import bullmq_jobs
+import celery_jobs
+import overdue_fans
 import php_answers
 from nodes import Nodes, free_base_port
 
@@ -11,6 +14,10 @@ CHECKS = [
     php_answers.check_transactions,
     php_answers.check_refusals,
     php_answers.check_listings,
+    overdue_fans.check_waiting_room,
+    bullmq_jobs.check_backlog,
+    bullmq_jobs.check_pause,
+    celery_jobs.check_celery,
 ]
 
 

@@ -53,8 +53,11 @@ class Nodes:
     def wait_healthy(self) -> None:
         self.admin("status", "--wait-healthy", PATIENCE_S)
 
+    def pid(self, node: int) -> int:
+        return int((self.folder / f"node{node}/pid").read_text())
+
     def signal(self, node: int, blow: signal.Signals) -> None:
-        os.kill(int((self.folder / f"node{node}/pid").read_text()), blow)
+        os.kill(self.pid(node), blow)
 
     def kill_all(self) -> None:
         """`dev` does that as it ends."""

@@ -141,6 +141,16 @@ fn redis_rb_is_not_told_to_resend_a_pipeline_that_has_published() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn redis_rb_is_not_told_to_resend_a_pipeline_that_only_publishes_and_reads() {
+    let node = Node::start();
+    let mut ruby = library(&node, "redis-rb");
+    assert_eq!(ruby.call("publish news sold"), "0");
+    refuse_jobs(&node, Refusal::Moved(1));
+    assert!(!ruby.call("llen jobs").starts_with("-MOVED"), "known bug: the message is resent");
+}
+
+#[test]
 fn a_watch_that_a_move_left_behind_does_not_stop_its_connection() {
     for is_redirected in [false, true] {
         let node = Node::start();

@@ -4,14 +4,8 @@
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Queue, Worker } from "bullmq";
-import { Cluster } from "ioredis";
-import { seed } from "./flow.js";
+import { ignore, options } from "./bullmq-options.js";
 
-const ignore = () => {};
-const options = () => ({
-  connection: new Cluster([seed]).on("error", ignore),
-  prefix: process.env.TAG,
-});
 const queue = new Queue("pay", options()).on("error", ignore);
 const done = new Set();
 // A job whose hand-over was lost comes back once its lock has lapsed.

@@ -1,0 +1,82 @@
+"""A Celery transport that follows its queues from node to node. See docs/job-queues.md.
+
+Celery's own Redis transport knows one server, and its worker ends at the first `MOVED`.
+"""
+
+# The methods that it extends have no types.
+# mypy: allow-untyped-calls
+
+import random
+from contextlib import suppress
+from typing import Any
+
+import redis
+from kombu.transport import redis as stock
+from redis.backoff import ConstantBackoff, NoBackoff
+from redis.crc import key_slot
+from redis.exceptions import ClusterDownError, MovedError, TryAgainError
+from redis.retry import Retry
+
+TIMEOUT_S = 2.5
+RETRY = Retry(ConstantBackoff(0.2), 100)
+
+
+class Connection(redis.Connection):
+    """Dials the node that serves a slot, and counts a refusal as a lost connection."""
+
+    def __init__(self, nodes: list[tuple[str, int]], slot: int, **options: Any) -> None:  # noqa: ANN401
+        super().__init__(**options)
+        self._nodes, self._slot = nodes, slot
+
+    def _connect(self) -> object:
+        self.host, self.port = self._find_node()
+        return super()._connect()
+
+    def _find_node(self) -> tuple[str, int]:
+        for host, port in random.sample(self._nodes, len(self._nodes)):
+            node = redis.Redis(
+                host,
+                port,
+                username=self.username,
+                password=self.password,
+                socket_timeout=TIMEOUT_S,
+                socket_connect_timeout=TIMEOUT_S,
+                retry=Retry(NoBackoff(), 0),
+                decode_responses=True,
+            )
+            with suppress(redis.RedisError), node:
+                for first, last, active, *_ in node.execute_command("CLUSTER", "SLOTS"):
+                    if first <= self._slot <= last:
+                        return active[0], active[1]
+        raise redis.ConnectionError("no node gave a slot map; check the addresses and the login")
+
+    def read_response(self, *args: Any, **options: Any) -> object:  # noqa: ANN401
+        try:
+            return super().read_response(*args, **options)
+        except redis.ResponseError as error:
+            is_refusal = isinstance(error, MovedError | TryAgainError | ClusterDownError)
+            if is_refusal or str(error).startswith("AMBIGUOUS"):
+                self.disconnect()
+                raise redis.ConnectionError(repr(error)) from error
+            raise
+
+
+class Channel(stock.Channel):
+    connection_class: Any = Connection
+    # A worker leaves a frozen node once its `BRPOP` is this many seconds late.
+    health_check_interval = 3
+
+    def _connparams(self, asynchronous: bool = False) -> dict[str, object]:
+        return {
+            **super()._connparams(asynchronous),
+            "nodes": self.connection.client.transport_options["nodes"],
+            "slot": key_slot(self.global_keyprefix.encode()),
+            "socket_timeout": TIMEOUT_S,
+            "socket_connect_timeout": TIMEOUT_S,
+            # A job that has been popped is lost, unless the write that records it gets through.
+            "retry": RETRY,
+        }
+
+
+class Transport(stock.Transport):
+    Channel = Channel

@@ -1,0 +1,70 @@
+"""Celery gets its jobs back from a worker that stops, and follows its queue to other nodes."""
+
+import signal
+import subprocess
+import sys
+from contextlib import AbstractContextManager
+from pathlib import Path
+
+from redis.crc import key_slot
+
+from driver import connect, ports_by_slot, show_on_node
+from nodes import Nodes
+from processes import PATIENCE_S, process, require, wait_until
+
+HERE = Path(__file__).resolve().parent
+PYTHON = [
+    "env",
+    "PYTHONWARNINGS=ignore",
+    f"PYTHONPATH={HERE}:{HERE}/../../examples/celery",
+    sys.executable,
+]
+WORKER = "-m celery --quiet -A celery_app worker --concurrency 2 --loglevel critical"
+NODE, JOBS, PREFETCHED = 1, 20, 8
+
+
+def check_celery(nodes: Nodes) -> None:
+    tag, results = show_on_node(nodes.port, NODE, "celery"), nodes.folder / "charged"
+    client, orders = connect(nodes.port), list[str]()
+    rules = "on >secret ~* &* +@all -@dangerous watch=unguarded"
+    client.execute_command("ACL SETUSER", "celery", *rules.split(), target_nodes="all")
+
+    def python(*words: str) -> AbstractContextManager["subprocess.Popen[str]"]:
+        return process([*PYTHON, *words], f"{nodes.port} {tag} {results}")
+
+    def add_jobs() -> None:
+        new = [str(len(orders) + number) for number in range(JOBS)]
+        orders.extend(new)
+        with python("-c", f"from celery_app import task\nfor n in {new}: task.delay(n)") as child:
+            require(["jobs were refused"] if child.wait(PATIENCE_S) else [])
+
+    def work_off_more() -> None:
+        add_jobs()
+        wait_until("Celery's jobs", lambda: set(results.read_text().split()) == set(orders))
+
+    def owner() -> int:
+        return ports_by_slot(nodes.port + NODE)[key_slot(tag.encode())] - nodes.port
+
+    add_jobs()
+    with python(*WORKER.split()) as worker:
+        wait_until("prefetched jobs", lambda: client.hlen(f"{{{tag}}}unacked") == PREFETCHED)
+        # It stops at once, and puts back all that it has not done.
+        worker.send_signal(signal.SIGQUIT)
+        worker.wait(PATIENCE_S)
+    results.touch()
+    with python(*WORKER.split()) as worker:
+        work_off_more()
+        nodes.admin("drain", NODE)
+        work_off_more()
+        nodes.admin("drain", "--undo", NODE)
+        nodes.wait_healthy()
+        nodes.signal(paused := owner(), signal.SIGSTOP)
+        work_off_more()
+        nodes.signal(paused, signal.SIGCONT)
+        nodes.wait_healthy()
+        nodes.signal(killed := owner(), signal.SIGKILL)
+        work_off_more()
+        worker.terminate()
+        worker.wait(PATIENCE_S)
+    nodes.start(killed)
+    nodes.wait_healthy()

@@ -1,0 +1,24 @@
+// Works off a few jobs beside 100,000 old ones that are due for removal. Each must run once.
+
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Queue, Worker } from "bullmq";
+import { ignore, options } from "./bullmq-options.js";
+
+const [OLD_JOBS, BATCH, JOBS] = [100_000, 5_000, 10];
+const { connection, prefix } = options();
+const queue = new Queue("backlog", { connection, prefix });
+for (let first = 0; first < OLD_JOBS; first += BATCH) {
+  const entries = Array.from({ length: BATCH }, (_, i) => [1, `old${first + i}`]);
+  await connection.zadd(queue.toKey("completed"), ...entries.flat());
+}
+await queue.addBulk(Array(JOBS).fill({ name: "new", opts: { attempts: 3 } }));
+
+let runs = 0;
+new Worker("backlog", async () => void runs++, options()).on("error", ignore);
+while (await queue.getJobCountByTypes("waiting", "active", "delayed")) {
+  await sleep(100);
+}
+assert.deepEqual([runs, await queue.getFailedCount()], [JOBS, 0]);
+assert((await queue.getCompletedCount()) < OLD_JOBS);
+process.exit();
