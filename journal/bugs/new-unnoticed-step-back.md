@@ -26,7 +26,7 @@ heard most members all along, and no other has turned. Nodes go back one by one,
 **Cost.** Any step, and a restart of most nodes at once, ends a span, and about a second cannot be restored. Such a run, and the first, takes one more goal.
 `head` has two more fields, which earlier versions skip, and which start empty in their backups.
 
-**Limits.** A step that no running majority remembers leaves no gap. No span crosses it, so a restore is never a mix, but it gives the only turn that the backup has. And a write
+**Limits.** A step that [no majority has saved](new-restarts-hide-a-step-back.md) leaves no gap. No span crosses it, so a restore is never a mix, but it gives the only turn that the backup has. And a write
 that follows a step within the few milliseconds in which a run takes its last changes is in that run's last moment, until the next run learns of the step.
 
 **Tests.** In `tests/backup/clocks.rs`: `a_time_that_came_twice_while_the_follower_was_away_is_refused` and `a_step_back_that_fits_between_two_goals…`.

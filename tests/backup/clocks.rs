@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,7 @@ use braidstream_backup::Time;
 use braidstream_bench::client::Client;
 use braidstream_chaos::lab::{Knob, Lab};
 use braidstream_local::{Process, Signal};
+use braidstream_runtime::admin::ProcessTurns;
 use braidstream_seats::resp::Value as Reply;
 use serde_json::Value;
 
@@ -139,6 +141,87 @@ fn a_time_that_came_twice_while_the_follower_was_away_is_refused() {
     site.refuses(&format!("restore --from b --until {twice} {}", node(&target)), "came twice");
     assert_eq!(site.restored(&format!("--from b --until {early}")), Contents::new());
     assert_eq!(site.restored(&format!("--from b --until {later}")), contents(&lab.cluster));
+}
+
+/// The backup has only the first turn, and the process that saw the second has crashed.
+#[test]
+fn a_time_that_came_twice_is_refused_though_the_nodes_have_restarted() {
+    let site = Site::new();
+    let mut lab = start(&site, 1, 2);
+    let backup = format!("backup --to b {}", node(&lab.cluster));
+    site.run(&backup);
+    let (early, _) = site.spans("b")[0];
+    sleep(Duration::from_millis(3 * STEP_MS));
+    site.run(&backup);
+    let (_, twice) = site.spans("b").pop().unwrap();
+    let step_ms = now().0 - twice.0 + 2 * STEP_MS;
+    lab.turn(0, Knob::WallMicros, -1_000 * step_ms as i64).unwrap();
+    await_saved_turn(&lab, |[from, to]| from > early.0 && to > twice.0);
+    lab.cluster.kill_all().unwrap();
+    lab.cluster.start_all().unwrap();
+    lab.cluster.wait_healthy(PATIENCE).unwrap();
+    site.run(&backup);
+
+    let target = site.cluster(1, 2);
+    site.refuses(&format!("restore --from b --until {twice} {}", node(&target)), "came twice");
+    assert_eq!(site.restored(&format!("--from b --until {early}")), Contents::new());
+}
+
+fn turns_path(lab: &Lab) -> PathBuf {
+    lab.cluster.data_dir(0).join("turns.json")
+}
+
+/// Returns the file, once its last turn `is_wanted`.
+fn await_saved_turn(lab: &Lab, is_wanted: impl Fn([u64; 2]) -> bool) -> Vec<u8> {
+    wait_for(|| {
+        let file = fs::read(turns_path(lab)).ok()?;
+        let mut processes: Vec<ProcessTurns> = serde_json::from_slice(&file).unwrap();
+        is_wanted(processes.pop()?.turns.pop()?).then_some(file)
+    })
+}
+
+/// The backup has only the second turn, since the clock went back while the node was stopped.
+fn refuses_the_last_time_before(stop: impl Fn(&mut Lab, Vec<u8>)) -> bool {
+    let site = Site::new();
+    let mut lab = start(&site, 1, 2);
+    let backup = format!("backup --to b {}", node(&lab.cluster));
+    site.run(&backup);
+    let (_, first) = site.spans("b")[0];
+    let saved = await_saved_turn(&lab, |[_, to]| to > first.0);
+    say(&lab.cluster, ["SET seat ada"]);
+    sleep(Duration::from_millis(400));
+    let twice = Time(now().0 - 200);
+    stop(&mut lab, saved);
+    // However long the start takes, the follower has begun before that time comes again.
+    lab.turn(0, Knob::ClockSeconds, -3_600).unwrap();
+    lab.cluster.start_all().unwrap();
+    lab.cluster.wait_healthy(PATIENCE).unwrap();
+    say(&lab.cluster, ["DEL seat"]);
+    let _follower = site.spawn(&format!("{backup} --follow"));
+    wait_for(|| site.spans("b").pop().filter(|&(_, to)| to < first));
+    let step_ms = twice.0 - 4 * STEP_MS - (now().0 - 3_600_000);
+    lab.turn(0, Knob::WallMicros, 1_000 * step_ms as i64).unwrap();
+    wait_for(|| site.spans("b").pop().filter(|&(_, to)| to > twice));
+    site.spans("b").iter().all(|&(from, to)| twice < from || to < twice)
+}
+
+#[test]
+fn a_time_that_came_twice_is_refused_if_the_clocks_were_set_during_a_stop() {
+    assert!(refuses_the_last_time_before(|lab, _| {
+        lab.cluster.stop(0, PATIENCE).unwrap();
+        lab.cluster.power_off_all().unwrap();
+    }));
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_time_just_before_a_power_cut_is_refused_if_it_comes_again() {
+    let is_refused = refuses_the_last_time_before(|lab, saved| {
+        lab.cluster.power_off_all().unwrap();
+        // On a slow machine the next save could have come first.
+        fs::write(turns_path(lab), saved).unwrap();
+    });
+    assert!(is_refused, "known bug: it means the second turn");
 }
 
 #[test]

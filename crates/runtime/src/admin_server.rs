@@ -188,6 +188,8 @@ impl<T: Table> Admin<T> {
         status.misplaced = self.control.is_misplaced();
         status.loaded_bytes = self.storage.progress.bytes_done();
         status.bytes_to_load = self.storage.progress.bytes_total();
+        status.earlier_clock_turns =
+            self.storage.turns.get().map(|it| it.earlier.clone()).unwrap_or_default();
         status.log_sync_times = *self.storage.sync_times.lock();
         _ = contain(|| {
             self.gauges.fill(&mut status);

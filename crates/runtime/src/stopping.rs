@@ -43,6 +43,9 @@ impl Signals {
             () = sleep(HANDOVER_LIMIT) => tracing::warn!("the handover did not finish; stopping anyway"),
             () = self.next() => tracing::warn!("stopping at once"),
         }
+        if let Some(turns) = admin.storage.turns.get() {
+            turns.save_before_exit(&admin.outbox).await;
+        }
     }
 
     /// Goes on redirecting until the clients have left. Some learn of a move in no other way.

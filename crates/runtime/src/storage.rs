@@ -1,5 +1,7 @@
 //! Loads the data folder, and then keeps the store's threads running.
 
+mod turns;
+
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -13,6 +15,7 @@ use braidstream_node::{Application, Input, Restored, Spools, copies_gone_back};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use self::turns::SavedTurns;
 use crate::admin::Histogram;
 use crate::boot_record::DiskRecord;
 use crate::link_thread::Message;
@@ -31,6 +34,7 @@ pub struct Storage {
     pub monitor: OnceLock<Monitor>,
     pub sync_times: Mutex<Histogram>,
     pub staged_excerpt: StagedExcerpt,
+    pub turns: OnceLock<SavedTurns>,
     record: Arc<DiskRecord>,
 }
 
@@ -53,8 +57,8 @@ pub fn spools(config: &Config) -> Spools {
 
 impl Storage {
     pub fn new(record: Arc<DiskRecord>) -> Self {
-        let (progress, monitor, sync_times, staged_excerpt) = Default::default();
-        Self { progress, monitor, sync_times, staged_excerpt, record }
+        let (progress, monitor, sync_times, turns, staged_excerpt) = Default::default();
+        Self { progress, monitor, sync_times, turns, staged_excerpt, record }
     }
 
     /// Returns only if the store fails or loses its files, which must stop the node (rule W1).
@@ -65,9 +69,12 @@ impl Storage {
         application: A,
         outbox: Outbox<Message<A::Table>>,
     ) -> anyhow::Result<()> {
+        let turns = self.turns.get_or_init(|| SavedTurns::load(&config.data_dir));
+        let (this, link) = (Arc::clone(&self), outbox.clone());
         tokio::select! {
+            never = turns.keep_saved(&link) => match never {},
             lost = watch_files(folder.watch()) => lost,
-            failed = self.load_and_write(folder, config, application, outbox) => failed,
+            failed = this.load_and_write(folder, config, application, outbox) => failed,
         }
     }
 

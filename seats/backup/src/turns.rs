@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use braidstream_admin::{ClusterStatus, NodeStatus};
+use braidstream_admin::{ClusterStatus, NodeStatus, ProcessTurns};
 use braidstream_replication::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -66,23 +66,42 @@ impl Sighting {
         let way_of = |id| status.node(id).and_then(|node| self.way_of(node, time));
         let members = status.map.counted();
         let mut ways = Vec::from_iter(members.map(|it| way_of(it.info.id).unwrap_or_default()));
-        // Most have seen at least this much pass, and none reports what only its clock has shown.
-        ways.sort_by_key(|way| way.iter().map(length).sum::<u64>());
+        // Most have seen at least this much come again, and then pass. None reports what only its
+        // clock has shown.
+        ways.sort_by_key(|way| (self.repeated_in(way), way.iter().map(length).sum::<u64>()));
         (next, Passage::Broken(ways.swap_remove((ways.len() - 1) / 2)))
     }
 
+    /// How many milliseconds of `way` were not the latest so far.
+    fn repeated_in(&self, way: &[RangeInclusive<Time>]) -> u64 {
+        let mut latest = self.time;
+        let repeated = |stretch: &RangeInclusive<Time>| {
+            let repeated = length(&(*stretch.start()..=latest.min(*stretch.end())));
+            latest = latest.max(*stretch.end());
+            repeated
+        };
+        way.iter().filter(|it| !it.is_empty()).map(repeated).sum()
+    }
+
+    /// What `node` has been through from this sighting to `time`, in all its processes.
     fn way_of(&self, node: &NodeStatus, time: Time) -> Option<Vec<RangeInclusive<Time>>> {
-        let (&(incarnation, turn), mut turns) =
+        let (&(sighted, sighted_turn), mut turns) =
             (self.turns.get(&node.id)?, node.clock_turns.clone());
         let [_, end] = turns.last_mut()?;
         *end = time.0.min(*end);
-        let ended_since =
-            node.clock_turn.checked_sub(turn).filter(|_| node.incarnation == incarnation);
-        if let Some(first) = ended_since.and_then(|it| (turns.len() - 1).checked_sub(it as usize)) {
-            turns.drain(..first);
-            turns[0][0] = self.time.0 + 1;
-        }
-        Some(turns.into_iter().map(|[from, to]| Time(from)..=Time(to)).collect())
+        let present = ProcessTurns { incarnation: node.incarnation, turn: node.clock_turn, turns };
+        let earlier = node.earlier_clock_turns.iter();
+        let earlier = earlier.filter(|it| (it.incarnation, it.turn) >= (sighted, sighted_turn));
+        let since_sighting = |ProcessTurns { incarnation, turn, mut turns }| {
+            let ended_since = turn.checked_sub(sighted_turn).filter(|_| incarnation == sighted);
+            if let Some(first) = ended_since.and_then(|it| turns.len().checked_sub(it as usize + 1))
+            {
+                turns.drain(..first);
+                turns[0][0] = self.time.0 + 1;
+            }
+            turns.into_iter().map(|[from, to]| Time(from)..=Time(to))
+        };
+        Some(earlier.cloned().chain([present]).flat_map(since_sighting).collect())
     }
 }
 
@@ -133,6 +152,30 @@ mod tests {
         assert_eq!(stretches(passage), None);
         let (_, passage) = second.followed_by(Time(800), &status([turned, turned, STEADY]));
         assert_eq!(stretches(passage), Some(vec![[601, 700], [400, 800]]));
+    }
+
+    /// The way from time 100 to 2,000, if each node's first process saved these turns.
+    fn way_after_restarts(saved: [&[[u64; 2]]; 3]) -> Option<Vec<[u64; 2]>> {
+        let mut restarted = status([(2, &[[1_000, 2_000]]); 3]);
+        for (node, turns) in restarted.nodes.iter_mut().zip(saved) {
+            let turn = turns.len() as u64 - 1;
+            node.earlier_clock_turns.push(ProcessTurns {
+                incarnation: 1,
+                turn,
+                turns: turns.into(),
+            });
+        }
+        let first = Sighting::new(Time(100), &status([STEADY; 3]));
+        stretches(first.followed_by(Time(2_000), &restarted).1)
+    }
+
+    #[test]
+    fn a_step_counts_if_most_saved_it_however_long_each_ran() {
+        let (short, long) = (&[[0, 300], [200, 400]], &[[0, 300], [200, 990]]);
+        let with_step = vec![[101, 300], [200, 400], [1_000, 2_000]];
+        assert_eq!(way_after_restarts([short, STEADY.1, long]), Some(with_step));
+        let without = vec![[101, 900], [1_000, 2_000]];
+        assert_eq!(way_after_restarts([short, STEADY.1, STEADY.1]), Some(without));
     }
 
     #[test]

@@ -34,7 +34,7 @@ pub use crate::admin::histogram::Histogram;
 pub use crate::admin::http::serve_http;
 pub use crate::admin::metrics::metrics;
 pub use crate::admin::node_status::{
-    Counters, LinkStatus, NodeState, NodeStatus, PartitionStatus, Role, Usage,
+    Counters, LinkStatus, NodeState, NodeStatus, PartitionStatus, ProcessTurns, Role, Usage,
 };
 pub(crate) use crate::admin::request::DROPPED;
 pub use crate::admin::request::{Digest, Excerpt, Operation, Request, Response};

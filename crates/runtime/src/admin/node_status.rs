@@ -11,6 +11,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{ClientActivity, CredentialStatus, Histogram, HotPartition, WorstDelays};
 
+/// The stretches of Unix time that one process of a node went through.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProcessTurns {
+    pub incarnation: Incarnation,
+    /// See [`NodeStatus::clock_turn`].
+    pub turn: u64,
+    /// See [`NodeStatus::clock_turns`].
+    pub turns: Vec<[u64; 2]>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct NodeStatus {
@@ -56,6 +66,8 @@ pub struct NodeStatus {
     pub clock_turn: u64,
     /// The first and last Unix time of its latest turns, as far as most members bear them out.
     pub clock_turns: Vec<[u64; 2]>,
+    /// What its latest earlier processes saved of theirs, the oldest first.
+    pub earlier_clock_turns: Vec<ProcessTurns>,
     /// Since this Unix time it has been in touch with most members, and has needed no correction.
     pub clock_agreed_since: Option<u64>,
     /// Set if the skew is too large, or the members cannot agree.
