@@ -38,6 +38,19 @@ fn sealed_hosts_serve_nothing_even_where_no_new_node_reaches_them() {
     old.await_seats(0);
 }
 
+#[test]
+fn sealed_hosts_learn_of_their_successor_and_then_refuse_to_replace_it_unnamed() {
+    let mut old = Site::running(3, 0);
+    old.run_line(&format!("seal {} --nodes {}", old.lineage_of(0), old.addresses(0..3)));
+    let new = move_whole(&mut old);
+    old.start_all().unwrap();
+    for id in 0..3 {
+        old.rig.wait_for_log(id, "has replaced its own");
+    }
+    old.refuses(&format!("{} --yes", old.replace_line(0..3)), "which may be serving");
+    new.assert_is_sold(0, "sold");
+}
+
 /// To the old hosts this is just a restart of the whole cluster: journal/old-machines.md.
 #[test]
 #[should_panic(expected = "known bug:")]
@@ -49,15 +62,16 @@ fn hosts_that_were_never_sealed_serve_nothing_where_no_new_node_reaches_them() {
     assert!(old.is_fenced(0), "known bug: old hosts that nobody has told serve their old data");
 }
 
-#[test]
-fn snapshots_do_not_serve_at_the_addresses_that_their_nodes_left_one_by_one() {
+/// Moves the first `count` of three nodes in turn. Returns the cluster, and its snapshots from
+/// before. Both are stopped.
+fn move_in_turn(count: u32) -> (Site, Site) {
     let mut live = Site::running(3, 0);
     live.kill_all().unwrap();
     let mut old = live.copy();
     live.start_all().unwrap();
     live.settle();
     // The two trade addresses, so the snapshots end up at those that they record.
-    for id in 0..3 {
+    for id in 0..count {
         let (from, to) = (live.config(id).clone(), old.config(id).clone());
         live.kill(id).unwrap();
         live.record_move((id + 1) % 3, to.me());
@@ -71,13 +85,37 @@ fn snapshots_do_not_serve_at_the_addresses_that_their_nodes_left_one_by_one() {
         live.settle();
     }
     live.sell(0, "sold");
-
-    // The snapshots have a head start, so their Raft terms and map are no older than the real ones.
     live.kill_all().unwrap();
+    (live, old)
+}
+
+#[test]
+fn snapshots_do_not_serve_at_the_addresses_that_their_nodes_left_one_by_one() {
+    let (mut live, mut old) = move_in_turn(3);
+    // The snapshots have a head start, so their Raft terms and map are no older than the real ones.
     old.start_all().unwrap();
     old.settle();
-    live.start_all().unwrap();
+    // One real node is enough, though it has no leader.
+    live.start(0).unwrap();
     until("the old nodes stop", || (0..3).all(|id| !old.is_running(id)));
+    live.start_each(1..3);
+    live.settle();
+    live.assert_is_sold(0, "sold");
+}
+
+#[test]
+fn a_member_whose_old_disk_has_served_with_snapshots_is_fenced() {
+    let (mut live, mut old) = move_in_turn(2);
+    live.take_data_from(&old, 2);
+    live.start(2).unwrap();
+    old.start_each(0..2);
+    until("they serve", || has_registered(&live, 2) && (0..2).all(|id| has_registered(&old, id)));
+
+    live.start_each(0..2);
+    until("the old nodes stop", || (0..2).all(|id| !old.is_running(id)));
+    live.rig.wait_for_log(2, "is fenced");
+    live.wipe(2);
+    live.start(2).unwrap();
     live.settle();
     live.assert_is_sold(0, "sold");
 }

@@ -51,7 +51,7 @@ impl Admission {
     pub fn new(process: &Process, identity: Arc<Identity>, feed: Feed) -> Self {
         Self {
             host: process.host.clone(),
-            directory: Directory::new(&process.config, &identity.at_start, feed.clone()),
+            directory: Directory::new(&process.config, &identity, feed.clone()),
             consequence: SetOnce::new(),
             config: process.config.clone(),
             info: node_info(process.config.me()),
@@ -166,7 +166,7 @@ impl Admission {
         let peer = handshake::read_introduction(stream).await?;
         let own = self.introduction();
         if verdict::knows_more_departures(&peer, &own) {
-            self.departures.fetch_max(peer.roster.departures, Ordering::Relaxed);
+            self.departures.fetch_max(peer.roster.committed_departures, Ordering::Relaxed);
         }
         if let Some(consequence) = verdict::consequence(&own, &peer) {
             self.consequence.set(consequence).ok();
@@ -183,6 +183,7 @@ impl Admission {
             incarnation: self.feed.latest().map.incarnation_of(self.info.id, self.run).unwrap_or(0),
             standing: self.identity.standing(),
             roster: self.directory.roster(),
+            heard_departures: self.departures.load(Ordering::Relaxed),
             abandoned: self.abandoned_addresses(),
             has_run_elsewhere: self.identity.has_run_elsewhere,
             is_probe: false,
@@ -286,7 +287,15 @@ impl Admission {
             self.meet_old_release(&mut stream, old_version(&header)?, false).await.ok()
         };
         match self.probe(node, address).await {
-            Ok(peer) => peer.id() == node && !peer.standing.is_suspended(),
+            Ok(peer) => {
+                if let Some(notice) = verdict::notice(&self.introduction(), &peer) {
+                    let route = self.route(node, address);
+                    let told =
+                        async { self.tell(self.host.connect(&route).await?.await?, notice).await };
+                    timeout(HANDSHAKE_TIMEOUT, told).await.ok();
+                }
+                peer.id() == node && !peer.standing.is_suspended()
+            }
             Err(error) if matches!(error.kind(), InvalidData | BrokenPipe | ConnectionReset) => {
                 let told = timeout(HANDSHAKE_TIMEOUT, self.tell_under_former_ca(node, address));
                 matches!(told.await, Ok(Ok(())))
@@ -296,10 +305,15 @@ impl Admission {
         }
     }
 
-    /// Introduces this node to one that has missed a change of the CA. The answer is thrown away.
+    /// Introduces this node to one that has missed a change of the CA.
     async fn tell_under_former_ca(&self, node: NodeId, address: &str) -> io::Result<()> {
-        let mut stream = self.host.dial_former(&self.route(node, address)).await?;
-        let own = Introduction { is_probe: true, ..self.introduction() };
+        let stream = self.host.dial_former(&self.route(node, address)).await?;
+        self.tell(stream, self.introduction()).await
+    }
+
+    /// Sends an introduction, and throws the answer away.
+    async fn tell(&self, mut stream: Connection, own: Introduction) -> io::Result<()> {
+        let own = Introduction { is_probe: true, ..own };
         handshake::write(&mut stream, self.config.cluster_id, &own).await?;
         // To hang up on unread bytes would reset the connection before the peer has read these.
         let mut answer = stream.take(handshake::MAX_INTRODUCTION_BYTES as u64);
@@ -323,8 +337,12 @@ impl Admission {
         if self.directory.admitted(peer.id()) != Some(peer.run) {
             return Err(io::Error::other("another process now speaks for its node"));
         }
-        if !self.directory.roster().has(&peer.info) {
+        let roster = self.directory.roster();
+        if !roster.has(&peer.info) {
             return Err(io::Error::other("its node has been moved or removed"));
+        }
+        if roster.departures < self.departures.load(Ordering::Relaxed) {
+            return Err(Denial::BothBehind.into());
         }
         if let Some(log) = log
             && !self.identity.takes_message_of(log).await

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use crate::feed::Feed;
 use crate::guard::RunId;
 use crate::handshake::Introduction;
+use crate::identity::Identity;
 use crate::roster::Roster;
-use crate::types::Applied;
 
 const MAX_LEFT_BEHIND: usize = 1000;
 
@@ -39,9 +39,10 @@ struct Peer {
 }
 
 impl Directory {
-    pub fn new(config: &Config, stored: &Applied, feed: Feed) -> Self {
+    pub fn new(config: &Config, identity: &Identity, feed: Feed) -> Self {
         let founders = Roster::of_founders(config);
-        let newest = Roster::of(stored, false).unwrap_or_else(|| founders.clone());
+        let newest = Roster::of(&identity.at_start, false).unwrap_or_else(|| founders.clone());
+        let newest = newest.with_committed(identity.committed_departures());
         let (peers, left_behind) = Default::default();
         Self { feed, founders, newest: Mutex::new(Arc::new(newest)), peers, left_behind }
     }
@@ -60,7 +61,7 @@ impl Directory {
     pub fn learn(&self, roster: &Arc<Roster>) {
         let mut newest = self.newest.lock();
         if roster.date() > newest.date() {
-            *newest = roster.clone();
+            *newest = Arc::new(Roster::clone(roster).with_committed(newest.committed_departures));
         }
     }
 

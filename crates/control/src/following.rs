@@ -83,6 +83,9 @@ pub async fn keep_new_copies(node: &Node, before: &Map, applied: &Applied) -> Re
 }
 
 /// Keeps the map on the disk of a node that has no Raft log, so that any survivors will do.
+///
+/// A voter keeps it after a move or removal. Its log does not say that those were committed, and
+/// after a restart it must stop old snapshots even while it has no leader.
 pub async fn keep_map(node: Arc<Node>) -> Result<Infallible, Error> {
     let mut feed = node.feed.subscribe();
     loop {
@@ -92,7 +95,8 @@ pub async fn keep_map(node: Arc<Node>) -> Result<Infallible, Error> {
             let state = node.store.state();
             let is_voter = applied.membership.voter_ids().any(|voter| voter == node.id);
             let has_log = is_voter && state.last_log() > Some(FOUNDING);
-            has_log || applied.log_id <= state.heard.log_id
+            let has_departures = applied.map.departures() <= state.committed_departures();
+            has_log && has_departures || applied.log_id <= state.heard.log_id
         };
         if !is_stored && applied.map.is_bootstrapped() {
             node.store.change_and_sync(Change::Heard(applied)).await.map_err(Error::raft)?;

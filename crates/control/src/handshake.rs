@@ -43,6 +43,9 @@ pub struct Introduction {
     pub incarnation: Incarnation,
     pub standing: Standing,
     pub roster: Arc<Roster>,
+    /// The most committed moves and removals that a peer has shown it. Its roster may lack them.
+    #[serde(default)]
+    pub heard_departures: u64,
     /// The control addresses at which its cluster has left nodes behind.
     #[serde(default)]
     pub abandoned: BTreeSet<(NodeId, String)>,
@@ -93,6 +96,13 @@ pub enum Denial {
     Unreachable(String),
     #[error("a newer process has registered as the same node")]
     Superseded,
+    #[error(
+        "node {0} has run with old snapshots, from before the cluster moved or removed a node; \
+         switch it off if the cluster has left its address, or else start it with an empty `data_dir`"
+    )]
+    Forked(NodeId),
+    #[error("neither of them has heard from the cluster since it moved or removed a node")]
+    BothBehind,
 }
 
 impl From<Denial> for io::Error {

@@ -135,6 +135,10 @@ impl Identity {
         if heard.log_id >= self.at_start.log_id { heard.map } else { self.at_start.map.clone() }
     }
 
+    pub fn committed_departures(&self) -> u64 {
+        self.store.state().committed_departures()
+    }
+
     /// Where the map has this node, if that is not where it runs.
     pub fn recorded_elsewhere(&self) -> Option<NodeInfo> {
         other_addresses(&self.newest_map(), &self.info).cloned()

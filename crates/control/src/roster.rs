@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::NodeInfo;
 use braidstream_config::{Config, Member};
-use braidstream_replication::NodeId;
+use braidstream_replication::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::guard::RunId;
 use crate::types::{Applied, LogId};
 
 /// Every handshake carries one, so a node whose disk is behind learns of a move without a leader.
@@ -25,12 +26,19 @@ pub struct Roster {
     /// See [`braidstream_cluster::Map::departures`].
     #[serde(default)]
     pub departures: u64,
+    /// How many of those are known to be committed. A disk does record that.
+    #[serde(default)]
+    pub committed_departures: u64,
+    /// The process that last registered as each member.
+    #[serde(default)]
+    pub registered: BTreeMap<NodeId, (Incarnation, RunId)>,
 }
 
 impl Roster {
     /// `None` until the cluster has been founded.
     pub fn of(Applied { log_id, map, .. }: &Applied, is_committed: bool) -> Option<Self> {
         let members = map.members().map(|it| &it.info).filter(|it| !map.was_given_up(it.id));
+        let registered = map.members().filter(|it| it.incarnation != 0);
         map.is_bootstrapped().then(|| Self {
             log_id: *log_id,
             is_committed,
@@ -38,7 +46,15 @@ impl Roster {
             removed: map.removed() - map.given_up(),
             given_up: map.given_up().clone(),
             departures: map.departures(),
+            committed_departures: if is_committed { map.departures() } else { 0 },
+            registered: registered.map(|it| (it.info.id, (it.incarnation, it.token))).collect(),
         })
+    }
+
+    /// Adds the knowledge that the cluster's first `departures` are committed.
+    pub fn with_committed(self, departures: u64) -> Self {
+        let committed_departures = self.committed_departures.max(departures).min(self.departures);
+        Self { committed_departures, ..self }
     }
 
     pub fn of_founders(config: &Config) -> Self {

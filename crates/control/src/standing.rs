@@ -17,7 +17,8 @@ pub enum Standing {
         next: LineageId,
     },
     /// It keeps its data and serves nothing, because `by` has replaced its lineage or conflicts
-    /// with it. `by` is `None` after `seal`, or if either side was of a release without lineages.
+    /// with it. `by` is `None` after `seal`, if it has run with old snapshots, or if either side was
+    /// of a release without lineages.
     Fenced {
         lineage: Lineage,
         by: Option<Lineage>,

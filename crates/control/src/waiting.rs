@@ -120,6 +120,7 @@ fn why_refused(node: &Node) -> Option<String> {
              If it has moved, run `braidstream move {id} --to {address}`. \
              If the cluster has no Raft leader without it, run `braidstream recover --replace`"
         ),
+        Some((_, Denial::BothBehind)) if why_left_behind(node).is_some() => return None,
         Some((peer, denial)) => format!("is not admitted by node {peer}: {denial}"),
         None if other_versions.is_empty() || node.route.fresh_leader().is_some() => return None,
         None => format!(

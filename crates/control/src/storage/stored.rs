@@ -25,7 +25,8 @@ pub struct Stored {
     /// The newest committed voters heard of. A non-voter gets no log, and would otherwise
     /// vouch for voters that were replaced long ago.
     pub heard_membership: StoredMembership,
-    /// The map as a non-voter last heard it, in case all the voters are lost.
+    /// The map as a non-voter last heard it, in case all the voters are lost. A voter keeps the one
+    /// with the last move or removal.
     #[serde(default)]
     pub heard: Applied,
     pub lineage: Option<Lineage>,
@@ -46,7 +47,7 @@ pub struct Stored {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Fence {
-    /// `None` if either side was of a release without lineages.
+    /// `None` while no lineage is known to have replaced this one.
     pub by: Option<Lineage>,
     /// It comes from an operator's `seal`, and no lineage has replaced this one yet.
     #[serde(default)]
@@ -198,6 +199,11 @@ impl Stored {
             }
         }
         if applied.log_id > self.heard.log_id { applied } else { self.heard.clone() }
+    }
+
+    /// The moves and removals that this disk knows to be committed.
+    pub fn committed_departures(&self) -> u64 {
+        self.snapshot.map.departures().max(self.heard.map.departures())
     }
 
     /// Whether a leader's entries have ever reached this disk.

@@ -1,6 +1,6 @@
 //! Rules N2 and N3: what follows when two processes have introduced themselves.
 //!
-//! Both functions are pure, and both ends of a connection run them on the same two introductions.
+//! The functions are pure, and both ends of a connection run them on the same two introductions.
 //! They go by lineages and recorded addresses, which only an operator's commands change.
 
 #[cfg(test)]
@@ -12,6 +12,9 @@ use braidstream_replication::NodeId;
 use crate::handshake::{Denial, Introduction};
 use crate::standing::Standing::{Blank, Fenced, Founding, Member, Prepared};
 use crate::types::era_of;
+
+/// Stands for the cluster itself in a [`notice`].
+const MOVED_ON: LineageId = LineageId(u64::MAX);
 
 /// What a meeting changes for this process, whether or not the two admit each other.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,8 +44,20 @@ pub fn admission(own: &Introduction, peer: &Introduction) -> Result<(), Denial> 
     if !may_share_log(own, peer) {
         return Err(Denial::OtherLineage);
     }
+    for (end, other) in [(own, peer), (peer, own)] {
+        // A later log that lacks a committed entry could win an election, and erase that entry.
+        let could_win =
+            knows_more_departures(other, end) && end.roster.log_id >= other.roster.log_id;
+        if could_win || has_forked(end, other) {
+            return Err(Denial::Forked(end.id()));
+        }
+    }
     check_place(own, peer)?;
     check_place(peer, own)?;
+    let heard = own.heard_departures.max(peer.heard_departures);
+    if own.roster.departures.max(peer.roster.departures) < heard {
+        return Err(Denial::BothBehind);
+    }
     if peer.id() == own.id() {
         let address = own.info.control_address.clone();
         return Err(Denial::NameInUse { node: own.id(), address });
@@ -72,9 +87,7 @@ fn check_place(end: &Introduction, other: &Introduction) -> Result<(), Denial> {
         return Err(Denial::RanElsewhere(node));
     }
     let newest = end.roster.date().max(other.roster.date());
-    let deciding = rosters.into_iter().filter(|it| it.date() == newest);
-    let mut deciding = deciding.chain(knows_more_departures(other, end).then_some(&other.roster));
-    let Some(roster) = deciding.find(|it| !it.has(&end.info)) else {
+    let Some(roster) = rosters.iter().find(|it| it.date() == newest && !it.has(&end.info)) else {
         return Ok(());
     };
     Err(match roster.members.get(&node) {
@@ -87,10 +100,28 @@ fn check_place(end: &Introduction, other: &Introduction) -> Result<(), Denial> {
 /// cluster's, even if old snapshots have elected a leader and given theirs a later date.
 pub fn knows_more_departures(one: &Introduction, other: &Introduction) -> bool {
     matches!((&one.standing, &other.standing), (Member(a), Member(b)) if a.id == b.id)
-        && one.roster.is_committed
-        && one.roster.departures > other.roster.departures
+        && one.roster.committed_departures > other.roster.departures
         && !other.roster.removed.contains(&one.id())
         && !other.roster.given_up.contains(&one.id())
+}
+
+/// Whether `end` has seen something committed that the cluster of `other` never did. Only a leader
+/// among old snapshots can have done that, and the data of `end` may have that side's writes.
+fn has_forked(end: &Introduction, other: &Introduction) -> bool {
+    let is_later = end.roster.is_committed && end.roster.log_id >= other.roster.log_id;
+    let registered = other.roster.registered.get(&end.id());
+    let is_unknown =
+        registered.is_some_and(|&(last, run)| end.incarnation >= last && end.run != run);
+    knows_more_departures(other, end) && (is_later || is_unknown)
+}
+
+/// What to tell `peer`, found at an address that the cluster has left, if it runs version 0.6.0.
+/// That version counts no departures, and stops only for a lineage that has replaced its own.
+pub fn notice(own: &Introduction, peer: &Introduction) -> Option<Introduction> {
+    let replaces = [peer.standing.lineage()?.id].into();
+    let standing = Member(Lineage { replaces, ..Lineage::new(MOVED_ON) });
+    (peer.cluster_version == 0 && peer.roster.has(&peer.info) && knows_more_departures(own, peer))
+        .then(|| Introduction { standing, ..own.clone() })
 }
 
 pub fn consequence(own: &Introduction, peer: &Introduction) -> Option<Consequence> {
@@ -110,6 +141,10 @@ pub fn consequence(own: &Introduction, peer: &Introduction) -> Option<Consequenc
             Some(by) => Some(Consequence::Fence(Some(by.clone()))),
             None => abandonment(lineage, own, peer).or_else(|| dismissal(lineage, own, peer)),
         },
+        // From then on `recover` knows that another lineage may be serving.
+        (Fenced { lineage, by: None }, _) => {
+            fencer(own.id(), lineage, peer).map(|by| Consequence::Fence(Some(by.clone())))
+        }
         _ => None,
     }
 }
@@ -118,6 +153,8 @@ pub fn consequence(own: &Introduction, peer: &Introduction) -> Option<Consequenc
 fn fencer<'a>(node: NodeId, own: &Lineage, peer: &'a Introduction) -> Option<&'a Lineage> {
     let fences = |other: &Lineage| other.has_replaced(own) || other.conflicts_with(own);
     match &peer.standing {
+        // The snapshots pass their notice on, also to the cluster that gave it.
+        Member(by) | Fenced { by: Some(by), .. } if by.id == MOVED_ON => None,
         // The peer believes nothing that a removed node says, so it is that node which must stop.
         Member(theirs) if peer.roster.removed.contains(&node) && own.has_replaced(theirs) => {
             Some(theirs)
@@ -150,20 +187,24 @@ fn abandonment(lineage: &Lineage, own: &Introduction, peer: &Introduction) -> Op
 fn dismissal(lineage: &Lineage, own: &Introduction, peer: &Introduction) -> Option<Consequence> {
     let Member(theirs) = &peer.standing else { return None };
     let (node, newer) = (own.id(), &peer.roster);
-    let is_newer = knows_more_departures(peer, own)
-        || newer.date() >= own.roster.date() && own.roster.has(&peer.info);
-    if own.roster.log_id.is_none() || !is_newer {
+    let knows_more = knows_more_departures(peer, own);
+    let is_newer = knows_more || newer.date() >= own.roster.date() && own.roster.has(&peer.info);
+    if own.roster.log_id.is_none() || !is_newer || knows_more_departures(own, peer) {
         return None;
     }
+    let is_certain =
+        newer.is_committed || knows_more && newer.committed_departures == newer.departures;
     // A takeover of an earlier release named no lineage, so only this tells those that it left out.
     if newer.given_up.contains(&node) && theirs.origin == Some(lineage.log()) {
         Some(Consequence::Fence(None))
-    } else if !newer.is_committed || !may_share_log(own, peer) {
+    } else if !is_certain || !may_share_log(own, peer) {
         None
     } else if newer.removed.contains(&node) {
         // At other addresses than its folder's, it may be a drill of the cluster as it was.
         let is_elsewhere = own.roster.members.contains_key(&node) && !own.roster.has(&own.info);
         (!is_elsewhere).then_some(Consequence::Removed)
+    } else if newer.has(&own.info) && has_forked(own, peer) {
+        Some(Consequence::Fence(None))
     } else {
         (own.incarnation != 0 && !newer.has(&own.info)).then_some(Consequence::Moved)
     }

@@ -96,6 +96,7 @@ impl Process {
             incarnation: self.is_registered.into(),
             standing,
             roster: Arc::new(roster(self.knows)),
+            heard_departures: 0,
             abandoned: BTreeSet::new(),
             has_run_elsewhere: false,
             is_probe: false,
@@ -117,18 +118,21 @@ fn roster(knows: Knows) -> Roster {
     let log_id = LogId { leader_id: Ballot { term: 1, node_id: 0 }, index: knows as u64 };
     let removed = BTreeSet::from_iter((knows == Knows::RemovalOfNode2).then_some(2));
     let member = |id| (id, info(id, id == 1 && knows >= Knows::MoveOfNode1));
+    let departures = (knows as u64).saturating_sub(Knows::Founding as u64);
     Roster {
         log_id: has_map.then_some(log_id),
         is_committed: has_map,
         members: (0..3).filter(|id| !removed.contains(id)).map(member).collect(),
         removed,
         given_up: BTreeSet::new(),
-        departures: (knows as u64).saturating_sub(Knows::Founding as u64),
+        departures,
+        committed_departures: departures,
+        registered: [].into(),
     }
 }
 
 fn states() -> Vec<State> {
-    let mut states = vec![State::Blank, State::Fenced(OLD, None)];
+    let mut states = vec![State::Blank, State::Fenced(OLD, None), State::Fenced(FIRST, None)];
     states.extend([FIRST, COPY].map(State::Founding));
     states.extend([COPY, EAST].map(State::Prepared));
     states.extend((FIRST..=AFTER_DRILL).map(State::Member));
@@ -192,6 +196,8 @@ fn ordered(own: Process, peer: Process) -> Option<Consequence> {
     let fence = |by| Some(Consequence::Fence(Some(lineage(by))));
     match (own.state, peer.state) {
         (State::Prepared(a), State::Member(b)) if a == b => Some(Consequence::Begin(LineageId(a))),
+        (State::Fenced(a, None), _) => ordered(Process { state: State::Member(a), ..own }, peer)
+            .filter(|it| matches!(it, Consequence::Fence(_))),
         (State::Member(a), State::Member(b)) if fences(b, a) => fence(b),
         (State::Member(a), State::Member(b)) if replaced(a, b) && own.is_removed(peer.knows) => {
             fence(b)
@@ -262,4 +268,42 @@ fn an_abandoned_address_fences_only_another_upgrade_of_the_same_cluster() {
         };
         assert_eq!(consequence(&says, &Introduction { abandoned, ..plain }), expected);
     }
+}
+
+/// Node 1 at its new address.
+fn moved() -> Introduction {
+    let (knows, state) = (Knows::MoveOfNode1, State::Member(FIRST));
+    Process { node: 1, is_on_new_host: true, is_registered: true, knows, state }.introduction()
+}
+
+#[test]
+fn a_later_roster_that_lacks_a_move_stops_only_its_own_node() {
+    let mut forked = member(0, FIRST);
+    Arc::make_mut(&mut forked.roster).log_id.as_mut().unwrap().leader_id.term += 1;
+    assert_eq!(consequence(&moved(), &forked), None);
+    assert_eq!(consequence(&forked, &moved()), Some(Consequence::Fence(None)));
+    // After a restart it knows of nothing committed, but its log would still win an election.
+    Arc::make_mut(&mut forked.roster).is_committed = false;
+    let stayed = Introduction { info: info(2, false), ..moved() };
+    assert_eq!(admission(&stayed, &forked), Err(Denial::Forked(0)));
+    assert_eq!(admission(&forked, &stayed), Err(Denial::Forked(0)));
+}
+
+#[test]
+fn a_node_that_has_heard_of_a_move_joins_only_those_that_have_it() {
+    let told = Introduction { heard_departures: 1, ..member(0, FIRST) };
+    let roster = Arc::new(roster(Knows::OnlyItsConfig));
+    let blank = Introduction { standing: Standing::Blank, roster, ..member(2, FIRST) };
+    for behind in [blank, member(2, FIRST)] {
+        assert_eq!(admission(&told, &behind), Err(Denial::BothBehind));
+        assert_eq!(admission(&behind, &told), Err(Denial::BothBehind));
+    }
+    assert_eq!(admission(&told, &moved()), Ok(()));
+}
+
+#[test]
+fn a_notice_that_comes_back_does_not_fence_the_cluster() {
+    let by = notice(&moved(), &member(1, FIRST)).unwrap().standing.lineage().cloned();
+    let standing = Standing::Fenced { lineage: lineage(FIRST), by };
+    assert_eq!(consequence(&moved(), &Introduction { standing, ..member(1, FIRST) }), None);
 }
