@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::NodeInfo;
 use braidstream_config::{Config, Member};
-use braidstream_replication::{Incarnation, NodeId};
+use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::guard::RunId;
@@ -31,7 +31,7 @@ pub struct Roster {
     pub committed_departures: u64,
     /// The process that last registered as each member.
     #[serde(default)]
-    pub registered: BTreeMap<NodeId, (Incarnation, RunId)>,
+    pub registered: BTreeMap<NodeId, RunId>,
 }
 
 impl Roster {
@@ -47,7 +47,7 @@ impl Roster {
             given_up: map.given_up().clone(),
             departures: map.departures(),
             committed_departures: if is_committed { map.departures() } else { 0 },
-            registered: registered.map(|it| (it.info.id, (it.incarnation, it.token))).collect(),
+            registered: registered.map(|it| (it.info.id, it.token)).collect(),
         })
     }
 

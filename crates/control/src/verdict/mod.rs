@@ -107,11 +107,12 @@ pub fn knows_more_departures(one: &Introduction, other: &Introduction) -> bool {
 
 /// Whether `end` has seen something committed that the cluster of `other` never did. Only a leader
 /// among old snapshots can have done that, and the data of `end` may have that side's writes.
+///
+/// A process that was superseded while it was cut off looks the same, and its folder is of no more use.
 fn has_forked(end: &Introduction, other: &Introduction) -> bool {
     let is_later = end.roster.is_committed && end.roster.log_id >= other.roster.log_id;
     let registered = other.roster.registered.get(&end.id());
-    let is_unknown =
-        registered.is_some_and(|&(last, run)| end.incarnation >= last && end.run != run);
+    let is_unknown = end.incarnation != 0 && registered.is_some_and(|&run| run != end.run);
     knows_more_departures(other, end) && (is_later || is_unknown)
 }
 

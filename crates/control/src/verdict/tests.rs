@@ -307,3 +307,15 @@ fn a_notice_that_comes_back_does_not_fence_the_cluster() {
     let standing = Standing::Fenced { lineage: lineage(FIRST), by };
     assert_eq!(consequence(&moved(), &Introduction { standing, ..member(1, FIRST) }), None);
 }
+
+/// See journal/old-machines.md.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_that_served_with_snapshots_is_refused_after_a_restart_even_if_its_log_is_the_earlier() {
+    let (mut forked, mut real) = (member(0, FIRST), moved());
+    Arc::make_mut(&mut real.roster).registered.insert(0, !forked.run);
+    Arc::make_mut(&mut forked.roster).registered.insert(0, forked.run);
+    assert_eq!(admission(&real, &forked), Err(Denial::Forked(0)));
+    let restarted = Introduction { run: 1, incarnation: 0, ..forked };
+    assert!(admission(&real, &restarted).is_err(), "known bug: it passes for a plain old disk");
+}
