@@ -46,3 +46,8 @@ A `move` of one node at a time leaves no such pair. The second node's old folder
 
 Old nodes sell only if they are most of the members in their own map, their folders have no seal, and no call from the cluster reaches them, from a second after their start until one does.
 To them that is a plain restart, as the two runs above show. `hosts_that_were_never_sealed_serve_nothing_where_no_new_node_reaches_them` is expected to fail.
+
+A member whose old disk has served with such snapshots is [fenced or refused](bugs/new-snapshots-sell-without-a-leader.md) once the cluster reaches it.
+But if it has restarted by then, and its Raft log is the earlier, it passes for a plain old disk. Its copies may have that side's writes, in higher epochs than the real ones.
+Log ids cannot tell the two apart, since both sides can draw the same ballot. That would take a history of every registration, which the map does not keep.
+`a_node_that_served_with_snapshots_is_refused_after_a_restart_even_if_its_log_is_the_earlier` is expected to fail.
