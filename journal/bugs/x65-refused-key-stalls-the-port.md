@@ -6,13 +6,12 @@ Rank 2. Fixed. [The other half of X65](x60-waiters-without-an-owner.md) is about
 
 **Cause.** Rights were checked before the key's length, and each pattern had a whole request's limit on work to itself.
 
-**Fix.** Lengths are checked first. All the patterns of a check share one limit, of 8 million comparisons, and a long request can end its connection's turn.
-Subscriptions were matched again every second, and now are only when the rules change.
+**Fix.** Lengths are checked first. A long request can end its connection's turn. All the patterns of a check share one limit, of 8 million comparisons.
+So do all the names of a `PUBSUB`, and all of a connection's subscriptions. Those were matched again every second, and now are only when the rules change.
 
 A flat limit alone would have refused that user an `MGET` of a few thousand keys. So the rule that allowed one key is tried first for the next.
 
 **Cost.** A request past the limit gets `NOPERM`, with the limit in its text, even if a later rule would have allowed it.
-
-**What remains (by reading).** `PUBSUB CHANNELS`, and the one check of subscriptions after a change of rules, have that limit for each name and not in all.
+A subscriber past it is closed when its rules change. Hidden channels count toward the limit of `PUBSUB CHANNELS`, so that error says something of their total length.
 
 **Tests.** `a_key_that_is_too_long_is_refused_before_any_pattern_is_matched` and `all_the_patterns_of_a_request_share_one_limit_on_work`.

@@ -96,19 +96,39 @@ impl<'a> Permissions<'a> {
 
     /// Whether a scan or an event may show this key.
     pub fn may_read(self, key: &[u8]) -> bool {
-        let mut matcher = Matcher::new(MAX_CHECK_WORK);
-        self.selectors().any(|it| it.key_patterns(READ).any(|it| matcher.is_match(it, key)))
+        self.name_checks().may_read(key)
     }
 
-    pub fn may_subscribe(self, kind: Kind, name: &[u8]) -> bool {
-        let mut matcher = Matcher::new(MAX_CHECK_WORK);
-        self.selectors().any(|it| it.has_channel(name, kind == Kind::Pattern, &mut matcher))
+    pub fn name_checks(self) -> NameChecks<'a> {
+        NameChecks { permissions: self, matcher: Matcher::new(MAX_CHECK_WORK) }
     }
 
     fn selectors(self) -> impl Iterator<Item = FlatSelector<'a>> {
         let mut reader = Reader(self.0);
         let mut part = move || reader.bytes().ok();
         from_fn(move || Some(FlatSelector { commands: part()?, keys: part()?, channels: part()? }))
+    }
+}
+
+/// Checks any number of names, within one limit on work. Past that, it allows none.
+pub struct NameChecks<'a> {
+    permissions: Permissions<'a>,
+    matcher: Matcher,
+}
+
+impl NameChecks<'_> {
+    pub fn may_read(&mut self, key: &[u8]) -> bool {
+        let mut selectors = self.permissions.selectors();
+        selectors.any(|it| it.key_patterns(READ).any(|it| self.matcher.is_match(it, key)))
+    }
+
+    pub fn may_subscribe(&mut self, kind: Kind, name: &[u8]) -> bool {
+        let mut selectors = self.permissions.selectors();
+        selectors.any(|it| it.has_channel(name, kind == Kind::Pattern, &mut self.matcher))
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.matcher.is_spent
     }
 }
 

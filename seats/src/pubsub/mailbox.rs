@@ -84,7 +84,7 @@ impl Subscriber {
     /// Returns whether the mailbox was empty, so that its owner has to be woken.
     pub fn put(&self, topic: &Topic, message: Message) -> bool {
         let may_hear = |it: Permissions| {
-            it.may_subscribe(topic.kind, &topic.name)
+            it.name_checks().may_subscribe(topic.kind, &topic.name)
                 && key_in(message.channel, Some(message.payload)).is_none_or(|key| it.may_read(key))
         };
         if self.mailbox.account.as_ref().is_some_and(|account| !account.may(may_hear)) {

@@ -63,6 +63,8 @@ fn all_the_patterns_of_a_request_share_one_limit_on_work() {
         let reply = promoter.receive();
         assert!(reply.starts_with("-NOPERM Checking a request may take"), "{reply:.100}");
     }
+    promoter.0.send(&[&["pubsub", "numsub"][..], &[&long_name[..1_000]; 100]].concat()).unwrap();
+    assert!(promoter.receive().starts_with("-NOPERM Checking a request may take"));
     // Many keys that one rule allows are far from the limit.
     promoter.0.send(&[&["exists"][..], &["seat:{gig:199}"; 50_000]].concat()).unwrap();
     assert_eq!(promoter.receive(), "0");

@@ -71,12 +71,8 @@ impl Session {
         };
         let Some(grant) = user.account.grant() else { return true };
         user.topics_grant = grant.clone();
-        !self.topics().all(|(kind, name)| grant.permissions().may_subscribe(kind, name))
-    }
-
-    /// Whether a list of keys may show this one.
-    pub(super) fn may_see(&self, key: &[u8]) -> bool {
-        self.account().is_none_or(|account| account.may(|it| it.may_read(key)))
+        let mut checks = grant.permissions().name_checks();
+        !self.topics().all(|(kind, name)| checks.may_subscribe(kind, name))
     }
 
     pub(super) fn grant(&self) -> Option<Arc<Grant>> {

@@ -1,6 +1,7 @@
 //! `PUBSUB`, which describes this node's subscribers, as it does in a Valkey cluster.
 
 use super::{Failure, Session, Subcommand};
+use crate::acl::Denial;
 use crate::commands::{MAX_REPLY_BYTES, glob};
 use crate::port::dispatch::Dispatch;
 use crate::pubsub::key_events::key_in;
@@ -23,10 +24,13 @@ pub(super) fn pubsub(
 ) -> Result<(), Failure> {
     let subcommand = Subcommand::of(args);
     let kind = if subcommand.name().starts_with("shard") { Kind::Shard } else { Kind::Channel };
+    let (grant, start) = (session.grant(), out.len());
+    let mut checks = grant.as_ref().map(|grant| grant.permissions().name_checks());
     // A channel's name may hold a key's.
-    let may_know = |name: &[u8]| {
-        session.account().is_none_or(|account| account.may(|it| it.may_subscribe(kind, name)))
-            && key_in(name, None).is_none_or(|key| session.may_see(key))
+    let mut may_know = |name: &[u8]| {
+        checks.as_mut().is_none_or(|it| {
+            it.may_subscribe(kind, name) && key_in(name, None).is_none_or(|key| it.may_read(key))
+        })
     };
     match (subcommand.name(), args.len()) {
         ("channels" | "shardchannels", 2 | 3) => {
@@ -54,6 +58,13 @@ pub(super) fn pubsub(
             return Err(subcommand.wrong_arity());
         }
         _ => return Err(subcommand.unknown()),
+    }
+    if checks.is_some_and(|it| it.is_spent()) {
+        out.truncate(start);
+        return Err(Failure(format!(
+            "NOPERM {}",
+            Denial::TooMuchWork.describe(session.user_name())
+        )));
     }
     Ok(())
 }
