@@ -7,7 +7,7 @@ use braidstream_replication::{Millis, NodeId};
 use super::reconciler::{Decision, Reconciler};
 use super::view::backed_off;
 use crate::partition::nodes_where;
-use crate::{LowWeight, Settings, Step, Vitals};
+use crate::{LowWeight, Settings, Step, Vitals, WeightCause};
 
 impl Reconciler<'_> {
     pub(super) fn decide_with_active(&mut self, active: NodeId) -> Decision {
@@ -195,10 +195,13 @@ impl Reconciler<'_> {
         let Reconciler { view, id, partition, .. } = *self;
         let is_drained = view.progress(id, partition).is_some_and(|p| p.drained_at.is_some());
         let is_relief = view.is_relieving(partition);
-        let is_urgent = is_relief && view.map.low_weight(active).is_some_and(LowWeight::is_urgent);
+        let weight = view.map.low_weight(active).filter(|_| is_relief);
+        let is_urgent = weight.is_some_and(LowWeight::is_urgent);
+        // On a full network the successor lags as much in the next attempt.
+        let is_choked = weight.is_some_and(|it| it.cause == WeightCause::Network);
         let Settings { handover_timeout, relief_timeout, .. } = view.settings;
         let first = if is_relief && !is_urgent { relief_timeout } else { handover_timeout };
-        let can_replace = self.can_evict(active) || (is_urgent && self.can_do_without(active));
+        let can_replace = self.can_evict(active) || (is_choked && self.can_do_without(active));
         let timeout = match can_replace {
             true => first,
             false => partition.assignment.handover_limit(first).min(self.longest_pause(active)),

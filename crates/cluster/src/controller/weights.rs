@@ -171,7 +171,12 @@ impl Trend {
         let is_calm =
             self.calm_rounds * settings.load_interval() >= view.return_delay(self.relapses + 1);
 
+        // The report after a fall mixes old waits with the handovers', and can look calm by chance.
+        let has_fallen_too_little = weight.is_some()
+            && waits.own_ms >= OVERLOAD_WAIT_MS
+            && self.shed_at.is_some_and(|at| (view.now - at) / settings.load_interval() == 2);
         let rounds_needed = match waits.cause {
+            WeightCause::Network if has_fallen_too_little => 1,
             WeightCause::Requests if weight.is_none() => OTHER_ROUNDS,
             _ => NETWORK_ROUNDS,
         };
