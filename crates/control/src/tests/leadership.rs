@@ -2,13 +2,13 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::raft::VoteRequest;
 
 use super::cluster::{A_WHILE, Cluster, eventually};
 use crate::types::Vote;
-use crate::wire::RaftRequest;
+use crate::wire::{Question, RaftRequest};
 use crate::{Control, RequestError, voter};
 
 const SLOW_SYNC: Duration = Duration::from_millis(600);
@@ -156,10 +156,17 @@ fn a_leader_steps_down_for_a_higher_ballot_in_its_own_name() {
 
 #[test]
 fn heartbeats_do_not_spin_while_the_controller_lacks_their_registration() {
-    let cluster = Cluster::running(1);
-    let (node, started) = (cluster.control(0).node(), std::time::Instant::now());
-    node.process.outbox.open(0, cluster.registered(0) + 1);
-    std::thread::sleep(std::time::Duration::from_millis(500));
+    let mut cluster = Cluster::running(3);
+    let leader = cluster.leader();
+    let dead = cluster.all_but(&[leader])[0];
+    cluster.kill(dead);
+    // The controller wants all the reports of a process from which it has had none.
+    let member = cluster.map(leader).member(dead).unwrap().clone();
+    let register = Question::Register { info: member.info, token: 1, replaces: member.incarnation };
+    cluster.on(leader, async |it| it.node().ask(register).await).unwrap();
+    let (node, started) = (cluster.control(leader).node(), Instant::now());
+    node.process.outbox.open(dead, cluster.incarnation_seen(leader, dead) + 1);
+    sleep(Duration::from_millis(500));
     let sent = node.process.outbox.take().unwrap().sequence;
     let due = started.elapsed().as_millis() as u64 / node.settings.heartbeat_interval;
     assert!(sent < 10 * due, "{sent} heartbeats were sent, and {due} were due");
