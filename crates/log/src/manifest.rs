@@ -15,6 +15,8 @@ use crate::{Disk, FileName, Options, Position, run};
 const TAG: u64 = u64::from_le_bytes(*b"manifest");
 /// Losing the manifest loses every partition, so the file holds it more than once.
 const COPIES: usize = 2;
+/// A folder that has had more starts since a boot record last saw it counts as gone back there.
+const PAST_RUNS: usize = 256;
 
 /// The start of a segment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,6 +97,8 @@ pub(crate) struct Manifest {
     /// Where the log will start once the checkpoint round in progress ends.
     pub round_cut: Option<Mark>,
     pub runs: Vec<Run>,
+    /// The salts and ends of the last runs whose log has been reclaimed, oldest first.
+    pub past_runs: Vec<(u64, Position)>,
     pub slots: Vec<Slot>,
     pub fallbacks: Fallbacks,
 }
@@ -144,6 +148,21 @@ impl Manifest {
         self.slots.iter().filter(|slot| slot.runs.is_empty()).map(|slot| slot.whole_bytes).sum()
     }
 
+    /// The salt and the end of each run that has ended, oldest first.
+    pub fn run_ends(&self) -> impl Iterator<Item = (u64, Position)> {
+        let kept = self.runs.array_windows().map(|[run, next]| (run.salt, next.start.position));
+        self.past_runs.iter().copied().chain(kept)
+    }
+
+    /// Drops the log before `cut`. Of the runs there, only the ends are remembered (rule F9).
+    pub fn start_log_at(&mut self, cut: Mark) {
+        let ended = self.runs.partition_point(|run| run.start.segment <= cut.segment).max(1) - 1;
+        let past = self.past_runs.len() + ended;
+        self.past_runs = self.run_ends().take(past).skip(past.saturating_sub(PAST_RUNS)).collect();
+        self.runs.drain(..ended);
+        self.log_start = cut;
+    }
+
     /// Where the run with this index ends.
     pub fn end_of_run(&self, index: usize) -> Mark {
         let open_end = Mark { segment: u64::MAX, position: Position::MAX };
@@ -177,6 +196,8 @@ impl Manifest {
             put(&[index as u64, it.next_segment, it.next_checkpoint, end.is_some().into()]);
             end.iter().for_each(|&(epoch, seqno)| put(&[epoch, seqno]));
         }
+        put(&[self.past_runs.len() as u64]);
+        self.past_runs.iter().for_each(|&(salt, end)| put(&[salt, end]));
         out
     }
 
@@ -201,6 +222,7 @@ impl Manifest {
             log_start: mark(&mut reader)?,
             round_cut: list(&mut reader, mark)?.pop(),
             runs: list(&mut reader, |r| Ok(Run { start: mark(r)?, salt: r.varint()? }))?,
+            past_runs: Vec::new(),
             slots: list(&mut reader, slot)?,
             fallbacks: Fallbacks::default(),
         };
@@ -232,6 +254,9 @@ impl Manifest {
                 Ok((index.ok_or(Malformed)?, Fallback { generation, end }))
             };
             manifest.fallbacks.0.extend(list(&mut reader, fallback)?);
+        }
+        if !reader.is_empty() {
+            manifest.past_runs = list(&mut reader, |r| Ok((r.varint()?, r.varint()?)))?;
         }
         reader.finish().map(|()| manifest)
     }

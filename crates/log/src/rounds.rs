@@ -426,10 +426,7 @@ impl Rounds {
         }
         let cut = self.catalog.manifest.round_cut.take_if(|_| self.outstanding == Some(0));
         if let Some(cut) = cut {
-            let begun =
-                self.catalog.manifest.runs.partition_point(|run| run.start.segment <= cut.segment);
-            self.catalog.manifest.runs.drain(..begun.saturating_sub(1));
-            self.catalog.manifest.log_start = cut;
+            self.catalog.manifest.start_log_at(cut);
         }
         self.catalog.publish(&changed)?;
         if let Some(cut) = cut {

@@ -29,7 +29,7 @@ impl SetAside {
 /// The copies in `loaded` that may lack what the node has acknowledged.
 ///
 /// The host must then save `set_aside`. If there are none, it must also save the new log's mark,
-/// since a checkpoint forgets the earlier runs. Otherwise the old mark stays until the first sync,
+/// since a folder forgets its oldest runs. Otherwise the old mark stays until the first sync,
 /// which journals that they have gone back.
 pub fn copies_gone_back<R>(
     loaded: &mut Loaded<R>,

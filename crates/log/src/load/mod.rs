@@ -222,9 +222,7 @@ pub fn load_with<R: Restore, D: Disk>(
             .into_iter()
             .map(|(cause, partitions)| Damage { cause, partitions })
             .collect(),
-        run_ends: (manifest.runs.array_windows())
-            .map(|[run, next]| (run.salt, next.start.position))
-            .collect(),
+        run_ends: manifest.run_ends().collect(),
         store: Store { shared: Arc::clone(&shared), appended: end, origin: run.salt },
         log: Log::open(Arc::clone(&disk), options, Arc::clone(&shared), run)?,
         checkpointer: Checkpointer::open(shared, random, manifest, checkpoints)?,

@@ -32,3 +32,17 @@ fn only_a_log_that_reaches_the_mark_keeps_its_origin() {
     while commit(&mut other).position < mark.position {}
     assert!(!keeps_origin(&other.disk, mark, 9));
 }
+
+/// As when a node runs for a while with another boot record, and then with the first again.
+#[test]
+fn a_log_that_has_only_gone_forward_reaches_the_mark_after_checkpoints() {
+    let mut model = Model::new(1);
+    let mark = commit(&mut model);
+    for _ in 0..3 {
+        model.reload(0);
+        model.run(2000).unwrap();
+    }
+    let loaded = load_tiny(&model.disk, 7, 1).unwrap();
+    assert!(loaded.reaches(mark));
+    assert!(!loaded.reaches(SyncMark { position: mark.position + 1, ..mark }));
+}
