@@ -7,6 +7,7 @@ mod fencing;
 mod five_copies;
 mod forcing;
 mod founding;
+mod heard_marks;
 mod late_commands;
 mod lost_site;
 mod moves;

@@ -20,15 +20,15 @@ fn folders(site: &Site) -> [PathBuf; 2] {
     [site.data_dir(SUSPECT), site.folder().runtime_dir(SUSPECT)]
 }
 
-fn aside(folder: &Path) -> PathBuf {
+pub fn aside(folder: &Path) -> PathBuf {
     folder.with_extension("old")
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     stdout_of(Command::new("cp").arg("-a").args([from, to]));
 }
 
-fn put_back(folder: &Path) {
+pub fn put_back(folder: &Path) {
     fs::remove_dir_all(folder).unwrap();
     fs::rename(aside(folder), folder).unwrap();
 }

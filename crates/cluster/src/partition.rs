@@ -166,6 +166,11 @@ impl Partition {
         self.forcing > Some(epoch) || self.assignment.forced_epoch > epoch
     }
 
+    /// Whether the present election is a forced one.
+    pub(crate) fn is_being_forced(&self) -> bool {
+        self.forcing == Some(self.assignment.epoch)
+    }
+
     pub(crate) fn is_cancelled(&self) -> bool {
         self.movement.as_ref().is_some_and(|movement| movement.cancelled)
     }

@@ -152,6 +152,11 @@ impl Control {
         self.process.inheritance.facts().succession.origin()
     }
 
+    /// The incarnation that this process replaced. Ask once [`Self::registered`] has returned.
+    pub fn predecessor(&self) -> Incarnation {
+        self.process.predecessor.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// What keeps this process from serving, to follow "the node". `None` while it serves.
     pub fn waiting_reason(&self) -> Option<String> {
         waiting::reason(&self.node())

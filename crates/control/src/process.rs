@@ -37,6 +37,8 @@ pub struct Process {
     pub listener: OnceLock<Listener>,
     /// 0 until this process has registered.
     pub incarnation: watch::Sender<Incarnation>,
+    /// The incarnation that it replaced.
+    pub predecessor: AtomicU64,
     pub map: watch::Sender<Map>,
     pub service: watch::Sender<Service>,
     /// For `recover`, which has no leader to ask.
@@ -65,6 +67,7 @@ impl Process {
             calls: Arc::default(),
             listener: OnceLock::new(),
             incarnation: watch::Sender::new(0),
+            predecessor: AtomicU64::new(0),
             map: watch::Sender::default(),
             service: watch::Sender::default(),
             tickets: Tickets::new(),

@@ -406,6 +406,11 @@ impl Store {
         self.origin
     }
 
+    /// Where the synced log ends. It is never less after a restart, unless the folder has lost something.
+    pub fn synced(&self) -> Position {
+        self.shared.state.lock().synced
+    }
+
     pub fn inlet(&self) -> Inlet {
         Inlet(Arc::clone(&self.shared))
     }

@@ -46,10 +46,6 @@ pub struct Assignment {
     pub forced_epoch: Epoch,
 }
 
-fn is_zero(count: &u32) -> bool {
-    *count == 0
-}
-
 impl Assignment {
     /// What one of a handover's time limits is now. Slow commits and far copies need more than the
     /// `first` attempt gets, so each withdrawn one doubles it.
@@ -111,6 +107,10 @@ pub struct Position {
     pub seqno: Seqno,
     /// Since its node started, the copy has been elected or has caught up with an active.
     pub proven: bool,
+    /// Until it has caught up in this process: one bit for each of [`Assignment::copies`] that has yet
+    /// to say how far the process before had synced (rule F10).
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub unasked: u16,
     /// Loading found damage, and the copy has not been proven since.
     pub damaged: bool,
     /// Its disk is known to have gone back to an older state, and it has not been proven since.
@@ -119,6 +119,10 @@ pub struct Position {
     /// Its log counts as any other, but it could not serve.
     #[serde(default)]
     pub state_failed: bool,
+}
+
+fn is_zero<N: Default + PartialEq>(number: &N) -> bool {
+    *number == N::default()
 }
 
 impl Position {

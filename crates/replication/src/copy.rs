@@ -21,6 +21,8 @@ use crate::{
 pub(crate) struct Copy<S: State> {
     /// Rule F3.
     pub is_proven: bool,
+    /// It has been elected or has caught up in this incarnation, so its disk's past no longer matters.
+    pub has_caught_up: bool,
     /// It has been an active, or had a stream accepted, in this incarnation.
     pub has_taken_part: bool,
     /// It has committed whatever an earlier incarnation may have shown to a reader.
@@ -236,6 +238,7 @@ impl<S: State> Copy<S> {
             branch_epoch: self.stored.log.history().last_epoch(),
             seqno: self.stored.log.last(),
             proven: self.is_proven,
+            unasked: 0,
             damaged: self.stored.damaged,
             gone_back: self.stored.gone_back,
             state_failed: self.stored.state_failed,

@@ -46,6 +46,8 @@ pub enum Event {
     StateFailed { partition: PartitionId },
     /// The state that failed has been replaced.
     StateRebuilt { partition: PartitionId },
+    /// A peer has heard of a longer log than this node has loaded (rule F10).
+    DiskWentBack,
     /// A state or snapshot that is no longer needed, and may be slow to drop.
     Retired(Box<dyn Send>),
 }

@@ -51,8 +51,8 @@ pub use overflow::DiskQueue;
 pub use pacer::MAX_STRETCH;
 pub use record::Changes;
 pub use replicator::{
-    Admission, Checkpoint, CopyStatus, Counters, Fullness, LinkStatus, Outcome, ReadTicket,
-    Replicator, dials,
+    Admission, Checkpoint, CopyStatus, Counters, Fullness, HeardMarks, LinkStatus, Outcome,
+    ReadTicket, Replicator, dials,
 };
 pub use restore::{CopyImage, StoredCopy};
 pub use settings::{Identity, Settings};

@@ -72,6 +72,9 @@ impl EventLog {
                 );
             }
             Event::StateRebuilt { partition } => info!(partition, "a failed copy has been rebuilt"),
+            Event::DiskWentBack => warn!(
+                "the data folder lacks some of what this node had told a peer of, so its copies count as lost until they have caught up"
+            ),
             Event::Report(..) | Event::Retired(_) => {}
         }
     }

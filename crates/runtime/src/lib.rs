@@ -17,6 +17,7 @@ mod event_log;
 mod event_loop;
 mod gateway;
 mod gauges;
+mod heard_marks;
 mod holes;
 mod link_admission;
 mod link_thread;
@@ -47,6 +48,7 @@ use braidstream_config::Config;
 use braidstream_control::{Control, Service};
 use braidstream_net::Poller;
 use braidstream_node::{Application, Budgets, ClusterClock, Input, Settings, Shard, Table};
+use braidstream_replication::HeardMarks;
 use braidstream_replication::Identity;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -104,6 +106,7 @@ async fn serve<A: Application, P: ClientPort>(
     let (transport, access) = (credentials.transport.clone(), credentials.access.clone());
     let folder = storage::open(&config)?;
     owner::claim(&folder, &config.data_dir, A::NAME)?;
+    let heard = heard_marks::load(&config.data_dir);
     let link_listener = braidstream_net::listen(config.link_listen())?;
     let (outbox, poller) = Poller::new()?;
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
@@ -185,7 +188,7 @@ async fn serve<A: Application, P: ClientPort>(
         control: control.clone(),
         hand_over: Arc::new(move |connection| links.send(Message::Connected(connection))),
     };
-    let following = follow_maps(Arc::clone(&admin), dialer, link_listener, fence);
+    let following = follow_maps(Arc::clone(&admin), dialer, link_listener, fence, heard);
     // It ends without an error only with the control plane, which has the reason.
     tasks.spawn(async {
         following.await?;
@@ -240,6 +243,7 @@ async fn follow_maps<T: Table>(
     dialer: Dialer,
     listener: tokio::net::TcpListener,
     fence: Arc<ClientFence>,
+    mut heard: HeardMarks,
 ) -> anyhow::Result<()> {
     let mut service = admin.control.service();
     if *service.wait_for(|&it| it != Service::Starting).await? == Service::Suspended {
@@ -263,6 +267,11 @@ async fn follow_maps<T: Table>(
     };
     tokio::spawn(dialer.clone().accept(listener));
     tokio::spawn(dialer.dial_members(maps.clone()));
+    tokio::spawn(heard_marks::keep_saved(
+        config.data_dir.clone(),
+        heard.clone(),
+        admin.outbox.clone(),
+    ));
     let mut last_map = None;
     loop {
         if *service.borrow_and_update() == Service::Suspended {
@@ -274,7 +283,7 @@ async fn follow_maps<T: Table>(
         // Clients must find the new map when a redirection sends them to look.
         admin.port.publish(&map);
         admin.outbox.send(match last_map.replace(map.clone()) {
-            None => Message::Start(identity, map),
+            None => Message::Start(identity, map, std::mem::take(&mut heard)),
             Some(older) => {
                 event_log::log_member_changes(&map, &older);
                 Message::Input(Input::Map(map))

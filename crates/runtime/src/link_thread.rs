@@ -15,7 +15,9 @@ use braidstream_node::{
     Clocks, ClusterClock, Host, Input, Node, Proofs, RemoteTable, Replies, SavedClock, Settings,
     ShardInput, Table, Tasks,
 };
-use braidstream_replication::{Event, Identity, NodeId, PartitionId, Replicator, Report};
+use braidstream_replication::{
+    Event, HeardMarks, Identity, NodeId, PartitionId, Replicator, Report,
+};
 
 use crate::boot_record::DiskRecord;
 use crate::clock_store::ClockStore;
@@ -30,8 +32,8 @@ type Work<T> = Box<dyn FnOnce(&mut Node<T>, &Wiring<T>) + Send>;
 
 /// The queue needs no bound of its own: each sender bounds what it has outstanding.
 pub enum Message<T: Table> {
-    /// The node is registered, as this, in that map.
-    Start(Identity, braidstream_cluster::Map),
+    /// The node is registered, as this, in that map. It had kept those marks.
+    Start(Identity, braidstream_cluster::Map, HeardMarks),
     Input(Input<T>),
     Connected(Connection),
     Call(Work<T>),
@@ -187,7 +189,7 @@ impl<T: Table> LinkLoop<T> {
         wiring.poller.events().for_each(|event| wiring.sockets.handle_event(event));
         while let Some(message) = wiring.poller.inbox().receive() {
             match message {
-                Message::Start(identity, map) => {
+                Message::Start(identity, map, heard) => {
                     let store = ClockStore::new(&map, identity.node);
                     clock.restore(wiring.clock_store.insert(store).load(*first_lineage));
                     let node = node.insert(Node::new(
@@ -199,6 +201,7 @@ impl<T: Table> LinkLoop<T> {
                     ));
                     let proofs = wiring.record.proofs().unwrap_or_default();
                     node.restore_proofs(proofs.inherited_by(wiring.control.succession_origin()));
+                    node.restore_marks(wiring.control.predecessor(), heard);
                 }
                 Message::Input(input) => {
                     if let (Input::Map(map), Some(store)) = (&input, &mut wiring.clock_store) {

@@ -22,6 +22,7 @@ pub fn advance(process: &Process) {
                         branch_epoch,
                         seqno: 1,
                         proven,
+                        unasked: 0,
                         damaged: false,
                         gone_back: false,
                         state_failed: false,

@@ -100,6 +100,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         if let Some(member) = process.map.member(node) {
             let replaces = member.incarnation;
+            if process.map.incarnation_of(node, token).is_none() {
+                self.machine(node).predecessor = replaces;
+            }
             self.machine(node).boot_record.succession.prepare(&process.map, node, token);
             self.propose(Command::Register {
                 info: self.shape.sites.node_info(node),
@@ -198,6 +201,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.coverage.count_if(map.clock_lag() > older.clock_lag(), Reached::LagsRaised);
         self.history.times.check_lag(map.clock_lag())?;
         self.count_wrong_clocks();
+        // Members that are lost can leave the rebooted ones a majority.
+        self.allow_for_a_frozen_survivor();
         self.note_full_holders();
         for (id, after) in map.changed_since(&older) {
             let before = older.partition(id).expect("partitions stay");

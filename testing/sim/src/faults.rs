@@ -354,6 +354,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.kill(node, death, downtime);
         let machine = &mut self.machines[node as usize];
         (machine.disk_watch.may_have_forgotten, machine.is_disk_spoilt) = (true, true);
+        machine.was_disk_ever_spoilt = true;
         match fault {
             Fault::OldDisk => {
                 machine.disk = machine.backup.0.fork();

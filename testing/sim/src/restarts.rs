@@ -69,10 +69,11 @@ impl<const DURABLE: bool> World<DURABLE> {
         Some(())
     }
 
-    pub fn note_proven_copies(&mut self, ended: &Process<DURABLE>) {
+    pub fn note_what_was_known(&mut self, ended: &Process<DURABLE>) {
         let replicator = ended.running.as_ref().map(|it| it.node.replicator());
         let Some(replicator) = replicator.filter(|it| it.is_loaded()) else { return };
         let (partitions, machine) = (self.partition_ids(), self.machine(ended.id.node));
+        machine.heard_marks.clone_from(replicator.heard_marks());
         machine.proven_copies = Vec::from_iter(partitions.map(|partition| {
             replicator.copy_status(partition).position.proven.then(|| ProvenCopy {
                 committed: ended.committed_at_start[usize::from(partition)],

@@ -182,6 +182,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         let proofs = record.proofs.clone().inherited_by(record.succession.origin());
         let mut node = Node::new(identity, self.shape.settings_of(node), &process.map, now, clock);
         node.restore_proofs(proofs);
+        let machine = self.machine(identity.node);
+        node.restore_marks(machine.predecessor, machine.heard_marks.clone());
         Running { node, wiring }
     }
 
@@ -279,6 +281,11 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             Happening::StateRebuilt { .. } => {
                 self.coverage.count(Reached::CopiesRebuiltAfterABadBlock)
+            }
+            Happening::DiskWentBack => {
+                trace!(self, "node {node} hears that its disk has gone back");
+                let was_spoilt = self.machine(node).was_disk_ever_spoilt;
+                ensure!(was_spoilt, "a peer takes a sound disk for old (F10)");
             }
             Happening::Report(partition, report) => {
                 trace!(self, "node {node} p{partition} reports {report:?}");

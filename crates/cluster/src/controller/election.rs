@@ -9,6 +9,9 @@ use super::votes::Votes;
 use crate::Step;
 use crate::partition::{is_majority, nodes_where};
 
+/// Longer than a few attempts to dial a node that has only just begun to listen.
+const LINK_GRACE: Millis = 3_000;
+
 impl Reconciler<'_> {
     pub(super) fn decide_election(&mut self) -> Decision {
         let Reconciler { view, partition, .. } = *self;
@@ -16,6 +19,9 @@ impl Reconciler<'_> {
             return Decision::Urgent(Step::UndoJoint);
         }
         let mut votes = Votes::collect(view, self.id, partition);
+        if self.awaits_links(&votes) {
+            return Decision::Requeue;
+        }
         if !votes.is_decisive() {
             let has_just_stopped = !partition.is_stopped && !self.may_become_decisive(&votes);
             return if has_just_stopped {
@@ -44,6 +50,18 @@ impl Reconciler<'_> {
         Decision::Urgent(Step::Publish { active: view.process(winner), excluded })
     }
 
+    /// Copies that have just started hear over their links whether their disks are old (F10), and
+    /// the winner should have links too. One that never gets any must not stop the others.
+    fn awaits_links(&mut self, votes: &Votes) -> bool {
+        let checked = votes.without(|node| votes.may_be_refuted(node));
+        if checked.answers.len() == votes.answers.len() || checked.is_decisive() {
+            self.timers.unlinked_since = None;
+            return false;
+        }
+        let since = *self.timers.unlinked_since.get_or_insert(self.view.now);
+        self.view.now - since < LINK_GRACE
+    }
+
     /// Whether answers are on their way that could make a majority. Loading may take minutes.
     fn may_become_decisive(&self, votes: &Votes) -> bool {
         let can_answer = |node| self.view.map.is_alive(node) && !self.view.is_loading(node);
@@ -51,11 +69,15 @@ impl Reconciler<'_> {
     }
 
     /// The answers of all but slow nodes and a cut-off active, if they are decisive. Such an active
-    /// has the longest log, and would win again. A forced election needs whatever is left.
+    /// has the longest log, and would win again. So would the copies that are cut off with it, which
+    /// are left out too if possible. A forced election needs whatever is left.
     fn eligible<'a>(&self, votes: &Votes<'a>) -> Option<Votes<'a>> {
         let is_slow = |node| self.view.is_slow(node) && !votes.is_forced();
         let others = votes.without(|node| is_slow(node) || Some(node) == self.cut_off_active());
-        others.is_decisive().then_some(others)
+        let linked = others.without(|node| {
+            self.cut_off_active().is_some() && !self.view.reaches_majority(self.partition, node)
+        });
+        [linked, others].into_iter().find(Votes::is_decisive)
     }
 
     /// The joint phase could commit nothing, but the old copies by themselves could.
@@ -90,15 +112,14 @@ impl Reconciler<'_> {
     /// placement varies from block to block so that a failover spreads its load.
     fn winner(&self, votes: &Votes) -> Option<NodeId> {
         let Reconciler { view, partition, .. } = *self;
-        let follows_a_cut = self.cut_off_active().is_some();
         let home = partition.lent_to.unwrap_or(partition.destination().home);
         let best = votes.answers.iter().rev().max_by_key(|&&(node, position)| {
             (
                 position.rank(),
                 !position.state_failed,
                 !position.damaged,
+                view.reaches_majority(partition, node),
                 position.proven,
-                follows_a_cut && view.reaches_majority(partition, node),
                 !view.is_slow(node),
                 Some(node) == partition.successor,
                 !view.map.is_drained(node),

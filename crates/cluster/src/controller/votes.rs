@@ -17,7 +17,20 @@ impl<'a> Votes<'a> {
     pub fn collect(view: &View, id: PartitionId, partition: &'a Partition) -> Self {
         let answer = |node| Some((node, view.position(id, partition.assignment.epoch, node)?));
         let answers = partition.all_copies().into_iter().filter_map(answer).collect();
-        Self { partition, answers }
+        let mut votes = Self { partition, answers };
+        // A proof from before a restart waits for the word of each copy that takes part (F10).
+        for at in 0..votes.answers.len() {
+            votes.answers[at].1.proven &= !votes.may_be_refuted(votes.answers[at].0);
+        }
+        votes
+    }
+
+    /// Whether another copy that has answered may yet show that the disk of `node` has gone back.
+    pub fn may_be_refuted(&self, node: NodeId) -> bool {
+        self.answer_is(node, |position| {
+            let mut copies = (0..).zip(&self.partition.assignment.copies);
+            copies.any(|(at, &peer)| position.unasked >> at & 1 == 1 && self.has_answered(peer))
+        })
     }
 
     pub fn without(&self, is_left_out: impl Fn(NodeId) -> bool) -> Self {
@@ -74,7 +87,7 @@ impl<'a> Votes<'a> {
     }
 
     pub fn is_forced(&self) -> bool {
-        self.partition.forcing == Some(self.partition.assignment.epoch)
+        self.partition.is_being_forced()
     }
 
     /// Whether every majority made only of `nodes` has a member that answered and has forgotten

@@ -150,6 +150,13 @@ impl Map {
             return Err(CommandError::StaleIncarnation { current });
         }
         if current != 0 {
+            // An operator has agreed to go on without this node, and its return loses nothing more.
+            if !member.state.is_alive() && self.cluster_version >= 2 {
+                self.change_where(
+                    |partition| partition.is_being_forced() && partition.depends_on(info.id),
+                    |partition| partition.forcing = Some(partition.assignment.epoch + 1),
+                );
+            }
             self.raise_epochs_of(info.id);
         }
         self.last_incarnation += 1;

@@ -581,9 +581,46 @@ fn status_does_not_say_to_start_nodes_that_were_given_up() {
     assert!(said.contains("must stay off") && !said.contains("Starting"), "{said}");
 }
 
+/// Node 0 is dead. Node 1 has restarted with its proof, on a disk that is as far behind as node 2.
+fn with_node_1_reverted(unasked: u16) -> World {
+    let mut world = with_node_2_behind(3);
+    world.committed[0].0.clear();
+    world.kill(0);
+    world.node(1).disk = world.node(2).disk.clone();
+    world.start(1);
+    world.stalled.clear();
+    let copy = world.node(1).disk.get_mut(&0).unwrap();
+    (copy.proven, copy.unasked) = (true, unasked);
+    world.run(10_000);
+    world
+}
+
+#[test]
+fn a_proof_from_before_a_restart_waits_for_the_word_of_each_copy_that_answers() {
+    assert!(!with_node_1_reverted(0b101).serves(0));
+    assert!(with_node_1_reverted(0b001).serves(0));
+}
+
+#[test]
+fn rebooted_copies_wait_a_while_for_each_others_word() {
+    let mut world = World::running(3, 1);
+    (0..3).for_each(|node| world.start(node));
+    (0..2).for_each(|node| world.node(node).disk.get_mut(&0).unwrap().unasked = 0b100);
+    world.run(2000);
+    assert!(!world.serves(0));
+    world.run_until(2000, World::all_serve);
+}
+
 #[test]
 #[should_panic(expected = "known bug:")]
-fn two_old_disks_of_three_are_noticed_after_a_reboot() {
+fn a_reverted_machine_that_no_peer_heard_from_is_noticed() {
+    let serves = with_node_1_reverted(0).serves(0);
+    assert!(!serves, "known bug: it serves without its last commits");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn two_old_disks_of_three_that_no_peer_heard_from_are_noticed() {
     let mut world = with_node_2_behind(3);
     let committed = std::mem::take(&mut world.committed[0].0);
     for node in 0..2 {
@@ -596,18 +633,16 @@ fn two_old_disks_of_three_are_noticed_after_a_reboot() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn two_of_five_copies_that_are_cut_off_do_not_keep_winning() {
     let mut world = World::with_five_copies(5, 1);
     world.write_rate = 1.0;
     (0..2).for_each(|node| (2..5).for_each(|peer| world.cut(node, peer)));
     world.run(30_000);
     let has_moved = world.partition(0).active().is_some_and(|node| node >= 2);
-    assert!(has_moved && world.serves(0), "known bug: nodes 0 and 1 take turns");
+    assert!(has_moved && world.serves(0), "nodes 0 and 1 take turns");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_without_links_does_not_keep_its_partition_after_a_reboot_of_all() {
     let mut world = World::running(3, 1);
     world.write_rate = 0.0;
@@ -615,14 +650,14 @@ fn a_node_without_links_does_not_keep_its_partition_after_a_reboot_of_all() {
     (1..3).for_each(|peer| world.cut(0, peer));
     (0..3).for_each(|node| world.start(node));
     world.run(30_000);
-    assert!(world.serves(0), "known bug: node 0 wins every election");
+    assert!(world.serves(0), "node 0 wins every election");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn nodes_that_return_do_not_undo_a_forced_election() {
     let mut world = forced_among(12);
+    world.apply(Command::RaiseClusterVersion(2));
     (0..5).for_each(|node| world.start(node));
     world.run(30_000);
-    assert!(world.serves(0), "known bug: it waits, with every node up");
+    assert!(world.serves(0), "it waits, with every node up");
 }

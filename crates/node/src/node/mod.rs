@@ -11,12 +11,12 @@ use braidstream_cluster::{Map, MemberState, Vitals};
 use braidstream_log::{Offer, Store, Wanted};
 use braidstream_replication::journal::Entry;
 use braidstream_replication::{
-    Checkpoint, Event, FIRST_OBSERVER_ID, Fullness, Identity, Millis, NodeId, PartitionId,
-    Replicator, StoredCopy,
+    Checkpoint, Event, FIRST_OBSERVER_ID, Fullness, HeardMarks, Identity, Incarnation, Millis,
+    NodeId, PartitionId, Replicator, StoredCopy,
 };
 
 use crate::gates::{Gates, Review};
-use crate::isolation::Isolation;
+use crate::isolation::{Doubts, Isolation};
 use crate::load_meter::LoadMeter;
 use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
@@ -183,8 +183,13 @@ impl<T: Table> Node<T> {
         self.proofs = proofs;
     }
 
+    /// See [`Replicator::restore_marks`]. Call it before the first step.
+    pub fn restore_marks(&mut self, predecessor: Incarnation, heard: HeardMarks) {
+        self.replicator.restore_marks(predecessor, heard);
+    }
+
     /// Deals with all that has happened. Call it whenever the host has something new, and at
-    /// [`next_deadline`](Self::next_deadline). An error is a table's, and must stop the process.
+    /// [`next_deadline`](Self::next_deadline). An error must stop the process.
     pub fn step(&mut self, now: Millis, host: &mut impl Host<T>) -> io::Result<()> {
         self.receive(now, host)?;
         self.time.ask(&mut self.replicator, || host.clocks());
@@ -233,6 +238,12 @@ impl<T: Table> Node<T> {
             self.replicator.handle_synced(self.last_counted);
         }
         host.receive(&mut self.replicator);
+        if self.replicator.is_reverted() {
+            return Err(io::Error::other("this machine was reverted to an earlier state"));
+        }
+        if let Some(store) = &self.store {
+            self.replicator.share_log_position(|| store.synced());
+        }
         self.time.exchange(&mut self.replicator, host.clocks());
         self.share_fullness();
         self.answer();
@@ -320,6 +331,7 @@ impl<T: Table> Node<T> {
         self.proofs.keep_for_log(store.origin());
         self.replicator.restore_proofs(|partition| self.proofs.contains(partition));
         self.replicator.handle_loaded(copies.collect());
+        self.replicator.note_loaded_position(store.synced());
         (self.store, self.vitals_due) = (Some(store), self.now);
     }
 
@@ -413,15 +425,21 @@ impl<T: Table> Node<T> {
     fn review_isolation(&mut self) -> bool {
         let version = self.map.version();
         self.replicator.announce_map_version(version, |peer| !self.map.is_alive(peer));
-        let mut may_be_ahead = BTreeSet::from_iter(self.gates.missing_majority());
-        may_be_ahead.extend(self.replicator.peers_ahead_of(version));
+        let mut doubts = Doubts::default();
+        doubts.unlinked.extend(self.gates.missing_majority());
+        for (peer, announced) in self.replicator.peer_map_versions() {
+            match announced {
+                Some(announced) => doubts.ahead.extend((announced > version).then_some(peer)),
+                None => doubts.silent.push(peer),
+            }
+        }
         // The leader does not hear this node, so nothing says that maps and messages still come.
         let state = self.map.member(self.identity.node).map(|member| member.state);
         if matches!(state, Some(MemberState::Down | MemberState::Lost)) {
             let alive = self.map.members().filter(|member| member.state.is_alive());
-            may_be_ahead.extend(alive.map(|member| member.info.id));
+            doubts.ahead.extend(alive.map(|member| member.info.id));
         }
-        self.isolation.review(version, Vec::from_iter(may_be_ahead), self.now)
+        self.isolation.review(version, doubts, self.now)
     }
 
     /// Reports the vitals, which also proves to the control plane that this thread is running.

@@ -330,7 +330,7 @@ impl<S: State> Replicator<S> {
         ack.put(&mut link.control, partition, stream);
         if inbound.log_end.is_some_and(|log_end| synced >= log_end) {
             self.have_proofs_changed |= !copy.is_proven;
-            (copy.is_proven, copy.declined) = (true, None);
+            (copy.is_proven, copy.has_caught_up, copy.declined) = (true, true, None);
         }
     }
 

@@ -14,7 +14,7 @@ use crate::{CopyImage, Epoch, FIRST_OBSERVER_ID, LinkId, PartitionId, Seqno, Sta
 pub(super) struct Journal {
     open_batch: Vec<u8>,
     last_issued: u64,
-    last_synced: u64,
+    pub last_synced: u64,
     /// The size of each batch that is issued but not synced, and their sum.
     unsynced_sizes: VecDeque<usize>,
     unsynced_bytes: usize,

@@ -23,10 +23,9 @@ impl<S: State> Replicator<S> {
         }
     }
 
-    /// The peers whose maps are newer than `version`, or may be, since their links have just begun.
-    pub fn peers_ahead_of(&self, version: u64) -> impl Iterator<Item = NodeId> {
+    /// Each peer with a link, and the version that it has announced there, if any yet.
+    pub fn peer_map_versions(&self) -> impl Iterator<Item = (NodeId, Option<u64>)> {
         let links = self.links.values().filter(|link| !link.is_observer());
-        let ahead = links.filter(move |link| link.peer_map_version.is_none_or(|it| it > version));
-        ahead.filter_map(|link| link.peer_node())
+        links.filter_map(|link| Some((link.peer_node()?, link.peer_map_version)))
     }
 }

@@ -7,6 +7,7 @@ mod fullness;
 mod inspect;
 mod journaling;
 mod links;
+mod log_marks;
 mod map_versions;
 mod mending;
 mod offers;
@@ -26,6 +27,7 @@ pub use fullness::Fullness;
 pub use inspect::{CopyStatus, Counters, LinkStatus};
 pub use journaling::Checkpoint;
 pub use links::{MAX_HELLO_FRAME_BYTES, dials, read_hello};
+pub use log_marks::HeardMarks;
 
 use crate::copy::Copy;
 use crate::link::{Link, LinkName};
@@ -63,6 +65,7 @@ pub struct Replicator<S: State> {
     now: Millis,
     is_loaded: bool,
     have_proofs_changed: bool,
+    log_marks: log_marks::LogMarks,
     fullness: Fullness,
     unreliable: Vec<NodeId>,
     copies: Vec<Copy<S>>,
@@ -125,6 +128,7 @@ impl<S: State> Replicator<S> {
             now,
             is_loaded: false,
             have_proofs_changed: false,
+            log_marks: Default::default(),
             fullness: Fullness::HasRoom,
             unreliable: Vec::new(),
             copies: (0..identity.partitions).map(|_| Copy::default()).collect(),

@@ -7,8 +7,8 @@ use crate::entry::Entry;
 use crate::record::Record;
 use crate::wire::EndReason;
 use crate::{
-    Appointment, Assignment, Epoch, Event, FIRST_OBSERVER_ID, HistoryId, PartitionId, Report,
-    State, StoredCopy,
+    Appointment, Assignment, Epoch, Event, FIRST_OBSERVER_ID, HistoryId, PartitionId, Position,
+    Report, State, StoredCopy,
 };
 
 impl<S: State> Replicator<S> {
@@ -90,8 +90,8 @@ impl<S: State> Replicator<S> {
     pub(super) fn answer_election(&mut self, partition: PartitionId, epoch: Epoch) {
         let copy = self.copy(partition);
         if copy.stored.promised == epoch && copy.assignment.active.is_none() {
-            let answer = Report::Position(epoch, copy.position());
-            self.events.push_back(Event::Report(partition, answer));
+            let position = Position { unasked: self.unasked(copy), ..copy.position() };
+            self.events.push_back(Event::Report(partition, Report::Position(epoch, position)));
         }
     }
 
@@ -120,6 +120,7 @@ impl<S: State> Replicator<S> {
         self.proposed.push(partition);
         self.have_proofs_changed |= !copy.is_proven;
         copy.is_proven |= !copy.stored.needs_repair();
+        copy.has_caught_up = true;
         self.journal.mark_repaired(partition, &mut copy.stored);
         self.retire(abandoned);
         self.note_taking_part(partition);

@@ -22,6 +22,8 @@ const OFFER: u8 = 0x0a;
 const MAP_VERSION: u8 = 0x0b;
 const WINDOW: u8 = 0x0c;
 const TIME_GUESS: u8 = 0x0d;
+const SYNCED: u8 = 0x0e;
+const HEARD: u8 = 0x0f;
 const OPEN: u8 = 0x10;
 const ACK: u8 = 0x11;
 const CLOSE: u8 = 0x12;
@@ -118,6 +120,24 @@ pub enum LinkMessage {
     /// An observer is still working through data whose credit it has not returned.
     Reading,
     Offer(Offer),
+    /// How far the sender's log is synced.
+    Synced(LogMark),
+    /// The last such mark that the sender had from the receiver's node.
+    Heard(LogMark),
+}
+
+/// How much of a node's log one of its processes had synced (rule F10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct LogMark {
+    pub incarnation: Incarnation,
+    /// The bytes that were ever appended to the log of that data folder.
+    pub position: u64,
+}
+
+impl LogMark {
+    fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { incarnation: reader.varint()?, position: reader.varint()? })
+    }
 }
 
 /// Says that a stream goes on with a snapshot. It is a link's message, which older nodes skip.
@@ -199,6 +219,8 @@ impl LinkMessage {
             Self::Offer(Offer { partition, stream, bytes, is_needed }) => {
                 put(OFFER, &[partition.into(), stream, bytes, is_needed.into()], &[]);
             }
+            Self::Synced(mark) => put(SYNCED, &[mark.incarnation, mark.position], &[]),
+            Self::Heard(mark) => put(HEARD, &[mark.incarnation, mark.position], &[]),
             Self::Window(size) => put(WINDOW, &[size], &[]),
             Self::MapVersion(version) => put(MAP_VERSION, &[version], &[]),
             Self::Memory(fullness) => put(MEMORY, &[fullness as u64], &[]),
@@ -250,6 +272,8 @@ impl LinkMessage {
                 bytes: reader.varint()?,
                 is_needed: reader.varint()? > 0,
             }),
+            SYNCED => Self::Synced(LogMark::read(&mut reader)?),
+            HEARD => Self::Heard(LogMark::read(&mut reader)?),
             WINDOW => Self::Window(reader.varint()?),
             MAP_VERSION => Self::MapVersion(reader.varint()?),
             MEMORY => Self::Memory(match reader.varint()? {

@@ -14,8 +14,8 @@ pub use frame::{
     BadFrame, FRAME_HEADER_BYTES, MAX_FRAME_BYTES, Part, begin_frame, finish_frame, split_frame,
 };
 pub use message::{
-    Data, Direction, Hello, LinkMessage, Offer, Open, Resume, SnapshotName, TimeAnswer, TimeBound,
-    TimeMessage, TimeQuestion, ToConsumer, ToProducer, WIRE_VERSION, put_data,
+    Data, Direction, Hello, LinkMessage, LogMark, Offer, Open, Resume, SnapshotName, TimeAnswer,
+    TimeBound, TimeMessage, TimeQuestion, ToConsumer, ToProducer, WIRE_VERSION, put_data,
 };
 
 pub use crate::record::Record;

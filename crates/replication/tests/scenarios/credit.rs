@@ -46,7 +46,7 @@ fn both_sides_charge_the_same_bytes_for_every_kind_of_message() {
     for length in (110..135).chain([20_000]) {
         cluster.commit(1, &format!("k={}", "v".repeat(length)));
     }
-    cluster.forge(0, 2, |out| Part { kind: 0x0f, partition: 0, stream: 0, body: b"new" }.put(out));
+    cluster.forge(0, 2, |out| Part { kind: 0x40, partition: 0, stream: 0, body: b"new" }.put(out));
     assert_full_window(&mut cluster, 2);
 }
 

@@ -7,6 +7,7 @@ mod ending;
 mod fragments;
 mod harness;
 mod isolation;
+mod log_marks;
 mod observers;
 mod offers;
 mod order;

@@ -16,6 +16,7 @@ pub type Disk = BTreeMap<PartitionId, Copy>;
 pub struct Copy {
     pub log: Log,
     pub proven: bool,
+    pub unasked: u16,
     pub damaged: bool,
     pub gone_back: bool,
     pub state_failed: bool,
@@ -56,6 +57,7 @@ impl Copy {
             branch_epoch: self.log.last().copied().unwrap_or(0),
             seqno: self.log.len() as u64,
             proven: self.proven,
+            unasked: self.unasked,
             damaged: self.damaged,
             gone_back: self.gone_back,
             state_failed: self.state_failed,

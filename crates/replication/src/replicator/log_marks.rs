@@ -1,0 +1,166 @@
+//! Finds an old disk of which the node's own machine shows nothing, because it has rebooted or was
+//! reverted with its memory (rule F10).
+//!
+//! Each node tells its peers how far its log is synced, and they tell its next process.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Replicator;
+use super::journaling::AfterSync;
+use crate::copy::Copy;
+use crate::entry::Entry;
+use crate::wire::{EndReason, LinkMessage, LogMark};
+use crate::{Event, FIRST_OBSERVER_ID, Incarnation, LinkId, Millis, NodeId, State};
+
+/// The least time between two marks. A disk that goes back by less can pass unnoticed.
+const MARK_INTERVAL: Millis = 100;
+
+/// The last mark that came from each peer.
+pub type HeardMarks = BTreeMap<NodeId, LogMark>;
+
+#[derive(Default)]
+pub(super) struct LogMarks {
+    /// The incarnation that this one replaced. An earlier one's mark may be of a disk that has been
+    /// replaced and refilled since.
+    predecessor: Incarnation,
+    /// The furthest that a peer has heard of that incarnation's log.
+    expected: u64,
+    /// Where the log ended when it was loaded.
+    found: Option<u64>,
+    /// The position in this incarnation's last mark, the batch that it covers, and when it was made.
+    told: Option<(u64, u64, Millis)>,
+    /// No copy has gone back and is still to be repaired.
+    is_repaired: bool,
+    is_reverted: bool,
+    heard: HeardMarks,
+    /// The peers that have said what they heard of this node.
+    asked: BTreeSet<NodeId>,
+}
+
+impl<S: State> Replicator<S> {
+    /// Takes the incarnation that this one replaced, and the [marks](Self::heard_marks) that the
+    /// host has kept. Call it before the first link.
+    pub fn restore_marks(&mut self, predecessor: Incarnation, heard: HeardMarks) {
+        (self.log_marks.predecessor, self.log_marks.heard) = (predecessor, heard);
+    }
+
+    /// The host should keep these on its disk, though it may be late with that.
+    pub fn heard_marks(&self) -> &HeardMarks {
+        &self.log_marks.heard
+    }
+
+    /// Whether a peer has heard more from this very process than it has said, so its machine was
+    /// reverted while it ran. The host must stop it. The next process finds that it has gone back.
+    pub fn is_reverted(&self) -> bool {
+        self.log_marks.is_reverted
+    }
+
+    /// Call it right after [`handle_loaded`](Self::handle_loaded), with the journal's length.
+    pub fn note_loaded_position(&mut self, position: u64) {
+        self.log_marks.found = Some(position);
+        if position < self.log_marks.expected {
+            self.mark_copies_gone_back();
+        }
+    }
+
+    /// Sends a mark if one is due. `synced` gives the length of the journal that is on the disk.
+    pub fn share_log_position(&mut self, synced: impl FnOnce() -> u64) {
+        let (marks, batch) = (&mut self.log_marks, self.journal.last_synced);
+        if marks.told.is_some_and(|(_, told, at)| told == batch || self.now < at + MARK_INTERVAL) {
+            return;
+        }
+        let position = synced();
+        marks.told = Some((position, batch, self.now));
+        marks.is_repaired = marks.is_repaired || !self.copies.iter().any(|it| it.stored.gone_back);
+        for link in Vec::from_iter(self.links.keys().copied()) {
+            self.send_mark(link);
+        }
+    }
+
+    /// A folder that has gone back gets no mark, since the right one may yet be put in its place.
+    /// So the peer must first have had its say.
+    fn send_mark(&mut self, id: LinkId) {
+        let LogMarks { told: Some((position, ..)), is_repaired: true, .. } = self.log_marks else {
+            return;
+        };
+        let mark = LogMark { incarnation: self.identity.incarnation, position };
+        if self.member_on(id).is_some() && self.link(id).peer_map_version.is_some() {
+            LinkMessage::Synced(mark).put(&mut self.link(id).control);
+        }
+    }
+
+    pub(super) fn handle_mark(&mut self, link: LinkId, mark: LogMark) {
+        if let Some(peer) = self.member_on(link) {
+            self.log_marks.heard.insert(peer, mark);
+        }
+    }
+
+    pub(super) fn return_mark(&mut self, link: LinkId, peer: NodeId) {
+        if let Some(&mark) = self.log_marks.heard.get(&peer) {
+            LinkMessage::Heard(mark).put(&mut self.link(link).control);
+        }
+    }
+
+    pub(super) fn handle_returned_mark(&mut self, link: LinkId, mark: LogMark) {
+        if self.member_on(link).is_none() {
+            return;
+        }
+        let marks = &mut self.log_marks;
+        if mark.incarnation == self.identity.incarnation {
+            marks.is_reverted |= marks.told.is_some_and(|(told, ..)| told < mark.position);
+        } else if mark.incarnation == marks.predecessor {
+            let before = marks.expected;
+            marks.expected = before.max(mark.position);
+            if marks.found.is_some_and(|found| (before..mark.position).contains(&found)) {
+                self.mark_copies_gone_back();
+            }
+        }
+    }
+
+    /// A peer returns its mark, if it has one, before its first map version.
+    pub(super) fn note_first_map_version(&mut self, link: LinkId) {
+        self.send_mark(link);
+        if self.member_on(link).is_some_and(|peer| self.log_marks.asked.insert(peer)) {
+            self.answer_elections_again();
+        }
+    }
+
+    /// See [`Position::unasked`](crate::Position::unasked).
+    pub(super) fn unasked(&self, copy: &Copy<S>) -> u16 {
+        let is_unasked = |node| {
+            !copy.has_caught_up
+                && node != self.identity.node
+                && !self.log_marks.asked.contains(&node)
+        };
+        (0..).zip(&copy.assignment.copies).map(|(at, &it)| u16::from(is_unasked(it)) << at).sum()
+    }
+
+    fn mark_copies_gone_back(&mut self) {
+        (self.log_marks.is_repaired, self.have_proofs_changed) = (false, true);
+        self.events.push_back(Event::DiskWentBack);
+        for partition in self.partitions() {
+            let copy = &mut self.copies[usize::from(partition)];
+            if copy.has_caught_up || !copy.assignment.is_held_by(self.identity.node) {
+                continue;
+            }
+            (copy.is_proven, copy.stored.gone_back) = (false, true);
+            self.journal.append(partition, &Entry::GoneBack);
+            // An acknowledgement that waits for its sync would prove it, and leave it unrepaired.
+            self.close_inbound(partition, EndReason::Superseded);
+        }
+        self.answer_elections_again();
+    }
+
+    fn answer_elections_again(&mut self) {
+        for (partition, copy) in self.partitions().zip(&self.copies) {
+            let epoch = copy.stored.promised;
+            if epoch > 0 && !copy.has_caught_up && copy.assignment.active.is_none() {
+                self.journal.after_sync(AfterSync::AnswerElection { partition, epoch });
+            }
+        }
+    }
+
+    fn member_on(&mut self, link: LinkId) -> Option<NodeId> {
+        self.link(link).peer_node().filter(|&peer| peer < FIRST_OBSERVER_ID)
+    }
+}

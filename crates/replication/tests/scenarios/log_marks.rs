@@ -1,0 +1,75 @@
+//! Rule F10: what a node does when a peer has heard of more than its log holds.
+
+use braidstream_replication::wire::{LinkMessage, LogMark};
+
+use crate::harness::Cluster;
+
+const LOADED: u64 = 100;
+
+/// Node 1 has restarted with its proofs, and has yet to hear from an active.
+fn restarted() -> (Cluster, LogMark) {
+    let mut cluster = Cluster::new(1);
+    cluster.commit(0, "seat=ada");
+    cluster.settle();
+    let incarnation = cluster.node(1).identity.incarnation;
+    cluster.raise_epoch(0);
+    cluster.start_loading(1);
+    cluster.node(1).replicator.restore_marks(incarnation, Default::default());
+    cluster.node(1).replicator.restore_proofs(|_| true);
+    cluster.node(1).load();
+    cluster.node(1).replicator.note_loaded_position(LOADED);
+    cluster.run(100);
+    (cluster, LogMark { incarnation, position: LOADED + 1 })
+}
+
+fn tell(cluster: &mut Cluster, mark: LogMark) {
+    cluster.forge(2, 1, |out| LinkMessage::Heard(mark).put(out));
+    cluster.run(100);
+}
+
+#[test]
+fn a_copy_has_gone_back_only_if_its_predecessor_had_got_further() {
+    let (mut cluster, mark) = restarted();
+    tell(&mut cluster, LogMark { position: LOADED, ..mark });
+    tell(&mut cluster, LogMark { incarnation: mark.incarnation - 1, ..mark });
+    assert!(cluster.answer(1, 0).is_some_and(|it| it.proven && !it.gone_back));
+    tell(&mut cluster, mark);
+    assert!(cluster.answer(1, 0).is_some_and(|it| !it.proven && it.gone_back));
+    cluster.restart(1);
+    assert!(cluster.position(1, 0).gone_back);
+}
+
+#[test]
+fn an_answer_names_the_peers_that_have_yet_to_say_what_they_heard() {
+    let (mut cluster, _) = restarted();
+    assert_eq!(cluster.answer(1, 0).unwrap().unasked, 0b101);
+    cluster.node(2).replicator.announce_map_version(1, |_| false);
+    cluster.run(100);
+    assert_eq!(cluster.answer(1, 0).unwrap().unasked, 0b001);
+}
+
+#[test]
+fn a_quiet_copy_is_repaired_however_late_the_mark_comes() {
+    for has_caught_up in [false, true] {
+        let (mut cluster, mark) = restarted();
+        cluster.node(1).is_disk_stalled = !has_caught_up;
+        cluster.appoint(0, 0);
+        cluster.run(100);
+        tell(&mut cluster, mark);
+        assert_eq!(cluster.position(1, 0).proven, has_caught_up);
+        cluster.node(1).is_disk_stalled = false;
+        cluster.settle();
+        assert!(cluster.position(1, 0).proven && !cluster.position(1, 0).gone_back);
+    }
+}
+
+#[test]
+fn a_process_that_was_reverted_while_it_ran_notices() {
+    let (mut cluster, _) = restarted();
+    let incarnation = cluster.node(1).identity.incarnation;
+    cluster.node(1).replicator.share_log_position(|| LOADED);
+    tell(&mut cluster, LogMark { incarnation, position: LOADED });
+    assert!(!cluster.on(1).is_reverted());
+    tell(&mut cluster, LogMark { incarnation, position: LOADED + 1 });
+    assert!(cluster.on(1).is_reverted());
+}

@@ -1,0 +1,13 @@
+# After a reboot of all, a node without links kept its partitions
+
+Rank 2. Fixed where the logs are equal.
+
+**Found by** a tester, a model. One node of three came back with its link port blocked, and 22 of 64 partitions served nothing.
+
+**Cause.** Links broke a tie only after a cut. So the last active won, and logged a branch that nobody got. From then on it had the highest rank, and two unproven copies are not enough to leave it out.
+
+**Fix.** Links always break a tie, and copies that have just started get [3 s to make them](../heard-marks.md).
+
+**Left.** If the node without links has the longest log, it must still win. Its last writes may have been committed with a disk that has since gone back, and only a link can bring them.
+
+**Test.** `a_node_without_links_does_not_keep_its_partition_after_a_reboot_of_all`, in `crates/cluster/tests/cluster/elections.rs`.

@@ -1,0 +1,99 @@
+//! Rule F10: peers show an old disk of which its own machine shows nothing.
+
+use std::fs;
+
+use braidstream_chaos::lab::network::{Plane, Trouble};
+use braidstream_cluster::{WaitReason, Waiting};
+use braidstream_replication::HeardMarks;
+use braidstream_rig::{PATIENCE, assert_ok, until};
+
+use crate::restarts::{aside, copy, put_back};
+use crate::site::Site;
+
+/// It misses the sale, for want of a link to the active.
+const BEHIND: u32 = 2;
+/// More than a new cluster has logged.
+const POSTER_BYTES: usize = 1 << 20;
+
+/// Takes snapshots of these nodes, and sells a seat on nodes 0 and 1 alone. Returns its key.
+fn sell_after_snapshots(site: &mut Site, nodes: &[u32]) -> String {
+    for &node in nodes {
+        site.pause(node).unwrap();
+        let folders = [site.data_dir(node), site.folder().runtime_dir(node)];
+        folders.iter().for_each(|it| copy(it, &aside(it)));
+        site.resume(node).unwrap();
+    }
+    let map = site.settle().map;
+    let (partition, _) = map.partitions().find(|(_, it)| it.active() == Some(0)).unwrap();
+    let [poster, seat] = ["poster", "seat"].map(|name| site.rig.key(partition, name));
+    assert_ok(site.rig.ask_until_served(&["SET", &poster, &"x".repeat(POSTER_BYTES)]));
+    until("the third node has saved how far the others have got", || {
+        let text = fs::read(site.data_dir(BEHIND).join("peers.json")).unwrap_or_default();
+        let marks: HeardMarks = serde_json::from_slice(&text).unwrap_or_default();
+        marks.values().filter(|it| it.position > POSTER_BYTES as u64).count() == 2
+    });
+    (site.rig.network)
+        .trouble(Trouble::Severed, |it| it.plane == Plane::Link && it.touches(0) && !it.touches(1));
+    assert_ok(site.rig.ask_until_served(&["SET", &seat, "sold"]));
+    seat
+}
+
+fn interposed() -> Site {
+    let mut site = Site::new(3);
+    site.rig.lab.network.interpose(&mut site.rig.lab.cluster).unwrap();
+    site.start_all().unwrap();
+    site.settle();
+    site
+}
+
+fn await_wait(site: &mut Site, seat: &str, is_wanted: impl Fn(&Waiting) -> bool) {
+    let partition = site.rig.partition_of(seat);
+    site.rig.wait_until(|status| {
+        status.waiting.iter().any(|it| it.partitions.contains(&partition) && is_wanted(it))
+    });
+}
+
+fn assert_heals(site: &mut Site, seat: &str) {
+    site.start_stopped().unwrap();
+    site.wait_healthy(PATIENCE).unwrap();
+    assert_eq!(site.rig.ask_until_served(&["GET", seat]).as_str(), Some("sold"));
+}
+
+#[test]
+fn a_machine_that_was_reverted_with_its_boot_record_loses_no_sale() {
+    let mut site = interposed();
+    let seat = sell_after_snapshots(&mut site, &[1]);
+    (0..2).for_each(|node| site.pause(node).unwrap());
+    (0..2).for_each(|node| site.kill(node).unwrap());
+    site.mend();
+    put_back(&site.data_dir(1));
+    // In place, so that the files are the same ones, as when memory is reverted.
+    let record = site.folder().runtime_dir(1);
+    copy(&aside(&record).join("."), &record);
+    site.start(1).unwrap();
+    await_wait(&mut site, &seat, |it| it.nodes == [0] && it.risk.may_lose_writes > 0);
+    assert_heals(&mut site, &seat);
+}
+
+#[test]
+fn two_old_disks_of_three_are_noticed_after_a_reboot_of_all() {
+    let mut site = interposed();
+    let seat = sell_after_snapshots(&mut site, &[0, 1]);
+    (0..3).for_each(|node| site.pause(node).unwrap());
+    site.power_off_all().unwrap();
+    site.mend();
+    let folders = [0, 1].map(|node| site.data_dir(node));
+    for folder in &folders {
+        copy(folder, &folder.with_extension("latest"));
+        put_back(folder);
+    }
+    site.start_stopped().unwrap();
+    await_wait(&mut site, &seat, |it| it.reason == WaitReason::CopiesLost && it.nodes == [0, 1]);
+
+    site.power_off_all().unwrap();
+    for folder in &folders {
+        fs::rename(folder.with_extension("latest"), aside(folder)).unwrap();
+        put_back(folder);
+    }
+    assert_heals(&mut site, &seat);
+}
