@@ -24,6 +24,8 @@ These were still given up after two failed reads. A round cannot carry entries t
 A later start tries the old files again for each copy that is still damaged and has the same last record. If they read whole, the copy gets its old layers back, and one more with its entries from the old log.
 One new manifest publishes that, so a crash changes nothing. A manifest that is set aside keeps its own fallbacks, so several bad starts in a row lose nothing either.
 
+The first version lost its fallbacks if the node died before it had logged anything more. The next start then saw no damage in the copy, or took it for new. Cutting the power before every step showed that.
+
 | Option | Verdict |
 |---|---|
 | Stay loading until the peers have every partition | After a power loss on all, they wait for this node's answer, so one bad sector would stop the cluster. |
@@ -36,4 +38,4 @@ If a sector that failed later reads as zeros at the very end of the log, that pa
 
 **Cost.** The unread files take their space until the copy is replaced.
 
-**Tests.** `the_only_copy_outlasts_starts_that_cannot_read_it` and `a_copy_that_was_given_up_does_not_come_back`. For the log and the manifest, `tests/surroundings/bad_logs.rs`.
+**Tests.** `the_only_copy_outlasts_starts_that_cannot_read_it` and `a_copy_that_was_given_up_does_not_come_back`. For the log and the manifest, `tests/surroundings/bad_logs.rs` and `no_power_loss_costs_what_a_start_could_not_read`.

@@ -135,6 +135,12 @@ impl Manifest {
         disk.sync_folder()
     }
 
+    /// What a start has set aside that then died before it began its run.
+    pub fn unfinished_generation(&self) -> Option<Generation> {
+        let last_run = self.runs.last().map_or(0, |run| run.start.segment);
+        Some(self.fallbacks.kept()).filter(|kept| last_run < kept.next_segment)
+    }
+
     pub fn layers(&self) -> impl Iterator<Item = &Layer> {
         self.slots.iter().flat_map(|slot| &slot.layers)
     }

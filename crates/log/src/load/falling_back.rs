@@ -19,7 +19,7 @@ use crate::{FileName, Position};
 /// Whether the copy has got nothing since the damage.
 fn still_waits<R: Replay>(rebuild: &Rebuild<R>, fallback: &Fallback) -> bool {
     let is_unchanged = |it: Standing| it.is_damaged && fallback.end.is_none_or(|end| end == it.end);
-    rebuild.cause().is_none() && rebuild.copy.standing().is_some_and(is_unchanged)
+    rebuild.cause().is_none() && rebuild.standing().is_some_and(is_unchanged)
 }
 
 impl Source<'_> {

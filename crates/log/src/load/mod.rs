@@ -273,8 +273,16 @@ impl<'a> Source<'a> {
             }
             was_used |= length > 0 || manifests.contains(&name);
         }
-        let read = |&name| Manifest::read(name, &**disk, options);
-        let manifest = manifests.get(&FileName::Manifest).map(read).transpose()?.flatten();
+        let read = |name| match manifests.contains(&name) {
+            true => Manifest::read(name, &**disk, options),
+            false => Ok(None),
+        };
+        let mut manifest = read(FileName::Manifest)?;
+        // That start logged nothing, so this one begins where it did.
+        if let Some(generation) = manifest.as_ref().and_then(Manifest::unfinished_generation) {
+            manifest = read(generation.manifest())?;
+            segments.retain(|&segment, _| segment < generation.next_segment);
+        }
         let manifest_is_lost = was_used && manifest.is_none();
         let manifest = manifest.unwrap_or_else(|| Manifest {
             slots: vec![Default::default(); options.partitions],

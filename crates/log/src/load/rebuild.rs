@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use braidstream_replication::journal::{Entry, Replay};
+use braidstream_replication::journal::{Entry, Replay, Standing};
 use braidstream_replication::wire::Data;
 use braidstream_replication::{Malformed, PartitionId};
 
@@ -153,6 +153,12 @@ impl<R: Replay> Rebuild<R> {
             let cause = self.cause().unwrap_or(Cause::Inconsistent);
             (self.copy, self.health) = (R::default(), Health::Reset(cause));
         }
+    }
+
+    /// Damage that no entry follows has yet to be marked in the copy.
+    pub fn standing(&self) -> Option<Standing> {
+        let Standing { end, is_damaged } = self.copy.standing()?;
+        Some(Standing { end, is_damaged: is_damaged || !self.lost_ahead.is_empty() })
     }
 
     pub fn cause(&self) -> Option<Cause> {

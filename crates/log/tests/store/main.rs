@@ -1,6 +1,7 @@
 //! The store's tests, in one binary because they share a model.
 
 mod damage;
+mod fallbacks;
 mod folder;
 mod late_rounds;
 mod model;
