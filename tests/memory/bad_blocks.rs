@@ -210,7 +210,7 @@ fn a_bad_footer_costs_no_key() {
     let needs_force =
         || rig.attempt("force-election").is_err_and(|it| it.contains("--accept-data-loss"));
     within(TIMEOUT, "an active, or a call for the operator", || {
-        needs_force() || rig.node_status(0).actives > 0 && rig.node_status(0).usage.keys > 0
+        needs_force() || rig.ask(0, &["GET", "note"]).is_some_and(|it| show(&it) == "ada")
     });
     assert!(!needs_force(), "known bug: the whole copy must be given up");
 }
