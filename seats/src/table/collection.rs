@@ -24,6 +24,12 @@ use crate::table::{FieldDeadlines, MAX_ROW_BYTES, Row, UnixMillis};
 
 /// Walking past this many takes about as long as finding a row by its rank.
 const MAX_WALKED_TOMBSTONES: usize = 256;
+/// A walk that is under way passes more, since a search would cost it its reading ahead.
+const MAX_LATER_TOMBSTONES: usize = 1024;
+/// A walk towards a row gives way to a search once it has met this much on disk.
+const MAX_WALKED_BYTES: u64 = 1 << 20;
+/// A search that lacks a block starts this many more for each that its walk has made.
+const SEARCH_AHEAD_FACTOR: usize = 7;
 /// A walk that starts with this many is likely at the end of a queue.
 const FIRST_WALKED_TOMBSTONES: usize = 4;
 /// A row that is further from where the last search ended is found sooner by another search.
@@ -166,8 +172,26 @@ impl<'a> Collection<'a> {
     /// `None` if a block is not at hand.
     fn rank_over(self, on_disk: &Option<StoredRanks>, subkey: &[u8]) -> Option<usize> {
         let stored = on_disk.as_ref().map_or(Some(0), |it| it.count_before(subkey))?;
-        let in_memory = self.trees().map(|(rows, hides)| rows.count_before(subkey, hides));
-        Some(stored.saturating_add_signed(in_memory.sum()))
+        Some(stored.saturating_add_signed(self.net_rows_in_memory_before(subkey)))
+    }
+
+    fn net_rows_in_memory_before(self, subkey: &[u8]) -> isize {
+        self.trees().map(|(rows, hides)| rows.count_before(subkey, hides)).sum()
+    }
+
+    /// It reads blocks only if the indexes leave that open.
+    fn has_rank_up_to(
+        self,
+        on_disk: &Option<StoredRanks>,
+        subkey: &[u8],
+        rank: usize,
+    ) -> Option<bool> {
+        let left = rank as i64 - self.net_rows_in_memory_before(subkey) as i64;
+        let Some(ranks) = on_disk else { return Some(left >= 0) };
+        match ranks.bounds_before(subkey).map(|bound| bound <= left) {
+            [true, false] => Some(ranks.count_before(subkey)? as i64 <= left),
+            [answer, _] => Some(answer),
+        }
     }
 
     /// The row that has this many before it.
@@ -202,7 +226,22 @@ impl<'a> Collection<'a> {
             own => (Direction::Backward, own - rank - 1),
         };
         let rows = (passed < MAX_ROWS_FROM_HINT).then(|| self.merged(direction, subkey))?;
-        rows.take(MAX_ROWS_FROM_HINT).filter_map(|row| Some((row.subkey, row.value?))).nth(passed)
+        let rows = self.while_cheap(rows.take(MAX_ROWS_FROM_HINT));
+        rows.filter_map(|row| Some((row.subkey, row.value?))).nth(passed)
+    }
+
+    /// Ends a walk whose rows are only passed, before their values fill the request's room for blocks.
+    pub(super) fn while_cheap<I: Iterator>(self, mut rows: I) -> impl Iterator<Item = I::Item> {
+        let start = self.walked_bytes();
+        std::iter::from_fn(move || (!self.has_walked_far(start)).then(|| rows.next())?)
+    }
+
+    fn walked_bytes(self) -> u64 {
+        self.on_disk.map_or(0, StoredRows::walked_bytes)
+    }
+
+    fn has_walked_far(self, start: u64) -> bool {
+        self.walked_bytes() - start > MAX_WALKED_BYTES
     }
 
     /// Every subkey after the wanted one has a higher rank, so it is the last in any layer that does
@@ -212,7 +251,7 @@ impl<'a> Collection<'a> {
         let is_before = |subkey: &[u8]| {
             let (low, high) = &mut *bounds.borrow_mut();
             if subkey > &low[..] && high.as_deref().is_none_or(|high| subkey < high) {
-                let is_low = self.rank_over(on_disk, subkey)? <= rank;
+                let is_low = self.has_rank_up_to(on_disk, subkey, rank)?;
                 subkey.clone_into(if is_low { low } else { high.get_or_insert_default() });
             }
             Some(subkey <= &low[..])
@@ -235,7 +274,8 @@ impl<'a> Collection<'a> {
 
     /// A queue leaves any number of deleted rows before its first live one, until they are merged
     /// away. So a walk that meets many searches for the next live row by its rank. One that starts with
-    /// some first looks where the last such search ended.
+    /// some first looks where the last such search ended. One that has needed a search midway is among
+    /// sparse rows, and goes on by searches.
     fn walk(
         self,
         direction: Direction,
@@ -243,7 +283,7 @@ impl<'a> Collection<'a> {
     ) -> impl Iterator<Item = Element<'a>> + use<'a> {
         let (mut rows, is_forward) =
             (Ok(self.merged(direction, from)), direction == Direction::Forward);
-        let mut is_first = true;
+        let (mut is_first, mut searches) = (true, 0);
         // After a search `rows` is only what it found, since most walks end there.
         std::iter::from_fn(move || {
             if let Err(found) = rows {
@@ -251,16 +291,30 @@ impl<'a> Collection<'a> {
                     .merged(direction, &[found, if is_forward { &[0][..] } else { &[] }].concat()));
             }
             let is_first = std::mem::take(&mut is_first);
+            let start = self.walked_bytes();
+            let most_passed = match (is_first, searches) {
+                (true, _) => MAX_WALKED_TOMBSTONES,
+                (false, 0) => MAX_LATER_TOMBSTONES,
+                (false, _) => FIRST_WALKED_TOMBSTONES,
+            };
             for (passed, Row { subkey, value, .. }) in (1..).zip(rows.as_mut().ok()?) {
                 if let Some(value) = value {
+                    searches /= 2;
                     return Some((subkey, value));
                 }
-                let rank = || self.rank(subkey).checked_sub((!is_forward).into());
+                let rank = || {
+                    let own = self.rank_over(&self.on_disk.map(StoredRows::ranks), subkey)?;
+                    own.checked_sub((!is_forward).into())
+                };
                 let next = match passed {
+                    _ if self.has_walked_far(start) => Some(self.at_rank(rank()?)?),
                     FIRST_WALKED_TOMBSTONES if is_first && self.on_disk.is_some() => {
                         self.near_hints(rank()?)
                     }
-                    MAX_WALKED_TOMBSTONES => Some(self.at_rank(rank()?)?),
+                    _ if passed == most_passed => {
+                        searches += usize::from(!is_first);
+                        Some(self.search_ahead(direction, rank()?, searches)?)
+                    }
                     _ => None,
                 };
                 if let Some((found, _)) = next {
@@ -274,12 +328,33 @@ impl<'a> Collection<'a> {
         .fuse()
     }
 
+    /// The row with this rank. If a block is missing, the searches for the next rows ask for theirs
+    /// too, so that a long walk is repeated only a few times.
+    fn search_ahead(
+        self,
+        direction: Direction,
+        rank: usize,
+        searches: usize,
+    ) -> Option<Element<'a>> {
+        let found = self.at_rank(rank);
+        if found.is_none() && self.on_disk.is_some_and(StoredRows::lacks_block) {
+            let on_disk = self.on_disk.map(StoredRows::ranks);
+            let ranks =
+                (1..=searches * SEARCH_AHEAD_FACTOR).map_while(|distance| match direction {
+                    Direction::Forward => Some(rank + distance),
+                    Direction::Backward => rank.checked_sub(distance),
+                });
+            ranks.for_each(|rank| _ = self.bisect(&on_disk, rank));
+        }
+        found
+    }
+
     fn merged(self, direction: Direction, from: &[u8]) -> impl Iterator<Item = Row<'a>> + use<'a> {
         let in_memory = self.trees().map(|(rows, hides)| {
             let matters = move |rows: &Summary| rows.live > 0 || (hides && rows.existed > 0);
             Either::Left(rows.walk(direction, |subkey| subkey < from, matters))
         });
-        let on_disk = self.on_disk.into_iter().flat_map(|rows| rows.walks(direction, from));
+        let on_disk = self.on_disk.map(|rows| rows.walk(direction, from));
         merge_layers(in_memory.chain(on_disk.map(Either::Right)).collect(), direction)
     }
 }

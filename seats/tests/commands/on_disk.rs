@@ -43,7 +43,6 @@ fn has_room_for(session: &mut Session, line: &str) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_pop_needs_no_room_for_the_jobs_that_were_popped_before() {
     let (mut session, mut stack) = (Session::default(), Stack::default());
     let job = "j".repeat(LARGE_BYTES);
@@ -54,7 +53,7 @@ fn a_pop_needs_no_room_for_the_jobs_that_were_popped_before() {
     evict_all(&mut session);
     assert_eq!(session.say("LLEN jobs"), "5");
     assert!(has_room_for(&mut session, "RPOP jobs"));
-    assert!(has_room_for(&mut session, "LPOP jobs"), "known bug: it loads every deleted job");
+    assert!(has_room_for(&mut session, "LPOP jobs"), "it loads every deleted job");
 }
 
 #[test]
@@ -69,6 +68,70 @@ fn a_lone_request_has_room_however_many_blocks_it_needs() {
     evict_all(&mut session);
     assert!(has_room_for(&mut session, &exists(20)));
     assert!(has_room_for(&mut session, &exists(40)), "known bug: every try is refused");
+}
+
+#[test]
+fn large_elements_that_a_request_only_passes_take_no_room() {
+    let (mut session, job) = (Session::default(), "j".repeat(LARGE_BYTES / 2));
+    (0..150).for_each(|_| _ = session.send(["RPUSH", "jobs", &job]));
+    checkpoint(&mut session, &mut Stack::default());
+    evict_all(&mut session);
+    for request in ["LINDEX jobs 74", "LRANGE jobs 70 90", "LSET jobs -74 done"] {
+        assert!(has_room_for(&mut session, request), "{request}");
+    }
+}
+
+#[test]
+fn an_approximate_trim_of_large_entries_goes_in_steps() {
+    let (mut session, value) = (Session::default(), "v".repeat(LARGE_BYTES));
+    (0..40).for_each(|_| _ = session.send(["XADD", "log", "*", "field", &value]));
+    checkpoint(&mut session, &mut Stack::default());
+    evict_all(&mut session);
+    assert!(has_room_for(&mut session, "XADD log MAXLEN ~ 1 * field value"));
+    session.expect("XTRIM log MAXLEN ~ 1 => 4\nXTRIM log MAXLEN ~ 30 LIMIT 0 => 6");
+}
+
+#[test]
+fn a_set_that_has_lost_most_of_its_members_is_read_in_few_attempts() {
+    for kept_one_in in [50, 200, 500] {
+        let (mut session, mut stack) = (Session::default(), Stack::default());
+        let is_kept = |number: &usize| number.is_multiple_of(kept_one_in);
+        for command in ["SADD", "SREM"] {
+            for first in (0..200_000).step_by(10_000) {
+                let numbers =
+                    (first..first + 10_000).filter(|it| command == "SADD" || !is_kept(it));
+                let members = String::from_iter(numbers.map(|it| format!(" {it:030}")));
+                session.say(&format!("{command} fans{members}"));
+            }
+            checkpoint(&mut session, &mut stack);
+        }
+        let in_memory = session.send(["SMEMBERS", "fans"]);
+        evict_all(&mut session);
+        assert!(session.send(["SMEMBERS", "fans"]) == in_memory);
+        let attempts = session.dropped_attempts;
+        println!("{attempts} attempts, {} reads", session.disk_reads);
+        assert!((1..60).contains(&attempts), "{attempts} attempts for one in {kept_one_in}");
+    }
+}
+
+#[test]
+fn a_walk_gives_the_new_values_in_blocks_that_create_no_row() {
+    let (mut session, mut stack) = (Session::default(), Stack::default());
+    for (step, value) in [(1, "free"), (2, "held"), (3, "sold")] {
+        for seat in (0..3_000).step_by(step) {
+            session.say(&format!("HSET seats {seat} {value}"));
+            session.say(&match step {
+                1 => format!("RPUSH row {value}{seat}"),
+                _ => format!("LSET row {seat} {value}{seat}"),
+            });
+        }
+        checkpoint(&mut session, &mut stack);
+    }
+    let requests = ["HGETALL seats", "LRANGE row 0 -1", "LPOS row sold1500 RANK -1"];
+    let in_memory = requests.map(|it| session.say(it));
+    evict_all(&mut session);
+    assert!(requests.map(|it| session.say(it)) == in_memory);
+    assert!(session.disk_reads > 0);
 }
 
 /// How often `SMEMBERS` of 200 members starts again, after this many thousands have come and gone.
@@ -91,15 +154,13 @@ fn attempts_after_churn(thousands: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_small_set_is_read_in_a_few_attempts_after_many_members_have_passed_through_it() {
     assert!((1..30).contains(&attempts_after_churn(0)));
     let attempts = attempts_after_churn(150);
-    assert!(attempts < 30, "known bug: the request started again {attempts} times");
+    assert!(attempts < 30, "the request started again {attempts} times");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn the_last_step_of_a_scan_can_be_repeated() {
     let mut session = Session::default();
     (0..1_000).for_each(|it| _ = session.say(&format!("SET seat:{it} sold")));
@@ -112,7 +173,7 @@ fn the_last_step_of_a_scan_can_be_repeated() {
     assert_eq!((visits, last != 0), (1_000, true));
     // A node repeats a step if it met a key whose expiry was in doubt.
     let next = session.table.begin(0, &mut scratch).scan(last, |_, _| {});
-    assert_eq!(next, 0, "known bug: the scan starts its partition again");
+    assert_eq!(next, 0, "the scan starts its partition again");
 }
 
 /// This is how `import --overwrite` fills a set over its earlier copy.

@@ -14,10 +14,23 @@ pub struct Line<'a> {
     /// Its separator: the name of its first entry, or enough of that to follow the block before.
     pub key: &'a [u8],
     pub subkey: Option<&'a [u8]>,
+    pub stored_bytes: u64,
     pub newest: Seqno,
     pub earliest_deadline: Option<u64>,
     /// How many rows the earlier blocks create, less those that they remove.
     pub rows_before: i64,
+    pub created_rows: u32,
+    pub removed_rows: u32,
+    /// How many of the earlier blocks [count](Self::counts).
+    pub counting_before: u32,
+}
+
+impl Line<'_> {
+    /// Whether the block creates or removes a row. If not, it has only new values of older runs'
+    /// rows, and tombstones that hide nothing.
+    pub fn counts(&self) -> bool {
+        self.created_rows > 0 || self.removed_rows > 0
+    }
 }
 
 #[derive(Default)]
@@ -28,10 +41,12 @@ pub(super) struct Index {
     /// Each with the first block that it covers.
     filters: Vec<(usize, Filter)>,
     net_rows: i64,
+    counting_blocks: u32,
 }
 
 struct Located {
-    line_at: usize,
+    line_at: u32,
+    counting_before: u32,
     /// From the start of the run.
     offset: u64,
     rows_before: i64,
@@ -49,12 +64,18 @@ impl Index {
         let (mut reader, mut offset) = (Reader(lines), part.start);
         while !reader.is_empty() {
             let line_at = self.lines.len() - reader.0.len();
-            self.blocks.push(Located { line_at, offset, rows_before: self.net_rows });
+            self.blocks.push(Located {
+                line_at: line_at.try_into().map_err(|_| Malformed)?,
+                counting_before: self.counting_blocks,
+                offset,
+                rows_before: self.net_rows,
+            });
             read_name(&mut reader)?;
             offset += u64::from(reader.narrow::<u32>()?);
             let (_newest, _deadline) = (reader.varint()?, reader.varint()?);
-            self.net_rows += i64::from(reader.narrow::<u32>()?);
-            self.net_rows -= i64::from(reader.narrow::<u32>()?);
+            let (created, removed) = (reader.narrow::<u32>()?, reader.narrow::<u32>()?);
+            self.net_rows += i64::from(created) - i64::from(removed);
+            self.counting_blocks += u32::from(self.line(self.blocks.len() - 1).0.counts());
         }
         if offset == part.end && !lines.is_empty() { Ok(()) } else { Err(Malformed) }
     }
@@ -88,11 +109,22 @@ impl Index {
 
     /// With the part of the run that the block takes.
     pub fn line(&self, block: usize) -> (Line<'_>, Range<u64>) {
-        let located @ &Located { offset, rows_before, .. } = &self.blocks[block];
+        let located @ &Located { offset, rows_before, counting_before, .. } = &self.blocks[block];
         let ((key, subkey), mut rest) = self.name(located);
-        let [length, newest, deadline] = [(); 3].map(|()| rest.varint().expect("it was checked"));
-        let earliest_deadline = deadline.checked_sub(1);
-        (Line { key, subkey, newest, earliest_deadline, rows_before }, offset..offset + length)
+        let [length, newest, deadline, created, removed] =
+            [(); 5].map(|()| rest.varint().expect("it was checked"));
+        let line = Line {
+            key,
+            subkey,
+            stored_bytes: length,
+            newest,
+            earliest_deadline: deadline.checked_sub(1),
+            rows_before,
+            created_rows: created as u32,
+            removed_rows: removed as u32,
+            counting_before,
+        };
+        (line, offset..offset + length)
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -102,7 +134,7 @@ impl Index {
 
     #[inline]
     fn name(&self, block: &Located) -> (Name<'_>, Reader<'_>) {
-        let mut reader = Reader(&self.lines[block.line_at..]);
+        let mut reader = Reader(&self.lines[block.line_at as usize..]);
         (read_name(&mut reader).expect("it was checked"), reader)
     }
 }

@@ -36,12 +36,21 @@ fn blocks(footer: Footer, push: impl FnOnce(&mut RunWriter)) -> Vec<Vec<u8>> {
 fn check_block(run: &Run, index: usize, number: &mut u64, rows: &mut i64) {
     let block = run.read(index).unwrap();
     let entries = Vec::from_iter((0..block.len()).map(|at| block.entry(at)));
+    let count = |is_live, existed| {
+        let rows = entries.iter().filter(|it| it.subkey.is_some());
+        rows.filter(|it| (it.kind != 0, it.existed) == (is_live, existed)).count() as u32
+    };
+    let previous = index.checked_sub(1).map(|it| run.line(it));
     let line = Line {
         key: entries[0].key,
         subkey: entries[0].subkey,
+        stored_bytes: run.line(index).stored_bytes,
         newest: entries.iter().map(|entry| entry.seqno).max().unwrap(),
         earliest_deadline: entries.iter().filter_map(|entry| entry.deadline).min(),
         rows_before: *rows,
+        created_rows: count(true, false),
+        removed_rows: count(false, true),
+        counting_before: previous.map_or(0, |it| it.counting_before + u32::from(it.counts())),
     };
     assert_eq!(run.line(index), line);
     for (at, entry @ Entry { key, subkey, .. }) in entries.into_iter().enumerate() {

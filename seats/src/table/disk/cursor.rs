@@ -1,6 +1,8 @@
 //! Goes through one run's entries in either direction.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use braidstream_log::run::{DataBlock, Entry, Run};
@@ -11,6 +13,8 @@ use crate::table::tree::Direction;
 /// A cursor that lacks a block also asks for this many for each that it has passed. So a long walk is
 /// repeated only a few times.
 const READ_AHEAD_FACTOR: usize = 3;
+/// But for only about this much, since the request may need none of it and must have room for all.
+const READ_AHEAD_BYTES: usize = 8 << 20;
 
 /// A key, and one of its subkeys or else its own value.
 pub type EntryKey<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -23,6 +27,9 @@ pub struct Cursor<'a> {
     /// The blocks that the cursor has yet to enter.
     blocks: RangeInclusive<usize>,
     entered: usize,
+    largest_block_bytes: usize,
+    /// If it has this, it leaves out the blocks that create and remove no row, and notes that here.
+    has_skipped: Option<Rc<Cell<bool>>>,
     /// `None` once it has ended.
     block: Option<&'a DataBlock>,
     /// How many of the block's entries are before it.
@@ -36,35 +43,70 @@ impl<'a> Cursor<'a> {
         direction: Direction,
         (key, subkey): EntryKey,
         blocks: RangeInclusive<usize>,
+        has_skipped: Option<Rc<Cell<bool>>>,
     ) -> Self {
         let first = run.seek(key, subkey);
         let blocks = match direction {
             Direction::Forward => first..=*blocks.end(),
             Direction::Backward => *blocks.start()..=first,
         };
-        let mut cursor =
-            Self { reads, run, direction, blocks, entered: 0, block: None, position: 0 };
+        let mut cursor = Self {
+            reads,
+            run,
+            direction,
+            blocks,
+            entered: 0,
+            largest_block_bytes: 0,
+            has_skipped,
+            block: None,
+            position: 0,
+        };
         cursor.enter_next_block();
         cursor.position = cursor.block.map_or(0, |block| entries_before(block, (key, subkey)));
         cursor
     }
 
-    fn next_block(&mut self) -> Option<&'a DataBlock> {
-        let index = match self.direction {
-            Direction::Forward => self.blocks.next(),
-            Direction::Backward => self.blocks.next_back(),
+    fn next_index(&mut self) -> Option<usize> {
+        let index = self.take_index(0)?;
+        let line = self.run.line(index);
+        let Some(has_skipped) = self.has_skipped.as_ref().filter(|_| !line.counts()) else {
+            return Some(index);
         };
-        self.reads.block(self.run, index?)
+        has_skipped.set(true);
+        let skipped = last_that(0..=self.blocks.clone().count(), |distance| {
+            let is_forward = self.direction == Direction::Forward;
+            let other = self.run.line(if is_forward { index + distance } else { index - distance });
+            Some(!other.counts() && other.counting_before == line.counting_before)
+        });
+        self.take_index(skipped?)
+    }
+
+    fn take_index(&mut self, skipped: usize) -> Option<usize> {
+        match self.direction {
+            Direction::Forward => self.blocks.nth(skipped),
+            Direction::Backward => self.blocks.nth_back(skipped),
+        }
     }
 
     fn enter_next_block(&mut self) {
-        self.block = self.next_block();
-        match (self.block, self.direction) {
-            (None, _) => (0..self.entered * READ_AHEAD_FACTOR).for_each(|_| _ = self.next_block()),
-            (Some(_), Direction::Forward) => self.position = 0,
-            (Some(block), Direction::Backward) => self.position = block.len(),
-        }
+        self.block = self.next_index().and_then(|index| self.reads.block(self.run, index));
+        let Some(block) = self.block else { return self.read_ahead() };
+        self.position = if self.direction == Direction::Forward { 0 } else { block.len() };
+        self.largest_block_bytes = self.largest_block_bytes.max(block.memory_bytes());
         self.entered += 1;
+    }
+
+    fn read_ahead(&mut self) {
+        let mut bytes = 0;
+        for _ in 0..self.entered * READ_AHEAD_FACTOR {
+            let Some(index) = self.next_index() else { return };
+            // The index has only a block's compressed size.
+            bytes += self.largest_block_bytes.max(self.run.line(index).stored_bytes as usize);
+            if bytes > READ_AHEAD_BYTES {
+                return;
+            }
+            self.reads.block(self.run, index);
+        }
     }
 }
 
@@ -96,4 +138,17 @@ pub fn entries_before(block: &DataBlock, place: EntryKey) -> usize {
 /// The least key that follows this one and all its rows.
 pub fn key_after(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
+}
+
+/// A binary search, which takes the first index to hold.
+pub fn last_that(
+    indexes: RangeInclusive<usize>,
+    mut holds: impl FnMut(usize) -> Option<bool>,
+) -> Option<usize> {
+    let (mut low, mut high) = indexes.into_inner();
+    while low < high {
+        let middle = high - (high - low) / 2;
+        (low, high) = if holds(middle)? { (middle, high) } else { (low, middle - 1) };
+    }
+    Some(low)
 }

@@ -1,16 +1,18 @@
 //! A collection's rows in the runs. Each run is one more [layer](crate::table::Collection) of them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use braidstream_log::run::{Entry, Run};
 use braidstream_replication::Seqno;
 
 use super::Disk;
-use super::cursor::{Cursor, entries_before, key_after};
+use super::cursor::{Cursor, entries_before, key_after, last_that};
 use crate::table::Row;
+use crate::table::collection::merge_layers;
 use crate::table::item::RawRecord;
 use crate::table::tree::Direction;
 
@@ -47,23 +49,43 @@ impl<'a> StoredRows<'a> {
         self.row_in(entry)
     }
 
-    /// Each run's rows, the newest run first, going away from the place just before this subkey.
-    pub fn walks(
+    /// The runs' rows as one layer, going away from the place just before this subkey. It may leave
+    /// out tombstones that hide nothing, of which a set with many passing members has millions.
+    pub fn walk(
         self,
         direction: Direction,
         from: &[u8],
-    ) -> impl Iterator<Item = impl Iterator<Item = Row<'a>> + use<'a>> {
-        let extents = self.extents();
-        (0..extents.len()).map(move |index| {
-            let (extent, from) = (&extents[index], (self.key, Some(from)));
+    ) -> impl Iterator<Item = Row<'a>> + use<'a> {
+        let has_skipped = Rc::new(Cell::new(false));
+        let in_run = |extent: &Extent| {
             Cursor::new(
                 (&self.disk.reads, self.run(extent)),
                 direction,
-                from,
+                (self.key, Some(from)),
                 extent.blocks.clone(),
+                Some(Rc::clone(&has_skipped)),
             )
             .map_while(move |entry| self.row_in(entry))
+            .filter(|row| row.existed || row.value.is_some())
+            .inspect(move |row| {
+                self.disk.hints.walked_bytes.update(|it| it + row.byte_len() as u64)
+            })
+        };
+        let layers = self.extents().iter().map(in_run).collect();
+        merge_layers(layers, direction).map(move |row| match row.value {
+            // A skipped block may have a newer value.
+            Some(_) if has_skipped.get() => self.get(row.subkey).unwrap_or(row),
+            _ => row,
         })
+    }
+
+    /// The size of all the rows that walks have met in the table's runs, hidden or not.
+    pub fn walked_bytes(self) -> u64 {
+        self.disk.hints.walked_bytes.get()
+    }
+
+    pub fn lacks_block(self) -> bool {
+        self.disk.reads.is_incomplete()
     }
 
     pub fn ranks(self) -> StoredRanks<'a> {
@@ -117,11 +139,13 @@ impl<'a> StoredRows<'a> {
     /// The rows that the run creates before this place, of all keys, less those that it removes.
     fn net_rows_before(self, run: &Arc<Run>, subkey: Option<&[u8]>) -> Option<i64> {
         let index = run.seek(self.key, subkey);
+        let line = run.line(index);
+        // A large value starts its block, so it is not read only to be counted.
+        if !line.counts() || (line.key, line.subkey) == (self.key, subkey) {
+            return Some(line.rows_before);
+        }
         let block = self.disk.reads.block(run, index)?;
-        Some(
-            run.line(index).rows_before
-                + block.rows_before(entries_before(block, (self.key, subkey))),
-        )
+        Some(line.rows_before + block.rows_before(entries_before(block, (self.key, subkey))))
     }
 
     fn row_in(self, entry: Entry<'a>) -> Option<Row<'a>> {
@@ -155,6 +179,19 @@ impl<'a> StoredRanks<'a> {
             sum = sum.zip(all).map(|(sum, all)| sum + all - extent.rows_before);
         }
         usize::try_from(sum?).ok()
+    }
+
+    /// The least and the most that [`Self::count_before`] can be, from the indexes alone.
+    pub fn bounds_before(&self, subkey: &[u8]) -> [i64; 2] {
+        self.extents.iter().fold([0, 0], |[least, most], extent| {
+            let run = self.rows.run(extent);
+            let line = run.line(run.seek(self.rows.key, Some(subkey)));
+            let before = line.rows_before - extent.rows_before;
+            [
+                least + before - i64::from(line.removed_rows),
+                most + before + i64::from(line.created_rows),
+            ]
+        })
     }
 
     /// Shows `is_before` the subkeys of a binary search of each run, whether or not their rows are
@@ -207,17 +244,5 @@ pub(super) struct Hints {
     /// Keys and subkeys. A queue is searched for its ends again and again, and they move little.
     places: RefCell<VecDeque<[Vec<u8>; 2]>>,
     extents: RefCell<VecDeque<(Vec<u8>, Extents)>>,
-}
-
-/// A binary search, which takes the first index to hold.
-fn last_that(
-    indexes: RangeInclusive<usize>,
-    mut holds: impl FnMut(usize) -> Option<bool>,
-) -> Option<usize> {
-    let (mut low, mut high) = indexes.into_inner();
-    while low < high {
-        let middle = high - (high - low) / 2;
-        (low, high) = if holds(middle)? { (middle, high) } else { (low, middle - 1) };
-    }
-    Some(low)
+    walked_bytes: Cell<u64>,
 }

@@ -35,6 +35,8 @@ struct Bookmark {
     /// The one that its step began at, which is kept in case that step's reply is lost.
     previous: Option<u32>,
     next_key: Vec<u8>,
+    /// Its step was the scan's last. That may yet be repeated, so it stays while there is room.
+    has_ended: bool,
 }
 
 impl Bookmarks {
@@ -47,19 +49,25 @@ impl Bookmarks {
     }
 
     fn add(&self, previous: Option<u32>, next_key: &[u8]) -> u32 {
-        let number = NEXT_BOOKMARK.fetch_add(1, Relaxed) % (1 << BOOKMARK_BITS);
         let mut all = self.0.borrow_mut();
-        all.push_back(Bookmark { number, previous, next_key: next_key.to_vec() });
+        // A step that is repeated must not crowd out other scans, or its own start.
+        let is_same = |it: &&Bookmark| it.previous == previous && it.next_key == next_key;
+        if let Some(same) = previous.and_then(|_| all.iter().find(is_same)) {
+            return same.number;
+        }
+        let number = NEXT_BOOKMARK.fetch_add(1, Relaxed) % (1 << BOOKMARK_BITS);
+        all.push_back(Bookmark { number, previous, next_key: next_key.to_vec(), has_ended: false });
         while all.len() > MAX_BOOKMARKS
             || all.iter().map(|it| it.next_key.len()).sum::<usize>() > MAX_BOOKMARK_BYTES
         {
-            all.pop_front();
+            let oldest = all.iter().position(|it| it.has_ended).unwrap_or(0);
+            all.remove(oldest);
         }
         number
     }
 
-    fn forget(&self, number: Option<u32>) {
-        self.0.borrow_mut().retain(|it| Some(it.number) != number);
+    fn end(&self, number: Option<u32>) {
+        self.0.borrow_mut().iter_mut().for_each(|it| it.has_ended |= Some(it.number) == number);
     }
 }
 
@@ -86,7 +94,7 @@ impl Disk {
             _ if self.reads.is_incomplete() => (Vec::new(), None),
             Some(key) => (keys, Some(self.bookmarks.add(bookmark, key))),
             None => {
-                self.bookmarks.forget(bookmark);
+                self.bookmarks.end(bookmark);
                 (keys, None)
             }
         }
@@ -100,7 +108,7 @@ impl Disk {
     ) -> impl Iterator<Item = Entry<'a>> + use<'a> {
         let start = move |key: &[u8]| {
             let blocks = 0..=run.block_count() - 1;
-            Cursor::new((&self.reads, run), Direction::Forward, (key, None), blocks)
+            Cursor::new((&self.reads, run), Direction::Forward, (key, None), blocks, None)
         };
         let mut cursor = start(from);
         std::iter::from_fn(move || match cursor.next()? {

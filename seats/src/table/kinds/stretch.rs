@@ -46,12 +46,11 @@ impl<'a> Stretch<'a> {
     }
 
     pub fn get(&self, index: usize) -> Option<Element<'a>> {
-        match (index, self.len().checked_sub(index)?.checked_sub(1)?) {
-            (before, after) if before.min(after) > MAX_WALKED_ROWS => {
-                self.rows.at_rank(self.ranks.start + index)
-            }
-            (before, after) => self.iter(after < before).nth(before.min(after)),
-        }
+        let after = self.len().checked_sub(index)?.checked_sub(1)?;
+        let passed = index.min(after);
+        let walk = (passed <= MAX_WALKED_ROWS).then(|| self.iter(after < index));
+        walk.and_then(|rows| self.rows.while_cheap(rows).nth(passed))
+            .or_else(|| self.rows.at_rank(self.ranks.start + index))
     }
 
     pub fn first(&self) -> Option<Element<'a>> {
@@ -88,12 +87,12 @@ impl<'a> Stretch<'a> {
     pub fn pick(&self, indexes: impl Iterator<Item = usize>) -> impl Iterator<Item = Element<'a>> {
         let (mut rest, mut at) = (None, 0);
         indexes.filter_map(move |index| {
-            if rest.is_none() || index - at > MAX_WALKED_ROWS {
-                (rest, at) = (Some(self.slice(index..self.len(), false).peekable()), index);
+            let passed = index - std::mem::replace(&mut at, index);
+            let walk = rest.as_mut().filter(|_| passed <= MAX_WALKED_ROWS);
+            if walk.is_none_or(|rows| self.rows.while_cheap(rows).take(passed).count() < passed) {
+                rest = Some(self.slice(index..self.len(), false).peekable());
             }
-            let rest = rest.as_mut()?;
-            rest.take(index - std::mem::replace(&mut at, index)).for_each(drop);
-            rest.peek().copied()
+            rest.as_mut()?.peek().copied()
         })
     }
 

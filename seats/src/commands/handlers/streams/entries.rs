@@ -1,6 +1,6 @@
 //! Adding, listing and removing a stream's entries.
 
-use super::{count, end_id, exact_id, first_ids, put, read, remove, start_id};
+use super::{count, end_id, exact_id, put, read, remove, start_id};
 use crate::Event;
 use crate::commands::Refusal;
 use crate::commands::call::{Call, Failure, Outcome, integer, is_option};
@@ -12,6 +12,8 @@ use crate::table::stream::{Id, Name, State, encode_entry};
 
 /// How many entries a trim with `~` removes at most, unless it has a `LIMIT`.
 const DEFAULT_TRIM_LIMIT: usize = 10_000;
+/// It also stops once it has removed this much, unless its `LIMIT` is 0. That is two entries or more.
+const APPROXIMATE_TRIM_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy)]
 enum Keep {
@@ -82,16 +84,23 @@ impl Options {
     /// Returns how many entries it removed.
     fn trim(&self, call: &mut Call, key: &[u8]) -> Outcome<usize> {
         let Some(keep) = self.keep else { return Ok(0) };
-        let (txn, mut reply) = call.split();
-        let stream = read(txn, key)?;
+        let stream = read(call.txn, key)?;
         let kept = match keep {
             Keep::Newest(count) => count,
             Keep::From(id) => stream.entries(id..=Id::MAX).len(),
         };
         let limit = self.limit.unwrap_or(if self.is_approximate { DEFAULT_TRIM_LIMIT } else { 0 });
         let excess = stream.0.len().saturating_sub(kept).min(or_all(limit));
-        let oldest = first_ids(&mut reply, &stream.0.counted(), excess)?;
-        let removed = remove(call, key, &Vec::from_iter(oldest.into_iter().map(Name::Entry)))?;
+        call.limits.charge(excess * LOOKUP_WORK)?;
+        let (mut oldest, mut bytes) = (Vec::new(), 0);
+        for row in stream.0.counted().slice(0..excess, false) {
+            oldest.push(Name::Entry(Id::of(row)));
+            bytes += row.1.len();
+            if limit > 0 && bytes >= APPROXIMATE_TRIM_BYTES {
+                break;
+            }
+        }
+        let removed = remove(call, key, &oldest)?;
         if removed > 0 {
             call.txn.notify(Event::XTrim, key);
         }
