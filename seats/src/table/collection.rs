@@ -29,7 +29,9 @@ const MAX_LATER_TOMBSTONES: usize = 1024;
 /// A walk towards a row gives way to a search once it has met this much on disk.
 const MAX_WALKED_BYTES: u64 = 1 << 20;
 /// A search that lacks a block starts this many more for each that its walk has made.
-const SEARCH_AHEAD_FACTOR: usize = 7;
+const SEARCH_AHEAD_FACTOR: usize = 15;
+/// Rows that are this close are not sparse.
+const NEIGHBOURING_ROWS: usize = 32;
 /// A walk that starts with this many is likely at the end of a queue.
 const FIRST_WALKED_TOMBSTONES: usize = 4;
 /// A row that is further from where the last search ended is found sooner by another search.
@@ -227,7 +229,7 @@ impl<'a> Collection<'a> {
         };
         let rows = (passed < MAX_ROWS_FROM_HINT).then(|| self.merged(direction, subkey))?;
         let rows = self.while_cheap(rows.take(MAX_ROWS_FROM_HINT));
-        rows.filter_map(|row| Some((row.subkey, row.value?))).nth(passed)
+        rows.filter_map(element_in).nth(passed)
     }
 
     /// Ends a walk whose rows are only passed, before their values fill the request's room for blocks.
@@ -273,53 +275,48 @@ impl<'a> Collection<'a> {
     }
 
     /// A queue leaves any number of deleted rows before its first live one, until they are merged
-    /// away. So a walk that meets many searches for the next live row by its rank. One that starts with
-    /// some first looks where the last such search ended. One that has needed a search midway is among
-    /// sparse rows, and goes on by searches.
+    /// away. So a walk that meets many searches for the next live row by its rank. One that needs a
+    /// search midway is among sparse rows, and goes on by searches until they are neighbours again.
     fn walk(
         self,
         direction: Direction,
         from: &[u8],
     ) -> impl Iterator<Item = Element<'a>> + use<'a> {
-        let (mut rows, is_forward) =
-            (Ok(self.merged(direction, from)), direction == Direction::Forward);
-        let (mut is_first, mut searches) = (true, 0);
         // After a search `rows` is only what it found, since most walks end there.
+        let (mut rows, mut is_first) = (Ok(self.merged(direction, from)), true);
+        let mut sparse = None::<Sparse>;
         std::iter::from_fn(move || {
             if let Err(found) = rows {
-                rows = Ok(self
-                    .merged(direction, &[found, if is_forward { &[0][..] } else { &[] }].concat()));
+                rows = Ok(self.merged(direction, &place_past(found, direction)));
             }
-            let is_first = std::mem::take(&mut is_first);
+            let (is_first, near) = (std::mem::take(&mut is_first), rows.as_mut().ok()?);
+            sparse.take_if(|it| it.confidence == 0);
+            if let Some(sparse) = &mut sparse {
+                return self.next_sparse(direction, near, sparse).inspect(|it| rows = Err(it.0));
+            }
             let start = self.walked_bytes();
-            let most_passed = match (is_first, searches) {
-                (true, _) => MAX_WALKED_TOMBSTONES,
-                (false, 0) => MAX_LATER_TOMBSTONES,
-                (false, _) => FIRST_WALKED_TOMBSTONES,
-            };
-            for (passed, Row { subkey, value, .. }) in (1..).zip(rows.as_mut().ok()?) {
+            for (passed, Row { subkey, value, .. }) in (1..).zip(near) {
                 if let Some(value) = value {
-                    searches /= 2;
                     return Some((subkey, value));
                 }
-                let rank = || {
-                    let own = self.rank_over(&self.on_disk.map(StoredRows::ranks), subkey)?;
-                    own.checked_sub((!is_forward).into())
-                };
+                let rank = || self.next_live_rank(direction, subkey);
                 let next = match passed {
                     _ if self.has_walked_far(start) => Some(self.at_rank(rank()?)?),
                     FIRST_WALKED_TOMBSTONES if is_first && self.on_disk.is_some() => {
                         self.near_hints(rank()?)
                     }
-                    _ if passed == most_passed => {
-                        searches += usize::from(!is_first);
-                        Some(self.search_ahead(direction, rank()?, searches)?)
+                    MAX_WALKED_TOMBSTONES if is_first => Some(self.at_rank(rank()?)?),
+                    MAX_LATER_TOMBSTONES => {
+                        let rank = rank()?;
+                        sparse = Some(Sparse { rank, searches: 1, confidence: 1 });
+                        Some(self.at_rank(rank)?)
                     }
                     _ => None,
                 };
                 if let Some((found, _)) = next {
                     rows = Err(found);
                     // Ranks are wrong while a block is missing, and must not lead the walk in a circle.
+                    let is_forward = direction == Direction::Forward;
                     return next.filter(|_| found != subkey && (found > subkey) == is_forward);
                 }
             }
@@ -328,25 +325,37 @@ impl<'a> Collection<'a> {
         .fuse()
     }
 
-    /// The row with this rank. If a block is missing, the searches for the next rows ask for theirs
-    /// too, so that a long walk is repeated only a few times.
-    fn search_ahead(
+    fn next_live_rank(self, direction: Direction, tombstone: &[u8]) -> Option<usize> {
+        let before = self.rank_over(&self.on_disk.map(StoredRows::ranks), tombstone)?;
+        before.checked_sub((direction == Direction::Backward).into())
+    }
+
+    /// Once a block is missing, the searches for further rows ask for theirs too, so that a long walk
+    /// is repeated only a few times.
+    fn next_sparse(
         self,
         direction: Direction,
-        rank: usize,
-        searches: usize,
+        rows: impl Iterator<Item = Row<'a>>,
+        Sparse { rank, searches, confidence }: &mut Sparse,
     ) -> Option<Element<'a>> {
-        let found = self.at_rank(rank);
-        if found.is_none() && self.on_disk.is_some_and(StoredRows::lacks_block) {
-            let on_disk = self.on_disk.map(StoredRows::ranks);
-            let ranks =
-                (1..=searches * SEARCH_AHEAD_FACTOR).map_while(|distance| match direction {
-                    Direction::Forward => Some(rank + distance),
-                    Direction::Backward => rank.checked_sub(distance),
-                });
-            ranks.for_each(|rank| _ = self.bisect(&on_disk, rank));
+        *rank = rank_past(*rank, direction)?;
+        let (on_disk, near) = (self.on_disk.map(StoredRows::ranks), self.neighbour(rows));
+        *confidence = if near.is_some() { *confidence / 2 } else { *confidence + 1 };
+        let found = near.or_else(|| self.bisect(&on_disk, *rank));
+        if !self.on_disk.is_some_and(StoredRows::lacks_block) {
+            *searches += 1;
+            return found;
         }
-        found
+        let ranks = std::iter::successors(Some(*rank), |&it| rank_past(it, direction));
+        let ranks = self.while_cheap(ranks.take(self.len().min(*searches * SEARCH_AHEAD_FACTOR)));
+        for (subkey, _) in ranks.filter_map(|it| self.bisect(&on_disk, it)) {
+            self.neighbour(self.merged(direction, &place_past(subkey, direction)));
+        }
+        None
+    }
+
+    fn neighbour(self, rows: impl Iterator<Item = Row<'a>>) -> Option<Element<'a>> {
+        self.while_cheap(rows.take(NEIGHBOURING_ROWS)).find_map(element_in)
     }
 
     fn merged(self, direction: Direction, from: &[u8]) -> impl Iterator<Item = Row<'a>> + use<'a> {
@@ -357,6 +366,28 @@ impl<'a> Collection<'a> {
         let on_disk = self.on_disk.map(|rows| rows.walk(direction, from));
         merge_layers(in_memory.chain(on_disk.map(Either::Right)).collect(), direction)
     }
+}
+
+/// A walk among rows that lie far apart between deleted ones.
+struct Sparse {
+    /// Of its last row.
+    rank: usize,
+    searches: usize,
+    /// It falls when the next row is a neighbour. At 0 the walk is a plain one again.
+    confidence: usize,
+}
+
+fn element_in(row: Row<'_>) -> Option<Element<'_>> {
+    Some((row.subkey, row.value?))
+}
+
+/// Where a walk goes on from, once it has had this row.
+fn place_past(subkey: &[u8], direction: Direction) -> Vec<u8> {
+    [subkey, if direction == Direction::Forward { &[0][..] } else { &[] }].concat()
+}
+
+fn rank_past(rank: usize, direction: Direction) -> Option<usize> {
+    rank.checked_add_signed(if direction == Direction::Forward { 1 } else { -1 })
 }
 
 /// Makes one layer of several, which are given from the top down.

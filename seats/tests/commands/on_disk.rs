@@ -1,5 +1,7 @@
 //! What requests cost once their keys have left memory.
 
+use std::collections::BTreeMap;
+
 use braidstream_log::run::Stack;
 use braidstream_node::{Eviction, PinBudget, Pins, Progress, Settings};
 use braidstream_replication::Snapshot;
@@ -109,7 +111,6 @@ fn a_set_that_has_lost_most_of_its_members_is_read_in_few_attempts() {
         evict_all(&mut session);
         assert!(session.send(["SMEMBERS", "fans"]) == in_memory);
         let attempts = session.dropped_attempts;
-        println!("{attempts} attempts, {} reads", session.disk_reads);
         assert!((1..60).contains(&attempts), "{attempts} attempts for one in {kept_one_in}");
     }
 }
@@ -132,6 +133,46 @@ fn a_walk_gives_the_new_values_in_blocks_that_create_no_row() {
     evict_all(&mut session);
     assert!(requests.map(|it| session.say(it)) == in_memory);
     assert!(session.disk_reads > 0);
+}
+
+#[test]
+fn churn_in_stretches_of_any_density_leaves_the_same_answers_on_disk() {
+    for seed in 0..12 {
+        let (mut session, mut stack) = (Session::default(), Stack::default());
+        let (mut random, mut model) = (fastrand::Rng::with_seed(seed), BTreeMap::new());
+        for round in 0..14 {
+            let stretch = random.usize(..3_000)..random.usize(3_000..8_000);
+            let spared_one_in = random.choice([2, 40, 300, 1_200, 9_000]).unwrap();
+            let seats = Vec::from_iter(stretch.filter(|_| random.usize(..spared_one_in) > 0));
+            let words = |of: &dyn Fn(&usize) -> String| String::from_iter(seats.iter().map(of));
+            if round == 0 || random.bool() {
+                session.say(&format!("HSET rounds{}", words(&|it| format!(" {it} {round}"))));
+                session.say(&format!("ZADD order{}", words(&|it| format!(" {it} {it}"))));
+                model.extend(seats.iter().map(|&it| (it, round)));
+            } else {
+                for command in ["HDEL rounds", "ZREM order"] {
+                    session.say(&format!("{command}{}", words(&|it| format!(" {it}"))));
+                }
+                seats.iter().for_each(|it| _ = model.remove(it));
+            }
+            if random.u8(..3) > 0 {
+                checkpoint(&mut session, &mut stack);
+                evict_all(&mut session);
+            }
+            let mut numbers = |request: &str| -> Vec<usize> {
+                session.say(request).split([' ', '[', ']']).flat_map(str::parse).collect()
+            };
+            let (fields, place) =
+                (numbers("HGETALL rounds"), format!("seed {seed}, round {round}"));
+            let mut pairs = Vec::from_iter(fields.chunks(2).map(|it| (&it[0], &it[1])));
+            pairs.sort();
+            assert!(model.iter().eq(pairs), "{place}");
+            let skipped = random.usize(..200);
+            let range = numbers(&format!("ZRANGE order {skipped} -1"));
+            assert!(model.keys().skip(skipped).eq(&range), "{place}");
+            assert!(model.keys().rev().eq(&numbers("ZREVRANGE order 0 -1")), "{place}");
+        }
+    }
 }
 
 /// How often `SMEMBERS` of 200 members starts again, after this many thousands have come and gone.
