@@ -28,6 +28,9 @@ const FREE_PINNED_BYTES: u64 = 64 << 10;
 /// All jobs together may pin this much, plus a fraction of the memory limit.
 const PINNED_BYTES: u64 = 128 << 20;
 const LIMIT_PER_PINNED_BYTE: u64 = 16;
+/// One job may have only half of that fraction. So it meets its own limit, which is final, before a few
+/// small jobs can make it meet the shared one.
+const LIMIT_PER_BYTE_OF_ONE_JOB: u64 = 2 * LIMIT_PER_PINNED_BYTE;
 
 /// A run's id, and a block's index in it.
 type BlockId = (u64, usize);
@@ -118,13 +121,15 @@ pub struct Lack {
 #[derive(Clone)]
 pub struct PinBudget {
     limit: u64,
+    limit_of_one_job: u64,
     pinned: Arc<AtomicU64>,
 }
 
 impl PinBudget {
     pub fn new(settings: &Settings) -> Self {
-        let limit = PINNED_BYTES + settings.memory_limit_bytes / LIMIT_PER_PINNED_BYTE;
-        Self { limit, pinned: Arc::default() }
+        let [limit, limit_of_one_job] = [LIMIT_PER_PINNED_BYTE, LIMIT_PER_BYTE_OF_ONE_JOB]
+            .map(|divisor| PINNED_BYTES + settings.memory_limit_bytes / divisor);
+        Self { limit, limit_of_one_job, pinned: Arc::default() }
     }
 }
 
@@ -144,8 +149,10 @@ pub(crate) struct Pinned {
 pub enum Progress {
     Reading,
     Ready,
-    /// The budget had no room for all of the blocks.
+    /// Other jobs have left no room for all of the blocks.
     NoRoom,
+    /// The blocks are more than one job may have.
+    TooMany,
 }
 
 impl Pins {
@@ -195,7 +202,9 @@ impl Pinned {
         if self.blocks.insert(id, block).is_none() {
             self.bytes += bytes;
             let total = self.budget.pinned.fetch_add(bytes, Relaxed);
-            if total > self.budget.limit && self.bytes > FREE_PINNED_BYTES {
+            if self.bytes > self.budget.limit_of_one_job {
+                self.progress = Progress::TooMany;
+            } else if total > self.budget.limit && self.bytes > FREE_PINNED_BYTES {
                 self.end(Progress::NoRoom);
             }
         }

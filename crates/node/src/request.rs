@@ -148,6 +148,8 @@ pub enum Refusal {
     Fenced,
     /// Its change is over [`MAX_CHANGE_BYTES`](braidstream_replication::MAX_CHANGE_BYTES).
     TooLarge,
+    /// It needs more blocks from disk than one request may keep in memory.
+    ReadsTooMuch,
     /// The application panicked while it evaluated the request or staged its change.
     Panicked,
     /// A panic has left this copy's table unfit for use, and no other copy has taken over.
@@ -174,6 +176,9 @@ impl Refusal {
                 "CLUSTERDOWN this node is fenced or being recovered; nothing was applied"
             }
             Self::TooLarge => "ERR a request may change at most 16 MiB; nothing was applied",
+            Self::ReadsTooMuch => {
+                "ERR a request may read at most 128 MiB from disk, plus a 32nd of memory_limit; nothing was applied"
+            }
             Self::Panicked => "ERR internal error, see the node's log; nothing was applied",
             Self::CopyFailed => {
                 "TRYAGAIN this copy of the partition has failed; nothing was applied"

@@ -26,22 +26,28 @@ fn evict_all(session: &mut Session) {
     while session.table.evict(Eviction::All) {}
 }
 
-/// Whether an idle node has room for the request's blocks. If not, it answers `TRYAGAIN`.
+/// Whether an idle node has room for the request's blocks.
 fn has_room_for(session: &mut Session, line: &str) -> bool {
+    pin_for(session, line, &budget()).progress() == Progress::Ready
+}
+
+fn budget() -> PinBudget {
+    PinBudget::new(&Settings { memory_limit_bytes: 64 << 20, ..Settings::default() })
+}
+
+fn pin_for(session: &mut Session, line: &str, budget: &PinBudget) -> Pins {
     let Session { table, executor, protocol, .. } = session;
     let (words, mut program) = (ArgsBuf::from_iter(line.split(' ')), Vec::new());
     encode::command(lookup(&words.args()[0]).unwrap(), words.args(), None, &mut program).unwrap();
-    let settings = Settings { memory_limit_bytes: 64 << 20, ..Settings::default() };
-    let (pins, mut scratch) = (Pins::new(&PinBudget::new(&settings)), Scratch::default());
+    let (pins, mut scratch) = (Pins::new(budget), Scratch::default());
     table.reads().unwrap().release();
     while pins.progress() == Progress::Ready {
         table.reads().unwrap().defer();
         executor.execute(&program, &mut table.begin(0, &mut scratch), *protocol, &mut Vec::new());
-        let Some(lack) = table.reads().unwrap().resume() else { return true };
+        let Some(lack) = table.reads().unwrap().resume() else { break };
         pins.extend(0, *lack).into_iter().for_each(|read| _ = read.run());
     }
-    assert_eq!(pins.progress(), Progress::NoRoom);
-    false
+    pins
 }
 
 #[test]
@@ -59,8 +65,7 @@ fn a_pop_needs_no_room_for_the_jobs_that_were_popped_before() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_lone_request_has_room_however_many_blocks_it_needs() {
+fn a_request_is_told_to_try_again_only_if_others_have_taken_its_room() {
     let (mut session, value) = (Session::default(), "v".repeat(LARGE_BYTES));
     let keys = Vec::from_iter((0..40).map(|it| format!("{{map}}{it}")));
     keys.iter().for_each(|key| _ = session.send(["SET", key, &value]));
@@ -68,8 +73,11 @@ fn a_lone_request_has_room_however_many_blocks_it_needs() {
     assert_eq!(session.say(&exists(40)), "40");
     checkpoint(&mut session, &mut Stack::default());
     evict_all(&mut session);
-    assert!(has_room_for(&mut session, &exists(20)));
-    assert!(has_room_for(&mut session, &exists(40)), "known bug: every try is refused");
+    let budget = budget();
+    assert_eq!(pin_for(&mut session, &exists(40), &budget).progress(), Progress::TooMany);
+    let other = pin_for(&mut session, &exists(20), &budget);
+    assert_eq!(other.progress(), Progress::Ready);
+    assert_eq!(pin_for(&mut session, &exists(20), &budget).progress(), Progress::NoRoom);
 }
 
 #[test]

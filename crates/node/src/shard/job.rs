@@ -179,14 +179,19 @@ impl<T: Table> Job<T> {
         {
             time = time.repeating(earlier.1);
         }
-        let can_pin = pins.as_ref().is_none_or(|pins| pins.progress() != Progress::NoRoom);
+        let refusal = pins.as_ref().and_then(|pins| match pins.progress() {
+            Progress::Reading | Progress::Ready => None,
+            Progress::NoRoom => Some(Refusal::Overloaded),
+            Progress::TooMany => Some(Refusal::ReadsTooMuch),
+        });
+        let can_pin = refusal.is_none();
         let mut pins = pins;
         let mut postpone = |work, lack: Box<Lack>| {
             Ok((Outcome::LacksBlocks(Box::new((work, pins.take(), *lack))), &[][..]))
         };
         let done = match work {
-            Work::Request { queued, .. } if !can_pin => {
-                Ok((Outcome::Refused(queued.request(), Refusal::Overloaded), &[][..]))
+            Work::Request { queued, .. } if let Some(refusal) = refusal => {
+                Ok((Outcome::Refused(queued.request(), refusal), &[][..]))
             }
             Work::Request { queued, is_stale_read, is_latest } => {
                 let circumstances = (&time, is_stale_read, is_latest, conditions);

@@ -258,7 +258,9 @@ impl History {
             Err(Refusal::Overloaded) => coverage.count(Reached::OverloadedReplies),
             Err(Refusal::Loading) => coverage.count(Reached::LoadingReplies),
             Err(Refusal::Fenced) => bail!("only the runtime fences a node"),
-            Err(Refusal::TooLarge) => bail!("a small change was refused as too large"),
+            Err(Refusal::TooLarge | Refusal::ReadsTooMuch) => {
+                bail!("a small request was refused as too large")
+            }
             Err(Refusal::Ambiguous) => self.give_up(serial, operation, now),
             // Like any refusal it explains no change, so `finish` notices if it made one.
             Ok(reply) if model::is_out_of_memory(reply) => {
