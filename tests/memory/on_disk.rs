@@ -327,3 +327,19 @@ fn verify_does_not_take_a_thread_for_each_partition() {
     let after = threads();
     assert!(after < before + 16, "{before} threads became {after}");
 }
+
+#[test]
+fn a_request_that_reads_too_much_gets_a_final_error() {
+    let rig = start(1);
+    let keys = Vec::from_iter((0..45).map(|it| format!("{{map}}{it}")));
+    for key in &keys {
+        within(TIMEOUT, "the write is taken", || {
+            rig.say(&format!("SETRANGE {key} 3999999 x")) == "4000000"
+        });
+    }
+    let exists = |count: usize| rig.say(&format!("EXISTS {}", keys[..count].join(" ")));
+    within(TIMEOUT, "the error names the limit", || {
+        exists(45).starts_with("-ERR a request may read at most 128 MiB")
+    });
+    within(TIMEOUT, "a smaller request is served", || exists(10) == "10");
+}

@@ -77,7 +77,8 @@ fn a_request_is_told_to_try_again_only_if_others_have_taken_its_room() {
     assert_eq!(pin_for(&mut session, &exists(40), &budget).progress(), Progress::TooMany);
     let other = pin_for(&mut session, &exists(20), &budget);
     assert_eq!(other.progress(), Progress::Ready);
-    assert_eq!(pin_for(&mut session, &exists(20), &budget).progress(), Progress::NoRoom);
+    let rest = format!("EXISTS {}", keys[20..].join(" "));
+    assert_eq!(pin_for(&mut session, &rest, &budget).progress(), Progress::NoRoom);
 }
 
 #[test]
@@ -89,6 +90,23 @@ fn large_elements_that_a_request_only_passes_take_no_room() {
     for request in ["LINDEX jobs 74", "LRANGE jobs 70 90", "LSET jobs -74 done"] {
         assert!(has_room_for(&mut session, request), "{request}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn small_elements_between_large_deleted_ones_can_be_listed() {
+    let (mut session, mut stack) = (Session::default(), Stack::default());
+    let value = "v".repeat(LARGE_BYTES);
+    for time in 1..=40 {
+        session.say(&format!("XADD log {time}-0 size small"));
+        session.send(["XADD", "log", &format!("{time}-1"), "size", &value]);
+    }
+    checkpoint(&mut session, &mut stack);
+    (1..=40).for_each(|time| session.expect(&format!("XDEL log {time}-1 => 1")));
+    checkpoint(&mut session, &mut stack);
+    evict_all(&mut session);
+    assert!(has_room_for(&mut session, "XRANGE log - + COUNT 10"));
+    assert!(has_room_for(&mut session, "XRANGE log - +"), "known bug: it loads each deleted entry");
 }
 
 #[test]
