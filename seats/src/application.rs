@@ -267,6 +267,11 @@ impl braidstream_node::Table for Table {
     }
 
     #[inline]
+    fn unwritten_bytes(&self) -> u64 {
+        Table::unwritten_bytes(self) as u64
+    }
+
+    #[inline]
     fn data_bytes(&self) -> u64 {
         Table::data_bytes(self) as u64
     }

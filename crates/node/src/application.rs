@@ -204,6 +204,12 @@ pub trait Table: Sized + Send + 'static {
         self.memory_bytes()
     }
 
+    /// About what checkpoints have yet to write of it, if it [reads runs](Self::READS_RUNS). Writes
+    /// wait while that would take too much of the disk. It must be as quick.
+    fn unwritten_bytes(&self) -> u64 {
+        0
+    }
+
     /// What [`forget_before`](Self::forget_before) could free, beside `memory_bytes`. It must be as quick.
     fn tombstone_bytes(&self) -> u64 {
         0

@@ -119,12 +119,17 @@ pub(crate) struct Call<'a, 'table, 'scratch> {
 }
 
 impl Call<'_, '_, '_> {
+    #[inline]
+    pub fn check_growth(&self) -> Outcome {
+        let text = b"OOM command not allowed when used memory > 'maxmemory'.";
+        if self.limits.memory_full { Err(Failure::Program(text.into())) } else { Ok(()) }
+    }
+
     /// Runs a command that is not a script. If it fails, it has written no reply.
     #[inline]
     pub fn run(&mut self, spec: &Spec, args: Args<'_>) -> Outcome {
-        if spec.grows && self.limits.memory_full {
-            let text = b"OOM command not allowed when used memory > 'maxmemory'.";
-            return Err(Failure::Program(text.into()));
+        if spec.grows {
+            self.check_growth()?;
         }
         let start = self.out.len();
         self.txn.lookups = Lookups::default();

@@ -51,7 +51,8 @@ struct Summary {
     /// Of all the items and tombstones that applying them would make.
     item_bytes: usize,
     created: Tally,
-    deleted: usize,
+    /// Without their values, which the changes do not give.
+    deleted: Tally,
 }
 
 /// About what an item with this key takes.
@@ -74,11 +75,12 @@ impl Summary {
                 return;
             };
             let bytes = item_bytes(key, entry.map_or(0, |Entry { value, .. }| value.bytes().len()));
-            let is_created = usize::from(entry.is_some() && !existed);
             self.item_bytes += bytes;
-            self.created.count += is_created;
-            self.created.bytes += is_created * bytes;
-            self.deleted += usize::from(entry.is_none() && existed);
+            match (existed, entry) {
+                (false, Some(_)) => self.created.add_key(bytes),
+                (true, None) => self.deleted.add_key(bytes),
+                _ => {}
+            }
         });
         decoded.is_ok() && can_fold
     }
@@ -89,7 +91,8 @@ impl Summary {
         self.item_bytes = operation(self.item_bytes, other.item_bytes);
         self.created.count = operation(self.created.count, other.created.count);
         self.created.bytes = operation(self.created.bytes, other.created.bytes);
-        self.deleted = operation(self.deleted, other.deleted);
+        self.deleted.count = operation(self.deleted.count, other.deleted.count);
+        self.deleted.bytes = operation(self.deleted.bytes, other.deleted.bytes);
     }
 }
 
@@ -112,13 +115,13 @@ impl Deferred {
     }
 
     /// The live keys after these changes. Their number is exact. Until a fold knows better, an
-    /// overwrite is taken to keep its key's size, and a deleted key to have had the mean size.
+    /// overwrite is taken to keep its key's size, and a deleted key to have been empty.
     #[inline]
     pub fn keys_after(&self, before: Tally) -> Tally {
         let Summary { created, deleted, .. } = self.total;
         let most =
             Tally { count: before.count + created.count, bytes: before.bytes + created.bytes };
-        if deleted == 0 { most } else { most.without(deleted) }
+        if deleted.count == 0 { most } else { most.without(deleted) }
     }
 
     #[inline]

@@ -63,10 +63,21 @@ impl Fold {
         self.find_last_effects();
         let Self { chunks, keys, effects, order } = self;
         if let Some(last) = chunks.last() {
-            let kept = before.without(effects.iter().filter(|it| it.existed).count());
-            let live = effects.iter().filter(|it| it.kind != kind_of(None));
-            let sizes = live.map(|it| item_bytes(part(keys, &it.key), it.value.len()));
-            last.data_bytes.get_or_init(|| kept.bytes + sizes.sum::<usize>());
+            let [mut created, mut replaced, mut deleted] = [Tally::default(); 3];
+            for effect in &*effects {
+                let bytes = item_bytes(part(keys, &effect.key), effect.value.len());
+                match (effect.existed, effect.kind != kind_of(None)) {
+                    (false, true) => created.add_key(bytes),
+                    (true, true) => replaced.add_key(bytes),
+                    (true, false) => deleted.add_key(bytes),
+                    (false, false) => {}
+                }
+            }
+            // The old values are not read. Small guesses are the safer: merges mend a size that is too large.
+            let at_mean = before.bytes.div_ceil(before.count.max(1)) * replaced.count;
+            let old = Tally { bytes: replaced.bytes.min(at_mean), ..replaced };
+            let kept = before.without(deleted).without(old);
+            last.data_bytes.get_or_init(|| kept.bytes + created.bytes + replaced.bytes);
         }
         order.extend((0..effects.len() as u32).map(|index| (0, index)));
         let effect = |index: &u32| &effects[*index as usize];

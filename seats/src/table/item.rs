@@ -252,7 +252,7 @@ impl<'a> RawRecord<'a> {
     }
 
     #[inline(always)]
-    fn byte_len(self) -> usize {
+    pub(crate) fn byte_len(self) -> usize {
         let numbers = self.long_key_len().map_or(0, varint_len)
             + varint_len(self.seqno)
             + self.expires_at.map_or(0, varint_len);
@@ -360,6 +360,16 @@ impl Item {
     #[inline]
     pub fn allocated_bytes(&self) -> usize {
         self.0.get().map_or_else(Large::allocated_bytes, |bytes| bytes.bytes().len())
+    }
+
+    /// About what a run that follows this seqno would have of it.
+    #[inline]
+    pub fn bytes_after(&self, seqno: Option<Seqno>) -> usize {
+        match self.rows() {
+            _ if Some(RawRecord::of(self.head()).seqno) <= seqno => 0,
+            Some(rows) => self.head().bytes().len() + rows.unimaged_bytes(),
+            None => self.allocated_bytes(),
+        }
     }
 
     /// A copy in other memory, if dropping this one would help to empty a page of the allocator.

@@ -2,6 +2,7 @@
 //!
 //! The table grows by splitting one page at a time, in a fixed order, and shrinks by undoing that.
 
+use braidstream_log::run::Run;
 use braidstream_replication::Seqno;
 use triomphe::Arc;
 
@@ -48,12 +49,16 @@ impl Tally {
         self.bytes.saturating_sub(self.count * (ITEM_OVERHEAD_BYTES - 1)) as u64
     }
 
-    /// Takes away so many keys of the mean size.
     #[inline]
-    pub fn without(self, count: usize) -> Self {
-        let left = self.count.saturating_sub(count);
-        let gone = self.bytes / self.count.max(1) * count;
-        Self { count: left, bytes: if left == 0 { 0 } else { self.bytes - gone } }
+    pub fn add_key(&mut self, bytes: usize) {
+        self.count += 1;
+        self.bytes += bytes;
+    }
+
+    #[inline]
+    pub fn without(self, gone: Self) -> Self {
+        let count = self.count.saturating_sub(gone.count);
+        Self { count, bytes: if count == 0 { 0 } else { self.bytes.saturating_sub(gone.bytes) } }
     }
 }
 
@@ -69,8 +74,11 @@ pub struct Items {
     /// Tombstones up to here count as gone, whether or not they have been swept.
     pub purged: Seqno,
     pub residency: Residency,
-    /// About what the rows on disk of the collections in memory would take.
-    cold_row_bytes: usize,
+    /// How much more data the large items in memory stand for than they take there.
+    large_surplus: isize,
+    /// What has changed since the last image, and what that image has if it is not yet on disk.
+    unimaged_bytes: usize,
+    imaged_bytes: usize,
     pub spares_tombstones: bool,
     /// The next page to sweep, while some may hold purged tombstones.
     sweep_at: Option<usize>,
@@ -96,7 +104,9 @@ impl Default for Items {
             seqno: 0,
             purged: 0,
             residency: Residency::default(),
-            cold_row_bytes: 0,
+            large_surplus: 0,
+            unimaged_bytes: 0,
+            imaged_bytes: 0,
             spares_tombstones: false,
             sweep_at: None,
             swept: 0,
@@ -139,9 +149,10 @@ impl Items {
         let (tally, item) = (self.tally_of(&slot), slot.item().expect("a full slot"));
         tally.count += 1;
         tally.bytes += weight(item);
+        self.unimaged_bytes += item.bytes_after(self.residency.imaged);
         if let Some(large) = item.as_large() {
             self.tombstones.bytes += large.tombstone_bytes();
-            self.cold_row_bytes += large.cold_bytes();
+            self.large_surplus += surplus(large);
         }
         self.unpaid_tombstones += usize::from(slot.is_tombstone());
         self.first_due = self.first_due.min(slot.due());
@@ -207,9 +218,11 @@ impl Items {
             let tally = self.tally_of(slot);
             tally.count -= 1;
             tally.bytes -= weight(item);
+            let unimaged_bytes = item.bytes_after(self.residency.imaged);
+            self.unimaged_bytes = self.unimaged_bytes.saturating_sub(unimaged_bytes);
             if let Some(large) = item.as_large() {
                 self.tombstones.bytes -= large.tombstone_bytes();
-                self.cold_row_bytes -= large.cold_bytes();
+                self.large_surplus -= surplus(large);
             }
         }
     }
@@ -247,19 +260,40 @@ impl Items {
         self.first_due = self.first_due.min(low.first_due);
     }
 
-    /// The live keys, in memory and on disk, with about what they would all take in memory.
+    /// The live keys, in memory and on disk, with their size as data.
     #[inline]
     pub fn total(&self) -> Tally {
         let Tally { count, bytes } = self.residency.evicted;
         Tally {
             count: self.live.count + count,
-            bytes: self.live.bytes + self.cold_row_bytes + bytes,
+            bytes: self.live.bytes.saturating_add_signed(self.large_surplus) + bytes,
         }
     }
 
     /// About what the live keys take in a snapshot.
     pub fn live_encoded_bytes(&self) -> u64 {
         self.total().encoded_bytes()
+    }
+
+    /// About what the changes that the runs lack would take in one more.
+    #[inline]
+    pub fn unwritten_bytes(&self) -> usize {
+        let is_image_written = self.residency.imaged <= Some(self.residency.written());
+        let bytes = self.unimaged_bytes + if is_image_written { 0 } else { self.imaged_bytes };
+        // A key that is in several lost images was counted for each.
+        bytes.min(self.unimaged_bytes + self.live.bytes + self.tombstones.bytes)
+    }
+
+    /// Call it just before [`Residency::imaged`] rises past every item.
+    pub fn count_as_imaged(&mut self) {
+        (self.imaged_bytes, self.unimaged_bytes) = (self.unwritten_bytes(), 0);
+    }
+
+    /// Forgets the runs and the images. Every key must be in memory.
+    pub fn disown_runs(&mut self) {
+        self.residency = self.residency.of_replacement();
+        let items = self.pages.iter().flat_map(Page::slots).filter_map(Slot::item);
+        self.unimaged_bytes = items.map(|item| item.bytes_after(None)).sum();
     }
 
     /// Tombstones up to here can be freed.
@@ -286,10 +320,22 @@ impl Items {
         true
     }
 
-    fn start_sweep(&mut self) -> Option<usize> {
+    fn tombstone_allowance(&self, usual_bytes: usize) -> usize {
         let factor = if self.spares_tombstones { SPARED_TOMBSTONE_FACTOR } else { 1 };
-        let too_heavy =
-            self.tombstones.bytes > (factor * self.total().bytes).max(TOMBSTONE_ALLOWANCE_BYTES);
+        (factor * usual_bytes).max(TOMBSTONE_ALLOWANCE_BYTES)
+    }
+
+    /// Evicted tombstones weigh nothing in memory, so those in the runs are weighed too. They may take
+    /// half as much as the data, which leaves the rest of the disk's bound to the waste of merges.
+    pub fn purge_heavy_runs(&mut self, runs: &[std::sync::Arc<Run>]) {
+        let allowance = self.tombstone_allowance(self.live_encoded_bytes() as usize / 2) as u64;
+        while runs.iter().map(|it| it.tombstone_bytes_after(self.purged)).sum::<u64>() > allowance {
+            self.purged = self.purged.midpoint(runs[0].footer().seqno) + 1;
+        }
+    }
+
+    fn start_sweep(&mut self) -> Option<usize> {
+        let too_heavy = self.tombstones.bytes > self.tombstone_allowance(self.total().bytes);
         if too_heavy && self.swept == self.purged {
             let half = self.purged.midpoint(self.seqno).saturating_add(1);
             self.purge(half.min(self.residency.tombstones_kept_after));
@@ -444,6 +490,10 @@ impl Items {
         self.first_due = first_due;
         false
     }
+}
+
+fn surplus(large: &Large) -> isize {
+    large.data_bytes() as isize - large.allocated_bytes() as isize
 }
 
 #[inline]

@@ -40,8 +40,10 @@ pub struct Rows {
     /// Older layers, oldest first. A collection that is on disk, or on its way there, starts a new tree
     /// after each image. So a run has all of a tree or none of it, and the tree can be dropped whole.
     earlier: Vec<Tree>,
-    /// About what its live rows on disk would take in memory.
+    /// About how large its live rows on disk are.
     pub cold_bytes: usize,
+    /// What no image had of them at the last commit.
+    unimaged_bytes: usize,
 }
 
 impl Large {
@@ -116,9 +118,22 @@ impl Large {
         trees.map(|tree| tree.summary().tombstone_bytes).sum()
     }
 
-    pub fn cold_bytes(&self) -> usize {
-        self.committed_rows().map_or(0, |rows| rows.cold_bytes)
+    /// Its record and its live rows, in memory or on disk. What only arranges them is left out, since
+    /// the disk has none of that.
+    pub fn data_bytes(&self) -> usize {
+        match &self.body {
+            Body::String(earlier) => earlier.bytes().len(),
+            Body::Committed(rows) | Body::Staged(rows) => {
+                self.head.bytes().len()
+                    + rows.cold_bytes
+                    + rows.trees().map(live_bytes).sum::<usize>()
+            }
+        }
     }
+}
+
+fn live_bytes(tree: &Tree) -> usize {
+    tree.summary().row_bytes - tree.summary().tombstone_bytes
 }
 
 impl Rows {
@@ -129,6 +144,11 @@ impl Rows {
 
     pub fn created_at(generation: Seqno) -> Self {
         Self { generation, ..Self::default() }
+    }
+
+    /// Deleted rows may have been purged since they were counted.
+    pub fn unimaged_bytes(&self) -> usize {
+        self.unimaged_bytes.min(self.tree.summary().row_bytes)
     }
 
     /// Newest first.
@@ -156,7 +176,7 @@ impl Rows {
         let is_written = |tree: &mut Tree| tree.summary().newest <= written;
         for tree in self.earlier.extract_if(.., is_written) {
             self.generation = 0;
-            self.cold_bytes += tree.allocated_bytes() - tree.summary().tombstone_bytes;
+            self.cold_bytes += live_bytes(&tree);
         }
     }
 
@@ -211,6 +231,8 @@ impl Rows {
         let was_imaged =
             |old: Row| if Some(old.seqno) <= imaged { old.value.is_some() } else { old.existed };
         let has_layers = !self.is_one_tree();
+        let is_imaged = Some(self.tree.summary().newest) <= imaged;
+        let mut bytes = if is_imaged { 0 } else { self.unimaged_bytes() };
         for row in rows {
             let seqno =
                 if row.seqno == 0 { seqno } else { row.seqno.max(self.generation).min(seqno) };
@@ -218,10 +240,14 @@ impl Rows {
             if Some(seqno) > imaged {
                 self.tree.update(row.subkey, |old| {
                     let existed = old.map_or(has_layers && row.existed, was_imaged);
-                    Some(Row { seqno, existed, ..row })
+                    let new = Row { seqno, existed, ..row };
+                    let gone = old.filter(|old| Some(old.seqno) > imaged).map_or(0, Row::byte_len);
+                    bytes = bytes.saturating_sub(gone) + new.byte_len();
+                    Some(new)
                 });
             }
         }
+        self.unimaged_bytes = bytes;
     }
 
     /// The bytes of [`RowEdits`] that have this head and no rows yet.

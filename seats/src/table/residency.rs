@@ -7,6 +7,7 @@
 //! All this describes the changes that have been applied. [Deferred](super::deferred) ones are newer
 //! still.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -15,13 +16,13 @@ use braidstream_node::{Eviction, Reads};
 use braidstream_replication::Seqno;
 use triomphe::Arc;
 
+use crate::table::change::Prior;
 use crate::table::disk::Disk;
 use crate::table::item::Item;
-use crate::table::items::{Tally, weight};
+use crate::table::items::Tally;
 use crate::table::large::{Body, Large, Rows};
 use crate::table::outcome::builds_on_old_value;
 use crate::table::slot::{NEVER, Slot};
-use crate::table::state::for_each_effect;
 use crate::table::{
     ChunkItem, Effect, ITEM_OVERHEAD_BYTES, Table, TableImage, Value, decode_change_with_priors,
     decode_chunk,
@@ -108,19 +109,25 @@ impl Residency {
         self.disk.as_ref().map_or(0, |disk| disk.seqno())
     }
 
+    /// A key of this size is no longer only on disk.
+    fn count_off(&mut self, data_bytes: usize) {
+        self.evicted =
+            self.evicted.without(Tally { count: 1, bytes: data_bytes + ITEM_OVERHEAD_BYTES });
+    }
+
     pub fn note_image(&mut self, seqno: Seqno) {
         (self.imaged, self.sheds_rows) = (Some(seqno), take(&mut self.has_evicted));
         if self.written() == 0 {
             self.tombstones_kept_after = seqno;
         }
     }
+}
 
-    /// Some evicted keys were replaced unread, so they are taken to have had the mean size.
-    fn set_evicted_count(&mut self, count: usize) {
-        let Tally { count: before, bytes } = self.evicted;
-        let gone = bytes / before.max(1) * before.saturating_sub(count);
-        self.evicted = Tally { count, bytes: bytes - gone };
-    }
+/// Whether an effect cannot be applied and counted without its key. Changes before version 2 do not say
+/// whether that existed.
+#[inline]
+fn needs_old_key(effect: Effect, prior: Prior) -> bool {
+    builds_on_old_value(effect) || prior.existed.is_none()
 }
 
 impl Table {
@@ -141,6 +148,8 @@ impl Table {
         };
         table.deadlines.note_evicted(footer.seqno);
         table.take_stack(stack);
+        // It does not know yet whether a copy is away and needs its tombstones.
+        table.items.purged = footer.purged;
         table
     }
 
@@ -153,10 +162,12 @@ impl Table {
         let is_damaged = stack.is_damaged();
         if is_damaged && !residency.is_cold {
             // Its next image is whole, and replaces them.
-            *residency = residency.of_replacement();
-            return;
+            return self.items.disown_runs();
         }
         self.skip_folded(footer);
+        if self.is_cold() {
+            self.items.purge_heavy_runs(runs);
+        }
         let residency = &mut self.items.residency;
         let loaded_bytes: u64 = runs.iter().map(|run| run.loaded_bytes()).sum();
         let Tally { count, bytes } = &mut residency.evicted;
@@ -178,8 +189,7 @@ impl Table {
         self.set_exact_size(has_exact_size);
     }
 
-    /// Has it read each evicted key that a change replaces, to learn its size. Otherwise
-    /// [`Self::data_bytes`] can be far off, if keys differ much in size.
+    /// Has it defer nothing, since a fold only guesses the sizes of the keys that it replaces.
     pub fn set_exact_size(&mut self, is_exact: bool) {
         self.items.residency.has_exact_size = is_exact;
     }
@@ -250,45 +260,62 @@ impl Table {
         let item = match record.value() {
             None => return,
             Some(Value::Collection(_)) => {
-                let bytes =
-                    disk.rows(key.bytes).estimated_bytes().min(items.residency.evicted.bytes);
+                let head = record.encode();
+                let bytes = match items.residency.evicted {
+                    Tally { count: 1, bytes } => {
+                        bytes.saturating_sub(head.bytes().len() + ITEM_OVERHEAD_BYTES)
+                    }
+                    Tally { bytes, .. } => disk.rows(key.bytes).estimated_bytes().min(bytes),
+                };
                 let body = Body::Committed(Rows::on_disk(bytes));
-                Item::large(Arc::new(Large { head: record.encode(), body }))
+                Item::large(Arc::new(Large { head, body }))
             }
             Some(_) => Item::small(record.encode()),
         };
-        let Tally { count, bytes } = &mut items.residency.evicted;
-        *count = count.saturating_sub(1);
-        *bytes = bytes.saturating_sub(weight(&item) + item.as_large().map_or(0, Large::cold_bytes));
+        items
+            .residency
+            .count_off(item.as_large().map_or(item.allocated_bytes(), Large::data_bytes));
         items.put(0, Slot::new(key.hash, item), Default::default());
     }
 
-    /// Applies changes to a cold table. Most need no read, since they say whether their keys existed.
+    /// Applies changes to a cold table. They say whether their keys existed, but not how large they were.
     pub(super) fn apply_over_runs<'a>(
         &mut self,
         changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
     ) {
-        let mut growth = (!self.items.residency.has_exact_size).then_some(0);
+        let (mut len, mut replaced) = (Some(self.len()), BTreeSet::new());
         for (_, change) in changes.clone() {
             _ = decode_change_with_priors(change, |effect, prior| {
                 let Some(key) = effect.key() else { return };
-                let exists = isize::from(!matches!(effect, Effect::Delete { .. }));
-                growth = growth.zip(prior.existed).map(|(sum, it)| sum + exists - isize::from(it));
-                if builds_on_old_value(effect) {
+                let exists = usize::from(!matches!(effect, Effect::Delete { .. }));
+                len = len
+                    .zip(prior.existed)
+                    .map(|(len, it)| (len + exists).saturating_sub(it.into()));
+                if replaced.contains(key) {
+                    return;
+                }
+                if needs_old_key(effect, prior) {
                     self.load(key);
+                } else if prior.existed == Some(true) && self.count_off_evicted(key) {
+                    replaced.insert(key.to_vec());
                 }
             });
         }
-        // Changes before version 2 do not say, and none says how large its keys were.
-        for (_, change) in changes.clone().take_while(|_| growth.is_none()) {
-            for_each_effect(change, |effect| effect.key().into_iter().for_each(|it| self.load(it)));
-        }
         self.release_blocks();
-        let len = growth.map(|growth| self.len().saturating_add_signed(growth));
         self.apply_in_memory(changes);
+        // A bad block may have hidden some of the replaced keys.
         if let Some(len) = len {
-            self.items.residency.set_evicted_count(len.saturating_sub(self.items.live.count));
+            self.items.residency.evicted.count = len.saturating_sub(self.items.live.count);
         }
+    }
+
+    /// Takes a key out of the evicted ones' tally, and returns whether it was one of them.
+    fn count_off_evicted(&mut self, key: &[u8]) -> bool {
+        let Self { items, hasher, .. } = self;
+        let disk = items.residency.cold().filter(|_| items.get(hasher.key(key)).is_none());
+        let Some(bytes) = disk.and_then(|disk| disk.data_bytes(key)) else { return false };
+        items.residency.count_off(bytes);
+        true
     }
 
     /// A snapshot's items do not say what they replace, so the keys can only be counted by reading them.
@@ -319,11 +346,9 @@ impl Table {
 
     /// Asks for the blocks that applying this change takes.
     pub fn read_for_change(&self, change: &[u8]) {
+        let is_intact = self.items.residency.cold().is_some_and(|it| !it.stack().is_damaged());
         _ = decode_change_with_priors(change, |effect, prior| {
-            if builds_on_old_value(effect)
-                || prior.existed.is_none()
-                || self.items.residency.has_exact_size
-            {
+            if needs_old_key(effect, prior) || (prior.existed == Some(true) && is_intact) {
                 effect.key().and_then(|key| self.read_for_key(key));
             }
         });

@@ -217,6 +217,7 @@ impl Table {
     /// deferred changes.
     pub fn sorted_run(&mut self, seed: u64) -> TableImage {
         let image = TableImage::new(&self.items, seed).folding(&mut self.deferred);
+        self.items.count_as_imaged();
         self.items.residency.note_image(image.seqno());
         image
     }
@@ -254,9 +255,15 @@ impl Table {
         self.items.residency.index_bytes
     }
 
-    /// About what the live keys would take if they were all in memory.
+    /// The live keys' records and rows, plus a fixed amount for each key, in memory or not.
     pub fn data_bytes(&self) -> usize {
         self.deferred.keys_after(self.items.total()).bytes
+    }
+
+    /// About what checkpoints have yet to write of it. That can be far more than was logged.
+    #[inline]
+    pub fn unwritten_bytes(&self) -> usize {
+        self.items.unwritten_bytes() + self.deferred_bytes()
     }
 
     /// An empty table to take this one's place.
@@ -290,6 +297,9 @@ impl State for Table {
 
     fn fork(&self) -> Self {
         let (hasher, mut items) = (self.hasher.clone(), self.items.clone());
+        if items.residency.imaged.is_some() {
+            items.count_as_imaged();
+        }
         items.residency = self.items.residency.of_fork(items.seqno);
         let (deadlines, history) = (self.deadlines.clone(), self.history);
         Self { hasher, items, deadlines, history, ..Self::default() }

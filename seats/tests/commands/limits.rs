@@ -100,6 +100,18 @@ fn a_full_node_refuses_growth_but_reads_and_deletes() {
 }
 
 #[test]
+fn a_full_node_takes_no_new_group_or_consumer_but_lets_a_stream_be_drained() {
+    let mut session = Session::default();
+    session.expect("XADD s 1-0 a b => 1-0\nXGROUP CREATE s g 0 => OK");
+    session.executor.set_memory_full(true);
+    for request in ["CREATE new g $ MKSTREAM", "CREATE s other $", "CREATECONSUMER s g ada"] {
+        assert_error(&session.say(&format!("XGROUP {request}")), "OOM");
+    }
+    assert!(session.say("XREADGROUP GROUP g bob STREAMS s >").contains("1-0"));
+    session.expect("XGROUP DELCONSUMER s g bob => 1\nXGROUP DESTROY s g => 1\nEXISTS new => 0");
+}
+
+#[test]
 fn reading_more_overdue_keys_than_one_change_can_delete_is_refused_and_then_works() {
     let mut session = Session::default();
     let keys = Vec::from_iter((0..65_000).map(|index| format!("{{s}}{index:0>240}")));

@@ -5,4 +5,5 @@ mod model;
 mod old_formats;
 mod rows;
 mod runs;
+mod sizes;
 mod support;

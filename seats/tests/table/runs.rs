@@ -157,7 +157,7 @@ fn a_hash_that_is_always_being_written_still_leaves_memory() {
         active.commit(|txn| _ = txn.hash_set(b"fans", pairs));
     };
     write(&mut active, 10_000);
-    let full = active.table.memory_bytes();
+    let (full, size) = (active.table.memory_bytes(), active.table.data_bytes());
     for _ in 0..2 {
         runs.freeze(&mut active.table);
         write(&mut active, 1);
@@ -165,7 +165,7 @@ fn a_hash_that_is_always_being_written_still_leaves_memory() {
         evict_all(&mut active.table);
     }
     assert!(active.table.memory_bytes() < full / 10);
-    assert!(active.table.data_bytes().abs_diff(full) < full / 10);
+    assert!(active.table.data_bytes().abs_diff(size) < size / 100 && size > 1_000_000);
 }
 
 #[test]

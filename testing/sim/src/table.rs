@@ -303,6 +303,10 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         Table::memory_bytes(&self.seats) - self.seats.index_bytes() as u64 + self.ballast_bytes
     }
 
+    fn unwritten_bytes(&self) -> u64 {
+        Table::unwritten_bytes(&self.seats)
+    }
+
     fn data_bytes(&self) -> u64 {
         Table::data_bytes(&self.seats)
     }

@@ -103,6 +103,7 @@ pub(super) fn garbage_bytes(slot: &Slot) -> u64 {
     *slot.garbage_bytes.get_or_init(|| {
         let stride = slot.stack_bytes().div_ceil(SAMPLES);
         let (mut offset, mut garbage) = (stride / 2, 0);
+        let purged = slot.runs.last().map_or(0, |run| run.footer().purged);
         for (place, run) in slot.runs.iter().enumerate() {
             while offset < run.stored_bytes() {
                 let newer = &slot.runs[place + 1..];
@@ -111,6 +112,7 @@ pub(super) fn garbage_bytes(slot: &Slot) -> u64 {
                 (offset, garbage) = (offset + stride, garbage + stride * u64::from(is_dead));
             }
             offset -= run.stored_bytes();
+            garbage += run.tombstone_bytes_after(0) - run.tombstone_bytes_after(purged);
         }
         garbage.min(slot.stack_bytes())
     })

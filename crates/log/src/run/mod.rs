@@ -72,8 +72,8 @@ impl Footer {
         self.table_id != 0
     }
 
-    /// With the offset and length of each index block.
-    fn read(block: &[u8]) -> Result<(Self, Vec<[u64; 2]>), Malformed> {
+    /// With the offset and length of each index block, and what the tombstones take.
+    fn read(block: &[u8]) -> Result<(Self, Vec<[u64; 2]>, u64), Malformed> {
         let Some((FOOTER, _, mut body)) = split_header(block) else { return Err(Malformed) };
         let numbers = std::iter::from_fn(|| (!body.is_empty()).then(|| body.varint()));
         let numbers = numbers.collect::<Result<Vec<_>, _>>()?;
@@ -81,7 +81,12 @@ impl Footer {
             numbers.split_first_chunk().ok_or(Malformed)?;
         let (index_blocks, table_id) = rest.as_chunks();
         let table_id = table_id.first().copied().unwrap_or(0);
-        Ok((Self { since, seqno, purged, key_count, seed, table_id }, index_blocks.to_vec()))
+        let (index_blocks, tombstone_bytes) = match index_blocks {
+            [blocks @ .., [tombstone_bytes, 0]] => (blocks, *tombstone_bytes),
+            blocks => (blocks, 0),
+        };
+        let footer = Self { since, seqno, purged, key_count, seed, table_id };
+        Ok((footer, index_blocks.to_vec(), tombstone_bytes))
     }
 }
 

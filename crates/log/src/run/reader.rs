@@ -26,6 +26,7 @@ pub struct Run {
     index: Index,
     id: u64,
     footer: Footer,
+    tombstone_bytes: u64,
     pub(crate) layer: Layer,
     /// Where it starts in its file.
     start: u64,
@@ -40,7 +41,7 @@ impl Run {
         let Records { run_start, run_footer, run_end, .. } = layer.records.unwrap_or_default();
         let (start, mut buffer) = (layer.offset + run_start, Vec::new());
         let last = layer.offset + run_footer..layer.offset + run_end;
-        let (footer, index_blocks) =
+        let (footer, index_blocks, tombstone_bytes) =
             Footer::read(read_block(files, layer.file, last, &mut buffer)?).map_err(invalid)?;
         let (mut index, mut data_at) = (Index::default(), 0);
         for &[offset, length] in &index_blocks {
@@ -55,10 +56,15 @@ impl Run {
             index.push(block, data_at..offset).map_err(invalid)?;
             data_at = offset + length;
         }
-        Ok(Self::new(files, layer, footer, index))
+        Ok(Self::new(files, layer, (footer, tombstone_bytes), index))
     }
 
-    fn new(files: &Arc<Files>, layer: Layer, footer: Footer, mut index: Index) -> Arc<Self> {
+    fn new(
+        files: &Arc<Files>,
+        layer: Layer,
+        (footer, tombstone_bytes): (Footer, u64),
+        mut index: Index,
+    ) -> Arc<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         files.pin(layer.file);
         index.shrink_to_fit();
@@ -68,6 +74,7 @@ impl Run {
             index,
             id,
             footer,
+            tombstone_bytes,
             layer,
             start,
             files: Arc::clone(files),
@@ -99,6 +106,15 @@ impl Run {
     /// What it takes on disk.
     pub fn stored_bytes(&self) -> u64 {
         self.layer.length
+    }
+
+    /// About what its tombstones after this seqno take on disk, if they are spread evenly over its
+    /// seqnos. Runs from before format 5 do not say, and give 0.
+    pub fn tombstone_bytes_after(&self, after: Seqno) -> u64 {
+        let Footer { since, seqno, purged, .. } = self.footer;
+        let span = seqno.saturating_sub(if since == 0 { purged } else { since });
+        let later = u128::from(seqno.saturating_sub(after).min(span));
+        (u128::from(self.tombstone_bytes) * later / u128::from(span.max(1))) as u64
     }
 
     /// Whether any read of it has failed.
@@ -227,7 +243,8 @@ fn invalid(_: Malformed) -> io::Error {
 #[derive(Default)]
 pub(crate) struct RunOpener {
     index: Index,
-    footer: Option<Footer>,
+    /// With what the tombstones take.
+    footer: Option<(Footer, u64)>,
     /// The data blocks since the last index block.
     unindexed: Range<u64>,
     is_malformed: bool,
@@ -244,7 +261,10 @@ impl RunOpener {
             super::INDEX => {
                 self.index.push(block, std::mem::replace(&mut self.unindexed, end..end))?
             }
-            super::FOOTER => self.footer = Some(Footer::read(block)?.0),
+            super::FOOTER => {
+                let (footer, _, tombstone_bytes) = Footer::read(block)?;
+                self.footer = Some((footer, tombstone_bytes));
+            }
             _ => self.unindexed.end = end,
         }
         Ok(())

@@ -24,6 +24,7 @@ const MAX_LOADED_BLOCK_BYTES: usize = 4 << 20;
 /// filter of that many is built within the processor's cache.
 const ENTRIES_PER_INDEX: usize = 32 << 10;
 const INDEX_BYTES: usize = 256 << 10;
+const FILTER_BYTES_PER_ENTRY: usize = 2;
 
 pub struct RunWriter {
     footer: Footer,
@@ -37,6 +38,7 @@ pub struct RunWriter {
     key_hash: u64,
     /// The offset and length of each index block.
     index_blocks: Vec<[u64; 2]>,
+    tombstone_bytes: usize,
     output: Output,
 }
 
@@ -60,7 +62,18 @@ struct Output {
 impl RunWriter {
     pub fn new(footer: Footer) -> Self {
         let (encoder, summary, index, hashes, key_hash, index_blocks, output) = Default::default();
-        Self { footer, encoder, summary, index, hashes, key_hash, index_blocks, output }
+        let tombstone_bytes = 0;
+        Self {
+            footer,
+            encoder,
+            summary,
+            index,
+            hashes,
+            key_hash,
+            index_blocks,
+            tombstone_bytes,
+            output,
+        }
     }
 
     /// Entries must come in order, and a row only after its key's own entry.
@@ -80,7 +93,11 @@ impl RunWriter {
             self.index.extend_from_slice(subkey.unwrap_or_default());
             Summary::default()
         });
+        let start = self.encoder.bytes.len();
         self.encoder.push(entry);
+        if entry.kind == 0 {
+            self.tombstone_bytes += self.encoder.bytes.len() - start + FILTER_BYTES_PER_ENTRY;
+        }
         summary.loaded_bytes += entry.loaded_bytes();
         summary.newest = summary.newest.max(entry.seqno);
         summary.earliest_deadline =
@@ -126,9 +143,10 @@ impl RunWriter {
         }
         let (Footer { since, seqno, purged, key_count, seed, table_id }, mut body) =
             (self.footer, Vec::new());
-        for &number in
-            [since, seqno, purged, key_count, seed].iter().chain(self.index_blocks.as_flattened())
-        {
+        // No index block is empty, so this cannot be taken for one.
+        let tombstones = (self.tombstone_bytes > 0).then_some([self.tombstone_bytes as u64, 0]);
+        let pairs = self.index_blocks.iter().chain(&tombstones).flatten();
+        for &number in [since, seqno, purged, key_count, seed].iter().chain(pairs) {
             put_varint(&mut body, number);
         }
         put_varint(&mut body, table_id);

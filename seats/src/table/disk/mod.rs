@@ -71,6 +71,23 @@ impl Disk {
         Some(record)
     }
 
+    /// The size of a key's record and rows, if the runs have it live. A bad block gives `None` too, and
+    /// does not fail [`Self::reads`], since only a size depends on it.
+    pub fn data_bytes(&self, key: &[u8]) -> Option<usize> {
+        let hash = key_hash(key, self.footer.seed);
+        for run in self.stack.runs() {
+            let Some(at) = run.find(key, None, hash) else { continue };
+            let block = run.read(at).ok()?;
+            let Ok(at) = block.search(key, None) else { continue };
+            let raw = RawRecord::from(block.entry(at));
+            return Some(match raw.record().value()? {
+                Value::Collection(_) => raw.byte_len() + self.rows(key).estimated_bytes(),
+                _ => raw.byte_len(),
+            });
+        }
+        None
+    }
+
     pub fn rows<'a>(&'a self, key: &'a [u8]) -> StoredRows<'a> {
         StoredRows { disk: self, key }
     }

@@ -78,6 +78,19 @@ fn deleting_a_collection_frees_its_rows() {
 }
 
 #[test]
+fn purged_tombstones_that_hide_nothing_are_waste() {
+    let mut model = Model::new(1);
+    (0..300).for_each(|key| model.change(key, false));
+    let before = model.stats().checkpoint_bytes;
+    let [kept, purged] = [(true, 300..4_000), (false, 4_000..4_050)].map(|(keeps, keys)| {
+        model.open.copies.iter_mut().for_each(|table| table.keeps_tombstones = keeps);
+        keys.for_each(|key| [false, true].into_iter().for_each(|it| model.change(key, it)));
+        model.stats().checkpoint_bytes * 100 / before
+    });
+    assert!(kept > 250 && purged < 160, "the files took {kept}%, and then {purged}%");
+}
+
+#[test]
 fn a_start_reads_no_data_block_and_the_scrubber_finds_the_bad_one() {
     let mut model = Model::new(1);
     (0..150).for_each(|key| model.change(key, false));

@@ -42,6 +42,7 @@ pub struct Table {
     pub stack: Stack,
     /// Of all its keys.
     pub deadline: Option<u64>,
+    pub keeps_tombstones: bool,
     id: u64,
     seqno: Seqno,
     unwritten: Vec<(Name, Version)>,
@@ -81,7 +82,8 @@ impl Table {
 
     fn footer(&self) -> Footer {
         let (since, seqno, table_id) = (self.since(), self.seqno, self.id.max(1));
-        Footer { since, seqno, purged: seqno, table_id, ..Footer::default() }
+        let purged = if self.keeps_tombstones { 0 } else { seqno };
+        Footer { since, seqno, purged, table_id, ..Footer::default() }
     }
 
     fn delta(&self) -> Vec<Vec<u8>> {

@@ -61,6 +61,8 @@ pub fn xgroup(call: &mut Call, args: Args) -> Outcome {
     let action = subcommand("xgroup", args, SUBCOMMANDS)?;
     if action == "help" {
         return call.split().1.help(HELP);
+    } else if matches!(action, "create" | "createconsumer") {
+        call.check_growth()?;
     }
     let (key, name, (may_create_stream, entries_read)) = (&args[1], &args[2], options(args)?);
     let stream = read(call.txn, key)?;

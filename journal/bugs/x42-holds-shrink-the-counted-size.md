@@ -1,0 +1,23 @@
+# X42: holds shrank the counted data to 1%
+
+Rank 2. Fixed, except in folds and for sizes that 0.6.0 saved. Found by a tester, a model.
+
+**How it showed.** Small holds came and went beside values of 8 KB. The counted data fell from 657 to 9 MiB. A dead node's copies then seemed to fit on the others, and filled them.
+
+**Cause.** Eviction added a key's true size to the tally. Replacing it unread took off the mean size.
+
+**Fix.** Every copy reads the evicted key that a change replaces, as nodes with a `data_limit` did. It takes only the size, and no longer loads the value. A bad block there spoils the size, but not the copy's changes, so that copy can still mend another.
+
+A fold still reads nothing, since no read may hold up a checkpoint. It now takes a deleted key to have been empty. That errs upwards, and the size of the runs caps the error.
+
+**Options that lost, on paper.**
+
+- The old size in each change needs no read. But changes are the documented format of streams, so every consumer would break.
+- The mean size in the key's own block is wrong as soon as holds lie between larger values.
+- Sampling the blocks' first entries is biased in the same case.
+
+**What is left.** A fold takes small values that it overwrites with larger ones to have had the mean size, so a busy replica can count too little. A size that 0.6.0 saved too low stays low. Both need a fresh count at whole merges, which has not been tried.
+
+**Cost.** A replica, or a restart, reads a block for each evicted key that is overwritten or deleted. A restart waits for each in turn.
+
+**Tests.** `small_keys_that_are_replaced_on_disk_take_off_only_their_own_size`. Expected to fail: `a_fold_counts_the_growth_of_small_values_beside_large_ones`.

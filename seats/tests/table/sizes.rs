@@ -1,0 +1,136 @@
+//! The same data has the same size wherever it is, and the unwritten part is what a run will take.
+
+use braidstream_log::run::Stack;
+use braidstream_node::Eviction;
+use braidstream_replication::{Snapshot, State};
+use braidstream_seats::table::{Kind, Table, Txn};
+
+use crate::support::{Active, NOW};
+
+/// An active that keeps everything in memory, and a replica that does not.
+#[derive(Default)]
+struct Pair {
+    active: Active,
+    replica: Table,
+    stack: Stack,
+    defers: bool,
+}
+
+impl Pair {
+    fn for_each(&mut self, suffix: &str, write: impl Fn(&mut Txn, &[u8])) {
+        for number in 0..1_000 {
+            let key = format!("seat:{number}:{suffix}");
+            let change = self.active.commit(|txn| write(txn, key.as_bytes()));
+            match self.defers {
+                true => assert!(self.replica.defer(self.active.seqno, &change)),
+                false => self.replica.apply(self.active.seqno, &change),
+            }
+        }
+    }
+
+    fn set(&mut self, suffix: &str, length: usize) {
+        self.for_each(suffix, |txn, key| txn.set(key, &vec![b'v'; length], None).unwrap());
+    }
+
+    fn add_members(&mut self, first: u8) {
+        self.for_each("fans", |txn, key| {
+            let added = txn.edit_collection(key, Kind::Set, |rows| {
+                (first..first + 4).for_each(|member| _ = rows.put(&[member], Some(&[])));
+                rows.head.len += 4;
+            });
+            added.unwrap();
+        });
+    }
+
+    fn write_and_evict(&mut self) {
+        let (mut image, mut has_more) = (self.replica.sorted_run(7), true);
+        let blocks = std::iter::from_fn(|| {
+            let mut block = has_more.then(Vec::new)?;
+            has_more = image.next_chunk(&mut block);
+            Some(block)
+        });
+        self.stack = self.stack.with_run(blocks.collect());
+        self.replica.take_stack(self.stack.clone());
+        while self.replica.evict(Eviction::All) {}
+    }
+
+    /// The replica's size as a percentage of the active's.
+    fn counted_percent(&self) -> usize {
+        self.replica.data_bytes() * 100 / self.active.table.data_bytes()
+    }
+}
+
+#[test]
+fn small_keys_that_are_replaced_on_disk_take_off_only_their_own_size() {
+    for defers in [false, true] {
+        let mut pair = Pair::default();
+        pair.set("order", 2_000);
+        pair.defers = defers;
+        for _ in 0..3 {
+            for _ in 0..2 {
+                pair.set("hold", 5);
+                pair.write_and_evict();
+            }
+            pair.for_each("hold", |txn, key| _ = txn.delete(key));
+            assert_eq!(pair.counted_percent(), 100);
+            pair.write_and_evict();
+        }
+        assert_eq!(pair.counted_percent(), 100);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_fold_counts_the_growth_of_small_values_beside_large_ones() {
+    let mut pair = Pair { defers: true, ..Pair::default() };
+    for (suffix, length) in [("order", 2_000), ("hold", 5), ("hold", 2_000)] {
+        pair.set(suffix, length);
+        pair.write_and_evict();
+    }
+    assert!(pair.counted_percent() >= 99, "known bug: it counts {}%", pair.counted_percent());
+}
+
+#[test]
+fn small_sets_count_the_same_in_memory_and_on_disk() {
+    let mut pair = Pair::default();
+    pair.add_members(0);
+    pair.write_and_evict();
+    pair.set("hold", 5);
+    pair.write_and_evict();
+    assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
+}
+
+#[test]
+fn the_unwritten_bytes_are_what_the_next_run_takes() {
+    let steps: [fn(&mut Pair); 5] = [
+        |pair| (0..3).for_each(|_| pair.set("order", 2_000)),
+        |pair| pair.for_each("order", |txn, key| _ = txn.set_expiry(key, Some(NOW + 9))),
+        |pair| (0..20).for_each(|step| pair.add_members(4 * step)),
+        |pair| pair.add_members(100),
+        |pair| pair.for_each("order", |txn, key| _ = txn.delete(key)),
+    ];
+    let mut pair = Pair::default();
+    for step in steps {
+        step(&mut pair);
+        let counted = pair.replica.unwritten_bytes() as u64;
+        pair.write_and_evict();
+        // The rest of a run is its index and filters.
+        let written = pair.stack.runs()[0].loaded_bytes();
+        assert!((written / 2..written * 9 / 8).contains(&counted), "{counted} for {written}");
+        assert_eq!(pair.replica.unwritten_bytes(), 0);
+    }
+}
+
+#[test]
+fn evicted_tombstones_are_purged_once_they_outweigh_the_data() {
+    let mut pair = Pair::default();
+    pair.set("order", 500);
+    for wave in 0..30 {
+        let suffix = format!("{wave:x<100}");
+        pair.set(&suffix, 5);
+        pair.for_each(&suffix, |txn, key| _ = txn.delete(key));
+        pair.write_and_evict();
+    }
+    let merged = pair.stack.merged(0..pair.stack.runs().len()).runs()[0].stored_bytes();
+    assert!(merged < 2 * pair.replica.data_bytes() as u64, "{merged}");
+}
