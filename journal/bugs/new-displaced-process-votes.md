@@ -60,7 +60,20 @@ The call back stays. Without it the old process would come back in and outbid th
 
 **Cost.** A voter's start takes one more round trip and two syncs in turn, its own and its peers'. So a voter whose disk hangs no longer helps another to restart. The time was not measured.
 
-**Limit.** To a third node that has lost its own disk, the old process looks like a voter with an old disk. That is two disks that forget at once, which F5 has never covered.
-
 **Checks.** The exhaustive model now lets the earlier process go on, with three voters and with five. It loses an entry without either half of the silence in rule 4, or without the sync.
-It does not have the repeated round of rule 2, nor the blank answer, and no test fails without those two. `crates/control/src/tests/runs.rs` checks the sync and the fresh start on real control planes.
+`crates/control/src/tests/runs.rs` checks the sync and the fresh start on real control planes.
+
+## Beside a lost disk
+
+One case was left, and listed as a limit. The new process commits an entry with a second voter of three. That voter loses its disk, and now resolves the name to the old process.
+Its blank answer counted once every voter had answered, so the entry was lost. We gave the model a second lost disk, and it found that run.
+
+**Fix.** A process that was outbid says so, until it has caught up again. Such an answer is no last resort while most voters are blank: the real disk may still be there, behind the other process.
+Refusing whenever most voters are blank would be simpler. But then two emptied disks of three would need `recover`, with nothing to wait for.
+
+**Cost.** If the new process has died meanwhile, there is no leader until the old one is restarted.
+
+**Limit.** An old process that restarts is just a voter with an old disk. And a second disk that is old, with nothing to show it, is not blank. Both are two disks that forget at once.
+
+**Tests.** `another_disk_can_be_lost_while_an_earlier_process_goes_on` loses an entry without this rule, without the blank answer, and without the repeated round.
+`an_outbid_process_is_no_witness_for_a_voter_that_has_lost_its_disk` runs real control planes.

@@ -1,7 +1,7 @@
 //! The state that lasts as long as the process, through every change of its lineage.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use braidstream_cluster::Map;
@@ -39,6 +39,8 @@ pub struct Process {
     pub incarnation: watch::Sender<Incarnation>,
     /// The incarnation that it replaced.
     pub predecessor: AtomicU64,
+    /// Another process has taken its vote at some time.
+    pub was_outbid: AtomicBool,
     pub map: watch::Sender<Map>,
     pub service: watch::Sender<Service>,
     /// For `recover`, which has no leader to ask.
@@ -68,6 +70,7 @@ impl Process {
             listener: OnceLock::new(),
             incarnation: watch::Sender::new(0),
             predecessor: AtomicU64::new(0),
+            was_outbid: AtomicBool::new(false),
             map: watch::Sender::default(),
             service: watch::Sender::default(),
             tickets: Tickets::new(),

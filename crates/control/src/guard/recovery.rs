@@ -17,6 +17,10 @@ pub struct DurableState<B, L> {
     /// The disk is known to lack what its node may have promised: it has never held an entry from a
     /// leader, or the node has since run on another.
     pub is_blank: bool,
+    /// It is blank because another process took the vote from this one, and may still hold the node's
+    /// real disk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_outbid: bool,
 }
 
 /// The answers that one run of a node has collected since it started.
@@ -110,9 +114,17 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
                 // A blank disk is known to have forgotten, so it is a witness only as a last resort.
                 let witnesses = voters.iter().filter_map(answer_of).filter(|a| !a.is_blank).count();
                 let rest_is_no_majority = (voters.len() - witnesses) * 2 <= voters.len();
-                rest_is_no_majority
-                    || voters.iter().all(|voter| *voter == self.me || answer_of(voter).is_some())
+                let all_agree =
+                    voters.iter().all(|voter| *voter == self.me || answer_of(voter).is_some());
+                rest_is_no_majority || (all_agree && !self.may_lack_a_rivals_entry(voters))
             })
+    }
+
+    /// Whether most of `voters` are blank, and one of those only because it is the wrong process.
+    fn may_lack_a_rivals_entry(&self, voters: &BTreeSet<NodeId>) -> bool {
+        let states = self.answers.iter().chain([(&self.me, &self.own)]);
+        let mut blank = states.filter(|(node, state)| state.is_blank && voters.contains(node));
+        blank.clone().count() * 2 > voters.len() && blank.any(|(_, state)| state.is_outbid)
     }
 
     /// Whether a log that ends at `last_log` lacks a committed entry, or one that a running voter
@@ -162,7 +174,14 @@ mod tests {
     fn durable_state(last_log: u8, voter_sets: &[&[NodeId]]) -> DurableState<u8, u8> {
         let voter_sets = voter_sets.iter().map(|set| set.iter().copied().collect()).collect();
         let is_blank = last_log == 0;
-        DurableState { promised: last_log, last_log, committed: None, voter_sets, is_blank }
+        DurableState {
+            promised: last_log,
+            last_log,
+            committed: None,
+            voter_sets,
+            is_blank,
+            is_outbid: false,
+        }
     }
 
     fn answers_needed(voters: &[NodeId], last_log: u8) -> usize {

@@ -241,6 +241,7 @@ impl Stored {
             committed: Some(self.heard.log_id.max(self.snapshot.log_id)),
             voter_sets: membership.get_joint_config().clone(),
             is_blank: own_log <= Some(FOUNDING) || self.is_replaced(),
+            is_outbid: false,
         }
     }
 }

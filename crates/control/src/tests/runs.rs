@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use braidstream_replication::NodeId;
 
-use super::cluster::{Cluster, PATIENCE, eventually};
+use super::cluster::{A_WHILE, Cluster, PATIENCE, eventually};
 use crate::guard::{Run, Runs};
 use crate::wire::{Reply, Request};
 
@@ -43,4 +43,24 @@ fn a_voter_answers_a_new_run_only_once_its_disk_has_it() {
     let store = cluster.control(1).node().store.clone();
     let (_, is_answered) = store.stall(|| claim(&cluster, 0, 1, Duration::from_millis(100)));
     assert!(!is_answered);
+}
+
+#[test]
+fn an_outbid_process_is_no_witness_for_a_voter_that_has_lost_its_disk() {
+    let mut cluster = Cluster::running(3);
+    cluster.settle();
+    // With no leader, nobody is demoted.
+    cluster.cut(&[0], &[1]);
+    cluster.kill(2);
+    cluster.wipe(2);
+    let run = Run::after(cluster.control(1).node().runs.known().get(1), 0);
+    cluster.on(0, async |it| it.node().runs.learn(&Runs::of(1, run)).await).unwrap();
+    cluster.heal();
+    cluster.start(2);
+    let third = cluster.control(2);
+    eventually("both have answered", || {
+        third.node().voter.recovery.borrow().as_ref()?.has_heard_all().then_some(())
+    });
+    std::thread::sleep(A_WHILE);
+    assert!(third.node().voter.raft.get().is_none());
 }

@@ -77,6 +77,7 @@ pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
 /// The newer run may be dead, so this process starts over, as one whose disk may be old.
 async fn give_way(node: Arc<Node>) {
     node.runs.until_replaced().await;
+    node.process.was_outbid.store(true, Ordering::Relaxed);
     tracing::warn!("another process has claimed this node's vote in the Raft group");
     node.admission.consequence.set(Consequence::Outbid).ok();
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use braidstream_cluster::COPIES;
@@ -15,7 +16,7 @@ use crate::guard::{Run, Runs};
 use crate::inheritance::Recovered;
 use crate::node::Node;
 use crate::storage::Change;
-use crate::types::{Ballot, Recovery, Vote};
+use crate::types::{Ballot, DurableState, Recovery, Vote};
 use crate::wire::{Reply, Request};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -34,9 +35,18 @@ pub async fn answer(node: &Node, asker: NodeId, runs: &Runs) -> Reply {
     if node.runs.learn(runs).await.is_err() || node.runs.sync(asker).await.is_err() {
         return Reply::Nothing;
     }
-    let durable_state = node.store.state().durable_state();
+    let durable_state = own_state(node);
     let roster = node.admission.directory.roster();
     Reply::Recovery { durable_state, roster, runs: node.runs.known(), is_proven: is_proven(node) }
+}
+
+/// A process that has lost its vote to another counts as blank until it has caught up again.
+fn own_state(node: &Node) -> DurableState {
+    let is_catching_up = node.process.was_outbid.load(Relaxed) && !super::is_ready(node);
+    let stored = node.store.state();
+    let is_outbid = is_catching_up || (stored.is_replaced() && node.voter.raft.get().is_some());
+    let state = stored.durable_state();
+    DurableState { is_blank: state.is_blank || is_outbid, is_outbid, ..state }
 }
 
 /// Whether this voter has caught up since its machine booted, other than just now after a power loss.
@@ -67,7 +77,7 @@ pub async fn resume(node: &Node) -> bool {
         answers.wait_for(|it| it.as_ref().is_some_and(Recovery::has_heard_most)).await.ok();
     };
     tokio::select! {
-        _ = gather(node, Instant::now()) => {}
+        _ = gather(node, Instant::now(), false) => {}
         () = most_have_answered => {}
     }
     // An answer may have named a newer run.
@@ -114,11 +124,14 @@ fn is_sole_voter(node: &Node) -> bool {
 async fn hold(node: &Node) -> io::Result<Ballot> {
     let earliest_end =
         Instant::now() + if is_sole_voter(node) { SOLE_VOTER_WAIT } else { Duration::ZERO };
-    let mut has_claimed = false;
+    let (mut has_claimed, mut was_replaced) = (false, false);
     loop {
         let sent = node.runs.known();
-        let ballot = gather(node, earliest_end).await;
-        if !has_claimed || node.store.state().is_replaced() {
+        let ballot = gather(node, earliest_end, was_replaced).await;
+        let is_replaced = node.store.state().is_replaced();
+        was_replaced |= is_replaced;
+        if !has_claimed || is_replaced {
+            node.process.was_outbid.fetch_or(has_claimed, Relaxed);
             node.runs.claim(node.id, node.run).await?;
             has_claimed = true;
         } else if sent == node.runs.known() {
@@ -129,10 +142,13 @@ async fn hold(node: &Node) -> io::Result<Ballot> {
 }
 
 /// Asks until enough voters have answered, and returns the highest ballot that they promised.
-async fn gather(node: &Node, earliest_end: Instant) -> Ballot {
+async fn gather(node: &Node, earliest_end: Instant, was_replaced: bool) -> Ballot {
     let mut answers = node.voter.recovery.subscribe();
     loop {
-        let mut recovery = Recovery::new(node.id, node.store.state().durable_state());
+        let mut own = own_state(node);
+        // A claim hides that the disk has missed a run.
+        own.is_blank |= was_replaced;
+        let mut recovery = Recovery::new(node.id, own);
         recovery.has_five_copies = has_five_copies(node);
         node.voter.recovery.send_replace(Some(recovery));
         let enough = async {

@@ -13,9 +13,17 @@ const THREE: Bounds = Bounds {
     restarters: &[],
     holds_replies: true,
     keeps_old_process: false,
+    emptied_next: None,
 };
 const FIVE: Bounds = Bounds { voters: 5, candidates: &[1], campaigns: 1, ..THREE };
 const QUICK_FIVE: Bounds = Bounds { disks: &[Disk::Old], ..FIVE };
+const RIVALS: Bounds = Bounds {
+    campaigns: 1,
+    holds_replies: false,
+    keeps_old_process: true,
+    emptied_next: Some(0),
+    ..THREE
+};
 
 fn search(bounds: Bounds, without: Option<Part>, until: HasDiscoveries) -> impl Checker<Group> {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
@@ -66,6 +74,14 @@ fn voters_are_safe_when_an_earlier_process_goes_on() {
 }
 
 #[test]
+fn another_disk_can_be_lost_while_an_earlier_process_goes_on() {
+    holds(RIVALS);
+    breaks(KEEPS_ENTRIES, RIVALS, Part::ReplacedRunIsNoLastResort);
+    breaks(KEEPS_ENTRIES, RIVALS, Part::ReplacedRunAnswersBlank);
+    breaks(KEEPS_ENTRIES, RIVALS, Part::RepeatRoundAfterNews);
+}
+
+#[test]
 fn without_the_guard_an_entry_is_lost_and_a_ballot_is_won_twice() {
     breaks(KEEPS_ENTRIES, THREE, Part::Everything);
     breaks(ONE_WINNER, THREE, Part::Everything);
@@ -96,5 +112,7 @@ fn larger_groups_of_faults_are_safe() {
     holds(Bounds { restarters: &[0, 1], ..THREE });
     holds(Bounds { voters: 4, candidates: &[0, 1, 2], campaigns: 2, ..FIVE });
     holds(Bounds { restarters: &[3], ..FIVE });
+    holds(Bounds { forgetter: 1, campaigns: 2, ..RIVALS });
+    holds(Bounds { forgetter: 0, campaigns: 2, emptied_next: Some(1), ..RIVALS });
     holds(Bounds { candidates: &[1, 3], campaigns: 2, holds_replies: false, ..FIVE });
 }

@@ -40,6 +40,8 @@ struct Bounds {
     holds_replies: bool,
     /// The forgetter's earlier process goes on, and any call may reach either.
     keeps_old_process: bool,
+    /// The node that may lose its disk once the forgetter has caught up.
+    emptied_next: Option<u8>,
 }
 
 /// A part of the rule, to leave out.
@@ -55,6 +57,9 @@ enum Part {
     ReplacedRunCountsNoReply,
     AbandonFormingMajority,
     DropEarlierReplies,
+    RepeatRoundAfterNews,
+    ReplacedRunAnswersBlank,
+    ReplacedRunIsNoLastResort,
 }
 
 struct Group {
@@ -142,12 +147,14 @@ impl Group {
     }
 
     fn durable_state(&self, voter: &Voter) -> DurableState<Ballot, LogId> {
+        let is_replaced = voter.is_replaced() && self.has(Part::ReplacedRunAnswersBlank);
         DurableState {
             committed: None,
             promised: voter.promised,
             last_log: last_id(&voter.log),
             voter_sets: vec![(0..NodeId::from(self.bounds.voters)).collect()],
-            is_blank: voter.log.is_empty(),
+            is_blank: voter.log.is_empty() || is_replaced,
+            is_outbid: is_replaced && self.has(Part::ReplacedRunIsNoLastResort),
         }
     }
 
@@ -230,7 +237,7 @@ impl Group {
     fn restart(&self, state: &mut State, id: u8, disk: Disk) {
         state.restarted |= 1 << id;
         state.held.take_if(|reply| reply.to == id);
-        if self.bounds.keeps_old_process && disk != Disk::Intact {
+        if self.bounds.keeps_old_process && id == self.bounds.forgetter {
             state.voters.push(state.voters[usize::from(id)].clone());
         }
         let voter = &mut state.voters[usize::from(id)];
@@ -253,16 +260,32 @@ impl Group {
         voter.tally = Tally::new();
     }
 
+    /// Tells `voter` of `runs`, and returns whether its recovery therefore starts over.
+    fn repeats_round_for(&self, voter: &mut Voter, runs: &Runs) -> bool {
+        let is_news = !voter.runs.covers(runs);
+        voter.runs.merge(runs);
+        let repeats =
+            is_news && voter.role == Role::Recovery && self.has(Part::RepeatRoundAfterNews);
+        if repeats {
+            voter.recovery = Some(Recovery::new(voter.node.into(), self.durable_state(voter)));
+        }
+        repeats
+    }
+
     fn hear(&self, state: &mut State, asker: u8, asked: u8) -> Option<()> {
         let runs = state.voters[usize::from(asker)].runs.clone();
         let witness = &mut state.voters[usize::from(asked)];
         if self.has(Part::RecordAnsweredRuns) {
-            witness.runs.merge(&runs);
+            self.repeats_round_for(witness, &runs);
         }
-        let answer = self.durable_state(witness);
+        let (from, answer, news) =
+            (witness.node, self.durable_state(witness), witness.runs.clone());
         let voter = &mut state.voters[usize::from(asker)];
+        if self.repeats_round_for(voter, &news) {
+            return Some(());
+        }
         let recovery = voter.recovery.as_mut()?;
-        recovery.hear(asked.into(), answer);
+        recovery.hear(from.into(), answer);
         if let Some(ballot) = recovery.ballot_to_promise().filter(|_| voter.role == Role::Recovery)
         {
             voter.role = Role::Follower;
@@ -271,6 +294,11 @@ impl Group {
             }
         }
         Some(())
+    }
+
+    fn has_forgetter_caught_up(&self, state: &State) -> bool {
+        let Voter { role, recovery, log, .. } = &state.voters[usize::from(self.bounds.forgetter)];
+        *role != Role::Recovery && recovery.as_ref().is_some_and(|it| it.allows(last_id(log)))
     }
 
     fn calls(&self, state: &State, from: u8, actions: &mut Vec<Action>) {
@@ -326,14 +354,16 @@ impl Model for Group {
                 actions.push(Action::Campaign(id));
             }
             if voter.recovery.is_some() {
-                let others = (0..self.bounds.voters).filter(|&other| other != id);
-                actions.extend(others.map(|asked| Action::Hear { asker: id, asked }));
+                let others = (0..).zip(&state.voters).filter(|(_, it)| it.node != voter.node);
+                actions.extend(others.map(|(asked, _)| Action::Hear { asker: id, asked }));
             } else if state.restarted & 1 << id != 0 {
                 continue;
             } else if id == forgetter {
                 actions.extend(self.bounds.disks.iter().map(|&disk| Action::Restart(id, disk)));
             } else if restarters.contains(&id) {
                 actions.push(Action::Restart(id, Disk::Intact));
+            } else if self.bounds.emptied_next == Some(id) && self.has_forgetter_caught_up(state) {
+                actions.push(Action::Restart(id, Disk::Empty));
             }
         }
     }
