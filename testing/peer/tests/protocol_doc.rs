@@ -2,9 +2,9 @@
 
 use braidstream_peer::{frame, parts};
 use braidstream_replication::wire::{
-    BadFrame, Data, Direction, EndReason, Fragment, Hello, Lane, LinkMessage, MAX_FRAME_BYTES,
-    Offer, Open, Record, TimeAnswer, TimeBound, TimeMessage, TimeQuestion, ToConsumer, ToProducer,
-    put_data, split_frame,
+    BadFrame, Data, Direction, EndReason, Fragment, Hello, Lane, LinkMessage, LogMark,
+    MAX_FRAME_BYTES, Offer, Open, Record, TimeAnswer, TimeBound, TimeMessage, TimeQuestion,
+    ToConsumer, ToProducer, put_data, split_frame,
 };
 use braidstream_replication::{Branch, Fullness, History, HistoryId, LinkError, Snapshot, State};
 use braidstream_seats::table::{Effect, Entry, Scratch, Table, Value, decode_chunk};
@@ -123,6 +123,10 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| {
             let (partition, stream, bytes, is_needed) = (PARTITION, 3, 1_000_000, false);
             LinkMessage::Offer(Offer { partition, stream, bytes, is_needed }).put(out);
+        }),
+        frame(|out| {
+            LinkMessage::Heard(LogMark { incarnation: 7, position: 300 }).put(out);
+            LinkMessage::Synced(LogMark { incarnation: 9, position: 1_000_000 }).put(out);
         }),
     ];
     assert_eq!(documented, written);
