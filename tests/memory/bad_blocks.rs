@@ -214,3 +214,12 @@ fn a_bad_footer_costs_no_key() {
     });
     assert!(!needs_force(), "known bug: the whole copy must be given up");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn two_copies_mend_each_other_within_one_hash() {
+    let mut rig = sold_without_node_2(&[]);
+    [(0, "block:b/5"), (1, "block:b/25")].iter().for_each(|&(node, name)| spoil(&rig, node, name));
+    start_until_failed(&mut rig, &[0, 1], 2);
+    assert!(rig.attempt("mend").is_ok(), "known bug: a collection is fetched only whole");
+}
