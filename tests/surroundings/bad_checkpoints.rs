@@ -21,15 +21,17 @@ pub fn restart(rig: &mut Rig) -> bool {
     rig.log(NODE).contains(DAMAGED)
 }
 
-/// Sells the seats, and returns the node's first checkpoint file. Restarts bring it on.
+/// Sells the seats, and returns the checkpoint file that has them. Restarts bring it on.
 pub fn fill_checkpoint(rig: &mut Rig) -> PathBuf {
     fill(rig);
-    let file = rig.cluster.data_dir(NODE).join("checkpoint-0000000000");
     while rig.node_status(NODE).usage.checkpoint_bytes == 0 {
         restart(rig);
         start_and_wait(rig);
     }
-    file
+    // A round that a restart cut short has used up a number.
+    let files = std::fs::read_dir(rig.cluster.data_dir(NODE)).unwrap().map(Result::unwrap);
+    let checkpoints = files.filter(|it| it.file_name().to_string_lossy().starts_with("checkpoint"));
+    checkpoints.map(|it| it.path()).max().unwrap()
 }
 
 pub fn start_with_unreadable(rig: &mut Rig, file: PathBuf) {
