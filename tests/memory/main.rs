@@ -12,6 +12,7 @@ mod hung_reads;
 mod limits;
 mod moves;
 mod on_disk;
+mod small_disks;
 mod uncounted;
 mod writer;
 

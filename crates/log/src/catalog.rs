@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use braidstream_replication::PartitionId;
 
@@ -72,6 +73,8 @@ impl Catalog {
         state.stats.index_bytes = index_bytes;
         (state.stats.runs, state.stats.deepest_stack) = (runs, deepest_stack);
         state.peak_data_bytes = state.peak_data_bytes.max(whole_bytes);
+        let data_bytes = state.peak_data_bytes.max(self.shared.data_bytes.load(Relaxed));
+        state.backlog.note_sizes(self.files.values().sum(), data_bytes);
         drop(state);
         self.retire_unpinned()
     }

@@ -125,7 +125,11 @@ impl Pacer {
         self.allowance = (self.allowance + earned - spent).min(MAX_BURST_BYTES);
         (self.seen, self.seen_at) = (stats, now);
         // Writes wait for this work, or soon will.
-        if stats.is_log_full || (stats.is_memory_short && self.work == Work::Rounds) {
+        let is_awaited = match self.work {
+            Work::Rounds => stats.is_memory_short,
+            Work::Merges => stats.merge_backlog_bytes > 0,
+        };
+        if stats.is_log_full || is_awaited {
             self.allowance = 0.0;
         }
         self.allowance < 0.0

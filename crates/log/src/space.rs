@@ -12,6 +12,8 @@ const LAST_SEGMENTS: u64 = 2;
 const FILES_PER_GARBAGE: u64 = 16;
 /// The disk is tight once its room is this fraction of them.
 const FILES_PER_TIGHT_ROOM: u64 = 4;
+/// Merges may be this many files behind, unless the disk is tight.
+const BACKLOG_FILES: u64 = 3;
 
 /// How much waste merges leave alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +32,34 @@ impl Supply {
             _ if room <= checkpoint_bytes / FILES_PER_TIGHT_ROOM => Self::Tight,
             _ => Self::Plentiful,
         }
+    }
+}
+
+/// How far the merges are behind the rounds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Backlog {
+    /// Of the files that the manifest names. No merge frees one that only a reader holds.
+    file_bytes: u64,
+    /// The most data since merges last had no waste to free, so that a deletion makes nobody wait.
+    data_bytes: u64,
+    pub merges_free_waste: bool,
+}
+
+impl Backlog {
+    pub fn note_sizes(&mut self, file_bytes: u64, data_bytes: u64) {
+        let earlier = if self.merges_free_waste { self.data_bytes } else { 0 };
+        (self.file_bytes, self.data_bytes) = (file_bytes, data_bytes.max(earlier));
+    }
+
+    /// What the files take beyond the data, its tombstones and the waste that merges tolerate.
+    pub fn excess_bytes(self, supply: Supply, options: &Options) -> u64 {
+        let files = if supply == Supply::Plentiful { BACKLOG_FILES } else { 0 };
+        let usual = self.data_bytes / 4 * 9 + files * options.checkpoint_file_bytes;
+        self.file_bytes.saturating_sub(usual)
+    }
+
+    pub fn bytes(self, supply: Supply, options: &Options) -> u64 {
+        if self.merges_free_waste { self.excess_bytes(supply, options) } else { 0 }
     }
 }
 
@@ -65,8 +95,8 @@ impl Space {
         options.checkpoint_file_bytes.min(self.working_bytes(options) / 8)
     }
 
-    /// A round starts once this much is logged. Data counts against the room only when a round has
-    /// written it, so this bounds how far it overshoots.
+    /// A round starts once this much is logged or unwritten. Data counts against the room only when a
+    /// round has written it, so this bounds how far it overshoots.
     pub fn round_bytes(self, room: u64, options: &Options) -> u64 {
         (self.working_bytes(options) / 16).max(room / 4)
     }

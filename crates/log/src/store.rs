@@ -16,7 +16,7 @@ use crate::files::Files;
 use crate::intake::{Arrived, Inlet, Transfer};
 use crate::manifest::Mark;
 use crate::run::Stack;
-use crate::space::{Space, Supply};
+use crate::space::{Backlog, Space, Supply};
 
 /// Each frozen image pins copy-on-write memory, so only this many wait to be written.
 const MAX_QUEUED_IMAGES: usize = 3;
@@ -77,6 +77,10 @@ pub struct Stats {
     pub damaged_runs: u64,
     /// See [`Store::disk_room`].
     pub disk_room: u64,
+    /// A round is due when it would write this much. Twice as much still leaves room to merge.
+    pub round_bytes: u64,
+    /// What merges must free before the host may take more writes.
+    pub merge_backlog_bytes: u64,
     /// About how large the copy is whose image is being written, if one is.
     pub frozen_bytes: u64,
     /// What [`Store::set_data_bytes`] was last told.
@@ -151,6 +155,7 @@ pub(crate) struct State {
     pub merge_file_bytes: u64,
     /// About what the running merges have yet to write, if there are any.
     pub owed_to_merges: Option<u64>,
+    pub backlog: Backlog,
     /// It rises whenever a new merge may have become due.
     pub catalog_version: u64,
     /// As last measured.
@@ -283,6 +288,8 @@ impl Shared {
     }
 
     pub fn stats(&self, state: &State) -> Stats {
+        let (disk_room, options) = (self.disk_room.load(Relaxed), &self.files.options);
+        let supply = Supply::of(disk_room, state.stats.checkpoint_bytes);
         Stats {
             queued_bytes: self.queued_bytes.load(Relaxed) as u64,
             log_bytes: state.closed_segments.values().sum::<u64>() + state.head_bytes,
@@ -290,7 +297,9 @@ impl Shared {
             data_bytes: self.data_bytes.load(Relaxed),
             is_log_full: self.is_log_full.load(Relaxed),
             is_memory_short: self.is_memory_short.load(Relaxed),
-            disk_room: self.disk_room.load(Relaxed),
+            disk_room,
+            round_bytes: state.space.round_bytes(disk_room, options),
+            merge_backlog_bytes: state.backlog.bytes(supply, options),
             ..state.stats
         }
     }

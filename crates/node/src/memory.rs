@@ -32,6 +32,8 @@ const TABLES_AND_CACHE: u64 = 12;
 const EVICTION_TIMEOUT: Millis = 5_000;
 /// The writes that are on their way at the limit or the ceiling may take this much more.
 const OVERRUN_BYTES: u64 = 32 * MIB;
+/// The same for what the last rounds add to the merges' backlog.
+const OVERRUN_BACKLOG_BYTES: u64 = 256 * MIB;
 
 /// What a process holds when it refuses growth, whatever its data. An allocator rounds a size up by
 /// as much as a quarter.
@@ -51,9 +53,13 @@ pub(crate) struct Memory {
     /// See [`Table::READS_RUNS`](crate::Table::READS_RUNS).
     can_evict: bool,
     cache_bytes: u64,
-    /// While it is at the limit or the ceiling, and while snapshots should wait.
+    /// While writes wait for a checkpoint, and while snapshots should wait.
     over: Option<Shortage>,
     crowded: Option<Shortage>,
+    /// Since when writes have waited for merges.
+    merging_since: Option<Millis>,
+    /// Even a write that adds no data must wait, since a round may write its whole key again (rule D3).
+    pub awaits_disk: bool,
     /// Its peers have gone on without it, and it must take no more from them.
     pub is_overrun: bool,
     resident: u64,
@@ -124,6 +130,8 @@ impl Memory {
             cache_bytes: 0,
             over: None,
             crowded: None,
+            merging_since: None,
+            awaits_disk: false,
             is_overrun: false,
             resident: 0,
             unavoidable: 0,
@@ -139,7 +147,13 @@ impl Memory {
     pub fn review(&mut self, usage: Usage, store: &Stats, now: Millis) {
         let held = self.held(usage);
         let is_over = held >= self.limit || self.is_at_ceiling();
-        self.over = is_over.then(|| Shortage::after(self.over, store, now));
+        let unfitting_bytes = usage.unwritten_bytes.saturating_sub(2 * store.round_bytes);
+        self.over =
+            (is_over || unfitting_bytes > 0).then(|| Shortage::after(self.over, store, now));
+        let is_passing = self.over.is_none_or(|it| it.is_passing(now));
+        self.merging_since =
+            (store.merge_backlog_bytes > 0).then(|| self.merging_since.unwrap_or(now));
+        self.awaits_disk = (unfitting_bytes > 0 && is_passing) || self.merging_since.is_some();
         let is_full = usage.data_bytes >= self.capacity || (is_over && !self.can_evict);
         let is_crowded = self.has_reached(HOLD_SNAPSHOTS_AT, usage);
         self.crowded = is_crowded.then(|| Shortage::after(self.crowded, store, now));
@@ -150,20 +164,22 @@ impl Memory {
         }
         self.fullness = match self.filled_at {
             Some(since) if now < since + TIME_TO_MAKE_ROOM => Fullness::MakingRoom,
-            _ if is_full || self.over.is_some_and(|it| !it.is_passing(now)) => Fullness::Full,
-            // Writes that outrun checkpoints or compactions go at their pace.
-            _ if is_over => Fullness::Checkpointing,
+            _ if is_full || !is_passing => Fullness::Full,
+            // Writes that outrun checkpoints, merges or compactions go at their pace.
+            _ if is_over || self.awaits_disk => Fullness::Checkpointing,
             _ => Fullness::HasRoom,
         };
         let over_ceiling = self.resident.saturating_sub(resident_ceiling(self.limit));
         self.is_overrun = self.fullness == Fullness::Checkpointing
             && held.saturating_sub(self.limit).max(over_ceiling) >= OVERRUN_BYTES;
+        self.is_overrun |= (unfitting_bytes >= OVERRUN_BYTES && is_passing)
+            || store.merge_backlog_bytes >= OVERRUN_BACKLOG_BYTES;
     }
 
-    /// For how long writes have been waiting for a checkpoint.
+    /// For how long writes have been waiting for a checkpoint or for merges.
     pub fn checkpoint_wait(&self, now: Millis) -> Millis {
         let over = self.over.filter(|_| self.fullness == Fullness::Checkpointing);
-        over.map_or(0, |it| now - it.since)
+        self.merging_since.or(over.map(|it| it.since)).map_or(0, |since| now - since)
     }
 
     /// A table that reads runs needs its tombstones until they are written.
@@ -182,8 +198,8 @@ impl Memory {
         self.has_reached(EVICT_AT, usage).then_some(Eviction::WithoutDeadlines)
     }
 
-    pub fn wants_checkpoint(&self, usage: Usage) -> bool {
-        self.has_reached(CHECKPOINT_AT, usage)
+    pub fn wants_checkpoint(&self, usage: Usage, store: &Stats) -> bool {
+        self.has_reached(CHECKPOINT_AT, usage) || usage.unwritten_bytes > store.round_bytes
     }
 
     /// A snapshot is absorbed in memory, so the next waits until earlier ones have been written.

@@ -295,6 +295,8 @@ pub struct Usage {
     pub tombstone_bytes: u64,
     /// See [`Table::deferred_bytes`].
     pub deferred_bytes: u64,
+    /// See [`Table::unwritten_bytes`].
+    pub unwritten_bytes: u64,
     /// The last compaction that is finished.
     pub compacted: u32,
     /// In the partitions that are open to requests.

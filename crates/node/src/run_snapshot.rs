@@ -9,6 +9,8 @@ use crate::{Settings, Table, TableSnapshot};
 
 /// A partial snapshot is absorbed in memory, so it may take at most this fraction of the limit.
 const LIMIT_PER_PARTIAL: u64 = 2;
+/// About what a key takes in memory beside its own bytes.
+const KEY_OVERHEAD_BYTES: u64 = 40;
 
 /// When a snapshot for another copy is sent as a run.
 #[derive(Clone, Copy)]
@@ -63,14 +65,15 @@ impl Mend {
     }
 }
 
-/// About how much of the runs is newer than `since`, if each is spread evenly over its seqnos.
+/// About what the entries after `since` would take in memory, if each run is spread evenly over its seqnos.
 fn bytes_since(stack: &Stack, since: Seqno) -> u64 {
     let newer = stack.runs().iter().map(|run| {
         let Footer { since: first, seqno: last, .. } = run.footer();
         let share = last.saturating_sub(since.max(first)) as f64 / (last - first).max(1) as f64;
-        (run.loaded_bytes() as f64 * share) as u64
+        ((run.loaded_bytes() + run.entry_count() * KEY_OVERHEAD_BYTES) as f64 * share) as u64
     });
-    newer.sum::<u64>().min(stack.whole_bytes())
+    let keys = stack.runs().first().map_or(0, |run| run.footer().key_count);
+    newer.sum::<u64>().min(stack.whole_bytes() + keys * KEY_OVERHEAD_BYTES)
 }
 
 impl TableSnapshot for RunSnapshot {
@@ -84,5 +87,34 @@ impl TableSnapshot for RunSnapshot {
 
     fn read_chunk(&mut self, out: &mut Vec<u8>) -> io::Result<bool> {
         self.outgoing.next_chunk(out, self.chunk_bytes).map_err(io::Error::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use braidstream_log::run::{Entry, RunWriter};
+
+    use super::*;
+
+    #[test]
+    fn small_keys_are_judged_by_the_memory_that_they_take() {
+        let mut run =
+            RunWriter::new(Footer { seqno: 10_000, key_count: 10_000, ..Footer::default() });
+        for seqno in 1..=10_000u64 {
+            let (key, value) = (&seqno.to_be_bytes(), b"1");
+            run.push(&Entry {
+                key,
+                subkey: None,
+                seqno,
+                deadline: None,
+                kind: 1,
+                value,
+                existed: false,
+            });
+        }
+        run.finish();
+        let stack = Stack::default().with_run(std::iter::from_fn(|| run.take_block()).collect());
+        let bytes_per_key = bytes_since(&stack, 5_000) / 5_000;
+        assert!((50..70).contains(&bytes_per_key), "{bytes_per_key}");
     }
 }

@@ -120,8 +120,11 @@ impl CollectionMut<'_> {
     /// Sets or deletes a hash's field. Returns whether that created or removed it.
     /// A new value keeps the field's deadline.
     pub(super) fn edit_field(&mut self, (name, value): Edit) -> bool {
-        if value.is_none() {
+        if value.is_none() && self.rows().deadline(name).is_some() {
             self.set_deadline(name, None);
+            // Its deadline shows that it exists, so its value need not be read.
+            self.head.len = self.head.len.saturating_sub(1);
+            return self.put_over(&subkey_of(name), None, Some(true));
         }
         self.put_counted(&subkey_of(name), value)
     }

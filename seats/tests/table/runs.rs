@@ -191,6 +191,34 @@ fn the_search_for_overdue_keys_reads_their_newer_values_a_few_at_a_time() {
     assert_eq!(table.len(), 199);
 }
 
+#[test]
+fn the_expiry_of_fields_does_not_read_their_values() {
+    let (mut active, mut runs) = (Active::default(), Runs::default());
+    for name in (0..=200u8).map(|name| [name]) {
+        active.commit(|txn| {
+            txn.hash_set(b"plans", [(&name[..], &[7; 5_000][..])]).unwrap();
+            let deadline = (&name[..], (name != [0]).then_some(NOW + 1));
+            txn.set_field_deadlines(b"plans", [deadline].into_iter()).unwrap();
+        });
+    }
+    runs.add(&mut active.table);
+    evict_all(&mut active.table);
+    let (Active { mut table, mut scratch, mut seqno }, mut more) = (active, true);
+    while more {
+        let expired = table.expire_due(NOW + 1_000, 256, &mut scratch);
+        let reads = table.reads().unwrap();
+        assert!(reads.count() < 16, "one step read {} blocks", reads.count());
+        reads.release();
+        more = expired.more;
+        if !expired.change.is_empty() {
+            seqno += 1;
+            table.apply(seqno, expired.change);
+        }
+    }
+    let mut txn = table.begin_stale(NOW, &mut scratch);
+    assert_eq!(txn.get(b"plans").unwrap().value.as_hash().unwrap().len(), 1);
+}
+
 const LONG: &[u8] = &[7; 3_000];
 
 #[test]

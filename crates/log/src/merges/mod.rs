@@ -38,6 +38,8 @@ pub(crate) struct Merger {
     turn: usize,
     /// The catalog's version at the last plan, and how full the disk was.
     planned_for: (u64, Supply),
+    /// That plan found the files far larger than the data, and yet little waste in them.
+    is_excess_live: bool,
 }
 
 /// Writes a batch of merges to one file.
@@ -92,7 +94,14 @@ impl Merger {
             }
         });
         let (shared, rounds) = (Arc::clone(shared), Arc::clone(rounds));
-        Self { shared, rounds, lanes, turn: 0, planned_for: (0, Supply::Plentiful) }
+        Self {
+            shared,
+            rounds,
+            lanes,
+            turn: 0,
+            planned_for: (0, Supply::Plentiful),
+            is_excess_live: false,
+        }
     }
 
     /// Does a bounded piece of work. Returns `false` if no merge is due, or none fits.
@@ -105,6 +114,7 @@ impl Merger {
             self.abandon()?;
         }
         let has_work = self.is_running();
+        self.shared.state.lock().backlog.merges_free_waste = has_work && !self.is_excess_live;
         if has_work {
             self.step_lane()?;
         }
@@ -137,6 +147,9 @@ impl Merger {
         let rounds = Arc::clone(&self.rounds);
         let catalog = &rounds.lock().catalog;
         let slots = &catalog.manifest.slots;
+        let excess_bytes = self.shared.state.lock().backlog.excess_bytes(supply, options);
+        self.is_excess_live =
+            excess_bytes > 0 && plan::for_space(slots, &catalog.files, options, supply).is_empty();
         let mut planned = plan::for_depth(slots, |run| self.is_busy(run));
         // Those merges free files too, which would otherwise be emptied run by run.
         if planned.len() <= slots.len() / 16 || supply != Supply::Plentiful {

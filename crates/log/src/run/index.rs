@@ -128,8 +128,11 @@ impl Index {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let filters: usize = self.filters.iter().map(|(_, filter)| filter.memory_bytes()).sum();
-        self.lines.len() + size_of_val(&*self.blocks) + filters
+        self.lines.len() + size_of_val(&*self.blocks) + self.filter_bytes()
+    }
+
+    pub fn filter_bytes(&self) -> usize {
+        self.filters.iter().map(|(_, filter)| filter.memory_bytes()).sum()
     }
 
     #[inline]

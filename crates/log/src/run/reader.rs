@@ -103,6 +103,11 @@ impl Run {
         self.layer.raw_bytes
     }
 
+    /// About how many keys, rows and tombstones it has. Each takes 18 bits of a filter, or a few more.
+    pub fn entry_count(&self) -> u64 {
+        self.index.filter_bytes() as u64 * 8 / 18
+    }
+
     /// What it takes on disk.
     pub fn stored_bytes(&self) -> u64 {
         self.layer.length

@@ -1,6 +1,7 @@
 //! Tells the peers, the shards and the controller how much room there is (rule D2).
 
 use braidstream_cluster::{Capacity, Space};
+use braidstream_log::Stats;
 use braidstream_replication::{Fullness, PartitionId};
 
 use super::Node;
@@ -23,7 +24,7 @@ impl<T: Table> Node<T> {
     }
 
     /// Gives the tables their new runs, and tells the store how much memory there is.
-    fn exchange_with_store(&mut self) {
+    fn exchange_with_store(&mut self, stats: &Stats) {
         let usage = self.usage();
         let Some(store) = &mut self.store else { return };
         self.outbox.lock().disk_room = store.disk_room();
@@ -42,12 +43,14 @@ impl<T: Table> Node<T> {
         while let Some((partition, stack)) = store.poll_stack() {
             self.outbox.lock().queue_task(partition, Task::TakeStack(stack));
         }
-        store.set_memory_short(self.memory.wants_checkpoint(usage));
+        store.set_memory_short(self.memory.wants_checkpoint(usage, stats));
         let arriving_bytes = self.outbox.lock().sizes.reserved;
         self.memory
             .new_cache_bytes(usage, arriving_bytes)
             .inspect(|&bytes| store.set_cache_bytes(bytes));
-        let fits_on_disk = usage.data_bytes.saturating_add(store.disk_room());
+        // Beyond half of the room, unwritten changes make writes wait until a round shows their size.
+        let room = stats.disk_room - usage.unwritten_bytes.min(stats.disk_room / 2);
+        let fits_on_disk = usage.data_bytes.saturating_add(room);
         self.memory.capacity = fits_on_disk.min(self.settings.data_limit_bytes);
     }
 
@@ -63,13 +66,17 @@ impl<T: Table> Node<T> {
 
     /// What this node's own actives go by.
     pub(super) fn own_fullness(&self) -> Fullness {
-        obeyed(self.memory.fullness, true)
+        if self.memory.awaits_disk {
+            Fullness::MakingRoom
+        } else {
+            obeyed(self.memory.fullness, true)
+        }
     }
 
     pub(super) fn share_fullness(&mut self) {
-        self.exchange_with_store();
-        let store = self.store.as_ref().filter(|_| self.memory.eviction(self.usage()).is_some());
+        let store = self.store.as_ref().filter(|_| T::READS_RUNS);
         let stats = store.map(|store| store.stats()).unwrap_or_default();
+        self.exchange_with_store(&stats);
         self.memory.review(self.usage(), &stats, self.now);
         self.review_snapshots();
         self.replicator.set_fullness(match self.may_lag_for_checkpoints() {

@@ -72,6 +72,7 @@ pub(super) struct Slot<T: Table> {
     /// What the node was last told of that. `None` once it has had to guess.
     pub reported_bytes: Option<u64>,
     pub tombstone_bytes: u64,
+    pub unwritten_bytes: u64,
     pub keys: u64,
 }
 
@@ -123,6 +124,7 @@ impl<T: Table> Slot<T> {
             data_bytes: 0,
             reported_bytes: None,
             tombstone_bytes: 0,
+            unwritten_bytes: 0,
             keys: 0,
         }
     }

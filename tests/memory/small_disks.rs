@@ -1,0 +1,123 @@
+//! Changes that log little, and that a round writes at length, never wedge a disk (rule D3).
+
+use std::time::{Duration, Instant};
+
+use braidstream_chaos::lab::Knob;
+use braidstream_rig::{Rig, show, within};
+use braidstream_seats::resp::OwnedReply;
+
+use crate::limits::{MIB, limited};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const KEYS_PER_BATCH: u64 = 64;
+
+fn on_disk_of(size: &str) -> Rig {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/memory/small_disk.sh");
+    let mut rig = limited(1, 1, 1024 * MIB).node_program(script).shim().open();
+    rig.edit_configs(|config| config.data_limit = None);
+    let folder = rig.cluster.data_dir(0).to_path_buf();
+    rig.cluster.env(0).unwrap().extend([
+        ("SMALL_DISK_PROGRAM".into(), env!("CARGO_BIN_EXE_braidstream").into()),
+        ("SMALL_DISK_FOLDER".into(), folder.into()),
+        ("SMALL_DISK_SIZE".into(), size.into()),
+    ]);
+    rig.start_all();
+    rig
+}
+
+/// A batch's keys lie apart in a run, which therefore cannot share their value.
+fn keys(batch: u64) -> impl Iterator<Item = String> {
+    (0..KEYS_PER_BATCH).map(move |seat| format!("{{hall}}{seat}:{batch}"))
+}
+
+/// Sets 1 MiB of values, of which the log has only one.
+fn set(rig: &Rig, batch: u64) -> OwnedReply {
+    let value = format!("{batch:08}").repeat((MIB / KEYS_PER_BATCH / 8) as usize);
+    let pairs = keys(batch).flat_map(|key| [key, value.clone()]);
+    rig.call(&Vec::from_iter(["MSET".into()].into_iter().chain(pairs)))
+}
+
+fn on_each_key(rig: &Rig, batch: u64, command: &str) -> OwnedReply {
+    let script = format!("for _, key in ipairs(KEYS) do redis.call({command}) end return 'OK'");
+    let start = ["EVAL".into(), script, KEYS_PER_BATCH.to_string()];
+    rig.call(&Vec::from_iter(start.into_iter().chain(keys(batch))))
+}
+
+fn resending(request: impl Fn() -> OwnedReply) -> String {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let reply = show(&request());
+        if !reply.contains("TRYAGAIN") && !reply.contains("AMBIGUOUS") {
+            return reply;
+        }
+        assert!(Instant::now() < deadline, "it still gets {reply}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Sends these batches while checkpoints hang, up to the first that is not taken. Returns that one.
+fn outrun_rounds(rig: &Rig, batches: u64, request: impl Fn(u64) -> OwnedReply) -> u64 {
+    rig.turn(0, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
+    let refused = (0..batches).find(|&batch| show(&request(batch)) != "OK");
+    rig.turn(0, Knob::CheckpointWriteMillis, 0).unwrap();
+    refused.unwrap_or(batches)
+}
+
+#[test]
+fn shared_values_and_new_expiries_leave_room_for_deletions() {
+    let rig = on_disk_of("600m");
+    let first = outrun_rounds(&rig, 700, |batch| set(&rig, batch));
+    assert!(first < 300, "{first} MiB could never be merged");
+    let is_refused = |&batch: &u64| resending(|| set(&rig, batch)).contains("OOM");
+    let batches = (first..300).find(is_refused).expect("the disk fills");
+    assert!(batches > 100, "only {batches} MiB fit");
+
+    let expire = |batch| on_each_key(&rig, batch, "'EXPIRE', key, 9999");
+    let expired = outrun_rounds(&rig, batches, expire);
+    assert!(expired < 100, "a full disk must write {expired} MiB again");
+
+    for batch in 0..batches {
+        assert_eq!(resending(|| on_each_key(&rig, batch, "'DEL', key")), "OK");
+    }
+    within(PATIENCE, "there is room again", || show(&set(&rig, 0)) == "OK");
+}
+
+#[test]
+fn overwrites_wait_for_merges_that_have_fallen_behind() {
+    let rig = on_disk_of("1g");
+    let overwrite = |step: u64| {
+        let value = format!("{step:08}").repeat(MIB as usize / 8);
+        rig.call(&["SET", &(step % 64).to_string(), &value])
+    };
+    rig.turn(0, Knob::ReadsStalled, 1).unwrap();
+    let (mut step, mut taken_at) = (0, Instant::now());
+    while taken_at.elapsed() < Duration::from_secs(4) {
+        let reply = show(&overwrite(step));
+        assert!(!reply.contains("OOM") && step < 5_000, "64 MiB of data got {reply}");
+        if reply == "OK" {
+            (step, taken_at) = (step + 1, Instant::now());
+        }
+    }
+    rig.turn(0, Knob::ReadsStalled, 0).unwrap();
+    assert_eq!(resending(|| overwrite(step)), "OK");
+}
+
+/// Version 0.6.0 could leave a folder in this state with no other program's help.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn deletions_are_taken_when_the_unwritten_changes_no_longer_fit() {
+    let rig = on_disk_of("600m");
+    rig.turn(0, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
+    (0..120).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
+    let (pid, folder) = (rig.cluster.pid(0).unwrap(), rig.cluster.data_dir(0));
+    let folder = format!("/proc/{pid}/root{}", folder.display());
+    let free = || rustix::fs::statvfs(&folder).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    let ballast = vec![0; (free() - 60 * MIB) as usize];
+    std::fs::write(format!("{folder}/ballast"), ballast).unwrap();
+    rig.turn(0, Knob::CheckpointWriteMillis, 0).unwrap();
+    for batch in 0..20 {
+        std::thread::sleep(Duration::from_secs(1));
+        let reply = show(&on_each_key(&rig, batch, "'DEL', key"));
+        assert!(reply == "OK", "known bug: a deletion got {reply}");
+    }
+}
