@@ -35,3 +35,6 @@ A copy of the mark on a second disk needs a second disk. The peers are one.
   The two intervals widen this by 100 ms, or by about a second for a peer that has stopped too.
 - After a reboot of all, a peer that has no link for 3 s tells too late. So does one that misses a whole incarnation of the node.
 - The marks say nothing of the Raft file. A reverted voter resumes its run, so the map can lose an entry that only it and a dead voter had.
+  Untried: return the mark with the answer to a starting voter, which then does not resume. The boot record can trail a mark for a moment, so compare with the loaded log.
+
+The first and the last have tests that are expected to fail.

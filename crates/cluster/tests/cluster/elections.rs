@@ -661,3 +661,17 @@ fn nodes_that_return_do_not_undo_a_forced_election() {
     world.run(30_000);
     assert!(world.serves(0), "it waits, with every node up");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_without_links_does_not_win_by_its_longer_log_after_a_reboot_of_all() {
+    let mut world = World::running(3, 1);
+    world.stalled.extend([1, 2]);
+    world.write_rate = 1.0;
+    world.run(100);
+    (1..3).for_each(|peer| world.cut(0, peer));
+    (0..3).for_each(|node| world.start(node));
+    world.stalled.clear();
+    world.run(30_000);
+    assert!(world.serves(0), "known bug: node 0 wins every election");
+}

@@ -26,7 +26,7 @@ pub struct Cluster {
     pub configs: Vec<Config>,
     /// Otherwise every start follows a reboot.
     pub keeps_boot_records: bool,
-    boot_records: BTreeMap<NodeId, Arc<MemoryRecord>>,
+    pub boot_records: BTreeMap<NodeId, Arc<MemoryRecord>>,
     running: BTreeMap<NodeId, (Runtime, Control)>,
     proxies: BTreeMap<(NodeId, NodeId), Proxy>,
     is_founded: bool,

@@ -9,6 +9,7 @@ use openraft::{BasicNode, EntryPayload, Membership};
 
 use super::cluster::{A_WHILE, Cluster, eventually};
 use crate::Error;
+use crate::host::BootRecord;
 use crate::storage::{Change, Stored};
 use crate::types::{Ballot, Entry, LogId, Vote};
 
@@ -273,4 +274,37 @@ fn a_voter_that_was_cut_off_stands_in_for_one_that_died_meanwhile() {
     cluster.heal();
     sleep(A_WHILE * 2);
     assert!(cluster.on(leader, crate::Control::ticket).is_ok(), "known bug: there is no leader");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_voter_that_stopped_first_and_one_other_are_enough_on_the_same_boot() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.keeps_boot_records = true;
+    cluster.start_all(0..3);
+    cluster.kill(0);
+    cluster.await_voters(&[1, 2]);
+    cluster.settle();
+    cluster.kill_all();
+    (0..2).for_each(|id| cluster.start(id));
+    sleep(A_WHILE * 3);
+    assert!(cluster.map(0).is_bootstrapped(), "known bug: they wait for node 2");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_voter_that_is_reverted_with_its_boot_record_loses_no_entry() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.keeps_boot_records = true;
+    cluster.start_all(0..3);
+    cluster.await_voters(&[0, 1, 2]);
+    cluster.settle();
+    cluster.kill_at_once(&[0, 1, 2]);
+    let (disk, record) = (fs::read(cluster.log_file(1)).unwrap(), cluster.boot_records[&1].read());
+    let registered = cluster.start_all(0..2)[0];
+    cluster.kill_all();
+    fs::write(cluster.log_file(1), disk).unwrap();
+    cluster.boot_records[&1].write(&record);
+    cluster.start_all(1..3);
+    assert_eq!(cluster.incarnation_seen(1, 0), registered, "known bug: the map has gone back");
 }
