@@ -102,10 +102,14 @@ impl braidstream_node::Table for Table {
                 self.read_for_key(key);
                 ControlFlow::Continue(())
             });
-        } else {
-            stats::count_lookups(lookups);
         }
+        stats::note_lookups(lookups);
         Ok(change)
+    }
+
+    #[inline]
+    fn note_kept(&self) {
+        stats::count_noted_lookups();
     }
 
     #[inline]
@@ -117,8 +121,8 @@ impl braidstream_node::Table for Table {
     }
 
     fn discard_staged(&mut self) {
-        self.discard_pending();
         self.wait_queues.wake_all();
+        self.discard_pending();
     }
 
     #[inline]

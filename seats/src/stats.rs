@@ -2,6 +2,7 @@
 //!
 //! Each thread writes only its own counts, so counting takes no lock and no atomic addition.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -76,8 +77,17 @@ pub fn count_call(command: usize) {
 }
 
 #[inline]
-pub fn count_lookups(Lookups { total, hits }: Lookups) {
+pub fn count_noted_lookups() {
+    let Lookups { total, hits } = NOTED.take();
     OWN.with(|stats| (stats.hits.add(hits), stats.misses.add(total - hits)));
+}
+
+thread_local!(static NOTED: Cell<Lookups> = const { Cell::new(Lookups { total: 0, hits: 0 }) });
+
+/// Those of this thread's last evaluation, which count only if its result is kept.
+#[inline]
+pub fn note_lookups(lookups: Lookups) {
+    NOTED.set(lookups);
 }
 
 /// Times an evaluation until it is dropped.

@@ -37,3 +37,16 @@ fn the_nodes_figures_add_up_to_what_clients_have_done() {
     assert!(0.0 < total("used_memory:") && total("used_memory:") < total("used_memory_rss:"));
     assert!(total("maxmemory:") > total("used_memory:") && total("used_cpu_user:") > 0.0);
 }
+
+#[test]
+fn a_read_that_waits_for_room_for_its_reply_is_one_hit() {
+    const READS: usize = 300;
+    let rig = Setup::nodes(1).partitions(1).start();
+    assert_eq!(rig.say("SETRANGE map 1048575 x"), "1048576");
+    let mut wire = rig.wire(0);
+    (0..READS).for_each(|_| wire.send("GET map"));
+    let answered = (0..READS).filter(|_| !wire.receive().starts_with('-')).count();
+    let info = wire.call("INFO stats");
+    let hits = info.lines().find_map(|line| line.strip_prefix("keyspace_hits:")?.parse().ok());
+    assert!((answered.max(1)..=READS).contains(&hits.unwrap()), "{hits:?} hits");
+}

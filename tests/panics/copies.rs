@@ -246,3 +246,17 @@ fn a_checkpoint_keeps_the_log_of_a_failed_copy() {
 fn a_checkpoint_keeps_the_log_of_a_copy_whose_image_panics() {
     checkpoint_with(Bug::ReadChunk);
 }
+
+#[test]
+fn a_blocked_client_leaves_a_failed_active_that_cannot_be_rebuilt() {
+    let rig = start(3);
+    let active = rig.active_of("{a}");
+    Bug::Apply.add(&rig, &[active]);
+    Bug::Successor.add(&rig, &[active]);
+    let mut worker = rig.wire(active);
+    worker.send("BLPOP {a}jobs 0");
+    until("it is blocked", || rig.wire(active).call("INFO clients").contains("blocked_clients:1"));
+    assert_eq!(rig.say("SET {a}1 poison"), "OK");
+    let reply = worker.receive();
+    assert!(reply.starts_with("-MOVED") || reply.starts_with("-TRYAGAIN"), "{reply}");
+}

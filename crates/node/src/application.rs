@@ -52,6 +52,9 @@ pub trait Table: Sized + Send + 'static {
         reply: &mut Vec<u8>,
     ) -> io::Result<&'w [u8]>;
 
+    /// Follows an `evaluate` whose result is kept, on the same thread. It is the place to count it.
+    fn note_kept(&self) {}
+
     /// Shows an uncommitted change to later requests, until it is applied or discarded.
     fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()>;
 

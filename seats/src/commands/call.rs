@@ -25,7 +25,7 @@ pub(crate) type Outcome<T = ()> = Result<T, Failure>;
 #[derive(Debug)]
 pub(crate) enum Failure {
     /// The command has changed nothing, and its transaction or script may go on.
-    Command(Cow<'static, str>),
+    Command(Cow<'static, [u8]>),
     /// The whole program must be undone.
     Program(Vec<u8>),
 }
@@ -35,12 +35,16 @@ pub(crate) const WRONG_TYPE: Failure =
 
 impl Failure {
     pub const fn text(text: &'static str) -> Self {
-        Self::Command(Cow::Borrowed(text))
+        Self::Command(Cow::Borrowed(text.as_bytes()))
+    }
+
+    pub fn of(text: impl Into<Vec<u8>>) -> Self {
+        Self::Command(Cow::Owned(text.into()))
     }
 
     pub fn as_bytes(&self) -> &[u8] {
         match self {
-            Self::Command(text) => text.as_bytes(),
+            Self::Command(text) => text,
             Self::Program(text) => text,
         }
     }
@@ -58,7 +62,7 @@ impl From<WriteError> for Failure {
 
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
-        Self::Command(refusal.to_string().into())
+        Self::of(refusal.to_string())
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::resp::{Args, Protocol, Span, write};
 use crate::stats::Timing;
-use crate::table::{Txn, WriteError};
+use crate::table::{Txn, WriteError, take_compared_bytes};
 use braidstream_replication::MAX_CHANGE_BYTES;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 
@@ -14,6 +14,10 @@ use crate::commands::handlers::keys;
 use crate::commands::lua::{Invocation, ScriptRunner};
 use crate::commands::program::{Command, Step, Steps};
 use crate::commands::script_host::ScriptHost;
+
+/// Comparing bytes is far quicker than the other work that is counted. Only a transaction is charged
+/// for it: a script has a limit on its time, and a lone command must work whatever was deleted before it.
+const COMPARED_BYTES_PER_WORK: usize = 16;
 
 /// Evaluates programs against any number of partitions, on one thread.
 ///
@@ -76,8 +80,10 @@ impl Executor {
             }
         }
         write::array(call.out, steps.iter().len());
+        take_compared_bytes();
         for step in steps.iter() {
-            let outcome = self.step(call, step?);
+            let earlier_work = call.limits.charge(take_compared_bytes() / COMPARED_BYTES_PER_WORK);
+            let outcome = earlier_work.and_then(|()| self.step(call, step?));
             match check_reply_size(call.out, call.reply_start).and(outcome) {
                 Err(Failure::Command(text)) => write::error(call.out, &*text),
                 Err(Failure::Program(text)) => {

@@ -20,9 +20,9 @@ pub(super) fn parse(word: &[u8]) -> Option<f64> {
     (!number.is_nan() && !is_out_of_range).then_some(number)
 }
 
-/// For the bound of a range, which may be of any size, start with spaces, or be empty.
+/// For the bound of a range, which may be of any size, or empty.
 pub(super) fn parse_leniently(word: &[u8]) -> Option<f64> {
-    let text = if word.is_empty() { "0" } else { str::from_utf8(word.trim_ascii_start()).ok()? };
+    let text = if word.is_empty() { "0" } else { str::from_utf8(word).ok()? };
     text.parse().ok().filter(|number: &f64| !number.is_nan())
 }
 

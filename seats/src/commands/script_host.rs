@@ -76,7 +76,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
         let Some((user, permissions)) = self.script.caller else { return Ok(()) };
         permissions.check(info, args).map_err(|denial| {
             let text = format!("ERR ACL failure in script: {}", denial.describe(&quoted(user)));
-            Failure::Command(text.into())
+            Failure::of(text)
         })
     }
 
@@ -122,7 +122,7 @@ impl Host for ScriptHost<'_, '_, '_> {
 }
 
 fn unknown(name: &[u8]) -> Failure {
-    Failure::Command(format!("ERR Unknown command called from script: '{}'", quoted(name)).into())
+    Failure::of(format!("ERR Unknown command called from script: '{}'", quoted(name)))
 }
 
 const NO_ARGUMENTS: Failure =

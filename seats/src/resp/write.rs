@@ -127,7 +127,7 @@ pub fn verbatim_as(out: &mut Vec<u8>, protocol: Protocol, format: &[u8], text: &
 
 pub fn big_number(out: &mut Vec<u8>, protocol: Protocol, digits: &[u8]) {
     match protocol {
-        Protocol::Resp2 => bulk(out, digits),
+        Protocol::Resp2 => bulk(out, Vec::from_iter(in_one_line(digits))),
         Protocol::Resp3 => line(out, b'(', digits),
     }
 }
@@ -152,8 +152,12 @@ fn number(out: &mut Vec<u8>, kind: u8, value: i64) {
 
 fn line(out: &mut Vec<u8>, kind: u8, text: &[u8]) {
     out.push(kind);
-    out.extend(text.iter().map(|&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte }));
+    out.extend(in_one_line(text));
     out.extend_from_slice(b"\r\n");
+}
+
+fn in_one_line(text: &[u8]) -> impl Iterator<Item = u8> {
+    text.iter().map(|&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte })
 }
 
 /// The reply to `TIME`: seconds and microseconds.

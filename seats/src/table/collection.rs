@@ -7,7 +7,7 @@
 //! dropped and repeated. So commands must not rely on two reads agreeing. For example, they must not
 //! unwrap a row because the head counts it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Ordering;
 use std::fmt;
 
@@ -36,6 +36,23 @@ const NEIGHBOURING_ROWS: usize = 32;
 const FIRST_WALKED_TOMBSTONES: usize = 4;
 /// A row that is further from where the last search ended is found sooner by another search.
 const MAX_ROWS_FROM_HINT: usize = 128;
+/// Comparing a longer subkey takes more than the fixed work that a command is charged for a row.
+const LONG_SUBKEY_BYTES: usize = 512;
+
+thread_local!(static COMPARED_BYTES: Cell<usize> = const { Cell::new(0) });
+
+/// The size of the long subkeys that this thread's walks and searches have met since the last call.
+/// They need be in no request and no reply, so nothing else counts them.
+pub fn take_compared_bytes() -> usize {
+    COMPARED_BYTES.take()
+}
+
+#[inline]
+fn note_compared(subkey: &[u8]) {
+    if subkey.len() > LONG_SUBKEY_BYTES {
+        COMPARED_BYTES.set(COMPARED_BYTES.get().saturating_add(subkey.len()));
+    }
+}
 
 /// Kinds come in pairs. The second is a collection that `restore` or `import` is still filling.
 /// Other commands find no such key.
@@ -251,6 +268,7 @@ impl<'a> Collection<'a> {
     fn bisect(self, on_disk: &Option<StoredRanks>, rank: usize) -> Option<Element<'a>> {
         let bounds = RefCell::new((Vec::new(), None::<Vec<u8>>));
         let is_before = |subkey: &[u8]| {
+            note_compared(subkey);
             let (low, high) = &mut *bounds.borrow_mut();
             if subkey > &low[..] && high.as_deref().is_none_or(|high| subkey < high) {
                 let is_low = self.has_rank_up_to(on_disk, subkey, rank)?;
@@ -402,7 +420,8 @@ pub(super) fn merge_layers<'a>(
     };
     std::iter::from_fn(move || {
         // Of equal rows this takes the first, which is the top layer's.
-        let row = walks.iter_mut().filter_map(|walk| walk.peek().copied()).min_by(order)?;
+        let firsts = walks.iter_mut().filter_map(|walk| walk.peek().copied());
+        let row = firsts.min_by(order).inspect(|row| note_compared(row.subkey))?;
         let versions =
             walks.iter_mut().filter_map(|walk| walk.next_if(|it| it.subkey == row.subkey));
         Some(versions.fold(row, |row, lower| Row { existed: lower.existed, ..row }))

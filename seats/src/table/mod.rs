@@ -59,7 +59,7 @@ mod writer;
 pub use change::{
     Effect, Prior, change_time, decode_change, decode_change_with_priors, digest_mark, is_unvouched,
 };
-pub use collection::{Collection, CollectionMut, Head, Kind, RowEdits};
+pub use collection::{Collection, CollectionMut, Head, Kind, RowEdits, take_compared_bytes};
 pub(crate) use fields::put_field;
 pub use fields::{FieldEdits, Fields, packed_size};
 pub use hash::Hash;

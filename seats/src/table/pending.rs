@@ -50,6 +50,8 @@ fn unshared_bytes(item: &Item) -> usize {
 
 #[derive(Default)]
 pub struct Pending {
+    /// Staging is bringing a key from disk, which changes the committed items.
+    pub is_loading: bool,
     queue: VecDeque<Staged>,
     /// The position before the queue's first.
     retired: Position,

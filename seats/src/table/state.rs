@@ -97,7 +97,9 @@ impl Table {
         for_each_effect(change, |effect| {
             let Some(key) = effect.key() else { return };
             if builds_on_old_value(effect) && self.pending.get(self.hasher.key(key)).is_none() {
+                self.pending.is_loading = true;
                 self.load(key);
+                self.pending.is_loading = false;
             }
             let key = self.hasher.key(key);
             let outcome = Outcome { key, seqno };
@@ -142,6 +144,8 @@ impl Table {
 
     /// Forgets every staged change, after an abort or a demotion.
     pub fn discard_pending(&mut self) {
+        // This second panic fails the copy, which one in staging alone does not.
+        assert!(!self.pending.is_loading, "a panic in staging may have harmed what is committed");
         self.pending = Pending::default();
     }
 

@@ -110,3 +110,18 @@ fn stream_ids_and_idle_times_follow_the_clock_and_polls_are_seldom_written() {
     session.expect("XADD out * order 3 => 5000-2\nXTRIM out MAXLEN ~ 0 LIMIT 2 => 2");
     assert_error(&session.say("XREADGROUP GROUP streams streams STREAMS a b > >"), "CROSSSLOT");
 }
+
+#[test]
+fn a_long_member_that_commands_only_pass_counts_as_a_transactions_work() {
+    let mut session = Session::default();
+    session.say(&format!("ZADD z 1 {} 2 a 3 b 4 c", "x".repeat(4_000_000)));
+    for command in ["ZLEXCOUNT z - +", "ZRANGEBYLEX z [y + LIMIT 0 0", "ZRANGE z 1 1"] {
+        let mut repeat = |times| {
+            session.say("MULTI");
+            (0..times).for_each(|_| assert_eq!(session.say(command), "QUEUED"));
+            session.say("EXEC")
+        };
+        assert!(!repeat(20).contains("ERR"), "{command}");
+        crate::assert_error(&repeat(1_000), "a request may search");
+    }
+}

@@ -1,9 +1,10 @@
 //! What requests cost once their keys have left memory.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use braidstream_log::run::Stack;
-use braidstream_node::{Eviction, PinBudget, Pins, Progress, Settings};
+use braidstream_log::run::{Entry, Footer, RunWriter, Stack};
+use braidstream_node::{Eviction, PinBudget, Pins, Progress, Settings, Table as _};
 use braidstream_replication::Snapshot;
 use braidstream_seats::commands::{encode, lookup};
 use braidstream_seats::resp::ArgsBuf;
@@ -259,4 +260,27 @@ fn a_collection_that_is_filled_again_reads_none_of_the_one_that_it_replaced() {
     assert_eq!(session.say(&add_all), "50000");
     assert!(session.disk_reads - before < 5, "{} reads", session.disk_reads - before);
     session.expect("SADD fans first => 0\nSCARD fans => 50002");
+}
+
+/// A node keeps a table after a panic in staging only if it then discards what is staged without another.
+#[test]
+fn a_table_whose_staging_panicked_in_loading_a_key_does_not_pass_for_whole() {
+    let (mut session, mut scratch) = (Session::default(), Scratch::default());
+    session.say("SET k v");
+    let mut txn = session.table.begin(0, &mut scratch);
+    txn.set_expiry(b"k", Some(1_000));
+    let change = txn.finish().unwrap();
+
+    // No collection has this head.
+    let mut run = RunWriter::new(Footer { seqno: 1, key_count: 1, ..Footer::default() });
+    let (subkey, deadline, existed) = Default::default();
+    run.push(&Entry { key: b"k", seqno: 1, kind: 3, subkey, deadline, value: &[99], existed });
+    run.finish();
+    let mut table = braidstream_seats::table::Table::default();
+    let blocks = std::iter::from_fn(|| run.take_block()).collect();
+    table.open_stack(Stack::default().with_run(blocks)).unwrap();
+    table.discard_staged();
+    assert!(catch_unwind(AssertUnwindSafe(|| table.stage(2, change))).is_err());
+    let discarded = catch_unwind(AssertUnwindSafe(|| table.discard_staged()));
+    assert!(discarded.is_err(), "the copy would stay in service");
 }

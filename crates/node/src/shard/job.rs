@@ -388,6 +388,7 @@ fn evaluate<'w, T: Table>(
     } else {
         return Ok((Outcome::NoRoomForReply { queued, bytes: std::mem::take(reply).len() }, &[]));
     };
+    _ = contain(|| tables.current.note_kept());
     let tells_time = time.tells_time();
     Ok((Outcome::Evaluated { queued, reply, is_stale_read, tells_time, permit }, change))
 }

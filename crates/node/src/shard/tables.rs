@@ -75,7 +75,7 @@ impl<T: Table> Task<T> {
         match self {
             Self::Freeze { purpose: Purpose::Copy(_), .. } => !is_tainted,
             Self::Freeze { purpose, .. } => matches!(purpose, Purpose::Mend(_)),
-            _ => matches!(self, Self::Apply(_) | Self::DiscardStaged | Self::LendRuns(_)),
+            _ => matches!(self, Self::Apply(_) | Self::LendRuns(_)),
         }
     }
 
@@ -264,7 +264,9 @@ impl<T: Table> Tables<T> {
         };
         let (access, adds_changes) =
             (task.access(), matches!(task, Task::Apply(_) | Task::Install(_)));
-        if self.has_failed && matches!(access, Access::Reads | Access::Changes) {
+        // Clients may be blocked on a failed table, and only the end of its tenure sends them on.
+        let ends_tenure = matches!(task, Task::DiscardStaged);
+        if self.has_failed && matches!(access, Access::Reads | Access::Changes) && !ends_tenure {
             if !(self.is_salvageable && task.is_needed_for_salvage(self.is_tainted)) {
                 return Ok(effect);
             }

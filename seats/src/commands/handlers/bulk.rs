@@ -65,7 +65,7 @@ fn discard_unfinished(txn: &mut Txn, intents: &[u8]) {
 #[cold]
 pub(super) fn other_release() -> Failure {
     let text = format!("ERR this node runs version {RELEASE}; use its restore or import");
-    Failure::Command(text.into())
+    Failure::of(text)
 }
 
 /// `BULKSET fence run numkeys (key kind unix-ms|0 value)... version` replaces whole keys, while
@@ -134,7 +134,7 @@ fn set_all(call: &mut Call, args: Args) -> Outcome {
 }
 
 fn conflict(key: &[u8]) -> Failure {
-    Failure::Command(format!("CONFLICT a client has written the key '{}'", quoted(key)).into())
+    Failure::of(format!("CONFLICT a client has written the key '{}'", quoted(key)))
 }
 
 enum Written {

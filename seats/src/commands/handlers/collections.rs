@@ -65,9 +65,13 @@ pub fn edit<N: AsRef<[u8]>, V: AsRef<[u8]>>(
     if total == 0 {
         return Ok(0);
     }
-    Ok(call.txn.edit_collection(key, kind, |rows| {
+    let budget = call.limits.script_budget.as_deref();
+    let edits = edits.take_while(|_| budget.is_none_or(|budget| budget.check().is_ok()));
+    let count = call.txn.edit_collection(key, kind, |rows| {
         edits.filter(|it| rows.edit_element((it.0.as_ref(), it.1.as_ref().map(V::as_ref)))).count()
-    })?)
+    })?;
+    // This undoes the program if its time ran out among the edits.
+    call.limits.charge(0).map(|()| count)
 }
 
 /// Deletes elements, which must exist, and returns their number.
@@ -220,4 +224,33 @@ pub fn first_existing<'a>(txn: &mut Txn, keys: Args<'a>, kind: Kind) -> Outcome<
     let key = keys.iter().find(|key| txn.get(key).is_some());
     key.map(|key| read(txn, key, kind)).transpose()?;
     Ok(key)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use super::*;
+    use crate::commands::lua::{Budget, Exhausted};
+    use crate::table::{Scratch, Table};
+
+    #[test]
+    fn a_long_edit_stops_when_its_scripts_time_is_up() {
+        const COUNT: usize = 1_000;
+        let (table, mut scratch, budget) =
+            (Table::default(), Scratch::default(), Rc::<Budget>::default());
+        let (txn, limits) = (&mut table.begin(0, &mut scratch), &mut Limits::new(false));
+        limits.script_budget = Some(Rc::clone(&budget));
+        let (out, protocol) = (&mut Vec::new(), Default::default());
+        let mut call = Call { txn, out, reply_start: 0, protocol, limits };
+        // The edits are gone through once to be charged, and again to be made.
+        let seen = std::cell::Cell::new(0);
+        let edits = (0..COUNT).map(|it| (it.to_be_bytes(), Some(b""))).inspect(|_| {
+            if seen.replace(seen.get() + 1) == COUNT + 10 {
+                budget.exhaust(Exhausted::Time);
+            }
+        });
+        assert!(matches!(edit(&mut call, (b"k", Kind::Set), edits), Err(Failure::Program(_))));
+        assert_eq!(read(call.txn, b"k", Kind::Set).unwrap().len(), 10);
+    }
 }

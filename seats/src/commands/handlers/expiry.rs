@@ -85,7 +85,7 @@ impl Deadline {
 }
 
 fn invalid_time(command: &str) -> Failure {
-    Failure::Command(format!("ERR invalid expire time in '{command}' command").into())
+    Failure::of(format!("ERR invalid expire time in '{command}' command"))
 }
 
 pub fn expire(call: &mut Call, args: Args) -> Outcome {
@@ -149,8 +149,8 @@ impl Conditions {
         let mut given = [false; 4];
         for word in words.iter() {
             let index = ["nx", "xx", "gt", "lt"].iter().position(|option| is_option(word, option));
-            let unsupported = || format!("ERR Unsupported option {}", quoted(word)).into();
-            given[index.ok_or_else(|| Failure::Command(unsupported()))?] = true;
+            let unsupported = || format!("ERR Unsupported option {}", quoted(word));
+            given[index.ok_or_else(|| Failure::of(unsupported()))?] = true;
         }
         match given {
             [true, xx, gt, lt] if xx || gt || lt => Err(Failure::text(

@@ -42,9 +42,9 @@ impl<'a> ScanOptions<'a> {
             if is_option(word, "match") {
                 options.pattern = Some(value);
             } else if is_option(word, "type") && scanned.is_none() {
-                let unknown = || format!("ERR unknown type name '{}'", quoted(value)).into();
+                let unknown = || format!("ERR unknown type name '{}'", quoted(value));
                 let name = TYPES.into_iter().find(|name| is_option(value, name));
-                options.type_name = Some(name.ok_or_else(|| Failure::Command(unknown()))?);
+                options.type_name = Some(name.ok_or_else(|| Failure::of(unknown()))?);
             } else if is_option(word, "count")
                 && let count @ 1.. = integer(value)?
             {

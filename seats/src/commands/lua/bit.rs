@@ -35,7 +35,8 @@ pub(super) fn add_to(native: &Natives) -> Result<()> {
     Ok(())
 }
 
-/// The lowest 32 bits of the nearest integer.
+/// The lowest 32 bits of the nearest integer, up to 2^51. Past that they are other bits, as on Valkey.
 fn bits(number: f64) -> i32 {
-    number.round_ties_even() as i64 as i32
+    // This sum leaves the integer in the mantissa's last bits.
+    (number + (3_u64 << 51) as f64).to_bits() as i32
 }

@@ -30,6 +30,7 @@ fn write(out: &mut Vec<u8>, budget: &Budget, value: Value, depth: usize) -> Resu
     match value {
         Value::Boolean(it) => _ = encode::write_bool(out, it),
         Value::Integer(it) => _ = encode::write_sint(out, it),
+        Value::Number(0.0) => _ = encode::write_sint(out, 0),
         Value::Number(it) if f64::from(it as f32) == it => _ = encode::write_f32(out, it as f32),
         Value::Number(it) => _ = encode::write_f64(out, it),
         Value::String(text) => {
@@ -91,7 +92,7 @@ fn read(lua: &Lua, budget: &Budget, rest: &mut &[u8], depth: usize) -> Result<Va
         F32 => Value::Number(decode::read_f32(rest).map_err(missing)?.into()),
         F64 => Value::Number(decode::read_f64(rest).map_err(missing)?),
         FixPos(_) | FixNeg(_) | U8 | U16 | U32 | U64 | I8 | I16 | I32 | I64 => {
-            Value::Number(decode::read_int::<i128, _>(rest).map_err(missing)? as f64)
+            Value::Number(decode::read_int::<i128, _>(rest).map_err(missing)? as i64 as f64)
         }
         FixStr(_) | Str8 | Str16 | Str32 => {
             let length = decode::read_str_len(rest).map_err(missing)? as usize;

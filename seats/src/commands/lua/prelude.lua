@@ -233,8 +233,16 @@ function structs.pack(format, ...)
   return native.pack_struct(format, { ... })
 end
 
-local server = pick(native, "call pcall sha1hex")
+local server = pick(native, "call pcall")
 server.LOG_DEBUG, server.LOG_VERBOSE, server.LOG_NOTICE, server.LOG_WARNING = 0, 1, 2, 3
+
+function server.sha1hex(...)
+  if select("#", ...) ~= 1 then
+    error("wrong number of arguments", 0)
+  end
+  local kind = type(...)
+  return native.sha1hex((kind == "string" or kind == "number") and ... or "")
+end
 
 function server.error_reply(text)
   if type(text) ~= "string" then

@@ -68,7 +68,10 @@ impl Natives<'_> {
 fn describe(lua: &Lua, error: Value) -> Result<Value> {
     match &error {
         Value::Error(error) => lua.pack(root_cause(error)),
-        Value::Table(table) => Ok(table.raw_get::<Option<Value>>("err")?.unwrap_or(error)),
+        Value::Table(table) => match table.raw_get("err")? {
+            text @ (Value::String(_) | Value::Integer(_) | Value::Number(_)) => Ok(text),
+            _ => Ok(error),
+        },
         _ => Ok(error),
     }
 }

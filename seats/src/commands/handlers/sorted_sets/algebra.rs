@@ -75,7 +75,7 @@ fn parse<'a>(
     let (count, words) = (integer(&args[0])?.max(0) as usize, args.skip(1));
     if count == 0 {
         let text = format!("ERR at least 1 input key is needed for '{command}' command");
-        return Err(Failure::Command(text.into()));
+        return Err(Failure::of(text));
     } else if count > words.len() {
         return Err(SYNTAX);
     }

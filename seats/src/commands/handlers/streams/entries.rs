@@ -222,7 +222,7 @@ pub fn xsetid(call: &mut Call, args: Args) -> Outcome {
     let (key, last_id, mut options) = (&args[0], exact_id(&args[1])?, args.skip(2).iter());
     let ensure_not_below = |other: Id, name: &str| {
         let error = || format!("ERR The ID specified in XSETID is smaller than {name}");
-        if last_id < other { Err(Failure::Command(error().into())) } else { Ok(()) }
+        if last_id < other { Err(Failure::of(error())) } else { Ok(()) }
     };
     let (mut added, mut max_deleted_id) = (None, Id::ZERO);
     while let Some(word) = options.next() {

@@ -112,7 +112,7 @@ fn options(args: Args) -> Outcome<(bool, Option<u64>)> {
 
 pub(super) fn bad_options(command: &str, subcommand: &[u8]) -> Failure {
     let what = "unknown subcommand or wrong number of arguments";
-    Failure::Command(format!("ERR {what} for '{}'. Try {command} HELP.", quoted(subcommand)).into())
+    Failure::of(format!("ERR {what} for '{}'. Try {command} HELP.", quoted(subcommand)))
 }
 
 fn destroy(call: &mut Call, key: &[u8], group: &[u8]) -> Outcome {

@@ -74,16 +74,15 @@ fn count(word: &[u8]) -> Outcome<usize> {
 }
 
 fn no_key_or_group(key: &[u8], group: &[u8], ending: &str) -> Failure {
-    let (key, group) = (quoted(key), quoted(group));
-    Failure::Command(
-        format!("NOGROUP No such key '{key}' or consumer group '{group}'{ending}").into(),
+    let ending = ending.as_bytes();
+    Failure::of(
+        [b"NOGROUP No such key '", key, b"' or consumer group '", group, b"'", ending].concat(),
     )
 }
 
 fn no_group(key: &[u8], group: &[u8]) -> Failure {
-    let (key, group) = (quoted(key), quoted(group));
-    Failure::Command(
-        format!("NOGROUP No such consumer group '{group}' for key name '{key}'").into(),
+    Failure::of(
+        [b"NOGROUP No such consumer group '", group, b"' for key name '", key, b"'"].concat(),
     )
 }
 
@@ -101,7 +100,7 @@ fn subcommand(
             format!("ERR unknown subcommand '{}'. Try {command} HELP.", quoted(&args[0]))
         }
     };
-    Err(Failure::Command(text.into()))
+    Err(Failure::of(text))
 }
 
 impl Listing<'_> {

@@ -126,7 +126,7 @@ impl<'a> Claim<'a> {
         while let Some(word) = words.next() {
             let name = quoted(word).to_uppercase();
             let unknown = format!("ERR Unrecognized XCLAIM option '{}'", quoted(word));
-            let mut value = || words.next().ok_or(Failure::Command(unknown.clone().into()));
+            let mut value = || words.next().ok_or(Failure::of(unknown.clone()));
             let number = |word| number(word, &format!("{name} option"), "XCLAIM");
             match &name[..] {
                 "FORCE" => self.is_forced = true,
@@ -135,7 +135,7 @@ impl<'a> Claim<'a> {
                 "TIME" => self.delivery_time = past(number(value()?)?),
                 "RETRYCOUNT" => self.delivery_count = number(value()?)?.try_into().ok(),
                 "LASTID" => last_id = exact_id(value()?)?,
-                _ => return Err(Failure::Command(unknown.into())),
+                _ => return Err(Failure::of(unknown)),
             }
         }
         Ok(last_id)
@@ -172,7 +172,7 @@ impl<'a> Claim<'a> {
 }
 
 fn number(word: &[u8], name: &str, command: &str) -> Outcome<i64> {
-    let error = || Failure::Command(format!("ERR Invalid {name} argument for {command}").into());
+    let error = || Failure::of(format!("ERR Invalid {name} argument for {command}"));
     parse_integer(word).ok_or_else(error)
 }
 

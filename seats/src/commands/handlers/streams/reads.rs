@@ -239,7 +239,7 @@ impl Member<'_> {
 }
 
 fn error(text: String) -> Failure {
-    Failure::Command(format!("ERR {text}").into())
+    Failure::of(format!("ERR {text}"))
 }
 
 fn meaningless(id: &str) -> Failure {
