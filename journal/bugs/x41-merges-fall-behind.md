@@ -8,6 +8,8 @@ Rank 2. Fixed. Found by a tester, a model.
 
 **Fix.** Writes wait while merges are at work and the checkpoint files take over 2.25 times the data plus three files. A tight disk gets no such files. The data is the most since merges were last idle, so a large deletion makes nobody wait. Nor do files that only a reader holds, or that the plan finds to be mostly live.
 
+That alone left the folder at 2,128 MiB of 2,240 allowed. So spare files are now removed during such a wait.
+
 **Cost.** Writes that outrun the merges stop for a whole batch of them, which can be many seconds, and get `TRYAGAIN` meanwhile.
 
 **Test.** `overwrites_wait_for_merges_that_have_fallen_behind`.
