@@ -82,8 +82,7 @@ impl Checkpointer {
         fallback::drop_if_released(shared, &mut rounds.catalog)?;
         rounds.catalog.retire_unpinned()?;
         let space = measure_room(shared, &rounds)?;
-        let backlog_bytes = shared.stats(&shared.state.lock()).merge_backlog_bytes;
-        if shared.supply() != Supply::Plentiful || backlog_bytes > 0 {
+        if shared.supply() != Supply::Plentiful {
             shared.files.remove_spares()?;
         }
         // New expiries log little and rewrite whole values, so a round can outgrow what is kept for it.
