@@ -30,8 +30,9 @@ An excerpt is the range as another copy has it at its commit point. It is used o
 ## What is left
 
 - The active commits its own log before it mends, since a snapshot holds only committed state, and it may have no majority. It serves nothing until a majority has the result.
-  If it dies first and the others elect without it, its copy has diverged, and stays out of step until its folder is emptied.
+  If it dies first and the others elect without it, its copy has diverged, and stays out of step until its folder is emptied. `an_active_that_dies_while_it_mends_rejoins` is expected to fail.
 - An excerpt is held in memory, and may have 24 MiB. A larger collection, or the wide range of a small run's block, cannot be fetched. `mend` says so, and gives nothing up unless it is told to.
+  `a_copy_supplies_a_hash_of_25_mib` is expected to fail.
 - A collection is fetched only whole, so two copies with bad blocks in the same one do not mend each other. `two_copies_mend_each_other_within_one_hash` is expected to fail.
 - A start builds a bad index block again from the run's data. But a footer, and the few entries around the newest run, have no second copy. A running node can be mended without them.
   After a restart [the whole copy waits](bugs/x06-read-error-erases-copy.md), and forcing it loses what no other has. A second copy would change the layout of a layer, and has not been tried.

@@ -17,6 +17,7 @@ But if the open watch's slot has left the node since, or was answered with `MOVE
 | Forgive only after a `MOVED` | A library can hear of the move on another connection |
 
 **What remains.** Sharers whose first overlap comes with a move send the bytes of a correct program, as they do across a replaced connection. With no fault, their first overlap stops them for good.
+`sharers_whose_first_overlap_comes_with_a_move_sell_no_seat_twice` is expected to fail.
 
 **Cost.** One forgotten `UNWATCH` now stops that connection's watches of all keys.
 

@@ -121,6 +121,20 @@ fn a_member_whose_old_disk_has_served_with_snapshots_is_fenced() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn snapshots_that_the_cluster_holds_back_do_not_advise_replacing_it() {
+    let (mut live, mut old) = move_in_turn(1);
+    live.start_all().unwrap();
+    live.settle();
+    old.start(0).unwrap();
+    old.assert_wait_for_a_command(0..1);
+    live.assert_is_sold(0, "sold");
+    let (_, status) = old.attempt(0, "status");
+    assert!(status.contains("NOT HEALTHY"), "{status}");
+    assert!(!status.contains("recover --replace"), "known bug: {status}");
+}
+
+#[test]
 fn a_drill_starts_the_copy_of_a_node_that_has_since_been_removed() {
     let mut live = Site::running(4, 0);
     live.kill_all().unwrap();

@@ -223,3 +223,23 @@ fn two_copies_mend_each_other_within_one_hash() {
     start_until_failed(&mut rig, &[0, 1], 2);
     assert!(rig.attempt("mend").is_ok(), "known bug: a collection is fetched only whole");
 }
+
+/// This is what `mend` asks of a sound copy, if another has a bad block in that hash.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_copy_supplies_a_hash_of_25_mib() {
+    let rig = start(1);
+    let fetch = |key: &str| {
+        let range = (key.as_bytes().into(), Some(key.as_bytes().into()));
+        rig.cluster.admin().excerpt(&rig.address(0), 0, &[range]).map(|it| it.blocks.concat().len())
+    };
+    let row = "r".repeat(MIB as usize / 4);
+    (0..100).for_each(|field| write(&rig, &["HSET", "arena", &field.to_string(), &row]));
+    write(&rig, &["HSET", "club", "0", &row]);
+    within(TIMEOUT, "the copy has runs", || rig.node_status(0).usage.runs > 0);
+    assert!(fetch("club").unwrap() >= row.len());
+    let bytes = fetch("arena").map_err(|error| format!("{error:#}"));
+    let is_too_large = bytes.as_ref().is_err_and(|it| it.contains("those keys take more than"));
+    assert!(!is_too_large, "known bug: an excerpt is held in memory, so it has a limit");
+    assert!(bytes.unwrap() >= 100 * row.len());
+}

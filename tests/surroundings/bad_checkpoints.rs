@@ -17,7 +17,8 @@ pub fn restart(rig: &mut Rig) -> bool {
     rig.cluster.kill(NODE).unwrap();
     rig.clear_log(NODE);
     rig.cluster.start(NODE).unwrap();
-    rig.wait_for_log(NODE, "loaded");
+    // The linker says "preloaded" of a shim that has been dropped.
+    rig.wait_for_log(NODE, " loaded");
     rig.log(NODE).contains(DAMAGED)
 }
 

@@ -147,3 +147,25 @@ fn a_manifest_that_cannot_be_renamed_stops_no_node() {
     let log = eventually("the end of loading", || Some(rig.log(NODE)).filter(has_ended));
     assert!(log.contains("loaded"), "known bug: the node stops at every start");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_start_that_ends_early_without_its_manifest_needs_no_forced_election() {
+    let mut rig = running(3);
+    rig.cluster.kill(2).unwrap();
+    fill(&rig);
+    [0, 1].into_iter().for_each(|node| rig.cluster.kill(node).unwrap());
+    fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
+    let file = manifest(&rig);
+    let fault = break_inode(&mut rig, &file);
+    // Alone, it gets no map, and so logs nothing.
+    assert!(restart(&mut rig));
+    drop(fault);
+    assert!(!restart(&mut rig));
+    rig.cluster.start_stopped().unwrap();
+    if rig.log(NODE).contains("its copies count as lost") {
+        await_operator(&rig);
+        panic!("known bug: its copies are whole, but pass for an older disk's");
+    }
+    assert_filled(&rig);
+}

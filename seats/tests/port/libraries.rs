@@ -175,6 +175,28 @@ fn a_watch_that_a_move_left_behind_does_not_stop_its_connection() {
     }
 }
 
+/// They send the bytes of one correct caller: journal/bugs/new-barred-keys-miss-a-third-caller.md.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn sharers_whose_first_overlap_comes_with_a_move_sell_no_seat_twice() {
+    let owner_after = |actives: &[u32]| {
+        let node = Node::start();
+        let mut shared = node.connect();
+        assert_eq!(shared.call("auth watch none\nwatch seat\nget seat"), "OK | OK | Null", "Ann's");
+        assert_eq!(node.connect().call("set seat dee"), "OK");
+        actives.iter().for_each(|&it| node.port.set_topology(topology(&[it; PARTITIONS])));
+        assert!(shared.call("watch seat\nunwatch").starts_with("-ERR a second WATCH"), "Bob's");
+        // Cy's watch is newer than Dee's sale.
+        shared.call("watch seat");
+        shared.call("multi\nset seat ann\nexec");
+        shared.call("get seat")
+    };
+    assert_eq!(owner_after(&[]), "dee");
+    let owner = owner_after(&[1, 0]);
+    assert_ne!(owner, "ann", "known bug: her transaction passes on Cy's watch");
+    assert_eq!(owner, "dee");
+}
+
 #[test]
 fn phpredis_is_made_to_throw_at_each_limit_on_sizes() {
     let node = Node::start();

@@ -1,6 +1,6 @@
 //! A copy whose state has failed keeps every record that it has acknowledged, and gets a new state.
 
-use braidstream_replication::{Checkpoint, NodeId};
+use braidstream_replication::{Checkpoint, NodeId, State};
 
 use crate::harness::{Cluster, Message};
 
@@ -67,4 +67,34 @@ fn two_failed_copies_elect_the_third_and_are_rebuilt_from_it() {
     assert_eq!(cluster.elect(0, &[2, 0, 1]), 2);
     cluster.settle();
     assert_eq!(cluster.text(0, 0), "seat=ada");
+}
+
+/// Node 0 fails with a record that no other has, and dies. The others elect, and it returns.
+fn elect_without_a_failed_active(is_mending: bool) -> Cluster {
+    let mut cluster = with_a_sold_seat();
+    [1, 2].into_iter().for_each(|node| cluster.cut(0, node));
+    cluster.propose(0, "seat=bo");
+    fail(&mut cluster, 0);
+    if is_mending {
+        let active = &mut cluster.node(0).replicator;
+        active.state_mut(0).freeze_time = 1_000;
+        assert!(active.begin_mending(0, |state, _| state.snapshot(0)));
+    }
+    cluster.run(50);
+    cluster.crash(0);
+    cluster.elect(0, &[1, 2]);
+    cluster.commit(0, "seat=cy");
+    cluster.restart(0);
+    cluster.run(1_000);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn an_active_that_dies_while_it_mends_rejoins() {
+    elect_without_a_failed_active(false).settle();
+    let mut cluster = elect_without_a_failed_active(true);
+    let stays_out = cluster.node(0).divergences > 0 && !cluster.progress(0).in_step.contains(&0);
+    assert!(!stays_out, "known bug: it has committed its log without a majority");
+    cluster.settle();
 }

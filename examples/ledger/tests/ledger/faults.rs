@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::Instant;
 
 use braidstream_local::Process;
-use braidstream_rig::{PATIENCE, Rig, command_in, stdout_of};
+use braidstream_rig::{PATIENCE, Rig, command_in, stdout_of, until};
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use rustix::termios::{Winsize, tcsetwinsize};
 
@@ -152,6 +153,33 @@ fn a_start_that_goes_wrong_loses_nothing() {
     fs::write(&file, good).unwrap();
     rig.cluster.start(0).unwrap();
     assert_eq!(client_of(rig).balance("b", "a"), 7);
+}
+
+/// The seat store outlasts this: journal/bugs/x06-read-error-erases-copy.md.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_only_copy_outlasts_a_start_that_cannot_read_its_manifest() {
+    let rig = &mut start_ledger(1, 1);
+    assert_eq!(client_of(rig).call(&[b"DEPOSIT", b"b", b"a", b"7"]).map(number), Some(7));
+    rig.cluster.kill(0).unwrap();
+    let path = rig.cluster.data_dir(0).join("manifest");
+    // The handle follows the file if a start sets it aside.
+    let (good, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
+    file.write_all_at(&vec![0xff; good.len()], 0).unwrap();
+    rig.cluster.start(0).unwrap();
+    let needs_force = |rig: &Rig| {
+        rig.attempt("force-election").is_err_and(|it| it.contains("--accept-data-loss"))
+    };
+    until("it calls for the operator", || needs_force(rig));
+    rig.cluster.kill(0).unwrap();
+
+    file.write_all_at(&good, 0).unwrap();
+    rig.cluster.start(0).unwrap();
+    until("the deposit is read", || {
+        assert!(!needs_force(rig), "known bug: a durable table gives up what a start cannot read");
+        let reply = client_of(rig).call_at(&rig.address(0), &[b"BALANCE", b"b", b"a"]);
+        reply.filter(Result::is_ok).map(number) == Some(7)
+    });
 }
 
 /// Kills the victim, tampers, and starts it again. Returns whether it found its copies damaged.

@@ -130,3 +130,20 @@ fn a_step_makes_no_change_wait_for_steady_clocks_that_differ() {
     asker.hear(1, -40, MINUTE);
     assert_eq!(asker.stamp(1), Some(Some(-40)));
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn reboots_with_right_wall_clocks_beside_a_slow_steady_clock_lengthen_no_hold() {
+    let has_ended = |survivors_steady| {
+        let mut asker = Asker::one_of(3);
+        asker.hear_guess(1, 0);
+        asker.hear(2, survivors_steady, 0);
+        asker.is_after(1, -200)
+    };
+    assert_eq!(has_ended(0), Some(true));
+    assert_ne!(
+        has_ended(-242),
+        Some(false),
+        "known bug: they go back to the one that kept running"
+    );
+}
