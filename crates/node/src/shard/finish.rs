@@ -253,7 +253,10 @@ impl<T: Table> Shard<T> {
         let deferred_bytes = tables.if_following(|it| it.current.deferred_bytes()).unwrap_or(0);
         self.usage.deferred_bytes += deferred_bytes;
         self.usage.deferred_bytes -= std::mem::replace(&mut slot.deferred_bytes, deferred_bytes);
-        let unwritten_bytes = tables.unless_failed(|it| it.current.unwritten_bytes()).unwrap_or(0);
+        let unwritten_bytes = match T::READS_RUNS {
+            true => tables.unless_failed(|it| it.current.unwritten_bytes()).unwrap_or(0),
+            false => 0,
+        };
         self.usage.unwritten_bytes += unwritten_bytes;
         self.usage.unwritten_bytes -= std::mem::replace(&mut slot.unwritten_bytes, unwritten_bytes);
         self.usage.tombstone_bytes += tombstone_bytes;
