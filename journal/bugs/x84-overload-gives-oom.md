@@ -14,6 +14,8 @@ Rank 2, fixed. A tester, a model, found it.
 | Staged expiries count against the write budget, but never wait for it. Each of 341 tables could stage 2 MiB, so no write was let in. | A shard stages 4,096, plus about as many as it has new keys in flight. | 1.8 s | 0 |
 | A node was full after 5 s at its limit, whether or not a checkpoint had been written. | It is full 5 s after a whole round that began at the limit. | | |
 
+On a quiet machine, in three runs each, the longest gap was 14.6, 8.8 and 10.3 s on 0.6.0, and 0.29, 0.15 and 0.26 s with all four fixes. The rate past the limit still falls: see [X85](x85-backlog-outlasts-restarts.md).
+
 **Wrong guesses.** We took the first for the whole cause. It freed the memory, and the gap stayed. We then blamed the line of reads, by arithmetic alone, and that fix gained nothing here. It is kept because a thousand searches can queue 12,000 blocks. Printing what each refused request had waited for showed the budget at once.
 
 **Cost.** A node whose checkpoint hangs answers `TRYAGAIN` to all writes, deletions too, for as long as that lasts. With commits of 100 ms and no new keys, a shard deletes at most 40,000 overdue keys a second.

@@ -1,6 +1,7 @@
 //! Real nodes that are alive but unwell. These check placement and status; `chaos sick` checks speed.
 
 mod alone;
+mod boot_record;
 mod commands;
 mod distance;
 mod faults;
