@@ -5,10 +5,69 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
-| 3 | Open | [A node without links does not call itself cut off while the map keeps changing](new-busy-map-hides-cut.md) |
+| 1 | Fixed | [A restore left out what a restarted follower had stored](new-restore-omits-stored-changes.md) |
+| 1 | Fixed | [Moves after the upgrade from 0.6.0 fenced no snapshots](new-moves-after-the-upgrade.md) |
+| 1 | Fixed | [Snapshots at left addresses sold while the real nodes had no leader](new-snapshots-sell-without-a-leader.md) |
+| 1 | Fixed | [The first fix of X56 let a third caller through, and stopped a correct program](new-barred-keys-miss-a-third-caller.md) |
+| 1 | Fixed | [The simulator left out a bad block beside an emptied disk](new-simulator-left-out-a-pair.md) |
+| 1 | Fixed | [phpredis still takes some refusals for nil](new-phpredis-takes-limits-for-nil.md) |
+| 1 | Open | [Rebooted machines follow one whose steady clock is behind](new-reboots-follow-a-slow-survivor.md) |
+| 1 | Partly fixed | [Answers that had waited out a pause confirmed a slow clock](new-slow-answers-confirm-a-guess.md) |
+| 1 | Partly fixed | [Restarts hid a step back from the backup](new-restarts-hide-a-step-back.md) |
+| 1 | Partly fixed | [redis-rb publishes a pipeline's message twice after a move](new-redis-rb-publishes-twice.md) |
+| 2 | Fixed | [A panic in staging could leave a damaged table in service](b4-panic-in-staging-harms-the-table.md) |
+| 2 | Fixed | [A queue of large jobs on disk stopped for good](x25-queue-on-disk-stops.md) |
+| 2 | Fixed | [A request that needed too many blocks got `TRYAGAIN` for ever](x26-too-many-blocks.md) |
+| 2 | Fixed | [A scan went round its partition again and again](x31-scan-goes-round.md) |
+| 2 | Fixed | [A set of 1,000 could not be read once millions had passed through it](x27-small-set-after-churn.md) |
+| 2 | Fixed | [B2: a full node took new streams, groups and consumers](b2-full-node-takes-new-groups.md) |
+| 2 | Fixed | [Blocked clients stayed on a table that had failed](b3-failed-table-keeps-its-waiters.md) |
+| 2 | Fixed | [Nodes that had run by hand served nothing under their units](x16-run-by-hand-then-by-unit.md) |
+| 2 | Fixed | [Nodes that returned just after `force-election` undid it](x15-return-undoes-a-force.md) |
+| 2 | Fixed | [One node's packet loss made healthy nodes call themselves cut off](x17-lossy-peer-cuts-off-others.md) |
+| 2 | Fixed | [One transaction of `ZLEXCOUNT`s held a partition for 12 s](new-long-member-holds-a-partition.md) |
+| 2 | Fixed | [Sealed hosts never learned that they were replaced](new-seal-hides-the-successor.md) |
+| 2 | Fixed | [The snapshots' roster made the real nodes exit](new-stale-roster-stops-real-nodes.md) |
+| 2 | Fixed | [Two of five copies that were cut off took turns as active](x13-cut-off-pair-keeps-winning.md) |
+| 2 | Fixed | [X30: an expiry keeps its blocks after a move](x30-expiry-keeps-its-blocks.md) |
+| 2 | Fixed | [X38: one hung read of a scrubber stopped all writes](x38-hung-scrubber-stops-writes.md) |
+| 2 | Fixed | [X41: merges fell behind, and nothing slowed the writers](x41-merges-fall-behind.md) |
+| 2 | Fixed | [X43: the same data counted differently after a restart](x43-small-sets-shrink-on-disk.md) |
+| 2 | Fixed | [X44: a copy is never rebuilt while a trickle of writes goes on](x44-trickle-holds-snapshots.md) |
+| 2 | Fixed | [X45: a disk whose reads hung was never noticed](x45-hung-reads-go-unnoticed.md) |
+| 2 | Fixed | [X60, X61, X65, X66, X67: blocking reads stop, crawl, or go out of turn](x60-waiters-without-an-owner.md) |
+| 2 | Fixed | [X65: a restricted user's request stalls a port thread](x65-refused-key-stalls-the-port.md) |
+| 2 | Fixed | [X75: a backup never succeeded if one partition took over 60 s to arrive](x75-backup-of-a-slow-partition.md) |
+| 2 | Fixed | [X76: a restore took ten times its `--memory`](x76-restore-passes-its-memory.md) |
+| 2 | Fixed | [X77: `FLUSHALL` left a half-restored collection](x77-flush-leaves-an-unfinished-key.md) |
+| 2 | Fixed | [X78: `import` failed if a source with streams saved, or if a stream expired](x78-import-of-streams.md) |
+| 2 | Fixed | [X83: moves never end on busy disks, and a drain fails between far racks](x83-handovers-never-end.md) |
+| 2 | Fixed | [X84: an overloaded node stops for seconds, and answers OOM with room to spare](x84-overload-gives-oom.md) |
+| 2 | Fixed | [X86: on a far link, a snapshot starts again after each short cut](x86-far-snapshot-starts-again.md) |
+| 2 | Fixed | [phpredis's `keys()` ends PHP after a move](new-phpredis-keys-is-fatal.md) |
+| 2 | Open | [X85: a backlog outlasts the restarts that caused it](x85-backlog-outlasts-restarts.md) |
+| 2 | Partly fixed | [After a reboot of all, a node without links kept its partitions](x14-unlinked-node-keeps-winning.md) |
+| 2 | Partly fixed | [X40: unwritten changes filled every disk for good](x40-unwritten-changes-wedge-disks.md) |
+| 2 | Partly fixed | [X42: holds shrank the counted data to 1%](x42-holds-shrink-the-counted-size.md) |
+| 2 | Partly fixed | [X62: Celery strands its jobs when a worker restarts](x62-celery-strands-jobs.md) |
+| 2 | Partly fixed | [X63: BullMQ's workers stop after pauses](x63-bullmq-workers-stop.md) |
+| 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
+| 3 | Fixed | [A finished import left keys of an interrupted one](new-intent-outlives-its-run.md) |
+| 3 | Fixed | [A node with a narrow uplink kept its last active for too long](new-narrow-uplink-relieved-late.md) |
+| 3 | Fixed | [A script could take 200 ms](x34-script-outlasts-its-limit.md) |
+| 3 | Fixed | [Small differences from Valkey](x35-small-differences.md) |
+| 3 | Fixed | [X33: one client's reads from disk delay the others' by over 1 s](x33-large-reads-starve-small-ones.md) |
+| 3 | Fixed | [X47: tombstones took the folder past its bound](x47-tombstones-pass-the-disk-bound.md) |
+| 3 | Fixed | [X48: a catch-up of small keys, and the expiry of large fields, passed the memory bound](x48-catch-up-and-field-expiry-pass-the-memory-bound.md) |
+| 3 | Fixed | [X68: a long flush fails in a pipeline, and a message follows its `UNSUBSCRIBE`](x68-long-flush-and-late-message.md) |
+| 3 | Fixed | [X81: `--prefer-racks` could not be changed while a rebuild waited for room](x81-preference-behind-a-rebuild.md) |
+| 3 | Fixed | [X87: the log's own brake gets a healthy disk called slow](x87-brake-passes-for-a-slow-disk.md) |
+| 3 | Open | [X88: a boot record on a hung disk blocks the link thread](x88-boot-record-on-a-hung-disk.md) |
+| 3 | Partly fixed | [Doubt about the Unix time stopped job queues](new-job-queues-stop-with-time.md) |
+| 3 | Fixed | [A node without links does not call itself cut off while the map keeps changing](new-busy-map-hides-cut.md) |
 | 1 | Partly fixed | [`found` on emptied founders served an empty cluster](new-founded-twice.md) |
 | 1 | Fixed | [Two halves of a cluster stayed 105 ms apart](new-halves-straddle-the-wall-clocks.md) |
-| 2 | Partly fixed | [Heartbeats spun just after a recovery](new-heartbeats-spin.md) |
+| 2 | Fixed | [Heartbeats spun just after a recovery](new-heartbeats-spin.md) |
 | 2 | Open | [`LINSERT` in the very middle makes a small list too costly to search](new-linsert-positions-grow.md) |
 | 1 | Fixed | [A node took up a slew that it had missed](new-missed-slew-is-taken-up.md) |
 | 1 | Fixed | [Two clocks that were wrong at different times made a majority](new-old-answers-make-a-majority.md) |
@@ -22,9 +81,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A copy that returned 64 elections after a forced one kept the writes that were given up](x03-no-branch-in-common.md) |
 | 1 | Fixed | [Three nodes of nine called the others lost, and sold again](x04-minority-calls-the-rest-lost.md) |
 | 1 | Partly fixed | [X6: one read error at a start erased a sound copy](x06-read-error-erases-copy.md) |
-| 1 | Open | [One bad block can cost every write that only its copy had](x07-bad-block-costs-the-partition.md) |
+| 1 | Partly fixed | [One bad block can cost every write that only its copy had](x07-bad-block-costs-the-partition.md) |
 | 1 | Fixed | [Two old disks of five, and a fifth machine that booted late, lost sales](x08-four-do-not-wait-for-the-fifth.md) |
-| 1 | Open | [A machine that is reverted with its boot record counts as proven](x09-reverted-machine-is-proven.md) |
+| 1 | Partly fixed | [A machine that is reverted with its boot record counts as proven](x09-reverted-machine-is-proven.md) |
 | 1 | Fixed | [After a whole move, old hosts sold although the new ones could reach them](x10-old-hosts-sell-within-reach.md) |
 | 1 | Fixed | [Snapshots at the addresses that `move` had left sold for good](x11-snapshots-at-left-addresses.md) |
 | 1 | Fixed | [A lost site was never fenced once the survivors had a new CA](x12-new-ca-ends-fencing.md) |
@@ -38,7 +97,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A script that took jobs until none was left failed on disk](x28-script-spins-on-unread-rows.md) |
 | 2 | Partly fixed | [A script never ended, and its partition stayed down](x29-script-never-ends.md) |
 | 1 | Partly fixed | [X36 and X39: long keys and members filled the indexes](x36-long-names-in-the-index.md) |
-| 2 | Partly fixed | [X37: a returning replica stops its partitions' writes](x37-returning-replica-stops-writes.md) |
+| 2 | Fixed | [X37: a returning replica stops its partitions' writes](x37-returning-replica-stops-writes.md) |
 | 2 | Fixed | [X46: a checkpoint file that could not be opened stopped the node at every start](x46-unopenable-checkpoint.md) |
 | 1 | Fixed | [X49: phpredis takes the node's refusals for nil](x49-phpredis-takes-errors-for-nil.md) |
 | 1 | Fixed | [A drill's folder without its Raft file replaced the real data](x5-folder-without-its-raft-file.md) |
@@ -52,7 +111,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [X58: `NOSCRIPT` inside `MULTI` commits the rest](x58-noscript-leaves-half-a-transaction.md) |
 | 1 | Fixed | [A restricted user could spell out hidden keys from `SCAN`'s cursor](x59-cursor-tells-hidden-keys.md) |
 | 1 | Fixed | [X69: `restore` and `import` succeeded without a hash](x69-restore-succeeds-without-a-hash.md) |
-| 1 | Partly fixed | [X70: `import --overwrite` deleted a key that it did not bring](x70-overwrite-deletes-a-key.md) |
+| 1 | Fixed | [X70: `import --overwrite` deleted a key that it did not bring](x70-overwrite-deletes-a-key.md) |
 | 1 | Fixed | [X71: `init`, `certs` and `dev` synced nothing](x71-init-syncs-nothing.md) |
 | 1 | Fixed | [`status` promised that no write is lost without the node that had the only copies](x72-status-promises-no-loss.md) |
 | 1 | Fixed | [X73: `tail` erased its earlier output after a rotation and a power cut](x73-tail-erases-rotated-output.md) |

@@ -12,4 +12,4 @@ Rank 1. Fixed, unless the node also restarts before its next answers, or gets on
 
 **Cost.** Where answers take over 100 ms, a rebooted node's clock stays a guess for 3.5 s.
 
-**Tests.** `answers_that_waited_out_a_pause_confirm_no_guess`. `a_guess_that_may_be_far_behind_is_not_saved` is expected to fail.
+**Tests.** `answers_that_waited_out_a_pause_confirm_no_guess`. `a_guess_that_may_be_far_behind_is_not_saved` and `slow_answers_confirm_no_guess_that_is_far_behind_however_long_they_come` are expected to fail.

@@ -44,6 +44,6 @@ pub enum Knob {
     SlewStartMicros,
     /// What they will have added when it ends.
     SlewToMicros,
-    /// Writes to the boot record wait until this is off again.
+    /// The link thread's writes to the boot record wait until this is off again.
     BootRecordStalled,
 }

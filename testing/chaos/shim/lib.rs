@@ -137,10 +137,13 @@ fn wait_for_throttle(bytes: usize) {
     wait_while(|| knob(Knob::BytesPerSecond) != 0 && Instant::now() < done);
 }
 
+fn thread_name() -> Vec<u8> {
+    std::fs::read("/proc/thread-self/comm").unwrap_or_default()
+}
+
 fn wait_if_checkpointing() {
     let (started, delay) = (Instant::now(), || knob(Knob::CheckpointWriteMillis) as u128);
-    let name = || std::fs::read("/proc/thread-self/comm").unwrap_or_default();
-    if delay() > 0 && matches!(&name()[..], b"checkpoint\n" | b"merge\n" | b"intake\n") {
+    if delay() > 0 && matches!(&thread_name()[..], b"checkpoint\n" | b"merge\n" | b"intake\n") {
         wait_while(|| started.elapsed().as_millis() < delay());
     }
 }
@@ -200,7 +203,7 @@ fn sync(descriptor: c_int, original: SyncFile) -> c_int {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const u8, len: usize, at: i64) -> isize {
     if is_boot_record(descriptor) {
-        wait_while(|| knob(Knob::BootRecordStalled) != 0);
+        wait_while(|| knob(Knob::BootRecordStalled) != 0 && thread_name() == b"link\n");
         // SAFETY: the caller's arguments are passed on.
         return unsafe { PWRITE(descriptor, bytes, len, at) };
     }
