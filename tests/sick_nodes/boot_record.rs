@@ -9,7 +9,8 @@ use braidstream_rig::Setup;
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_boot_record_that_hangs_does_not_stop_the_links() {
-    let mut rig = Setup::nodes(4).partitions(16).shim().start();
+    let mut rig =
+        Setup::nodes(4).partitions(16).shim().edit(|it| it.table_threads = Some(1)).start();
     rig.wait_until(|status| status.healthy);
     rig.turn(3, Knob::BootRecordStalled, 1).unwrap();
     // A node changes its record when it gains or loses a copy.
