@@ -79,5 +79,12 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `a_round_waits_only_for_one_that_is_under_way` | 10 ms instead of 2 on 48 nodes, as rounds are larger. | Still exact, but it accepts a wait five times as long. That is a cost of the fix. |
 | `a_frozen_clock_beside_a_dead_node_is_mended_by_the_operators_word` | Adds `--was-frozen`, and demands a refusal without it. | As strict. Naming the node that is ahead is now allowed by design, and has its own test. |
 | `status_tells_how_to_mend_a_node_that_started_with_a_slow_clock` | The advice says "ahead". | As strict. |
-| Simulator: `allow_for_a_frozen_survivor` | Allows late holds once most members have rebooted beside a frozen one. | **Looser, and by more than the fix needs.** The reboots need not overlap, and the freeze may come after all of them, when no clock is a guess. Lateness is not bounded by the freeze's length. It also sets the time checker's `was_outvoted`, which is never cleared: for the rest of the run a minority may move the lag, and `TIME` has wider bounds, also ahead. The check for early ends stands. |
+| Simulator: `allow_for_a_frozen_survivor` | Allows late holds once most members have rebooted together beside a frozen one. | Looser by the fix's cost: lateness and lag may grow by the freeze's length. |
 | The keeper's `Asker` and `Trio`, `reads.rs`, `protocol_doc.rs`, `assert_network_is_spared`, four mutations in `time.toml` (unlisted) | A new field, a failure message, and code that moved. | As strict. |
+| `writes_wait_for_checkpoints_for_as_long_as_those_make_room` | The state is now `Checkpointing`. Its 5 s count from the first reading at the limit, and not the last one under it, so the test has that reading too. | The same instants are checked. |
+| `without_conditional_writes_a_drop_is_refused...` | Became `a_server_that_ignores_conditional_writes_can_only_be_read`. | It demands more refusals. |
+| `callers_who_share_a_connection_cannot_use_each_others_watches` | No longer demands that other keys stay watchable. | That was the bug. |
+| `a_waiter_that_was_given_up_during_its_attempt_holds_up_no_other`, and `blocking/tests.rs` | The first calls `note_attempt` directly. The second has a third fault, so its seeds draw other runs. | A place in line now counts from arrival. |
+| `status_says_what_to_do_if_only_a_bad_block_has_a_write` | Removed with its runbook. | `tests/memory/bad_blocks.rs` tests the new one. |
+| Simulator: a bad block beside an emptied disk | A run may end early if a partition needs `mend`. | The pair was not drawn at all before. Such a run skips its later checks. |
+| `snapshots_do_not_serve_at_the_addresses_that_their_nodes_left_one_by_one` | One real node with no leader must stop them. | Stricter. |
