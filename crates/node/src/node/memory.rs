@@ -105,7 +105,10 @@ impl<T: Table> Node<T> {
     }
 
     fn review_snapshots(&mut self) {
-        let (holds, mut outbox) = (self.memory.holds_snapshots(self.now), self.outbox.lock());
+        let mut outbox = self.outbox.lock();
+        // A round waits for a failed copy's snapshot, which therefore cannot wait for the round.
+        let holds = self.memory.holds_snapshots(self.now)
+            && !(outbox.sizes.reserved > 0 && self.replicator.has_failed_copy());
         outbox.sizes.capacity = self.memory.capacity;
         if std::mem::replace(&mut outbox.holds_snapshots, holds) && !holds {
             let partitions = (0..self.identity.partitions).map(|it| it as PartitionId);

@@ -55,6 +55,11 @@ impl<S: State> Replicator<S> {
         self.events.push_back(Event::StateRebuilt { partition });
     }
 
+    /// Whether any copy awaits a rebuild.
+    pub fn has_failed_copy(&self) -> bool {
+        self.copies.iter().any(|copy| copy.stored.state_failed)
+    }
+
     pub(super) fn handle_rebuild(&mut self, link: LinkId, partition: PartitionId, id: StreamId) {
         if let Role::Active(active) = &mut self.copies[usize::from(partition)].role
             && let Some(stream) = active.stream(link, id)
