@@ -27,7 +27,7 @@ A copy of the mark on a second disk needs a second disk. The peers are one.
 ## Cost
 
 - A few bytes on each link, ten times a second, and one small synced file a second on a node whose peers write.
-- A restarted copy that has no link to another which answers counts as unproven, until it has caught up.
+- A restarted copy that has no link to another which answers counts as unproven, until it has caught up, or [that other is left out](bugs/new-restart-beside-an-unlinked-active.md).
 
 ## What is left
 

@@ -17,12 +17,7 @@ impl<'a> Votes<'a> {
     pub fn collect(view: &View, id: PartitionId, partition: &'a Partition) -> Self {
         let answer = |node| Some((node, view.position(id, partition.assignment.epoch, node)?));
         let answers = partition.all_copies().into_iter().filter_map(answer).collect();
-        let mut votes = Self { partition, answers };
-        // A proof from before a restart waits for the word of each copy that takes part (F10).
-        for at in 0..votes.answers.len() {
-            votes.answers[at].1.proven &= !votes.may_be_refuted(votes.answers[at].0);
-        }
-        votes
+        Self { partition, answers }
     }
 
     /// Whether another copy that has answered may yet show that the disk of `node` has gone back.
@@ -42,8 +37,9 @@ impl<'a> Votes<'a> {
         self.answer_is(node, |_| true)
     }
 
+    /// A proof from before a restart waits for the word of each copy that takes part (F10).
     pub fn is_proven(&self, node: NodeId) -> bool {
-        self.answer_is(node, |position| position.proven)
+        self.answer_is(node, |position| position.proven) && !self.may_be_refuted(node)
     }
 
     pub fn silent(&self) -> NodeList {

@@ -602,6 +602,19 @@ fn a_proof_from_before_a_restart_waits_for_the_word_of_each_copy_that_answers() 
 }
 
 #[test]
+fn a_restarted_copy_needs_no_word_from_an_active_that_is_cut_off() {
+    let mut world = World::running(3, 1);
+    world.write_rate = 1.0;
+    (1..3).for_each(|peer| world.cut(0, peer));
+    world.run(100);
+    world.start(1);
+    let copy = world.node(1).disk.get_mut(&0).unwrap();
+    (copy.proven, copy.unasked) = (true, 0b001);
+    world.run(15_000);
+    assert!(world.serves(0) && world.partition(0).active() != Some(0));
+}
+
+#[test]
 fn rebooted_copies_wait_a_while_for_each_others_word() {
     let mut world = World::running(3, 1);
     (0..3).for_each(|node| world.start(node));
