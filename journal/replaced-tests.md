@@ -88,3 +88,6 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `status_says_what_to_do_if_only_a_bad_block_has_a_write` | Removed with its runbook. | `tests/memory/bad_blocks.rs` tests the new one. |
 | Simulator: a bad block beside an emptied disk | A run may end early if a partition needs `mend`. | The pair was not drawn at all before. Such a run skips its later checks. |
 | `snapshots_do_not_serve_at_the_addresses_that_their_nodes_left_one_by_one` | One real node with no leader must stop them. | Stricter. |
+| `a_lone_request_has_room_however_many_blocks_it_needs` | An expected failure. It became two tests of `TRYAGAIN` and of a final error. | It demands less: such a request now ends, but with an error. |
+| `a_hash_that_is_always_being_written_still_leaves_memory` | Compares the data's size with its size before eviction, within 1%, and not with memory, within 10%. | Those two sizes now differ. |
+| `restart` in `bad_checkpoints.rs` | Waits for " loaded", since "preloaded" matched too. | Stricter. No second reader yet. |
