@@ -25,12 +25,16 @@ An excerpt is the range as another copy has it at its commit point. It is used o
 
 - both logs have the same epoch at that seqno, so they are the same up to there;
 - that seqno is not before the block's newest change, or its run's purge point;
-- no touched key has a later change here.
+- no touched key has a later change here. With `--accept-data-loss`, it is used all the same, and only such keys go. The newest excerpt is tried first.
+
+A copy without runs gives an excerpt of its memory.
 
 ## What is left
 
 - The active commits its own log before it mends, since a snapshot holds only committed state, and it may have no majority. It serves nothing until a majority has the result.
   If it dies first and the others elect without it, its copy has diverged, and stays out of step until its folder is emptied. `an_active_that_dies_while_it_mends_rejoins` is expected to fail.
+- If the bad block itself has a change that the other copy lacks, all its keys go. Only the block said which key that change was to, so any of the other copy's values could be an old one.
+- An excerpt that is refused for a newer key takes about 10 s, since the failed snapshot is noticed only when it has stalled.
 - An excerpt is held in memory, and may have 24 MiB. A larger collection, or the wide range of a small run's block, cannot be fetched. `mend` says so, and gives nothing up unless it is told to.
   `a_copy_supplies_a_hash_of_25_mib` is expected to fail.
 - A collection is fetched only whole, so two copies with bad blocks in the same one do not mend each other. `two_copies_mend_each_other_within_one_hash` is expected to fail.

@@ -51,7 +51,7 @@ fn mend(
     let own = address(active)?;
     let ranges = admin.bad_ranges(&own, partition)?;
     if ranges.is_empty() {
-        admin.mend(&own, partition, &ranges, None)?;
+        admin.mend(&own, partition, &ranges, None, false)?;
         return Ok(print(&format!(
             "partition {partition} was mended; the bad block held no keys"
         ))?);
@@ -66,9 +66,15 @@ fn mend(
     }
     let holders =
         status.map.partition(partition).into_iter().flat_map(|it| it.assignment.holders());
+    let mut refused = Vec::new();
     for other in holders.filter(|&node| node != active) {
         let excerpt = admin.excerpt(&address(other)?, partition, &ranges);
-        match excerpt.and_then(|it| admin.mend(&own, partition, &ranges, Some(it))) {
+        let outcome = excerpt.and_then(|excerpt| {
+            admin
+                .mend(&own, partition, &ranges, Some(&excerpt), false)
+                .inspect_err(|_| refused.push((other, excerpt)))
+        });
+        match outcome {
             Ok(()) => return Ok(print(&format!("  mended from node {other}; nothing was lost"))?),
             Err(error) => print(&format!("  node {other} cannot supply them: {error:#}"))?,
         }
@@ -78,6 +84,18 @@ fn mend(
         "start any node that has another copy, and run this again. To give up the keys of those \
          blocks instead, add --accept-data-loss"
     );
-    admin.mend(&own, partition, &ranges, None)?;
+    // The copy that is least behind lacks the fewest changes.
+    refused.sort_by_key(|(_, excerpt)| excerpt.seqno);
+    for (other, excerpt) in refused.iter().rev() {
+        match admin.mend(&own, partition, &ranges, Some(excerpt), true) {
+            Ok(()) => {
+                return Ok(print(&format!(
+                    "  mended from node {other}, which is behind; those of the keys that have changed since were given up"
+                ))?);
+            }
+            Err(error) => print(&format!("  node {other} cannot supply any of them: {error:#}"))?,
+        }
+    }
+    admin.mend(&own, partition, &ranges, None, true)?;
     Ok(print("  the keys of those blocks were given up, and every other key was kept")?)
 }

@@ -175,7 +175,7 @@ impl braidstream_node::Table for Table {
     }
 
     fn as_runs(&self) -> Option<(Stack, braidstream_log::run::Outgoing)> {
-        Table::as_runs(self)
+        Some(Table::as_runs(self))
     }
 
     fn is_valid_entry(entry: braidstream_log::run::Entry) -> bool {

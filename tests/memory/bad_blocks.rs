@@ -41,15 +41,24 @@ fn start(nodes: u32) -> Rig {
     rig
 }
 
-/// Writes seats and hashes, and then enough to push them out of these nodes' logs and into runs.
-fn sell(rig: &Rig, nodes: &[u32]) {
-    write(rig, &["SET", "note", "ada"]);
+fn sell_seats(rig: &Rig) {
     let sale = |seat| Some(Request::set(&key(seat), &value(&key(seat))));
     within(TIMEOUT, "the seats are sold", || send_each(rig, SEATS, sale) == 0);
+}
+
+/// Leaves seats and hashes in these nodes' runs.
+fn sell(rig: &Rig, nodes: &[u32]) {
+    write(rig, &["SET", "note", "ada"]);
+    sell_seats(rig);
     for (block, field) in BLOCKS.iter().flat_map(|it| (0..FIELDS).map(move |field| (it, field))) {
         write(rig, &["HSET", block, &format!("{field:02}"), &value(&format!("{block}/{field}"))]);
     }
     write(rig, &["SET", "plan", &plan()]);
+    push_into_runs(rig, nodes);
+}
+
+/// Writes enough to push all earlier changes out of these nodes' logs.
+fn push_into_runs(rig: &Rig, nodes: &[u32]) {
     let (chart, mut charts) = ("v".repeat(MIB as usize / 4), 0);
     within(TIMEOUT, "the sales are in runs", || {
         charts += 1;
@@ -181,6 +190,55 @@ fn two_copies_with_different_bad_blocks_mend_each_other() {
     assert_says(&rig.run("mend"), "nothing was lost");
     assert_eq!(lost(&rig), (vec![], vec![]));
     assert!(show(&rig.ask_until_served(&["GET", "plan"])) == plan());
+    rig.start_all();
+    rig.verify();
+}
+
+/// Node 0 has a bad block at seat 300, and node 1 is empty. Node 2 has every seat, though in no run,
+/// and lacks the `last` changes.
+fn with_the_seats_in_node_2s_log(last: &[&[&str]]) -> Rig {
+    let mut rig = limited(3, 1, LIMIT).open();
+    rig.edit_configs(|config| config.data_limit = None);
+    rig.cluster.edit_config(2, |it| it.memory_limit = Some(ByteSize::b(32 * LIMIT))).unwrap();
+    rig.start_all();
+    sell_seats(&rig);
+    rig.verify();
+    // Node 2 journals that the sales are committed no later than it journals this.
+    write(&rig, &["SET", "note", "ada"]);
+    rig.verify();
+    rig.cluster.kill(2).unwrap();
+    rig.disconnect();
+    (0..2).for_each(|_| push_into_runs(&rig, &[0, 1]));
+    last.iter().for_each(|words| write(&rig, words));
+    write(&rig, &["SET", "note", "bo"]);
+    stop_all(&mut rig, &[0, 1]);
+    // With this limit, node 2 is too far behind for a partial snapshot, which would skip the block.
+    rig.cluster.edit_config(0, |it| it.memory_limit = Some(ByteSize::b(LIMIT))).unwrap();
+    spoil(&rig, 0, &key(300));
+    fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
+    (0..3).for_each(|node| rig.cluster.start(node).unwrap());
+    rig.wait_until(|status| {
+        (0..3).all(|node| status.map.is_alive(node))
+            && status.problems.concat().contains("its active has failed")
+    });
+    assert_eq!(rig.node_status(2).usage.runs, 0);
+    rig
+}
+
+#[test]
+fn a_copy_without_runs_supplies_a_bad_blocks_keys() {
+    let mut rig = with_the_seats_in_node_2s_log(&[]);
+    assert_says(&rig.run("mend"), "mended from node 2; nothing was lost");
+    assert_eq!(lost(&rig).0, [0; 0]);
+    rig.start_all();
+    rig.verify();
+}
+
+#[test]
+fn a_key_that_is_newer_than_the_other_copy_costs_only_itself() {
+    let mut rig = with_the_seats_in_node_2s_log(&[&["EXPIRE", &key(300), "9999"]]);
+    assert_says(&rig.run("mend --accept-data-loss"), "that have changed since were given up");
+    assert_eq!(lost(&rig).0, [300]);
     rig.start_all();
     rig.verify();
 }

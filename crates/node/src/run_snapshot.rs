@@ -36,7 +36,8 @@ struct RunSnapshot {
 impl RunPolicy {
     pub fn new(settings: &Settings) -> Self {
         Self {
-            min_stack_bytes: settings.run_snapshot_bytes,
+            // A table without runs always sends its items.
+            min_stack_bytes: settings.run_snapshot_bytes.max(1),
             max_partial_bytes: settings.memory_limit_bytes / LIMIT_PER_PARTIAL,
             chunk_bytes: settings.replication.batch_bytes / 8 * 7,
         }

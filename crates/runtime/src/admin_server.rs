@@ -119,10 +119,11 @@ impl<T: Table> Admin<T> {
             Request::StageExcerpt { offset, piece } => {
                 self.storage.staged_excerpt.put(offset, &piece).map(|()| Response::Done)?
             }
-            Request::Mend { partition, ranges, checksum } => {
+            Request::Mend { partition, ranges, checksum, accepts_loss } => {
                 let excerpt =
                     checksum.map(|it| self.storage.staged_excerpt.take(it)).transpose()?;
-                self.mender(partition)?.mend(ranges, excerpt).await.map(|()| Response::Done)?
+                self.mender(partition)?.mend(ranges, excerpt, accepts_loss).await?;
+                Response::Done
             }
         })
     }

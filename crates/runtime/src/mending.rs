@@ -56,12 +56,18 @@ impl<T: Table> Mender<'_, T> {
         Ok(Excerpt { epoch, seqno, blocks: blocks.with_context(too_large)? })
     }
 
-    pub async fn mend(&self, ranges: Vec<KeyRange>, excerpt: Option<Excerpt>) -> Result<()> {
+    pub async fn mend(
+        &self,
+        ranges: Vec<KeyRange>,
+        excerpt: Option<Excerpt>,
+        accepts_loss: bool,
+    ) -> Result<()> {
         let (holes, partition) = (self.holes().await?, self.partition);
         ensure!(holes.iter().map(Hole::range).eq(ranges), "its bad blocks have changed");
-        let is_loss = excerpt.is_none() && !holes.is_empty();
-        let excerpt =
-            excerpt.map(|Excerpt { epoch, seqno, blocks }| (epoch, run::Excerpt { seqno, blocks }));
+        ensure!(accepts_loss || excerpt.is_some() || holes.is_empty(), "keys would be lost");
+        let excerpt = excerpt.map(|Excerpt { epoch, seqno, blocks }| {
+            (epoch, run::Excerpt { seqno, blocks, accepts_loss })
+        });
         let has_begun = call(self.outbox, move |node, _| node.mend(partition, holes, excerpt));
         ensure!(
             has_begun.await == Some(true),
@@ -77,7 +83,11 @@ impl<T: Table> Mender<'_, T> {
             tokio::time::sleep(POLL_INTERVAL).await;
             if let Some(is_mended) = outcome().await.context("it is stopping")? {
                 ensure!(is_mended, "some of the keys are newer here, or the disk failed again");
-                tracing::warn!(partition, is_loss, "an operator has had bad blocks replaced");
+                tracing::warn!(
+                    partition,
+                    is_loss = accepts_loss,
+                    "an operator has had bad blocks replaced"
+                );
                 return Ok(());
             }
         }
@@ -94,7 +104,7 @@ impl<T: Table> Mender<'_, T> {
         let take = move |stack, whole| drop(sender.send((stack, whole)));
         let position = call(self.outbox, move |node, _| node.lend_runs(partition, take)).await;
         let lent = position.flatten().zip(runs.await.ok());
-        let (position, (stack, whole)) = lent.context("its copy has no runs, or has panicked")?;
+        let (position, (stack, whole)) = lent.context("its copy is empty, or has panicked")?;
         Ok((position, stack, whole))
     }
 }

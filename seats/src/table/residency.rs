@@ -195,9 +195,11 @@ impl Table {
     }
 
     /// Its runs, if it has any, and all of it as one run.
-    pub fn as_runs(&self) -> Option<(Stack, Outgoing)> {
-        let stack = self.items.residency.disk.as_ref()?.stack();
-        Some((stack.clone(), TableImage::new(&self.items, 0).merged_with(stack)))
+    pub fn as_runs(&self) -> (Stack, Outgoing) {
+        let disk = self.items.residency.disk.as_ref();
+        let stack = disk.map(|it| it.stack().clone()).unwrap_or_default();
+        let whole = TableImage::new(&self.items, 0).merged_with(&stack);
+        (stack, whole)
     }
 
     /// Whether some of its keys may be only on disk.

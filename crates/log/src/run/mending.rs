@@ -24,6 +24,8 @@ pub struct Hole {
 pub struct Excerpt {
     pub seqno: Seqno,
     pub blocks: Vec<Vec<u8>>,
+    /// A key that has changed after `seqno` is then left out. Otherwise it fails the mending.
+    pub accepts_loss: bool,
 }
 
 impl Stack {
@@ -67,15 +69,24 @@ impl Hole {
     }
 }
 
+/// Where the new run gets a key from.
+#[derive(PartialEq)]
+enum Source {
+    Own,
+    Excerpt,
+    Neither,
+}
+
 /// Decides which version of each key goes into the new run.
 pub(super) struct Mending {
     holes: Vec<Hole>,
     /// The excerpt's entries, and its seqno.
     spares: Option<(Merge, Seqno)>,
+    accepts_loss: bool,
     /// No change in memory was applied without a block that it needed.
     trusts_memory: bool,
-    /// The last key, and whether this copy's version of it is kept.
-    current: Option<(Vec<u8>, bool)>,
+    /// The last key that this copy has any entry of.
+    current: Option<(Vec<u8>, Source)>,
 }
 
 impl Mending {
@@ -91,10 +102,11 @@ impl Mending {
         let are_all_known = (stack.runs().iter())
             .all(|run| run.failed_lookups().into_iter().all(|block| is_hole(run, block)));
         merge.skip_blocks(&is_hole);
-        let spares = excerpt.map(|Excerpt { seqno, blocks }| {
+        let accepts_loss = excerpt.as_ref().is_none_or(|it| it.accepts_loss);
+        let spares = excerpt.map(|Excerpt { seqno, blocks, .. }| {
             (Merge::of([Box::new(Unwritten(blocks.into_iter())) as _].into_iter(), 0), seqno)
         });
-        are_all_known.then_some(Self { holes, spares, trusts_memory, current: None })
+        are_all_known.then_some(Self { holes, spares, accepts_loss, trusts_memory, current: None })
     }
 
     /// Deals with one entry. Returns whether any is left.
@@ -113,14 +125,16 @@ impl Mending {
         };
         if self.current.as_ref().is_none_or(|(key, _)| key != entry.key) {
             self.take_spares_before(Some(entry.key), writer)?;
-            let is_kept = self.is_whole(entry, runs_used);
-            // The other copy lacks this key's last change, so its version would be an old one.
-            if !is_kept && self.spares.as_ref().is_some_and(|&(_, seqno)| entry.seqno > seqno) {
-                return Err(BadBlock);
-            }
-            self.current = Some((entry.key.to_vec(), is_kept));
+            let source = match self.spares {
+                _ if self.is_whole(entry, runs_used) => Source::Own,
+                Some((_, seqno)) if entry.seqno <= seqno => Source::Excerpt,
+                // The other copy lacks this key's last change, so its version would be an old one.
+                _ if self.accepts_loss => Source::Neither,
+                _ => return Err(BadBlock),
+            };
+            self.current = Some((entry.key.to_vec(), source));
         }
-        if entry.kind != 0 && matches!(self.current, Some((_, true))) {
+        if entry.kind != 0 && matches!(self.current, Some((_, Source::Own))) {
             writer.push(&entry);
         }
         merge.advance();
@@ -142,8 +156,9 @@ impl Mending {
     ) -> Result<(), BadBlock> {
         let Some((spares, _)) = &mut self.spares else { return Ok(()) };
         while let Some(spare) = spares.peek()?.filter(|it| end.is_none_or(|end| it.key < end)) {
-            let is_kept = matches!(&self.current, Some((key, true)) if key == spare.key);
-            if !is_kept && self.holes.iter().any(|hole| hole.may_hold(spare.key)) {
+            let is_wanted = (self.current.as_ref())
+                .is_none_or(|(key, source)| key != spare.key || *source == Source::Excerpt);
+            if is_wanted && self.holes.iter().any(|hole| hole.may_hold(spare.key)) {
                 writer.push(&spare);
             }
             spares.advance();

@@ -28,16 +28,18 @@ impl Admin {
         self.call(address, &Request::Excerpt { partition, ranges: ranges.to_vec() }, TIMEOUT)
     }
 
-    /// Without an excerpt, the keys of the bad blocks are lost.
+    /// If it `accepts_loss`, it gives up those of the bad blocks' keys that no excerpt supplies.
     pub fn mend(
         &self,
         address: &str,
         partition: PartitionId,
         ranges: &[KeyRange],
-        excerpt: Option<Excerpt>,
+        excerpt: Option<&Excerpt>,
+        accepts_loss: bool,
     ) -> Result<()> {
-        let checksum = excerpt.map(|it| self.stage(address, &it)).transpose()?;
-        self.call(address, &Request::Mend { partition, ranges: ranges.to_vec(), checksum }, TIMEOUT)
+        let checksum = excerpt.map(|it| self.stage(address, it)).transpose()?;
+        let request = Request::Mend { partition, ranges: ranges.to_vec(), checksum, accepts_loss };
+        self.call(address, &request, TIMEOUT)
     }
 
     /// Returns the excerpt's checksum.

@@ -67,7 +67,13 @@ pub enum Request {
     StageExcerpt { offset: usize, piece: String },
     /// Gives [`Response::Done`], once this failed active has replaced the bad blocks with these
     /// ranges. Their keys come from the staged excerpt with this CRC-32C, or else are lost.
-    Mend { partition: PartitionId, ranges: Vec<KeyRange>, checksum: Option<u32> },
+    /// Without `accepts_loss`, it refuses if any would be.
+    Mend {
+        partition: PartitionId,
+        ranges: Vec<KeyRange>,
+        checksum: Option<u32>,
+        accepts_loss: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
