@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use braidstream_replication::{NodeId, PartitionId};
-use braidstream_runtime::admin::{Admin, ClusterStatus};
+use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState};
 
 use crate::target::Target;
 use crate::terminal::print;
@@ -66,8 +66,9 @@ fn mend(
     }
     let holders =
         status.map.partition(partition).into_iter().flat_map(|it| it.assignment.holders());
+    let others = Vec::from_iter(holders.filter(|&node| node != active));
     let mut refused = Vec::new();
-    for other in holders.filter(|&node| node != active) {
+    for &other in &others {
         let excerpt = admin.excerpt(&address(other)?, partition, &ranges);
         let outcome = excerpt.and_then(|excerpt| {
             admin
@@ -78,6 +79,14 @@ fn mend(
             Ok(()) => return Ok(print(&format!("  mended from node {other}; nothing was lost"))?),
             Err(error) => print(&format!("  node {other} cannot supply them: {error:#}"))?,
         }
+    }
+    for other in others.iter().filter_map(|&id| status.node(id)) {
+        ensure!(
+            other.state != NodeState::Loading,
+            "node {} has not loaded its copy, which may have them. Run this again once it has, or \
+             stop it if it never will",
+            other.id
+        );
     }
     ensure!(
         accepts_loss,
@@ -90,7 +99,8 @@ fn mend(
         match admin.mend(&own, partition, &ranges, Some(excerpt), true) {
             Ok(()) => {
                 return Ok(print(&format!(
-                    "  mended from node {other}, which is behind; those of the keys that have changed since were given up"
+                    "  mended from node {other}, which is behind; those of the keys that have \
+                     changed since were given up"
                 ))?);
             }
             Err(error) => print(&format!("  node {other} cannot supply any of them: {error:#}"))?,

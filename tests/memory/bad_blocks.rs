@@ -235,8 +235,22 @@ fn a_copy_without_runs_supplies_a_bad_blocks_keys() {
 }
 
 #[test]
+fn no_key_is_given_up_while_another_copy_is_loading() {
+    let mut rig = with_the_seats_in_node_2s_log(&[]);
+    rig.cluster.kill(2).unwrap();
+    // A node loads nothing at an address that is not recorded.
+    rig.cluster.edit_config(2, |it| it.members[2].control.port += 100).unwrap();
+    rig.cluster.start(2).unwrap();
+    rig.wait_until(|it| it.raft_leader.is_some() && it.node(2).is_some_and(|it| it.misplaced));
+    assert_says(&rig.attempt("mend --accept-data-loss").unwrap_err(), "node 2 has not loaded");
+    assert_unserved(&rig, &key(300));
+}
+
+#[test]
 fn a_key_that_is_newer_than_the_other_copy_costs_only_itself() {
     let mut rig = with_the_seats_in_node_2s_log(&[&["EXPIRE", &key(300), "9999"]]);
+    assert_says(&rig.attempt("mend").unwrap_err(), "add --accept-data-loss");
+    assert_unserved(&rig, &key(300));
     assert_says(&rig.run("mend --accept-data-loss"), "that have changed since were given up");
     assert_eq!(lost(&rig).0, [300]);
     rig.start_all();
