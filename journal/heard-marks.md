@@ -16,7 +16,7 @@ When a link begins, each side returns the other's last mark. A log that is short
 |---|---|---|
 | What is counted? | Bytes of the log | The first design (`4cfd0076`) counted batches, which only the boot record knew. It could show nothing after a reboot. |
 | Which copies does a mark accuse? | Those that have not caught up in this process. Their streams are closed, so that they open again and repair them. | The first design dropped every proof. Quiet copies then stayed unproven in 11 simulator seeds. |
-| Whose mark counts? | Those of the processes that shared this boot record, and of the one before them | An earlier one may be of a disk that has long been replaced and refilled, whose log is rightly shorter. Only the last one's was [too few](bugs/new-second-start-hides-a-revert.md). |
+| Whose mark counts? | That of the incarnation which this one replaced | An earlier one may be of a disk that has since been replaced and refilled, whose log is rightly shorter. |
 | What if the election is quicker than the link? | An answer names the copies that have not had their say. While one of those takes part, the answer counts as unproven. | A wait alone would prove nothing. |
 | And if all have rebooted, so that none is proven? | They wait 3 s for links, and then go on as before | Otherwise [one blocked port](bugs/x14-unlinked-node-keeps-winning.md) would stop every partition. |
 | Does a folder that has gone back send marks? | Not until it is repaired | The operator may yet put the right folder back, and its log may be shorter than the wrong one's by then. |
@@ -33,7 +33,7 @@ A copy of the mark on a second disk needs a second disk. The peers are one.
 
 - **No peer that is up has heard from the node since its snapshot.** Those that are up then have the very bytes of a run in which the node stopped at its snapshot, and must serve in that one.
   The two intervals widen this by 100 ms, or by about a second for a peer that has stopped too.
-- After a reboot of all, a peer that has no link for 3 s tells too late. So does one that misses a whole boot of the node.
+- After a reboot of all, a peer that has no link for 3 s tells too late. So does one that misses a whole incarnation of the node.
 - The marks say nothing of the Raft file. A reverted voter resumes its run, so the map can lose an entry that only it and a dead voter had.
   Untried: return the mark with the answer to a starting voter, which then does not resume. The boot record can trail a mark for a moment, so compare with the loaded log.
 

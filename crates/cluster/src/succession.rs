@@ -4,7 +4,7 @@
 //! acknowledged writes that this machine has never seen. But it had to register in the map first. So
 //! nothing is missing if each process here registered directly after another process here.
 
-use braidstream_replication::{Incarnation, NodeId};
+use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{LineageId, Map};
@@ -16,9 +16,6 @@ const MAX_TOKENS: usize = 16;
 pub struct Succession {
     /// The token of the first.
     origin: u64,
-    /// The incarnation that the first replaced.
-    #[serde(default)]
-    predecessor: Incarnation,
     lineage: Option<LineageId>,
     /// The last that is known to have registered, and then those that asked to replace one of these.
     tokens: Vec<u64>,
@@ -32,15 +29,13 @@ impl Succession {
         if self.lineage != lineage_of(map) {
             self.tokens.clear();
         }
-        let Some(replaced) = map.member(node).filter(|it| it.token != token) else {
+        let Some(replaced) = map.member(node).map(|it| it.token).filter(|&it| it != token) else {
             return;
         };
         // An earlier request can no longer succeed, unless it named the same incarnation.
         self.tokens.retain(|&it| it != token);
-        if self.tokens.contains(&replaced.token) {
+        if self.tokens.contains(&replaced) {
             self.tokens.push(token);
-        } else {
-            self.predecessor = replaced.incarnation;
         }
         if self.tokens.len() > MAX_TOKENS {
             self.tokens.remove(1);
@@ -50,12 +45,7 @@ impl Succession {
     /// `map` names the process with `token`. Unless that has joined the line, it begins a new one.
     pub fn confirm(&mut self, map: &Map, token: u64) {
         let origin = if self.tokens.contains(&token) { self.origin } else { token };
-        *self = Self { origin, lineage: lineage_of(map), tokens: vec![token], ..*self };
-    }
-
-    /// The last incarnation before the line. Peers' marks count from that one on (F10).
-    pub fn predecessor(&self) -> Incarnation {
-        self.predecessor
+        *self = Self { origin, lineage: lineage_of(map), tokens: vec![token] };
     }
 
     /// Names the line. It stays the same for as long as no other process comes between.

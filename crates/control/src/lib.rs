@@ -152,9 +152,9 @@ impl Control {
         self.process.inheritance.facts().succession.origin()
     }
 
-    /// See [`braidstream_cluster::Succession::predecessor`]. Ask once [`Self::registered`] has returned.
+    /// The incarnation that this process replaced. Ask once [`Self::registered`] has returned.
     pub fn predecessor(&self) -> Incarnation {
-        self.process.inheritance.facts().succession.predecessor()
+        self.process.predecessor.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// What keeps this process from serving, to follow "the node". `None` while it serves.

@@ -37,6 +37,8 @@ pub struct Process {
     pub listener: OnceLock<Listener>,
     /// 0 until this process has registered.
     pub incarnation: watch::Sender<Incarnation>,
+    /// The incarnation that it replaced.
+    pub predecessor: AtomicU64,
     /// Another process has taken its vote at some time.
     pub was_outbid: AtomicBool,
     pub map: watch::Sender<Map>,
@@ -67,6 +69,7 @@ impl Process {
             calls: Arc::default(),
             listener: OnceLock::new(),
             incarnation: watch::Sender::new(0),
+            predecessor: AtomicU64::new(0),
             was_outbid: AtomicBool::new(false),
             map: watch::Sender::default(),
             service: watch::Sender::default(),

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use braidstream_cluster::{Map, awaited_voters};
@@ -92,6 +93,10 @@ async fn register(node: &Node) -> Result<Incarnation, Error> {
             continue;
         }
         let replaces = member.incarnation;
+        // An earlier request may have succeeded, and its answer been lost.
+        if map.incarnation_of(node.id, node.run).is_none() {
+            node.process.predecessor.store(replaces, Relaxed);
+        }
         node.process.inheritance.update(|it| it.succession.prepare(&map, node.id, node.run));
         let answer = node.ask(Question::Register { info, token: node.run, replaces }).await;
         match answer.map(|_| node.feed.latest().map.incarnation_of(node.id, node.run)) {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use braidstream_cluster::{HeartbeatReply, Map, Reporter};
 use braidstream_log::FakeDisk;
 use braidstream_node::{Budgets, ClusterClock, Input, Node, RemoteTable, Reservation};
-use braidstream_replication::{HeardMarks, Identity, LinkId, Millis, NodeId, Seqno};
+use braidstream_replication::{HeardMarks, Identity, Incarnation, LinkId, Millis, NodeId, Seqno};
 
 use crate::check::DiskWatch;
 use crate::clocks::MachineClock;
@@ -45,6 +45,8 @@ pub struct Machine<const DURABLE: bool> {
     /// Its disk went back together with another. Nothing is promised if it reboots before it has
     /// noticed that, so the record's last sync outlasts its reboots.
     pub keeps_sync_mark: bool,
+    /// The incarnation that its process last asked to replace.
+    pub predecessor: Incarnation,
     pub heard_marks: HeardMarks,
     /// It has been swapped or damaged since the last sync.
     pub is_disk_spoilt: bool,
@@ -74,6 +76,7 @@ impl<const DURABLE: bool> Machine<DURABLE> {
             boot_record: BootRecord::default(),
             log_origins: Vec::new(),
             keeps_sync_mark: false,
+            predecessor: 0,
             heard_marks: HeardMarks::new(),
             is_disk_spoilt: false,
             was_disk_ever_spoilt: false,

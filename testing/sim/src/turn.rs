@@ -183,10 +183,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         let mut node = Node::new(identity, self.shape.settings_of(node), &process.map, now, clock);
         node.restore_proofs(proofs);
         let machine = self.machine(identity.node);
-        node.restore_marks(
-            machine.boot_record.succession.predecessor(),
-            machine.heard_marks.clone(),
-        );
+        node.restore_marks(machine.predecessor, machine.heard_marks.clone());
         Running { node, wiring }
     }
 

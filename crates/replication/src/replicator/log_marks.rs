@@ -20,10 +20,10 @@ pub type HeardMarks = BTreeMap<NodeId, LogMark>;
 
 #[derive(Default)]
 pub(super) struct LogMarks {
-    /// The first incarnation whose marks count. An earlier one's mark may be of a disk that has been
+    /// The incarnation that this one replaced. An earlier one's mark may be of a disk that has been
     /// replaced and refilled since.
     predecessor: Incarnation,
-    /// The furthest that a peer has heard of the log, before this incarnation.
+    /// The furthest that a peer has heard of that incarnation's log.
     expected: u64,
     /// Where the log ended when it was loaded.
     found: Option<u64>,
@@ -38,7 +38,7 @@ pub(super) struct LogMarks {
 }
 
 impl<S: State> Replicator<S> {
-    /// Takes the first incarnation whose marks count, and the [marks](Self::heard_marks) that the
+    /// Takes the incarnation that this one replaced, and the [marks](Self::heard_marks) that the
     /// host has kept. Call it before the first link.
     pub fn restore_marks(&mut self, predecessor: Incarnation, heard: HeardMarks) {
         (self.log_marks.predecessor, self.log_marks.heard) = (predecessor, heard);
@@ -108,7 +108,7 @@ impl<S: State> Replicator<S> {
         let marks = &mut self.log_marks;
         if mark.incarnation == self.identity.incarnation {
             marks.is_reverted |= marks.told.is_some_and(|(told, ..)| told < mark.position);
-        } else if mark.incarnation >= marks.predecessor {
+        } else if mark.incarnation == marks.predecessor {
             let before = marks.expected;
             marks.expected = before.max(mark.position);
             if marks.found.is_some_and(|found| (before..mark.position).contains(&found)) {
