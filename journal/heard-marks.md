@@ -16,7 +16,7 @@ When a link begins, each side returns the other's last mark. A log that is short
 |---|---|---|
 | What is counted? | Bytes of the log | The first design (`4cfd0076`) counted batches, which only the boot record knew. It could show nothing after a reboot. |
 | Which copies does a mark accuse? | Those that have not caught up in this process. Their streams are closed, so that they open again and repair them. | The first design dropped every proof. Quiet copies then stayed unproven in 11 simulator seeds. |
-| Whose mark counts? | That of the incarnation which this one replaced | An earlier one may be of a disk that has since been replaced and refilled, whose log is rightly shorter. |
+| Whose mark counts? | That of the incarnation which this one replaced | An earlier one may be of a disk that has since been replaced and refilled, whose log is rightly shorter. It [only voids proofs](bugs/new-second-start-hides-a-revert.md). |
 | What if the election is quicker than the link? | An answer names the copies that have not had their say. While one of those takes part, the answer counts as unproven. | A wait alone would prove nothing. |
 | And if all have rebooted, so that none is proven? | They wait 3 s for links, and then go on as before | Otherwise [one blocked port](bugs/x14-unlinked-node-keeps-winning.md) would stop every partition. |
 | Does a folder that has gone back send marks? | Not until it is repaired | The operator may yet put the right folder back, and its log may be shorter than the wrong one's by then. |

@@ -8,6 +8,6 @@ Rank 2. Fixed where the logs are equal.
 
 **Fix.** Links always break a tie, and copies that have just started get [3 s to make them](../heard-marks.md).
 
-**Left.** If the node without links has the longest log, it must still win. Its last writes may have been committed with a disk that has since gone back, and only a link can bring them. A test of that is expected to fail.
+**Left.** If the node without links has the longest log, which is usual under load, it must still win. Its last writes may have been committed with a disk that has since gone back, and only a link can bring them. A test of that is expected to fail.
 
 **Test.** `a_node_without_links_does_not_keep_its_partition_after_a_reboot_of_all`, in `crates/cluster/tests/cluster/elections.rs`.

@@ -59,8 +59,7 @@ fn assert_heals(site: &mut Site, seat: &str) {
     assert_eq!(site.rig.ask_until_served(&["GET", seat]).as_str(), Some("sold"));
 }
 
-#[test]
-fn a_machine_that_was_reverted_with_its_boot_record_loses_no_sale() {
+fn reverted_machine_loses_no_sale(meanwhile: impl FnOnce(&mut Site, &str)) {
     let mut site = interposed();
     let seat = sell_after_snapshots(&mut site, &[1]);
     (0..2).for_each(|node| site.pause(node).unwrap());
@@ -70,9 +69,26 @@ fn a_machine_that_was_reverted_with_its_boot_record_loses_no_sale() {
     // In place, so that the files are the same ones, as when memory is reverted.
     let record = site.folder().runtime_dir(1);
     copy(&aside(&record).join("."), &record);
+    meanwhile(&mut site, &seat);
     site.start(1).unwrap();
     await_wait(&mut site, &seat, |it| it.nodes == [0] && it.risk.may_lose_writes > 0);
     assert_heals(&mut site, &seat);
+}
+
+#[test]
+fn a_machine_that_was_reverted_with_its_boot_record_loses_no_sale() {
+    reverted_machine_loses_no_sale(|_, _| {});
+}
+
+#[test]
+fn a_start_without_links_does_not_hide_that_a_machine_was_reverted() {
+    reverted_machine_loses_no_sale(|site, seat| {
+        site.rig.network.trouble(Trouble::Severed, |it| it.plane == Plane::Link);
+        site.start(1).unwrap();
+        await_wait(site, seat, |it| it.nodes == [0]);
+        site.kill(1).unwrap();
+        site.mend();
+    });
 }
 
 #[test]

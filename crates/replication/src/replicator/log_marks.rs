@@ -21,10 +21,12 @@ pub type HeardMarks = BTreeMap<NodeId, LogMark>;
 #[derive(Default)]
 pub(super) struct LogMarks {
     /// The incarnation that this one replaced. An earlier one's mark may be of a disk that has been
-    /// replaced and refilled since.
+    /// replaced and refilled since, so it can only void proofs.
     predecessor: Incarnation,
     /// The furthest that a peer has heard of that incarnation's log.
     expected: u64,
+    /// The same for all earlier ones.
+    expected_earlier: u64,
     /// Where the log ended when it was loaded.
     found: Option<u64>,
     /// The position in this incarnation's last mark, the batch that it covers, and when it was made.
@@ -60,6 +62,8 @@ impl<S: State> Replicator<S> {
         self.log_marks.found = Some(position);
         if position < self.log_marks.expected {
             self.mark_copies_gone_back();
+        } else if position < self.log_marks.expected_earlier {
+            self.void_inherited_proofs();
         }
     }
 
@@ -108,12 +112,16 @@ impl<S: State> Replicator<S> {
         let marks = &mut self.log_marks;
         if mark.incarnation == self.identity.incarnation {
             marks.is_reverted |= marks.told.is_some_and(|(told, ..)| told < mark.position);
-        } else if mark.incarnation == marks.predecessor {
-            let before = marks.expected;
-            marks.expected = before.max(mark.position);
-            if marks.found.is_some_and(|found| (before..mark.position).contains(&found)) {
-                self.mark_copies_gone_back();
-            }
+            return;
+        }
+        let is_latest = mark.incarnation == marks.predecessor;
+        let expected = if is_latest { &mut marks.expected } else { &mut marks.expected_earlier };
+        let news = *expected..mark.position;
+        *expected = mark.position.max(*expected);
+        match marks.found.is_some_and(|found| news.contains(&found)) {
+            true if is_latest => self.mark_copies_gone_back(),
+            true => self.void_inherited_proofs(),
+            false => {}
         }
     }
 
@@ -136,18 +144,24 @@ impl<S: State> Replicator<S> {
     }
 
     fn mark_copies_gone_back(&mut self) {
-        (self.log_marks.is_repaired, self.have_proofs_changed) = (false, true);
+        self.log_marks.is_repaired = false;
         self.events.push_back(Event::DiskWentBack);
         for partition in self.partitions() {
             let copy = &mut self.copies[usize::from(partition)];
             if copy.has_caught_up || !copy.assignment.is_held_by(self.identity.node) {
                 continue;
             }
-            (copy.is_proven, copy.stored.gone_back) = (false, true);
+            copy.stored.gone_back = true;
             self.journal.append(partition, &Entry::GoneBack);
             // An acknowledgement that waits for its sync would prove it, and leave it unrepaired.
             self.close_inbound(partition, EndReason::Superseded);
         }
+        self.void_inherited_proofs();
+    }
+
+    fn void_inherited_proofs(&mut self) {
+        self.copies.iter_mut().for_each(|copy| copy.is_proven &= copy.has_caught_up);
+        self.have_proofs_changed = true;
         self.answer_elections_again();
     }
 
