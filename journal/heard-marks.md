@@ -9,7 +9,7 @@ one machine that is [reverted with its boot record](bugs/x09-reverted-machine-is
 
 ## The design
 
-A *mark* is an incarnation and the length of its synced log. A node sends one to each peer at most every 100 ms, and peers save them once a second.
+A *mark* is an incarnation and the length of its synced log. A node sends one to each peer at most every 5 ms for each link, up to 100 ms, and peers save them once a second.
 When a link begins, each side returns the other's last mark. A log that is shorter has gone back.
 
 | Question | Chosen | Why not otherwise |
@@ -26,13 +26,13 @@ A copy of the mark on a second disk needs a second disk. The peers are one.
 
 ## Cost
 
-- A few bytes on each link, ten times a second, and one small synced file a second on a node whose peers write.
+- Up to 200 short messages a second from each node, or ten for each peer if that is more (not measured), and one small synced file a second on a node whose peers write.
 - A restarted copy that has no link to another which answers counts as unproven, until it has caught up, or [that other is left out](bugs/new-restart-beside-an-unlinked-active.md).
 
 ## What is left
 
 - **No peer that is up has heard from the node since its snapshot.** Those that are up then have the very bytes of a run in which the node stopped at its snapshot, and must serve in that one.
-  The two intervals widen this by 100 ms, or by about a second for a peer that has stopped too.
+  The two intervals widen this by 10 to 100 ms, or by about a second for a peer that has stopped too. With a fixed 100 ms, the first tester's script fitted in that window in two runs of five.
 - After a reboot of all, a peer that has no link for 3 s tells too late. So does one that misses a whole incarnation of the node.
 - The marks say nothing of the Raft file. A reverted voter resumes its run, so the map can lose an entry that only it and a dead voter had.
   Untried: return the mark with the answer to a starting voter, which then does not resume. The boot record can trail a mark for a moment, so compare with the loaded log.

@@ -12,8 +12,10 @@ use crate::entry::Entry;
 use crate::wire::{EndReason, LinkMessage, LogMark};
 use crate::{Event, FIRST_OBSERVER_ID, Incarnation, LinkId, Millis, NodeId, State};
 
-/// The least time between two marks. A disk that goes back by less can pass unnoticed.
-const MARK_INTERVAL: Millis = 100;
+/// The least time between two marks, for each link that they go to. A disk that goes back by less can
+/// pass unnoticed.
+const INTERVAL_PER_LINK: Millis = 5;
+const LONGEST_INTERVAL: Millis = 100;
 
 /// The last mark that came from each peer.
 pub type HeardMarks = BTreeMap<NodeId, LogMark>;
@@ -69,8 +71,9 @@ impl<S: State> Replicator<S> {
 
     /// Sends a mark if one is due. `synced` gives the length of the journal that is on the disk.
     pub fn share_log_position(&mut self, synced: impl FnOnce() -> u64) {
+        let interval = LONGEST_INTERVAL.min(INTERVAL_PER_LINK * self.links.len() as Millis);
         let (marks, batch) = (&mut self.log_marks, self.journal.last_synced);
-        if marks.told.is_some_and(|(_, told, at)| told == batch || self.now < at + MARK_INTERVAL) {
+        if marks.told.is_some_and(|(_, told, at)| told == batch || self.now < at + interval) {
             return;
         }
         let position = synced();
