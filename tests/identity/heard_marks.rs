@@ -1,9 +1,11 @@
 //! Rule F10: peers show an old disk of which its own machine shows nothing.
 
 use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
-use braidstream_cluster::{WaitReason, Waiting};
+use braidstream_cluster::{Risk, WaitReason, Waiting};
 use braidstream_replication::HeardMarks;
 use braidstream_rig::{PATIENCE, assert_ok, until};
 
@@ -14,6 +16,8 @@ use crate::site::Site;
 const BEHIND: u32 = 2;
 /// More than a new cluster has logged.
 const POSTER_BYTES: usize = 1 << 20;
+/// Time enough for one that must not be decided.
+const AN_ELECTION: Duration = Duration::from_secs(2);
 
 /// Takes snapshots of these nodes, and sells a seat on nodes 0 and 1 alone. Returns its key.
 fn sell_after_snapshots(site: &mut Site, nodes: &[u32]) -> String {
@@ -59,7 +63,10 @@ fn assert_heals(site: &mut Site, seat: &str) {
     assert_eq!(site.rig.ask_until_served(&["GET", seat]).as_str(), Some("sold"));
 }
 
-fn reverted_machine_loses_no_sale(meanwhile: impl FnOnce(&mut Site, &str)) {
+fn reverted_machine_loses_no_sale(
+    meanwhile: impl FnOnce(&mut Site, &str),
+    is_told: fn(&Risk) -> bool,
+) {
     let mut site = interposed();
     let seat = sell_after_snapshots(&mut site, &[1]);
     (0..2).for_each(|node| site.pause(node).unwrap());
@@ -70,25 +77,30 @@ fn reverted_machine_loses_no_sale(meanwhile: impl FnOnce(&mut Site, &str)) {
     let record = site.folder().runtime_dir(1);
     copy(&aside(&record).join("."), &record);
     meanwhile(&mut site, &seat);
+    site.rig.clear_log(1);
     site.start(1).unwrap();
-    await_wait(&mut site, &seat, |it| it.nodes == [0] && it.risk.may_lose_writes > 0);
+    // Until its link has begun, the partition waits whatever the mark says.
+    site.rig.wait_for_log(1, &format!("link up peer={BEHIND}"));
+    sleep(AN_ELECTION);
+    await_wait(&mut site, &seat, |it| it.nodes == [0] && is_told(&it.risk));
     assert_heals(&mut site, &seat);
 }
 
 #[test]
 fn a_machine_that_was_reverted_with_its_boot_record_loses_no_sale() {
-    reverted_machine_loses_no_sale(|_, _| {});
+    reverted_machine_loses_no_sale(|_, _| {}, |risk| risk.may_lose_writes > 0);
 }
 
 #[test]
 fn a_start_without_links_does_not_hide_that_a_machine_was_reverted() {
-    reverted_machine_loses_no_sale(|site, seat| {
+    let run_without_links = |site: &mut Site, seat: &str| {
         site.rig.network.trouble(Trouble::Severed, |it| it.plane == Plane::Link);
         site.start(1).unwrap();
         await_wait(site, seat, |it| it.nodes == [0]);
         site.kill(1).unwrap();
         site.mend();
-    });
+    };
+    reverted_machine_loses_no_sale(run_without_links, |risk| risk.unproven_nodes == [1].into());
 }
 
 #[test]

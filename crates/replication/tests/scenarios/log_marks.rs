@@ -31,8 +31,11 @@ fn tell(cluster: &mut Cluster, mark: LogMark) {
 fn a_copy_has_gone_back_only_if_its_predecessor_had_got_further() {
     let (mut cluster, mark) = restarted();
     tell(&mut cluster, LogMark { position: LOADED, ..mark });
-    tell(&mut cluster, LogMark { incarnation: mark.incarnation - 1, ..mark });
+    let earlier = LogMark { incarnation: mark.incarnation - 1, ..mark };
+    tell(&mut cluster, LogMark { position: LOADED, ..earlier });
     assert!(cluster.answer(1, 0).is_some_and(|it| it.proven && !it.gone_back));
+    tell(&mut cluster, earlier);
+    assert!(cluster.answer(1, 0).is_some_and(|it| !it.proven && !it.gone_back));
     tell(&mut cluster, mark);
     assert!(cluster.answer(1, 0).is_some_and(|it| !it.proven && it.gone_back));
     cluster.restart(1);
