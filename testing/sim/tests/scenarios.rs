@@ -124,14 +124,20 @@ fn narrowed_to(rates: Rates) -> Scenario {
     writers.fold(Scenario::new(3, 12).rates(FAULT_AT, 0, rates), Scenario::load)
 }
 
-/// Node 0 alone is blamed, for its network, and from `by` on it has no active and no write is slow.
-fn assert_network_is_spared(outcome: &Outcome, by: Millis) {
+/// Node 0 alone is blamed, and for its network. Its pings may show that before its requests do.
+fn assert_network_is_blamed(outcome: &Outcome) {
     let (slow, lightened) = (&outcome.called_slow, &outcome.lightened);
     assert!(slow.iter().all(|(&node, &(_, cause))| (node, cause) == (0, SlowCause::Network)));
     assert!(
         lightened.iter().all(|(&node, &(_, cause))| (node, cause) == (0, WeightCause::Network))
     );
-    assert!(slow.len() + lightened.len() > 0 && outcome.relieved_at.keys().eq([&0]));
+    assert!(slow.len() + lightened.len() > 0);
+}
+
+/// From `by` on, node 0 has no active and no write is slow.
+fn assert_network_is_spared(outcome: &Outcome, by: Millis) {
+    assert_network_is_blamed(outcome);
+    assert!(outcome.relieved_at.keys().eq([&0]));
     assert!((FAULT_AT..by).contains(&outcome.relieved_at[&0]), "{:?}", outcome.relieved_at);
     assert!(outcome.loads.iter().all(|it| it.longest_gap() < 1_500 && it.latency(99, by) < 20));
 }
@@ -153,9 +159,12 @@ fn a_node_with_a_narrow_uplink_always_gives_up_its_actives() {
 
 #[test]
 fn an_uplink_that_makes_writes_fifty_times_slower_is_always_named() {
-    for outcome in outcomes(narrowed_to(Rates { uplink: 1_000_000, ..Rates::UNLIMITED })) {
-        assert!(outcome.lightened.keys().eq([&0]));
-        assert_eq!(outcome.lightened[&0].1, WeightCause::Network);
+    let scenario = narrowed_to(Rates { uplink: 1_000_000, ..Rates::UNLIMITED });
+    for outcome in outcomes_of_seeds(scenario, 10) {
+        assert_network_is_blamed(&outcome);
+        if outcome.lightened.is_empty() {
+            assert_network_is_spared(&outcome, FAULT_AT + 3_000);
+        }
         // One writer by itself takes 60 ms there.
         assert!(outcome.loads.iter().all(|it| it.failures() == 0 && it.latency(99, 5_000) < 100));
     }
