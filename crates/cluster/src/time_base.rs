@@ -16,6 +16,9 @@ pub const MAX_CLOCK_SKEW: i64 = 500;
 pub const LEAD_NOISE: i64 = 10;
 /// A right clock may lead by this much though no clock has moved.
 pub const MAX_RIGHT_LEAD: i64 = MAX_CLOCK_SPREAD + LEAD_NOISE;
+/// How far apart the leads of wall clocks that agree may be. Each counts from its own node's steady
+/// clock, and a link's delay can hide that those differ.
+const MAX_LEAD_SPREAD: i64 = MAX_CLOCK_SPREAD + 30;
 /// The leads are recorded at most this often.
 pub const LEADS_INTERVAL: Millis = 300;
 /// What a recorded lead may lack while there is a leader. The fastest slew is a twelfth.
@@ -79,7 +82,7 @@ pub fn step_forward(leads: &[i64], members: usize, silent_spread: i64) -> Option
         return (earliest > silent_spread).then_some(step);
     }
     // Even a small step can take the later ones of clocks that agree too far ahead to serve `TIME`.
-    let too_far = MAX_RIGHT_LEAD + 1..=MAX_RIGHT_LEAD.saturating_add(earliest);
+    let too_far = MAX_RIGHT_LEAD + 1..=MAX_LEAD_SPREAD.saturating_add(earliest);
     let is_needed = earliest > LEAD_NOISE && too_far.contains(&leads[members / 2]);
     (earliest > MAX_CLOCK_SPREAD || is_needed).then_some(step)
 }

@@ -95,6 +95,16 @@ fn a_small_lead_raises_the_lag_only_if_most_clocks_are_near_or_none_has_stayed()
     assert_eq!([[50, 100, 100], [50, 100, 60_000]].map(lag), [100; 2]);
 }
 
+/// The wall clocks are 60 ms apart, and the steady clock of the earliest is ahead of the others.
+#[test]
+fn a_small_step_of_all_is_followed_though_the_steady_clocks_differ() {
+    let step = |leads: [i64; 3]| braidstream_cluster::step_forward(&leads, 3, 60);
+    assert_eq!(
+        [[23, 95, 95], [11, 101, 101], [11, 111, 111]].map(step),
+        [Some(95), Some(101), None]
+    );
+}
+
 #[test]
 fn one_clock_that_passes_another_that_was_always_ahead_raises_no_lag() {
     let mut world = World::running(3, 3);
