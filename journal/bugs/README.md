@@ -5,6 +5,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Fixed | [A second start hid that a machine had been reverted](new-second-start-hides-a-revert.md) |
+| 1 | Partly fixed | [Absent nodes hid a step back from the backup](new-absent-nodes-hide-a-step-back.md) |
 | 1 | Fixed | [A restore left out what a restarted follower had stored](new-restore-omits-stored-changes.md) |
 | 1 | Fixed | [Moves after the upgrade from 0.6.0 fenced no snapshots](new-moves-after-the-upgrade.md) |
 | 1 | Fixed | [Snapshots at left addresses sold while the real nodes had no leader](new-snapshots-sell-without-a-leader.md) |
@@ -15,6 +17,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Partly fixed | [Answers that had waited out a pause confirmed a slow clock](new-slow-answers-confirm-a-guess.md) |
 | 1 | Partly fixed | [Restarts hid a step back from the backup](new-restarts-hide-a-step-back.md) |
 | 1 | Partly fixed | [redis-rb publishes a pipeline's message twice after a move](new-redis-rb-publishes-twice.md) |
+| 2 | Fixed | [A small step of all clocks was not followed, and `TIME` stayed refused](new-small-step-is-not-followed.md) |
+| 2 | Fixed | [A round and a failed copy's snapshot waited for each other](new-round-and-rebuild-wait-for-each-other.md) |
+| 2 | Fixed | [A restart beside an active without links stopped its partitions](new-restart-beside-an-unlinked-active.md) |
 | 2 | Fixed | [A panic in staging could leave a damaged table in service](b4-panic-in-staging-harms-the-table.md) |
 | 2 | Fixed | [A queue of large jobs on disk stopped for good](x25-queue-on-disk-stops.md) |
 | 2 | Fixed | [A request that needed too many blocks got `TRYAGAIN` for ever](x26-too-many-blocks.md) |
@@ -52,6 +57,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [X62: Celery strands its jobs when a worker restarts](x62-celery-strands-jobs.md) |
 | 2 | Partly fixed | [X63: BullMQ's workers stop after pauses](x63-bullmq-workers-stop.md) |
 | 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
+| 3 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |
 | 3 | Fixed | [A finished import left keys of an interrupted one](new-intent-outlives-its-run.md) |
 | 3 | Fixed | [A node with a narrow uplink kept its last active for too long](new-narrow-uplink-relieved-late.md) |
 | 3 | Fixed | [A script could take 200 ms](x34-script-outlasts-its-limit.md) |
