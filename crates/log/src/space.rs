@@ -42,6 +42,9 @@ pub(crate) struct Backlog {
     file_bytes: u64,
     /// The most data since merges last had no waste to free, so that a deletion makes nobody wait.
     data_bytes: u64,
+    /// What may be left of the files that were found at the start, if those were mostly waste. A
+    /// restart forgets the size before a deletion, so this stands in for it.
+    inherited_bytes: Option<u64>,
     pub merges_free_waste: bool,
 }
 
@@ -49,13 +52,19 @@ impl Backlog {
     pub fn note_sizes(&mut self, file_bytes: u64, data_bytes: u64) {
         let earlier = if self.merges_free_waste { self.data_bytes } else { 0 };
         (self.file_bytes, self.data_bytes) = (file_bytes, data_bytes.max(earlier));
+        let left = if file_bytes > self.tolerated_bytes() { file_bytes } else { 0 };
+        self.inherited_bytes = Some(self.inherited_bytes.map_or(left, |it| it.min(left)));
     }
 
-    /// What the files take beyond the data, its tombstones and the waste that merges tolerate.
+    /// The data, its tombstones and the waste that merges leave alone.
+    fn tolerated_bytes(self) -> u64 {
+        self.data_bytes / 4 * 9
+    }
+
     pub fn excess_bytes(self, supply: Supply, options: &Options) -> u64 {
         let files = if supply == Supply::Plentiful { BACKLOG_FILES } else { 0 };
-        let usual = self.data_bytes / 4 * 9 + files * options.checkpoint_file_bytes;
-        self.file_bytes.saturating_sub(usual)
+        let usual = self.tolerated_bytes() + files * options.checkpoint_file_bytes;
+        self.file_bytes.saturating_sub(usual + self.inherited_bytes.unwrap_or(0))
     }
 
     pub fn bytes(self, supply: Supply, options: &Options) -> u64 {
@@ -118,5 +127,23 @@ impl Space {
 
     fn last_bytes(self, options: &Options) -> u64 {
         (LAST_SEGMENTS * options.segment_bytes).min(self.capacity / 32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waste_that_was_found_at_a_start_makes_nobody_wait_unless_it_grows() {
+        let mut backlog = Backlog::default();
+        let mut waits_at = |file_bytes| {
+            backlog.note_sizes(file_bytes, 400);
+            backlog.merges_free_waste = true;
+            backlog.bytes(Supply::Tight, &Options::new(1, 0)) > 0
+        };
+        assert_eq!([2_000, 2_400, 3_000].map(&mut waits_at), [false, false, true]);
+        assert_eq!([1_200, 2_400].map(&mut waits_at), [false, true], "some has been freed");
+        assert_eq!([500, 1_000].map(&mut waits_at), [false, true], "all has been freed");
     }
 }
