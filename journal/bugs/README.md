@@ -57,7 +57,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [X62: Celery strands its jobs when a worker restarts](x62-celery-strands-jobs.md) |
 | 2 | Partly fixed | [X63: BullMQ's workers stop after pauses](x63-bullmq-workers-stop.md) |
 | 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
-| 3 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |
+| 1 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |
 | 3 | Fixed | [A finished import left keys of an interrupted one](new-intent-outlives-its-run.md) |
 | 3 | Fixed | [A node with a narrow uplink kept its last active for too long](new-narrow-uplink-relieved-late.md) |
 | 3 | Fixed | [A script could take 200 ms](x34-script-outlasts-its-limit.md) |

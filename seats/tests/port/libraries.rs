@@ -230,3 +230,13 @@ fn a_pipeline_whose_rest_is_delayed_across_a_move_is_not_resent() {
     refuse_jobs(&node, Refusal::Moved(1));
     assert!(!rust.call("rpush jobs 2").starts_with("-MOVED"), "known bug: job 1 is resent");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_client_whose_unwatch_went_to_another_node_can_watch_again() {
+    let node = Node::start();
+    let mut buyer = node.connect();
+    assert_eq!(buyer.call("auth watch none\nwatch sold"), "OK | OK");
+    let is_taken = |_| buyer.call("watch free") == "OK";
+    assert!((0..3).any(is_taken), "known bug: it is barred like a shared connection");
+}

@@ -27,7 +27,7 @@ const NAMED_WRITE_REFUSED: &str = "ERR a user with watch=required writes only in
 const PLAIN_WRITE_REFUSED: &str = "ERR the user 'watch' writes only in watched transactions; \
     send other writes through a client with the default login";
 const SECOND_WATCH_REFUSED: &str = "ERR a second WATCH is refused, and has ended the first. Name \
-    all keys in one WATCH, end it with EXEC or UNWATCH, and give each caller its own connection";
+    all keys in one WATCH, end it with EXEC, and give each caller its own connection";
 const SHARED_WATCH_REFUSED: &str = "ERR WATCH is refused, since watches on this connection have \
     overlapped. Use a new connection, and give each caller its own";
 const MOVED_SINCE_WATCH: &str =
