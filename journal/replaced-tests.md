@@ -91,3 +91,7 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `a_lone_request_has_room_however_many_blocks_it_needs` | An expected failure. It became two tests of `TRYAGAIN` and of a final error. | It demands less: such a request now ends, but with an error. |
 | `a_hash_that_is_always_being_written_still_leaves_memory` | Compares the data's size with its size before eviction, within 1%, and not with memory, within 10%. | Those two sizes now differ. |
 | `restart` in `bad_checkpoints.rs` | Waits for " loaded", since "preloaded" matched too. | Stricter. No second reader yet. |
+| `a_server_that_rejects_conditional_writes_is_refused_for_that` | The refused backup may leave its `probe` file. | Looser by that file. |
+| `console.php` | Hides PHP's warnings. | Looser: a new warning would not be shown. |
+| Four tests that fill the links or the memory, named in `.config/nextest.toml` | They run alone, as they ask to under `cargo test`. | Their limits are the same. |
+| `show_on_node` in `driver.py` | Waits for the node to have slots, before the check begins. | No second reader yet. |

@@ -19,6 +19,7 @@ from redis.retry import Retry
 
 TIMEOUT_S = 2.5
 RETRY = Retry(ConstantBackoff(0.2), 100)
+NO_RETRY = Retry(NoBackoff(), 0)
 
 
 class Connection(redis.Connection):
@@ -41,7 +42,7 @@ class Connection(redis.Connection):
                 password=self.password,
                 socket_timeout=TIMEOUT_S,
                 socket_connect_timeout=TIMEOUT_S,
-                retry=Retry(NoBackoff(), 0),
+                retry=NO_RETRY,
                 decode_responses=True,
             )
             with suppress(redis.RedisError), node:
@@ -74,7 +75,9 @@ class Channel(stock.Channel):
             "socket_timeout": TIMEOUT_S,
             "socket_connect_timeout": TIMEOUT_S,
             # A job that has been popped is lost, unless the write that records it gets through.
-            "retry": RETRY,
+            # But the event loop must see its own connections fail, or it sends a second `BRPOP`
+            # on one that has quietly dialled again, and no longer matches replies to requests.
+            "retry": NO_RETRY if asynchronous else RETRY,
         }
 
 

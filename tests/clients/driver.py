@@ -147,11 +147,15 @@ def check_recovery(
 
 def wait_for_return(nodes: Nodes, node: int) -> None:
     nodes.wait_healthy()
-    port = nodes.port
+    wait_for_slots(nodes.port, node)
+
+
+def wait_for_slots(port: int, node: int) -> None:
     wait_until("the node to get slots", lambda: port + node in ports_by_slot(port).values())
 
 
 def show_on_node(port: int, node: int, name: str) -> str:
+    wait_for_slots(port, node)
     ports = ports_by_slot(port)
     shows = (f"{name}[{number}]" for number in range(10_000))
     return next(show for show in shows if ports[key_slot(show.encode())] == port + node)

@@ -240,3 +240,18 @@ fn a_client_whose_unwatch_went_to_another_node_can_watch_again() {
     let is_taken = |_| buyer.call("watch free") == "OK";
     assert!((0..3).any(is_taken), "known bug: it is barred like a shared connection");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_transaction_can_call_one_script_a_thousand_times() {
+    let node = Node::start();
+    let mut producer = node.connect();
+    producer.0.send(&["script", "load", &format!("return 1 --{}", "x".repeat(24_000))]).unwrap();
+    let call = format!("evalsha {} 1 jobs", producer.receive());
+    assert_eq!(producer.call(&format!("{call}\nmulti")), "1 | OK");
+    for _ in 0..1_000 {
+        let reply = producer.call(&call);
+        assert!(!reply.contains("too large"), "known bug: each call counts the script's text");
+        assert_eq!(reply, "QUEUED");
+    }
+}
