@@ -52,5 +52,4 @@ But if it has restarted by then, and its Raft log is the earlier, it passes for 
 Log ids cannot tell the two apart, since both sides can draw the same ballot. That would take a history of every registration, which the map does not keep.
 `a_node_that_served_with_snapshots_is_refused_after_a_restart_even_if_its_log_is_the_earlier` is expected to fail.
 
-`status` on a snapshot that the cluster holds back still suggests `recover --replace`, in case the cluster has no leader. We have not tried what that would do.
-`snapshots_that_the_cluster_holds_back_do_not_advise_replacing_it` is expected to fail.
+Snapshots that the cluster holds back [cannot replace it](bugs/new-snapshots-replace-a-live-cluster.md). Those that no call has reached since their start can, since to them it is a lost site.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail, ensure};
 use braidstream_cluster::{LineageId, WaitReason, name_nodes};
 use braidstream_config::Address;
-use braidstream_control::{Intent, RecoveryPlan, Remains};
+use braidstream_control::{Intent, LISTENING_TIME, RecoveryPlan, Remains};
 use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState, NodeStatus};
 
 use crate::force;
@@ -65,6 +65,11 @@ pub fn parse_lineage(text: &str) -> Result<String> {
 
 pub fn run(args: Args) -> Result<()> {
     let admin = args.credentials.admin(&args.nodes)?;
+    if !args.copy {
+        // Nodes that have only just started have yet to be called by a cluster that has gone on.
+        admin.remains()?;
+        sleep(LISTENING_TIME);
+    }
     let remains = admin.remains()?;
     let intent = if args.copy {
         Intent::Copy

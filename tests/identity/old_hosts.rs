@@ -114,6 +114,10 @@ fn a_member_whose_old_disk_has_served_with_snapshots_is_fenced() {
     live.start_each(0..2);
     until("the old nodes stop", || (0..2).all(|id| !old.is_running(id)));
     live.rig.wait_for_log(2, "is fenced");
+    live.kill(2).unwrap();
+    live.start(2).unwrap();
+    let line = format!("{} --yes --accept-data-loss", live.replace_line([2]));
+    live.refuses(&line, "has served with old snapshots");
     live.wipe(2);
     live.start(2).unwrap();
     live.settle();
@@ -121,7 +125,6 @@ fn a_member_whose_old_disk_has_served_with_snapshots_is_fenced() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn snapshots_that_the_cluster_holds_back_do_not_advise_replacing_it() {
     let (mut live, mut old) = move_in_turn(1);
     live.start_all().unwrap();
@@ -131,7 +134,41 @@ fn snapshots_that_the_cluster_holds_back_do_not_advise_replacing_it() {
     live.assert_is_sold(0, "sold");
     let (_, status) = old.attempt(0, "status");
     assert!(status.contains("NOT HEALTHY"), "{status}");
-    assert!(!status.contains("recover --replace"), "known bug: {status}");
+    assert!(!status.contains("recover --replace"), "{status}");
+}
+
+#[test]
+fn snapshots_replace_their_cluster_only_once_it_no_longer_reaches_them() {
+    let (mut live, mut old) = move_in_turn(3);
+    live.start_all().unwrap();
+    live.settle();
+    old.start_all().unwrap();
+    let line = format!("{} --yes --accept-data-loss", old.replace_line(0..3));
+    old.refuses(&line, "so it may be serving");
+    let (_, status) = old.attempt(0, "status");
+    assert!(status.contains("may be serving") && !status.contains("--replace"), "{status}");
+    live.assert_is_sold(0, "sold");
+
+    live.kill_all().unwrap();
+    old.kill_all().unwrap();
+    old.start(0).unwrap();
+    old.recover_survivors([0]);
+    old.await_seats(0);
+}
+
+#[test]
+fn an_old_disk_does_not_replace_running_members_that_joined_after_it() {
+    let mut live = Site::running(3, 0);
+    live.kill_all().unwrap();
+    let old = live.copy();
+    live.start_all().unwrap();
+    live.settle();
+    let [joined] = live.grow(0, "");
+    (0..3).for_each(|id| live.kill(id).unwrap());
+    live.take_data_from(&old, 0);
+    live.start(0).unwrap();
+    let line = format!("{} --yes --accept-data-loss", live.replace_line([0]));
+    live.refuses(&line, &format!("finds running at {}", live.client_address(joined)));
 }
 
 #[test]

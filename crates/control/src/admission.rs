@@ -183,7 +183,7 @@ impl Admission {
             incarnation: self.feed.latest().map.incarnation_of(self.info.id, self.run).unwrap_or(0),
             standing: self.identity.standing(),
             roster: self.directory.roster(),
-            heard_departures: self.departures.load(Ordering::Relaxed),
+            heard_departures: self.heard_departures(),
             abandoned: self.abandoned_addresses(),
             has_run_elsewhere: self.identity.has_run_elsewhere,
             is_probe: false,
@@ -212,9 +212,13 @@ impl Admission {
         if has_lineage { self.former_addresses() } else { BTreeSet::new() }
     }
 
+    pub fn heard_departures(&self) -> u64 {
+        self.departures.load(Ordering::Relaxed)
+    }
+
     /// If so, `map` is behind the cluster's, or is that of old snapshots which run by themselves.
     pub fn has_missed_departures(&self, map: &Map) -> bool {
-        map.departures() < self.departures.load(Ordering::Relaxed)
+        map.departures() < self.heard_departures()
     }
 
     /// Whether the newest roster that this node knows has it at its configured addresses.
@@ -341,7 +345,7 @@ impl Admission {
         if !roster.has(&peer.info) {
             return Err(io::Error::other("its node has been moved or removed"));
         }
-        if roster.departures < self.departures.load(Ordering::Relaxed) {
+        if roster.departures < self.heard_departures() {
             return Err(Denial::BothBehind.into());
         }
         if let Some(log) = log

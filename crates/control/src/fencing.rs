@@ -20,7 +20,7 @@ use crate::wire::Request;
 
 const CALL_INTERVAL: Duration = Duration::from_millis(500);
 /// Time for the next call, and as long again for its handshake.
-const LISTENING_TIME: Duration = Duration::from_secs(1);
+pub const LISTENING_TIME: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// It never ends, since the old machines may be restored from snapshots at any later time.

@@ -65,6 +65,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use crate::error::{Error, OUTCOME_UNKNOWN, RequestError};
+pub use crate::fencing::LISTENING_TIME;
 use crate::host::{BootRecord, Callers, Disk, Host};
 use crate::lifecycle::{Lifecycle, Step};
 use crate::node::Node;
@@ -192,6 +193,12 @@ impl Control {
     /// Whether the newest map that this node knows of gives it other addresses than its config (N2).
     pub fn is_misplaced(&self) -> bool {
         waiting::is_misplaced(&self.node())
+    }
+
+    /// How many moves and removals its newest map has, and the most that a peer has shown it (N3).
+    pub fn departures(&self) -> (u64, u64) {
+        let node = self.node();
+        (node.identity.newest_map().departures(), node.admission.heard_departures())
     }
 
     /// The members' client addresses in the newest map that this node has, even before it registers.

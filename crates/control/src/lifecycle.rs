@@ -89,6 +89,7 @@ impl Supervisor {
                 biased;
                 consequence = node.admission.consequence.wait() => match consequence.clone() {
                     Consequence::Fence(by) => self.restart(|stored| stored.fence(by)).await?,
+                    Consequence::Forked => self.restart(Stored::fence_as_forked).await?,
                     Consequence::Begin(lineage) => self.begin(lineage).await?,
                     Consequence::Outbid => self.rejoin().await?,
                     Consequence::Removed => return Err(Error::Removed),

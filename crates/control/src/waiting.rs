@@ -111,16 +111,21 @@ fn why_misplaced(node: &Node, lineage: &Lineage) -> Option<String> {
 fn why_refused(node: &Node) -> Option<String> {
     let address = &node.config.me().client;
     let other_versions = node.admission.directory.incompatible();
+    let otherwise = match is_left_behind(node) {
+        true => "If the cluster has left this address, switch this node off",
+        false => {
+            "If the cluster has no Raft leader without it, run `braidstream recover --replace`"
+        }
+    };
     Some(match node.admission.denial() {
         Some((_, Denial::NotAMember(id))) if id == node.id => {
             format!("is not a member, and waits for `braidstream rebalance --add {address}`")
         }
         Some((_, Denial::Misplaced { node: id, recorded })) if id == node.id => format!(
             "is recorded at {recorded}, and its config has other addresses. \
-             If it has moved, run `braidstream move {id} --to {address}`. \
-             If the cluster has no Raft leader without it, run `braidstream recover --replace`"
+             If it has moved, run `braidstream move {id} --to {address}`. {otherwise}"
         ),
-        Some((_, Denial::BothBehind)) if why_left_behind(node).is_some() => return None,
+        Some((_, Denial::BothBehind)) if is_left_behind(node) => return None,
         Some((peer, denial)) => format!("is not admitted by node {peer}: {denial}"),
         None if other_versions.is_empty() || node.route.fresh_leader().is_some() => return None,
         None => format!(
@@ -131,8 +136,12 @@ fn why_refused(node: &Node) -> Option<String> {
     })
 }
 
+fn is_left_behind(node: &Node) -> bool {
+    node.admission.has_missed_departures(&node.identity.newest_map())
+}
+
 fn why_left_behind(node: &Node) -> Option<String> {
-    node.admission.has_missed_departures(&node.identity.newest_map()).then(|| {
+    is_left_behind(node).then(|| {
         "has a data folder from before its cluster moved or removed a node, and waits for that \
          cluster's leader; if the cluster has left this address, switch this node off"
             .into()

@@ -187,6 +187,7 @@ impl<T: Table> Admin<T> {
         status.take_marks_from(&map);
         status.take_standing(self.control.standing());
         status.misplaced = self.control.is_misplaced();
+        (status.departures, status.heard_departures) = self.control.departures();
         status.loaded_bytes = self.storage.progress.bytes_done();
         status.bytes_to_load = self.storage.progress.bytes_total();
         status.earlier_clock_turns =

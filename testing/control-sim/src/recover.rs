@@ -77,7 +77,7 @@ impl Run {
     /// The operator leaves a node out when told to, unless its folder does belong with the others.
     fn node_to_leave_out(&self, remains: &[Remains]) -> Option<NodeId> {
         match plan_recovery(&self.intent, remains).err()? {
-            RecoveryError::NotAMember(node) => Some(node),
+            RecoveryError::NotAMember(node) | RecoveryError::Forked(node) => Some(node),
             RecoveryError::OtherLineage { node, lineage } => {
                 let process = self.survivors.iter().find(|it| it.node == node)?;
                 let was_named = self.history.survivors(self.site).contains(&process.machine);

@@ -116,7 +116,7 @@ impl Node {
     /// What this node would bring to a recovery.
     pub fn remains(&self) -> Remains {
         let (state, heard) = (self.store.state().clone(), self.feed.latest());
-        let stored = state.newest();
+        let (stored, roster) = (state.newest(), self.admission.directory.roster());
         let on_disk = state.lasting_lineage().or(state.data_lineage.as_ref());
         Remains {
             info: node_info(self.config.me()),
@@ -124,6 +124,9 @@ impl Node {
             application: self.process.application.into(),
             lineage: heard.map.lineage().or(on_disk).cloned(),
             fenced_by: state.fence.clone().and_then(|fence| fence.by),
+            has_forked: state.fence.as_ref().is_some_and(|fence| fence.has_forked),
+            heard_departures: self.admission.heard_departures(),
+            heard_members: roster.log_id.map(|_| roster.members.clone()).unwrap_or_default(),
             prepared: Prepared::of(&state),
             has_leader: self.route.fresh_leader().is_some(),
             newest: if stored.log_id > heard.log_id { stored } else { heard },

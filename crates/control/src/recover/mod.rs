@@ -44,6 +44,15 @@ pub struct Remains {
     /// `None` if its data folder is empty.
     pub lineage: Option<Lineage>,
     pub fenced_by: Option<Lineage>,
+    /// It is fenced for having served with old snapshots.
+    #[serde(default)]
+    pub(crate) has_forked: bool,
+    /// The most committed moves and removals that a peer has shown this process.
+    #[serde(default)]
+    pub(crate) heard_departures: u64,
+    /// A peer may have told it of members that its map lacks.
+    #[serde(default)]
+    pub(crate) heard_members: BTreeMap<NodeId, NodeInfo>,
     /// What an unfinished recovery has left.
     pub prepared: Option<Prepared>,
     pub has_leader: bool,

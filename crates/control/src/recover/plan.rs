@@ -18,8 +18,8 @@ pub struct RecoveryPlan {
     pub replaces: BTreeSet<LineageId>,
     pub survivors: Vec<NodeId>,
     pub given_up: Vec<NodeId>,
-    /// The client addresses at which a node is taken for dead: those of the given-up nodes, and
-    /// those from which survivors have moved.
+    /// The client addresses at which a node is taken for dead: those of the given-up nodes, of
+    /// any that have joined since this map, and those from which survivors have moved.
     pub left_out: BTreeMap<NodeId, String>,
     /// The survivors whose data folders are empty.
     pub blank: Vec<NodeId>,
@@ -69,6 +69,18 @@ pub enum RecoveryError {
          name all of that run's nodes, or copy this node's data folder again"
     )]
     PreparedWithOthers(NodeId),
+    #[error(
+        "these data folders are from before their cluster moved or removed a node, and that \
+         cluster has reached node {0}, so it may be serving. Switch off the nodes at addresses that \
+         it has left. If it has no Raft leader, name its nodes too. If it has since been lost for \
+         good, restart node {0}"
+    )]
+    LeftBehind(NodeId),
+    #[error(
+        "node {0} has served with old snapshots, apart from its cluster, which may be serving; \
+         leave it out, or start it with an empty `data_dir`"
+    )]
+    Forked(NodeId),
     #[error("the configs of nodes {0} and {1} give them the same address")]
     SharedAddress(NodeId, NodeId),
 }
@@ -88,7 +100,10 @@ pub fn plan_recovery(intent: &Intent, nodes: &[Remains]) -> Result<RecoveryPlan,
     }
     let replaces = match intent {
         Intent::Copy => check_copy(map, nodes).map(|()| BTreeSet::new())?,
-        Intent::Replace(named) => replaced_lineages(named, lineage, nodes)?,
+        Intent::Replace(named) => {
+            check_are_current(map, lineage, nodes)?;
+            replaced_lineages(named, lineage, nodes)?
+        }
     };
     Ok(RecoveryPlan { from: lineage.id, replaces, ..count_losses(map, nodes) })
 }
@@ -147,6 +162,19 @@ fn check_copy(map: &Map, nodes: &[Remains]) -> Result<(), RecoveryError> {
     Ok(())
 }
 
+/// Old snapshots have the real cluster's lineage, so naming it does not show that the operator
+/// means to end that cluster. Nor does their map say where to look for it.
+fn check_are_current(map: &Map, lineage: &Lineage, nodes: &[Remains]) -> Result<(), RecoveryError> {
+    for remains in nodes.iter().filter(|it| !it.has_prepared(lineage)) {
+        if remains.has_forked {
+            return Err(RecoveryError::Forked(remains.info.id));
+        } else if remains.heard_departures > map.departures() {
+            return Err(RecoveryError::LeftBehind(remains.info.id));
+        }
+    }
+    Ok(())
+}
+
 /// The `named` lineages, and all that they replaced. Nothing that may be serving is replaced
 /// unless the operator has named it.
 fn replaced_lineages(
@@ -191,6 +219,8 @@ fn count_losses(map: &Map, nodes: &[Remains]) -> RecoveryPlan {
         !old.client_address.is_empty()
             && nodes.get(&old.id).is_none_or(|it| it.info.client_address != old.client_address)
     };
+    let heard = nodes.values().flat_map(|it| it.heard_members.values());
+    let joined = heard.filter(|it| map.member(it.id).is_none() && !map.removed().contains(&it.id));
     let CopiesLeft { with_majority, with_minority, with_no_copy } = CopiesLeft::of(map, has_data);
     RecoveryPlan {
         survivors: nodes.keys().copied().collect(),
@@ -199,6 +229,7 @@ fn count_losses(map: &Map, nodes: &[Remains]) -> RecoveryPlan {
             .filter(|id| !nodes.contains_key(id) && !map.was_given_up(*id))
             .collect(),
         left_out: members()
+            .chain(joined)
             .filter(is_left_out)
             .map(|it| (it.id, it.client_address.clone()))
             .collect(),

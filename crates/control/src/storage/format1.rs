@@ -31,7 +31,7 @@ pub fn read(frames: &[&[u8]], is_given_up: bool) -> Option<stored::Stored> {
         stored.heard = convert(&heard)?;
     }
     stored.lineage = Some(Lineage::provisional(LineageId(founding)));
-    stored.fence = is_given_up.then_some(Fence { by: None, is_seal: false });
+    stored.fence = is_given_up.then_some(Fence::default());
     Some(stored)
 }
 

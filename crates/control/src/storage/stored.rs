@@ -45,13 +45,16 @@ pub struct Stored {
     pub own_run: Option<Run>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Fence {
     /// `None` while no lineage is known to have replaced this one.
     pub by: Option<Lineage>,
     /// It comes from an operator's `seal`, and no lineage has replaced this one yet.
     #[serde(default)]
     pub is_seal: bool,
+    /// The folder has served with old snapshots, apart from the real cluster of its lineage.
+    #[serde(default)]
+    pub has_forked: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -146,11 +149,15 @@ impl Stored {
     }
 
     pub fn fence(&mut self, by: Option<Lineage>) {
-        self.fence = Some(Fence { by, is_seal: false });
+        self.fence = Some(Fence { by, is_seal: false, ..self.fence.take().unwrap_or_default() });
+    }
+
+    pub fn fence_as_forked(&mut self) {
+        self.fence = Some(Fence { has_forked: true, ..Fence::default() });
     }
 
     pub fn seal(&mut self) {
-        self.fence = Some(Fence { by: None, is_seal: true });
+        self.fence = Some(Fence { is_seal: true, ..Fence::default() });
     }
 
     pub fn prepare(&mut self, start: Applied) {

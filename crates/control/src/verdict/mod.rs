@@ -21,6 +21,8 @@ const MOVED_ON: LineageId = LineageId(u64::MAX);
 pub enum Consequence {
     /// It is fenced by this lineage, or with `None` because of a release without lineages.
     Fence(Option<Lineage>),
+    /// It is fenced because it has served with old snapshots.
+    Forked,
     /// The lineage that it has prepared has begun on the peer, so every survivor has synced it.
     Begin(LineageId),
     Removed,
@@ -205,7 +207,7 @@ fn dismissal(lineage: &Lineage, own: &Introduction, peer: &Introduction) -> Opti
         let is_elsewhere = own.roster.members.contains_key(&node) && !own.roster.has(&own.info);
         (!is_elsewhere).then_some(Consequence::Removed)
     } else if newer.has(&own.info) && has_forked(own, peer) {
-        Some(Consequence::Fence(None))
+        Some(Consequence::Forked)
     } else {
         (own.incarnation != 0 && !newer.has(&own.info)).then_some(Consequence::Moved)
     }

@@ -281,7 +281,7 @@ fn a_later_roster_that_lacks_a_move_stops_only_its_own_node() {
     let mut forked = member(0, FIRST);
     Arc::make_mut(&mut forked.roster).log_id.as_mut().unwrap().leader_id.term += 1;
     assert_eq!(consequence(&moved(), &forked), None);
-    assert_eq!(consequence(&forked, &moved()), Some(Consequence::Fence(None)));
+    assert_eq!(consequence(&forked, &moved()), Some(Consequence::Forked));
     // After a restart it knows of nothing committed, but its log would still win an election.
     Arc::make_mut(&mut forked.roster).is_committed = false;
     let stayed = Introduction { info: info(2, false), ..moved() };

@@ -43,6 +43,13 @@ impl ClusterStatus {
         let Some(lineage) = running.iter().find_map(|node| node.lineage.as_ref()) else {
             return format!("{PROBLEM}; start its voters");
         };
+        let departures = running.iter().map(|it| it.departures).max();
+        if running.iter().map(|it| it.heard_departures).max() > departures {
+            return "these nodes have no Raft leader, but their data is from before the cluster \
+                    moved or removed a node, and it may be serving at other addresses. Switch off \
+                    the nodes at addresses that it has left, and ask one of its current nodes"
+                .into();
+        }
         let addresses =
             running.iter().filter_map(|it| Some(it.member.as_ref()?.client.to_string()));
         let addresses = Vec::from_iter(addresses).join(",");

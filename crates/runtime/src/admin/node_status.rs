@@ -36,6 +36,10 @@ pub struct NodeStatus {
     pub prepared_lineage: Option<LineageId>,
     /// Its config has other addresses than its map, so it waits for `move` or `recover`.
     pub misplaced: bool,
+    /// How many moves and removals its newest map has.
+    pub departures: u64,
+    /// The most that a peer has shown it, while it had fewer.
+    pub heard_departures: u64,
     pub cluster_partitions: u32,
     /// The name of the state machine that it runs.
     pub application: String,
