@@ -180,7 +180,7 @@ fn a_cut_off_node_whose_founders_are_gone_does_not_take_over_a_live_cluster() {
 #[test]
 fn a_takeover_promises_nothing_of_copies_that_it_has_not_seen() {
     let mut site = Site::running(3, 0);
-    site.kill_all().unwrap();
+    site.power_off_all().unwrap();
     let files = walk(&site.data_dir(1));
     let is_segment =
         |it: &&std::path::PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("log-");
