@@ -171,6 +171,20 @@ fn the_next_run_deletes_what_an_earlier_one_left_unfinished() {
 }
 
 #[test]
+fn a_collection_that_expires_between_its_parts_leaves_nothing() {
+    for rest in [&["last"][..], &["middle", "middle", "last", "last"]] {
+        let mut session = opened();
+        let due = |kind, version| part(kind, 'f', version).replace("99000000000", "2000");
+        assert_eq!(session.say(&due("first", 0)), "OK");
+        session.now = 3_000;
+        for kind in rest {
+            assert_eq!(session.say(&due(kind, session.seqno)), "OK");
+            assert_eq!(session.table.len(), 1, "only the fence is left");
+        }
+    }
+}
+
+#[test]
 fn a_client_can_delete_a_reserved_key_and_cannot_write_one() {
     let mut session = opened();
     for key in ["braidstream:unfinished-restore", "braidstream:fence:7"] {

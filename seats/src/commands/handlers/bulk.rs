@@ -156,6 +156,7 @@ fn write_key(
     // Any part of a collection whose time is up deletes the key, as the whole would.
     if let (Content::Elements(_, part, ..), Some(0)) = (&mut content, expires_at) {
         *part = Part::Only;
+        call.txn.delete_if_unfinished(key);
     }
     let is_unfinished = matches!(content, Content::Elements(_, Part::First | Part::Middle, ..));
     if is_unfinished {
