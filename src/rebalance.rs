@@ -213,6 +213,10 @@ fn newcomer(admin: &Admin, cluster: &ClusterStatus, address: &Address) -> Result
         node.cluster_partitions,
         cluster.partitions
     );
+    ensure!(
+        node.knows_cluster_version(cluster.map.cluster_version()),
+        "{address} runs an earlier version, which can no longer join this cluster; upgrade it first"
+    );
     ensure!(cluster.map.member(node.id).is_none(), "node {} is already a member", node.id);
     Ok(node_info(&node.member.context("the new node did not give its addresses")?))
 }

@@ -230,6 +230,10 @@ impl Admission {
     async fn check(&self, peer: &Introduction, dialed: Option<&str>) -> Result<(), Denial> {
         verdict::admission(&self.introduction(), peer)?;
         let (node, address) = (peer.id(), &peer.info.control_address);
+        // It could not even read the entry that tells it to stop.
+        if peer.cluster_version.max(1) < self.feed.latest().map.cluster_version() {
+            return Err(Denial::EarlierVersion(node));
+        }
         // A new process votes before it registers. If the old one still runs, and came back in on
         // the map's word, the two would keep taking the vote from each other.
         if self.directory.admitted(node) == Some(peer.run)

@@ -103,6 +103,8 @@ pub enum Denial {
     Forked(NodeId),
     #[error("neither of them has heard from the cluster since it moved or removed a node")]
     BothBehind,
+    #[error("node {0} runs a version from before the cluster's upgrade")]
+    EarlierVersion(NodeId),
 }
 
 impl From<Denial> for io::Error {

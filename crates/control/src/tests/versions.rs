@@ -7,7 +7,7 @@ use braidstream_cluster::{NodeInfo, Rebalance};
 use serde_json::json;
 
 use super::cluster::{Cluster, eventually};
-use crate::handshake::{self, Introduction};
+use crate::handshake::{self, Denial, Introduction};
 use crate::storage::{Folder, Store, Stored};
 use crate::wire::{Envelope, Reply};
 use crate::{RequestError, framing, node_info};
@@ -52,6 +52,25 @@ fn a_node_says_that_it_waits_because_of_its_version() {
     drop(earlier);
     cluster.start_all([1]);
     assert_eq!(cluster.control(0).raft_status().incompatible_peers, [0; 0]);
+}
+
+#[test]
+fn version_0_6_is_not_admitted_once_the_cluster_has_been_upgraded() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.start_all(0..2);
+    eventually("it is raised", || (cluster.map(0).cluster_version() > 1).then_some(()));
+    let (address, id) =
+        (cluster.configs[0].me().control.to_string(), cluster.configs[0].cluster_id);
+    let verdict: Result<(), Denial> = cluster.on(1, async |control| {
+        let admission = &control.node().admission;
+        let says = Introduction { cluster_version: 0, ..admission.introduction() };
+        let mut stream = admission.host.connect(&address).await.unwrap().await.unwrap();
+        handshake::write(&mut stream, id, &says).await.unwrap();
+        handshake::read_header(&mut stream, id).await.unwrap();
+        handshake::read_introduction(&mut stream).await.unwrap();
+        framing::read(&mut stream).await.unwrap()
+    });
+    assert_eq!(verdict, Err(Denial::EarlierVersion(1)));
 }
 
 fn move_away(cluster: &Cluster, id: usize) -> Result<(), RequestError> {

@@ -7,16 +7,16 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use braidstream_cluster::{Map, NodeInfo, Plan, Rebalance};
+use braidstream_cluster::{CLUSTER_VERSION, Map, NodeInfo, Plan, Rebalance};
 use braidstream_config::{Address, Secret, read_password};
-use braidstream_control::OUTCOME_UNKNOWN;
+use braidstream_control::{OUTCOME_UNKNOWN, RequestError};
 use braidstream_replication::NodeId;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, InvalidMessage, StreamOwned};
 use serde::de::DeserializeOwned;
 
 use crate::admin::framing::{read_reply, write_request};
-use crate::admin::{DROPPED, NodeState, NodeStatus, Operation, Request};
+use crate::admin::{ClusterStatus, DROPPED, NodeState, NodeStatus, Operation, Request};
 
 /// Short, so that a paused node does not hold up a status.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -117,23 +117,22 @@ impl Admin {
 
     /// Sent once only, since a request that timed out may still have taken effect.
     pub(crate) fn order<T: DeserializeOwned>(&self, operation: Operation) -> Result<T> {
-        let via = self.way_to_leader()?;
+        let status = self.status()?;
+        let via = way_to_leader(&status)?;
+        // A leader of this version checks the other members. An earlier one checks nothing.
+        if let Some(leader) = status.raft_leader.and_then(|id| status.node(id))
+            && operation.is_departure()
+            && !leader.knows_cluster_version(CLUSTER_VERSION)
+        {
+            bail!(RequestError::NotUpgraded(vec![leader.id]));
+        }
         let ticket =
             self.call(&via, &Request::Ticket, SLOW_TIMEOUT).context("nothing was changed")?;
         self.call(&via, &Request::Order(ticket, operation), SLOW_TIMEOUT)
     }
 
-    /// The address of a node that follows the leader.
     pub(crate) fn way_to_leader(&self) -> Result<String> {
-        let status = self.status()?;
-        let knows_leader = |node: &&NodeStatus| {
-            node.state != NodeState::Down && node.raft_leader == status.raft_leader
-        };
-        let via = status.nodes.iter().find(knows_leader).filter(|_| status.raft_leader.is_some());
-        let address = via.and_then(|node| status.address_of(node.id));
-        address.with_context(|| {
-            format!("the Raft group has no leader: {}", status.problems.join("; "))
-        })
+        way_to_leader(&self.status()?)
     }
 
     pub(crate) fn call<T: DeserializeOwned>(
@@ -218,6 +217,16 @@ impl Admin {
         let session = ClientConnection::new(tls, ServerName::try_from(host)?)?;
         Ok(Box::new(StreamOwned::new(session, plain)))
     }
+}
+
+/// The address of a node that follows the leader.
+fn way_to_leader(status: &ClusterStatus) -> Result<String> {
+    let knows_leader = |node: &&NodeStatus| {
+        node.state != NodeState::Down && node.raft_leader == status.raft_leader
+    };
+    let via = status.nodes.iter().find(knows_leader).filter(|_| status.raft_leader.is_some());
+    let address = via.and_then(|node| status.address_of(node.id));
+    address.with_context(|| format!("the Raft group has no leader: {}", status.problems.join("; ")))
 }
 
 /// One error that names what went wrong with each seed.

@@ -207,7 +207,11 @@ impl ClusterStatus {
     /// An earlier version's node cannot say this of itself.
     fn judge_versions(&mut self) {
         let peers = self.nodes.iter().flat_map(|node| &node.incompatible_peers);
-        let mut others = Vec::from_iter(BTreeSet::from_iter(peers.copied()));
+        let version = self.map.cluster_version();
+        let outdated =
+            self.nodes.iter().filter(|it| !it.fenced && !it.knows_cluster_version(version));
+        let others = peers.copied().chain(outdated.map(|node| node.id));
+        let mut others = Vec::from_iter(BTreeSet::from_iter(others));
         others.retain(|&id| self.node(id).is_some_and(|node| node.state != NodeState::Down));
         if !others.is_empty() {
             let nodes = name_nodes(&others);

@@ -45,6 +45,8 @@ pub struct NodeStatus {
     pub application: String,
     /// The program's version.
     pub version: String,
+    /// The latest that the program knows. Version 0.6.0 does not say.
+    pub cluster_version: Option<u32>,
     /// The node's own addresses and rack.
     pub member: Option<Member>,
     /// The founders' client addresses, by which to find the cluster before there is a map.
@@ -262,6 +264,7 @@ impl NodeStatus {
             cluster_partitions: config.partitions,
             application: application.into(),
             version: env!("CARGO_PKG_VERSION").into(),
+            cluster_version: Some(braidstream_cluster::CLUSTER_VERSION),
             member: Some(config.me().clone()),
             founders: founders.collect(),
             usage: Usage { memory_limit_bytes: config.memory_limit(), ..Usage::default() },
@@ -308,6 +311,10 @@ impl NodeStatus {
     /// Whether it is fenced, or waits for `move` or `recover`. It serves nothing meanwhile.
     pub fn needs_operator(&self) -> bool {
         self.fenced || self.misplaced || self.prepared_lineage.is_some()
+    }
+
+    pub fn knows_cluster_version(&self, version: u32) -> bool {
+        self.cluster_version.unwrap_or(1) >= version
     }
 
     /// Why the node is not fit for clients, if it is not.
