@@ -167,8 +167,10 @@ fn an_old_disk_does_not_replace_running_members_that_joined_after_it() {
     (0..3).for_each(|id| live.kill(id).unwrap());
     live.take_data_from(&old, 0);
     live.start(0).unwrap();
+    let address = live.client_address(joined);
+    until("it has heard of that member", || live.attempt(0, "status").1.contains(&address));
     let line = format!("{} --yes --accept-data-loss", live.replace_line([0]));
-    live.refuses(&line, &format!("finds running at {}", live.client_address(joined)));
+    live.refuses(&line, &format!("finds running at {address}"));
 }
 
 #[test]
