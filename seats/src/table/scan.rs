@@ -105,7 +105,8 @@ impl Txn<'_, '_> {
         match items.get(key).map(|item| item.record()) {
             // An earlier change may delete it, and an image may be taken before this one is applied.
             _ if self.base.is_pending(key) => false,
-            Some(record) if record.seqno <= disk.seqno() => record.entry.is_some(),
+            Some(record) if record.entry.is_none() => false,
+            Some(record) if record.seqno <= disk.seqno() => true,
             // An image that is on its way may have it as deleted.
             Some(record) if imaged.is_some_and(|it| record.seqno > it) => false,
             _ => disk.record(key.bytes).is_some_and(|record| record.entry.is_some()),

@@ -8,7 +8,7 @@ use braidstream_node::{Eviction, PinBudget, Pins, Progress, Settings, Table as _
 use braidstream_replication::Snapshot;
 use braidstream_seats::commands::{encode, lookup};
 use braidstream_seats::resp::ArgsBuf;
-use braidstream_seats::table::Scratch;
+use braidstream_seats::table::{Scratch, Table, Txn};
 
 use crate::support::Session;
 
@@ -40,11 +40,15 @@ fn pin_for(session: &mut Session, line: &str, budget: &PinBudget) -> Pins {
     let Session { table, executor, protocol, .. } = session;
     let (words, mut program) = (ArgsBuf::from_iter(line.split(' ')), Vec::new());
     encode::command(lookup(&words.args()[0]).unwrap(), words.args(), None, &mut program).unwrap();
+    pin(table, budget, |txn| _ = executor.execute(&program, txn, *protocol, &mut Vec::new()))
+}
+
+fn pin(table: &mut Table, budget: &PinBudget, mut attempt: impl FnMut(&mut Txn)) -> Pins {
     let (pins, mut scratch) = (Pins::new(budget), Scratch::default());
     table.reads().unwrap().release();
     while pins.progress() == Progress::Ready {
         table.reads().unwrap().defer();
-        executor.execute(&program, &mut table.begin(0, &mut scratch), *protocol, &mut Vec::new());
+        attempt(&mut table.begin(0, &mut scratch));
         let Some(lack) = table.reads().unwrap().resume() else { break };
         pins.extend(0, *lack).into_iter().for_each(|read| _ = read.run());
     }
@@ -244,6 +248,53 @@ fn the_last_step_of_a_scan_can_be_repeated() {
     assert_eq!(next, 0, "the scan starts its partition again");
 }
 
+/// Forty large values are on disk, each of which `change` then replaces in memory. It gets their numbers.
+fn with_large_values_replaced(set: &str, change: impl Fn(u32) -> String) -> (Session, Stack) {
+    let (mut session, mut stack) = (Session::default(), Stack::default());
+    let value = "v".repeat(LARGE_BYTES);
+    (0..40).for_each(|it| _ = session.say(&format!("{set} {it} {value}")));
+    checkpoint(&mut session, &mut stack);
+    evict_all(&mut session);
+    (0..40).for_each(|it| _ = session.say(&change(it)));
+    (session, stack)
+}
+
+fn has_room_to_scan(session: &mut Session) -> bool {
+    let mut next = 0;
+    loop {
+        let cursor = next;
+        let pins = pin(&mut session.table, &budget(), |txn| next = txn.scan(cursor, |_, _| {}));
+        if pins.progress() != Progress::Ready || next == 0 {
+            return pins.progress() == Progress::Ready;
+        }
+    }
+}
+
+#[test]
+fn a_scan_needs_no_room_for_all_the_values_that_were_deleted() {
+    let (mut session, mut stack) = with_large_values_replaced("SET", |it| format!("DEL {it}"));
+    session.expect("SET seat sold => OK");
+    assert!(has_room_to_scan(&mut session), "while the tombstones are in memory");
+    checkpoint(&mut session, &mut stack);
+    evict_all(&mut session);
+    assert!(has_room_to_scan(&mut session), "once they are in a run");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_scan_needs_no_room_for_all_the_values_that_were_overwritten() {
+    let (mut session, _) = with_large_values_replaced("SET", |it| format!("SET {it} sent"));
+    assert!(has_room_to_scan(&mut session), "known bug: it loads each old value");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn small_fields_that_replaced_large_ones_can_be_listed() {
+    let (mut session, _) =
+        with_large_values_replaced("HSET mail", |it| format!("HSET mail {it} x"));
+    assert!(has_room_for(&mut session, "HGETALL mail"), "known bug: it loads each old value");
+}
+
 /// This is how `import --overwrite` fills a set over its earlier copy.
 #[test]
 fn a_collection_that_is_filled_again_reads_none_of_the_one_that_it_replaced() {
@@ -276,7 +327,7 @@ fn a_table_whose_staging_panicked_in_loading_a_key_does_not_pass_for_whole() {
     let (subkey, deadline, existed) = Default::default();
     run.push(&Entry { key: b"k", seqno: 1, kind: 3, subkey, deadline, value: &[99], existed });
     run.finish();
-    let mut table = braidstream_seats::table::Table::default();
+    let mut table = Table::default();
     let blocks = std::iter::from_fn(|| run.take_block()).collect();
     table.open_stack(Stack::default().with_run(blocks)).unwrap();
     table.discard_staged();

@@ -86,9 +86,12 @@ impl Disk {
             if passed == STEP_ENTRIES || bytes + entry.key.len() > SCAN_STEP_BYTES {
                 break Some(entry.key);
             }
-            walks.iter_mut().for_each(|walk| _ = walk.next_if(|it| it.key == entry.key));
+            // Older versions have been read too.
+            let versions =
+                walks.iter_mut().filter_map(|walk| walk.next_if(|it| it.key == entry.key));
+            let read_bytes: usize = versions.map(|it| it.value.len()).sum();
             keys.extend((entry.kind != 0).then_some(entry.key));
-            (passed, bytes) = (passed + 1, bytes + entry.key.len() + entry.value.len());
+            (passed, bytes) = (passed + 1, bytes + entry.key.len() + read_bytes);
         };
         match next {
             _ if self.reads.is_incomplete() => (Vec::new(), None),
