@@ -44,6 +44,17 @@ fn writes_go_on_without_a_replica_that_is_short_of_memory() {
 }
 
 #[test]
+fn a_replica_whose_checkpoints_are_outrun_is_never_full() {
+    let (rig, _load) = fill_memory(3);
+    rig.turn(0, Knob::CheckpointWriteMillis, 150).unwrap();
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(30) {
+        assert!(!rig.node_status(0).usage.is_full, "at {} MiB", memory_bytes(&rig) / MIB);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
 fn a_late_checkpoint_gives_no_oom() {
     let (rig, load) = fill_memory(1);
     let (began, mut client) = (Instant::now(), Client::new(None, TIMEOUT));

@@ -79,16 +79,20 @@ pub(crate) struct Memory {
 #[derive(Clone, Copy)]
 struct Shortage {
     since: Millis,
-    /// The count of rounds at which one has begun and ended since then.
+    /// The count of rounds at which one has begun and ended since then, and since the last refill.
     last_round: u64,
     /// When one of those rounds was last seen running.
     checkpointed_at: Millis,
 }
 
 impl Shortage {
-    fn after(before: Option<Self>, store: &Stats, now: Millis) -> Self {
+    /// A round proves nothing if the memory that it frees `is_refilled` with changes for the next.
+    fn after(before: Option<Self>, is_refilled: bool, store: &Stats, now: Millis) -> Self {
         let last_round = store.checkpoints_done + 1 + u64::from(store.checkpoint_running);
         let mut shortage = before.unwrap_or(Self { since: now, last_round, checkpointed_at: now });
+        if is_refilled && store.checkpoints_done < shortage.last_round {
+            shortage.last_round = last_round;
+        }
         if store.checkpoint_running && store.checkpoints_done < shortage.last_round {
             shortage.checkpointed_at = now;
         }
@@ -148,15 +152,17 @@ impl Memory {
         let held = self.held(usage);
         let is_over = held >= self.limit || self.is_at_ceiling();
         let unfitting_bytes = usage.unwritten_bytes.saturating_sub(2 * store.round_bytes);
-        self.over =
-            (is_over || unfitting_bytes > 0).then(|| Shortage::after(self.over, store, now));
+        let round_frees_much = self.wants_checkpoint(usage, store)
+            && (usage.unwritten_bytes >= OVERRUN_BYTES.min(self.limit / 16) || unfitting_bytes > 0);
+        self.over = (is_over || unfitting_bytes > 0)
+            .then(|| Shortage::after(self.over, round_frees_much, store, now));
         let is_passing = self.over.is_none_or(|it| it.is_passing(now));
         self.merging_since =
             (store.merge_backlog_bytes > 0).then(|| self.merging_since.unwrap_or(now));
         self.awaits_disk = (unfitting_bytes > 0 && is_passing) || self.merging_since.is_some();
         let is_full = usage.data_bytes >= self.capacity || (is_over && !self.can_evict);
         let is_crowded = self.has_reached(HOLD_SNAPSHOTS_AT, usage);
-        self.crowded = is_crowded.then(|| Shortage::after(self.crowded, store, now));
+        self.crowded = is_crowded.then(|| Shortage::after(self.crowded, false, store, now));
         if is_full {
             self.filled_at.get_or_insert(now);
         } else if held < nearly(self.limit) && usage.data_bytes < nearly(self.capacity) {
@@ -170,7 +176,8 @@ impl Memory {
             _ => Fullness::HasRoom,
         };
         let over_ceiling = self.resident.saturating_sub(resident_ceiling(self.limit));
-        self.is_overrun = self.fullness == Fullness::Checkpointing
+        // A full node must get its peers' deletions, so it only waits for what a round can free.
+        self.is_overrun = (self.fullness == Fullness::Checkpointing || round_frees_much)
             && held.saturating_sub(self.limit).max(over_ceiling) >= OVERRUN_BYTES;
         self.is_overrun |= (unfitting_bytes >= OVERRUN_BYTES && is_passing)
             || store.merge_backlog_bytes >= OVERRUN_BACKLOG_BYTES;
@@ -366,6 +373,29 @@ mod tests {
             memory.fullness
         });
         assert_eq!(seen, [Checkpointing, Checkpointing, Checkpointing, Checkpointing, Full]);
+    }
+
+    /// Rounds take 10 s each. Gives the state in the middle of each.
+    fn during_rounds<const N: usize>(held_and_unwritten: [(u64, u64); N]) -> [(Fullness, bool); N] {
+        let mut memory = Memory::new(64 * MIB, u64::MAX, true);
+        let mut store = Stats { checkpoint_running: true, round_bytes: GIB, ..Stats::default() };
+        held_and_unwritten.map(|(held, unwritten)| {
+            let usage = Usage { unwritten_bytes: unwritten * MIB, ..data(held * MIB) };
+            memory.review(usage, &store, 10_000 * store.checkpoints_done);
+            store.checkpoints_done += 1;
+            (memory.fullness, memory.is_overrun)
+        })
+    }
+
+    #[test]
+    fn a_replica_whose_peers_refill_it_after_each_round_is_not_full() {
+        assert_eq!(during_rounds([(100, 90); 9]), [(Fullness::Checkpointing, true); 9]);
+    }
+
+    #[test]
+    fn a_full_replica_takes_changes_at_the_pace_of_its_rounds_and_stays_full() {
+        let seen = during_rounds([(100, 9), (100, 1), (100, 1), (109, 9), (100, 1)]);
+        assert_eq!(seen[2..], [false, true, false].map(|is_overrun| (Fullness::Full, is_overrun)));
     }
 
     #[test]
