@@ -30,6 +30,8 @@ const HOLD_SNAPSHOTS_AT: u64 = 13;
 const TABLES_AND_CACHE: u64 = 12;
 /// Eviction and compaction get this long to make room, once checkpoints have done what they can.
 const EVICTION_TIMEOUT: Millis = 5_000;
+/// On a disk that is full of waste, a merge gets this long to begin, and readers to leave its inputs.
+const TIME_AROUND_MERGES: Millis = 5_000;
 /// The writes that are on their way at the limit or the ceiling may take this much more.
 const OVERRUN_BYTES: u64 = 32 * MIB;
 /// The same for what the last rounds add to the merges' backlog.
@@ -58,6 +60,8 @@ pub(crate) struct Memory {
     crowded: Option<Shortage>,
     /// Since when writes have waited for merges.
     merging_since: Option<Millis>,
+    /// Until when waste that fills the disk is taken to be on its way out.
+    waste_leaves_by: Millis,
     /// Even a write that adds no data must wait, since a round may write its whole key again (rule D3).
     pub awaits_disk: bool,
     /// Its peers have gone on without it, and it must take no more from them.
@@ -135,6 +139,7 @@ impl Memory {
             over: None,
             crowded: None,
             merging_since: None,
+            waste_leaves_by: 0,
             awaits_disk: false,
             is_overrun: false,
             resident: 0,
@@ -158,7 +163,7 @@ impl Memory {
             .then(|| Shortage::after(self.over, round_frees_much, store, now));
         let is_passing = self.over.is_none_or(|it| it.is_passing(now));
         self.merging_since =
-            (store.merge_backlog_bytes > 0).then(|| self.merging_since.unwrap_or(now));
+            self.awaits_merges(usage, store, now).then(|| self.merging_since.unwrap_or(now));
         self.awaits_disk = (unfitting_bytes > 0 && is_passing) || self.merging_since.is_some();
         let is_full = usage.data_bytes >= self.capacity || (is_over && !self.can_evict);
         let is_crowded = self.has_reached(HOLD_SNAPSHOTS_AT, usage);
@@ -181,6 +186,19 @@ impl Memory {
             && held.saturating_sub(self.limit).max(over_ceiling) >= OVERRUN_BYTES;
         self.is_overrun |= (unfitting_bytes >= OVERRUN_BYTES && is_passing)
             || store.merge_backlog_bytes >= OVERRUN_BACKLOG_BYTES;
+    }
+
+    /// The backlog shows only while a merge runs. The room can be gone before that, and returns only
+    /// once the old files are removed.
+    fn awaits_merges(&mut self, usage: Usage, store: &Stats, now: Millis) -> bool {
+        let is_behind = store.merge_backlog_bytes > 0;
+        let is_full_of_waste = store.disk_room == 0
+            && store.checkpoint_bytes > 2 * usage.data_bytes + store.round_bytes;
+        // A disk that was full already has its waste from deletions, which must go on.
+        if is_behind || (is_full_of_waste && self.filled_at.is_none()) {
+            self.waste_leaves_by = now + TIME_AROUND_MERGES;
+        }
+        is_behind || (is_full_of_waste && now < self.waste_leaves_by)
     }
 
     /// For how long writes have been waiting for a checkpoint or for merges.
@@ -396,6 +414,31 @@ mod tests {
     fn a_full_replica_takes_changes_at_the_pace_of_its_rounds_and_stays_full() {
         let seen = during_rounds([(100, 9), (100, 1), (100, 1), (109, 9), (100, 1)]);
         assert_eq!(seen[2..], [false, true, false].map(|is_overrun| (Fullness::Full, is_overrun)));
+    }
+
+    /// Whether writes wait at each time, with this data, room and backlog, beside files of 400 bytes.
+    fn waits<const N: usize>(steps: [(Millis, u64, u64, u64); N]) -> [bool; N] {
+        let mut memory = Memory::new(GIB, u64::MAX, true);
+        steps.map(|(now, data_bytes, disk_room, merge_backlog_bytes)| {
+            let store =
+                Stats { checkpoint_bytes: 400, disk_room, merge_backlog_bytes, ..Stats::default() };
+            memory.capacity = data_bytes + disk_room;
+            memory.review(data(data_bytes), &store, now);
+            memory.awaits_disk
+        })
+    }
+
+    #[test]
+    fn writes_wait_from_when_waste_fills_the_disk_until_its_room_is_back() {
+        let steps = [(0, 0, 0), (1_000, 0, 0), (9_000, 0, 250), (10_000, 0, 0), (10_001, 300, 0)];
+        let seen = waits(steps.map(|(now, room, backlog)| (now, 64, room, backlog)));
+        assert_eq!(seen, [true, true, true, true, false]);
+    }
+
+    #[test]
+    fn deletions_wait_neither_for_waste_that_stays_nor_for_their_own() {
+        assert_eq!(waits([(0, 64, 0, 250), (5_000, 64, 0, 0)]), [true, false]);
+        assert_eq!(waits([(0, 400, 0, 0), (1_000, 64, 0, 0)]), [false, false]);
     }
 
     #[test]
