@@ -73,10 +73,7 @@ impl Fold {
                     (false, false) => {}
                 }
             }
-            // The old values are not read. Small guesses are the safer: merges mend a size that is too large.
-            let at_mean = before.bytes.div_ceil(before.count.max(1)) * replaced.count;
-            let old = Tally { bytes: replaced.bytes.min(at_mean), ..replaced };
-            let kept = before.without(deleted).without(old);
+            let kept = before.without(deleted).without(before.guess_replaced_by(replaced));
             last.data_bytes.get_or_init(|| kept.bytes + created.bytes + replaced.bytes);
         }
         order.extend((0..effects.len() as u32).map(|index| (0, index)));

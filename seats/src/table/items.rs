@@ -55,6 +55,13 @@ impl Tally {
         self.bytes += bytes;
     }
 
+    /// What to take off for keys that are overwritten unread, given their `new` versions. Small guesses
+    /// are the safer: merges mend a size that is too large.
+    pub fn guess_replaced_by(self, new: Self) -> Self {
+        let at_mean = self.bytes.div_ceil(self.count.max(1)) * new.count;
+        Self { bytes: new.bytes.min(at_mean), ..new }
+    }
+
     #[inline]
     pub fn without(self, gone: Self) -> Self {
         let count = self.count.saturating_sub(gone.count);

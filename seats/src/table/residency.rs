@@ -7,6 +7,7 @@
 //! All this describes the changes that have been applied. [Deferred](super::deferred) ones are newer
 //! still.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -17,11 +18,12 @@ use braidstream_replication::Seqno;
 use triomphe::Arc;
 
 use crate::table::change::Prior;
-use crate::table::disk::Disk;
+use crate::table::deferred::item_bytes;
+use crate::table::disk::{Disk, StoredSize};
 use crate::table::item::Item;
 use crate::table::items::Tally;
 use crate::table::large::{Body, Large, Rows};
-use crate::table::outcome::builds_on_old_value;
+use crate::table::outcome::{builds_on_old_value, replacement};
 use crate::table::slot::{NEVER, Slot};
 use crate::table::{
     ChunkItem, Effect, ITEM_OVERHEAD_BYTES, Table, TableImage, Value, decode_change_with_priors,
@@ -130,6 +132,16 @@ fn needs_old_key(effect: Effect, prior: Prior) -> bool {
     builds_on_old_value(effect) || prior.existed.is_none()
 }
 
+fn created_keys<'a>(changes: impl Iterator<Item = (Seqno, &'a [u8])>) -> BTreeSet<Vec<u8>> {
+    let mut keys = BTreeSet::new();
+    for (_, change) in changes {
+        _ = decode_change_with_priors(change, |effect, prior| {
+            keys.extend(effect.key().filter(|_| prior.existed == Some(false)).map(Vec::from));
+        });
+    }
+    keys
+}
+
 impl Table {
     /// A table that has all its keys in these runs.
     pub fn open(stack: Stack) -> Self {
@@ -189,7 +201,7 @@ impl Table {
         self.set_exact_size(has_exact_size);
     }
 
-    /// Has it defer nothing, since a fold only guesses the sizes of the keys that it replaces.
+    /// Has it guess no size: it defers nothing, and waits for the block of each key that it replaces.
     pub fn set_exact_size(&mut self, is_exact: bool) {
         self.items.residency.has_exact_size = is_exact;
     }
@@ -286,6 +298,8 @@ impl Table {
         changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
     ) {
         let (mut len, mut replaced) = (Some(self.len()), BTreeSet::new());
+        let all = changes.clone();
+        let created = LazyCell::new(|| created_keys(all));
         for (_, change) in changes.clone() {
             _ = decode_change_with_priors(change, |effect, prior| {
                 let Some(key) = effect.key() else { return };
@@ -298,25 +312,42 @@ impl Table {
                 }
                 if needs_old_key(effect, prior) {
                     self.load(key);
-                } else if prior.existed == Some(true) && self.count_off_evicted(key) {
+                } else if prior.existed == Some(true)
+                    && self.count_off_evicted((key, effect), || created.contains(key))
+                {
                     replaced.insert(key.to_vec());
                 }
             });
         }
         self.release_blocks();
         self.apply_in_memory(changes);
-        // A bad block may have hidden some of the replaced keys.
+        // Without their blocks, some of the replaced keys may have been missed.
         if let Some(len) = len {
             self.items.residency.evicted.count = len.saturating_sub(self.items.live.count);
         }
     }
 
-    /// Takes a key out of the evicted ones' tally, and returns whether it was one of them.
-    fn count_off_evicted(&mut self, key: &[u8]) -> bool {
+    /// Takes a key that this effect replaces out of the evicted ones' tally, and returns whether it has.
+    ///
+    /// A start and a failover ask for no blocks beforehand, and would take minutes if they waited for
+    /// each. So they guess, as a fold does, unless the key may have been created by the same changes.
+    fn count_off_evicted(
+        &mut self,
+        (key, effect): (&[u8], Effect),
+        may_be_new: impl FnOnce() -> bool,
+    ) -> bool {
         let Self { items, hasher, .. } = self;
         let disk = items.residency.cold().filter(|_| items.get(hasher.key(key)).is_none());
-        let Some(bytes) = disk.and_then(|disk| disk.data_bytes(key)) else { return false };
-        items.residency.count_off(bytes);
+        match disk.map(|disk| disk.size_of(key, items.residency.has_exact_size)) {
+            Some(StoredSize::Live(bytes)) => items.residency.count_off(bytes),
+            Some(StoredSize::Unread) if !may_be_new() => {
+                let len = replacement(effect).flatten().map_or(0, |it| it.value.bytes().len());
+                let new = Tally { count: 1, bytes: item_bytes(key, len) };
+                let evicted = &mut items.residency.evicted;
+                *evicted = evicted.without(evicted.guess_replaced_by(new));
+            }
+            _ => return false,
+        }
         true
     }
 

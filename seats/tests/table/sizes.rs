@@ -23,7 +23,10 @@ impl Pair {
             let change = self.active.commit(|txn| write(txn, key.as_bytes()));
             match self.defers {
                 true => assert!(self.replica.defer(self.active.seqno, &change)),
-                false => self.replica.apply(self.active.seqno, &change),
+                false => {
+                    self.replica.read_for_change(&change);
+                    self.replica.apply(self.active.seqno, &change);
+                }
             }
         }
     }
@@ -40,6 +43,12 @@ impl Pair {
             });
             added.unwrap();
         });
+    }
+
+    fn catch_up(&mut self) {
+        while self.replica.deferred_bytes() > 0 {
+            self.replica.catch_up();
+        }
     }
 
     fn write_and_evict(&mut self) {
@@ -79,6 +88,39 @@ fn small_keys_that_are_replaced_on_disk_take_off_only_their_own_size() {
     }
 }
 
+/// A start applies the changes in its log in the same way.
+#[test]
+fn a_copy_that_takes_over_reads_no_block_for_a_size() {
+    let mut pair = Pair { defers: true, ..Pair::default() };
+    pair.set("order", 2_000);
+    pair.set("hold", 5);
+    pair.write_and_evict();
+    pair.for_each("hold", |txn, key| _ = txn.delete(key));
+    pair.set("order", 2_000);
+    pair.catch_up();
+    let run = &pair.stack.runs()[0];
+    assert!((0..run.block_count()).all(|block| run.cached(block).is_none()));
+    assert_eq!(pair.replica.len(), 1_000);
+    assert!((99..=100).contains(&pair.counted_percent()), "{}%", pair.counted_percent());
+}
+
+#[test]
+fn an_unread_tombstone_is_not_taken_off_the_size() {
+    let mut pair = Pair::default();
+    pair.set("order", 2_000);
+    pair.set("hold", 5);
+    pair.write_and_evict();
+    pair.for_each("hold", |txn, key| _ = txn.delete(key));
+    pair.write_and_evict();
+    for number in 0..2_000 {
+        let key = format!("seat:{}:hold", number / 2);
+        let change = pair.active.commit(|txn| txn.set(key.as_bytes(), &[b'v'; 200], None).unwrap());
+        assert!(pair.replica.defer(pair.active.seqno, &change));
+    }
+    pair.catch_up();
+    assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
+}
+
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_fold_counts_the_growth_of_small_values_beside_large_ones() {
@@ -88,6 +130,24 @@ fn a_fold_counts_the_growth_of_small_values_beside_large_ones() {
         pair.write_and_evict();
     }
     assert!(pair.counted_percent() >= 99, "known bug: it counts {}%", pair.counted_percent());
+}
+
+/// 0.6.0 saved as little as 1% of the size.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_whole_merge_mends_a_size_that_was_saved_too_low() {
+    let mut pair = Pair::default();
+    for suffix in ["order", "ticket"] {
+        pair.set(suffix, 2_000);
+        pair.write_and_evict();
+    }
+    let [right, low] = [1, 100].map(|divisor| {
+        let saved = pair.stack.with_whole_bytes(pair.stack.whole_bytes() / divisor);
+        pair.replica.reopen(saved.merged(0..2));
+        pair.counted_percent()
+    });
+    assert!(right >= 99, "{right}%");
+    assert!(low >= 99, "known bug: it counts {low}%");
 }
 
 #[test]

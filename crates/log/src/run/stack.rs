@@ -39,6 +39,11 @@ impl Stack {
         Self { whole_bytes: runs.iter().map(|run| run.loaded_bytes()).sum(), runs }
     }
 
+    /// For tests: the same runs, with another size on record.
+    pub fn with_whole_bytes(&self, whole_bytes: u64) -> Self {
+        Self { whole_bytes, ..self.clone() }
+    }
+
     /// For tests: what a merge of these of the [runs](Self::runs) would leave.
     pub fn merged(&self, range: Range<usize>) -> Self {
         let (above, below) = (&self.runs[..range.start], &self.runs[range.end..]);

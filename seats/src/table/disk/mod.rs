@@ -34,6 +34,13 @@ pub struct Disk {
     hints: Hints,
 }
 
+pub enum StoredSize {
+    /// The bytes of its record and rows.
+    Live(usize),
+    Absent,
+    Unread,
+}
+
 impl Clone for Disk {
     fn clone(&self) -> Self {
         Self::new(self.stack.clone())
@@ -71,21 +78,24 @@ impl Disk {
         Some(record)
     }
 
-    /// The size of a key's record and rows, if the runs have it live. A bad block gives `None` too, and
-    /// does not fail [`Self::reads`], since only a size depends on it.
-    pub fn data_bytes(&self, key: &[u8]) -> Option<usize> {
+    /// What the runs say of a key's size. A bad block does not fail [`Self::reads`], since only a size
+    /// depends on it.
+    pub fn size_of(&self, key: &[u8], may_wait: bool) -> StoredSize {
         let hash = key_hash(key, self.footer.seed);
         for run in self.stack.runs() {
             let Some(at) = run.find(key, None, hash) else { continue };
-            let block = run.read(at).ok()?;
+            let block = if may_wait { run.read(at).ok() } else { run.cached(at) };
+            let Some(block) = block else { return StoredSize::Unread };
             let Ok(at) = block.search(key, None) else { continue };
             let raw = RawRecord::from(block.entry(at));
-            return Some(match raw.record().value()? {
-                Value::Collection(_) => raw.byte_len() + self.rows(key).estimated_bytes(),
-                _ => raw.byte_len(),
-            });
+            let row_bytes = match raw.record().value() {
+                None => break,
+                Some(Value::Collection(_)) => self.rows(key).estimated_bytes(),
+                Some(_) => 0,
+            };
+            return StoredSize::Live(raw.byte_len() + row_bytes);
         }
-        None
+        StoredSize::Absent
     }
 
     pub fn rows<'a>(&'a self, key: &'a [u8]) -> StoredRows<'a> {
