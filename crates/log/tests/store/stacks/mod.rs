@@ -3,10 +3,10 @@
 mod model;
 
 use braidstream_log::run::IsValid;
-use braidstream_log::{Disk, FileName, Options};
+use braidstream_log::{Disk, FakeDisk, FileName, Options};
 use rand::RngExt;
 
-use self::model::{Change, Model, PARTITIONS, load_tiny, read};
+use self::model::{Change, Model, PARTITIONS, load_sized, load_tiny, read};
 
 #[test]
 fn power_loss_before_any_disk_operation_of_a_merge_or_an_install_loses_nothing() {
@@ -128,24 +128,60 @@ fn a_full_disk_has_room_for_overwrites_and_deletions_and_gets_their_space_back()
     model.check();
 }
 
-/// The proportions are those of a real store on 1 GiB. A file is freed only when every partition has left it.
-#[test]
-fn a_full_disk_whose_files_are_shared_gets_its_space_back() {
+/// The proportions are those of a real store on 1 GiB.
+const SMALL_DISK_BYTES: usize = 128 << 10;
+
+fn small_disk_options() -> Options {
     let (segment_bytes, log_floor_bytes, checkpoint_file_bytes) = (8 << 10, 32 << 10, 32 << 10);
     let tiny = Options::tiny(PARTITIONS, 1);
-    let mut model =
-        Model::with(Options { segment_bytes, log_floor_bytes, checkpoint_file_bytes, ..tiny });
-    model.disk.set_capacity(Some(128 << 10));
-    let mut change = |key: u16, deletes| {
-        model.append(usize::from(key) % PARTITIONS, Change { key, row: None, deletes });
-        if key.is_multiple_of(16) {
-            model.settle();
-        }
-        model.open.store.disk_room()
-    };
-    let keys = (0..).take_while(|&key| change(key, false) > 0).count() as u16;
+    Options { segment_bytes, log_floor_bytes, checkpoint_file_bytes, ..tiny }
+}
+
+/// Returns the disk's room.
+fn change_in_turn(model: &mut Model, key: u16, deletes: bool) -> u64 {
+    model.append(usize::from(key) % PARTITIONS, Change { key, row: None, deletes });
+    if key.is_multiple_of(16) {
+        model.settle();
+    }
+    model.open.store.disk_room()
+}
+
+/// With the number of its keys.
+fn full_small_disk() -> (Model, u16) {
+    let mut model = Model::with(small_disk_options());
+    model.disk.set_capacity(Some(SMALL_DISK_BYTES));
+    let keys = (0..).take_while(|&key| change_in_turn(&mut model, key, false) > 0).count() as u16;
     assert!(keys > 1_000, "only {keys} keys fit");
-    assert!((0..keys).map(|key| change(key, true)).max() > Some(16 << 10));
+    (model, keys)
+}
+
+/// A file is freed only when every partition has left it.
+#[test]
+fn a_full_disk_whose_files_are_shared_gets_its_space_back() {
+    let (mut model, keys) = full_small_disk();
+    assert!((0..keys).map(|key| change_in_turn(&mut model, key, true)).max() > Some(16 << 10));
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_full_disk_has_room_for_its_refill_after_its_manifest_could_not_be_read() {
+    let (model, _) = full_small_disk();
+    let is_refilled = |disk: &FakeDisk| {
+        let open = load_sized(disk, small_disk_options());
+        let arriving = Vec::from_iter((0..).zip(&model.open.copies).map(|(partition, table)| {
+            let incoming = open.store.inlet().begin(partition, 0, |_| true);
+            table.chunks().iter().for_each(|chunk| incoming.push(chunk));
+            incoming
+        }));
+        let mut intake = open.checkpointer.intake();
+        while intake.step().unwrap() {}
+        arriving.iter().all(|incoming| incoming.receipt(u64::MAX).is_some())
+    };
+    let (empty, damaged) = (FakeDisk::new(), model.disk.fork());
+    empty.set_capacity(Some(SMALL_DISK_BYTES));
+    assert!(is_refilled(&empty));
+    damaged.set_unreadable(Some(FileName::Manifest));
+    assert!(is_refilled(&damaged), "known bug: the old files stay until all copies are replaced");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use braidstream_log::{
     Error, FakeDisk, Incoming, Intake, LoadProgress, Loaded, Offer, Options, Restore, Stats, load,
 };
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
-use braidstream_replication::journal::{self, Image, Replay, put_entry};
+use braidstream_replication::journal::{self, Image, Replay, Standing, put_entry};
 use braidstream_replication::wire::Data;
 use braidstream_replication::{Malformed, Seqno};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -43,6 +43,7 @@ pub struct Table {
     /// Of all its keys.
     pub deadline: Option<u64>,
     pub keeps_tombstones: bool,
+    is_damaged: bool,
     id: u64,
     seqno: Seqno,
     unwritten: Vec<(Name, Version)>,
@@ -59,7 +60,13 @@ impl Replay for Table {
         Ok(())
     }
 
-    fn mark_damaged(&mut self) {}
+    fn mark_damaged(&mut self) {
+        self.is_damaged = true;
+    }
+
+    fn standing(&self) -> Option<Standing> {
+        Some(Standing { end: (0, self.seqno), is_damaged: self.is_damaged })
+    }
 }
 
 impl Restore for Table {
@@ -177,7 +184,7 @@ pub fn load_tiny(disk: &FakeDisk, seed: u64) -> Loaded<Table> {
     load_sized(disk, Options::tiny(PARTITIONS, seed))
 }
 
-fn load_sized(disk: &FakeDisk, options: Options) -> Loaded<Table> {
+pub fn load_sized(disk: &FakeDisk, options: Options) -> Loaded<Table> {
     load(disk.clone(), options, 1, &LoadProgress::default()).unwrap()
 }
 
