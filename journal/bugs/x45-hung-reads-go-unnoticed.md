@@ -12,4 +12,4 @@ Rank 2. Fixed. Found by a tester, a model.
 
 **Cost.** Two short locks for each read of the disk.
 
-**Test.** `a_node_whose_reads_hang_is_slow_and_another_answers`.
+**Test.** `a_node_whose_reads_hang_is_slow_and_another_answers`. Expected to fail: `a_node_whose_reads_take_90_ms_gives_up_its_actives`.

@@ -325,3 +325,17 @@ fn a_node_whose_links_keep_failing_gets_its_actives_back_later_each_time() {
     });
     assert_eq!(waits, [2, 4, 8, 16, 32, 32]);
 }
+
+/// A majority commits without a slow sync, but every request that needs a block waits for a slow read.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_whose_reads_take_90_ms_gives_up_its_actives() {
+    let is_relieved = |read_ms| {
+        let mut world = World::running(3, 48);
+        set_disks(&mut world, [SICK], read_ms);
+        world.run(20_000);
+        is_evicted(&world)
+    };
+    assert!(is_relieved(110));
+    assert!(is_relieved(90), "known bug: reads are reported and judged as syncs are");
+}
