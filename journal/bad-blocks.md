@@ -38,5 +38,6 @@ A copy without runs gives an excerpt of its memory.
 - An excerpt is held in memory, and may have 24 MiB. A larger collection, or the wide range of a small run's block, cannot be fetched. `mend` says so, and gives nothing up unless it is told to.
   `a_copy_supplies_a_hash_of_25_mib` is expected to fail.
 - A collection is fetched only whole, so two copies with bad blocks in the same one do not mend each other. `two_copies_mend_each_other_within_one_hash` is expected to fail.
-- A start builds a bad index block again from the run's data. But a footer, and the few entries around the newest run, have no second copy. A running node can be mended without them.
-  After a restart [the whole copy waits](bugs/x06-read-error-erases-copy.md), and forcing it loses what no other has. A second copy would change the layout of a layer, and has not been tried.
+- A start builds a bad index block again from the run's data. The footer and the entries around the run have a duplicate, unless 0.6.0 wrote them.
+  But one sector can hold both keys and their index, as it does in most small runs. A running node can be mended without it. After a restart [the whole copy waits](bugs/x06-read-error-erases-copy.md), and forcing it loses what no other has.
+  `a_bad_sector_with_keys_and_their_index_does_not_cost_its_copy` is expected to fail. An index with one line for the unread stretch has not been tried.

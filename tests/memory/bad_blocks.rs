@@ -257,34 +257,25 @@ fn a_key_that_is_newer_than_the_other_copy_costs_only_itself() {
     rig.verify();
 }
 
-/// Each block of the only copy that starts like this is bad.
-fn alone_with_bad(header: &str) -> Rig {
+/// Spoils each block of the only copy that starts like this, and is stored so many times, in one place.
+fn assert_no_key_is_lost_with(header: &str, times_stored: usize) {
     let mut rig = start(1);
     sell(&rig, &[0]);
     stop_all(&mut rig, &[0]);
-    crate::on_disk::spoil_text(&rig, 0, header);
-    rig
-}
-
-#[test]
-fn a_bad_index_costs_no_key() {
-    let mut rig = alone_with_bad("BSR\x03");
+    crate::on_disk::spoil_one_in(times_stored, &rig, 0, header);
     start_until_failed(&mut rig, &[0], 1);
     assert_says(&rig.run("mend"), "the bad block held no keys");
     assert_eq!(lost(&rig), (vec![], vec![]));
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+fn a_bad_index_costs_no_key() {
+    assert_no_key_is_lost_with("BSR\x03", 1);
+}
+
+#[test]
 fn a_bad_footer_costs_no_key() {
-    let mut rig = alone_with_bad("BSR\x04");
-    rig.cluster.start(0).unwrap();
-    let needs_force =
-        || rig.attempt("force-election").is_err_and(|it| it.contains("--accept-data-loss"));
-    within(TIMEOUT, "an active, or a call for the operator", || {
-        needs_force() || rig.ask(0, &["GET", "note"]).is_some_and(|it| show(&it) == "ada")
-    });
-    assert!(!needs_force(), "known bug: the whole copy must be given up");
+    assert_no_key_is_lost_with("BSR\x04", 2);
 }
 
 #[test]

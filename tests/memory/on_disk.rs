@@ -176,11 +176,16 @@ fn spoil(rig: &Rig, node: u32, seat: u64) {
 }
 
 pub fn spoil_text(rig: &Rig, node: u32, text: &str) {
+    spoil_one_in(1, rig, node, text);
+}
+
+/// Of every `count` places in a file that have the text, it spoils the first.
+pub fn spoil_one_in(count: usize, rig: &Rig, node: u32, text: &str) {
     let mut spoilt = 0;
     for file in std::fs::read_dir(rig.cluster.data_dir(node)).unwrap().map(Result::unwrap) {
         if file.file_name().to_string_lossy().starts_with("checkpoint") {
             let mut bytes = std::fs::read(file.path()).unwrap();
-            for at in Vec::from_iter(memchr::memmem::find_iter(&bytes, text)) {
+            for at in Vec::from_iter(memchr::memmem::find_iter(&bytes, text).step_by(count)) {
                 (bytes[at], spoilt) = (b'!', spoilt + 1);
             }
             std::fs::write(file.path(), bytes).unwrap();

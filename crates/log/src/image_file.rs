@@ -9,6 +9,7 @@ use braidstream_replication::journal::{Entry, Image, put_entry};
 use braidstream_replication::wire::Data;
 
 use crate::compression::Compressor;
+use crate::duplicate::Duplicate;
 use crate::files::Files;
 use crate::frame::Blocks;
 use crate::layer::{Kind, Layer, Records, put_record};
@@ -30,6 +31,7 @@ pub(crate) struct ImageWriter {
     record: Vec<u8>,
     /// For the run of the layer being written.
     opener: RunOpener,
+    duplicate: Duplicate,
 }
 
 impl ImageWriter {
@@ -49,6 +51,7 @@ impl ImageWriter {
             compressor,
             record,
             opener,
+            duplicate: Duplicate::default(),
         }
     }
 
@@ -100,12 +103,11 @@ impl ImageWriter {
     pub fn put_batch(&mut self, layer: &mut Layer, batch: &[u8], compress: bool) -> io::Result<()> {
         layer.raw_bytes += batch.len() as u64;
         let is_worth_trying = compress && batch.len() > self.options.block_bytes;
-        match if is_worth_trying { self.compressor.compress(&[batch])? } else { None } {
-            Some(compressed) => {
-                put_record(&mut self.unwritten, layer, Kind::CompressedBatch, compressed)
-            }
-            None => put_record(&mut self.unwritten, layer, Kind::Batch, batch),
-        }
+        let compressed = if is_worth_trying { self.compressor.compress(&[batch])? } else { None };
+        let (kind, payload) =
+            compressed.map_or((Kind::Batch, batch), |it| (Kind::CompressedBatch, it));
+        put_record(&mut self.unwritten, layer, kind, payload);
+        self.duplicate.note(layer, kind, payload);
         Ok(())
     }
 
@@ -121,12 +123,19 @@ impl ImageWriter {
             records.run_start = start;
         }
         (records.run_footer, records.run_end) = (start, layer.length);
+        if self.opener.is_complete() {
+            self.duplicate.note(layer, Kind::RunBlock, &self.record);
+        }
     }
 
     /// Pads a layer, so that the next starts on a block's boundary. Returns its run, if it has one.
     pub fn end_layer(&mut self, layer: &mut Layer) -> Option<Arc<Run>> {
         let block_bytes = self.options.block_bytes;
         layer.records.get_or_insert_default().end = layer.length;
+        let duplicate = take(&mut self.duplicate);
+        if self.opener.is_complete() {
+            duplicate.put(&mut self.unwritten, layer);
+        }
         self.unwritten.resize(self.unwritten_bytes().next_multiple_of(block_bytes));
         for bytes in [&mut layer.length, &mut layer.raw_bytes] {
             *bytes = bytes.next_multiple_of(block_bytes as u64);

@@ -35,7 +35,7 @@ pub(crate) struct Layer {
 /// Offsets from the start of a layer.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Records {
-    /// Where the padding starts.
+    /// Where its own records end. Any [duplicate](crate::duplicate) and the padding follow.
     pub end: u64,
     /// Where its sorted run starts and ends. They are equal if it has none.
     pub run_start: u64,

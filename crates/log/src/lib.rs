@@ -13,6 +13,7 @@ mod catalog;
 mod checkpoint;
 mod compression;
 mod disk;
+mod duplicate;
 mod error;
 mod fake;
 mod fallback;

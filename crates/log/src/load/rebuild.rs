@@ -214,21 +214,20 @@ fn from_runs<R: Restore>(
         Ok(runs) => Slot { runs, ..slot.clone() },
         Err(name) => return Ok(Err(name)),
     };
-    let mut whole = AsWhole(open(partition));
-    if let Some(stack) = opened.stack() {
-        let top = stack.runs()[0].layer;
-        let name = FileName::Checkpoint(top.file);
-        let file = source.disk.open_to_read(name)?;
-        for mut reader in LayerReader::around_run(partition, top) {
+    let Some(stack) = opened.stack() else { return Ok(Ok((open(partition), Vec::new()))) };
+    let top = stack.runs()[0].layer;
+    let name = FileName::Checkpoint(top.file);
+    let file = source.disk.open_to_read(name)?;
+    'layers: for layer in [top].into_iter().chain(top.duplicate()) {
+        let mut whole = AsWhole(open(partition));
+        for mut reader in LayerReader::around_run(partition, layer) {
             if !reader.replay(&mut whole, (&*file, scanner), |_| true)? {
-                return Ok(Err(name));
+                continue 'layers;
             }
         }
-        if whole.0.open_stack(stack).is_err() {
-            return Ok(Err(name));
-        }
+        return Ok(whole.0.open_stack(stack).map(|()| (whole.0, opened.runs)).or(Err(name)));
     }
-    Ok(Ok((whole.0, opened.runs)))
+    Ok(Err(name))
 }
 
 /// The slot's runs that stay on disk.

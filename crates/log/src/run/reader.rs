@@ -38,11 +38,18 @@ pub struct Run {
 impl Run {
     /// Reads the footer and the index blocks of a layer's run.
     pub(crate) fn open(files: &Arc<Files>, layer: Layer) -> io::Result<Arc<Self>> {
-        let Records { run_start, run_footer, run_end, .. } = layer.records.unwrap_or_default();
-        let (start, mut buffer) = (layer.offset + run_start, Vec::new());
-        let last = layer.offset + run_footer..layer.offset + run_end;
-        let (footer, index_blocks, tombstone_bytes) =
-            Footer::read(read_block(files, layer.file, last, &mut buffer)?).map_err(invalid)?;
+        let start = layer.offset + layer.records.unwrap_or_default().run_start;
+        let mut buffer = Vec::new();
+        let mut read_footer = |layer: Layer| {
+            let Records { run_footer, run_end, .. } = layer.records.unwrap_or_default();
+            let last = layer.offset + run_footer..layer.offset + run_end;
+            Footer::read(read_block(files, layer.file, last, &mut buffer)?).map_err(invalid)
+        };
+        let (footer, index_blocks, tombstone_bytes) = match (read_footer(layer), layer.duplicate())
+        {
+            (Err(error), Some(duplicate)) if is_damage(&error) => read_footer(duplicate)?,
+            (result, _) => result?,
+        };
         let (mut index, mut data_at) = (Index::default(), 0);
         for &[offset, length] in &index_blocks {
             let part = start + offset..start + offset + length;
@@ -275,10 +282,13 @@ impl RunOpener {
         Ok(())
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.footer.is_some() && self.unindexed.is_empty() && !self.is_malformed
+    }
+
     /// `None` unless the run is complete. It cannot be read until its layer is on disk.
     pub fn finish(self, files: &Arc<Files>, layer: Layer) -> Option<Arc<Run>> {
-        let is_complete = self.unindexed.is_empty() && !self.is_malformed;
-        Some(Run::new(files, layer, self.footer.filter(|_| is_complete)?, self.index))
+        Some(Run::new(files, layer, self.footer.filter(|_| self.is_complete())?, self.index))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The store's tests, in one binary because they share a model.
 
+mod bad_layers;
 mod damage;
 mod fallbacks;
 mod folder;

@@ -1,0 +1,128 @@
+//! Damage to the parts of a layer that a start reads (rule D5).
+
+use std::collections::VecDeque;
+
+use braidstream_log::run::{Entry, Footer, RunWriter, Stack};
+use braidstream_log::{FakeDisk, FileName, LoadProgress, Loaded, Offer, Options, Restore, load};
+use braidstream_replication::Malformed;
+use braidstream_replication::journal::{self, Image, Replay, put_entry};
+use braidstream_replication::wire::Data;
+
+const FILE: FileName = FileName::Checkpoint(0);
+const SECTOR_BYTES: usize = 4096;
+const FOOTER: Footer = Footer { since: 0, seqno: 9, purged: 2, key_count: 7, seed: 5, table_id: 3 };
+const AROUND: [&[u8]; 2] = [b"before the run", b"after the run"];
+
+#[derive(Default, PartialEq)]
+struct Opened {
+    entries: Vec<Vec<u8>>,
+    footer: Option<Footer>,
+}
+
+impl Replay for Opened {
+    fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        self.entries.push(entry.to_vec());
+        Ok(())
+    }
+
+    fn mark_damaged(&mut self) {}
+}
+
+impl Restore for Opened {
+    fn open_stack(&mut self, stack: Stack) -> Result<(), Malformed> {
+        self.footer = Some(stack.runs()[0].footer());
+        Ok(())
+    }
+}
+
+struct Entries(VecDeque<Vec<u8>>);
+
+impl Image for Entries {
+    fn next_entry(&mut self, out: &mut Vec<u8>) -> bool {
+        out.extend(self.0.pop_front().unwrap());
+        !self.0.is_empty()
+    }
+}
+
+fn start(disk: &FakeDisk) -> Loaded<Opened> {
+    let options = Options { segment_bytes: 8192, log_floor_bytes: 8192, ..Options::new(1, 1) };
+    load(disk.clone(), options, 1, &LoadProgress::default()).unwrap()
+}
+
+fn image(keys: u32) -> Entries {
+    let mut run = RunWriter::new(FOOTER);
+    for number in 0..keys {
+        let (key, value) = (&number.to_be_bytes(), &number.to_le_bytes().repeat(5));
+        run.push(&Entry {
+            key,
+            subkey: None,
+            seqno: 9,
+            deadline: None,
+            kind: 1,
+            value,
+            existed: false,
+        });
+    }
+    run.finish();
+    let mut entries = vec![AROUND[0].to_vec()];
+    while let Some(block) = run.take_block() {
+        journal::Entry::Data(Data::SnapshotChunk(&block)).put(entries.push_mut(Vec::new()));
+    }
+    entries.push(AROUND[1].to_vec());
+    Entries(entries.into())
+}
+
+/// A disk with one layer, and the bytes of that.
+fn with_layer(keys: u32) -> (FakeDisk, Vec<u8>) {
+    let (disk, mut batch, mut layer) = (FakeDisk::new(), Vec::new(), Vec::new());
+    let mut open = start(&disk);
+    put_entry(&mut batch, 0, &[b'x'; 15_000]);
+    let is_wanted = (1..10).any(|token| {
+        open.store.append(batch.clone(), token);
+        open.log.write().unwrap();
+        open.log.sync().unwrap();
+        while open.checkpointer.step().unwrap() {}
+        open.store.wanted_image().is_some()
+    });
+    assert!(is_wanted);
+    open.store.supply_image(0, Offer::Image(Box::new(image(keys))));
+    while open.checkpointer.step().unwrap() {}
+    disk.edit(FILE, |bytes| layer.clone_from(bytes));
+    assert!(!layer.is_empty() && opens_after(&disk, |_| {}));
+    (disk, layer)
+}
+
+fn opens_after(disk: &FakeDisk, damage: impl FnOnce(&mut Vec<u8>)) -> bool {
+    let disk = disk.fork();
+    disk.edit(FILE, damage);
+    start(&disk).copies == [Opened { entries: AROUND.map(Vec::from).into(), footer: Some(FOOTER) }]
+}
+
+/// Whether it opens without the sector in which `text` first comes.
+fn opens_without_sector_of((disk, layer): &(FakeDisk, Vec<u8>), text: &[u8]) -> bool {
+    let at = layer.windows(text.len()).position(|it| it == text).unwrap();
+    opens_after(disk, |bytes| bytes[at - at % SECTOR_BYTES..][..SECTOR_BYTES].fill(0))
+}
+
+#[test]
+fn no_bad_byte_of_a_layer_costs_its_copy() {
+    let (disk, layer) = with_layer(20);
+    for at in 0..layer.len() {
+        assert!(opens_after(&disk, |bytes| bytes[at] ^= 1), "byte {at}");
+    }
+}
+
+#[test]
+fn a_bad_sector_at_either_end_of_a_large_run_does_not_cost_its_copy() {
+    let stored = with_layer(20_000);
+    for text in [AROUND[0], b"BSR\x04", AROUND[1]] {
+        assert!(opens_without_sector_of(&stored, text), "{}", text.escape_ascii());
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_bad_sector_with_keys_and_their_index_does_not_cost_its_copy() {
+    let opens = opens_without_sector_of(&with_layer(20_000), b"BSR\x03");
+    assert!(opens, "known bug: an index is built again only from sound keys");
+}
