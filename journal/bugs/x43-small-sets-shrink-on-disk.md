@@ -8,6 +8,6 @@ Rank 2. Fixed. Found by a tester, a model.
 
 **Fix.** The data's size is its records and live rows, plus 42 bytes a key, wherever they are. `memory_limit` still counts the trees. No size has risen, so what fitted before still fits.
 
-**What is left.** When one collection on disk is deleted, its share of the blocks is still estimated from the indexes.
+**What is left.** When one collection on disk is deleted, its share of the blocks is still [estimated from the indexes](new-deleted-collections-shrink-the-size.md).
 
 **Test.** `small_sets_count_the_same_in_memory_and_on_disk`.

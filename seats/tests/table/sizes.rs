@@ -20,13 +20,17 @@ impl Pair {
     fn for_each(&mut self, suffix: &str, write: impl Fn(&mut Txn, &[u8])) {
         for number in 0..1_000 {
             let key = format!("seat:{number}:{suffix}");
-            let change = self.active.commit(|txn| write(txn, key.as_bytes()));
-            match self.defers {
-                true => assert!(self.replica.defer(self.active.seqno, &change)),
-                false => {
-                    self.replica.read_for_change(&change);
-                    self.replica.apply(self.active.seqno, &change);
-                }
+            self.commit(|txn| write(txn, key.as_bytes()));
+        }
+    }
+
+    fn commit(&mut self, write: impl Fn(&mut Txn)) {
+        let change = self.active.commit(|txn| write(txn));
+        match self.defers {
+            true => assert!(self.replica.defer(self.active.seqno, &change)),
+            false => {
+                self.replica.read_for_change(&change);
+                self.replica.apply(self.active.seqno, &change);
             }
         }
     }
@@ -148,6 +152,41 @@ fn a_whole_merge_mends_a_size_that_was_saved_too_low() {
     });
     assert!(right >= 99, "{right}%");
     assert!(low >= 99, "known bug: it counts {low}%");
+}
+
+/// The counted percentage, after sets were deleted that lay among large values, or among equal ones.
+fn after_deleting_sets_among(values: u32, length: usize) -> usize {
+    let mut pair = Pair::default();
+    for number in 0..values {
+        let key = format!("chart:{number}");
+        pair.commit(|txn| txn.set(key.as_bytes(), &vec![b'v'; length], None).unwrap());
+    }
+    let sets = Vec::from_iter((0..20).map(|number| format!("fans:{number}")));
+    for key in &sets {
+        pair.commit(|txn| {
+            let added = txn.edit_collection(key.as_bytes(), Kind::Set, |rows| {
+                (0..1_000u32).for_each(|it| _ = rows.put(&it.to_le_bytes().repeat(10), Some(&[])));
+                rows.head.len += 1_000;
+            });
+            added.unwrap();
+        });
+    }
+    pair.write_and_evict();
+    sets.iter().for_each(|key| pair.commit(|txn| _ = txn.delete(key.as_bytes())));
+    pair.counted_percent()
+}
+
+#[test]
+fn deleted_collections_take_off_nothing_of_their_large_neighbours() {
+    let percent = after_deleting_sets_among(50, 100_000);
+    assert!((98..=102).contains(&percent), "{percent}%");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn deleted_collections_take_off_nothing_of_neighbours_with_equal_values() {
+    let percent = after_deleting_sets_among(5_000, 1_000);
+    assert!(percent >= 98, "known bug: it counts {percent}%");
 }
 
 #[test]

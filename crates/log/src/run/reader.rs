@@ -110,6 +110,15 @@ impl Run {
         self.layer.raw_bytes
     }
 
+    /// About how much of that lies between the starts of two blocks. Large values elsewhere raise the
+    /// mean for a block, and repeated ones the mean for a stored byte, so it goes by the lesser.
+    pub fn loaded_bytes_between(&self, first: usize, end: usize) -> u64 {
+        let stored = self.part(end).start - self.part(first).start;
+        let by_count = (end - first) as u64 * (self.loaded_bytes() / self.block_count() as u64);
+        let by_size = stored as f64 * self.loaded_bytes() as f64 / self.stored_bytes() as f64;
+        by_count.min(by_size as u64).max(stored)
+    }
+
     /// About how many keys, rows and tombstones it has. Each takes 18 bits of a filter, or a few more.
     pub fn entry_count(&self) -> u64 {
         self.index.filter_bytes() as u64 * 8 / 18

@@ -34,7 +34,8 @@ impl<'a> StoredRows<'a> {
     /// A rough size, from the indexes alone.
     pub fn estimated_bytes(self) -> usize {
         let in_run = |run: &Arc<Run>| {
-            (self.blocks(run).count() - 1) * (run.loaded_bytes() as usize / run.block_count())
+            let (first, last) = self.blocks(run).into_inner();
+            run.loaded_bytes_between(first, last) as usize
         };
         self.disk.stack.runs().iter().filter(|run| run.block_count() > 0).map(in_run).sum()
     }
