@@ -219,13 +219,16 @@ fn await_lack_of_room(site: &mut Site) {
 
 /// Until none has run for longer than a finished one holds up the next.
 fn await_end_of_moves(site: &Site) {
-    let (admin, mut version, mut since) = (site.admin(), 0, Instant::now());
+    let (mut last, mut since) = (None, Instant::now());
     until("the moves settle", || {
-        let status = admin.status().unwrap();
-        if status.moves.running > 0 || status.map_version != version {
-            (version, since) = (status.map_version, Instant::now());
+        // The map's version also changes whenever a busy machine gets a node called slow.
+        let ClusterStatus { map, moves, problems, .. } = status(site);
+        let now = (map.plan_id(), moves, map.assigned_bytes());
+        if last.as_ref() != Some(&now) {
+            eprintln!("{now:?} {problems:?}");
+            (last, since) = (Some(now), Instant::now());
         }
-        since.elapsed() > Duration::from_secs(3)
+        moves.running == 0 && since.elapsed() > Duration::from_secs(3)
     });
 }
 
@@ -285,9 +288,13 @@ fn survivors_with_no_room_for_second_copies_are_not_filled_either() {
 
 const LIMIT: u64 = 30 << 20;
 
+fn status(site: &Site) -> ClusterStatus {
+    eventually("a node answers", || site.admin().status().ok())
+}
+
 /// As a percentage of the limit.
 fn fullest(site: &Site) -> u64 {
-    let nodes = site.admin().status().unwrap().nodes;
+    let nodes = status(site).nodes;
     nodes.iter().map(|node| node.usage.data_bytes * 100 / LIMIT).max().unwrap()
 }
 
@@ -315,7 +322,21 @@ fn two_sites_filled_to(percent: u64, configure: fn(&mut Config)) -> Site {
         }
     }
     site.run(0, "verify");
+    await_recorded_sizes(&mut site);
     site
+}
+
+/// A takeover goes by the sizes in its survivors' maps, which a quick fill leaves far behind.
+fn await_recorded_sizes(site: &mut Site) {
+    let are_recorded = |status: &ClusterStatus| {
+        let assigned = status.map.assigned_bytes();
+        status.nodes.iter().all(|it| {
+            it.state == NodeState::Up && it.usage.data_bytes <= assigned[&it.id] + LIMIT / 50
+        })
+    };
+    let version = site.wait_until(PATIENCE, are_recorded).unwrap().map.version();
+    site.wait_until(PATIENCE, |it| it.nodes.iter().all(|node| node.map_version >= version))
+        .unwrap();
 }
 
 #[test]
