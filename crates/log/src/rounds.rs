@@ -168,11 +168,14 @@ impl Rounds {
         if let Some(index) = state.supplied.iter_mut().position(is_ready) {
             return Ok(state.supplied.remove(index).map(Origin::Image));
         }
-        // The head may have been about to move when the image came.
-        if let Some(hung) = state.supplied.pop_front_if(|it| age - it.age > patience.max(1)) {
+        let is_lost = |it: &mut Supplied| {
+            // The head may have been about to move when the image came.
+            age - it.age > patience.max(1) || it.image.as_ref().is_some_and(|it| it.has_failed())
+        };
+        if let Some(lost) = state.supplied.pop_front_if(is_lost) {
             drop(state);
-            self.owe_whole.insert(hung.request.wanted.partition);
-            return self.carry_to_cut(hung.request).map(Some);
+            self.owe_whole.insert(lost.request.wanted.partition);
+            return self.carry_to_cut(lost.request).map(Some);
         }
         if !state.wanted.is_empty() || state.postponed.is_empty() {
             return Ok(None);

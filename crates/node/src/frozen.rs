@@ -78,6 +78,12 @@ impl Frozen {
         self.0.state.lock().since
     }
 
+    /// Whether the task that should fill it is gone, as when its table has failed or panicked.
+    pub fn is_abandoned(&self) -> bool {
+        let state = self.0.state.lock();
+        state.since.is_none() && Arc::strong_count(&self.0) == 1
+    }
+
     pub fn whole_bytes(&self) -> Option<u64> {
         self.0.state.lock().whole_bytes
     }

@@ -84,7 +84,8 @@ pub trait Image: Send + 'static {
     /// Appends the next entry, without [`put_entry`]'s header. Returns whether more follow.
     fn next_entry(&mut self, out: &mut Vec<u8>) -> bool;
 
-    /// Asked after the last entry. An image that says yes is incomplete, and replaces nothing.
+    /// Asked after the last entry, and while it is not ready. An image that says yes will never be
+    /// complete, and replaces nothing.
     fn has_failed(&self) -> bool {
         false
     }

@@ -229,7 +229,7 @@ impl<S: State> Image for CopyImage<S> {
     }
 
     fn has_failed(&self) -> bool {
-        self.snapshot.as_ref().is_some_and(Snapshot::has_failed)
+        self.snapshot.iter().chain(&self.syncing).any(Snapshot::has_failed)
     }
 
     fn next_entry(&mut self, out: &mut Vec<u8>) -> bool {

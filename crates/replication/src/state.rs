@@ -141,8 +141,8 @@ pub trait Snapshot: Send + 'static {
     /// Appends the next chunk, which may be empty, in a short time. Returns whether more follow.
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool;
 
-    /// Whether it ended before its last chunk. Of those that a replicator reads, only an
-    /// [image](State::image) may.
+    /// Whether it ended before its last chunk, or will never be ready. It may be asked at any time.
+    /// Of those that a replicator reads, only an [image](State::image) may fail.
     fn has_failed(&self) -> bool {
         false
     }

@@ -1,6 +1,7 @@
 //! What checkpoint rounds write, and what they reclaim.
 
-use braidstream_log::FileName;
+use braidstream_log::{FileName, Offer};
+use braidstream_replication::journal::Image;
 
 use crate::model::{Model, PARTITIONS, entry, kind, load_tiny};
 
@@ -128,6 +129,38 @@ fn hung_tables_do_not_pin_the_log_and_give_whole_images_if_they_wake() {
         change_until_rounds_done(&mut model, &[0, 1, 2, 3, 4], rounds + 2);
         assert_eq!(model.reload(model.synced), []);
     }
+}
+
+/// The image of a table that failed before it could be frozen.
+struct Abandoned;
+
+impl Image for Abandoned {
+    fn is_ready(&mut self) -> bool {
+        false
+    }
+
+    fn has_failed(&self) -> bool {
+        true
+    }
+
+    fn next_entry(&mut self, _: &mut Vec<u8>) -> bool {
+        unreachable!("it is not ready")
+    }
+}
+
+#[test]
+fn a_round_ends_without_an_abandoned_image_though_nothing_more_is_logged() {
+    let mut model = Model::new(1);
+    change_until_rounds_done(&mut model, &[0], 2);
+    model.append(&[(0, entry(kind::CHANGE, 1, 40))]);
+    model.commit().unwrap();
+    model.open.store.set_memory_short(true);
+    while model.open.checkpointer.step().unwrap() {}
+    model.open.store.supply_image(0, Offer::Image(Box::new(Abandoned)));
+    while model.open.checkpointer.step().unwrap() {}
+    assert_eq!(model.stats().checkpoints_done, 3);
+    model.lose_power();
+    assert_eq!(model.reload(model.synced), []);
 }
 
 #[test]

@@ -290,7 +290,7 @@ impl<T: Table> Snapshot for RemoteSnapshot<T> {
     }
 
     fn has_failed(&self) -> bool {
-        self.has_failed
+        self.has_failed || (self.reader.is_none() && self.frozen.is_abandoned())
     }
 }
 

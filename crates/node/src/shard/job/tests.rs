@@ -1,5 +1,6 @@
 //! What the attempts of one request are told of the time.
 
+mod images;
 mod waiting;
 
 use braidstream_log::run::{Entry, Footer, RunWriter, Stack};
