@@ -29,6 +29,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.wrong_clocks.clear();
         self.expect_clocks_to_be_saved();
         self.history.holds.note_mended(self.now);
+        self.history.times.note_mended();
         let partition = self.dice.index(self.shape.partitions) as PartitionId;
         for _ in 0..WRITE_ATTEMPTS {
             let is_served = self.check_holds_end(partition)?;

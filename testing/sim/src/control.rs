@@ -202,7 +202,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.history.times.check_lag(map.clock_lag())?;
         self.count_wrong_clocks();
         // Members that are lost can leave the rebooted ones a majority.
-        self.allow_for_a_frozen_survivor();
+        if older.counted().any(|it| !map.counts(it.info.id)) {
+            self.allow_for_a_frozen_survivor();
+        }
         self.note_full_holders();
         for (id, after) in map.changed_since(&older) {
             let before = older.partition(id).expect("partitions stay");

@@ -352,6 +352,11 @@ impl<const DURABLE: bool> World<DURABLE> {
     pub fn spoil_disk(&mut self, node: NodeId, fault: Fault, death: Death) -> Option<()> {
         let (downtime, seed) = (self.draw_downtime() / 4, self.dice.bits());
         self.kill(node, death, downtime);
+        for id in self.partition_ids() {
+            if self.holds(node, id) {
+                self.ledgers[usize::from(id)].spoilt.push(node);
+            }
+        }
         let machine = &mut self.machines[node as usize];
         (machine.disk_watch.may_have_forgotten, machine.is_disk_spoilt) = (true, true);
         machine.was_disk_ever_spoilt = true;

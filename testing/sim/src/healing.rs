@@ -1,7 +1,7 @@
 //! The end of a run: every fault is lifted, and the cluster must come to rest by itself.
 
-use anyhow::{Context, Result, bail, ensure};
-use braidstream_cluster::MemberState;
+use anyhow::{Context, Result, ensure};
+use braidstream_cluster::{MemberState, is_majority};
 use braidstream_node::{Table, shard_of};
 use braidstream_replication::{Millis, PartitionId, State};
 
@@ -126,30 +126,32 @@ impl<const DURABLE: bool> World<DURABLE> {
                 give_up_at = latest.min(give_up_at + CHECK_INTERVAL);
             }
             let has_room = self.make_room()?.then_some(()).context("large values are left");
-            match self.check_at_rest().and(has_room) {
-                Err(_) if self.now < give_up_at => {}
-                Err(_) if self.partition_ids().any(|it| self.needs_mending(it)) => {
-                    let mut others = self.partition_ids().filter(|&it| !self.needs_mending(it));
-                    others.try_for_each(|partition| self.check_converged(partition))?;
-                    bail!(NeedsMending);
-                }
-                result => return result.context("the cluster did not come to rest"),
+            let is_stuck = |&it: &PartitionId| self.now >= give_up_at && self.needs_mending(it);
+            let stuck = Vec::from_iter(self.partition_ids().filter(is_stuck));
+            match self.check_at_rest(&stuck).and(has_room) {
+                Err(_) if self.now < give_up_at => continue,
+                result => result.context("the cluster did not come to rest")?,
             }
+            ensure!(stuck.is_empty(), NeedsMending);
+            self.ledgers.iter_mut().for_each(|it| it.spoilt.clear());
+            return Ok(());
         }
     }
 
-    /// Whether its active has met a bad block, and no good copy has all that is committed.
+    /// Whether its active has met a bad block, and no good copy has all that is committed. Most
+    /// copies had that, so it takes a fault of each of their disks.
     fn needs_mending(&self, partition: PartitionId) -> bool {
         let entry = self.control.map.partition(partition).expect("it is in range");
         let has_failed = |node| {
             let running = self.machines[node as usize].node();
             running.is_some_and(|it| it.replicator().copy_status(partition).state_failed)
         };
-        let is_behind = |node| {
-            self.machines[node as usize].disk_watch.synced(partition).last
-                < self.ledgers[usize::from(partition)].commit()
-        };
+        let ledger = &self.ledgers[usize::from(partition)];
+        let is_behind =
+            |node| self.machines[node as usize].disk_watch.synced(partition).last < ledger.commit();
+        let had_fault = |node| has_failed(node) || ledger.spoilt.contains(&node);
         entry.active().is_some_and(has_failed)
+            && is_majority(&entry.assignment.copies, had_fault)
             && entry.assignment.holders().into_iter().all(|it| has_failed(it) || is_behind(it))
     }
 
@@ -162,10 +164,17 @@ impl<const DURABLE: bool> World<DURABLE> {
         bytes as u64 / window * 2 * self.shape.network_delay
     }
 
-    fn check_at_rest(&self) -> Result<()> {
+    /// The `stuck` partitions need mending, and only what follows from that is excused.
+    fn check_at_rest(&self, stuck: &[PartitionId]) -> Result<()> {
         let map = &self.control.map;
         let health = self.control.leader.as_ref().context("there is no leader")?.1.health();
-        ensure!(health.healthy && health.away_from_home == 0, "{health:?}");
+        let is_as_well_as_can_be = health.healthy == stuck.is_empty()
+            && health.degraded == stuck.len()
+            && health.away_from_home <= stuck.len()
+            && health.waiting.is_empty();
+        ensure!(is_as_well_as_can_be, "{health:?}");
+        ensure!(map.members().all(|it| it.slow.is_none()), "a node is still called slow");
+        ensure!(map.returning().next().is_none(), "a node is still on record as absent");
         ensure!(map.move_counts().remaining() == 0, "{:?}", map.move_counts());
         ensure!(!map.is_share_owed(), "a node that was lost has yet to get its share");
         ensure!(self.history.is_idle(), "requests are unanswered");
@@ -184,7 +193,8 @@ impl<const DURABLE: bool> World<DURABLE> {
             ensure!(is_idle, "node {id} has reservations, a sync or a backlog left");
             ensure!(node.hardware.idle_at() <= self.now, "node {id}'s network or disk has a queue");
         }
-        self.partition_ids().try_for_each(|partition| self.check_converged(partition))?;
+        let mut others = self.partition_ids().filter(|it| !stuck.contains(it));
+        others.try_for_each(|partition| self.check_converged(partition))?;
         self.check_links_idle()
     }
 

@@ -32,6 +32,8 @@ pub struct Ledger {
     pub shown: Vec<Seqno>,
     /// The holders whose disks last forgot.
     pub forgetful: Vec<NodeId>,
+    /// The nodes whose disks were spoilt while they were holders, since the cluster was last at rest.
+    pub spoilt: Vec<NodeId>,
 }
 
 struct Vote {
@@ -73,6 +75,7 @@ impl Ledger {
             answers: BTreeMap::new(),
             shown: vec![0; nodes],
             forgetful: Vec::new(),
+            spoilt: Vec::new(),
         }
     }
 

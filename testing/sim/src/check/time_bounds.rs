@@ -24,6 +24,8 @@ pub struct TimeBounds {
     was_outvoted: bool,
     /// What cluster time may have lost with no majority of wrong clocks. The lag may make up for it.
     loss: Millis,
+    /// Some of that is from after the time was last mended, so the lag may still move.
+    is_loss_open: bool,
     /// Each lag that a map has had, beside 0.
     lags: Vec<i64>,
 }
@@ -47,11 +49,18 @@ impl TimeBounds {
 
     pub fn allow_loss(&mut self, loss: Millis) {
         self.loss += loss;
+        self.is_loss_open |= loss > 0;
+    }
+
+    /// What the lag has not taken up by now was not lost.
+    pub fn note_mended(&mut self) {
+        let lag = self.lags.last().map_or(0, |&lag| lag.max(0) as Millis);
+        (self.loss, self.is_loss_open) = (self.loss.min(lag), false);
     }
 
     pub fn check_lag(&mut self, lag: i64) -> Result<()> {
         if self.lags.last().unwrap_or(&0) != &lag {
-            let is_lost = self.loss > 0 && (0..=(self.loss + TOLERANCE) as i64).contains(&lag);
+            let is_lost = self.is_loss_open && (0..=(self.loss + TOLERANCE) as i64).contains(&lag);
             ensure!(
                 self.was_outvoted || is_lost,
                 "a minority of the clocks moved the lag to {lag} (T1)"
