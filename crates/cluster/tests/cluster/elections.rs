@@ -675,6 +675,18 @@ fn nodes_that_return_do_not_undo_a_forced_election() {
     assert!(world.serves(0), "it waits, with every node up");
 }
 
+/// Every member must make the same map of a registration, and 0.6.0 ends the force.
+#[test]
+fn before_cluster_version_2_nodes_that_return_call_for_a_second_forced_election() {
+    let mut world = forced_among(12);
+    assert!(world.map.cluster_version() < 2);
+    (0..5).for_each(|node| world.start(node));
+    world.run(30_000);
+    assert!(world.controller.health().waiting[0].reason.needs_operator());
+    world.apply(world.controller.plan_force().command);
+    world.run_until(2 * LEASE, World::all_serve);
+}
+
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_node_without_links_does_not_win_by_its_longer_log_after_a_reboot_of_all() {
