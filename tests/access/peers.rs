@@ -91,7 +91,10 @@ fn reaches_leader(rig: &Rig, transport: &Transport, node: u32, patience: Duratio
     let config = Config { data_dir: data.path().into(), ..rig.config(node) };
     Runtime::new().unwrap().block_on(async {
         let record = std::sync::Arc::new(braidstream_control::host::MemoryRecord::default());
-        let control = Control::start(&config, "seats", transport.clone(), record).await.unwrap();
+        let control =
+            Control::start(&config, "seats", transport.clone(), record, Default::default())
+                .await
+                .unwrap();
         let ask = async {
             while control.cancel_moves().await.is_err() {
                 tokio::time::sleep(Duration::from_millis(20)).await;

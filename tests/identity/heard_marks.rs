@@ -5,9 +5,9 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
-use braidstream_cluster::{Risk, WaitReason, Waiting};
+use braidstream_cluster::{Partition, Risk, WaitReason, Waiting};
 use braidstream_replication::HeardMarks;
-use braidstream_rig::{PATIENCE, assert_ok, until};
+use braidstream_rig::{PATIENCE, assert_ok, assert_says, until};
 
 use crate::restarts::{aside, copy, put_back};
 use crate::site::Site;
@@ -28,7 +28,10 @@ fn sell_after_snapshots(site: &mut Site, nodes: &[u32]) -> String {
         site.resume(node).unwrap();
     }
     let map = site.settle().map;
-    let (partition, _) = map.partitions().find(|(_, it)| it.active() == Some(0)).unwrap();
+    let is_wanted = |it: &Partition| {
+        it.active() == Some(0) && [1, BEHIND].iter().all(|&node| it.assignment.is_held_by(node))
+    };
+    let (partition, _) = map.partitions().find(|(_, it)| is_wanted(it)).unwrap();
     let [poster, seat] = ["poster", "seat"].map(|name| site.rig.key(partition, name));
     assert_ok(site.rig.ask_until_served(&["SET", &poster, &"x".repeat(POSTER_BYTES)]));
     until("the third node has saved how far the others have got", || {
@@ -36,14 +39,15 @@ fn sell_after_snapshots(site: &mut Site, nodes: &[u32]) -> String {
         let marks: HeardMarks = serde_json::from_slice(&text).unwrap_or_default();
         marks.values().filter(|it| it.position > POSTER_BYTES as u64).count() == 2
     });
-    (site.rig.network)
-        .trouble(Trouble::Severed, |it| it.plane == Plane::Link && it.touches(0) && !it.touches(1));
+    (site.rig.network).trouble(Trouble::Severed, |it| {
+        it.plane == Plane::Link && it.touches(0) && it.touches(BEHIND)
+    });
     assert_ok(site.rig.ask_until_served(&["SET", &seat, "sold"]));
     seat
 }
 
-fn interposed() -> Site {
-    let mut site = Site::new(3);
+fn interposed(nodes: u32) -> Site {
+    let mut site = Site::new(nodes);
     site.rig.lab.network.interpose(&mut site.rig.lab.cluster).unwrap();
     site.start_all().unwrap();
     site.settle();
@@ -63,11 +67,9 @@ fn assert_heals(site: &mut Site, seat: &str) {
     assert_eq!(site.rig.ask_until_served(&["GET", seat]).as_str(), Some("sold"));
 }
 
-fn reverted_machine_loses_no_sale(
-    meanwhile: impl FnOnce(&mut Site, &str),
-    is_told: fn(&Risk) -> bool,
-) {
-    let mut site = interposed();
+/// Node 0 is dead, and node 1 is stopped, with its data and boot record from before a sale.
+fn with_reverted_machine(nodes: u32) -> (Site, String) {
+    let mut site = interposed(nodes);
     let seat = sell_after_snapshots(&mut site, &[1]);
     (0..2).for_each(|node| site.pause(node).unwrap());
     (0..2).for_each(|node| site.kill(node).unwrap());
@@ -76,6 +78,15 @@ fn reverted_machine_loses_no_sale(
     // In place, so that the files are the same ones, as when memory is reverted.
     let record = site.folder().runtime_dir(1);
     copy(&aside(&record).join("."), &record);
+    (site, seat)
+}
+
+/// With five nodes, the others have a leader that judges the reverted node's copies.
+fn reverted_machine_loses_no_sale(
+    meanwhile: impl FnOnce(&mut Site, &str),
+    is_told: fn(&Risk) -> bool,
+) {
+    let (mut site, seat) = with_reverted_machine(5);
     meanwhile(&mut site, &seat);
     site.rig.clear_log(1);
     site.start(1).unwrap();
@@ -94,8 +105,10 @@ fn a_machine_that_was_reverted_with_its_boot_record_loses_no_sale() {
 #[test]
 fn a_start_without_links_does_not_hide_that_a_machine_was_reverted() {
     let run_without_links = |site: &mut Site, seat: &str| {
-        site.rig.network.trouble(Trouble::Severed, |it| it.plane == Plane::Link);
+        site.rig.network.trouble(Trouble::Severed, |it| it.plane == Plane::Link && it.touches(1));
+        site.rig.clear_log(1);
         site.start(1).unwrap();
+        site.rig.wait_for_log(1, "registered");
         await_wait(site, seat, |it| it.nodes == [0]);
         site.kill(1).unwrap();
         site.mend();
@@ -104,8 +117,18 @@ fn a_start_without_links_does_not_hide_that_a_machine_was_reverted() {
 }
 
 #[test]
+fn a_reverted_voter_of_three_waits_for_the_dead_one() {
+    let (mut site, seat) = with_reverted_machine(3);
+    site.start(1).unwrap();
+    site.rig.wait_for_log(1, "its Raft file may be old");
+    sleep(AN_ELECTION);
+    assert_says(&site.attempt(1, "status").1, "waits to hear from the Raft voters [0]");
+    assert_heals(&mut site, &seat);
+}
+
+#[test]
 fn two_old_disks_of_three_are_noticed_after_a_reboot_of_all() {
-    let mut site = interposed();
+    let mut site = interposed(3);
     let seat = sell_after_snapshots(&mut site, &[0, 1]);
     (0..3).for_each(|node| site.pause(node).unwrap());
     site.power_off_all().unwrap();

@@ -36,8 +36,13 @@ fn run_node(config: &Path) -> Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let record = std::sync::Arc::new(braidstream_control::host::MemoryRecord::default());
-    let control =
-        runtime.block_on(Control::start(&config, "timing", Default::default(), record))?;
+    let control = runtime.block_on(Control::start(
+        &config,
+        "timing",
+        Default::default(),
+        record,
+        Default::default(),
+    ))?;
     runtime.block_on(control.registered())?;
     println!("{}", config.node_id);
     let peers = config.members.iter().map(|member| member.id).filter(|&id| id != config.node_id);

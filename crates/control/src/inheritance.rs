@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use braidstream_cluster::Succession;
+use braidstream_replication::Incarnation;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +17,11 @@ use crate::types::LogId;
 #[serde(default)]
 pub struct Facts {
     pub succession: Succession,
+    /// That of the last process which registered with this record.
+    pub incarnation: Incarnation,
     /// The checksum of what has been synced. There are two while the file is being replaced.
     pub raft_file: Vec<u64>,
-    /// Cleared if the Raft file has lost anything since.
+    /// Cleared if the Raft file has lost anything since, or may have.
     pub recovered: Option<Recovered>,
     /// The Raft file has lost something, and does not say so itself yet.
     pub has_gone_back: bool,

@@ -27,6 +27,7 @@ mod identity;
 mod inheritance;
 mod leader;
 mod lifecycle;
+mod log_marks;
 mod node;
 mod old_protocol;
 mod outbox;
@@ -60,7 +61,7 @@ use braidstream_cluster::{
 };
 use braidstream_config::Config;
 use braidstream_net::Transport;
-use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
+use braidstream_replication::{HeardMarks, Incarnation, NodeId, PartitionId, Report};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -68,6 +69,7 @@ pub use crate::error::{Error, OUTCOME_UNKNOWN, RequestError};
 pub use crate::fencing::LISTENING_TIME;
 use crate::host::{BootRecord, Callers, Disk, Host};
 use crate::lifecycle::{Lifecycle, Step};
+pub use crate::log_marks::LogMarks;
 use crate::node::Node;
 use crate::process::Process;
 pub use crate::recover::{
@@ -111,12 +113,13 @@ impl Control {
         application: &'static str,
         transport: Transport,
         record: Arc<dyn BootRecord>,
+        marks: LogMarks,
     ) -> Result<Self, Error> {
         let system = System { runtime: Handle::current(), transport };
         let callers = system.listen(config.control_listen());
         let callers = callers.map_err(|cause| Error::Port(cause.to_string()))?;
         let disk = Box::new(Folder::new(config));
-        Self::start_on(config, application, Arc::new(system), callers, disk, record).await
+        Self::start_on(config, application, Arc::new(system), callers, disk, record, marks).await
     }
 
     /// The same, on a machine that the caller supplies.
@@ -127,8 +130,9 @@ impl Control {
         callers: Callers,
         disk: Box<dyn Disk>,
         record: Arc<dyn BootRecord>,
+        marks: LogMarks,
     ) -> Result<Self, Error> {
-        let process = Arc::new(Process::new(config, application, host, record));
+        let process = Arc::new(Process::new(config, application, host, record, marks));
         let disk = Box::new(RecordedDisk::new(disk, process.inheritance.clone()));
         let lifecycle = Lifecycle::start(process.clone(), callers, disk).await?;
         Ok(Self { process, lifecycle, ticket: None })
@@ -156,6 +160,11 @@ impl Control {
     /// The incarnation that this process replaced. Ask once [`Self::registered`] has returned.
     pub fn predecessor(&self) -> Incarnation {
         self.process.predecessor.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// Replaces [`LogMarks::heard`].
+    pub fn set_heard_marks(&self, heard: HeardMarks) {
+        self.process.marks.lock().heard = heard;
     }
 
     /// What keeps this process from serving, to follow "the node". `None` while it serves.

@@ -16,6 +16,7 @@ use crate::error::Error;
 use crate::guard::RunId;
 use crate::host::{BootRecord, Host};
 use crate::inheritance::Inheritance;
+use crate::log_marks::LogMarks;
 use crate::outbox::Outbox;
 use crate::standing::Service;
 use crate::tickets::Tickets;
@@ -30,6 +31,7 @@ pub struct Process {
     pub application: &'static str,
     pub host: Arc<dyn Host>,
     pub inheritance: Arc<Inheritance>,
+    pub marks: Mutex<LogMarks>,
     pub outbox: Outbox,
     /// Numbers its requests. Peers refuse a number that falls.
     pub calls: Arc<AtomicU64>,
@@ -57,6 +59,7 @@ impl Process {
         application: &'static str,
         host: Arc<dyn Host>,
         record: Arc<dyn BootRecord>,
+        marks: LogMarks,
     ) -> Self {
         Self {
             run: rand::random(),
@@ -65,6 +68,7 @@ impl Process {
             application,
             host,
             inheritance: Arc::new(Inheritance::new(record)),
+            marks: Mutex::new(marks),
             outbox: Outbox::default(),
             calls: Arc::default(),
             listener: OnceLock::new(),

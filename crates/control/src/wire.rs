@@ -17,6 +17,7 @@ use braidstream_cluster::{
     Health, Heartbeat, HeartbeatReply, LineageId, NodeInfo, Plan, PossibleLoss, Rebalance,
     UserChanges,
 };
+use braidstream_replication::wire::LogMark;
 use braidstream_replication::{Incarnation, NodeId};
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
@@ -80,6 +81,9 @@ pub enum Reply {
         runs: Runs,
         #[serde(default)]
         is_proven: bool,
+        /// The last that this node has of the asker (F10).
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        mark: Option<LogMark>,
     },
     Raft(RaftReply, Runs),
     Entries(Vec<Entry>),

@@ -4,6 +4,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use braidstream_control::Control;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::Table;
 use braidstream_replication::HeardMarks;
@@ -12,6 +13,7 @@ use crate::link_thread::{Message, call};
 
 const FILE: &str = "peers.json";
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const SHARE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A node that has lost the file can only accuse nobody.
 pub fn load(data_dir: &Path) -> HeardMarks {
@@ -27,8 +29,7 @@ pub async fn keep_saved<T: Table>(
 ) {
     loop {
         tokio::time::sleep(SAVE_INTERVAL).await;
-        let heard = call(&link, |node, _| node.replicator().heard_marks().clone()).await;
-        let Some(heard) = heard.filter(|it| *it != saved) else { continue };
+        let Some(heard) = latest(&link).await.filter(|it| *it != saved) else { continue };
         let text = serde_json::to_vec(&heard).expect("they are plain data");
         let path = data_dir.join(FILE);
         let saving = tokio::task::spawn_blocking(move || braidstream_durable::write(&path, text));
@@ -36,4 +37,18 @@ pub async fn keep_saved<T: Table>(
             saved = heard;
         }
     }
+}
+
+/// A starting voter has no links yet, so it gets its mark through the control plane.
+pub async fn keep_shared<T: Table>(control: Control, link: Outbox<Message<T>>) {
+    loop {
+        tokio::time::sleep(SHARE_INTERVAL).await;
+        if let Some(heard) = latest(&link).await {
+            control.set_heard_marks(heard);
+        }
+    }
+}
+
+async fn latest<T: Table>(link: &Outbox<Message<T>>) -> Option<HeardMarks> {
+    call(link, |node, _| node.replicator().heard_marks().clone()).await
 }

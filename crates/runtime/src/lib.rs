@@ -111,8 +111,11 @@ async fn serve<A: Application, P: ClientPort>(
     let (outbox, poller) = Poller::new()?;
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     let record = Arc::new(DiskRecord::open(&runtime_dir(), &config));
+    let recorded_position = record.sync_mark().map(|it| it.position);
+    let marks = braidstream_control::LogMarks { recorded_position, heard: heard.clone() };
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
-    let control = Control::start(&config, A::NAME, transport.clone(), record.clone()).await?;
+    let control =
+        Control::start(&config, A::NAME, transport.clone(), record.clone(), marks).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
     let mut one_loop = (config.table_threads() == 0).then(OneLoop::new).transpose()?;
     let new_queue = |_| ShardQueue::new(timing.clone(), one_loop.take());
@@ -272,6 +275,7 @@ async fn follow_maps<T: Table>(
         heard.clone(),
         admin.outbox.clone(),
     ));
+    tokio::spawn(heard_marks::keep_shared(admin.control.clone(), admin.outbox.clone()));
     let mut last_map = None;
     loop {
         if *service.borrow_and_update() == Service::Suspended {

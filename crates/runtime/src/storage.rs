@@ -130,7 +130,7 @@ impl Storage {
         let threads = Threads::spawn(loaded.log, loaded.checkpointer, move |event| match event {
             Event::Synced(batch, mark) => {
                 self.record.save_sync_mark(mark);
-                outbox.send(Message::Input(Input::Synced(batch)));
+                outbox.send(Message::Input(Input::Synced { batch, position: mark.position }));
             }
             Event::CommitTook(time) => self.sync_times.lock().record(time, 1),
             Event::ImageWanted => outbox.send(Message::Wake),

@@ -27,7 +27,15 @@ pub async fn run(
 ) {
     let (before, callers) = (process.history.versions(), process.network.listen(&process));
     let disk = Box::new(process.disk.clone());
-    let started = Control::start_on(&config, application, process.clone(), callers, disk, record);
+    let started = Control::start_on(
+        &config,
+        application,
+        process.clone(),
+        callers,
+        disk,
+        record,
+        Default::default(),
+    );
     let failure = match started.await {
         Ok(control) => {
             process.control.set(control.clone()).ok();

@@ -184,7 +184,10 @@ impl<const DURABLE: bool> World<DURABLE> {
                 let mark = self.storage(id).log.sync_mark();
                 self.machine(id.node).boot_record.sync_mark = Some(mark);
                 self.machine(id.node).is_disk_spoilt = false;
-                self.handle_process_event(id, ProcessEvent::Synced(batch))?;
+                self.handle_process_event(
+                    id,
+                    ProcessEvent::Synced { batch, position: mark.position },
+                )?;
             }
             Ok(None) => {}
             Err(error) => self.stop_for(id, &error)?,

@@ -165,7 +165,7 @@ pub enum ProcessEvent {
     Connection(ConnectionEvent),
     RunShard { shard: usize, due: Millis },
     ReadReply,
-    Synced(u64),
+    Synced { batch: u64, position: u64 },
     Map(Map),
     HeartbeatReply(HeartbeatReply),
     Load,
@@ -295,7 +295,9 @@ impl<const DURABLE: bool> World<DURABLE> {
                 process.unread.pop_front();
                 return Ok(());
             }
-            ProcessEvent::Synced(batch) => process.inputs.push_back(Input::Synced(batch)),
+            ProcessEvent::Synced { batch, position } => {
+                process.inputs.push_back(Input::Synced { batch, position })
+            }
             ProcessEvent::Map(map) if map.version() > process.map.version() => process.map = map,
             ProcessEvent::Map(_) => {}
             ProcessEvent::HeartbeatReply(reply) => {

@@ -130,12 +130,17 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
     /// Whether a log that ends at `last_log` lacks a committed entry, or one that a running voter
     /// could bring by leading. [`Self::allows`] would take two old disks' word that it was never committed.
     pub fn knows_better_than(&self, last_log: L) -> bool {
-        self.answers.iter().any(|(node, answer)| {
-            let could_lead = !answer.is_blank
-                && !self.silent.contains(node)
-                && answer.voter_sets.iter().any(|voters| voters.contains(node));
-            answer.committed > Some(last_log) || (could_lead && answer.last_log > last_log)
-        })
+        self.knows_of_commit_after(last_log)
+            || self.answers.iter().any(|(node, answer)| {
+                let could_lead = !answer.is_blank
+                    && !self.silent.contains(node)
+                    && answer.voter_sets.iter().any(|voters| voters.contains(node));
+                could_lead && answer.last_log > last_log
+            })
+    }
+
+    pub fn knows_of_commit_after(&self, last_log: L) -> bool {
+        self.answers.values().any(|answer| answer.committed > Some(last_log))
     }
 
     /// Whether going on from `last_log` without some voter would rest on a second rebooted disk,

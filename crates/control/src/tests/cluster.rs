@@ -16,7 +16,7 @@ use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 
 use crate::host::MemoryRecord;
-use crate::{Control, Error, Intent, Remains, RequestError, Service, prepare_recovery};
+use crate::{Control, Error, Intent, LogMarks, Remains, RequestError, Service, prepare_recovery};
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
 /// Long enough for several elections, when a test expects none to succeed.
@@ -27,6 +27,8 @@ pub struct Cluster {
     /// Otherwise every start follows a reboot.
     pub keeps_boot_records: bool,
     pub boot_records: BTreeMap<NodeId, Arc<MemoryRecord>>,
+    /// What each node is started with.
+    pub marks: LogMarks,
     running: BTreeMap<NodeId, (Runtime, Control)>,
     proxies: BTreeMap<(NodeId, NodeId), Proxy>,
     is_founded: bool,
@@ -88,6 +90,7 @@ impl Cluster {
             configs,
             keeps_boot_records: false,
             boot_records: BTreeMap::new(),
+            marks: LogMarks::default(),
             running,
             proxies,
             is_founded: false,
@@ -129,6 +132,7 @@ impl Cluster {
             "test",
             Default::default(),
             self.boot_records.entry(id).or_default().clone(),
+            self.marks.clone(),
         ))?;
         let (ticked, others) = (control.clone(), self.configs.len() as NodeId);
         runtime.spawn(async move {

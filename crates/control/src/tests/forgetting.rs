@@ -5,6 +5,7 @@ use std::fs;
 use std::thread::sleep;
 
 use braidstream_replication::NodeId;
+use braidstream_replication::wire::LogMark;
 use openraft::{BasicNode, EntryPayload, Membership};
 
 use super::cluster::{A_WHILE, Cluster, eventually};
@@ -12,6 +13,9 @@ use crate::Error;
 use crate::host::BootRecord;
 use crate::storage::{Change, Stored};
 use crate::types::{Ballot, Entry, LogId, Vote};
+
+/// The length of a node's log of data, by its boot record.
+const RECORDED: u64 = 1000;
 
 /// Commits an entry on a bare majority, makes one of those voters forget it, and leaves that
 /// voter with the ones that never had it. Together they are a majority too.
@@ -293,7 +297,7 @@ fn the_voter_that_stopped_first_and_one_other_are_enough_on_the_same_boot() {
 
 #[test]
 #[should_panic(expected = "known bug:")]
-fn a_voter_that_is_reverted_with_its_boot_record_loses_no_entry() {
+fn a_reverted_voter_that_no_live_node_heard_from_loses_no_entry() {
     let mut cluster = Cluster::new(3, 0);
     cluster.keeps_boot_records = true;
     cluster.start_all(0..3);
@@ -307,4 +311,69 @@ fn a_voter_that_is_reverted_with_its_boot_record_loses_no_entry() {
     cluster.boot_records[&1].write(&record);
     cluster.start_all(1..3);
     assert_eq!(cluster.incarnation_seen(1, 0), registered, "known bug: the map has gone back");
+}
+
+/// Commits an entry on a bare majority of the voters. One of those is then reverted with its boot
+/// record, and the others die. `position` is how far its peers have heard that its log had got.
+fn a_reverted_voter_waits(nodes: u32, position: u64) {
+    let mut cluster = Cluster::new(nodes, 0);
+    (cluster.keeps_boot_records, cluster.marks.recorded_position) = (true, Some(RECORDED));
+    cluster.add_proxies();
+    let incarnations = cluster.start_all(0..nodes);
+    let voters = cluster.control(cluster.leader()).raft_status().voters;
+    cluster.await_voters(&voters);
+    cluster.settle();
+    let leader = cluster.leader();
+    let followers = Vec::from_iter(voters.into_iter().filter(|&it| it != leader));
+    let (left_out, holders) = followers.split_at(followers.len() / 2);
+    let reverted = holders[0];
+    let record = cluster.boot_records[&reverted].read();
+    let disk = fs::read(cluster.log_file(reverted)).unwrap();
+
+    cluster.cut(left_out, &cluster.all_but(left_out));
+    cluster.commit_something(leader);
+    let latest = cluster.control(leader).node().feed.latest();
+    for id in cluster.all_but(&followers) {
+        let seen = || cluster.control(id).node().feed.latest().log_id;
+        eventually("it has seen the commit", || (seen() >= latest.log_id).then_some(()));
+    }
+    let informed = [&holders[1..], &[leader]].concat();
+    cluster.kill_at_once(&[&informed[..], &[reverted]].concat());
+    cluster.write_log(reverted, &disk);
+    cluster.boot_records[&reverted].write(&record);
+    let mark = LogMark { incarnation: incarnations[reverted as usize], position };
+    cluster.control(left_out[0]).set_heard_marks([(reverted, mark)].into());
+    cluster.heal();
+    cluster.start(reverted);
+    sleep(A_WHILE * 3);
+    let is_led = cluster.all_but(&[]).into_iter().any(|id| cluster.is_leading(id));
+    assert!(!is_led, "elected without the entry");
+
+    cluster.start_all(informed);
+    cluster.registered(reverted);
+    assert_eq!(cluster.map(reverted).plan_id(), latest.map.plan_id());
+}
+
+#[test]
+fn a_peers_mark_keeps_a_reverted_voter_from_losing_an_entry() {
+    a_reverted_voter_waits(3, RECORDED + 1);
+}
+
+#[test]
+fn a_non_voter_that_saw_an_entry_keeps_a_reverted_voter_from_losing_it() {
+    a_reverted_voter_waits(6, RECORDED);
+}
+
+#[test]
+fn a_mark_that_the_boot_record_reaches_lets_a_voter_resume() {
+    let mut cluster = Cluster::new(3, 0);
+    (cluster.keeps_boot_records, cluster.marks.recorded_position) = (true, Some(RECORDED));
+    let incarnations = cluster.start_all(0..3);
+    cluster.await_voters(&[0, 1, 2]);
+    cluster.settle();
+    cluster.kill_at_once(&[0, 1, 2]);
+    let latest = LogMark { incarnation: incarnations[0], position: RECORDED };
+    let of_a_former_disk = LogMark { incarnation: incarnations[1] - 1, position: 2 * RECORDED };
+    cluster.marks.heard = [(0, latest), (1, of_a_former_disk)].into();
+    assert!(cluster.start_all(0..2).iter().min() > incarnations.iter().max());
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use braidstream_cluster::COPIES;
 use braidstream_replication::NodeId;
+use braidstream_replication::wire::LogMark;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -35,9 +36,13 @@ pub async fn answer(node: &Node, asker: NodeId, runs: &Runs) -> Reply {
     if node.runs.learn(runs).await.is_err() || node.runs.sync(asker).await.is_err() {
         return Reply::Nothing;
     }
-    let durable_state = own_state(node);
+    let mut durable_state = own_state(node);
+    // The disk notes only some of the commits that this node has seen.
+    durable_state.committed = durable_state.committed.max(Some(node.feed.latest().log_id));
     let roster = node.admission.directory.roster();
-    Reply::Recovery { durable_state, roster, runs: node.runs.known(), is_proven: is_proven(node) }
+    let (runs, is_proven) = (node.runs.known(), is_proven(node));
+    let mark = node.process.marks.lock().heard.get(&asker).copied();
+    Reply::Recovery { durable_state, roster, runs, is_proven, mark }
 }
 
 /// A process that has lost its vote to another counts as blank until it has caught up again.
@@ -66,8 +71,8 @@ fn has_five_copies(node: &Node) -> bool {
 /// Goes on as the run of the last process, if the boot record allows it (F9). That is as safe as
 /// the end of a pause, since a newer run that it has yet to hear of still silences it.
 pub async fn resume(node: &Node) -> bool {
-    let recovered = node.process.inheritance.facts().recovered;
-    let can_resume = || recovered.is_some_and(|it| it.can_resume(&node.store.state()));
+    let recovered = || node.process.inheritance.facts().recovered;
+    let can_resume = || recovered().is_some_and(|it| it.can_resume(&node.store.state()));
     if !can_resume() || is_sole_voter(node) {
         return false;
     }
@@ -80,8 +85,25 @@ pub async fn resume(node: &Node) -> bool {
         _ = gather(node, Instant::now(), false) => {}
         () = most_have_answered => {}
     }
-    // An answer may have named a newer run.
+    // An answer may have named a newer run, or a later mark.
     can_resume().then(|| node.voter.resume()).is_some()
+}
+
+/// A record that was reverted with its machine vouches for nothing (F10).
+fn check_boot_record(node: &Node, mark: LogMark) {
+    let process = &node.process;
+    let facts = process.inheritance.facts();
+    // Later on, the run in the record and the mark may be this process's own.
+    let is_starting = node.voter.raft.get().is_none() && *process.incarnation.borrow() == 0;
+    if is_starting
+        && facts.recovered.is_some()
+        && process.marks.lock().is_record_behind(facts.incarnation, mark)
+    {
+        tracing::warn!(
+            "this machine was reverted to an earlier state, so its Raft file may be old"
+        );
+        process.inheritance.update(|it| it.recovered = None);
+    }
 }
 
 /// Begins a new run, as a voter that may have forgotten.
@@ -222,12 +244,15 @@ pub fn missing(node: &Node) -> Vec<NodeId> {
 /// Returns whether `peer` answered.
 async fn ask(node: &Node, peer: NodeId) -> bool {
     let reply = node.peers.call(peer, Request::Recovery(node.runs.known()), PATIENCE).await;
-    let Ok(Reply::Recovery { durable_state, roster, runs, is_proven }) = reply else {
+    let Ok(Reply::Recovery { durable_state, roster, runs, is_proven, mark }) = reply else {
         node.voter.recovery.send_modify(|it| it.iter_mut().for_each(|it| it.note_silence(peer)));
         return false;
     };
     if node.runs.learn(&runs).await.is_err() {
         return false;
+    }
+    if let Some(mark) = mark {
+        check_boot_record(node, mark);
     }
     node.voter.filter.meet(&runs);
     node.admission.directory.learn(&roster);

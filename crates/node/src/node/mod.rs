@@ -61,8 +61,11 @@ pub enum Input<T: Table> {
     Map(Map),
     /// What [`Restored::finish`](crate::Restored::finish) gave for each partition, in order.
     Loaded(Vec<(StoredCopy<()>, T)>, Store),
-    /// Every journal batch up to this one is on the disk.
-    Synced(u64),
+    /// Every journal batch up to this one is on the disk, and the boot record has the log's `position`.
+    Synced {
+        batch: u64,
+        position: u64,
+    },
     Results(Results),
     /// The node wants to hand over its actives and exit.
     Stop,
@@ -93,6 +96,8 @@ pub struct Node<T: Table> {
     spare_batch: Vec<u8>,
     last_issued: u64,
     last_synced: u64,
+    /// The log's length after that batch. The store's own count can be ahead of the boot record.
+    synced_position: u64,
     /// The last batch whose sync counts. It stands still while the log is full, or memory overrun.
     last_counted: u64,
     /// Until when requests wait for the disk, if it is too far behind.
@@ -149,6 +154,7 @@ impl<T: Table> Node<T> {
             spare_batch: Vec::new(),
             last_issued: 0,
             last_synced: 0,
+            synced_position: 0,
             last_counted: 0,
             disk_hold: None,
             outbox: ShardOutbox::new(identity, settings),
@@ -241,8 +247,8 @@ impl<T: Table> Node<T> {
         if self.replicator.is_reverted() {
             return Err(io::Error::other("this machine was reverted to an earlier state"));
         }
-        if let Some(store) = &self.store {
-            self.replicator.share_log_position(|| store.synced());
+        if self.store.is_some() {
+            self.replicator.share_log_position(self.synced_position);
         }
         self.time.exchange(&mut self.replicator, host.clocks());
         self.share_fullness();
@@ -271,7 +277,9 @@ impl<T: Table> Node<T> {
         match input {
             Input::Map(map) => self.handle_map(&map),
             Input::Loaded(copies, store) => self.handle_loaded(copies, store),
-            Input::Synced(batch) => self.last_synced = batch,
+            Input::Synced { batch, position } => {
+                (self.last_synced, self.synced_position) = (batch, position)
+            }
             Input::Results(results) => self.handle_results(results)?,
             Input::Stop => (self.is_stopping, self.vitals_due) = (true, self.now),
         }
@@ -331,7 +339,8 @@ impl<T: Table> Node<T> {
         self.proofs.keep_for_log(store.origin());
         self.replicator.restore_proofs(|partition| self.proofs.contains(partition));
         self.replicator.handle_loaded(copies.collect());
-        self.replicator.note_loaded_position(store.synced());
+        self.synced_position = store.synced();
+        self.replicator.note_loaded_position(self.synced_position);
         (self.store, self.vitals_due) = (Some(store), self.now);
     }
 

@@ -69,14 +69,13 @@ impl<S: State> Replicator<S> {
         }
     }
 
-    /// Sends a mark if one is due. `synced` gives the length of the journal that is on the disk.
-    pub fn share_log_position(&mut self, synced: impl FnOnce() -> u64) {
+    /// Sends a mark if one is due. `position` is the length of the journal that is on the disk.
+    pub fn share_log_position(&mut self, position: u64) {
         let interval = LONGEST_INTERVAL.min(INTERVAL_PER_LINK * self.links.len() as Millis);
         let (marks, batch) = (&mut self.log_marks, self.journal.last_synced);
         if marks.told.is_some_and(|(_, told, at)| told == batch || self.now < at + interval) {
             return;
         }
-        let position = synced();
         marks.told = Some((position, batch, self.now));
         marks.is_repaired = marks.is_repaired || !self.copies.iter().any(|it| it.stored.gone_back);
         for link in Vec::from_iter(self.links.keys().copied()) {

@@ -70,7 +70,7 @@ fn a_quiet_copy_is_repaired_however_late_the_mark_comes() {
 fn a_process_that_was_reverted_while_it_ran_notices() {
     let (mut cluster, _) = restarted();
     let incarnation = cluster.node(1).identity.incarnation;
-    cluster.node(1).replicator.share_log_position(|| LOADED);
+    cluster.node(1).replicator.share_log_position(LOADED);
     tell(&mut cluster, LogMark { incarnation, position: LOADED });
     assert!(!cluster.on(1).is_reverted());
     tell(&mut cluster, LogMark { incarnation, position: LOADED + 1 });
