@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_cluster::{Partition, Risk, WaitReason, Waiting};
 use braidstream_replication::HeardMarks;
 use braidstream_rig::{PATIENCE, assert_ok, assert_says, until};
+use braidstream_runtime::admin::ClusterStatus;
 
 use crate::restarts::{aside, copy, put_back};
 use crate::site::Site;
@@ -19,14 +20,31 @@ const POSTER_BYTES: usize = 1 << 20;
 /// Time enough for one that must not be decided.
 const AN_ELECTION: Duration = Duration::from_secs(2);
 
+fn take_snapshot(site: &mut Site, node: u32) {
+    site.pause(node).unwrap();
+    let folders = [site.data_dir(node), site.folder().runtime_dir(node)];
+    folders.iter().for_each(|it| copy(it, &aside(it)));
+    site.resume(node).unwrap();
+}
+
+fn revert(site: &Site, node: u32) {
+    put_back(&site.data_dir(node));
+    // In place, so that the files are the same ones, as when memory is reverted.
+    let record = site.folder().runtime_dir(node);
+    copy(&aside(&record).join("."), &record);
+}
+
+fn await_marks_of_poster(site: &Site, node: u32, count: usize) {
+    until("the node has saved how far the others have got", || {
+        let text = fs::read(site.data_dir(node).join("peers.json")).unwrap_or_default();
+        let marks: HeardMarks = serde_json::from_slice(&text).unwrap_or_default();
+        marks.values().filter(|it| it.position > POSTER_BYTES as u64).count() == count
+    });
+}
+
 /// Takes snapshots of these nodes, and sells a seat on nodes 0 and 1 alone. Returns its key.
 fn sell_after_snapshots(site: &mut Site, nodes: &[u32]) -> String {
-    for &node in nodes {
-        site.pause(node).unwrap();
-        let folders = [site.data_dir(node), site.folder().runtime_dir(node)];
-        folders.iter().for_each(|it| copy(it, &aside(it)));
-        site.resume(node).unwrap();
-    }
+    nodes.iter().for_each(|&node| take_snapshot(site, node));
     let map = site.settle().map;
     let is_wanted = |it: &Partition| {
         it.active() == Some(0) && [1, BEHIND].iter().all(|&node| it.assignment.is_held_by(node))
@@ -34,11 +52,7 @@ fn sell_after_snapshots(site: &mut Site, nodes: &[u32]) -> String {
     let (partition, _) = map.partitions().find(|(_, it)| is_wanted(it)).unwrap();
     let [poster, seat] = ["poster", "seat"].map(|name| site.rig.key(partition, name));
     assert_ok(site.rig.ask_until_served(&["SET", &poster, &"x".repeat(POSTER_BYTES)]));
-    until("the third node has saved how far the others have got", || {
-        let text = fs::read(site.data_dir(BEHIND).join("peers.json")).unwrap_or_default();
-        let marks: HeardMarks = serde_json::from_slice(&text).unwrap_or_default();
-        marks.values().filter(|it| it.position > POSTER_BYTES as u64).count() == 2
-    });
+    await_marks_of_poster(site, BEHIND, 2);
     (site.rig.network).trouble(Trouble::Severed, |it| {
         it.plane == Plane::Link && it.touches(0) && it.touches(BEHIND)
     });
@@ -74,10 +88,7 @@ fn with_reverted_machine(nodes: u32) -> (Site, String) {
     (0..2).for_each(|node| site.pause(node).unwrap());
     (0..2).for_each(|node| site.kill(node).unwrap());
     site.mend();
-    put_back(&site.data_dir(1));
-    // In place, so that the files are the same ones, as when memory is reverted.
-    let record = site.folder().runtime_dir(1);
-    copy(&aside(&record).join("."), &record);
+    revert(&site, 1);
     (site, seat)
 }
 
@@ -124,6 +135,69 @@ fn a_reverted_voter_of_three_waits_for_the_dead_one() {
     sleep(AN_ELECTION);
     assert_says(&site.attempt(1, "status").1, "waits to hear from the Raft voters [0]");
     assert_heals(&mut site, &seat);
+}
+
+/// Only the active keeps the sale. All who have the mark stay up, with no link to the reverted node.
+fn revert_beside_an_unlinked_active(nodes: u32, is_voter: bool) -> Result<(), &'static str> {
+    let mut site = interposed(nodes);
+    let status = site.settle();
+    let voters = &status.node(status.raft_leader.unwrap()).unwrap().raft_voters;
+    let cast = status.map.partitions().find_map(|(id, it)| {
+        let active = it.active()?;
+        // Both, since a voter's death would give its vote to another node.
+        let is_wanted = |node: &u32| *node != active && voters.contains(node) == is_voter;
+        let mut replicas = it.assignment.copies.iter().copied().filter(is_wanted);
+        Some((id, active, replicas.next()?, replicas.next()?))
+    });
+    let (partition, active, reverted, behind) = cast.unwrap();
+    let [poster, seat] = ["poster", "seat"].map(|name| site.rig.key(partition, name));
+    site.kill(behind).unwrap();
+    // The map would show a snapshot from before the last election.
+    site.rig.wait_until(|it| !it.map.is_alive(behind));
+    sleep(AN_ELECTION);
+    assert_ok(site.rig.ask_until_served(&["SET", &poster, "blank"]));
+    take_snapshot(&mut site, reverted);
+    assert_ok(site.rig.ask_until_served(&["SET", &poster, &"x".repeat(POSTER_BYTES)]));
+    assert_ok(site.rig.ask_until_served(&["SET", &seat, "sold"]));
+    await_marks_of_poster(&site, active, 1);
+
+    site.kill(reverted).unwrap();
+    (site.rig.network).trouble(Trouble::Severed, move |it| {
+        it.plane == Plane::Link
+            && (it.touches(active) || it.touches(reverted) && !it.touches(behind))
+    });
+    // A write that cannot commit makes the active give way.
+    site.rig.ask(active, &["SET", &poster, "torn"]);
+    revert(&site, reverted);
+    site.start_stopped().unwrap();
+    site.rig.wait_until(|now| {
+        let incarnation = |it: &ClusterStatus, node| it.map.member(node).unwrap().incarnation;
+        [reverted, behind].iter().all(|&it| incarnation(now, it) > incarnation(&status, it))
+    });
+    let end = Instant::now() + 4 * AN_ELECTION;
+    while Instant::now() < end {
+        for node in [reverted, behind] {
+            let reply = site.rig.ask(node, &["SET", &seat, "resold", "NX"]);
+            if reply.is_some_and(|it| it.as_str() == Some("OK")) {
+                return Err("the seat was sold twice");
+            }
+        }
+        sleep(AN_ELECTION / 10);
+    }
+    site.mend();
+    assert_heals(&mut site, &seat);
+    Ok(())
+}
+
+#[test]
+fn a_reverted_voter_loses_no_sale_beside_an_unlinked_active() {
+    revert_beside_an_unlinked_active(3, true).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_reverted_node_without_a_vote_loses_no_sale_beside_an_unlinked_active() {
+    revert_beside_an_unlinked_active(7, false).expect("known bug: only voters ask for their mark");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use braidstream_cluster::COPIES;
+use braidstream_cluster::{COPIES, Succession};
 use braidstream_replication::NodeId;
 use braidstream_replication::wire::LogMark;
 use futures_util::StreamExt;
@@ -95,14 +95,16 @@ fn check_boot_record(node: &Node, mark: LogMark) {
     let facts = process.inheritance.facts();
     // Later on, the run in the record and the mark may be this process's own.
     let is_starting = node.voter.raft.get().is_none() && *process.incarnation.borrow() == 0;
-    if is_starting
-        && facts.recovered.is_some()
-        && process.marks.lock().is_record_behind(facts.incarnation, mark)
-    {
+    let vouches = facts.recovered.is_some() || facts.succession != Succession::default();
+    if is_starting && vouches && process.marks.lock().is_record_behind(facts.incarnation, mark) {
         tracing::warn!(
             "this machine was reverted to an earlier state, so its Raft file may be old"
         );
-        process.inheritance.update(|it| it.recovered = None);
+        process.inheritance.update(|it| {
+            it.recovered = None;
+            // The copies' proofs are handed on only within a succession.
+            it.succession = Succession::default();
+        });
     }
 }
 
