@@ -1,6 +1,6 @@
 # What the fixes since 0.6.0 cost
 
-0.6.0 (`b7778e03`) and `9fc396ad` ran in turns, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. The later fixes to listings, pipelines and restores were not timed.
+0.6.0 (`b7778e03`) and `9fc396ad` ran in turns, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores.
 
 | | 0.6.0 | With the fixes |
 |---|---|---|
@@ -15,3 +15,18 @@ The on-sale is `scripts/costs --dir /dev/shm --rate 700000`. Every run held that
 The `GET`s came from one Python process, with no pipelining: 500 on one connection, and then 3 s on 32. That client may be the limit on 12 nodes.
 
 So the on-sale on 8 nodes shows no clear change. On 48 nodes, [going by most clocks](bugs/x18-five-clocks-outvote-seven.md) doubles a request's time. 0.5.0 was not timed.
+
+## With the fixes of outages
+
+0.6.0 and `22faeac6`'s code ran in the same way. Flat out is the on-sale with no `--rate`. The faults are `--rate 700000 --faults --duration 20`: a rebalance and a kill.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| On-sale: p99, ms | 9.9, 6.2, 6.2 | 6.1, 6.2, 6.4 |
+| On-sale: CPU a write, µs | 31.6, 29.7, 29.8 | 29.7, 29.8, 29.8 |
+| Flat out: thousand writes a second | 1,292, 1,449, 1,315 | 1,287, 1,211, 1,447 |
+| Flat out: p99, ms | 131, 121, 140 | 158, 166, 131 |
+| Through faults: p99, ms | 12.8, 13.0, 11.0 | 16.1, 22.8, 18.6 |
+| Through faults: requests that lost their connection | 864, 865, 743 | 946, 1,313, 863 |
+
+The steady on-sale is unchanged. Through faults its p99 was higher in every run, by about half; we did not trace that to a fix. All of this data fits in memory.

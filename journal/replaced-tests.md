@@ -90,8 +90,16 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `snapshots_do_not_serve_at_the_addresses_that_their_nodes_left_one_by_one` | One real node with no leader must stop them. | Stricter. |
 | `a_lone_request_has_room_however_many_blocks_it_needs` | An expected failure. It became two tests of `TRYAGAIN` and of a final error. | It demands less: such a request now ends, but with an error. |
 | `a_hash_that_is_always_being_written_still_leaves_memory` | Compares the data's size with its size before eviction, within 1%, and not with memory, within 10%. | Those two sizes now differ. |
-| `restart` in `bad_checkpoints.rs` | Waits for " loaded", since "preloaded" matched too. | Stricter. No second reader yet. |
+| `restart` in `bad_checkpoints.rs` | Waits for " loaded", since "preloaded" matched too. | Stricter. |
 | `a_server_that_rejects_conditional_writes_is_refused_for_that` | The refused backup may leave its `probe` file. | Looser by that file. |
 | `console.php` | Hides PHP's warnings. | Looser: a new warning would not be shown. |
 | Four tests that fill the links or the memory, named in `.config/nextest.toml` | They run alone, as they ask to under `cargo test`. | Their limits are the same. |
 | `show_on_node` in `driver.py` | Waits for the node to have slots, before the check begins. | No second reader yet. |
+| The simulator's excuses for a frozen survivor and for `mend` | Both were [narrowed](bugs/new-simulator-excused-too-much.md). | Stricter than their rows above. |
+| `a_copy_has_gone_back_only_if_its_predecessor_had_got_further` | An earlier incarnation's longer mark must now void the proof. | By design. |
+| `an_uplink_that_makes_writes_fifty_times_slower_is_always_named` | The node may be called slow in place of losing weight, and must then lose all actives in 3 s. Ten seeds, not three. | Looser in one point: no seed need show the loss of weight. Stricter otherwise. |
+| The two tests of a reverted machine in `tests/identity/heard_marks.rs` | Five nodes, since three now have no leader and a test of their own. After a second start, `status` need only name the node as unproven. | HM |
+| `a_takeover_promises_nothing_of_copies_that_it_has_not_seen` | Powers its nodes off, where it killed them, since two killed nodes elect a leader after 1 s. | TK |
+| `a_bad_footer_costs_no_key` | Was an expected failure. It spoils each footer but not its duplicate. | BF |
+| `small_keys_that_are_replaced_on_disk_take_off_only_their_own_size` | Asks for a change's blocks first, as a running copy does. | SK |
+| `tests/identity/forcing.rs` | Waits for the map's sizes, repeats an unanswered `status`, and ignores changes of the map that are not of moves or sizes. | FO |

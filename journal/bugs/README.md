@@ -5,6 +5,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Partly fixed | [Old snapshots replaced a live cluster, on the advice of `status`](new-snapshots-replace-a-live-cluster.md) |
+| 1 | Partly fixed | [A voter that was reverted with its boot record went on as if it had only paused](new-reverted-voter-resumes.md) |
+| 1 | Fixed | [The example's Celery transport lost a job, or stopped its worker](new-celery-transport-redials-quietly.md) |
 | 1 | Fixed | [A second start hid that a machine had been reverted](new-second-start-hides-a-revert.md) |
 | 1 | Partly fixed | [Absent nodes hid a step back from the backup](new-absent-nodes-hide-a-step-back.md) |
 | 1 | Fixed | [A restore left out what a restarted follower had stored](new-restore-omits-stored-changes.md) |
@@ -17,7 +20,16 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Partly fixed | [Answers that had waited out a pause confirmed a slow clock](new-slow-answers-confirm-a-guess.md) |
 | 1 | Partly fixed | [Restarts hid a step back from the backup](new-restarts-hide-a-step-back.md) |
 | 1 | Partly fixed | [redis-rb publishes a pipeline's message twice after a move](new-redis-rb-publishes-twice.md) |
-| 2 | Fixed | [A small step of all clocks was not followed, and `TIME` stayed refused](new-small-step-is-not-followed.md) |
+| 2 | Fixed | [One replica with a slow disk gives OOM to all writes](new-slow-replica-gives-oom.md) |
+| 2 | Partly fixed | [Scans and listings load values that have been replaced](new-scan-loads-old-values.md) |
+| 2 | Fixed | [A round waited for an image that a failed table would never give](new-round-waits-for-an-abandoned-image.md) |
+| 2 | Fixed | [A restart read a block for each overwrite in its log](new-restart-reads-for-sizes.md) |
+| 2 | Fixed | [A restart after a large deletion stopped all writes](new-restart-after-a-deletion-stops-writes.md) |
+| 2 | Fixed | [A write that has waited for a merge gets OOM as it ends](new-oom-after-a-merge.md) |
+| 2 | Open | [A node-redis program that uses `UNWATCH` stops selling](new-node-redis-misroutes-unwatch.md) |
+| 2 | Partly fixed | [Deleting collections took off the size of their large neighbours](new-deleted-collections-shrink-the-size.md) |
+| 2 | Open | [BullMQ meets two limits that its settings cannot avoid](new-bullmq-meets-limits.md) |
+| 2 | Partly fixed | [A small step of all clocks was not followed, and `TIME` stayed refused](new-small-step-is-not-followed.md) |
 | 2 | Fixed | [A round and a failed copy's snapshot waited for each other](new-round-and-rebuild-wait-for-each-other.md) |
 | 2 | Fixed | [A restart beside an active without links stopped its partitions](new-restart-beside-an-unlinked-active.md) |
 | 2 | Fixed | [A panic in staging could leave a damaged table in service](b4-panic-in-staging-harms-the-table.md) |
@@ -58,6 +70,10 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [X63: BullMQ's workers stop after pauses](x63-bullmq-workers-stop.md) |
 | 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
 | 1 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |
+| 3 | Fixed | [A test of a takeover killed its site before the map had the sizes](new-takeover-test-outruns-the-sizes.md) |
+| 3 | Fixed | [The simulator excused more than two fixes cost](new-simulator-excused-too-much.md) |
+| 3 | Fixed | [A collection that expired during its import stayed behind, hidden](new-expiry-between-parts.md) |
+| 3 | Fixed | [Three gaps beside nodes of 0.6.0](new-commands-in-mixed-versions.md) |
 | 3 | Fixed | [A finished import left keys of an interrupted one](new-intent-outlives-its-run.md) |
 | 3 | Fixed | [A node with a narrow uplink kept its last active for too long](new-narrow-uplink-relieved-late.md) |
 | 3 | Fixed | [A script could take 200 ms](x34-script-outlasts-its-limit.md) |

@@ -20,6 +20,8 @@ const STEP_SPREAD_MS: u64 = 10_000;
 pub struct Sighting {
     pub time: Time,
     turns: BTreeMap<NodeId, (Incarnation, u64)>,
+    /// Any process with a higher one has started since. Backups of 0.6.0 do not say.
+    last_incarnation: Option<Incarnation>,
 }
 
 /// How time got from one sighting to the next.
@@ -33,7 +35,8 @@ impl Sighting {
     pub fn new(time: Time, status: &ClusterStatus) -> Self {
         let nodes = status.nodes.iter().filter(|node| node.incarnation > 0 && node.map_version > 0);
         let turns = nodes.map(|node| (node.id, (node.incarnation, node.clock_turn))).collect();
-        Self { time, turns }
+        let last_incarnation = status.map.counted().map(|it| it.incarnation).max();
+        Self { time, turns, last_incarnation }
     }
 
     /// It takes most members' word. In a rolling restart too few may have run throughout, so then one
@@ -85,8 +88,10 @@ impl Sighting {
 
     /// What `node` has been through from this sighting to `time`, in all its processes.
     fn way_of(&self, node: &NodeStatus, time: Time) -> Option<Vec<RangeInclusive<Time>>> {
-        let (&(sighted, sighted_turn), mut turns) =
-            (self.turns.get(&node.id)?, node.clock_turns.clone());
+        // Of a node that was absent, only the later processes count.
+        let absent = self.last_incarnation.filter(|&it| it < node.incarnation).zip(Some(u64::MAX));
+        let (sighted, sighted_turn) = self.turns.get(&node.id).copied().or(absent)?;
+        let mut turns = node.clock_turns.clone();
         let [_, end] = turns.last_mut()?;
         *end = time.0.min(*end);
         let present = ProcessTurns { incarnation: node.incarnation, turn: node.clock_turn, turns };
@@ -182,20 +187,31 @@ mod tests {
     fn a_step_is_seen_though_another_node_was_down_at_each_sighting() {
         let turned = &[[0, 700], [400, 900]][..];
         let (mut before, mut after) =
-            (status([STEADY; 3]), status([(2, turned), STEADY, (1, turned)]));
+            (status([STEADY; 3]), status([(1, turned), STEADY, (1, turned)]));
         before.nodes.remove(0);
         after.nodes.remove(1);
-        let (_, passage) = Sighting::new(Time(100), &before).followed_by(Time(800), &after);
+        let first = Sighting { last_incarnation: Some(1), ..Sighting::new(Time(100), &before) };
+        let (_, passage) = first.followed_by(Time(800), &after);
         assert_eq!(stretches(passage), Some(vec![[101, 700], [400, 800]]));
+    }
+
+    /// The way through a step back, of processes that did not answer at the sighting.
+    fn way_of_absent_nodes(last_incarnation: Incarnation) -> Vec<[u64; 2]> {
+        let (turns, last_incarnation) = (BTreeMap::new(), Some(last_incarnation));
+        let first = Sighting { time: Time(100), turns, last_incarnation };
+        let after = status([(2, &[[200, 700], [400, 900]]); 3]);
+        stretches(first.followed_by(Time(800), &after).1).unwrap()
+    }
+
+    #[test]
+    fn a_step_is_seen_by_nodes_that_have_started_since() {
+        assert_eq!(way_of_absent_nodes(1), [[200, 700], [400, 800]]);
     }
 
     #[test]
     #[should_panic(expected = "known bug:")]
-    fn a_step_is_seen_though_no_node_was_at_both_sightings() {
-        let first = Sighting::new(Time(100), &ClusterStatus::default());
-        let (_, passage) =
-            first.followed_by(Time(800), &status([(1, &[[200, 700], [400, 900]]); 3]));
-        assert!(!stretches(passage).unwrap().is_empty(), "known bug: new nodes' turns are ignored");
+    fn a_step_is_seen_by_nodes_that_were_only_cut_off() {
+        assert!(!way_of_absent_nodes(2).is_empty(), "known bug: their turns are ignored");
     }
 
     #[test]
