@@ -94,12 +94,12 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `a_server_that_rejects_conditional_writes_is_refused_for_that` | The refused backup may leave its `probe` file. | Looser by that file. |
 | `console.php` | Hides PHP's warnings. | Looser: a new warning would not be shown. |
 | Four tests that fill the links or the memory, named in `.config/nextest.toml` | They run alone, as they ask to under `cargo test`. | Their limits are the same. |
-| `show_on_node` in `driver.py` | Waits for the node to have slots, before the check begins. | No second reader yet. |
+| `show_on_node` in `driver.py` | Waits for the node to have slots, before the check begins. | As strict. |
 | The simulator's excuses for a frozen survivor and for `mend` | Both were [narrowed](bugs/new-simulator-excused-too-much.md). | Stricter than their rows above. |
 | `a_copy_has_gone_back_only_if_its_predecessor_had_got_further` | An earlier incarnation's longer mark must now void the proof. | By design. |
 | `an_uplink_that_makes_writes_fifty_times_slower_is_always_named` | The node may be called slow in place of losing weight, and must then lose all actives in 3 s. Ten seeds, not three. | Looser in one point: no seed need show the loss of weight. Stricter otherwise. |
-| The two tests of a reverted machine in `tests/identity/heard_marks.rs` | Five nodes, since three now have no leader and a test of their own. After a second start, `status` need only name the node as unproven. | HM |
-| `a_takeover_promises_nothing_of_copies_that_it_has_not_seen` | Powers its nodes off, where it killed them, since two killed nodes elect a leader after 1 s. | TK |
-| `a_bad_footer_costs_no_key` | Was an expected failure. It spoils each footer but not its duplicate. | BF |
-| `small_keys_that_are_replaced_on_disk_take_off_only_their_own_size` | Asks for a change's blocks first, as a running copy does. | SK |
-| `tests/identity/forcing.rs` | Waits for the map's sizes, repeats an unanswered `status`, and ignores changes of the map that are not of moves or sizes. | FO |
+| The two tests of a reverted machine in `tests/identity/heard_marks.rs` | Five nodes, since three now have no leader and a test of their own. After a second start, `status` need only name the node as unproven. | As strict on safety. |
+| `a_takeover_promises_nothing_of_copies_that_it_has_not_seen` | Powers its nodes off, where it killed them, since two killed nodes elect a leader after 1 s. | As strict. |
+| `a_bad_footer_costs_no_key` | Was an expected failure. It spoils each footer but not its duplicate. | Stricter: it checks every key. |
+| `small_keys_that_are_replaced_on_disk_take_off_only_their_own_size` | Asks for a change's blocks first, as a running copy does. | Looser: it no longer demands exact sizes after a restart. |
+| `tests/identity/forcing.rs` | Waits for the map's sizes, repeats an unanswered `status`, and ignores changes of the map that are not of moves or sizes. | The same assertions, with an easier set-up. |

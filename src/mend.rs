@@ -1,12 +1,18 @@
 //! `braidstream mend`: brings back the partitions whose actives have bad blocks.
 
+use std::collections::BTreeSet;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, ensure};
 use braidstream_replication::{NodeId, PartitionId};
 use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState};
 
 use crate::target::Target;
 use crate::terminal::print;
-use crate::waiting::await_leader;
+use crate::waiting::{POLL_INTERVAL, await_leader};
+
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,15 +28,17 @@ pub struct Args {
 
 pub fn run(Args { accept_data_loss, target }: Args) -> Result<()> {
     let admin = target.admin()?;
-    let status = await_leader(&admin)?;
-    let failed = status.nodes.iter().flat_map(|it| it.failed_copies.iter().map(|&p| (p, it.id)));
-    let stopped = Vec::from_iter(failed.filter(|&(partition, node)| {
-        status.map.partition(partition).is_some_and(|it| it.active() == Some(node))
-    }));
-    if stopped.is_empty() {
+    let status = await_elections(&admin)?;
+    let is_active = |&(partition, node): &_| active_of(&status, partition) == Some(node);
+    let stopped = Vec::from_iter(failed_copies(&status).filter(is_active));
+    let mut left = 0;
+    for partition in without_active(&status) {
+        print(&format!("partition {partition} has no active to mend; `status` says why"))?;
+        left += 1;
+    }
+    if stopped.is_empty() && left == 0 {
         return Ok(print("no partition's active has failed; nothing was changed")?);
     }
-    let mut left = 0;
     for active @ (partition, _) in stopped {
         if let Err(error) = mend(&admin, &status, active, accept_data_loss) {
             print(&format!("partition {partition} still serves nothing: {error:#}"))?;
@@ -39,6 +47,32 @@ pub fn run(Args { accept_data_loss, target }: Args) -> Result<()> {
     }
     ensure!(left == 0, "{left} partitions were not mended");
     Ok(())
+}
+
+/// A failed active wins each new election, but meanwhile the map names no active.
+fn await_elections(admin: &Admin) -> Result<ClusterStatus> {
+    let started = Instant::now();
+    loop {
+        let status = await_leader(admin)?;
+        if without_active(&status).is_empty() || started.elapsed() > ELECTION_TIMEOUT {
+            return Ok(status);
+        }
+        sleep(POLL_INTERVAL);
+    }
+}
+
+fn failed_copies(status: &ClusterStatus) -> impl Iterator<Item = (PartitionId, NodeId)> {
+    status.nodes.iter().flat_map(|node| node.failed_copies.iter().map(|&it| (it, node.id)))
+}
+
+fn active_of(status: &ClusterStatus, partition: PartitionId) -> Option<NodeId> {
+    status.map.partition(partition)?.active()
+}
+
+/// Of the partitions that have a failed copy.
+fn without_active(status: &ClusterStatus) -> BTreeSet<PartitionId> {
+    let partitions = failed_copies(status).map(|(partition, _)| partition);
+    partitions.filter(|&it| active_of(status, it).is_none()).collect()
 }
 
 fn mend(

@@ -12,7 +12,7 @@ use crate::terminal::{progress_bar, warn};
 /// How long progress may pause before the reason is given.
 const EXPLANATION_DELAY: Duration = Duration::from_secs(2);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Several elections, and the start of a voter.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 
