@@ -18,7 +18,7 @@ So the on-sale on 8 nodes shows no clear change. On 48 nodes, [going by most clo
 
 ## With the fixes of outages
 
-0.6.0 and `22faeac6`'s code ran in the same way. Flat out is the on-sale with no `--rate`. The faults are `--rate 700000 --faults --duration 20`: a rebalance and a kill.
+0.6.0 and `22faeac6`, less its last fix to `mend`, ran in the same way. Later fixes were not timed. Flat out is the on-sale with no `--rate`. The faults are `--rate 700000 --faults --duration 20`: a rebalance and a kill.
 
 | | 0.6.0 | With the fixes |
 |---|---|---|

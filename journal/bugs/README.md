@@ -5,6 +5,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Partly fixed | [A reverted machine sold seats again beside an active without links](new-revert-beside-an-unlinked-active.md) |
 | 1 | Partly fixed | [Old snapshots replaced a live cluster, on the advice of `status`](new-snapshots-replace-a-live-cluster.md) |
 | 1 | Partly fixed | [A voter that was reverted with its boot record went on as if it had only paused](new-reverted-voter-resumes.md) |
 | 1 | Fixed | [The example's Celery transport lost a job, or stopped its worker](new-celery-transport-redials-quietly.md) |
@@ -70,6 +71,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [X63: BullMQ's workers stop after pauses](x63-bullmq-workers-stop.md) |
 | 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
 | 1 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |
+| 3 | Fixed | [`mend` reported success during an election, and mended nothing](new-mend-misses-an-election.md) |
 | 3 | Fixed | [A test of a takeover killed its site before the map had the sizes](new-takeover-test-outruns-the-sizes.md) |
 | 3 | Fixed | [The simulator excused more than two fixes cost](new-simulator-excused-too-much.md) |
 | 3 | Fixed | [A collection that expired during its import stayed behind, hidden](new-expiry-between-parts.md) |

@@ -436,6 +436,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_node_that_only_waits_for_merges_is_not_full() {
+        let mut memory = Memory::new(GIB, u64::MAX, true);
+        let store = Stats { checkpoint_bytes: 400, merge_backlog_bytes: 250, ..Stats::default() };
+        memory.capacity = 64;
+        memory.review(data(64), &store, 0);
+        memory.review(data(64), &store, TIME_TO_MAKE_ROOM);
+        assert!(memory.awaits_disk);
+        assert!(memory.fullness != Fullness::Full, "known bug: its peers' actives answer OOM");
+    }
+
+    #[test]
     fn deletions_wait_neither_for_waste_that_stays_nor_for_their_own() {
         assert_eq!(waits([(0, 64, 0, 250), (5_000, 64, 0, 0)]), [true, false]);
         assert_eq!(waits([(0, 400, 0, 0), (1_000, 64, 0, 0)]), [false, false]);
