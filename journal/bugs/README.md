@@ -21,6 +21,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Partly fixed | [Answers that had waited out a pause confirmed a slow clock](new-slow-answers-confirm-a-guess.md) |
 | 1 | Partly fixed | [Restarts hid a step back from the backup](new-restarts-hide-a-step-back.md) |
 | 1 | Partly fixed | [redis-rb publishes a pipeline's message twice after a move](new-redis-rb-publishes-twice.md) |
+| 2 | Fixed | [A compaction left out the table that it was working on](new-compaction-passes-its-own-table.md) |
 | 2 | Fixed | [One replica with a slow disk gives OOM to all writes](new-slow-replica-gives-oom.md) |
 | 2 | Partly fixed | [Scans and listings load values that have been replaced](new-scan-loads-old-values.md) |
 | 2 | Fixed | [A round waited for an image that a failed table would never give](new-round-waits-for-an-abandoned-image.md) |

@@ -84,9 +84,9 @@ impl<T: Table> Shard<T> {
                     self.propose(partition, position, change, None);
                 }
             }
-            Ok(Outcome::Compacted { more: true } | Outcome::Evicted { more: true, .. }) => {}
+            Ok(Outcome::Evicted { more: true, .. }) => {}
             Ok(Outcome::Evicted { eviction, .. }) => self.slots[index].evicted = Some(eviction),
-            Ok(Outcome::Compacted { more: false }) => self.compaction.note_done(index),
+            Ok(Outcome::Compacted { more }) => self.compaction.note_step(index, more),
             Ok(Outcome::TaskDone { weight, effect }) => {
                 self.finish_task(partition, weight, effect);
                 if let Some(position) = position.filter(|_| !change.is_empty()) {

@@ -1,0 +1,16 @@
+# A compaction left out the table that it was working on
+
+Rank 2. Fixed.
+
+**Found by** CI. `slow_observers_cost_no_writes` got `OOM` with the tables at half of their limit. With 24 of it at once, about one in ten failed, at `8fa0c334` too.
+
+**Cause.** A compaction leaves out a table that is in a job. When one of its own steps took long, another thread saw that table as busy, and the compaction counted as finished.
+So slow observers' snapshots stayed in memory, and took the process to its ceiling of 544 MiB.
+
+Our first guess was that a slow compaction outlasted the 5 s that writes wait. Waiting for it did not help: a trace showed compactions that ended at once, and freed about 6 MiB each.
+
+**Fix.** A compaction waits for its own step. With both changes, 48 of 48 runs passed, and ended under 360 MiB. Only the second was kept.
+
+**Cost.** A step that hangs holds up its shard's compaction. Those crowded runs took 62 s and not 25, since their snapshots now do go to files.
+
+**Tests.** That one, unchanged, and `a_table_is_left_out_for_another_job_but_not_for_its_own_step`.
