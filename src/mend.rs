@@ -12,7 +12,7 @@ use crate::target::Target;
 use crate::terminal::print;
 use crate::waiting::{POLL_INTERVAL, await_leader};
 
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,7 +28,7 @@ pub struct Args {
 
 pub fn run(Args { accept_data_loss, target }: Args) -> Result<()> {
     let admin = target.admin()?;
-    let status = await_elections(&admin)?;
+    let status = await_settling(&admin)?;
     let is_active = |&(partition, node): &_| active_of(&status, partition) == Some(node);
     let stopped = Vec::from_iter(failed_copies(&status).filter(is_active));
     let mut left = 0;
@@ -49,12 +49,15 @@ pub fn run(Args { accept_data_loss, target }: Args) -> Result<()> {
     Ok(())
 }
 
-/// A failed active wins each new election, but meanwhile the map names no active.
-fn await_elections(admin: &Admin) -> Result<ClusterStatus> {
+/// A failed active wins each new election, but meanwhile the map names no active. And nodes that
+/// were started together finish loading a little apart.
+fn await_settling(admin: &Admin) -> Result<ClusterStatus> {
     let started = Instant::now();
     loop {
         let status = await_leader(admin)?;
-        if without_active(&status).is_empty() || started.elapsed() > ELECTION_TIMEOUT {
+        let is_loading = status.nodes.iter().any(|it| it.state == NodeState::Loading);
+        let is_settled = !is_loading && without_active(&status).is_empty();
+        if is_settled || started.elapsed() > SETTLING_TIMEOUT {
             return Ok(status);
         }
         sleep(POLL_INTERVAL);

@@ -7,6 +7,7 @@ Rank 3. Fixed. No release had it.
 **Cause.** A failed active wins each new election, but meanwhile the map names no active. `mend` took that for "no active has failed".
 
 **Fix.** It waits up to 10 s for such elections, and fails if one goes on.
+It also waits for nodes that are loading. Without that, `a_change_that_needed_a_bad_block_costs_no_other_key` was once refused over a node that had finished meanwhile.
 
 **Cost.** That wait.
 
