@@ -11,6 +11,8 @@ Our first guess was that a slow compaction outlasted the 5 s that writes wait. W
 
 **Fix.** A compaction waits for its own step. With both changes, 48 of 48 runs passed, and ended under 360 MiB. Only the second was kept.
 
-**Cost.** A step that hangs holds up its shard's compaction. Those crowded runs took 62 s and not 25, since their snapshots now do go to files.
+**Cost.** A step that hangs holds up all of the node's compactions. Those crowded runs took 62 s and not 25, since their snapshots now do go to files.
+
+**Left.** A slow job between two steps still ends the table's compaction. With a script of 10 ms on that partition, a tester saw 578 MiB, which is past the ceiling and under the bound, and no `OOM`.
 
 **Tests.** That one, unchanged, and `a_table_is_left_out_for_another_job_but_not_for_its_own_step`.
