@@ -12,7 +12,6 @@ So do all the names of a `PUBSUB`, and all of a connection's subscriptions. Thos
 A flat limit alone would have refused that user an `MGET` of a few thousand keys. So the rule that allowed one key is tried first for the next.
 
 **Cost.** A request past the limit gets `NOPERM`, with the limit in its text, even if a later rule would have allowed it.
-A subscriber past it is closed when its rules change. Hidden channels count toward the limit of `PUBSUB CHANNELS`, so that error says something of their total length.
-`hidden_channels_do_not_change_a_users_list_of_channels` is expected to fail.
+A subscriber past it is closed when its rules change. At first [hidden channels counted too](new-hidden-channels-count.md).
 
 **Tests.** `a_key_that_is_too_long_is_refused_before_any_pattern_is_matched` and `all_the_patterns_of_a_request_share_one_limit_on_work`.

@@ -11,6 +11,6 @@ mod selector;
 mod user;
 
 pub(crate) use accounts::{Account, Accounts, Grant};
-pub(crate) use permissions::{Denial, Permissions};
+pub(crate) use permissions::{Denial, NameChecks, Permissions};
 pub(crate) use selector::Selector;
 pub(crate) use user::{User, WatchMode};

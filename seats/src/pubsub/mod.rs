@@ -8,6 +8,7 @@
 pub(crate) mod board;
 pub(crate) mod courier;
 pub(crate) mod key_events;
+pub(crate) mod lister;
 pub(crate) mod mailbox;
 pub(crate) mod messages;
 

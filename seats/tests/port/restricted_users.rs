@@ -71,7 +71,6 @@ fn all_the_patterns_of_a_request_share_one_limit_on_work() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn hidden_channels_do_not_change_a_users_list_of_channels() {
     let node = Node::start();
     let rules = Vec::from_iter((0..200).map(|tour| format!("&*{{tour:{tour}}}*")));
@@ -80,9 +79,11 @@ fn hidden_channels_do_not_change_a_users_list_of_channels() {
     assert_eq!(other.call("subscribe {tour:7}"), "[subscribe {tour:7} 1]");
     assert_eq!(promoter.call("pubsub channels"), "[{tour:7}]");
     assert!(other.call(&format!("subscribe {}", "k".repeat(60_000))).ends_with("k 2]"));
-    let reply = promoter.call("pubsub channels");
-    assert!(!reply.starts_with("-NOPERM Checking"), "known bug: they count toward its limit");
-    assert_eq!(reply, "[{tour:7}]");
+    assert_eq!(
+        promoter.call("pubsub channels\npubsub channels x*\nping"),
+        "[{tour:7}] | [] | PONG"
+    );
+    assert!(promoter.call("multi\npubsub channels\nexec").contains("transaction | -EXECABORT"));
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! `PUBSUB`, which describes this node's subscribers, as it does in a Valkey cluster.
 
+use std::sync::Arc;
+
 use super::{Failure, Session, Subcommand};
 use crate::acl::Denial;
-use crate::commands::{MAX_REPLY_BYTES, glob};
-use crate::port::dispatch::Dispatch;
-use crate::pubsub::key_events::key_in;
-use crate::pubsub::{Kind, board};
+use crate::port::dispatch::{Dispatch, Sink};
+use crate::pubsub::{Kind, board, lister};
 use crate::resp::{Args, write};
 
 const HELP: [&str; 5] = [
@@ -15,30 +15,51 @@ const HELP: [&str; 5] = [
     "PUBSUB SHARDCHANNELS [pattern]",
     "PUBSUB SHARDNUMSUB [channel ...]",
 ];
+/// A request that waits for the [`lister`] keeps its pattern, even after its connection has closed.
+const MAX_WAITING_PATTERN_BYTES: usize = 1 << 10;
 
-pub(super) fn pubsub(
+pub(super) fn pubsub(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    let subcommand = Subcommand::of(args);
+    let lists = matches!((subcommand.name(), args.len()), ("channels" | "shardchannels", 2 | 3));
+    let Some(grant) = session.grant().filter(|_| lists) else {
+        return session.reply(describe, args, sink);
+    };
+    let pattern = args.get(2).unwrap_or(b"*");
+    if session.is_queueing {
+        return Err("ERR a named user cannot list channels inside a transaction".into());
+    } else if pattern.len() > MAX_WAITING_PATTERN_BYTES {
+        return Err(Failure(format!("ERR a pattern may have {MAX_WAITING_PATTERN_BYTES} bytes")));
+    }
+    lister::list_for_user(lister::Request {
+        grant,
+        kind: kind_of(&subcommand),
+        pattern: pattern.into(),
+        asker: Arc::downgrade(session.asker.get_or_insert_default()),
+        respond: Box::new(sink.defer()),
+    });
+    session.await_reply(sink);
+    Ok(())
+}
+
+fn kind_of(subcommand: &Subcommand) -> Kind {
+    if subcommand.name().starts_with("shard") { Kind::Shard } else { Kind::Channel }
+}
+
+fn describe(
     session: &mut Session,
     args: Args,
     _: &mut Dispatch,
     out: &mut Vec<u8>,
 ) -> Result<(), Failure> {
     let subcommand = Subcommand::of(args);
-    let kind = if subcommand.name().starts_with("shard") { Kind::Shard } else { Kind::Channel };
+    let kind = kind_of(&subcommand);
     let (grant, start) = (session.grant(), out.len());
     let mut checks = grant.as_ref().map(|grant| grant.permissions().name_checks());
-    // A channel's name may hold a key's.
-    let mut may_know = |name: &[u8]| {
-        checks.as_mut().is_none_or(|it| {
-            it.may_subscribe(kind, name) && key_in(name, None).is_none_or(|key| it.may_read(key))
-        })
-    };
+    let mut may_know =
+        |name: &[u8]| checks.as_mut().is_none_or(|it| lister::may_know(it, kind, name));
     match (subcommand.name(), args.len()) {
         ("channels" | "shardchannels", 2 | 3) => {
-            let topics = board::topics_of(kind);
-            let names = topics.iter().map(|topic| &topic.name[..]).filter(|name| may_know(name));
-            let names = glob::filter(args.get(2).unwrap_or(b"*"), names)
-                .filter(|names| names.iter().map(|it| it.len()).sum::<usize>() <= MAX_REPLY_BYTES);
-            write::request(out, &names.ok_or("ERR there are too many channels to list")?);
+            lister::list(&board::topics_of(kind), args.get(2).unwrap_or(b"*"), out)?;
         }
         ("numsub" | "shardnumsub", _) => {
             write::array(out, 2 * (args.len() - 2));

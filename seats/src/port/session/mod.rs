@@ -125,6 +125,8 @@ pub(crate) struct Session {
     pipelines: Pipelines,
     tracking: Tracking,
     subscriptions: Option<Box<Subscriptions>>,
+    /// Dropping it stops the listing of channels that it waits for.
+    asker: Option<Arc<()>>,
 }
 
 impl Session {
@@ -158,13 +160,14 @@ impl Session {
             pipelines: Pipelines::default(),
             tracking: Tracking::Off,
             subscriptions: None,
+            asker: None,
         };
         session.show();
         Ok(session)
     }
 
     pub fn close(&mut self) {
-        self.listing = None;
+        (self.listing, self.asker) = (None, None);
         self.cancel_wait();
         self.unsubscribe_all();
         self.end_transaction();
@@ -312,26 +315,27 @@ impl Session {
                 sink.output.push_with(write::ok);
                 return Ok(Flow::Close);
             }
-            Action::Reply(reply) => {
-                let mut outcome = Ok(());
-                if self.is_queueing {
-                    let mut known = Vec::new();
-                    match reply(self, args, sink.dispatch, &mut known) {
-                        Err(failure) if failure.is_bad_subcommand() => return Err(failure),
-                        Err(Failure(text)) => {
-                            sink.dispatch.counters.errors.count(&text);
-                            write::error(&mut known, text);
-                        }
-                        Ok(()) => {}
-                    }
-                    self.queue_reply(&known, sink)?;
-                } else {
-                    sink.output.push_with(|out| outcome = reply(self, args, sink.dispatch, out));
-                }
-                outcome?;
-            }
+            Action::Reply(reply) => self.reply(reply, args, sink)?,
         }
         Ok(Flow::Continue)
+    }
+
+    fn reply(&mut self, reply: own::Reply, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+        if !self.is_queueing {
+            let mut outcome = Ok(());
+            sink.output.push_with(|out| outcome = reply(self, args, sink.dispatch, out));
+            return outcome;
+        }
+        let mut known = Vec::new();
+        match reply(self, args, sink.dispatch, &mut known) {
+            Err(failure) if failure.is_bad_subcommand() => return Err(failure),
+            Err(Failure(text)) => {
+                sink.dispatch.counters.errors.count(&text);
+                write::error(&mut known, text);
+            }
+            Ok(()) => {}
+        }
+        self.queue_reply(&known, sink)
     }
 }
 

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::port::dispatch::{Dispatch, Sink};
 
-type Reply = fn(&mut Session, Args, &mut Dispatch, &mut Vec<u8>) -> Result<(), Failure>;
+pub(super) type Reply = fn(&mut Session, Args, &mut Dispatch, &mut Vec<u8>) -> Result<(), Failure>;
 type Control = fn(&mut Session, Args, &mut Sink) -> Result<(), Failure>;
 
 pub(super) enum Action {
@@ -98,7 +98,7 @@ static OWN: &[Own] = &[
     own("keys", 2, KEYSPACE, Action::Control(keyspace::keys)),
     own("flushall", -1, FLUSH, Action::Control(keyspace::flush)),
     own("flushdb", -1, FLUSH, Action::Control(keyspace::flush)),
-    own("pubsub", -2, ANYWHERE, Action::Reply(channels::pubsub)),
+    own("pubsub", -2, ANYWHERE, Action::Control(channels::pubsub)),
     own("subscribe", -2, PUBSUB, Action::Control(subscriptions::subscribe)),
     own("psubscribe", -2, PUBSUB, Action::Control(subscriptions::subscribe)),
     keyed("ssubscribe", -2, PUBSUB, Keys::All { step: 1 }, subscriptions::subscribe),
