@@ -130,10 +130,7 @@ fn redis_rb_is_not_told_to_resend_a_pipeline_that_has_published() {
     let node = Node::start();
     refuse_jobs(&node, Refusal::Moved(1));
     let mut ruby = library(&node, "redis-rb");
-    for _ in 0..2 {
-        assert!(ruby.call("zunion 1 jobs").starts_with("-MOVED"), "that takes no move");
-        assert_eq!(ruby.call("publish news sold"), "0");
-    }
+    assert_eq!(ruby.call("publish news sold"), "0");
     assert!(ruby.call("rpush jobs 1").contains("of its pipeline"));
     assert!(ruby.call("rpush jobs 2").starts_with("-MOVED"));
     ruby.send("publish news sold");
@@ -141,13 +138,26 @@ fn redis_rb_is_not_told_to_resend_a_pipeline_that_has_published() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn redis_rb_is_not_told_to_resend_a_pipeline_that_only_publishes_and_reads() {
     let node = Node::start();
     let mut ruby = library(&node, "redis-rb");
     assert_eq!(ruby.call("publish news sold"), "0");
     refuse_jobs(&node, Refusal::Moved(1));
-    assert!(!ruby.call("llen jobs").starts_with("-MOVED"), "known bug: the message is resent");
+    assert!(ruby.call("llen jobs").contains("of its pipeline"));
+    assert!(ruby.call("llen jobs").starts_with("-MOVED"));
+    ruby.send("publish news sold");
+    assert!(ruby.0.receive().is_err());
+}
+
+#[test]
+fn redis_rb_needs_no_redirection_to_find_a_commands_node() {
+    let node = Node::start();
+    let mut ruby = library(&node, "redis-rb");
+    for (command, first_key) in [("zunion", 2), ("blmpop", 3), ("msetex", 2), ("zdiffstore", 1)] {
+        let request = format!("command info {command}");
+        assert!(ruby.call(&request).contains(&format!(" {first_key} {first_key} 1 ")), "{command}");
+        assert!(node.connect().call(&request).contains(" 0 0 0 "), "{command}");
+    }
 }
 
 #[test]

@@ -142,9 +142,8 @@ impl Session {
             }
             let mut is_split = burst.has_written;
             for (route, _) in burst.held.iter().filter(|_| is_redis_rb) {
-                // A `PUBLISH` has no slot, so it may be in any write's pipeline. Reads are left out,
-                // since redis-rb has some of them redirected with no move.
-                for slot in [route.slot].into_iter().chain(route.writes.then_some(None)) {
+                // A `PUBLISH` has no slot, so it may be in any request's pipeline.
+                for slot in [route.slot, None] {
                     is_split |= fates.insert(slot, Fate::Redirected) == Some(Fate::Written);
                 }
             }
