@@ -242,13 +242,22 @@ fn a_pipeline_whose_rest_is_delayed_across_a_move_is_not_resent() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_client_whose_unwatch_went_to_another_node_can_watch_again() {
+fn an_unwatch_that_finds_no_watch_is_sent_to_each_node_in_turn() {
     let node = Node::start();
-    let mut buyer = node.connect();
-    assert_eq!(buyer.call("auth watch none\nwatch sold"), "OK | OK");
-    let is_taken = |_| buyer.call("watch free") == "OK";
-    assert!((0..3).any(is_taken), "known bug: it is barred like a shared connection");
+    give_away(&node, 1);
+    for name in ["ioredis", "node-redis"] {
+        let mut buyer = library(&node, name);
+        assert_eq!(buyer.call("unwatch\nauth watch none"), "OK | OK");
+        assert!(buyer.call("unwatch").ends_with(" 127.0.0.1:7000"), "it starts at the first");
+        assert_eq!(buyer.call("asking\nunwatch"), "OK | -ASK 0 127.0.0.1:7001");
+        for arrival in ["ping", "asking"] {
+            assert!(!buyer.call(&format!("watch jobs\n{arrival}\nunwatch")).contains('-'));
+        }
+    }
+    assert_eq!(library(&node, "redis-py").call("auth watch none\nunwatch"), "OK | OK");
+    give_away(&node, 0);
+    let replies = library(&node, "ioredis").call("auth watch none\nasking\nunwatch");
+    assert_eq!(replies, "OK | OK | OK", "it ends at the last");
 }
 
 #[test]

@@ -74,11 +74,12 @@ pub(super) fn select(
 
 /// A partition moves whole, so no client is ever sent `ASK`.
 pub(super) fn asking(
-    _: &mut Session,
+    session: &mut Session,
     _: Args,
     _: &mut Dispatch,
     out: &mut Vec<u8>,
 ) -> Result<(), Failure> {
+    session.is_asking = true;
     write::ok(out);
     Ok(())
 }

@@ -115,12 +115,12 @@ pub(super) fn discard(session: &mut Session, _: Args, sink: &mut Sink) -> Result
 pub(super) fn unwatch(
     session: &mut Session,
     _: Args,
-    _: &mut Dispatch,
+    dispatch: &mut Dispatch,
     out: &mut Vec<u8>,
 ) -> Result<(), Failure> {
     // Queued, it would run after `EXEC` has checked the keys.
     if !session.is_queueing {
-        session.end_transaction();
+        session.end_watch(&dispatch.shared.view())?;
     }
     write::ok(out);
     Ok(())

@@ -114,6 +114,8 @@ pub(crate) struct Session {
     /// Two callers' watches have overlapped here. Either may send `EXEC` or `UNWATCH` at any later time,
     /// which would use or end a third's watch. So it never watches again.
     is_shared: bool,
+    /// Its next `UNWATCH` was sent on by another node.
+    is_asking: bool,
     watched_execs: WatchedExecs,
     transaction: Transaction,
     /// About what `transaction` holds.
@@ -151,6 +153,7 @@ impl Session {
             watch_mode: shared.config.watch.into(),
             watches: Watches::default(),
             is_shared: false,
+            is_asking: false,
             watched_execs: WatchedExecs::default(),
             transaction: Transaction::default(),
             transaction_bytes: 0,

@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 use super::{Failure, Session, quoted};
 use crate::acl::WatchMode;
 use crate::commands::Spec;
-use crate::port::view::View;
+use crate::port::view::{Run, View};
 use crate::resp::{Args, Protocol, write};
 
 /// The errors after which a request may be sent again.
@@ -32,6 +32,8 @@ const SHARED_WATCH_REFUSED: &str = "ERR WATCH is refused, since watches on this 
     overlapped. Use a new connection, and give each caller its own";
 const MOVED_SINCE_WATCH: &str =
     "ERR keys have moved since WATCH; start again, after UNWATCH if this repeats";
+/// These send `UNWATCH` to any node, since it names no key.
+const UNWATCH_ANYWHERE: [&str; 3] = ["ioredis", "iovalkey", "node-redis"];
 /// About what a set spends on a key, beside its bytes.
 const KEY_OVERHEAD_BYTES: usize = 48;
 
@@ -161,6 +163,22 @@ impl Session {
             WatchMode::Unguarded => {}
         }
         Ok(())
+    }
+
+    /// A watch that its `UNWATCH` missed would bar its connection. So one that finds none here is
+    /// sent from node to node in the order of their ids, until one has a watch or none is left.
+    pub(super) fn end_watch(&mut self, view: &View) -> Result<(), Failure> {
+        let passed = std::mem::take(&mut self.is_asking).then_some(view.topology.myself);
+        let is_astray = self.watch_mode == WatchMode::Required
+            && !self.is_watching
+            && UNWATCH_ANYWHERE.iter().any(|name| self.identity.library.starts_with(name));
+        self.end_transaction();
+        let runs = if is_astray { view.runs(false) } else { Vec::new() };
+        let later = runs.iter().filter(|run| run.active.alive && Some(run.active.id) > passed);
+        let Some(Run { slots, active, .. }) = later.min_by_key(|run| run.active.id) else {
+            return Ok(());
+        };
+        Err(Failure(format!("ASK {} {}:{}", slots.start(), active.host, active.port)))
     }
 
     pub(super) fn note_queued_writes(&mut self, spec: &Spec, args: Args) {
