@@ -1,6 +1,6 @@
 //! Evaluates programs against a table.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use crate::resp::{Args, Protocol, Span, write};
 use crate::stats::Timing;
@@ -81,7 +81,11 @@ impl Executor {
         }
         write::array(call.out, steps.iter().len());
         take_compared_bytes();
-        for step in steps.iter() {
+        let mut bodies = HashMap::new();
+        for mut step in steps.iter() {
+            if let Ok(Step::Command(Command { script: Some(script), .. })) = &mut step {
+                script.body = *bodies.entry(script.sha).or_insert(script.body);
+            }
             let earlier_work = call.limits.charge(take_compared_bytes() / COMPARED_BYTES_PER_WORK);
             let outcome = earlier_work.and_then(|()| self.step(call, step?));
             match check_reply_size(call.out, call.reply_start).and(outcome) {

@@ -56,6 +56,10 @@ impl Script {
         Self { sha: self.sha, body: self.body.clone(), caller: Some(caller) }
     }
 
+    pub(super) fn without_body(&self) -> Self {
+        Self { sha: self.sha, body: Arc::default(), caller: self.caller.clone() }
+    }
+
     pub fn check_length(body: &[u8]) -> Result<(), Refusal> {
         if body.len() <= MAX_SCRIPT_BYTES { Ok(()) } else { Err(Refusal::ScriptTooLong) }
     }

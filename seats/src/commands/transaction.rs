@@ -1,10 +1,12 @@
 //! A connection's `WATCH` conditions and `MULTI` queue.
 
+use std::collections::HashSet;
+
 use crate::resp::Args;
 use braidstream_replication::codec::{put_bytes, put_varint};
 
 use crate::commands::program::{Opcode, Steps};
-use crate::commands::{Refusal, Route, Script, Spec, encode};
+use crate::commands::{Refusal, Route, Script, Sha, Spec, encode};
 
 /// The most that one connection's watched keys and queued commands may take.
 pub const MAX_TRANSACTION_BYTES: usize = 16 << 20;
@@ -18,6 +20,8 @@ pub struct Transaction {
     watches: Vec<u8>,
     steps: Vec<u8>,
     step_count: u64,
+    /// Those whose text a step has.
+    scripts: HashSet<Sha>,
     slot: Option<u16>,
     writes: bool,
     confines_scripts: bool,
@@ -44,8 +48,11 @@ impl Transaction {
         if spec.script.is_some() && script.is_none() {
             self.failure.get_or_insert(Refusal::NoScript);
         }
-        match self.push_step(|out| encode::command(spec, args, script, out)) {
+        let repeated =
+            script.filter(|it| self.scripts.contains(&it.sha())).map(Script::without_body);
+        match self.push_step(|out| encode::command(spec, args, repeated.as_ref().or(script), out)) {
             Ok(route) => {
+                self.scripts.extend(script.map(Script::sha));
                 self.writes |= route.writes;
                 self.join_slot(route.slot);
                 self.check_size()
@@ -98,7 +105,7 @@ impl Transaction {
         self.confines_scripts = true;
     }
 
-    /// What is watched and queued. A step holds the whole script that it names.
+    /// What is watched and queued. The first step that names a script holds its text.
     pub fn byte_len(&self) -> usize {
         self.watches.len() + self.steps.len()
     }
@@ -163,6 +170,7 @@ impl Transaction {
             buffer.clear();
             buffer.shrink_to(4 << 10);
         }
+        self.scripts = HashSet::new();
         (self.step_count, self.confines_scripts) = (0, false);
     }
 }

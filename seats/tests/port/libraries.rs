@@ -261,7 +261,6 @@ fn an_unwatch_that_finds_no_watch_is_sent_to_each_node_in_turn() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_transaction_can_call_one_script_a_thousand_times() {
     let node = Node::start();
     let mut producer = node.connect();
@@ -269,8 +268,7 @@ fn a_transaction_can_call_one_script_a_thousand_times() {
     let call = format!("evalsha {} 1 jobs", producer.receive());
     assert_eq!(producer.call(&format!("{call}\nmulti")), "1 | OK");
     for _ in 0..1_000 {
-        let reply = producer.call(&call);
-        assert!(!reply.contains("too large"), "known bug: each call counts the script's text");
-        assert_eq!(reply, "QUEUED");
+        assert_eq!(producer.call(&call), "QUEUED");
     }
+    assert_eq!(producer.call("exec"), format!("[{}]", ["1"; 1_000].join(" ")));
 }

@@ -14,7 +14,7 @@
 //!
 //! A `length` takes four bytes. `words` and `reply` run to the end of their step. The words leave
 //! out the command's name and, for a script, its source and key count. The default user has an empty
-//! name, and no permissions follow it.
+//! name, and no permissions follow it. A `body` is empty if an earlier step has that script.
 
 #[cfg(test)]
 mod tests;
