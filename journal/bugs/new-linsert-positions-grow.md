@@ -1,13 +1,15 @@
 # `LINSERT` in the very middle makes a small list too costly to search
 
-Rank 2. Open.
+Rank 2. Fixed. **Found by** a tester of the clients' commands, a model.
 
-After 13,000 such insertions of tiny elements, `LPOS` and `LREM` of the last one pass a request's limit on searching. The node took over 300 MiB.
+After 13,000 such insertions of tiny elements, `LPOS` and `LREM` of the last one passed a request's limit on searching. The node took over 300 MiB.
 
-**Found by** a tester of the clients' commands, a model.
+**Cause.** Halving the same gap added a digit of 8 bytes about every ninth time. Positions were never renumbered, and a search pays for their length.
 
-**Cause,** from reading. `position_between` starts with gaps of 256, so halving adds a digit of 8 bytes about every ninth time. Positions are never renumbered, and a search pays for their length.
+**Fix.** An insertion that needs a further digit, past the second, spreads the elements around it evenly: up to about 240 on each side, or 128 KiB.
+Positions then grow by a few bits for each such stretch. A window that widens until it has room would bound them, but its cost has no bound.
+A spread position can have any digits, so `position_between` now goes one digit deeper where it used to give up.
 
-**Not tried:** wider gaps in the later digits, and renumbering the neighbours of a long position.
+**Cost.** Such an insertion rewrites up to about 480 rows, which `tail` shows as removed and added. Elements of tens of kilobytes are hardly spread, but their own size limits a search far sooner.
 
-**Test.** `positions_stay_short_if_every_insertion_is_in_the_middle` is expected to fail. Its 5,000 insertions make a position of 4,000 bytes.
+**Tests.** `a_list_can_be_searched_after_many_insertions_in_its_very_middle` and `there_is_room_beside_spread_positions_whatever_their_digits`.

@@ -125,3 +125,18 @@ fn a_long_member_that_commands_only_pass_counts_as_a_transactions_work() {
         crate::assert_error(&repeat(1_000), "a request may search");
     }
 }
+
+#[test]
+fn a_list_can_be_searched_after_many_insertions_in_its_very_middle() {
+    const LAST: usize = 15_000;
+    let mut session = Session::default();
+    session.expect("RPUSH line 0 1 => 2");
+    for n in 2..=LAST {
+        let side = ["BEFORE", "AFTER"][n % 2];
+        session.expect(&format!("LINSERT line {side} {} {n} => {}", n - 1, n + 1));
+    }
+    let order = (0..=LAST).step_by(2).chain((1..LAST).rev().step_by(2));
+    let order = Vec::from_iter(order.map(|n| n.to_string())).join(" ");
+    assert!(session.say("LRANGE line 0 -1") == format!("[{order}]"));
+    session.expect(&format!("LPOS line 1 => {LAST}\nLREM line 0 1 => 1"));
+}

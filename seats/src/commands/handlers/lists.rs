@@ -2,8 +2,9 @@
 
 use super::SYNTAX;
 use super::collections::{
-    self, LOOKUP_WORK, MultiPop, VISIT_WORK, at_least, blocking_pop_key, copied, first_existing,
-    indexes, is_second_of, negatable, notify_removal, or_all, pop_count, read, seek_work,
+    self, LOOKUP_WORK, MultiPop, VISIT_WORK, WRITE_WORK, at_least, blocking_pop_key, copied,
+    first_existing, indexes, is_second_of, negatable, notify_removal, or_all, pop_count, read,
+    seek_work,
 };
 use super::keys::NO_SUCH_KEY;
 use crate::Event;
@@ -12,13 +13,15 @@ use crate::commands::{Refusal, blocking};
 use crate::resp::{Args, write};
 use crate::table::Collection;
 use crate::table::Kind::List;
-use crate::table::list::{Position, position_between};
+use crate::table::list::{Position, is_crowded, position_between, spread};
 
 const ENDS: [&str; 2] = ["left", "right"];
 const LEFT: bool = false;
 const RIGHT: bool = true;
 /// If `LTRIM` removes more than this, and more than it keeps, it writes the kept elements anew.
 const MAX_TRIMMED_SINGLY: usize = 1_000;
+/// What `LINSERT` may spend on each side of a crowded place, to give elements new positions.
+const SPREAD_WORK: usize = 128 << 10;
 
 /// A row as its position and its element.
 fn placed<'a>((subkey, element): (&'a [u8], &'a [u8])) -> (&'a [u8], &'a [u8]) {
@@ -224,29 +227,57 @@ pub fn linsert(call: &mut Call, args: Args) -> Outcome {
     let (key, is_after) = (&args[0], is_second_of(&args[1], ["before", "after"])?);
     let list = read(call.txn, key, List)?;
     let len = list.len();
-    let Some(position) = position_beside(list, &args[2], is_after, call.limits)? else {
+    let Some((index, [left, right])) = gap_beside(list, &args[2], is_after, call.limits)? else {
         return call.reply_integer(if len == 0 { 0 } else { -1 });
     };
+    let position = between(left, right)?;
+    let is_crowded = is_crowded(&position, [left, right]);
     collections::edit(call, (key, List), [(position, Some(&args[3]))])?;
+    if is_crowded {
+        spread_around(call, key, index)?;
+    }
     call.txn.notify(Event::LInsert, key);
     call.reply_count(len + 1)
 }
 
+/// An element's index, and the positions of its neighbours.
+type Gap<'a> = (usize, [Option<&'a [u8]>; 2]);
+
 /// `None` if the list lacks the pivot.
-fn position_beside(
-    list: Collection,
+fn gap_beside<'a>(
+    list: Collection<'a>,
     pivot: &[u8],
     is_after: bool,
     limits: &mut Limits,
-) -> Outcome<Option<Position>> {
+) -> Outcome<Option<Gap<'a>>> {
     let (mut rows, mut last_two) = (list.counted().iter(false), [None; 2]);
     let visited = rows.by_ref().inspect(|&row| last_two = [last_two[1], Some(placed(row).0)]);
-    if search(visited, (pivot, 1), limits)?.is_empty() {
-        return Ok(None);
-    }
-    let [left, right] =
+    let Some((index, _)) = search(visited, (pivot, 1), limits)?.pop() else { return Ok(None) };
+    let neighbours =
         if is_after { [last_two[1], rows.next().map(|row| placed(row).0)] } else { last_two };
-    between(left, right).map(Some)
+    Ok(Some((index + usize::from(is_after), neighbours)))
+}
+
+/// Without this, positions would grow with every few insertions that halve the same gap.
+fn spread_around(call: &mut Call, key: &[u8], index: usize) -> Outcome {
+    let list = read(call.txn, key, List)?;
+    let side = |first: usize, is_reversed| {
+        let rows = list.counted().slice(first..list.len(), is_reversed).map(placed);
+        rows.scan(SPREAD_WORK, |work, row @ (position, element)| {
+            *work = work.checked_sub(WRITE_WORK + position.len() + element.len())?;
+            Some(row)
+        })
+    };
+    let mut rows = Vec::from_iter(side(list.len().saturating_sub(index), true));
+    rows.reverse();
+    rows.extend(side(index, false));
+    let [(left, _), moved @ .., (right, _)] = &rows[..] else { return Ok(()) };
+    let Some(positions) = spread(left, right, moved.len()) else { return Ok(()) };
+    let old = copied(call.limits, moved.iter().map(|row| row.0))?;
+    let elements = copied(call.limits, moved.iter().map(|row| row.1))?;
+    collections::remove(call, (key, List), old.args())?;
+    let edits = positions.iter().zip(elements.args().iter().map(Some));
+    collections::edit(call, (key, List), edits).map(drop)
 }
 
 pub fn lrem(call: &mut Call, args: Args) -> Outcome {

@@ -1,5 +1,5 @@
 //! A list's subkey is `0, position`. A position is one or more digits of 8 bytes, like a fraction.
-//! So another fits between any two, and an insertion moves no other element.
+//! So another fits between any two, and most insertions move no other element.
 
 use smallvec::SmallVec;
 
@@ -19,32 +19,54 @@ pub fn position_of(index: usize) -> [u8; DIGIT_BYTES] {
     (MIDDLE + index as u64 * STEP).to_be_bytes()
 }
 
-/// A position between two neighbours, of which a missing one is the list's end. `None` if a digit
-/// has run out.
+/// A position between two neighbours, of which a missing one is the list's end. `None` if they are
+/// equal but for trailing zeros.
 ///
 /// Inserting again and again beside one element counts a digit up or down, and does not add digits.
 pub fn position_between(left: Option<&[u8]>, right: Option<&[u8]>) -> Option<Position> {
-    let digits = |position| {
-        let digits = Option::<&[u8]>::unwrap_or_default(position).as_chunks().0;
-        digits.iter().map(|&digit| u64::from_be_bytes(digit))
-    };
+    let limit = right;
     let (mut left, mut right, mut position) = (digits(left), digits(right), Position::new());
     let last = loop {
         match (left.next(), right.next()) {
             (None, None) => break MIDDLE,
-            (Some(low), None) => break low.checked_add(STEP)?,
-            (None, Some(high)) => break high.checked_sub(STEP)?,
+            (Some(low), None) if low <= u64::MAX - STEP => break low + STEP,
+            (None, Some(high)) if high > STEP => break high - STEP,
             (Some(low), Some(high)) if high.saturating_sub(low) > 1 => break low.midpoint(high),
-            (Some(low), Some(high)) => {
+            (low, high) => {
+                let low = low.unwrap_or(0);
                 position.extend_from_slice(&low.to_be_bytes());
-                if low < high {
+                if Some(low) < high {
                     right = digits(None);
                 }
             }
         }
     };
     position.extend_from_slice(&last.to_be_bytes());
-    Some(position)
+    limit.is_none_or(|limit| *position < *limit).then_some(position)
+}
+
+/// Whether a new position shows that its surroundings should be [`spread`].
+pub fn is_crowded(position: &[u8], neighbours: [Option<&[u8]>; 2]) -> bool {
+    position.len()
+        > neighbours.iter().flatten().map(|it| it.len()).fold(2 * DIGIT_BYTES, usize::max)
+}
+
+/// So many positions at equal distances between two, if two digits past their common ones have room.
+pub fn spread(left: &[u8], right: &[u8], count: usize) -> Option<Vec<Position>> {
+    let common = digits(Some(left)).zip(digits(Some(right))).take_while(|(a, b)| a == b).count();
+    let [low, high] = [left, right].map(|position| {
+        let next = digits(Some(position)).skip(common).chain([0, 0]).take(2);
+        next.fold(0, |number, digit| number << u64::BITS | u128::from(digit))
+    });
+    // A last digit of 0 would leave no room between a position and its prefix, so all are odd.
+    let gap = Some(high.saturating_sub(low) / (count as u128 + 1)).filter(|&gap| gap > 1)?;
+    let position =
+        |n: u128| [&left[..common * DIGIT_BYTES], &((low + n * gap) | 1).to_be_bytes()].concat();
+    Some((1..=count as u128).map(|n| position(n).into()).collect())
+}
+
+fn digits(position: Option<&[u8]>) -> impl Iterator<Item = u64> {
+    position.unwrap_or_default().as_chunks().0.iter().map(|&digit| u64::from_be_bytes(digit))
 }
 
 #[cfg(test)]
@@ -73,9 +95,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug:")]
-    fn positions_stay_short_if_every_insertion_is_in_the_middle() {
-        let bytes = longest(|len| len / 2);
-        assert!(bytes <= 256, "known bug: a position has {bytes} bytes");
+    fn there_is_room_beside_spread_positions_whatever_their_digits() {
+        let position =
+            |digits: &[u64]| Vec::from_iter(digits.iter().flat_map(|it| it.to_be_bytes()));
+        let bounds = [&[7][..], &[7, 0, 1], &[7, 1], &[7, u64::MAX], &[8], &[8, 200]].map(position);
+        for [left, right] in bounds.array_windows() {
+            let inner = spread(left, right, 3).unwrap_or_default();
+            let inner = inner.iter().map(|it| &it[..]);
+            let all = Vec::from_iter([&left[..]].into_iter().chain(inner).chain([&right[..]]));
+            for &[left, right] in all.array_windows() {
+                let middle = position_between(Some(left), Some(right)).unwrap();
+                assert!(left < &middle[..] && &middle[..] < right);
+            }
+        }
     }
 }
