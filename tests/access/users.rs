@@ -182,8 +182,16 @@ fn users_need_the_admin_password_reach_every_node_and_outlast_a_restart_as_hashe
         }
     };
     log_in_everywhere(&rig);
-    let listed = say(&mut application, "ACL LIST");
+    let listed = say(&mut log_in(&rig, 0, &rig.read("admin-password")).unwrap(), "ACL LIST");
     assert!(listed.contains("user ada on #") && !listed.contains("sesame"), "{listed}");
+    let hash = &listed.split_once('#').unwrap().1[..64];
+    for request in ["ACL LIST", "ACL GETUSER ada"] {
+        let shown = say(&mut application, request);
+        assert!(
+            shown.contains("whoami") && !shown.contains(hash) && !shown.contains("sesame"),
+            "{shown}"
+        );
+    }
     assert!(!say(&mut application, r#"BRAID {"v1":"map"}"#).contains("whoami"));
     assert!((0..3).all(|node| !rig.log(node).contains("sesame")));
 
@@ -275,4 +283,17 @@ fn a_scan_says_the_same_whether_or_not_a_hidden_key_matches() {
         .map(|guess| served(&mut promoter, &format!("SCAN 0 MATCH *{guess}* COUNT 1")));
     assert!(!hit.starts_with('-'), "{hit}");
     assert_eq!(hit, miss);
+}
+
+#[test]
+fn a_password_that_one_node_has_just_added_can_be_removed_at_another() {
+    let rig = Rig::start(3);
+    let mut operators = [0, 1, 2].map(|node| rig.wire(node));
+    for round in 0..150 {
+        let add = format!("ACL SETUSER ada resetpass >{round}");
+        until(&add, || operators[round % 3].call(&add) == "OK");
+        let reply = operators[(round + 1) % 3].call(&format!("ACL SETUSER ada <{round}"));
+        assert!(!reply.contains("no such password"), "round {round}");
+    }
+    until("a refusal", || operators[0].call("ACL SETUSER ada <never").contains("no such password"));
 }

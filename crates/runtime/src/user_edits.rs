@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use braidstream_cluster::{CommandError, Map};
+use braidstream_cluster::{CommandError, Map, UserChanges};
 use braidstream_control::{Control, RequestError};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,8 +30,12 @@ impl UserEditor {
         let mut maps = control.maps();
         while Instant::now() < deadline {
             let map = maps.borrow().clone();
-            match control.set_users(edit.changes(map.users())?).await {
+            // An edit's error holds only if these users are current, which an empty change shows.
+            let nothing = UserChanges { revision: map.users().revision, rules: <_>::default() };
+            let changes = edit.changes(map.users());
+            match control.set_users(changes.clone().unwrap_or(nothing)).await {
                 Ok(()) => {
+                    changes?;
                     let changed = maps.wait_for(|new| new.users().revision != map.users().revision);
                     let changed = timeout(EDIT_TIMEOUT, changed).await.ok().and_then(Result::ok);
                     let late = "the users were changed, but this node has yet to learn of it";

@@ -196,7 +196,7 @@ pub fn entries() -> &'static [Entry] {
 }
 
 /// The entry for a request. `command` is the name in lower case.
-pub(super) fn find(command: &str, args: Args) -> Option<&'static Entry> {
+pub(crate) fn find(command: &str, args: Args) -> Option<&'static Entry> {
     static BY_COMMAND: LazyLock<HashMap<&str, Vec<&Entry>>> = LazyLock::new(|| {
         let mut by_command = HashMap::<_, Vec<_>>::default();
         entries().iter().for_each(|it| by_command.entry(command_of(it.name)).or_default().push(it));

@@ -8,7 +8,7 @@ use std::time::Instant;
 use crate::commands::Route;
 use crate::resp::{Protocol, write};
 use braidstream_net::{Holdback, LastSend, Login};
-use braidstream_node::{Request, RequestBatch, Ticket, shard_of};
+use braidstream_node::{Answer, Refusal, Request, RequestBatch, Ticket, shard_of};
 
 use braidstream_runtime::AdminAnswer;
 
@@ -123,6 +123,13 @@ impl Dispatch {
         }
     }
 
+    /// In place of [`Self::send`]: the answer comes as the node's own would.
+    pub fn refuse(&mut self, request: Request, refusal: Refusal) {
+        self.program.clear();
+        let answers = vec![Answer { request, outcome: Err(refusal) }];
+        self.shared.threads[self.thread].outbox.send(Message::Answers(answers));
+    }
+
     pub fn next_timeout(&self) -> Option<Instant> {
         self.timeouts.first_key_value().map(|(&(at, _), _)| at)
     }
@@ -169,12 +176,6 @@ pub(crate) struct Sink<'a> {
 }
 
 impl Sink<'_> {
-    /// Sends [`Dispatch::program`] to the node, and empties it.
-    pub fn submit(&mut self, route: Route, protocol: Protocol, allows_stale: bool) {
-        let request = self.request(route, protocol, allows_stale);
-        self.dispatch.send(request);
-    }
-
     /// Keeps a place for the reply to [`Dispatch::program`], which must then be sent.
     #[inline]
     pub fn request(&mut self, route: Route, protocol: Protocol, allows_stale: bool) -> Request {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use braidstream_cluster::{UserRecord, Users};
+use braidstream_runtime::ClientPort;
 use braidstream_seats::port::Topology;
 use braidstream_seats::table::MAX_KEY_BYTES;
 
@@ -99,4 +100,22 @@ fn phpredis_is_made_to_throw_at_a_denial_in_a_script() {
     allow_keys(&node, 1, "~{gig}");
     let lines = "auth phpredis:worker none\neval return(redis.call([[get]],[[{gig}seat]])) 1 {gig}";
     assert_eq!(node.connect().call(lines), "OK | -MOVED ERR");
+}
+
+#[test]
+fn a_node_that_is_cut_off_honours_no_rules_that_may_be_old() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~*");
+    let mut user = worker(&node);
+    assert_eq!(user.call("readonly stale\nrpush jobs secret"), "OK | 1");
+    node.port.set_cut_off_from(&[1]);
+    for request in ["lindex jobs 0", "blpop jobs 0", "del jobs", "scan 0", "keys *", "slowlog get"]
+    {
+        let reply = user.call(request);
+        assert!(reply.starts_with("-CLUSTERDOWN"), "{request}: {reply}");
+    }
+    assert!(user.call("client setinfo lib-name ioredis\nllen jobs").starts_with("OK | -MOVED"));
+    assert_eq!(node.connect().call("llen jobs"), "1");
+    node.port.set_cut_off_from(&[]);
+    assert_eq!(user.call("blpop jobs 0"), "[jobs secret]");
 }

@@ -2,9 +2,14 @@
 
 use std::sync::Arc;
 
+use braidstream_node::Request;
+
 use super::{Failure, Flow, Session, own};
-use crate::acl::{Account, Grant};
+use crate::acl::{Account, Grant, catalog};
 use crate::commands::{MAX_KEY_BYTES, Refusal};
+use crate::port::dispatch::Dispatch;
+use crate::port::refusal::CUT_OFF;
+use crate::port::shared::Shared;
 use crate::resp::Args;
 
 pub(super) const DEFAULT_USER: &str = "default";
@@ -20,7 +25,7 @@ pub(super) struct NamedUser {
 impl Session {
     /// Every request of a named user passes here, before any handler sees it.
     #[inline(never)]
-    pub(super) fn authorize(&mut self, args: Args) -> Result<Flow, Failure> {
+    pub(super) fn authorize(&mut self, args: Args, shared: &Shared) -> Result<Flow, Failure> {
         if self.follow_rules() == Flow::Close {
             return Ok(Flow::Close);
         }
@@ -32,6 +37,10 @@ impl Session {
             Refusal::KeyTooLong.to_string()
         } else if let Err(denial) = grant.permissions().check(info, args) {
             format!("NOPERM {}", denial.describe(&grant.name))
+        } else if self.has_doubtful_rules(shared)
+            && catalog::find(info.name, args).is_some_and(|entry| entry.is_in("admin"))
+        {
+            CUT_OFF.into()
         } else {
             return Ok(Flow::Continue);
         };
@@ -46,6 +55,20 @@ impl Session {
         }
         info.check_arity(args.len())?;
         Err(Failure(text))
+    }
+
+    /// A node that is cut off would not hear that the user has lost its rights.
+    fn has_doubtful_rules(&self, shared: &Shared) -> bool {
+        self.user.is_some() && !shared.cut_off_from().is_empty()
+    }
+
+    #[inline]
+    pub(super) fn send(&self, request: Request, dispatch: &mut Dispatch) {
+        if self.has_doubtful_rules(&dispatch.shared) {
+            dispatch.refuse(request, braidstream_node::Refusal::Unavailable);
+        } else {
+            dispatch.send(request);
+        }
     }
 
     /// Takes up a change of the user's rules. A deleted user's connection must close.

@@ -51,17 +51,25 @@ fn show(
     let args = subcommand.args;
     let named =
         || Ok::<_, Failure>(grants(shared)?.into_iter().find(|it| *it.name.as_bytes() == args[2]));
+    // A hash has no salt, so it gives a weak password away.
+    let is_admin = is_admin(session, shared);
+    let shown = |grant: &Grant| {
+        let mut user = grant.user.clone();
+        user.password_hashes.retain(|_| is_admin);
+        user
+    };
     match (subcommand.name(), args.len()) {
         ("whoami", 2) => write::bulk(out, session.user_name()),
         ("users", 2) => {
             write::request(out, &Vec::from_iter(grants(shared)?.iter().map(|it| &it.name)));
         }
         ("list", 2) => {
-            let line = |it: Arc<Grant>| format!("user {} {}", it.name, it.user.rules().join(" "));
+            let line =
+                |it: Arc<Grant>| format!("user {} {}", it.name, shown(&it).rules().join(" "));
             write::request(out, &Vec::from_iter(grants(shared)?.into_iter().map(line)));
         }
         ("getuser", 3) => match named()? {
-            Some(grant) => write_user(&grant.user, session.protocol, out),
+            Some(grant) => write_user(&shown(&grant), session.protocol, out),
             None => write::null(out, session.protocol),
         },
         ("dryrun", 4..) => {
@@ -164,11 +172,15 @@ fn random_password(bits: i64) -> Result<String, Failure> {
         .collect())
 }
 
+/// A named user who could change users could give itself every key.
+fn is_admin(session: &Session, shared: &Shared) -> bool {
+    let login = session.login.as_ref().filter(|_| session.user.is_none());
+    login.is_some_and(|it| shared.config.access.require_admin(it) != Err(NotAdmin::NotGiven))
+}
+
 fn change(session: &mut Session, subcommand: &Subcommand, sink: &mut Sink) -> Result<(), Failure> {
     let (shared, words) = (sink.dispatch.shared.clone(), subcommand.args.skip(2));
-    // A named user who could change users could give itself every key.
-    let login = session.login.as_ref().filter(|_| session.user.is_none());
-    if login.is_none_or(|it| shared.config.access.require_admin(it) == Err(NotAdmin::NotGiven)) {
+    if !is_admin(session, &shared) {
         return Err("NOPERM only the default user may change users, and needs the admin password \
                     if there is one"
             .into());

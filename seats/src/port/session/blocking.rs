@@ -76,7 +76,7 @@ impl Session {
             is_blocked: false,
             bytes,
         }));
-        sink.dispatch.send(request);
+        self.send(request, sink.dispatch);
         Ok(())
     }
 

@@ -50,7 +50,7 @@ impl Session {
         // A replica's versions of watched keys mean nothing to the active that runs `EXEC`.
         let stale_read = self.reads_stale && !route.writes && !self.is_watching;
         self.untimed += 1;
-        sink.submit(route, self.protocol, stale_read);
+        self.send(sink.request(route, self.protocol, stale_read), sink.dispatch);
     }
 
     pub(super) fn queue_reply(&mut self, reply: &[u8], sink: &mut Sink) -> Result<(), Failure> {

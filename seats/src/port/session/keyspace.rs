@@ -80,7 +80,7 @@ impl Sweep {
             }
             let read = read_of(partition, sink.dispatch.shared.config.partitions);
             let route = Route { writes: matches!(self.goal, Goal::Flush), ..read };
-            sink.submit(route, session.protocol, false);
+            session.send(sink.request(route, session.protocol, false), sink.dispatch);
         }
         session.await_parts(Purpose::Sweep(self), asked, sink);
     }

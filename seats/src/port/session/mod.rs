@@ -210,7 +210,8 @@ impl Session {
     }
 
     fn execute(&mut self, args: Args, sink: &mut Sink) -> Flow {
-        let outcome = match self.user.is_some().then(|| self.authorize(args)) {
+        let outcome = match self.user.is_some().then(|| self.authorize(args, &sink.dispatch.shared))
+        {
             None | Some(Ok(Flow::Continue)) => self.dispatch(args, sink),
             Some(refused) => refused,
         };
