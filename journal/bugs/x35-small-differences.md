@@ -1,6 +1,6 @@
 # Small differences from Valkey
 
-Rank 3. Fixed, but for the numbers that follow `math.randomseed`.
+Rank 3. Fixed.
 
 **Found by** testers of commands and of records, models.
 
@@ -13,8 +13,11 @@ Rank 3. Fixed, but for the numbers that follow `math.randomseed`.
 | A big number kept its line breaks in RESP2 | | They become spaces. |
 | A score's bound could start with a space | | It is refused. |
 | `NOGROUP` cut names at 128 bytes, and changed binary ones | Errors were text. | They are bytes, and it quotes names whole. |
+| A seed gave other random numbers | Another generator | Use `lrand48`, and round the bounds toward 0. |
+| Ids and cursors could not start with a space | | Parse them as `strtoull` does. |
+| Five Lua functions took extra arguments | | They refuse any but nil. |
 | `keyspace_hits` counted 315 for 300 large reads | A read that found no room for its reply counted again. | The node tells the table when a result is kept. |
 
-**Cost.** A script that stored a hash made with `bit` from such large numbers now computes another one.
+**Cost.** A script that stored a hash made with `bit` from such large numbers now computes another one. So does a seeded draw, and `math.random` has 31 bits, as on Valkey.
 
-**Tests.** Those of `unlike_valkey.rs`, and `a_read_that_waits_for_room_for_its_reply_is_one_hit`. `a_seed_gives_the_same_random_numbers` is still expected to fail.
+**Tests.** Those of `unlike_valkey.rs`, and `a_read_that_waits_for_room_for_its_reply_is_one_hit`.

@@ -50,3 +50,13 @@ pub fn parse_integer(text: &[u8]) -> Option<i64> {
     }
     if negative { 0i64.checked_sub_unsigned(magnitude) } else { i64::try_from(magnitude).ok() }
 }
+
+/// A cursor, or a part of a stream's id. Valkey takes what `strtoull` does, but for plain negatives.
+pub fn parse_unsigned(word: &[u8]) -> Option<u64> {
+    let text = str::from_utf8(word).ok()?.trim_start_matches(|it| matches!(it, ' ' | '\t'..='\r'));
+    match text.strip_prefix('-') {
+        None => text.parse().ok(),
+        Some(digits) if digits.starts_with('+') || parse_integer(word).is_some() => None,
+        Some(digits) => digits.parse().ok().map(u64::wrapping_neg),
+    }
+}

@@ -1,5 +1,6 @@
 //! Replies that differ from those of Valkey 9.1.0, or once did.
 
+use crate::assert_error;
 use crate::support::Session;
 
 #[test]
@@ -27,12 +28,34 @@ fn cmsgpack_unpacks_the_largest_integer_as_minus_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_seed_gives_the_same_random_numbers() {
     let script = "math.randomseed(5) return {math.random(100), math.random(100)}";
-    let reply = Session::default().eval(script, "0");
-    assert!(["[89 51]", "[53 28]"].contains(&&*reply), "a third reply: {reply:?}");
-    assert_eq!(reply, "[53 28]", "known bug: the reply is not Valkey's");
+    assert_eq!(Session::default().eval(script, "0"), "[53 28]");
+    let script = "math.randomseed(-7.9) return {tostring(math.random()), math.random(-5.5, 1e6)}";
+    assert_eq!(Session::default().eval(script, "0"), "[0.07521187517569 817768]");
+    let script = "math.randomseed(1799999999123) return math.random(1e6)";
+    assert_eq!(Session::default().eval(script, "0"), "536500");
+}
+
+#[test]
+fn functions_refuse_extra_arguments() {
+    for name in
+        ["math.random", "cjson.encode", "cjson.decode", "redis.error_reply", "redis.status_reply"]
+    {
+        assert_error(
+            &Session::default().eval(&format!("return {name}('1', 2, 3)"), "0"),
+            "argument",
+        );
+    }
+}
+
+#[test]
+fn ids_and_cursors_may_start_with_spaces() {
+    let mut session = Session::default();
+    assert_eq!(crate::show(&session.send(["XADD", "s", " 1-\t2", "a", "b"])), "1-2");
+    assert_eq!(crate::show(&session.send(["XADD", "s", " 3-*", "a", "b"])), "3-0");
+    assert_eq!(crate::show(&session.send(["HSCAN", "h", " 0"])), "[0 []]");
+    session.expect("XADD s 4--0 a b => 4-0\nHSCAN h -1 => -ERR invalid cursor");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! `HSCAN` and its kin, and the options and the reply that they share with `SCAN`.
 
-use crate::resp::{Args, write};
+use crate::resp::{Args, parse_unsigned, write};
 use crate::table::{Hash, Kind, packed_size, sorted_set};
 
 use super::collections::{VISIT_WORK, read};
@@ -68,8 +68,7 @@ impl<'a> ScanOptions<'a> {
 
 /// A packed hash comes whole in one step, as on Valkey.
 pub(super) fn scan_elements(call: &mut Call, args: Args, kind: Kind) -> Outcome {
-    let cursor = str::from_utf8(&args[1]).ok().and_then(|text| text.parse::<u64>().ok());
-    let cursor = cursor.ok_or(Failure::text("ERR invalid cursor"))?;
+    let cursor = parse_unsigned(&args[1]).ok_or(Failure::text("ERR invalid cursor"))?;
     let elements = match kind {
         Kind::Hash => hashes::all_fields(call.txn, call.limits, &args[0])?,
         _ => Hash::Rows(read(call.txn, &args[0], kind)?),

@@ -7,6 +7,7 @@ mod json;
 mod msgpack;
 mod patches;
 mod pattern;
+mod random;
 mod result;
 mod sandbox;
 mod source;
@@ -16,7 +17,7 @@ mod tests;
 mod ticker;
 
 use std::any::Any;
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 
@@ -61,7 +62,7 @@ pub(crate) struct Invocation<'a> {
 /// What the functions that scripts call have in common.
 struct Shared {
     budget: Rc<Budget>,
-    random: RefCell<fastrand::Rng>,
+    random: random::Random,
     run: CurrentRun,
     /// A panic that waits for the script to end.
     panic: Cell<Option<Box<dyn Any + Send>>>,
@@ -91,7 +92,7 @@ impl Default for ScriptRunner {
     fn default() -> Self {
         let shared = Shared {
             budget: Rc::default(),
-            random: RefCell::new(fastrand::Rng::with_seed(0)),
+            random: random::Random::default(),
             run: CurrentRun::default(),
             panic: Cell::new(None),
         };
@@ -119,7 +120,7 @@ impl ScriptRunner {
             Some(interpreter) => interpreter,
             none => none.insert(Interpreter::start(self.shared.clone()).map_err(error_text)?),
         };
-        random.borrow_mut().seed(invocation.seed);
+        random.0.set(invocation.seed);
         interpreter.ticker.script_started();
         let outcome = interpreter.evaluate(invocation, host, out);
         interpreter.ticker.script_ended();

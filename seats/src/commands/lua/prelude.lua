@@ -199,13 +199,15 @@ local maths = pick(math, [[abs acos asin atan atan2 ceil cos cosh deg exp floor 
   ldexp log log10 max min modf pi pow rad sin sinh sqrt tan tanh]])
 maths.randomseed = native.randomseed
 
-function maths.random(low, high)
-  if not low then
+function maths.random(low, high, extra)
+  if extra ~= nil then
+    error("wrong number of arguments", 2)
+  elseif not low then
     return native.random()
   elseif not high then
     low, high = 1, low
   end
-  low, high = math.floor(low), math.floor(high)
+  low, high = math.modf(low), (math.modf(high))
   if low > high then
     error("bad argument to 'random' (interval is empty)", 2)
   end
@@ -244,8 +246,8 @@ function server.sha1hex(...)
   return native.sha1hex((kind == "string" or kind == "number") and ... or "")
 end
 
-function server.error_reply(text)
-  if type(text) ~= "string" then
+function server.error_reply(text, extra)
+  if type(text) ~= "string" or extra ~= nil then
     return { err = "ERR wrong number or type of arguments" }
   elseif sub(text, 1, 1) == "-" then
     text = sub(text, 2)
@@ -253,8 +255,8 @@ function server.error_reply(text)
   return { err = find(text, " ", 1, true) and text or "ERR " .. text }
 end
 
-function server.status_reply(text)
-  return type(text) == "string" and { ok = text } or server.error_reply()
+function server.status_reply(text, extra)
+  return type(text) == "string" and extra == nil and { ok = text } or server.error_reply()
 end
 
 -- Scripts written for older servers ask for what is always the case here.

@@ -15,8 +15,14 @@ const MAX_LIBRARY_FRAMES: usize = 16;
 pub(super) fn native_functions(lua: &Lua, shared: &Rc<Shared>) -> Result<Table> {
     let native = Natives { lua, shared, table: lua.create_table()? };
     native.add("find", |lua, shared, args| pattern::find(lua, &shared.budget, args))?;
-    native.add("encode", |lua, shared, value| json::encode(lua, &shared.budget, value))?;
-    native.add("decode", |lua, shared, text| json::decode(lua, &shared.budget, text))?;
+    native.add("encode", |lua, shared, (value, extra)| {
+        refuse_extra("encode", &extra)?;
+        json::encode(lua, &shared.budget, value)
+    })?;
+    native.add("decode", |lua, shared, (text, extra)| {
+        refuse_extra("decode", &extra)?;
+        json::decode(lua, &shared.budget, text)
+    })?;
     native
         .add("pack_messages", |lua, shared, values| msgpack::pack(lua, &shared.budget, values))?;
     native.add("unpack_limit", |lua, shared, args| {
@@ -34,14 +40,19 @@ pub(super) fn native_functions(lua: &Lua, shared: &Rc<Shared>) -> Result<Table> 
         }
         Ok(digest.digest().to_string())
     })?;
-    native.add("random", |_, shared, ()| Ok(shared.random.borrow_mut().f64()))?;
+    native.add("random", |_, shared, ()| Ok(shared.random.fraction()))?;
     native.add("randomseed", |_, shared, seed: f64| {
-        shared.random.borrow_mut().seed(seed.to_bits());
+        shared.random.seed(seed);
         Ok(())
     })?;
     native.add("describe", |lua, _, error| describe(lua, error))?;
     native.table.raw_set("null", Value::NULL)?;
     Ok(native.table)
+}
+
+fn refuse_extra(name: &str, extra: &Value) -> Result<()> {
+    let text = || format!("bad argument #1 to '{name}' (expected 1 argument)");
+    if extra.is_nil() { Ok(()) } else { Err(mlua::Error::runtime(text())) }
 }
 
 pub(super) struct Natives<'a> {

@@ -4,7 +4,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 
 use crate::commands::{Route, encode};
-use crate::resp::{Args, ArgsBuf, SLOT_COUNT, Value, key_slot, parse_integer, write};
+use crate::resp::{
+    Args, ArgsBuf, SLOT_COUNT, Value, key_slot, parse_integer, parse_unsigned, write,
+};
 use crate::table::{SCAN_POSITION_BITS, scan_cursor_at};
 
 use super::coverage::MOVED_MEANWHILE;
@@ -58,7 +60,7 @@ enum Scope {
 }
 
 pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    let cursor = number(&args[1]).ok_or("ERR invalid cursor")?;
+    let cursor = parse_unsigned(&args[1]).ok_or("ERR invalid cursor")?;
     let view = sink.dispatch.shared.view();
     session.check_coverage(&view)?;
     let stamp = (u64::from(*PROCESS) + view.reshuffles) % (1 << STAMP_BITS);
