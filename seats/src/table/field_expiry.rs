@@ -47,17 +47,14 @@ impl Txn<'_, '_> {
         self.delete_overdue(key, overdue)
     }
 
-    /// Deletes all of a hash's overdue fields. If there are too many, it leaves them to the periodic
-    /// search.
+    /// Deletes all of a hash's overdue fields. If there are too many, it fails, but those that it has
+    /// deleted stay so. Resends then need not wait for the periodic search, which is paced.
     #[inline]
     pub fn expire_all_fields(&mut self, key: &[u8]) -> Result<usize, WriteError> {
         let (key, mut work) = (self.key(key), MAX_OVERDUE_FIELDS + 1);
         let overdue = self.earliest_overdue(key, &mut work);
-        if work == 0 {
-            Err(WriteError::OverdueFields)
-        } else {
-            Ok(self.delete_overdue(key, overdue))
-        }
+        let count = self.delete_overdue(key, overdue);
+        if work == 0 { Err(WriteError::OverdueFields) } else { Ok(count) }
     }
 
     /// Sets or clears the deadlines of fields, which must exist. No deadline may have passed.

@@ -140,3 +140,21 @@ fn a_list_can_be_searched_after_many_insertions_in_its_very_middle() {
     assert!(session.say("LRANGE line 0 -1") == format!("[{order}]"));
     session.expect(&format!("LPOS line 1 => {LAST}\nLREM line 0 1 => 1"));
 }
+
+#[test]
+fn a_hash_whose_fields_expire_can_be_renamed_at_the_same_size_as_another() {
+    let mut session = Session::default();
+    session.fill("HSETEX {a}1 PX 900 FIELDS 10000", 80_000, |seat| format!("{seat} held"));
+    session.expect("RENAME {a}1 {a}2 => OK\nHLEN {a}2 => 80000\nHPTTL {a}2 FIELDS 1 7 => [900]");
+}
+
+#[test]
+fn a_group_can_read_about_as_many_entries_as_a_request_may_write() {
+    let mut session = Session::default();
+    session.expect("XGROUP CREATE out pay 0 MKSTREAM => OK");
+    (1..=90_000).for_each(|n| session.expect(&format!("XADD out {n} seat 1 => {n}-0")));
+    assert!(
+        session.say("XREADGROUP GROUP pay ada STREAMS out >").ends_with("[90000-0 [seat 1]]]]]")
+    );
+    assert!(session.say("XPENDING out pay").starts_with("[90000 "));
+}

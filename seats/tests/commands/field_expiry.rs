@@ -57,16 +57,16 @@ fn a_hash_ends_with_its_last_live_field() {
 #[test]
 fn the_search_deletes_more_fields_than_a_request_may_though_a_change_is_staged() {
     let mut session = Session::default();
-    let fields = Vec::from_iter((0..12_000).map(|seat| format!("{seat} held"))).join(" ");
-    session.expect(&format!("HSETEX seats PX 100 FIELDS 12000 {fields} => 1"));
+    let fields = Vec::from_iter((0..22_000).map(|seat| format!("{seat} held"))).join(" ");
+    session.expect(&format!("HSETEX seats PX 100 FIELDS 22000 {fields} => 1"));
     session.in_flight = 1;
     session.expect("HSET seats box sold => 1");
     session.now = 1_000;
     assert_error(&session.say("HLEN seats"), "TRYAGAIN");
-    session.expect("HSETEX seats FNX PX 100 FIELDS 1 11999 ada => 1");
+    session.expect("HSETEX seats FNX PX 100 FIELDS 1 9999 ada => 1");
     events(&mut session);
     session.sweep();
-    assert_eq!(events(&mut session), ["hexpired"; 11_999usize.div_ceil(256)]);
+    assert_eq!(events(&mut session), ["hexpired"; 11_998usize.div_ceil(256)]);
     session.expect("HLEN seats => 2");
 }
 
@@ -75,4 +75,29 @@ fn a_field_with_too_long_a_name_gets_no_expiry() {
     let (mut session, name) = (Session::default(), "n".repeat((64 << 10) + 1));
     assert_error(&session.say(&format!("HSETEX seats EX 9 FIELDS 1 {name} ada")), "at most 65536");
     session.expect("EXISTS seats => 0");
+}
+
+fn with_overdue_fields(count: usize) -> Session {
+    let mut session = Session::default();
+    let fields = Vec::from_iter((0..count).map(|seat| format!("{seat} held"))).join(" ");
+    session.expect(&format!(
+        "HSETEX seats PX 100 FIELDS {count} {fields} => 1\nHSET seats box sold => 1"
+    ));
+    session.now = 1_000;
+    session
+}
+
+#[test]
+fn each_refused_count_of_a_hash_deletes_some_of_its_overdue_fields() {
+    let mut session = with_overdue_fields(30_000);
+    (0..2).for_each(|_| assert_error(&session.say("HLEN seats"), "TRYAGAIN"));
+    session.expect("HLEN seats => 1");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_hash_can_be_counted_at_once_after_many_fields_expire() {
+    let reply = with_overdue_fields(12_000).say("HLEN seats");
+    assert!(!reply.starts_with("-TRYAGAIN"), "known bug: they must first be deleted");
+    assert_eq!(reply, "1");
 }

@@ -65,7 +65,6 @@ fn duplicate(call: &mut Call, source: &[u8], target: &[u8], may_replace: bool) -
             let deadlines =
                 Vec::from_iter(rows.deadlines().map(|(name, time)| (name.to_vec(), time)));
             replace(call, (target, kind), words.args(), expires_at)?;
-            call.limits.charge(deadlines.len() * WRITE_WORK)?;
             let edits = deadlines.iter().map(|(name, time)| (&name[..], Some(*time)));
             call.txn.set_field_deadlines(target, edits)?;
         }

@@ -197,9 +197,11 @@ impl<'a> Request<'a> {
         let (txn, mut reply) = call.split();
         let (time, stream) = (txn.time().steady_unix_time(), read(txn, member.key)?);
         let rows = stream.entries(group.last_delivered_id.later());
-        let ids = first_ids(&mut reply, &rows, self.most)?;
-        if !ids.is_empty() {
+        if !rows.is_empty() {
             reply.entries(&rows, self.most, false)?;
+        }
+        let ids = Vec::from_iter(rows.slice(0..self.most, false).map(Id::of));
+        if !ids.is_empty() {
             let progress = Progress::of(stream);
             let group = ids.iter().fold(group, |group, &id| progress.advance(group, id));
             put(call, member.key, Name::Group(member.group), group.encode())?;
