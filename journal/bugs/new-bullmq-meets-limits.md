@@ -1,9 +1,22 @@
 # BullMQ meets two limits that its settings cannot avoid
 
-Rank 2. Open, with no attempt. Found by a tester, a model. Valkey has neither fault.
+Found by a tester, a model. Valkey has neither fault.
 
-**Stalled jobs.** Workers with 1,500 active jobs were killed, and new ones did none of those. With 1,000 they did all. One script takes back the whole stalled set, passes the limit of 50 ms, and is undone each time. The machine was very busy, so the threshold may be higher elsewhere.
+## Stalled jobs
 
-**Large flows** (rank 3). A flow of 700 children passes the 16 MiB of a transaction, since each `EVALSHA` holds its script's whole text. To try: keep each script once in a program.
+Rank 2. Fixed by a recipe: without it, it still happens.
 
-**Test.** `a_transaction_can_call_one_script_a_thousand_times`, in `seats/tests/port/libraries.rs`, is expected to fail. The stalled jobs have none.
+Workers with 1,500 active jobs were killed, and new ones did none of those. With 1,000 they did all.
+
+**Cause.** One script takes back the whole stalled set, passes the limit of 50 ms, and is undone each time. It searches the active list once for each job, so its work is quadratic, and a higher limit would gain little.
+
+**Fix.** [The manual](../../docs/job-queues.md) has a handler for that error, which runs BullMQ's own script on 100 active jobs at a time. That script leaves alone a job that still has its lock.
+
+**Tests.** `check_stalled` in `tests/clients/bullmq_jobs.py` runs the manual's text on 4,000 jobs. `expect_failures_without_settings` shows the rest.
+
+## Large flows
+
+Rank 3. Fixed. A flow of 700 children passed the 16 MiB of a transaction, since each `EVALSHA` held its script's whole text. Now only the first step that names a script does.
+A flow's scripts still share one limit of 50 ms.
+
+**Test.** `a_transaction_can_call_one_script_a_thousand_times`.

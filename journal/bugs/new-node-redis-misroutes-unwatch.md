@@ -1,11 +1,22 @@
 # A node-redis program that uses `UNWATCH` stops selling
 
-Rank 2. Open. It came with [X56's fix](x56-watch-login-loses-a-watch.md).
+Rank 2. Fixed for ioredis and node-redis. It came with [X56's fix](x56-watch-login-loses-a-watch.md).
 
 **Found by** the tester of that fix, a model. One client watched a sold seat, sent `UNWATCH`, and then sold 0 of 10 free seats. On 0.6.0 it sold all.
 
-**Cause.** node-redis 6.4 sends `UNWATCH` to any node, even with a routing key. Its next `WATCH` is then a second one. A node cannot tell that from two callers who share a connection, so it bars the connection.
+**Cause.** These libraries send `UNWATCH` to any node, even with a routing key. The next `WATCH` is then a second one. A node cannot tell that from two callers who share a connection, so it bars the connection.
 
-**Why the bar stays.** Without it, such callers sell a seat twice. The manual and the upgrade steps say to end a watch with a transaction that only reads, with which the tester sold all 10.
+**Fix.** Make the `UNWATCH` arrive. In the mode `required`, one that finds no watch gets `ASK` for the first node that has slots, and from there for each next one. It ends at a watch, or at the last node.
+The `ASKING` before it tells a node that the walk has begun, so nodes share no state.
 
-**Test.** `a_client_whose_unwatch_went_to_another_node_can_watch_again`, in `seats/tests/port/libraries.rs`, is expected to fail.
+| Other option | Judgement (on paper) |
+|---|---|
+| Lift the bar | Callers who share a connection sell a seat twice |
+| Keep all open watches, and check each that covers the transaction | Safe, but a client could never write a key that changed after it gave up a watch of it |
+| `MOVED` | It changes the library's slot map, and does not mark the walk's start |
+
+**Cost.** Up to one round trip for each node. An `UNWATCH` with no watch raises `ASK` where nothing follows redirections: in a pipeline, or on one node's client.
+
+**What remains.** iovalkey does not name itself. A walk that meets a frozen node, or the library's limit on redirections, raises an error and may leave the watch open.
+
+**Tests.** `an_unwatch_that_finds_no_watch_is_sent_to_each_node_in_turn`, and `check_unwatch` in `tests/clients/redirections.py`. `a_client_whose_unwatch_went_to_another_node_can_watch_again` has no name, and is expected to fail.

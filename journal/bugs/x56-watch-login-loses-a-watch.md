@@ -23,6 +23,14 @@ A script could also write a key that it did not declare, since the port checks o
 
 **What cannot be fixed.** If the connection is replaced between two `WATCH`es, the new one carries a login, one `WATCH` and a transaction. So does a correct program's. Failing each connection's first transaction would starve every program that connects for each attempt.
 A Valkey 9.1 cluster does the same: with ioredis and a restart between the two `WATCH`es, it wrote the order although the hold had changed.
+No reply can tell them apart. We recorded what ioredis sends across a kill, for a program with two `WATCH`es and for a correct one with only the second: the new connection's bytes were equal.
+The first `WATCH` is also a correct program's, and a killed node keeps nothing that ties it to the new connection. That leaves what a reply to it could set in the library:
+
+| Means | Why not |
+|---|---|
+| ioredis fails a transaction whose watch closed during a maintenance notice | Its cluster client switches those notices off, in `ConnectionPool.js` |
+| Demand a read between `WATCH` and `EXEC` | It would pass the tester's script, but not a program that reads its second key. It would also stop those that read through another client |
+
 Likewise, a stray `UNWATCH` from a caller who never watched looks like the watcher's own. A program with two `WATCH`es now fails in every run with no fault, so it cannot be deployed unnoticed.
 
 **Cost.** Programs must name all keys in one `WATCH`, and end each watch. One that abandons a watch needs a new connection. One that a move takes away from its watch gets one error at that connection's next `WATCH`, and then one nil.

@@ -7,16 +7,22 @@ import bullmq_jobs
 import celery_jobs
 import overdue_fans
 import php_answers
+import redirections
 from nodes import Nodes, free_base_port
 
 CHECKS = [
+    redirections.check_unwatch,
     php_answers.check_error_codes,
     php_answers.check_transactions,
     php_answers.check_refusals,
     php_answers.check_listings,
+    redirections.expect_errors_in_a_drain,
     overdue_fans.check_waiting_room,
     bullmq_jobs.check_backlog,
     bullmq_jobs.check_pause,
+    bullmq_jobs.check_stalled,
+    bullmq_jobs.expect_failures_without_settings,
+    celery_jobs.expect_stranded_jobs,
     celery_jobs.check_celery,
 ]
 

@@ -1,9 +1,9 @@
-"""With the manual's settings, BullMQ outlasts a large backlog, and a pause of the nodes."""
+"""With the manual's settings, BullMQ outlasts a backlog, dead workers and paused nodes."""
 
 from pathlib import Path
 
 from nodes import HOST, NODES, Nodes
-from processes import run
+from processes import require, run
 
 PROGRAMS = Path(__file__).with_name("node")
 
@@ -15,3 +15,18 @@ def check_backlog(nodes: Nodes) -> None:
 def check_pause(nodes: Nodes) -> None:
     run("node", PROGRAMS / "bullmq-reconnect.js", *map(nodes.pid, range(NODES)), HOST, nodes.port)
     nodes.wait_healthy()
+
+
+def check_stalled(nodes: Nodes) -> None:
+    run("node", PROGRAMS / "bullmq-stalled.js", HOST, nodes.port)
+
+
+def expect_failures_without_settings(nodes: Nodes) -> None:
+    """Known bug: its scripts meet the limits, and a pause stops its connection for good."""
+    for program in ("bullmq-backlog.js", "bullmq-stalled.js"):
+        error = run("node", PROGRAMS / program, "stock", HOST, nodes.port)
+        require([] if "exceeded its limit" in error or "may search" in error else [error])
+    pids = map(nodes.pid, range(NODES))
+    run("node", PROGRAMS / "bullmq-reconnect.js", "stock", *pids, HOST, nodes.port)
+    nodes.wait_healthy()
+    print("known bug: BullMQ failed without the manual's settings")

@@ -23,11 +23,15 @@ WORKER = "-m celery --quiet -A celery_app worker --concurrency 2 --loglevel crit
 NODE, JOBS, PREFETCHED = 1, 20, 8
 
 
+def add_user(nodes: Nodes) -> None:
+    rules = "on >secret ~* &* +@all -@dangerous watch=unguarded"
+    connect(nodes.port).execute_command("ACL SETUSER", "celery", *rules.split(), target_nodes="all")
+
+
 def check_celery(nodes: Nodes) -> None:
     tag, results = show_on_node(nodes.port, NODE, "celery"), nodes.folder / "charged"
     client, orders = connect(nodes.port), list[str]()
-    rules = "on >secret ~* &* +@all -@dangerous watch=unguarded"
-    client.execute_command("ACL SETUSER", "celery", *rules.split(), target_nodes="all")
+    add_user(nodes)
 
     def python(*words: str) -> AbstractContextManager["subprocess.Popen[str]"]:
         return process([*PYTHON, *words], f"{nodes.port} {tag} {results}")
@@ -68,3 +72,28 @@ def check_celery(nodes: Nodes) -> None:
         worker.wait(PATIENCE_S)
     nodes.start(killed)
     nodes.wait_healthy()
+
+
+def expect_stranded_jobs(nodes: Nodes) -> None:
+    """Known bug: the default login is refused the `WATCH` with which Celery puts jobs back."""
+    add_user(nodes)
+    put_back = [
+        jobs_put_back(nodes, "named", "redis://celery:secret@cluster"),
+        jobs_put_back(nodes, "default", "redis://cluster"),
+    ]
+    require([] if put_back == [1, 0] else [f"the two logins put back {put_back} jobs"])
+    print("known bug: Celery stranded a job, without the manual's user")
+
+
+def jobs_put_back(nodes: Nodes, tag: str, broker: str) -> object:
+    """By a worker that stops with one job."""
+    client, settings = connect(nodes.port), f"{nodes.port} {tag} {nodes.folder / 'never'}"
+    python = ["env", f"CELERY_BROKER_URL={broker}", *PYTHON]
+    add_job = "from celery_app import task\ntask.apply_async([1], countdown=600)"
+    with process([*python, "-c", add_job], settings) as child:
+        require(["the job was refused"] if child.wait(PATIENCE_S) else [])
+    with process([*python, *WORKER.split()], settings) as worker:
+        wait_until("a prefetched job", lambda: client.hlen(f"{{{tag}}}unacked") == 1)
+        worker.terminate()
+        worker.wait(PATIENCE_S)
+    return client.llen(f"{{{tag}}}celery")

@@ -239,12 +239,15 @@ fn slow_uploads_delay_no_other_long_request_and_are_dated_from_their_end() {
 fn queued_scripts_count_by_their_length_and_not_by_their_names() {
     let node = Node::start();
     let (mut bystander, script) = (node.connect(), format!("return 1 --{}", "x".repeat(60_000)));
-    bystander.0.send(&["script", "load", &script]).unwrap();
-    let call = format!("evalsha {} 0", bystander.receive());
+    let calls = Vec::from_iter((0..250).map(|number| {
+        bystander.0.send(&["script", "load", &format!("{script}{number}")]).unwrap();
+        format!("evalsha {} 0", bystander.receive())
+    }));
+    let call = &calls[0];
     // Each queues 15 MB, so the budget has room for eight.
     let mut queues: Vec<_> = (0..20).map(|_| node.connect()).collect();
     queues.iter_mut().for_each(|client| assert_eq!(client.call("multi"), "OK"));
-    queues.iter().for_each(|client| flood(client, &call, 250));
+    queues.iter().for_each(|client| flood(client, &calls.join("\n"), 1));
     node.wait_for(|counters| counters.connections_evicted >= 12);
     assert_eq!(bystander.call(&format!("multi\n{call}\nexec")), "OK | QUEUED | [1]");
 }

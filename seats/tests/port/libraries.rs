@@ -261,6 +261,16 @@ fn an_unwatch_that_finds_no_watch_is_sent_to_each_node_in_turn() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_client_whose_unwatch_went_to_another_node_can_watch_again() {
+    let node = Node::start();
+    let mut buyer = node.connect();
+    assert_eq!(buyer.call("auth watch none\nwatch sold"), "OK | OK");
+    let is_taken = |_| buyer.call("watch free") == "OK";
+    assert!((0..3).any(is_taken), "known bug: it is barred like a shared connection");
+}
+
+#[test]
 fn a_transaction_can_call_one_script_a_thousand_times() {
     let node = Node::start();
     let mut producer = node.connect();

@@ -33,7 +33,7 @@ const SHARED_WATCH_REFUSED: &str = "ERR WATCH is refused, since watches on this 
 const MOVED_SINCE_WATCH: &str =
     "ERR keys have moved since WATCH; start again, after UNWATCH if this repeats";
 /// These send `UNWATCH` to any node, since it names no key.
-const UNWATCH_ANYWHERE: [&str; 3] = ["ioredis", "iovalkey", "node-redis"];
+const UNWATCH_ANYWHERE: [&str; 2] = ["ioredis", "node-redis"];
 /// About what a set spends on a key, beside its bytes.
 const KEY_OVERHEAD_BYTES: usize = 48;
 

@@ -1,0 +1,38 @@
+// Takes back thousands of jobs whose workers have died, with the recipe of docs/job-queues.md.
+// With the argument "stock" it has none, and prints BullMQ's first error.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Queue, Worker } from "bullmq";
+import { options } from "./bullmq-options.js";
+
+const [JOBS, BATCH] = [4_000, 100];
+const isStock = process.argv.includes("stock");
+const [name, settings] = [isStock ? "stranded" : "stalled", options()];
+const queue = new Queue(name, settings);
+const dead = new Worker(name, null, { ...settings, lockDuration: 100 });
+for (let taken = 0; taken < JOBS; taken += BATCH) {
+  const jobs = await queue.addBulk(Array(BATCH).fill({ name: "pay" }));
+  await Promise.all(jobs.map(() => dead.getNextJob("dead", { block: false })));
+}
+assert.equal(await queue.getActiveCount(), JOBS);
+
+/** @type {unknown[]} */
+const runs = [];
+const quick = { ...settings, concurrency: 50, stalledInterval: 200 };
+const worker = new Worker(name, async (job) => void runs.push(job.id), quick);
+if (isStock) {
+  console.log(String(await once(worker, "error")));
+  process.exit();
+}
+const manual = readFileSync(new URL("../../../docs/job-queues.md", import.meta.url), "utf8");
+const recipe = /^worker\.on[^`]+/m.exec(manual);
+assert(recipe);
+new Function("worker", "connection", recipe[0])(worker, settings.connection);
+while (await queue.getJobCountByTypes("waiting", "active")) {
+  await sleep(100);
+}
+assert.deepEqual([runs.length, new Set(runs).size], [JOBS, JOBS]);
+process.exit();

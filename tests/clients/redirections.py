@@ -1,0 +1,35 @@
+"""What libraries make of being sent to another node."""
+
+from pathlib import Path
+
+from driver import connect, show_on_node
+from nodes import HOST, Nodes
+from php_answers import phpredis
+from processes import PATIENCE_S, process, require, run, wait_until
+
+PROGRAMS = Path(__file__).with_name("node")
+NODE = 1
+
+
+def check_unwatch(nodes: Nodes) -> None:
+    run("node", PROGRAMS / "unwatch.js", HOST, nodes.port)
+
+
+def expect_errors_in_a_drain(nodes: Nodes) -> None:
+    """Known bug: `rawCommand` follows no `MOVED`, nor does a half-applied pipeline of ioredis."""
+    key, client = show_on_node(nodes.port, NODE, "drained"), connect(nodes.port)
+    raw_get = f"rawCommand('{key}', 'GET', '{key}')"
+    command = ["node", str(PROGRAMS / "two-transactions.js"), HOST, str(nodes.port)]
+    with phpredis(nodes) as expect, process(command, key) as ioredis:
+        wait_until("the first transaction", lambda: client.exists(key) == 1)
+        expect(raw_get, '"1"')
+        nodes.admin("drain", NODE)
+        expect(raw_get, "threw")
+        expect(f"eval('return redis.call([[GET]], KEYS[1])', ['{key}'], 1)", '"1"')
+        last, _ = ioredis.communicate(timeout=PATIENCE_S)
+        # A slow handover gives the other error.
+        is_raised = "MOVED" in last or "TRYAGAIN" in last
+        require([] if is_raised else [f"ioredis said {last!r}, and raised no MOVED"])
+    nodes.admin("drain", "--undo", NODE)
+    nodes.wait_healthy()
+    print("known bug: phpredis's rawCommand and an ioredis pipeline failed in a drain")
