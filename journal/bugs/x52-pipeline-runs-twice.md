@@ -6,7 +6,7 @@ Rank 1. Fixed for redis-rb with the manual's `id`. One case remains for redis-rs
 
 **Cause.** The node applied a pipeline's head, and answered `MOVED` to its tail, or the reverse. These libraries then resend all of it.
 
-**Fix.** `session/pipelines.rs` holds back a reply that they would retry, until the requests that arrived with it are answered. If any of those has written, it sends a plain error in its place.
+**Fix.** `session/pipelines.rs` holds back a reply that they would retry, until the requests that arrived with it are answered. If any of those has written, it sends a plain error in its place. A blocking read counts as unanswered until its wait ends.
 
 redis-rb sends a pipeline's requests one by one, and another Ruby thread can pause it between any two. So the connection also remembers what last happened to each slot:
 
@@ -24,7 +24,7 @@ A connection has never written such a slot at that node, so these now get their 
 
 **What remains.** The protocol does not mark a pipeline's end. If redis-rs's rest arrives after the head was answered, it is byte for byte a new request. The network must split the pipeline exactly between two requests, and delay the rest past a commit and a move.
 redis-rb's rule would stop that, but redis-rs cannot name a connection for its pipelines alone. So every writer would get an error in every move, and a rebalance promises none.
-Also open: redis-rb with no `id`, a blocking read in a pipeline, and a redis-rb pipeline that pauses between two slots.
+Also open: redis-rb with no `id`, and a redis-rb pipeline that pauses between two slots.
 
 **Cost.** redis-rb with its `id` gets one error when a slot that it has written moves. Concurrent redis-rs requests for one slot can get one too.
 

@@ -151,12 +151,16 @@ impl Connection {
         let (connection, mut sequence) = (ticket.connection as usize, ticket.sequence);
         match self.session.note_reply(sequence, &reply.bytes, dispatch) {
             Progress::Answered => {}
-            Progress::Blocked => reply.bytes.clear(),
+            Progress::Blocked => {
+                reply.bytes.clear();
+                return self.pass_on(connection, sequence, reply, dispatch);
+            }
             Progress::StillBlocked => return,
             Progress::Unblocked => {
                 self.arrivals.note_unblocked(dispatch.now);
                 sequence =
                     Sink { dispatch, output: &mut self.output, connection }.reserve(0).sequence;
+                self.session.renumber_pipelined(ticket.sequence, sequence);
             }
         }
         if let Some(reply) = self.session.hold_pipelined(sequence, reply) {

@@ -196,3 +196,20 @@ fn a_client_can_delete_a_reserved_key_and_cannot_write_one() {
         session.expect(&format!("BULKFENCE {key} 0 one => 1\nDEL {key} => 1"));
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_last_part_can_be_resent_after_all_the_fields_have_expired() {
+    let mut session = opened();
+    let request = |kind, field| {
+        let hold = format!("\x04\x01{field}\x01v\x01{field}\x08\0\0\0\0\0\0\x10\0");
+        format!("BULKSET fence one 1 {{s}}a expiring-hash-{kind} 0 {hold} 99")
+    };
+    assert_eq!(session.say(&request("first", 'f')), "OK");
+    assert_eq!(session.say(&request("last", 'l')), "OK");
+    session.now = 5_000;
+    session.sweep();
+    let reply = session.say(&request("last", 'l'));
+    assert!(!reply.starts_with("-CONFLICT"), "known bug: it is taken for a client's deletion");
+    assert_eq!(reply, "OK");
+}

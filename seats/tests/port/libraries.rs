@@ -282,3 +282,22 @@ fn a_transaction_can_call_one_script_a_thousand_times() {
     }
     assert_eq!(producer.call("exec"), format!("[{}]", ["1"; 1_000].join(" ")));
 }
+
+#[test]
+fn a_pipeline_that_has_written_is_not_resent_for_its_blocking_read() {
+    let attempt = |name, first| {
+        let node = Node::start();
+        let mut client = library(&node, name);
+        client.send(&format!("{first} {{jobs}}asked\nblpop jobs 0.2"));
+        assert!(!client.receive().starts_with('-'));
+        // At its timeout it asks the partition again. If that comes first, the attempt shows nothing.
+        refuse_jobs(&node, Refusal::Moved(1));
+        Some(client.receive()).filter(|reply| reply != "Null")
+    };
+    for name in ["redis-rs", "redis-rb"] {
+        for (first, wanted) in [("incr", "of its pipeline"), ("exists", "-MOVED")] {
+            let reply = (0..20).find_map(|_| attempt(name, first)).unwrap();
+            assert!(reply.contains(wanted), "{name}: {reply}");
+        }
+    }
+}

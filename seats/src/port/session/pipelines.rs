@@ -103,6 +103,12 @@ impl Session {
         }
     }
 
+    /// A blocked request's reply gets a new place in the output.
+    pub fn renumber_pipelined(&mut self, old: u32, new: u32) {
+        let request = self.pipelines.unanswered.remove(&old);
+        self.pipelines.unanswered.extend(request.map(|it| (new, it)));
+    }
+
     /// Takes every reply, and gives it back unless it is held for now.
     #[inline]
     pub fn hold_pipelined(&mut self, sequence: u32, mut reply: Reply) -> Option<Reply> {
