@@ -1,6 +1,6 @@
 # Doubt about the Unix time stopped job queues
 
-Rank 4. Fixed for wall clocks. Open while steady clocks are apart.
+Rank 4. Fixed while either kind of clock agrees. While neither does, no answer is right.
 
 **Found by** a model that read the manual.
 
@@ -13,11 +13,14 @@ The first version forgot that a request can be overtaken, and would have given i
 
 **Cost.** Ids take up a step of most wall clocks only once the map has it, which needs a Raft leader.
 
-**What is left.** If too few nodes answer to outvote a wrong *steady* clock, they are still refused, until [`reset-clock`](../../docs/time.md#clocks-that-are-apart). We went through both ways to serve them, on paper:
+**A second fix.** After a freeze beside a dead node they still waited for `reset-clock`, though NTP had set the wall clock right. While the steady clocks are apart, they now go by most wall clocks.
+That is the time that they would have after either reset.
+
+**What is left.** Until the thawed machine's wall clock is set, both kinds disagree. That looks just like a leap of the other machine, so either time is wrong in one of the two runs:
 
 | Go by | If that is the wrong clock |
 |---|---|
 | The earlier | Once it is mended, a fresh job seems old. It is claimed from its worker, or `XTRIM MINID` drops it. |
 | The later | Ids stay in the future, and nobody can claim a dead worker's job until that time comes. It may be years away. |
 
-**Tests.** `a_job_queue_goes_on_by_the_right_time_while_a_wall_clock_is_in_doubt`. `a_stream_has_a_time_while_two_steady_clocks_are_apart` is expected to fail.
+**Tests.** The two that begin `a_job_queue_goes_on_by_the_right_time`, and `a_stream_goes_by_most_wall_clocks_while_the_steady_ones_are_apart`. `a_stream_has_a_time_while_two_steady_clocks_are_apart` is expected to fail.

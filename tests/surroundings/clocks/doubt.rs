@@ -472,20 +472,38 @@ fn a_job_queue_goes_on_by_the_right_time_while_a_wall_clock_is_in_doubt() {
         set_clock(&rig, 1, error_seconds);
         let is_refused = |node| rig.ask(node, &["TIME"]).is_some_and(|it| is_error(&it));
         eventually("TIME is refused", || (0..2).all(is_refused).then_some(()));
-        let queue = format!("jobs{error_seconds}");
-        let ask = |line: &str| {
-            let line = line.replace("<queue>", &queue);
-            rig.ask_until_served(&Vec::from_iter(line.split(' ')))
-        };
-        ask("XGROUP CREATE <queue> workers 0 MKSTREAM");
-        let (id, added) = timed(|| ask("XADD <queue> * seat 7"));
-        let id = id.as_str().unwrap();
-        let millis = id.split_once('-').unwrap().0.parse().unwrap();
-        assert!(ends_of(added, 0).contains(&millis), "{id}");
-        let has_job = |line: &str| show(&ask(line)).contains(id);
-        assert!(has_job("XREADGROUP GROUP workers ada STREAMS <queue> >"));
-        assert!(has_job("XPENDING <queue> workers - + 1"));
-        assert!(!has_job(&format!("XAUTOCLAIM <queue> workers bob {WITHIN_THE_ERROR_MS} 0")));
-        eventually("it is idle", || has_job("XAUTOCLAIM <queue> workers bob 50 0").then_some(()));
+        pass_a_job(&rig, &format!("jobs{error_seconds}"));
     }
+}
+
+#[test]
+fn a_job_queue_goes_on_by_the_right_time_beside_a_frozen_clock_and_a_dead_node() {
+    let mut rig = running(3);
+    lose(&mut rig, 2);
+    sleep(FORGETTING_TIME);
+    rig.freeze(1).unwrap();
+    sleep(Duration::from_secs(3));
+    rig.thaw(1).unwrap();
+    rig.set_clock_right(1).unwrap();
+    rig.wait_until(|status| status.problems.iter().any(|it| it.contains("its own is behind")));
+    pass_a_job(&rig, "jobs");
+    assert_refused(&[rig.ask(0, &["TIME"]).unwrap()]);
+}
+
+/// Adds a job, delivers it, and claims it once it is idle.
+fn pass_a_job(rig: &Rig, queue: &str) {
+    let ask = |line: &str| {
+        let line = line.replace("<queue>", queue);
+        rig.ask_until_served(&Vec::from_iter(line.split(' ')))
+    };
+    ask("XGROUP CREATE <queue> workers 0 MKSTREAM");
+    let (id, added) = timed(|| ask("XADD <queue> * seat 7"));
+    let id = id.as_str().unwrap();
+    let millis = id.split_once('-').unwrap().0.parse().unwrap();
+    assert!(ends_of(added, 0).contains(&millis), "{id}");
+    let has_job = |line: &str| show(&ask(line)).contains(id);
+    assert!(has_job("XREADGROUP GROUP workers ada STREAMS <queue> >"));
+    assert!(has_job("XPENDING <queue> workers - + 1"));
+    assert!(!has_job(&format!("XAUTOCLAIM <queue> workers bob {WITHIN_THE_ERROR_MS} 0")));
+    eventually("it is idle", || has_job("XAUTOCLAIM <queue> workers bob 50 0").then_some(()));
 }

@@ -1,6 +1,7 @@
 //! What most members' answers say of the time, for a request that came before a given round.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use braidstream_cluster::MAX_RIGHT_LEAD;
 
@@ -11,7 +12,7 @@ use crate::UnixMillis;
 const MAX_UPPERS: usize = 4096;
 
 /// From the latest answers of the members that have answered `round` or a later one.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Bounds {
     pub round: Round,
     /// Most of their steady clocks were at or before this.
@@ -20,6 +21,8 @@ pub(crate) struct Bounds {
     pub wall_upper: Time,
     /// Most of their steady clocks had reached this.
     pub reached: Time,
+    /// The same for their wall clocks, less the lag.
+    pub wall_reached: Time,
     /// Most members had reached this by both of their clocks.
     pub passed: Time,
     /// Most wall clocks may have been set in a way that the map has yet to record.
@@ -35,6 +38,13 @@ impl Bounds {
         // The lag rises before freezes lose this much, so no write need wait out the steady clocks' gap.
         let is_step = lead > MAX_RIGHT_LEAD + TOLERANCE as Time;
         if is_step { steady_gap } else { (MAX_RIGHT_LEAD - lead).max(0) as u64 }
+    }
+
+    /// The Unix time on most wall clocks, if they agree.
+    #[cold]
+    fn most_walls(&self, lag: Time) -> Option<NonZeroU64> {
+        (self.wall_upper - self.wall_reached <= TOLERANCE as Time).then_some(())?;
+        NonZeroU64::new((self.wall_upper.max(self.wall_reached) + lag).try_into().ok()?)
     }
 }
 
@@ -93,6 +103,8 @@ impl Timeline {
         let (lag, is_split) = (self.estimate.lag, self.estimate.steady_gap > TOLERANCE);
         let (is_lag_in_doubt, now) = (bounds.is_lag_in_doubt, upper.max(passed));
         let earliest_stamp = upper.saturating_sub(bounds.max_stamp_age(self.estimate.steady_gap));
+        // The newest round is as late as any request that has overtaken this one.
+        let newest = self.estimate.bounds.last().filter(|_| is_split);
         Some(Moment {
             passed,
             reached,
@@ -100,6 +112,7 @@ impl Timeline {
             lag,
             is_lag_in_doubt,
             is_split,
+            most_walls: newest.and_then(|it| it.most_walls(lag)),
             ..now.into()
         })
     }

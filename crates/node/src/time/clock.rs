@@ -60,8 +60,7 @@ impl ClusterClock {
     #[cfg(test)]
     pub(crate) fn answered() -> Self {
         let clock = Self::new(Clocks { monotonic: 0, wall: 0 });
-        let (upper, wall_upper, reached, passed, is_lag_in_doubt) = Default::default();
-        let bounds = Bounds { round: 1, upper, wall_upper, reached, passed, is_lag_in_doubt };
+        let bounds = Bounds { round: 1, ..Bounds::default() };
         clock.publish(&Estimate { version: 1, bounds: [bounds][..].into(), ..Estimate::default() });
         clock
     }

@@ -325,14 +325,16 @@ impl Timekeeper {
             let [least_lead, greatest_lead] = self.leads(own, |it| it.round >= round)?;
             // A wall clock that is behind may be one of most that were set back (rule T3).
             let passed = fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?;
+            let wall_reached = fresh.floor(majority, own.wall, |it| it.wall)? - lag;
             Some(Bounds {
                 round,
                 is_lag_in_doubt: least_lead > TOLERANCE as Time
                     || greatest_lead > MAX_LEAD
-                    || fresh.floor(majority, own.wall, |it| it.wall)? < lag,
+                    || wall_reached < 0,
                 upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
                 wall_upper: fresh.ceiling(majority, wall_when_asked, |it| it.wall - lag)?,
                 reached: fresh.floor(majority, own.steady, |it| it.steady)?.min(limit),
+                wall_reached,
                 passed: passed.min(last_end),
             })
         };

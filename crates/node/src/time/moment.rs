@@ -1,6 +1,7 @@
 //! The time of one request, and whether the request has asked what is in doubt.
 
 use std::cell::Cell;
+use std::num::NonZeroU64;
 
 use super::{LEEWAY, TOLERANCE};
 use crate::UnixMillis;
@@ -28,6 +29,8 @@ pub struct Moment {
     pub(super) is_lag_in_doubt: bool,
     /// The steady clocks are known to disagree, so no stamp is worth waiting for.
     pub(super) is_split: bool,
+    /// While they do, the Unix time on most wall clocks, if those agree.
+    pub(super) most_walls: Option<NonZeroU64>,
     /// How far the clocks that are behind must go on before nothing that was asked is in doubt.
     pub(super) shortfall: Cell<u64>,
     /// The result says that some time has come, which may be after another active took over (rule W6).
@@ -47,6 +50,7 @@ impl From<UnixMillis> for Moment {
             lag,
             is_lag_in_doubt,
             is_split,
+            most_walls: None,
             shortfall,
             tells_time,
         }
@@ -130,11 +134,16 @@ impl Moment {
         self.present().saturating_add_signed(self.lag())
     }
 
-    /// The Unix time by the steady clocks alone, for a label that starts and ends no hold. It takes up
-    /// a step of the wall clocks only once the map has, so no wall clock can put it in doubt.
-    pub fn steady_unix_time(&self) -> UnixMillis {
-        self.doubt(self.turn().saturating_sub(self.reached + TOLERANCE));
+    /// The Unix time for a label that starts and ends no hold, so one kind of clock is enough.
+    ///
+    /// It goes by the steady clocks and the lag. While those are apart it goes by the wall clocks,
+    /// which is what the sum will come to, whichever steady clock is reset.
+    pub fn label_time(&self) -> UnixMillis {
         self.tells_time.set(true);
+        if let Some(time) = self.most_walls {
+            return time.get();
+        }
+        self.doubt(self.turn().saturating_sub(self.reached + TOLERANCE));
         self.turn().saturating_add_signed(self.lag)
     }
 

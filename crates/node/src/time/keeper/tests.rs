@@ -1,6 +1,7 @@
 mod corrections;
 mod freezes;
 mod limits;
+mod refusals;
 
 use braidstream_cluster::{ClockLeads, Command, NodeInfo};
 
@@ -234,7 +235,7 @@ fn no_wall_clock_puts_a_streams_time_in_doubt() {
         let mut asker = Asker::one_of(3);
         asker.hear(1, 0, wall);
         assert_eq!(asker.tell(1, Moment::unix_time), None);
-        assert_eq!(asker.tell(1, Moment::steady_unix_time), Some(NOW as u64));
+        assert_eq!(asker.tell(1, Moment::label_time), Some(NOW as u64));
     }
 }
 
@@ -243,7 +244,7 @@ fn an_overtaken_request_gives_a_stream_no_old_time() {
     let mut asker = Asker::one_of(3);
     asker.hear(1, 0, -MINUTE);
     let moment = asker.1.moment(1).unwrap().following(NOW as u64 + 700);
-    assert_eq!(moment.steady_unix_time(), moment.latest() - LEEWAY);
+    assert_eq!(moment.label_time(), moment.latest() - LEEWAY);
     assert_ne!(moment.shortfall(), 0, "most steady clocks have yet to show that time");
 }
 
@@ -252,7 +253,7 @@ fn an_overtaken_request_gives_a_stream_no_old_time() {
 fn a_stream_has_a_time_while_two_steady_clocks_are_apart() {
     let mut asker = Asker::one_of(3);
     asker.hear(1, MINUTE, MINUTE);
-    assert!(asker.tell(1, Moment::steady_unix_time).is_some(), "known bug: job queues stop");
+    assert!(asker.tell(1, Moment::label_time).is_some(), "known bug: job queues stop");
 }
 
 #[test]

@@ -155,7 +155,7 @@ pub fn xadd(call: &mut Call, args: Args) -> Outcome {
         None if options.must_exist => return call.split().1.bulk_or_null(None),
         state => state.unwrap_or_default(),
     };
-    let id = id.after(state.last_id, || call.txn.time().steady_unix_time())?;
+    let id = id.after(state.last_id, || call.txn.time().label_time())?;
     let state =
         State { last_id: id, entries_added: state.entries_added.saturating_add(1), ..state };
     put(call, key, Name::Entry(id), encode_entry(fields))?;

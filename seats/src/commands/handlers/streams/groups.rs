@@ -45,7 +45,7 @@ impl Member<'_> {
 
     /// Notes that it has asked for entries, and creates it if it is new.
     pub fn note_request(self, call: &mut Call, has_got_entries: bool) -> Outcome {
-        let (old, now) = (self.get(call)?, call.txn.time().steady_unix_time());
+        let (old, now) = (self.get(call)?, call.txn.time().label_time());
         match old {
             None => call.txn.notify(Event::XGroupCreateConsumer, self.key),
             Some(old) if has_got_entries || old.seen_at.abs_diff(now) >= SEEN_PRECISION_MS => {}

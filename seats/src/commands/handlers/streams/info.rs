@@ -23,7 +23,7 @@ pub fn xinfo(call: &mut Call, args: Args) -> Outcome {
     if subject == "help" {
         return reply.help(HELP);
     }
-    let now = (subject == "consumers").then(|| txn.time().steady_unix_time());
+    let now = (subject == "consumers").then(|| txn.time().label_time());
     let stream = read(txn, &args[1])?;
     stream.state().ok_or(NO_SUCH_KEY)?;
     let mut report = Report { reply, stream, progress: Progress::of(stream) };

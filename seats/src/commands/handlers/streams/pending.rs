@@ -43,7 +43,7 @@ pub fn xpending(call: &mut Call, args: Args) -> Outcome {
     let most = count(words.get(2).ok_or(SYNTAX)?)?;
     let ids = start_id(&words[0])?..=end_id(&words[1])?;
     let (now, (stream, _), mut found) =
-        (txn.time().steady_unix_time(), read_group(txn, args)?, Vec::new());
+        (txn.time().label_time(), read_group(txn, args)?, Vec::new());
     for id in stream.pending(group, words.get(3), ids).iter(false).map(Id::of) {
         if found.len() == most {
             break;
@@ -178,7 +178,7 @@ fn number(word: &[u8], name: &str, command: &str) -> Outcome<i64> {
 
 pub fn xclaim(call: &mut Call, args: Args) -> Outcome {
     let (_, group) = read_group(call.txn, args)?;
-    let mut claim = Claim::new(&args, call.txn.time().steady_unix_time(), "XCLAIM")?;
+    let mut claim = Claim::new(&args, call.txn.time().label_time(), "XCLAIM")?;
     let ids = Vec::from_iter(args.skip(4).iter().map_while(|word| exact_id(word).ok()));
     let last_delivered_id = claim.parse_options(args.skip(4 + ids.len()))?;
     if last_delivered_id > group.last_delivered_id {
@@ -190,7 +190,7 @@ pub fn xclaim(call: &mut Call, args: Args) -> Outcome {
 
 pub fn xautoclaim(call: &mut Call, args: Args) -> Outcome {
     const BAD_COUNT: &str = "ERR COUNT must be > 0";
-    let mut claim = Claim::new(&args, call.txn.time().steady_unix_time(), "XAUTOCLAIM")?;
+    let mut claim = Claim::new(&args, call.txn.time().label_time(), "XAUTOCLAIM")?;
     let (start, mut most, mut options) = (start_id(&args[4])?, DEFAULT_CLAIMS, args.skip(5).iter());
     while let Some(word) = options.next() {
         if is_option(word, "justid") {

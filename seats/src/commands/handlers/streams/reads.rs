@@ -195,7 +195,7 @@ impl<'a> Request<'a> {
     /// Returns whether there was anything to deliver.
     fn deliver(&self, call: &mut Call, member: Member, group: Group) -> Outcome<bool> {
         let (txn, mut reply) = call.split();
-        let (time, stream) = (txn.time().steady_unix_time(), read(txn, member.key)?);
+        let (time, stream) = (txn.time().label_time(), read(txn, member.key)?);
         let rows = stream.entries(group.last_delivered_id.later());
         if !rows.is_empty() {
             reply.entries(&rows, self.most, false)?;
@@ -214,7 +214,7 @@ impl<'a> Request<'a> {
 
     fn deliver_again(&self, call: &mut Call, member: Member, ids: RangeInclusive<Id>) -> Outcome {
         let (Member { key, group, consumer }, (txn, mut reply)) = (member, call.split());
-        let (time, stream) = (txn.time().steady_unix_time(), read(txn, key)?);
+        let (time, stream) = (txn.time().label_time(), read(txn, key)?);
         let ids = first_ids(&mut reply, &stream.pending(group, Some(consumer), ids), self.most)?;
         reply.limits.charge(ids.len() * group.len())?;
         reply.array(ids.len())?;

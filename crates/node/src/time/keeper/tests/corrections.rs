@@ -101,6 +101,13 @@ fn guesses_end_no_hold_however_long_a_member_is_silent() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_power_loss_that_one_member_does_not_survive_stops_no_hold() {
+    let asker = four_of_five_after_a_boot();
+    assert!(asker.start(asker.0.round).is_some(), "known bug: that member may know better");
+}
+
+#[test]
 fn guesses_are_confirmed_by_the_last_members_guess_or_by_the_operator() {
     let ways: [fn(&mut Asker); 2] = [
         |it| it.hear_guess(4, 2 * MINUTE),
