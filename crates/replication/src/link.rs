@@ -82,7 +82,7 @@ pub(crate) struct Link {
     pub time_question: Option<TimeQuestion>,
     pub time_answer: Option<TimeAnswer>,
     /// The peer's last question and its last answer, until the host takes them.
-    pub heard_times: [Option<TimeMessage>; 3],
+    pub heard_times: [Option<TimeMessage>; 4],
     pub next_time_is_guess: bool,
     /// The last round of questions that the peer was asked on this link, and the last that it answered.
     pub time_asked: u64,
@@ -140,7 +140,7 @@ impl Link {
             peer_map_version: None,
             time_question: None,
             time_answer: None,
-            heard_times: [None; 3],
+            heard_times: [None; 4],
             next_time_is_guess: false,
             time_asked: 0,
             time_answered: 0,

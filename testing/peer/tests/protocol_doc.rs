@@ -83,7 +83,7 @@ fn the_example_frames_are_what_the_codec_writes() {
     let end = |reason, seqno| ToConsumer::End { reason, seqno };
     let question = TimeQuestion { round: 3, asked_at: 900 };
     let answer = TimeAnswer { question, steady: 30_000, wall: 30_002, lag: 2, is_guess: false };
-    let bound = TimeBound { question, upper: 30_001 };
+    let bound = TimeBound { question, time: 30_001 };
     let fragment =
         Fragment { lane: Lane::Changes, offset: 0, length: 300_000, bytes: &[0x30, 0xac, 2] };
     let written = [
@@ -116,6 +116,7 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| LinkMessage::Time(TimeMessage::Answer(answer)).put(out)),
         frame(|out| LinkMessage::TimeGuess.put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Bound(bound)).put(out)),
+        frame(|out| LinkMessage::Time(TimeMessage::Passed(bound)).put(out)),
         frame(|out| LinkMessage::TakesFragments.put(out)),
         frame(|out| fragment.put(out, PARTITION, 3)),
         frame(|out| LinkMessage::Window(32 << 20).put(out)),

@@ -1,9 +1,9 @@
 //! The members' answers are late, or do not come.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
-use braidstream_rig::{Rig, eventually};
+use braidstream_rig::{PATIENCE, Rig, eventually};
 
 use super::seats::{SEAT, Seats, assert_refused};
 use super::{TEN_MINUTES, TOLERANCE_MS, set_clock, time_error, wait_for_time};
@@ -47,6 +47,33 @@ fn freezes_of_one_machine_after_another_lengthen_no_hold_on_slow_links() {
         let late_by = end_of_hold(&rig) - end;
         assert!(late_by <= TOLERANCE_MS, "the hold ends {late_by} ms late");
     }
+}
+
+/// The thawed node hears only one peer, which cannot outvote its own clock.
+#[test]
+fn reboots_lengthen_no_hold_beside_a_node_that_thawed_behind_a_cut_link() {
+    let mut rig = behind_proxies(3);
+    wait_for_time(&mut rig, 0);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    let ends = seats.hold(300_000);
+    rig.network.trouble(Trouble::Cut, |it| !it.touches(0) && it.plane == Plane::Link);
+    rig.freeze(1).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    rig.thaw(1).unwrap();
+    rig.set_clock_right(1).unwrap();
+    // Had it stayed behind, the others would follow it.
+    let (admin, address) = (rig.cluster.admin(), rig.address(1));
+    let has_caught_up = || admin.node_status(&address, false).is_ok_and(|it| it.clock_skew_ms < 20);
+    let give_up_at = Instant::now() + PATIENCE;
+    while !has_caught_up() && Instant::now() < give_up_at {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+
+    [0, 2].into_iter().for_each(|node| rig.cluster.power_off(node).unwrap());
+    rig.network.heal();
+    [0, 2].into_iter().for_each(|node| rig.cluster.start(node).unwrap());
+    wait_for_time(&mut rig, 0);
+    assert_eq!(seats.assert_whole_or_absent(&rig, ends), seats.keys.len());
 }
 
 /// Each of the two still has the other's answer from before the step.

@@ -3,6 +3,7 @@
 mod asking;
 mod catch_up;
 mod reboots;
+mod relay;
 mod reset;
 mod status;
 mod steering;
@@ -11,16 +12,16 @@ use arrayvec::ArrayVec;
 use braidstream_cluster::{
     ClockReport, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD, MAX_STEP_BACK, Map, TimeBase,
 };
-use braidstream_replication::wire::{TimeAnswer, TimeBound, TimeMessage};
+use braidstream_replication::wire::{TimeAnswer, TimeMessage};
 use braidstream_replication::{NodeId, PartitionId, Replicator, State};
 use smallvec::SmallVec;
 
 use self::catch_up::CatchUp;
+use self::relay::Relay;
 pub use self::reset::ResetRefusal;
 pub use self::status::ClockStatus;
 use super::clock::Estimate;
-use super::readings::{MAX_TIME, Reading, Readings};
-use super::referee::Referee;
+use super::readings::{Reading, Readings};
 use super::schedule::{Schedule, Wanted};
 use super::turns::Turns;
 use super::{Bounds, Clocks, ClusterClock, LEEWAY, Round, SLACK, SavedClock, TOLERANCE, Time};
@@ -72,9 +73,7 @@ pub(crate) struct Timekeeper {
     /// How long most members took to answer the last round that they have.
     round_trip: Time,
     catch_up: CatchUp,
-    /// A peer has found the steady clock's offset to be at most this, and it has yet to go back.
-    relayed_offset: Option<Time>,
-    referee: Referee,
+    relay: Relay,
     turns: Turns,
     /// What each shard awaits of any round, and of one to all members.
     shards: Vec<[Awaited; 2]>,
@@ -126,8 +125,7 @@ impl Timekeeper {
             reviewed_at: clocks.monotonic,
             round_trip: 0,
             catch_up: CatchUp::default(),
-            relayed_offset: None,
-            referee: Referee::default(),
+            relay: Relay::default(),
             turns: Turns::default(),
             shards: vec![Default::default(); settings.shards],
         }
@@ -147,12 +145,9 @@ impl Timekeeper {
             let by_wall = self.clocks.monotonic + self.estimate.own_offset - lag - lead;
             // A huge step back that was undone in a reboot would pass for an outage of years.
             let is_set_right = lag < -MAX_STEP_BACK && by_wall - floor > -lag / 2;
-            let start = if by_wall < YEAR_2100 && !is_set_right {
-                by_wall.max(floor + 1)
-            } else {
-                floor + 1
-            };
-            self.estimate.own_offset = start - self.clocks.monotonic;
+            let start =
+                if by_wall < YEAR_2100 && !is_set_right { by_wall.max(floor) } else { floor };
+            self.estimate.own_offset = start.max(1) - self.clocks.monotonic;
         } else if is_lag_new {
             self.turns.jump(before, self.own_unix_time(), self.max_silence());
         }
@@ -198,6 +193,7 @@ impl Timekeeper {
             self.review();
         }
         while let Some((peer, message)) = replicator.poll_time_message() {
+            has_news |= !matches!(message, TimeMessage::Question(_));
             match message {
                 TimeMessage::Question(question) => {
                     let [steady, wall] =
@@ -205,38 +201,20 @@ impl Timekeeper {
                     let (lag, is_guess) = (self.estimate.lag, self.is_guess);
                     let answer = TimeAnswer { question, steady, wall, lag, is_guess };
                     replicator.answer_time(peer, answer);
-                    let limit = self.estimate.own_offset + TOLERANCE as Time;
-                    if self.readings.latest.get(&peer).is_some_and(|it| it.least_offset() > limit) {
-                        let (round, expires_at) = (self.round + 1, now + self.answer_timeout);
-                        if self.referee.open(peer, question, round, expires_at) {
-                            self.ask_all();
-                        }
-                    }
+                    self.judge_asker(peer, question);
                 }
-                TimeMessage::Bound(TimeBound { question, upper }) => {
-                    // It may be meant for an earlier process, whose machine had another uptime.
-                    let asked_at = question.asked_at as Time;
-                    if self.peers.contains(&peer)
-                        && question.round <= self.round
-                        && (now - self.answer_timeout..=now).contains(&asked_at)
-                    {
-                        self.relayed_offset = Some(upper.min(MAX_TIME) as Time - asked_at);
-                        has_news = true;
-                    }
-                }
+                TimeMessage::Bound(bound) => self.take_upper(peer, bound),
+                TimeMessage::Passed(bound) => self.take_passed(peer, bound),
                 TimeMessage::Answer(answer) => {
                     if self.peers.contains(&peer) && answer.question.round <= self.round {
                         self.readings.latest.insert(peer, Reading::new(answer, now));
-                        has_news = true;
                     }
                 }
             }
         }
         if has_news {
             self.review();
-            let (bounds, limit) =
-                (&self.estimate.bounds, now + self.estimate.own_offset + TOLERANCE as Time);
-            self.referee.decide(bounds, limit, now, |peer, it| replicator.bound_time(peer, it));
+            self.relay_bounds(|peer, bound| replicator.bound_time(peer, bound));
         }
     }
 

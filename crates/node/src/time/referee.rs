@@ -1,7 +1,4 @@
-//! Tells a peer whose clock is ahead where most members' are.
-//!
-//! It may hear too few to find that out. A process that has started with a wrong wall clock would
-//! then keep that time, and with the next such process it would be a majority.
+//! Keeps the questions of peers whose clocks are off, until most members have answered a later one.
 
 use std::collections::BTreeMap;
 
@@ -36,18 +33,18 @@ impl Referee {
         is_new
     }
 
-    /// Ends the cases for which most members have answered with times that are not past `limit`.
+    /// Ends the cases for which `verdict` finds a time to tell.
     pub fn decide(
         &mut self,
         bounds: &[Bounds],
-        limit: Time,
         now: Time,
+        verdict: impl Fn(NodeId, &Bounds) -> Option<Time>,
         mut tell: impl FnMut(NodeId, TimeBound),
     ) {
         self.cases.retain(|&peer, &mut Case { question, round, expires_at }| {
-            let found = bounds.iter().find(|it| it.round >= round).filter(|it| it.upper <= limit);
-            if let Some(bounds) = found {
-                tell(peer, TimeBound { question, upper: bounds.upper.max(0) as u64 });
+            let found = bounds.iter().find(|it| it.round >= round).and_then(|it| verdict(peer, it));
+            if let Some(time) = found {
+                tell(peer, TimeBound { question, time: time.max(0) as u64 });
             }
             found.is_none() && now < expires_at
         });

@@ -1,7 +1,7 @@
 //! Carries the nodes' questions and answers about their clocks. The host makes sense of them.
 
 use super::Replicator;
-use crate::wire::{LinkMessage, TimeAnswer, TimeBound, TimeMessage, TimeQuestion};
+use crate::wire::{LinkMessage, TimeAnswer, TimeMessage, TimeQuestion};
 use crate::{FIRST_OBSERVER_ID, Millis, NodeId, State};
 
 impl<S: State> Replicator<S> {
@@ -38,10 +38,10 @@ impl<S: State> Replicator<S> {
         }
     }
 
-    /// Tells a peer whose clock is ahead where most members' are.
-    pub fn bound_time(&mut self, peer: NodeId, bound: TimeBound) {
+    /// Tells a peer whose clock is off where most members' are.
+    pub fn bound_time(&mut self, peer: NodeId, bound: TimeMessage) {
         if let Some(link) = self.peers.get(&peer).and_then(|peer| peer.link) {
-            LinkMessage::Time(TimeMessage::Bound(bound)).put(&mut self.link(link).control);
+            LinkMessage::Time(bound).put(&mut self.link(link).control);
         }
     }
 

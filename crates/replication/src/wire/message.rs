@@ -35,6 +35,7 @@ const SNAPSHOT_START: u8 = 0x31;
 const SNAPSHOT_CHUNK: u8 = 0x32;
 const SNAPSHOT_END: u8 = 0x33;
 pub(super) const FRAGMENT: u8 = 0x34;
+const TIME_PASSED: u8 = 0x40;
 
 /// Who a part is for. The high bits of its kind say so, even if the kind is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,7 +156,10 @@ pub struct Offer {
 pub enum TimeMessage {
     Question(TimeQuestion),
     Answer(TimeAnswer),
+    /// Most members' steady clocks were not past this time.
     Bound(TimeBound),
+    /// Most members had reached this time, by both of their clocks. Earlier releases skip it.
+    Passed(TimeBound),
 }
 
 /// Asks a node for its clocks. Only the asker makes sense of the fields.
@@ -177,11 +181,17 @@ pub struct TimeAnswer {
     pub is_guess: bool,
 }
 
-/// Most members' steady clocks were not past `upper`, at some moments after the question arrived.
+/// What most members' clocks showed, at some moments after the question arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimeBound {
     pub question: TimeQuestion,
-    pub upper: u64,
+    pub time: u64,
+}
+
+impl TimeBound {
+    fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { question: TimeQuestion::read(reader)?, time: reader.varint()? })
+    }
 }
 
 impl TimeQuestion {
@@ -235,8 +245,11 @@ impl LinkMessage {
                 );
             }
             Self::TimeGuess => put(TIME_GUESS, &[], &[]),
-            Self::Time(TimeMessage::Bound(TimeBound { question, upper })) => {
-                put(TIME_BOUND, &[question.round, question.asked_at, upper], &[]);
+            Self::Time(TimeMessage::Bound(TimeBound { question, time })) => {
+                put(TIME_BOUND, &[question.round, question.asked_at, time], &[]);
+            }
+            Self::Time(TimeMessage::Passed(TimeBound { question, time })) => {
+                put(TIME_PASSED, &[question.round, question.asked_at, time], &[]);
             }
         }
     }
@@ -291,10 +304,8 @@ impl LinkMessage {
                 is_guess: false,
             })),
             TIME_GUESS => Self::TimeGuess,
-            TIME_BOUND => Self::Time(TimeMessage::Bound(TimeBound {
-                question: TimeQuestion::read(&mut reader)?,
-                upper: reader.varint()?,
-            })),
+            TIME_BOUND => Self::Time(TimeMessage::Bound(TimeBound::read(&mut reader)?)),
+            TIME_PASSED => Self::Time(TimeMessage::Passed(TimeBound::read(&mut reader)?)),
             _ => return Ok(None),
         };
         reader.finish().map(|()| Some(message))

@@ -16,7 +16,6 @@ impl Timekeeper {
     pub(super) fn steer(&mut self) -> bool {
         self.correct_drift();
         let (before, offset) = (self.own_unix_time(), self.corrected_offset());
-        self.relayed_offset = None;
         let moved = offset - std::mem::replace(&mut self.estimate.own_offset, offset);
         if moved < 0 {
             self.note_step_back(before);
@@ -31,13 +30,15 @@ impl Timekeeper {
     pub(super) fn note_step_back(&mut self, unix_time_before: Time) {
         self.turns.jump(unix_time_before, self.own_unix_time(), self.max_silence());
         self.catch_up.limit = None;
+        self.relay.round_before_step_back = self.round;
     }
 
     /// Moves only as far as most members show to be needed, so never past a right clock. Going back
     /// makes holds last longer, so most wall clocks may ask for that too.
     fn corrected_offset(&mut self) -> Time {
-        let own = self.settle_dispute();
-        let limits = [self.step_back(own), self.relayed_offset, self.limit_for_guesses()];
+        let own = self.relay.least_offset.take().into_iter().fold(self.settle_dispute(), Time::max);
+        let limits =
+            [self.step_back(own), self.relay.greatest_offset.take(), self.limit_for_guesses()];
         held_back(own, limits)
     }
 

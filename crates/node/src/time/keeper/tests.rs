@@ -2,6 +2,7 @@ mod corrections;
 mod freezes;
 mod limits;
 mod refusals;
+mod relay;
 
 use braidstream_cluster::{ClockLeads, Command, NodeInfo};
 
@@ -342,6 +343,14 @@ fn a_process_starts_no_earlier_than_1970() {
     let mut keeper = Timekeeper::new(0, ClusterClock::new(clocks), &Settings::default(), clocks);
     keeper.handle_map(&map_of(3, 2 * NOW));
     assert_eq!(keeper.own_reading().steady, 1);
+}
+
+#[test]
+fn a_process_that_starts_in_the_floors_millisecond_is_not_ahead() {
+    let mut map = map_of(3, 0);
+    let (from, to) = (map.time_base(), TimeBase { lag: 0, floor: NOW });
+    map.apply(&Command::SetTimeBase { from, to }).unwrap();
+    assert_eq!(Asker::booted_at(0, &map).steady(), 0);
 }
 
 /// Cluster time has not followed them, so the lag is too high.
