@@ -19,7 +19,7 @@ in [a slew](bugs/new-missed-slew-is-taken-up.md), and in freezes that meet small
 | End none for the first 3.5 s | It only moves the case to a survivor that is paused or cut off for longer. Not built. |
 | **Start and end no hold by guesses alone while a member is silent** | Added. It costs holds only, and after a power cut a dead machine usually needs the operator anyway. |
 
-At first a guess was confirmed within 100 ms of most clocks. In seed 310 one that was 88 ms slow then took the others back with it, so it must now have caught up.
+At first a guess was confirmed within 100 ms of most clocks. In seed 310 one that was 88 ms slow then took the others back with it, so it must now be [within 30 ms, or wait](bugs/new-right-clock-stays-a-guess.md).
 
 Answers have no room for another field, so `time_guess` is a message of its own. 0.6.0 skips it, and its own answers count as no guesses.
 

@@ -41,6 +41,8 @@ pub struct BootRecord {
 pub struct ClockRecord {
     pub offset_ms: i64,
     pub corrected_at_ms: i64,
+    #[serde(default)]
+    pub is_guess: bool,
     /// The offsets of the process's time namespace. Under others, the monotonic clock differs.
     pub time_namespace: String,
 }
@@ -132,8 +134,12 @@ mod tests {
     use super::*;
 
     fn record() -> BootRecord {
-        let clock =
-            ClockRecord { offset_ms: -7, corrected_at_ms: 9, time_namespace: String::new() };
+        let clock = ClockRecord {
+            offset_ms: -7,
+            corrected_at_ms: 9,
+            is_guess: false,
+            time_namespace: String::new(),
+        };
         BootRecord { clock: Some(clock) }
     }
 

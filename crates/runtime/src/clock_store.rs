@@ -50,7 +50,11 @@ impl ClockStore {
         });
         let clock = record.ok()?.clock.filter(|it| it.time_namespace == self.time_namespace)?;
         tracing::info!("going on with the steady clock of an earlier process");
-        Some(SavedClock { offset: clock.offset_ms, corrected_at: clock.corrected_at_ms })
+        Some(SavedClock {
+            offset: clock.offset_ms,
+            corrected_at: clock.corrected_at_ms,
+            is_guess: clock.is_guess,
+        })
     }
 
     /// A recovery gives a running node a new lineage.
@@ -63,10 +67,14 @@ impl ClockStore {
 
     /// A failure stops nothing, or any user who fills `/dev/shm` could stop the node.
     pub fn save(&mut self, clock: SavedClock) {
-        let SavedClock { offset, corrected_at } = *self.latest.insert(clock);
+        let SavedClock { offset, corrected_at, is_guess } = *self.latest.insert(clock);
         let time_namespace = self.time_namespace.clone();
-        let clock =
-            ClockRecord { offset_ms: offset, corrected_at_ms: corrected_at, time_namespace };
+        let clock = ClockRecord {
+            offset_ms: offset,
+            corrected_at_ms: corrected_at,
+            is_guess,
+            time_namespace,
+        };
         let record = BootRecord { clock: Some(clock) };
         let result = BootRecords::open(&self.folder)
             .and_then(|it| it.write(self.lineage, self.node, &record));

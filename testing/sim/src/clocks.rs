@@ -68,6 +68,10 @@ impl MachineClock {
         self.must_remember || self.saved.is_some()
     }
 
+    pub fn is_guess(&self) -> bool {
+        !self.must_remember && self.saved.is_none_or(|it| it.is_guess)
+    }
+
     pub fn reboot(&mut self) {
         (self.must_remember, self.saved) = (false, None);
     }

@@ -23,6 +23,8 @@ const GENTLE_MIXES: [&[Fault]; 4] =
 const LARGE_CLUSTER_SEEDS: std::ops::Range<u64> = 1_000_000_000..2_000_000_000;
 /// These have many storms of freezes, on slow links and among wall clocks that differ (T3).
 pub const FREEZE_SEEDS: std::ops::Range<u64> = 3_000_000_000..4_000_000_000;
+/// Nearly all of these are about clocks. Of the others, one in five is.
+const CLOCK_SEEDS: std::ops::Range<u64> = 5_000_000_000..6_000_000_000;
 /// The limit of the nodes that are not meant to fill up. No table comes near it.
 pub const MEMORY_LIMIT_BYTES: u64 = 1 << 40;
 
@@ -181,7 +183,8 @@ impl Shape {
             faults.extend([Fault::FalseSuspicion; 8]);
         }
         let mut clock_trouble = ClockTrouble::draw(dice);
-        let is_about_clocks = !is_mild && !is_long && dice.percent(25);
+        let is_about_clocks =
+            !is_mild && !is_long && (dice.percent(25) || CLOCK_SEEDS.contains(&seed));
         if is_about_clocks {
             let repeats = 1 + faults.len() / 8;
             faults.extend(clock_trouble.faults().repeat(repeats));

@@ -139,7 +139,7 @@ impl Timekeeper {
         self.catch_up.first_leads.clone_from(&map.clock_leads().first_leads);
         if let Some(saved) = self.estimate.saved.take() {
             (self.estimate.own_offset, self.corrected_at) = (saved.offset, saved.corrected_at);
-            (self.agreed_at, self.is_guess) = (Some(self.clocks.monotonic), false);
+            (self.agreed_at, self.is_guess) = (Some(self.clocks.monotonic), saved.is_guess);
         } else if self.estimate.version == 0 {
             let lead = map.clock_leads().of(self.node);
             let by_wall = self.clocks.monotonic + self.estimate.own_offset - lag - lead;
@@ -380,8 +380,11 @@ impl Timekeeper {
     /// The steady clock, if it has changed. One that most members have never agreed with came from
     /// this machine's wall clock alone, so the next process does better to read that again.
     pub fn take_unsaved(&mut self) -> Option<SavedClock> {
-        let clock =
-            SavedClock { offset: self.estimate.own_offset, corrected_at: self.corrected_at };
+        let clock = SavedClock {
+            offset: self.estimate.own_offset,
+            corrected_at: self.corrected_at,
+            is_guess: self.is_guess,
+        };
         (self.agreed_at.is_some() && self.saved.replace(clock) != Some(clock)).then_some(clock)
     }
 

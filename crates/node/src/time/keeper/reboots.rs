@@ -4,7 +4,7 @@
 //! A clock that ran through that time may have been frozen instead. Nothing tells the two cases
 //! apart, so the earlier time wins: a hold that ends late sells no seat twice.
 
-use braidstream_cluster::{Map, Member};
+use braidstream_cluster::{MAX_UNRECORDED_LEAD, Map, Member};
 use braidstream_replication::NodeId;
 
 use super::Timekeeper;
@@ -41,18 +41,19 @@ impl Timekeeper {
     }
 
     /// One that is a little ahead of the running clocks stays a guess for a while, so that it still
-    /// goes back if more machines turn out to have rebooted.
+    /// goes back if more machines turn out to have rebooted. So does one that may be behind. But none
+    /// stays for long, since a guess carries no hold through a step in which the others reboot.
     pub(super) fn confirm_guess(&mut self) {
         if self.is_guess && self.is_agreed() && !self.awaits_a_survivor() {
             let (now, own) = (self.clocks.monotonic, self.estimate.own_offset);
             let has_waited = now - *self.agreed_at.get_or_insert(now) >= self.answer_timeout;
             let mut confirmed = self.readings.latest.values().filter(|it| !it.is_guess);
             let is_backed = confirmed.any(|it| own <= it.greatest_offset() + SLACK);
-            // One that is a little behind would otherwise take the remaining guesses back with it.
+            // One that is further behind than a right clock boots would take the other guesses with it.
             let most = self.readings.ceiling(self.majority(), own, Reading::least_offset);
-            let is_behind = most.is_some_and(|it| it > own + SLACK);
+            let is_behind = most.is_some_and(|it| it > own + MAX_UNRECORDED_LEAD);
             let is_sure = (is_backed || self.hears_all()) && !self.may_trail_running_clocks();
-            self.is_guess = is_behind || !(is_sure || has_waited);
+            self.is_guess = (is_behind || !is_sure) && !has_waited;
         }
     }
 

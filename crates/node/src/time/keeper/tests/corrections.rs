@@ -134,3 +134,48 @@ fn answers_that_waited_out_a_pause_confirm_no_guess() {
     [1, 2].into_iter().for_each(|peer| asker.hear(peer, 750, 750));
     assert_eq!((asker.0.is_guess, asker.steady()), (false, 750));
 }
+
+#[test]
+fn a_restart_confirms_no_guess() {
+    for error in [-2_000, 700] {
+        let mut asker = Asker::booted_at(error, &map_of(3, 0));
+        let clocks = Clocks { monotonic: 750, wall: NOW + 750 + error };
+        asker.0.clocks = clocks;
+        // Either the answers were slow, or the questions.
+        let read_at = if error < 0 { 0 } else { 690 };
+        asker.hear(1, read_at, read_at);
+        if error < 0 {
+            asker.hear(2, read_at, read_at);
+        }
+        let clock = ClusterClock::new(clocks);
+        clock.restore(Some(asker.0.take_unsaved().unwrap()));
+        let mut next = Timekeeper::new(0, clock, &Settings::default(), clocks);
+        next.handle_map(&map_of(3, 0));
+        assert_eq!((next.is_guess, next.own_reading().steady - NOW), (true, asker.steady()));
+    }
+}
+
+/// It has heard both others run, so it knows as much as the one that then froze.
+#[test]
+fn a_right_clock_that_booted_a_little_behind_follows_no_frozen_one() {
+    let mut asker = Asker::one_of(3);
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 15, 0));
+    asker.wait_until(300);
+    asker.ask();
+    asker.take(1, Reading { is_guess: true, ..asker.reading(315, 300, 0) });
+    asker.hear(2, 100, 100);
+    assert_eq!(asker.steady(), 300);
+}
+
+#[test]
+fn a_clock_that_stays_a_little_behind_carries_holds_through_a_step() {
+    let mut asker = Asker::one_of(3);
+    for time in [0, MINUTE] {
+        asker.wait_until(time);
+        asker.ask();
+        asker.hear(1, time + 50, time + 50);
+    }
+    asker.ask();
+    [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, 2 * MINUTE));
+    assert_eq!((asker.steady(), asker.is_after(asker.0.round, MINUTE + 1_000)), (MINUTE, None));
+}

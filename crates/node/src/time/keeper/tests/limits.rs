@@ -77,15 +77,6 @@ fn a_slew_of_twenty_minutes_cuts_no_hold_short() {
 
 #[test]
 #[should_panic(expected = "known bug:")]
-fn a_guess_that_may_be_far_behind_is_not_saved() {
-    let mut asker = Asker::booted_at(-2_000, &map_of(3, 0));
-    asker.0.clocks = Clocks { monotonic: 750, wall: NOW - 1_250 };
-    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 0, 0));
-    assert_eq!(asker.0.take_unsaved(), None, "known bug: the next process takes it for no guess");
-}
-
-#[test]
-#[should_panic(expected = "known bug:")]
 fn slow_answers_confirm_no_guess_that_is_far_behind_however_long_they_come() {
     let mut asker = Asker::booted_at(-2_000, &map_of(3, 0));
     for asked_at in (0..12).map(|round| round * 750) {
