@@ -8,6 +8,7 @@ Celery's own Redis transport knows one server, and its worker ends at the first 
 
 import random
 from contextlib import suppress
+from functools import cached_property
 from typing import Any
 
 import redis
@@ -68,6 +69,14 @@ class Channel(stock.Channel):
     health_check_interval = 3
 
     def _connparams(self, asynchronous: bool = False) -> dict[str, object]:
+        return dict(self._kept_params[asynchronous])
+
+    @cached_property
+    def _kept_params(self) -> dict[bool, dict[str, object]]:
+        """After a lost connection, Celery can drop its settings before it puts its jobs back."""
+        return {asynchronous: self._read_params(asynchronous) for asynchronous in (False, True)}
+
+    def _read_params(self, asynchronous: bool) -> dict[str, object]:
         return {
             **super()._connparams(asynchronous),
             "nodes": self.connection.client.transport_options["nodes"],

@@ -9,4 +9,6 @@ Rank 3. Open. **Found by** a tester, a model.
 
 Only forwarding the request to its node would hide either, and [the client would then never learn the map](new-pipelines-raise-moved.md). That was not built.
 
-**Test.** `expect_errors_in_a_drain`, in `tests/clients/redirections.py`, expects both.
+With `enableAutoPipelining`, ioredis also rejects commands that it has grouped by an older slot map: 700 to 900 in nine drains. It sends none of them, so no reply can help. The manual says to leave it off.
+
+**Tests.** `expect_errors_in_a_drain` and `expect_automatic_pipeline_to_fail`, in `tests/clients/redirections.py`.

@@ -17,11 +17,13 @@ CHECKS = [
     php_answers.check_refusals,
     php_answers.check_listings,
     redirections.expect_errors_in_a_drain,
+    redirections.expect_automatic_pipeline_to_fail,
     overdue_fans.check_waiting_room,
     bullmq_jobs.check_backlog,
     bullmq_jobs.check_pause,
     bullmq_jobs.check_stalled,
     bullmq_jobs.expect_failures_without_settings,
+    celery_jobs.check_late_return_of_jobs,
     celery_jobs.expect_stranded_jobs,
     celery_jobs.check_celery,
 ]

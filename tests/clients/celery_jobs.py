@@ -74,6 +74,23 @@ def check_celery(nodes: Nodes) -> None:
     nodes.wait_healthy()
 
 
+def check_late_return_of_jobs(nodes: Nodes) -> None:
+    """A kill can make a worker drop its settings before it puts its jobs back."""
+    add_user(nodes)
+    program = """if True:
+        from celery_app import app, task
+        task.delay(1)
+        channel = app.connection().default_channel
+        assert channel.basic_get("celery")
+        channel._disconnect_pools()
+        channel.connection.client = None
+        channel.qos.restore_unacked()
+    """
+    with process([*PYTHON, "-c", program], f"{nodes.port} late {nodes.folder}/never") as child:
+        require(["the worker would have ended"] if child.wait(PATIENCE_S) else [])
+    require([] if connect(nodes.port).llen("{late}celery") == 1 else ["its job is stranded"])
+
+
 def expect_stranded_jobs(nodes: Nodes) -> None:
     """Known bug: the default login is refused the `WATCH` with which Celery puts jobs back."""
     add_user(nodes)

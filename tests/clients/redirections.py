@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from redis import Redis
+
 from driver import connect, show_on_node
 from nodes import HOST, Nodes
 from php_answers import phpredis
@@ -33,3 +35,18 @@ def expect_errors_in_a_drain(nodes: Nodes) -> None:
     nodes.admin("drain", "--undo", NODE)
     nodes.wait_healthy()
     print("known bug: phpredis's rawCommand and an ioredis pipeline failed in a drain")
+
+
+def expect_automatic_pipeline_to_fail(nodes: Nodes) -> None:
+    """Known bug: ioredis rejects commands that it has grouped by an older slot map."""
+    key = show_on_node(nodes.port, NODE, "automatic")
+    command = ["node", str(PROGRAMS / "auto-pipeline.js"), HOST, str(nodes.port)]
+    with process(command, key) as ioredis, Redis(HOST, nodes.port + NODE) as node:
+        wait_until("the blocking read", lambda: node.info()["blocked_clients"] == 1)
+        nodes.admin("drain", NODE)
+        connect(nodes.port).rpush(key, "over")
+        results, _ = ioredis.communicate(timeout=PATIENCE_S)
+        require([] if "same slots allocation group" in results else [f"ioredis said {results!r}"])
+    nodes.admin("drain", "--undo", NODE)
+    nodes.wait_healthy()
+    print("known bug: ioredis's automatic pipeline failed in a drain")

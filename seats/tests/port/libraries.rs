@@ -301,3 +301,28 @@ fn a_pipeline_that_has_written_is_not_resent_for_its_blocking_read() {
         }
     }
 }
+
+#[test]
+fn a_pipeline_of_redis_rs_is_redirected_whole_with_its_messages() {
+    let node = Node::start();
+    refuse_jobs(&node, Refusal::Moved(1));
+    let mut rust = library(&node, "redis-rs");
+    for pipeline in [
+        "rpush jobs 1\npublish jobs 1",
+        "publish jobs 1\nllen jobs",
+        "rpush jobs 1\neval return(1) 0",
+    ] {
+        let replies = rust.call(pipeline);
+        assert!(replies.split(" | ").all(|it| it.starts_with("-MOVED")), "{replies}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_pipeline_that_starts_by_publishing_from_a_keyless_script_is_not_resent() {
+    let node = Node::start();
+    refuse_jobs(&node, Refusal::Moved(1));
+    let pipeline = "eval return(redis.call([[publish]],1,2)) 0\nrpush jobs 1";
+    let replies = library(&node, "redis-rs").call(pipeline);
+    assert!(!replies.starts_with("0 | -MOVED"), "known bug: the message is resent");
+}

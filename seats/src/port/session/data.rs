@@ -36,6 +36,9 @@ impl Session {
             return self.start_wait(spec, args, timeout, sink);
         }
         let mut route = encode::command(spec, args, script.as_deref(), &mut sink.dispatch.program)?;
+        if route.slot.is_none() {
+            route.slot = self.slot_of_pipeline(spec, args);
+        }
         // redis-py sends a `PUBLISH` to its channel's slot, and goes on doing so until that is moved.
         if route.slot.is_none() && sink.dispatch.shared.is_removed() {
             route.slot = args.iter().nth(1).map(key_slot);

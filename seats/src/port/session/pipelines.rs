@@ -9,7 +9,8 @@ use braidstream_node::Reply;
 
 use super::Session;
 use super::watches::RETRYABLE;
-use crate::commands::Route;
+use crate::commands::{Route, Spec};
+use crate::resp::{Args, key_slot};
 
 /// It names itself only if it is given this as its `id`.
 pub(super) const REDIS_RB: &str = "redis-rb";
@@ -77,8 +78,22 @@ impl Session {
         self.identity.library == REDIS_RB
     }
 
+    fn is_redis_rs(&self) -> bool {
+        self.identity.library.starts_with("redis-rs")
+    }
+
+    /// For a request with no key. If it ran after its pipeline's slot had left, redis-rs could never
+    /// be told of the move. That library takes a channel for a key.
+    pub(super) fn slot_of_pipeline(&self, spec: &Spec, args: Args) -> Option<u16> {
+        match spec.info.name {
+            _ if !self.is_redis_rs() => None,
+            "publish" => Some(key_slot(&args[1])),
+            _ => self.pipelines.latest?.1,
+        }
+    }
+
     pub(super) fn note_pipelined(&mut self, sequence: u32, route: Route) {
-        if self.identity.library.starts_with("redis-rs") {
+        if self.is_redis_rs() {
             // Its callers share a connection, and each pipeline has one slot.
             let is_another = |(_, slot)| route.slot.is_some() && slot != route.slot;
             if self.pipelines.latest.is_some_and(is_another) {
