@@ -1,6 +1,6 @@
 //! Evaluates programs against a table.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use crate::resp::{Args, Protocol, Span, write};
 use crate::stats::Timing;
@@ -81,11 +81,7 @@ impl Executor {
         }
         write::array(call.out, steps.iter().len());
         take_compared_bytes();
-        let mut bodies = HashMap::new();
-        for mut step in steps.iter() {
-            if let Ok(Step::Command(Command { script: Some(script), .. })) = &mut step {
-                script.body = *bodies.entry(script.sha).or_insert(script.body);
-            }
+        for step in steps.iter() {
             let earlier_work = call.limits.charge(take_compared_bytes() / COMPARED_BYTES_PER_WORK);
             let outcome = earlier_work.and_then(|()| self.step(call, step?));
             match check_reply_size(call.out, call.reply_start).and(outcome) {

@@ -52,7 +52,7 @@ impl Transaction {
             script.filter(|it| self.scripts.contains(&it.sha())).map(Script::without_body);
         match self.push_step(|out| encode::command(spec, args, repeated.as_ref().or(script), out)) {
             Ok(route) => {
-                self.scripts.extend(script.map(Script::sha));
+                self.scripts.extend(spec.script.and(script).map(Script::sha));
                 self.writes |= route.writes;
                 self.join_slot(route.slot);
                 self.check_size()

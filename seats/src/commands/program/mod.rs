@@ -20,6 +20,7 @@
 mod tests;
 
 use std::cell::OnceCell;
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use braidstream_replication::Malformed;
@@ -188,10 +189,14 @@ impl<'a> Steps<'a> {
     }
 
     pub fn iter(self) -> impl ExactSizeIterator<Item = Result<Step<'a>, Malformed>> {
-        let mut reader = Reader(self.bytes);
+        let (mut reader, mut bodies) = (Reader(self.bytes), HashMap::new());
         (0..self.count).map(move |_| {
             let length = reader.take(size_of::<StepLength>())?.try_into().map_err(|_| Malformed)?;
-            Step::decode(reader.take(StepLength::from_le_bytes(length) as usize)?)
+            let mut step = Step::decode(reader.take(StepLength::from_le_bytes(length) as usize)?)?;
+            if let Step::Command(Command { script: Some(script), .. }) = &mut step {
+                script.body = *bodies.entry(script.sha).or_insert(script.body);
+            }
+            Ok(step)
         })
     }
 }
