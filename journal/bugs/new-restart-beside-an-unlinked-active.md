@@ -8,6 +8,6 @@ Rank 2. Fixed. It came with [rule F10](../heard-marks.md), and no release had it
 
 **Fix.** A proof is judged among the answers that the election uses.
 
-**Cost.** A copy that is left out then counts as a dead one does: what only it heard of a reverted machine is not told. That [lost sales](new-revert-beside-an-unlinked-active.md), and now holds only for a node that does not get its mark by the control plane.
+**Cost.** A copy that is left out then counted as a dead one does: what only it had heard of a reverted machine was not told. That [lost sales](new-revert-beside-an-unlinked-active.md), so heartbeats now carry it.
 
 **Test.** `a_restarted_copy_needs_no_word_from_an_active_that_is_cut_off`, in `crates/cluster/tests/cluster/elections.rs`.

@@ -9,6 +9,6 @@ Rank 1. Fixed. It was a gap in [rule F10](../heard-marks.md).
 **Fix.** An earlier incarnation's mark voids the proofs that were handed on, and calls no copy lost.
 Our first fix, "Count a peer's mark for as far back as proofs are handed on", did call them lost. It accused disks that had been refilled, and three simulator seeds waited for ever.
 
-**Cost.** While some peer still has a mark of a node's former disk, that node's restart can leave its copies unproven, as a reboot does.
+**Cost.** At first, a mark of a node's former disk [voided its proofs too](new-refill-then-kill-needs-all.md).
 
 **Test.** `a_start_without_links_does_not_hide_that_a_machine_was_reverted`, in `tests/identity/heard_marks.rs`.

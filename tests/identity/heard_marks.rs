@@ -195,9 +195,29 @@ fn a_reverted_voter_loses_no_sale_beside_an_unlinked_active() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_reverted_node_without_a_vote_loses_no_sale_beside_an_unlinked_active() {
-    revert_beside_an_unlinked_active(7, false).expect("known bug: only voters ask for their mark");
+    revert_beside_an_unlinked_active(7, false).unwrap();
+}
+
+#[test]
+fn a_refilled_node_and_one_other_serve_after_a_kill_of_all() {
+    let mut site = interposed(3);
+    assert_ok(site.rig.ask_until_served(&["SET", "poster", &"x".repeat(POSTER_BYTES)]));
+    await_marks_of_poster(&site, 0, 2);
+    let path = site.data_dir(0).join("peers.json");
+    let mut marks: HeardMarks = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    // A disk that has served for long has logged far more than a refill does.
+    marks.get_mut(&1).unwrap().position *= 1000;
+    site.kill(1).unwrap();
+    site.wipe(1);
+    site.start(1).unwrap();
+    site.settle();
+    (0..3).for_each(|node| site.pause(node).unwrap());
+    site.kill_all().unwrap();
+    // The kill came before node 0 had saved a mark of the new disk.
+    fs::write(path, serde_json::to_vec(&marks).unwrap()).unwrap();
+    site.start_each(0..2);
+    assert_ok(site.rig.ask_until_served(&["SET", "poster", "blank", "XX"]));
 }
 
 #[test]

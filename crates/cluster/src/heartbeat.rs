@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_replication::{Incarnation, Millis, NodeId, PartitionId, Report};
+use braidstream_replication::{HeardMarks, Incarnation, Millis, NodeId, PartitionId, Report};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClockReport, LoadReport, Space};
@@ -18,6 +18,9 @@ pub struct Vitals {
     pub stopping: bool,
     /// The peers to which it has a working link.
     pub links_up: Vec<NodeId>,
+    /// How far it last heard the logs of the peers get that it has no link to, or that have restarted.
+    #[serde(default, skip_serializing_if = "HeardMarks::is_empty")]
+    pub marks: HeardMarks,
     /// The worst lag of its live streams. Streams that are catching up do not count.
     pub lag_ms: Millis,
     pub delays: Delays,

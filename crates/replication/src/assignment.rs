@@ -3,6 +3,7 @@
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
+use crate::wire::LogMark;
 use crate::{Epoch, Incarnation, Millis, NodeId, Seqno};
 
 /// The most nodes that may hold one partition at a time, learners included.
@@ -105,8 +106,15 @@ pub struct Position {
     pub branch_epoch: Epoch,
     /// The copy's last record, committed or not.
     pub seqno: Seqno,
-    /// Since its node started, the copy has been elected or has caught up with an active.
+    /// The [rank](Self::rank) of the part of its log that it knows to be committed.
+    #[serde(default)]
+    pub committed: (Epoch, Seqno),
+    /// The copy has been elected or has caught up with an active, and has forgotten nothing since.
     pub proven: bool,
+    /// If that proof was handed on: the first incarnation that may have earned it, and where this
+    /// process found its node's log to end. A mark that is past both refutes it (rule F10).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited: Option<LogMark>,
     /// Until it has caught up in this process: one bit for each of [`Assignment::copies`] that has yet
     /// to say how far the process before had synced (rule F10).
     #[serde(default, skip_serializing_if = "is_zero")]

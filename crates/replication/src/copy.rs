@@ -234,10 +234,13 @@ impl<S: State> Copy<S> {
     }
 
     pub fn position(&self) -> Position {
+        let log = &self.stored.log;
         Position {
-            branch_epoch: self.stored.log.history().last_epoch(),
-            seqno: self.stored.log.last(),
+            branch_epoch: log.history().last_epoch(),
+            seqno: log.last(),
+            committed: (log.history().epoch_at(log.commit()).unwrap_or(0), log.commit()),
             proven: self.is_proven,
+            inherited: None,
             unasked: 0,
             damaged: self.stored.damaged,
             gone_back: self.stored.gone_back,

@@ -22,6 +22,8 @@ pub fn advance(process: &Process) {
                         branch_epoch,
                         seqno: 1,
                         proven,
+                        committed: (0, 0),
+                        inherited: None,
                         unasked: 0,
                         damaged: false,
                         gone_back: false,

@@ -77,7 +77,7 @@ impl Reconciler<'_> {
         let linked = others.without(|node| {
             self.cut_off_active().is_some() && !self.view.reaches_majority(self.partition, node)
         });
-        [linked, others].into_iter().find(Votes::is_decisive)
+        [linked, others].into_iter().find(|it| it.is_decisive() && it.has_commits_of(votes))
     }
 
     /// The joint phase could commit nothing, but the old copies by themselves could.

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use braidstream_replication::wire::LogMark;
 use braidstream_replication::{
-    Appointment, Epoch, Incarnation, Millis, NodeId, NodeList, PartitionId, Position, Progress,
-    Report,
+    Appointment, Epoch, HeardMarks, Incarnation, Millis, NodeId, NodeList, PartitionId, Position,
+    Progress, Report,
 };
 
 use super::distances::Distances;
@@ -34,6 +35,8 @@ pub(super) struct NodeTracker {
     pub vitals: Option<Vitals>,
     reports: BTreeMap<PartitionId, Report>,
     sizes: BTreeMap<PartitionId, u64>,
+    /// These outlast the vitals, since a link comes up before its peer can take back its answers.
+    marks: HeardMarks,
     pub has_all_reports: bool,
     /// Its latest report, and when that came.
     pub load: Option<(Millis, LoadReport)>,
@@ -111,6 +114,7 @@ impl NodeTracker {
         let follows = self.has_all_reports && heartbeat.sequence - 1 == self.sequence;
         self.has_all_reports = heartbeat.complete || follows;
         self.sequence = heartbeat.sequence;
+        self.marks.extend(&heartbeat.vitals.marks);
         self.vitals = Some(heartbeat.vitals);
         self.silent_for = 0;
         self.connection_lost = false;
@@ -381,9 +385,19 @@ impl View {
     /// The answer of a live node's present incarnation in the election of `epoch`.
     pub fn position(&self, id: PartitionId, epoch: Epoch, node: NodeId) -> Option<Position> {
         match self.report(id, node)? {
-            Report::Position(answered, position) if *answered == epoch => Some(*position),
+            Report::Position(answered, position) if *answered == epoch => {
+                let is_refuted = position.inherited.is_some_and(|it| self.was_heard_past(node, it));
+                Some(Position { proven: position.proven && !is_refuted, ..*position })
+            }
             _ => None,
         }
+    }
+
+    /// Whether any member heard more from an earlier process of `node` than the present one found (F10).
+    fn was_heard_past(&self, node: NodeId, found: LogMark) -> bool {
+        let earlier = found.incarnation..self.process(node).incarnation;
+        let mut marks = self.nodes.values().filter_map(|tracker| tracker.marks.get(&node));
+        marks.any(|mark| earlier.contains(&mark.incarnation) && mark.position > found.position)
     }
 
     /// The active's report in the partition's present epoch.

@@ -70,6 +70,12 @@ impl<'a> Votes<'a> {
                 || (self.holds_witnessed_branch() && self.covers(&self.partition.witnesses.nodes)))
     }
 
+    /// Decisive answers lack a record that another knows to be committed only if a machine was reverted.
+    pub fn has_commits_of(&self, all: &Self) -> bool {
+        let best = self.answers.iter().map(|(_, position)| position.rank()).max();
+        all.answers.iter().all(|(_, position)| Some(position.committed) <= best)
+    }
+
     /// The unproven copies, if the answers would hold every committed write were those sure to
     /// have forgotten nothing. `None` if a write may be only on copies that are silent or lost.
     pub fn doubted(&self) -> Option<NodeList> {

@@ -4,6 +4,7 @@ use braidstream_cluster::{
     Command, LEASE, Lineage, LineageId, PartitionStep, Rebalance, Settings, Step, WaitReason,
 };
 use braidstream_replication::NodeId;
+use braidstream_replication::wire::LogMark;
 
 use crate::model::{LEADER, World, info, new_map_of_five_copies};
 
@@ -583,6 +584,12 @@ fn status_does_not_say_to_start_nodes_that_were_given_up() {
 
 /// Node 0 is dead. Node 1 has restarted with its proof, on a disk that is as far behind as node 2.
 fn with_node_1_reverted(unasked: u16) -> World {
+    let mut world = revert_node_1(unasked);
+    world.run(10_000);
+    world
+}
+
+fn revert_node_1(unasked: u16) -> World {
     let mut world = with_node_2_behind(3);
     world.committed[0].0.clear();
     world.kill(0);
@@ -591,7 +598,6 @@ fn with_node_1_reverted(unasked: u16) -> World {
     world.stalled.clear();
     let copy = world.node(1).disk.get_mut(&0).unwrap();
     (copy.proven, copy.unasked) = (true, unasked);
-    world.run(10_000);
     world
 }
 
@@ -612,6 +618,39 @@ fn a_restarted_copy_needs_no_word_from_an_active_that_is_cut_off() {
     (copy.proven, copy.unasked) = (true, 0b001);
     world.run(15_000);
     assert!(world.serves(0) && world.partition(0).active() != Some(0));
+}
+
+#[test]
+fn a_mark_refutes_an_inherited_proof_without_a_link() {
+    let serves = |later_incarnations: i64, position| {
+        let mut world = revert_node_1(0);
+        let incarnation = world.map.member(1).unwrap().incarnation;
+        let found = LogMark { incarnation, position: 100 };
+        world.node(1).disk.get_mut(&0).unwrap().inherited = Some(found);
+        let incarnation = incarnation.saturating_add_signed(later_incarnations);
+        world.node(2).marks.insert(1, LogMark { incarnation, position });
+        world.run(1000);
+        world.node(2).marks.clear();
+        world.run(10_000);
+        world.serves(0)
+    };
+    assert!(!serves(0, 101));
+    assert!(serves(0, 100), "nothing was forgotten");
+    assert!(serves(-1, 101), "the mark is of a former disk");
+    assert!(serves(i64::MAX, 101), "the mark is of no earlier process");
+}
+
+#[test]
+fn an_active_that_is_cut_off_is_not_left_out_if_the_others_lack_its_commits() {
+    let mut world = with_node_2_behind(3);
+    (1..3).for_each(|peer| world.cut(0, peer));
+    // Node 1 is reverted as it runs.
+    world.node(1).disk = world.node(2).disk.clone();
+    world.stalled.clear();
+    world.run(15_000);
+    assert!(world.partition(0).active().is_none_or(|it| it == 0));
+    world.cuts.clear();
+    world.run_until(5000, World::all_serve);
 }
 
 #[test]

@@ -257,6 +257,7 @@ impl<T: Table> Node<T> {
 
         if let Some(proven) = self.replicator.poll_proofs().map(bitmap_of) {
             self.proofs.bitmap = proven;
+            self.proofs.since = self.replicator.proven_since();
             self.proofs.idle = bitmap_of(self.replicator.idle_copies());
             host.save_proofs(&self.proofs);
         }
@@ -337,7 +338,8 @@ impl<T: Table> Node<T> {
         });
         self.outbox.lock().inlet = Some(store.inlet());
         self.proofs.keep_for_log(store.origin());
-        self.replicator.restore_proofs(|partition| self.proofs.contains(partition));
+        self.replicator
+            .restore_proofs(self.proofs.since, |partition| self.proofs.contains(partition));
         self.replicator.handle_loaded(copies.collect());
         self.synced_position = store.synced();
         self.replicator.note_loaded_position(self.synced_position);
@@ -492,6 +494,7 @@ impl<T: Table> Node<T> {
         host.set_vitals(Vitals {
             loaded: self.replicator.is_loaded(),
             stopping: self.is_stopping,
+            marks: self.untold_marks(&links_up),
             links_up,
             space: self.space(),
             clocks: Some(self.time.report()),
@@ -501,6 +504,16 @@ impl<T: Table> Node<T> {
             load: self.load_meter.sample(&links, sent_bytes, delays.process_ms, now),
             delays,
         });
+    }
+
+    /// The marks that no link may have returned to their nodes' present processes (rule F10).
+    fn untold_marks(&self, links_up: &[NodeId]) -> HeardMarks {
+        let mut marks = self.replicator.heard_marks().clone();
+        marks.retain(|peer, mark| {
+            let member = self.map.member(*peer);
+            member.is_some_and(|it| it.incarnation > mark.incarnation || !links_up.contains(peer))
+        });
+        marks
     }
 
     fn send_tasks(&mut self, host: &mut impl Host<T>) {

@@ -22,12 +22,13 @@ pub type HeardMarks = BTreeMap<NodeId, LogMark>;
 
 #[derive(Default)]
 pub(super) struct LogMarks {
-    /// The incarnation that this one replaced. An earlier one's mark may be of a disk that has been
-    /// replaced and refilled since, so it can only void proofs.
+    /// The incarnation that this one replaced. An earlier one's mark can only void proofs.
     predecessor: Incarnation,
-    /// The furthest that a peer has heard of that incarnation's log.
+    /// The marks from before this one may be of a disk that has been replaced and refilled since.
+    pub(super) proven_since: Incarnation,
+    /// The furthest that a peer has heard of the predecessor's log.
     expected: u64,
-    /// The same for all earlier ones.
+    /// The same for the earlier ones that have handed proofs on.
     expected_earlier: u64,
     /// Where the log ended when it was loaded.
     found: Option<u64>,
@@ -117,6 +118,9 @@ impl<S: State> Replicator<S> {
             return;
         }
         let is_latest = mark.incarnation == marks.predecessor;
+        if !is_latest && mark.incarnation < marks.proven_since {
+            return;
+        }
         let expected = if is_latest { &mut marks.expected } else { &mut marks.expected_earlier };
         let news = *expected..mark.position;
         *expected = mark.position.max(*expected);
@@ -143,6 +147,13 @@ impl<S: State> Replicator<S> {
                 && !self.log_marks.asked.contains(&node)
         };
         (0..).zip(&copy.assignment.copies).map(|(at, &it)| u16::from(is_unasked(it)) << at).sum()
+    }
+
+    /// See [`Position::inherited`](crate::Position::inherited).
+    pub(super) fn inherited_proof(&self, copy: &Copy<S>) -> Option<LogMark> {
+        let LogMarks { proven_since: incarnation, found, .. } = self.log_marks;
+        (copy.is_proven && !copy.has_caught_up)
+            .then(|| LogMark { incarnation, position: found.unwrap_or(0) })
     }
 
     fn mark_copies_gone_back(&mut self) {

@@ -90,7 +90,8 @@ impl<S: State> Replicator<S> {
     pub(super) fn answer_election(&mut self, partition: PartitionId, epoch: Epoch) {
         let copy = self.copy(partition);
         if copy.stored.promised == epoch && copy.assignment.active.is_none() {
-            let position = Position { unasked: self.unasked(copy), ..copy.position() };
+            let (unasked, inherited) = (self.unasked(copy), self.inherited_proof(copy));
+            let position = Position { unasked, inherited, ..copy.position() };
             self.events.push_back(Event::Report(partition, Report::Position(epoch, position)));
         }
     }

@@ -8,6 +8,11 @@ const LOADED: u64 = 100;
 
 /// Node 1 has restarted with its proofs, and has yet to hear from an active.
 fn restarted() -> (Cluster, LogMark) {
+    restarted_after(1)
+}
+
+/// The proofs had been handed on this many times before.
+fn restarted_after(handovers: u64) -> (Cluster, LogMark) {
     let mut cluster = Cluster::new(1);
     cluster.commit(0, "seat=ada");
     cluster.settle();
@@ -15,7 +20,7 @@ fn restarted() -> (Cluster, LogMark) {
     cluster.raise_epoch(0);
     cluster.start_loading(1);
     cluster.node(1).replicator.restore_marks(incarnation, Default::default());
-    cluster.node(1).replicator.restore_proofs(|_| true);
+    cluster.node(1).replicator.restore_proofs(incarnation - handovers, |_| true);
     cluster.node(1).load();
     cluster.node(1).replicator.note_loaded_position(LOADED);
     cluster.run(100);
@@ -40,6 +45,25 @@ fn a_copy_has_gone_back_only_if_its_predecessor_had_got_further() {
     assert!(cluster.answer(1, 0).is_some_and(|it| !it.proven && it.gone_back));
     cluster.restart(1);
     assert!(cluster.position(1, 0).gone_back);
+}
+
+#[test]
+fn a_mark_of_a_former_disk_voids_no_proof() {
+    let (mut cluster, mark) = restarted_after(0);
+    tell(&mut cluster, LogMark { incarnation: mark.incarnation - 1, ..mark });
+    assert!(cluster.answer(1, 0).unwrap().proven);
+}
+
+#[test]
+fn an_answer_says_what_its_inherited_proof_rests_on() {
+    let (mut cluster, mark) = restarted_after(0);
+    assert_eq!(cluster.answer(1, 0).unwrap().inherited, Some(LogMark { position: LOADED, ..mark }));
+    assert_eq!(cluster.on(1).proven_since(), mark.incarnation);
+    let active = cluster.answer(0, 0).unwrap();
+    assert_eq!((active.inherited, active.committed), (None, active.rank()));
+    cluster.appoint(0, 0);
+    cluster.settle();
+    assert_eq!(cluster.on(1).proven_since(), cluster.node(1).identity.incarnation);
 }
 
 #[test]

@@ -30,6 +30,8 @@ enum Slot {
     SyncMark,
     Proofs,
     SetAside,
+    /// It only rises, and too low a number is safe. So it may be missing, or lag behind the proofs.
+    ProvenSince,
 }
 
 impl Slot {
@@ -96,9 +98,11 @@ impl DiskRecord {
         let bytes = self.read_slot(Slot::Proofs)?;
         let (log_origin, rest) = bytes.split_first_chunk()?;
         let (succession_origin, bitmap) = rest.split_first_chunk()?;
+        let since = self.read_slot(Slot::ProvenSince).and_then(|it| it.try_into().ok());
         Some(Proofs {
             log_origin: u64::from_le_bytes(*log_origin),
             succession_origin: u64::from_le_bytes(*succession_origin),
+            since: since.map_or(0, u64::from_le_bytes),
             bitmap: bitmap.into(),
             idle: Vec::new(),
         })
@@ -107,6 +111,7 @@ impl DiskRecord {
     pub fn save_proofs(&self, proofs: &Proofs) {
         let origins = [proofs.log_origin, proofs.succession_origin].map(u64::to_le_bytes);
         self.write_slot(Slot::Proofs, &[origins.as_flattened(), &proofs.bitmap].concat());
+        self.write_slot(Slot::ProvenSince, &proofs.since.to_le_bytes());
         if let Some(set_aside) = self.set_aside() {
             self.save_set_aside(set_aside.narrowed(proofs));
         }
@@ -183,8 +188,13 @@ mod tests {
     #[test]
     fn only_the_next_process_at_the_same_address_gets_the_record() {
         let (folder, _) = saved();
-        let proofs =
-            Proofs { log_origin: 1, succession_origin: 2, bitmap: vec![5; 2048], idle: vec![] };
+        let proofs = Proofs {
+            log_origin: 1,
+            succession_origin: 2,
+            since: 3,
+            bitmap: vec![5; 2048],
+            idle: vec![],
+        };
         let first = open(&folder, 1);
         first.save_proofs(&proofs);
         let clone = open(&folder, 1);

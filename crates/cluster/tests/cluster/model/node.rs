@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use braidstream_cluster::{Map, Reporter};
+use braidstream_replication::wire::LogMark;
 use braidstream_replication::{
-    Appointment, Assignment, Epoch, Incarnation, Millis, NodeId, PartitionId, Position, Progress,
-    Report,
+    Appointment, Assignment, Epoch, HeardMarks, Incarnation, Millis, NodeId, PartitionId, Position,
+    Progress, Report,
 };
 
 /// A record is named by the epoch that wrote it and its place. An epoch's first is its branch.
@@ -15,7 +16,10 @@ pub type Disk = BTreeMap<PartitionId, Copy>;
 #[derive(Clone, Default)]
 pub struct Copy {
     pub log: Log,
+    /// What it committed as the active, unless it has rolled that back.
+    pub committed: usize,
     pub proven: bool,
+    pub inherited: Option<LogMark>,
     pub unasked: u16,
     pub damaged: bool,
     pub gone_back: bool,
@@ -25,6 +29,7 @@ pub struct Copy {
 #[derive(Default)]
 pub struct Node {
     pub disk: Disk,
+    pub marks: HeardMarks,
     pub process: Option<Process>,
 }
 
@@ -53,10 +58,13 @@ pub struct Term {
 
 impl Copy {
     pub fn position(&self) -> Position {
+        let committed = &self.log[..self.committed.min(self.log.len())];
         Position {
             branch_epoch: self.log.last().copied().unwrap_or(0),
             seqno: self.log.len() as u64,
+            committed: (committed.last().copied().unwrap_or(0), committed.len() as u64),
             proven: self.proven,
+            inherited: self.inherited,
             unasked: self.unasked,
             damaged: self.damaged,
             gone_back: self.gone_back,
@@ -65,13 +73,14 @@ impl Copy {
     }
 
     fn prove(&mut self) {
-        self.proven = true;
+        (self.proven, self.inherited) = (true, None);
         (self.damaged, self.gone_back) = (false, false);
     }
 
     /// Rolls back what `source` does not have, and takes up to `batch` more of its records.
     pub fn follow(&mut self, source: &Log, batch: usize) {
         let shared = self.log.iter().zip(source).take_while(|(a, b)| a == b).count();
+        self.committed = self.committed.min(shared);
         self.log = source[..source.len().min(shared + batch)].to_vec();
         if self.log.len() == source.len() {
             self.prove();

@@ -88,6 +88,7 @@ impl World {
         };
         let (loaded, space) = (self.is_loaded(node), self.space(node));
         let load = self.load_report(node, &links_up);
+        let marks = self.node(node).marks.clone();
         let arrives = self.can_talk(node, LEADER) && !self.has_trouble();
         let Some(process) = &mut self.nodes[node as usize].process else { return };
         let Some(reporter) = &mut process.reporter else { return };
@@ -97,6 +98,7 @@ impl World {
             loaded,
             stopping,
             links_up,
+            marks,
             lag_ms,
             delays,
             load,
@@ -146,6 +148,8 @@ impl World {
         let state_failed = self.node(node).disk[&id].state_failed;
         let progress = Progress { state_failed, ..term.advance(assignment, log.len()) };
         self.check(id, &log, term.committed, assignment.epoch);
+        let copy = self.node(node).disk.get_mut(&id).unwrap();
+        copy.committed = term.committed.max(copy.committed);
 
         let process = self.node(node).process.as_mut().unwrap();
         process.terms.insert(id, term);
