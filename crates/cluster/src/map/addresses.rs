@@ -49,6 +49,10 @@ impl Map {
         self.members = members.into();
         self.note_departure(to.id);
         self.member_mut(to.id)?.info.take_addresses_of(to);
+        // What was heard from the old address must not bring the node back.
+        if self.cluster_version >= 2 {
+            self.member_mut(to.id)?.revision = self.version + 1;
+        }
         Ok(())
     }
 

@@ -188,3 +188,22 @@ fn only_a_move_changes_an_address_and_only_that_of_a_stopped_node() {
     assert_eq!(map.apply(&register_at(0)), Err(CommandError::WrongAddress(0)));
     map.apply(&register_at(7)).unwrap();
 }
+
+#[test]
+fn a_heartbeat_from_before_a_move_does_not_bring_the_node_back() {
+    let mut world = World::running(3, 1);
+    world.apply(Command::RaiseClusterVersion(2));
+    world.frozen.insert(0);
+    world.run_until(3000, |world| !world.map.is_alive(0));
+    world.run(500);
+    world.holds_proposals = true;
+    world.frozen.clear();
+    world.run(100);
+    world.frozen.insert(0);
+    world.apply(Command::Move(NodeInfo { id: 0, ..info(7) }));
+    world.holds_proposals = false;
+    for _ in 0..100 {
+        world.tick();
+        assert!(!world.map.is_alive(0));
+    }
+}
