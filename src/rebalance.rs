@@ -105,7 +105,9 @@ pub fn run(args: Args) -> Result<()> {
     if plan.moves.is_empty() && plan.added.is_empty() && plan.removed.is_empty() {
         return plan.policy.map_or(Ok(()), |it| print_changes(before.map.policy(), &it));
     }
-    if plan.policy.is_some() && before.moves.remaining() > 0 {
+    let only_prefers =
+        plan.policy.as_ref().is_some_and(|it| it.copies == before.map.policy().copies);
+    if only_prefers && before.moves.remaining() > 0 {
         return follow_actives(&admin, &plan, &before.map);
     }
     let after = watch(&admin, |status, stalled_for| {

@@ -576,3 +576,19 @@ fn the_preferred_racks_can_change_while_a_rebuild_waits_for_room() {
     assert_eq!(world.map.policy().preferred_racks, ["c"]);
     assert!(world.map.partitions().all(|(_, it)| !it.destination().copies.contains(&0)));
 }
+
+#[test]
+fn fewer_copies_end_a_rebuild_that_waits_for_room() {
+    let copies = |count| Rebalance::SetPolicy { copies: Some(count), preferred_racks: None };
+    let mut world = soon_rebuilding(6, 16);
+    world.rebalance(copies(5));
+    world.settle();
+    world.full.extend(1..6);
+    world.kill(0);
+    world.run(5000);
+    assert!(world.map.move_counts().queued > 0);
+    world.rebalance(copies(3));
+    world.run_until(20_000, |world| world.map.move_counts().remaining() == 0);
+    assert!(world.map.partitions().all(|(_, it)| it.assignment.copies.len() == 3));
+    assert!(!world.map.uses(0));
+}
