@@ -50,6 +50,8 @@ pub(crate) struct Copy<S: State> {
     /// The snapshots that it was sending when their streams ended.
     pub interrupted: Vec<Interrupted<S>>,
     pub rebuild_back_off: RebuildBackOff,
+    /// The last epoch whose active lacked records that this copy has committed.
+    pub diverged_in: Option<Epoch>,
 }
 
 /// The offers of a snapshot that a copy had no room for.

@@ -39,6 +39,7 @@ pub fn fill_status<T: Table>(
         status.stopped_partitions += usize::from(entry.is_stopped);
         let Some(copy) = partition_status(node, partition) else { continue };
         status.without_room += u32::from(replicator.copy_status(partition).lacks_room);
+        status.diverged += u32::from(replicator.copy_status(partition).has_diverged);
         status
             .failed_copies
             .extend(replicator.copy_status(partition).state_failed.then_some(partition));

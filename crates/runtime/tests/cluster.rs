@@ -26,12 +26,13 @@ fn one_address_is_enough_to_find_the_whole_cluster() {
 #[test]
 fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
     type Spoil = fn(&mut NodeStatus);
-    let cases: [(Spoil, &str); 10] = [
+    let cases: [(Spoil, &str); 11] = [
         (|node| node.stopped_partitions = 2, "2 partitions have no active"),
         (|node| node.state = NodeState::Loading, "node 2 is loading"),
         (|node| node.usage.is_full = true, "node 2 is full"),
         (|node| node.clock_problem = Some("has a bad clock".into()), "node 2 has a bad clock"),
         (|node| node.unproven = 1, "1 copies that have not caught up"),
+        (|node| (node.unproven, node.diverged) = (1, 1), "writes that their actives lack"),
         (|node| node.not_in_step = 1, "1 partitions have a copy that is not in step"),
         (|node| node.absence_ms = 1000, "has yet to record the return of node 2"),
         (|node| node.incarnation += 9, "have not heard from it"),

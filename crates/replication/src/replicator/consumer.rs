@@ -104,6 +104,7 @@ impl<S: State> Replicator<S> {
             return self.open_stream(partition);
         }
         let discarded = log.history().last_epoch() < copy.assignment.forced_epoch;
+        copy.diverged_in = (!discarded).then_some(copy.assignment.epoch);
         self.events.push_back(Event::Diverged { partition, commit, shared: to, discarded });
         if discarded {
             self.discard_copy(partition);

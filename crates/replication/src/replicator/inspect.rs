@@ -42,6 +42,8 @@ pub struct CopyStatus {
     pub is_catching_up: bool,
     /// It stays behind, because its node has no memory for what it lacks.
     pub lacks_room: bool,
+    /// It cannot follow the active, which lacks records that it has committed.
+    pub has_diverged: bool,
     /// Its state has [failed](Replicator::handle_state_failed), and is not rebuilt yet.
     pub state_failed: bool,
     /// `Some` on the active.
@@ -159,6 +161,7 @@ impl<S: State> Replicator<S> {
         };
         CopyStatus {
             is_catching_up: log_end.is_some_and(|end| copy.stored.log.last() < end),
+            has_diverged: copy.diverged_in == Some(copy.assignment.epoch) && log_end.is_none(),
             lacks_room: copy.declined.is_some() && copy.active().is_none(),
             state_failed: copy.stored.state_failed,
             position: copy.position(),

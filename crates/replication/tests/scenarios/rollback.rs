@@ -159,11 +159,13 @@ fn committed_records_are_discarded_only_after_a_forced_election() {
     cluster.elect(0, &[2]);
     cluster.run(500);
     assert!(cluster.node(1).divergences > 0 && !cluster.is_open(0));
+    assert!(cluster.on(1).copy_status(0).has_diverged);
     assert_eq!(cluster.text(1, 0), "seat=ada");
 
     cluster.edit(0, |entry| entry.forced_epoch = entry.epoch);
     cluster.settle();
     assert_eq!(cluster.text(1, 0), "");
+    assert!(!cluster.on(1).copy_status(0).has_diverged);
 }
 
 /// `absent` has a commit that the others have lost, and misses more `elections` than a history

@@ -104,6 +104,8 @@ pub struct NodeStatus {
     pub behind: u32,
     /// Copies here that stay behind, because the node has no room for what they lack.
     pub without_room: u32,
+    /// Copies here that have committed writes which their actives lack.
+    pub diverged: u32,
     /// The partitions whose copies here a panic has left unfit for use, until they are rebuilt.
     pub failed_copies: Vec<PartitionId>,
     /// The partitions that its own map calls stopped. It refuses their requests.
@@ -342,6 +344,11 @@ impl NodeStatus {
             NodeState::Up if self.incarnation == 0 || self.map_version == 0 => {
                 Some("has not registered with the Raft group".into())
             }
+            NodeState::Up if self.diverged > 0 => Some(format!(
+                "has {} copies with committed writes that their actives lack, and its log names them; \
+                 to give those writes up, stop it, move its data folder away, and start it",
+                self.diverged
+            )),
             NodeState::Up if self.without_room > 0 => Some(format!(
                 "has no room to catch up {} copies; delete keys, give it more room, or add a node",
                 self.without_room
