@@ -1,5 +1,7 @@
-//! A node that keeps its boot record on a disk, and not in memory.
+//! A node whose boot record hangs, or cannot be kept.
 
+use std::fs::{Permissions, set_permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -21,4 +23,16 @@ fn a_boot_record_that_hangs_does_not_stop_the_links() {
     });
     moves.kill().and_then(|()| moves.wait()).unwrap();
     assert!(!fell_silent, "known bug: its link thread waits for the file");
+}
+
+#[test]
+fn status_names_a_node_that_cannot_keep_its_boot_record() {
+    let mut rig = Setup::nodes(3).partitions(4).start();
+    rig.cluster.kill(2).unwrap();
+    set_permissions(rig.cluster.folder().runtime_dir(2), Permissions::from_mode(0o777)).unwrap();
+    rig.start_all();
+    let mut problems = rig.wait_until(|status| status.healthy).problems;
+    problems.retain(|it| it.contains("cannot keep its boot record"));
+    assert!(matches!(&problems[..], [it] if it.starts_with("node 2 ")), "{problems:?}");
+    assert_eq!([0, 2].map(|node| rig.metric(node, "lacks_boot_record", "")), [0.0, 1.0]);
 }

@@ -66,7 +66,7 @@ pub struct Wiring<T: Table> {
     distance: Duration,
     /// `None` until the node has registered.
     clock_store: Option<ClockStore>,
-    record: Arc<DiskRecord>,
+    pub record: Arc<DiskRecord>,
     inputs: VecDeque<Input<T>>,
     connections: Vec<Connection>,
     reports: Vec<(PartitionId, Report)>,

@@ -27,6 +27,7 @@ pub fn fill_status<T: Table>(
     let (load, wait_ms) = node.load();
     status.typical_wait_ms = wait_ms;
     status.load_percent = (load * 100) as f64 / braidstream_cluster::FULL_LOAD as f64;
+    status.lacks_boot_record = !wiring.record.is_kept();
     status.delays = wiring.delays.worst();
     let clock = node.clock_status(read_clocks());
     (status.clock_skew_ms, status.clock_problem) = (clock.skew_ms, clock.problem);

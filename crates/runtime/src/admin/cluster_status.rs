@@ -106,6 +106,7 @@ impl ClusterStatus {
         status.sum_up_nodes();
         status.judge_returns();
         status.judge_racks();
+        status.note_boot_records();
         status.find_hottest();
         status
     }
@@ -297,6 +298,16 @@ impl ClusterStatus {
         self.tolerance = Tolerance::of(&self.map, &voters, is_up);
         self.healthy &= !self.rack_risks.iter().any(RackRisk::is_passing);
         self.problems.extend(self.rack_risks.iter().map(ToString::to_string));
+    }
+
+    /// The cluster stays healthy, since it survives a reboot.
+    fn note_boot_records(&mut self) {
+        for NodeStatus { id, .. } in self.nodes.iter().filter(|it| it.lacks_boot_record) {
+            self.problems.push(format!(
+                "node {id} cannot keep its boot record, so a restart counts as a reboot; see that \
+                 the record's folder is its own and has room, and restart it"
+            ));
+        }
     }
 
     /// Corrects the advice on racks, which knew nothing of memory.

@@ -145,6 +145,7 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
             "Copies that a panic or a bad block has failed",
             status.failed_copies.len() as u64,
         ),
+        ("lacks_boot_record", "A restart counts as a reboot", status.lacks_boot_record.into()),
         ("actives_not_in_step", "Actives with a copy not in step", status.not_in_step.into()),
         ("replication_buffer_bytes", "Replication buffers", usage.replication_buffer_bytes),
         ("memory_bytes", "Memory that counts against the limit", usage.memory_bytes),

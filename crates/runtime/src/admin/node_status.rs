@@ -56,6 +56,8 @@ pub struct NodeStatus {
     pub incarnation: Incarnation,
     /// What keeps it from serving, worded to follow "node 3".
     pub waiting_reason: Option<String>,
+    /// It cannot keep its boot record, so a restart will count as a reboot.
+    pub lacks_boot_record: bool,
     pub loaded_bytes: u64,
     pub bytes_to_load: u64,
     /// 0 while the node has no map.

@@ -7,6 +7,8 @@
 use std::fs::File;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
@@ -40,11 +42,14 @@ impl Slot {
     }
 }
 
+#[derive(Default)]
 pub struct DiskRecord {
     /// `None` if the file cannot be used. The next process then finds that it was not this one's.
     file: Option<File>,
     /// Is mixed into each checksum, so that a copy of the file is worthless. It may be out of date.
     file_id: u32,
+    /// It was emptied, and some slots may never be written again.
+    has_failed: AtomicBool,
 }
 
 impl DiskRecord {
@@ -55,7 +60,7 @@ impl DiskRecord {
             tracing::warn!(
                 "a restart will leave the copies unproven, since {folder} cannot be used: {error:#}"
             );
-            Self { file: None, file_id: 0 }
+            Self::default()
         })
     }
 
@@ -72,7 +77,12 @@ impl DiskRecord {
         let metadata = file.metadata()?;
         let created = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let id = format!("{VERSION} {} {}", metadata.ino(), created.unwrap_or_default().as_nanos());
-        Ok(Self { file: Some(file), file_id: crc_fast::crc32_iscsi(id.as_bytes()) })
+        let file_id = crc_fast::crc32_iscsi(id.as_bytes());
+        Ok(Self { file: Some(file), file_id, ..Self::default() })
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.file.is_some() && !self.has_failed.load(Relaxed)
     }
 
     pub fn sync_mark(&self) -> Option<SyncMark> {
@@ -132,6 +142,7 @@ impl DiskRecord {
         let length = (contents.len() as u16).to_le_bytes();
         let bytes = [&self.checksum(contents)[..], &length, contents].concat();
         if file.write_all_at(&bytes, slot.offset()).is_err() {
+            self.has_failed.store(true, Relaxed);
             // The node must not go on beside a record that would vouch for an old disk.
             file.set_len(0).expect("the boot record can be neither written nor emptied");
         }
@@ -231,6 +242,6 @@ mod tests {
     #[should_panic(expected = "neither written nor emptied")]
     fn a_node_does_not_go_on_beside_an_outdated_record() {
         let (_folder, path) = saved();
-        DiskRecord { file: File::open(path).ok(), file_id: 0 }.save_sync_mark(MARK);
+        DiskRecord { file: File::open(path).ok(), ..DiskRecord::default() }.save_sync_mark(MARK);
     }
 }
