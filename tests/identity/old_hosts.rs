@@ -156,6 +156,19 @@ fn snapshots_replace_their_cluster_only_once_it_no_longer_reaches_them() {
     old.await_seats(0);
 }
 
+/// To the snapshots it is a lost site: journal/old-machines.md.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn snapshots_that_were_recovered_out_of_reach_do_not_fence_their_cluster() {
+    let (mut live, mut old) = move_in_turn(1);
+    old.start(0).unwrap();
+    old.recover_survivors([0]);
+    live.start_all().unwrap();
+    let has_stopped = |site: &mut Site| !site.is_running(0) || site.is_fenced(0);
+    until("one side stops", || has_stopped(&mut old) || has_stopped(&mut live));
+    assert!(!live.is_fenced(0), "known bug: the side without the last sales goes on");
+}
+
 #[test]
 fn an_old_disk_does_not_replace_running_members_that_joined_after_it() {
     let mut live = Site::running(3, 0);

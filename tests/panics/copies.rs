@@ -1,5 +1,8 @@
 //! Panics in a copy's own work, which cost at most that copy.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use braidstream_node::Refusal;
 use braidstream_rig::{Rig, eventually, show, until};
 
@@ -76,6 +79,20 @@ fn a_panic_in_expiring_fails_only_the_active() {
     rig.settle();
     rig.verify();
     assert_eq!(insist(&rig, "MGET {a}sold {a}poison"), "ada Null");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_panic_in_expiring_does_not_fail_each_active_in_turn() {
+    let rig = start(3);
+    Bug::Expire.add(&rig, &ALL_NODES);
+    assert_eq!(rig.say("SET {a}poison bo PX 1"), "OK");
+    let has_failed = |node: &&u32| rig.log(**node).contains("a bug in Expire");
+    for _ in 0..200 {
+        sleep(Duration::from_millis(100));
+        let failed = ALL_NODES.iter().filter(has_failed).count();
+        assert!(failed < 2, "known bug: the next active expires the same key");
+    }
 }
 
 fn rebuild_with(bug: Bug) {
@@ -190,8 +207,7 @@ fn restarting_the_active_alone_brings_back_a_partition_whose_copies_have_all_fai
 }
 
 /// The good copy needs a snapshot, which the failed active cannot give.
-#[test]
-fn status_names_the_node_to_restart_when_the_only_good_copy_is_behind() {
+fn with_the_good_copy_behind() -> Rig {
     let mut rig = start(3);
     assert_eq!(rig.say("SET {a}1 nobody"), "OK");
     // After a restart, the first records are in no node's memory.
@@ -206,7 +222,24 @@ fn status_names_the_node_to_restart_when_the_only_good_copy_is_behind() {
     Bug::Apply.fix(&rig, &[0, 1]);
     std::fs::remove_dir_all(rig.cluster.data_dir(2)).unwrap();
     rig.cluster.start(2).unwrap();
+    rig
+}
 
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_failed_active_needs_no_restart_when_its_good_copy_is_behind() {
+    let rig = with_the_good_copy_behind();
+    let serves = |&node: &u32| rig.ask(node, &["GET", "{a}1"]).is_some_and(|it| show(&it) == "ada");
+    let is_back = (0..10).any(|_| {
+        sleep(Duration::from_millis(500));
+        ALL_NODES.iter().any(serves)
+    });
+    assert!(is_back, "known bug: a failed active gives no snapshot");
+}
+
+#[test]
+fn status_names_the_node_to_restart_when_the_only_good_copy_is_behind() {
+    let mut rig = with_the_good_copy_behind();
     // Its registration begins an election, in which the partition has no active.
     let partition = rig.partition_of("{a}");
     let status = rig.wait_until(|it| {
