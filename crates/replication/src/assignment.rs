@@ -107,7 +107,7 @@ pub struct Position {
     /// The copy's last record, committed or not.
     pub seqno: Seqno,
     /// The [rank](Self::rank) of the part of its log that it knows to be committed.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub committed: (Epoch, Seqno),
     /// The copy has been elected or has caught up with an active, and has forgotten nothing since.
     pub proven: bool,
