@@ -42,6 +42,12 @@ pub fn start_with_unreadable(rig: &mut Rig, file: PathBuf) {
     assert!(restart(rig));
 }
 
+/// One would be worked out from the parity.
+fn start_with_two_unreadable_sectors(rig: &mut Rig, file: PathBuf) {
+    rig.turn(NODE, Knob::FurtherUnreadableBlocks, 1).unwrap();
+    start_with_unreadable(rig, file);
+}
+
 #[test]
 fn the_only_copy_outlasts_starts_that_cannot_read_it() {
     let mut rig = running(1);
@@ -50,7 +56,7 @@ fn the_only_copy_outlasts_starts_that_cannot_read_it() {
     later.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "bo"])));
     // Enough starts for another round, which must carry the later sales out of the log.
     for _ in 0..5 {
-        start_with_unreadable(&mut rig, file.clone());
+        start_with_two_unreadable_sectors(&mut rig, file.clone());
         await_operator(&rig);
     }
     rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();
@@ -84,7 +90,7 @@ fn a_copy_that_was_given_up_does_not_come_back() {
     let keys = Vec::from_iter((0..16).map(|partition| rig.key(partition, "seat")));
     keys.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "ada"])));
     let file = fill_checkpoint(&mut rig);
-    start_with_unreadable(&mut rig, file);
+    start_with_two_unreadable_sectors(&mut rig, file);
     accept_loss(&rig);
     keys.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "bo"])));
     rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();

@@ -6,7 +6,7 @@ use crate::layer::{Kind, Layer, Records, put_record};
 
 const SECTOR_BYTES: u64 = 4 << 10;
 /// From this size on, a layer's duplicate starts a new sector. The last sector of a smaller one mostly has
-/// keys and their index too, which no duplicate replaces.
+/// keys and their index too, which only the [parity](crate::parity) gives back.
 const OWN_SECTOR_FROM_BYTES: u64 = 32 * SECTOR_BYTES;
 /// Only a snapshot's start precedes a run. A layer that has this much and no run will have none.
 const MAX_BYTES_BEFORE_RUN: u64 = 64 << 10;

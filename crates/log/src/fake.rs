@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -32,7 +33,7 @@ struct State {
     capacity: Option<usize>,
     fail_next_sync: bool,
     changes_left: Option<u64>,
-    unreadable: Option<Inode>,
+    unreadable: Option<(Inode, Range<u64>)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -121,8 +122,13 @@ impl FakeDisk {
 
     /// Makes reads of one file fail as on a bad sector. `None` heals it.
     pub fn set_unreadable(&self, name: Option<FileName>) {
+        self.set_unreadable_part(name, 0..u64::MAX);
+    }
+
+    /// Likewise, but only the reads that touch this part of it.
+    pub fn set_unreadable_part(&self, name: Option<FileName>, part: Range<u64>) {
         let mut state = self.0.lock();
-        state.unreadable = name.and_then(|name| state.names.get(&name).copied());
+        state.unreadable = name.and_then(|name| Some((*state.names.get(&name)?, part)));
     }
 
     /// Refuses writes that would take the files past this many bytes in all.
@@ -280,7 +286,11 @@ impl File for FakeFile {
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut state = self.disk.0.lock();
-        if state.unreadable == Some(self.inode) {
+        if let Some((inode, part)) = &state.unreadable
+            && *inode == self.inode
+            && offset < part.end
+            && part.start < offset + buffer.len() as u64
+        {
             return Err(Errno::IO.into());
         }
         let bytes = &state.content(self.inode)?.bytes;

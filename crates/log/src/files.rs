@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 
+use crate::layer::Layer;
+use crate::parity::{self, Patched};
 use crate::run::cache::Cache;
 use crate::{Disk, File, FileName, Options, is_media_error};
 
@@ -27,6 +29,8 @@ pub(crate) struct Files {
     spares: Mutex<Vec<(u64, u64)>>,
     /// How many open runs each file has.
     pins: Mutex<BTreeMap<u64, usize>>,
+    /// The bad sectors that the start has worked out, by file and offset.
+    restored: Mutex<BTreeMap<u64, BTreeMap<u64, Vec<u8>>>>,
     has_new_damage: AtomicBool,
     /// A read's error that says nothing about the data. It must stop the store.
     failure: Mutex<Option<io::Error>>,
@@ -43,6 +47,7 @@ impl Files {
             next_number: next_number.into(),
             spares,
             pins,
+            restored: Mutex::default(),
             has_new_damage,
             failure,
         })
@@ -93,6 +98,23 @@ impl Files {
         self.pins.lock().contains_key(&number)
     }
 
+    /// Opens a file to read, with its restored sectors in place of the bad ones.
+    pub fn open(&self, number: u64) -> io::Result<Box<dyn File>> {
+        let file = self.disk.open_to_read(FileName::Checkpoint(number))?;
+        Ok(match self.restored.lock().get(&number).cloned() {
+            Some(sectors) => Box::new(Patched { file, sectors: sectors.into_iter().collect() }),
+            None => file,
+        })
+    }
+
+    /// Works out a layer's bad sector from its [parity]. Returns whether it could.
+    pub fn restore_sector(&self, layer: Layer) -> io::Result<bool> {
+        let file = self.disk.open_to_read(FileName::Checkpoint(layer.file))?;
+        let Some(sector) = parity::restore(&*file, layer, &self.options)? else { return Ok(false) };
+        self.restored.lock().entry(layer.file).or_default().extend([sector]);
+        Ok(true)
+    }
+
     /// Reads any part of a file, and returns where in `buffer` it starts. The file is open only
     /// meanwhile, so there are never more open files than reading threads.
     pub fn read(&self, number: u64, part: Range<u64>, buffer: &mut Vec<u8>) -> io::Result<usize> {
@@ -103,7 +125,7 @@ impl Files {
         buffer.resize(length + block_bytes, 0);
         let start = buffer.as_ptr().addr().wrapping_neg() % block_bytes;
         let mut read = || {
-            let file = self.disk.open_to_read(FileName::Checkpoint(number))?;
+            let file = self.open(number)?;
             file.read_at(&mut buffer[start..][..length], part.start - skipped as u64)
         };
         // An error may pass, and a second try is far cheaper than a new copy.

@@ -1,7 +1,7 @@
 //! Checkpoint files: layers laid end to end.
 
 use std::io;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use braidstream_replication::PartitionId;
@@ -13,6 +13,7 @@ use crate::duplicate::Duplicate;
 use crate::files::Files;
 use crate::frame::Blocks;
 use crate::layer::{Kind, Layer, Records, put_record};
+use crate::parity::Parity;
 use crate::run::{Run, RunOpener};
 use crate::{File, FileName, Options, run};
 
@@ -32,6 +33,9 @@ pub(crate) struct ImageWriter {
     /// For the run of the layer being written.
     opener: RunOpener,
     duplicate: Duplicate,
+    /// Of what has been written of that layer. The rest is in `unwritten`, from `layer_at` on.
+    parity: Parity,
+    layer_at: usize,
 }
 
 impl ImageWriter {
@@ -52,6 +56,8 @@ impl ImageWriter {
             record,
             opener,
             duplicate: Duplicate::default(),
+            parity: Parity::new(&options),
+            layer_at: 0,
         }
     }
 
@@ -133,13 +139,15 @@ impl ImageWriter {
         let block_bytes = self.options.block_bytes;
         layer.records.get_or_insert_default().end = layer.length;
         let duplicate = take(&mut self.duplicate);
+        let parity = replace(&mut self.parity, Parity::new(&self.options));
         if self.opener.is_complete() {
             duplicate.put(&mut self.unwritten, layer);
+            parity.put(&mut self.unwritten, self.layer_at);
         }
         self.unwritten.resize(self.unwritten_bytes().next_multiple_of(block_bytes));
-        for bytes in [&mut layer.length, &mut layer.raw_bytes] {
-            *bytes = bytes.next_multiple_of(block_bytes as u64);
-        }
+        self.layer_at = self.unwritten_bytes();
+        layer.length = self.end().offset - layer.offset;
+        layer.raw_bytes = layer.raw_bytes.next_multiple_of(block_bytes as u64);
         take(&mut self.opener).finish(&self.files, *layer)
     }
 
@@ -167,6 +175,7 @@ impl ImageWriter {
         file.write_at(&self.unwritten.bytes()[..length], self.written)?;
         file.sync()?;
         self.written += length as u64;
+        self.parity.add(&self.unwritten.bytes()[take(&mut self.layer_at)..length]);
         self.unwritten.consume(length);
         Ok(length as u64)
     }
@@ -179,13 +188,13 @@ impl ImageWriter {
         if file.length()? > written + written / 8 {
             file.truncate(written)?;
         }
-        let number = std::mem::replace(&mut self.number, self.files.draw_number());
+        let number = replace(&mut self.number, self.files.draw_number());
         Ok(Some((number, file.length()?)))
     }
 
     /// Removes the open file, and forgets what is buffered.
     pub fn abandon(&mut self) -> io::Result<()> {
-        let Self { file, number, .. } = std::mem::replace(self, Self::new(&self.files));
+        let Self { file, number, .. } = replace(self, Self::new(&self.files));
         file.map_or(Ok(()), |_| self.files.disk.remove(FileName::Checkpoint(number)))
     }
 }

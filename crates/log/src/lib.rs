@@ -32,6 +32,7 @@ mod manifest;
 mod merges;
 mod options;
 mod pacer;
+mod parity;
 mod pending_reads;
 mod plan;
 mod priority;

@@ -29,6 +29,8 @@ pub enum Knob {
     SyncFails,
     /// Reads that touch the first block of the file with this inode fail, with `ReadErrno`.
     UnreadableInode,
+    /// How many blocks after that one cannot be read either.
+    FurtherUnreadableBlocks,
     ReadErrno,
     /// Name lookups take this much longer.
     LookupMillis,

@@ -111,6 +111,10 @@ fn borrow(descriptor: c_int) -> ManuallyDrop<File> {
     ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) })
 }
 
+fn unreadable_bytes() -> i64 {
+    (1 + knob(Knob::FurtherUnreadableBlocks)) * BLOCK_BYTES as i64
+}
+
 fn has_bad_block(descriptor: c_int) -> bool {
     let inode @ 1.. = knob(Knob::UnreadableInode) else { return false };
     borrow(descriptor).metadata().is_ok_and(|it| it.is_file() && it.ino() == inode as u64)
@@ -224,7 +228,7 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const u8, len: usize, a
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut u8, len: usize, at: i64) -> isize {
     wait_while(|| knob(Knob::ReadsStalled) != 0 && !is_boot_record(descriptor));
-    if at < BLOCK_BYTES as i64 && has_bad_block(descriptor) {
+    if at < unreadable_bytes() && has_bad_block(descriptor) {
         return fail(knob(Knob::ReadErrno) as c_int) as isize;
     }
     // SAFETY: the caller's arguments are passed on.
@@ -233,10 +237,8 @@ unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut u8, len: usize, at: 
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn read(descriptor: c_int, bytes: *mut u8, len: usize) -> isize {
-    let is_in_first_block = |at| at < BLOCK_BYTES as u64;
-    if has_bad_block(descriptor)
-        && borrow(descriptor).stream_position().is_ok_and(is_in_first_block)
-    {
+    let is_unreadable = |at| at < unreadable_bytes() as u64;
+    if has_bad_block(descriptor) && borrow(descriptor).stream_position().is_ok_and(is_unreadable) {
         return fail(knob(Knob::ReadErrno) as c_int) as isize;
     }
     // SAFETY: the caller's arguments are passed on.

@@ -217,7 +217,22 @@ fn from_runs<R: Restore>(
     let Some(stack) = opened.stack() else { return Ok(Ok((open(partition), Vec::new()))) };
     let top = stack.runs()[0].layer;
     let name = FileName::Checkpoint(top.file);
-    let file = source.disk.open_to_read(name)?;
+    let mut copy = from_entries_around(source, scanner, (partition, top), open)?;
+    if copy.is_none() && source.files.restore_sector(top)? {
+        copy = from_entries_around(source, scanner, (partition, top), open)?;
+    }
+    let Some(mut copy) = copy else { return Ok(Err(name)) };
+    Ok(copy.open_stack(stack).map(|()| (copy, opened.runs)).or(Err(name)))
+}
+
+/// `None` if they are damaged, and so is their duplicate.
+fn from_entries_around<R: Restore>(
+    source: &Source,
+    scanner: &mut Scanner,
+    (partition, top): (PartitionId, Layer),
+    open: Open<R>,
+) -> io::Result<Option<R>> {
+    let file = source.files.open(top.file)?;
     'layers: for layer in [top].into_iter().chain(top.duplicate()) {
         let mut whole = AsWhole(open(partition));
         for mut reader in LayerReader::around_run(partition, layer) {
@@ -225,9 +240,9 @@ fn from_runs<R: Restore>(
                 continue 'layers;
             }
         }
-        return Ok(whole.0.open_stack(stack).map(|()| (whole.0, opened.runs)).or(Err(name)));
+        return Ok(Some(whole.0));
     }
-    Ok(Err(name))
+    Ok(None)
 }
 
 /// The slot's runs that stay on disk.

@@ -38,6 +38,15 @@ pub struct Run {
 impl Run {
     /// Reads the footer and the index blocks of a layer's run.
     pub(crate) fn open(files: &Arc<Files>, layer: Layer) -> io::Result<Arc<Self>> {
+        match Self::read_index(files, layer) {
+            Err(error) if is_damage(&error) && files.restore_sector(layer)? => {
+                Self::read_index(files, layer)
+            }
+            result => result,
+        }
+    }
+
+    fn read_index(files: &Arc<Files>, layer: Layer) -> io::Result<Arc<Self>> {
         let start = layer.offset + layer.records.unwrap_or_default().run_start;
         let mut buffer = Vec::new();
         let mut read_footer = |layer: Layer| {

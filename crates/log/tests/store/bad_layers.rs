@@ -1,8 +1,9 @@
 //! Damage to the parts of a layer that a start reads (rule D5).
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use braidstream_log::run::{Entry, Footer, RunWriter, Stack};
+use braidstream_log::run::{Entry, Footer, Run, RunWriter, Stack};
 use braidstream_log::{FakeDisk, FileName, LoadProgress, Loaded, Offer, Options, Restore, load};
 use braidstream_replication::Malformed;
 use braidstream_replication::journal::{self, Image, Replay, put_entry};
@@ -13,10 +14,10 @@ const SECTOR_BYTES: usize = 4096;
 const FOOTER: Footer = Footer { since: 0, seqno: 9, purged: 2, key_count: 7, seed: 5, table_id: 3 };
 const AROUND: [&[u8]; 2] = [b"before the run", b"after the run"];
 
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 struct Opened {
     entries: Vec<Vec<u8>>,
-    footer: Option<Footer>,
+    run: Option<Arc<Run>>,
 }
 
 impl Replay for Opened {
@@ -30,7 +31,7 @@ impl Replay for Opened {
 
 impl Restore for Opened {
     fn open_stack(&mut self, stack: Stack) -> Result<(), Malformed> {
-        self.footer = Some(stack.runs()[0].footer());
+        self.run = stack.runs().first().cloned();
         Ok(())
     }
 }
@@ -95,7 +96,12 @@ fn with_layer(keys: u32) -> (FakeDisk, Vec<u8>) {
 fn opens_after(disk: &FakeDisk, damage: impl FnOnce(&mut Vec<u8>)) -> bool {
     let disk = disk.fork();
     disk.edit(FILE, damage);
-    start(&disk).copies == [Opened { entries: AROUND.map(Vec::from).into(), footer: Some(FOOTER) }]
+    opened_run(&disk).is_some()
+}
+
+fn opened_run(disk: &FakeDisk) -> Option<Arc<Run>> {
+    let Opened { entries, run } = start(disk).copies.remove(0);
+    run.filter(|run| entries == AROUND && run.footer() == FOOTER)
 }
 
 /// Whether it opens without the sector in which `text` first comes.
@@ -120,9 +126,51 @@ fn a_bad_sector_at_either_end_of_a_large_run_does_not_cost_its_copy() {
     }
 }
 
+/// How many keys a start can read after this damage, if it opens the run.
+fn keys_after(disk: &FakeDisk, damage: impl FnOnce(&FakeDisk)) -> Option<usize> {
+    let disk = disk.fork();
+    damage(&disk);
+    let run = opened_run(&disk)?;
+    Some((0..run.block_count()).flat_map(|block| run.read(block)).map(|block| block.len()).sum())
+}
+
+fn overwrite(disk: &FakeDisk, sector: usize) {
+    disk.edit(FILE, |bytes| bytes[sector * SECTOR_BYTES..][..SECTOR_BYTES].fill(0xa5));
+}
+
+#[test]
+fn a_bad_sector_with_keys_and_their_index_does_not_cost_its_copy() {
+    for keys in [1, 20, 1_000, 20_000, 70_000] {
+        let (disk, layer) = with_layer(keys);
+        let indexes = (0..layer.len()).filter(|&at| layer[at..].starts_with(b"BSR\x03"));
+        let sectors: Vec<_> = indexes.map(|at| at / SECTOR_BYTES).collect();
+        assert!(!sectors.is_empty());
+        for sector in sectors {
+            let all = Some(keys as usize);
+            assert_eq!(keys_after(&disk, |disk| overwrite(disk, sector)), all);
+            let at = (sector * SECTOR_BYTES) as u64;
+            assert_eq!(keys_after(&disk, |it| it.set_unreadable_part(Some(FILE), at..at + 1)), all);
+        }
+    }
+}
+
+/// These sizes put each of the records after the keys across a sector's boundary.
+#[test]
+fn no_bad_sector_of_a_small_run_costs_its_copy() {
+    for keys in 120..170 {
+        let (disk, layer) = with_layer(keys);
+        for sector in 0..layer.len() / SECTOR_BYTES {
+            assert!(keys_after(&disk, |disk| overwrite(disk, sector)).is_some(), "{keys} {sector}");
+        }
+    }
+}
+
+/// So is one such sector in a run that 0.6.0 wrote, which has no parity.
 #[test]
 #[should_panic(expected = "known bug:")]
-fn a_bad_sector_with_keys_and_their_index_does_not_cost_its_copy() {
-    let opens = opens_without_sector_of(&with_layer(20_000), b"BSR\x03");
-    assert!(opens, "known bug: an index is built again only from sound keys");
+fn a_second_bad_sector_beside_one_with_keys_and_their_index_does_not_cost_the_copy() {
+    let (disk, layer) = with_layer(20_000);
+    let index = layer.windows(4).position(|it| it == b"BSR\x03").unwrap() / SECTOR_BYTES;
+    let keys = keys_after(&disk, |disk| (index - 1..=index).for_each(|it| overwrite(disk, it)));
+    assert!(keys.is_some(), "known bug: the parity gives back only one sector");
 }
