@@ -33,11 +33,10 @@ impl<T: Table> Restored<T> {
         Self(StoredCopy::<Restoring<T>>::default().map_state(|_| restoring))
     }
 
-    /// Empties a table whose copy the journal has lost. Call it on the thread that loads.
+    /// A table whose copy the journal has lost is left as it is, under a stand-in. Call it on the thread that loads.
     pub fn finish(mut self) -> io::Result<(StoredCopy<()>, T)> {
-        if !self.is_consistent() {
-            drop(self.0.clear());
-            self.0.mark_damaged();
+        if !self.matches_journal() {
+            self.stand_in();
         }
         let mut state = Restoring::default();
         let copy = self.0.map_state(|restoring| state = restoring);
@@ -51,6 +50,16 @@ impl<T: Table> Restored<T> {
             reads => reads.into_iter().for_each(|reads| reads.fail()),
         });
         Ok((copy.with_failed_state(), table))
+    }
+
+    /// A durable table is never ahead of the journal's commit point, or behind its checkpoint, unless
+    /// one of the two has been damaged or replaced. A table that has failed says nothing about the
+    /// journal, which must be kept for the next start.
+    fn matches_journal(&self) -> bool {
+        let state = self.0.state();
+        state.table.is_err()
+            || self.is_stand_in()
+            || (!state.has_gap && state.kept <= self.0.commit())
     }
 }
 
@@ -82,12 +91,10 @@ impl<T: Table> Replay for Restored<T> {
         self.0.standing()
     }
 
-    /// A durable table is never ahead of the journal's commit point, or behind its checkpoint, unless
-    /// one of the two has been damaged or replaced. A table that has failed says nothing about the
-    /// journal, which must be kept for the next start.
+    /// A table that has outlived its copy's reset is no new damage.
     fn is_consistent(&self) -> bool {
-        let state = self.0.state();
-        state.table.is_err() || (!state.has_gap && state.kept <= self.0.commit())
+        self.matches_journal()
+            || self.standing() == Some(Standing { end: (0, 0), is_damaged: true })
     }
 }
 

@@ -57,7 +57,7 @@ pub trait Replay: Default + Send + 'static {
         None
     }
 
-    /// Asked after the last entry. A copy that says no is started afresh, as damaged.
+    /// Asked after the last entry. A copy that says no gets a [stand-in](Self::stand_in).
     fn is_consistent(&self) -> bool {
         true
     }

@@ -89,10 +89,18 @@ impl<S: State> StoredCopy<S> {
 
     /// Forgets everything. Returns the state, to be dropped.
     pub fn clear(&mut self) -> S {
-        (self.promised, self.damaged, self.log.checkpointed) = (0, false, 0);
-        (self.gone_back, self.is_stand_in) = (false, false);
+        (self.promised, self.damaged, self.gone_back, self.is_stand_in) = (0, false, false, false);
+        self.clear_log();
+        self.clear_state()
+    }
+
+    fn clear_log(&mut self) {
+        self.log.checkpointed = 0;
         self.log.abandon_snapshot();
         self.log.restart_at(0, History::default());
+    }
+
+    pub(crate) fn clear_state(&mut self) -> S {
         let empty = self.log.state.empty();
         self.log.state.replace(empty, 0)
     }
@@ -164,12 +172,13 @@ impl<S: State> Replay for StoredCopy<S> {
         self.damaged = true;
     }
 
-    /// A durable state has only its own files, so there is no room for a second copy.
+    /// A durable state is part of the unread copy, so it is emptied only when that is given up.
     fn stand_in(&mut self) {
-        if !S::IS_DURABLE {
-            drop(self.clear());
-            (self.damaged, self.is_stand_in) = (true, true);
+        match S::IS_DURABLE {
+            true => self.clear_log(),
+            false => drop(self.clear()),
         }
+        (self.damaged, self.is_stand_in) = (true, true);
     }
 
     fn is_stand_in(&self) -> bool {
@@ -178,7 +187,9 @@ impl<S: State> Replay for StoredCopy<S> {
 
     fn standing(&self) -> Option<Standing> {
         let end = (self.log.history().last_epoch(), self.log.last());
-        (!S::IS_DURABLE).then_some(Standing { end, is_damaged: self.damaged })
+        // Nothing would show later that the state was replaced, and so no longer fits the old log.
+        let could_mismatch = S::IS_DURABLE && self.is_stand_in;
+        (!could_mismatch).then_some(Standing { end, is_damaged: self.damaged })
     }
 }
 

@@ -69,7 +69,7 @@ pub enum Cause {
     File(FileName),
     /// [`Replay::replay`] refused an entry of the log. The copy is reset.
     Refused,
-    /// The copy was not [consistent](Replay::is_consistent), and is reset.
+    /// The copy was not [consistent](Replay::is_consistent), and has a stand-in or is reset.
     Inconsistent,
 }
 
@@ -183,7 +183,7 @@ pub fn load_with<R: Restore, D: Disk>(
     let (mut copies, mut last_entry, mut arrived) = (Vec::new(), Vec::new(), Vec::new());
     let mut damage = BTreeMap::<Cause, Vec<PartitionId>>::new();
     for (index, (mut rebuild, slot)) in rebuilt.into_iter().zip(&mut manifest.slots).enumerate() {
-        rebuild.check_consistency();
+        rebuild.check_consistency(end);
         if let Some(cause) = rebuild.cause() {
             damage.entry(cause).or_default().push(index as PartitionId);
         }

@@ -27,8 +27,8 @@ pub(super) struct Rebuild<R> {
     pub last_entry: Position,
     /// For [`Slot::runs`].
     runs: Vec<Arc<Run>>,
-    /// The file of a layer that could not be read.
-    unread: Option<FileName>,
+    /// Why it has had a stand-in.
+    unread: Option<Cause>,
 }
 
 #[derive(Clone, Copy)]
@@ -104,7 +104,7 @@ impl<R: Replay> Rebuild<R> {
                 (copy, unread) = (empty, Some(name));
             }
         }
-        Ok(Self { runs, unread, ..Self::new(copy, slot) })
+        Ok(Self { runs, unread: unread.map(Cause::File), ..Self::new(copy, slot) })
     }
 
     /// Offers an entry of the log that ends at `end`.
@@ -148,8 +148,18 @@ impl<R: Replay> Rebuild<R> {
         (self.resume.max(end), self.lost_ahead.iter().rev().cloned().collect())
     }
 
-    pub fn check_consistency(&mut self) {
-        if !self.copy.is_consistent() {
+    /// Call it once the log has been read, which ends at `end`.
+    pub fn check_consistency(&mut self, end: Position) {
+        if matches!(self.health, Health::Intact) {
+            self.reach(end);
+        }
+        if self.copy.is_consistent() {
+            return;
+        }
+        self.copy.stand_in();
+        if self.copy.is_stand_in() {
+            self.unread = Some(Cause::Inconsistent);
+        } else {
             let cause = self.cause().unwrap_or(Cause::Inconsistent);
             (self.copy, self.health) = (R::default(), Health::Reset(cause));
         }
@@ -164,7 +174,7 @@ impl<R: Replay> Rebuild<R> {
     pub fn cause(&self) -> Option<Cause> {
         match self.health {
             Health::Intact if self.copy.is_stand_in() => {
-                Some(self.unread.map_or(Cause::Refused, Cause::File))
+                Some(self.unread.unwrap_or(Cause::Refused))
             }
             Health::Intact => None,
             Health::Prefix(cause, _) | Health::Reset(cause) => Some(cause),
@@ -179,10 +189,7 @@ impl<R: Replay> Rebuild<R> {
             slot.runs = std::mem::take(&mut self.runs);
         }
         let lost_from = match self.health {
-            Health::Intact => {
-                self.reach(end);
-                return self.copy;
-            }
+            Health::Intact => return self.copy,
             Health::Prefix(_, from) => {
                 slot.lost.truncate(slot.lost.len() - self.lost_ahead.len());
                 from

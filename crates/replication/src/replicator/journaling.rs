@@ -63,12 +63,15 @@ impl Journal {
 
     /// Gives up the unread copy that this one stands in for. The partition has an active by now,
     /// which holds every committed write unless an operator has accepted their loss.
-    pub fn replace_unread<S>(&mut self, partition: PartitionId, copy: &mut StoredCopy<S>) {
+    pub fn replace_unread<S: State>(&mut self, partition: PartitionId, copy: &mut StoredCopy<S>) {
         if std::mem::take(&mut copy.is_stand_in) {
             self.append(partition, &Entry::Delete);
             self.append(partition, &Entry::Promise(copy.promised));
             if copy.needs_repair() {
                 self.append(partition, &Entry::Damaged);
+            }
+            if S::IS_DURABLE {
+                drop(copy.clear_state());
             }
         }
     }

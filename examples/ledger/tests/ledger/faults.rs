@@ -155,31 +155,92 @@ fn a_start_that_goes_wrong_loses_nothing() {
     assert_eq!(client_of(rig).balance("b", "a"), 7);
 }
 
-/// The seat store outlasts this: journal/bugs/x06-read-error-erases-copy.md.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn the_only_copy_outlasts_a_start_that_cannot_read_its_manifest() {
-    let rig = &mut start_ledger(1, 1);
-    assert_eq!(client_of(rig).call(&[b"DEPOSIT", b"b", b"a", b"7"]).map(number), Some(7));
-    rig.cluster.kill(0).unwrap();
-    let path = rig.cluster.data_dir(0).join("manifest");
-    // The handle follows the file if a start sets it aside.
-    let (good, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
-    file.write_all_at(&vec![0xff; good.len()], 0).unwrap();
-    rig.cluster.start(0).unwrap();
-    let needs_force = |rig: &Rig| {
-        rig.attempt("force-election").is_err_and(|it| it.contains("--accept-data-loss"))
-    };
-    until("it calls for the operator", || needs_force(rig));
-    rig.cluster.kill(0).unwrap();
+/// A node with the only copy of a deposit of 7, which is in the table's own file too.
+fn with_synced_deposit() -> Rig {
+    let mut rig = start_ledger(1, 1);
+    assert_eq!(client_of(&rig).call(&[b"DEPOSIT", b"b", b"a", b"7"]).map(number), Some(7));
+    // Restarts bring on a round.
+    while status_of(&rig, 0).usage.checkpoint_bytes == 0 {
+        rig.cluster.kill(0).unwrap();
+        rig.cluster.start(0).unwrap();
+        rig.settle();
+    }
+    rig
+}
 
-    file.write_all_at(&good, 0).unwrap();
+fn needs_force(rig: &Rig) -> bool {
+    rig.attempt("force-election").is_err_and(|it| it.contains("--accept-data-loss"))
+}
+
+/// Starts the node several times with junk at the start of these files, and then once without.
+fn while_spoiled(rig: &mut Rig, prefix: &str, meanwhile: impl FnOnce(&Rig)) {
+    rig.cluster.kill(0).unwrap();
+    let entries = fs::read_dir(rig.cluster.data_dir(0)).unwrap().map(Result::unwrap);
+    let entries = entries.filter(|it| it.file_name().to_string_lossy().starts_with(prefix));
+    // A handle follows its file if a start sets that aside.
+    let spoiled = Vec::from_iter(entries.filter_map(|entry| {
+        let good = fs::read(entry.path()).unwrap();
+        // A log with no good frame after the bad one would pass for a torn write.
+        let (at, length) = match prefix {
+            "log" => (good.windows(6).position(|it| it == b"marker")?, 1),
+            _ => (0, good.len()),
+        };
+        let file = File::options().write(true).open(entry.path()).unwrap();
+        file.write_all_at(&vec![0xff; length], at as u64).unwrap();
+        Some((file, good[at..][..length].to_vec(), at as u64))
+    }));
+    // Enough starts for a round that would free the unread files.
+    for _ in 0..4 {
+        rig.cluster.kill(0).unwrap();
+        rig.cluster.start(0).unwrap();
+        until("it calls for the operator", || needs_force(rig));
+    }
+    meanwhile(rig);
+    rig.cluster.kill(0).unwrap();
+    spoiled.iter().for_each(|(file, good, at)| file.write_all_at(good, *at).unwrap());
     rig.cluster.start(0).unwrap();
-    until("the deposit is read", || {
-        assert!(!needs_force(rig), "known bug: a durable table gives up what a start cannot read");
+}
+
+fn assert_balance(rig: &Rig, balance: u64) {
+    until("the balance is read", || {
+        assert!(!needs_force(rig), "the copy was given up");
         let reply = client_of(rig).call_at(&rig.address(0), &[b"BALANCE", b"b", b"a"]);
-        reply.filter(Result::is_ok).map(number) == Some(7)
+        reply.filter(Result::is_ok).map(number).inspect(|&it| assert_eq!(it, balance)).is_some()
     });
+}
+
+fn assert_outlasts_spoiled(prefix: &str) {
+    let rig = &mut with_synced_deposit();
+    client_of(rig).insist(&[b"DEPOSIT", b"b", b"marker", b"1"]).unwrap();
+    assert_eq!(number(client_of(rig).insist(&[b"DEPOSIT", b"b", b"a", b"2"])), 9);
+    while_spoiled(rig, prefix, |_| {});
+    assert_balance(rig, 9);
+}
+
+#[test]
+fn the_only_copy_outlasts_a_start_that_cannot_read_its_manifest() {
+    assert_outlasts_spoiled("manifest");
+}
+
+#[test]
+fn the_only_copy_outlasts_a_start_that_cannot_read_its_checkpoint() {
+    assert_outlasts_spoiled("checkpoint");
+}
+
+#[test]
+fn the_only_copy_outlasts_a_start_that_cannot_read_its_log() {
+    assert_outlasts_spoiled("log");
+}
+
+#[test]
+fn a_table_that_was_given_up_is_emptied_and_does_not_come_back() {
+    let rig = &mut with_synced_deposit();
+    while_spoiled(rig, "manifest", |rig| {
+        rig.run("force-election --accept-data-loss");
+        assert_balance(rig, 0);
+        client_of(rig).insist(&[b"DEPOSIT", b"b", b"a", b"2"]).unwrap();
+    });
+    assert_balance(rig, 2);
 }
 
 /// Kills the victim, tampers, and starts it again. Returns whether it found its copies damaged.
