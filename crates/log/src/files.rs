@@ -24,6 +24,8 @@ pub(crate) struct Files {
     pub cache: Cache,
     /// How many blocks lookups have read from the disk.
     pub block_reads: AtomicU64,
+    /// See [`Stack::ask_for_round`](crate::run::Stack::ask_for_round).
+    pub has_unwritten_guesses: AtomicBool,
     next_number: AtomicU64,
     /// Each one's number and length.
     spares: Mutex<Vec<(u64, u64)>>,
@@ -44,6 +46,7 @@ impl Files {
             options,
             cache: Cache::new(options.segment_bytes),
             block_reads,
+            has_unwritten_guesses: false.into(),
             next_number: next_number.into(),
             spares,
             pins,

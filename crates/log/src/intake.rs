@@ -104,7 +104,7 @@ impl Incoming {
 
     /// `None` unless the whole run is on disk, and has nothing newer than `seqno`.
     pub fn receipt(&self, seqno: Seqno) -> Option<Vec<u8>> {
-        let Stack { runs, whole_bytes } = self.transfer.progress.lock().stack.clone()?;
+        let Stack { runs, whole_bytes, .. } = self.transfer.progress.lock().stack.clone()?;
         let Layer { file, length, raw_bytes, records, .. } = runs[0].layer;
         let (Records { run_footer, run_end, .. }, mut receipt) = (records?, Vec::new());
         for number in [file, length, raw_bytes, run_footer, run_end, whole_bytes] {
@@ -137,7 +137,7 @@ pub(crate) fn open_receipt(files: &Arc<Files>, receipt: &[u8]) -> io::Result<Sta
     };
     let records = Some(Records { end: run_end, run_start: 0, run_end, run_footer });
     let run = Run::open(files, Layer { file, offset: 0, length, raw_bytes, records })?;
-    Ok(Stack { runs: [run].into(), whole_bytes })
+    Ok(Stack::new([run].into(), whole_bytes))
 }
 
 /// Keeps the file of a receipt that was not opened, for the next start to try.
@@ -270,6 +270,6 @@ impl ArrivingFile {
         shared.files.disk.sync_folder()?;
         shared.state.lock().received_files.extend(file);
         let whole_bytes = self.assembler.take().map_or(0, |assembler| assembler.whole_bytes);
-        Ok(Stack { runs: [run].into(), whole_bytes })
+        Ok(Stack::new([run].into(), whole_bytes))
     }
 }

@@ -12,6 +12,7 @@
 mod catalog;
 mod checkpoint;
 mod compression;
+mod counter;
 mod disk;
 mod duplicate;
 mod error;

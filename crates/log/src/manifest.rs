@@ -78,7 +78,7 @@ impl Slot {
 
     pub fn stack(&self) -> Option<run::Stack> {
         let (runs, whole_bytes) = (self.runs.iter().rev().cloned().collect(), self.whole_bytes);
-        (!self.runs.is_empty()).then_some(run::Stack { runs, whole_bytes })
+        (!self.runs.is_empty()).then_some(run::Stack::new(runs, whole_bytes))
     }
 
     pub fn stack_bytes(&self) -> u64 {

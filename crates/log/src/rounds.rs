@@ -39,6 +39,8 @@ const SHORT_FILES_PER_FILE: u64 = 16;
 const MAX_STALLS_WHEN_FULL: u32 = 3;
 /// ...and this many between rounds that may free some of the disk.
 const IDLE_STEPS_WHEN_FULL: u32 = 10;
+/// A size that was guessed is counted only after a round. But for the first, that waits this many steps.
+const IDLE_STEPS_AFTER_GUESSES: u32 = 150;
 
 pub(crate) struct Rounds {
     disk: Arc<dyn Disk>,
@@ -250,7 +252,11 @@ impl Rounds {
         // Images save what a bad head held. It can be freed once the next commit has left it.
         let bad_segment = shared.state.lock().bad_segment.filter(|&bad| bad >= start.segment);
         let replaces_damage = bad_segment.is_some_and(|bad| bad < head.segment || logged > 0);
+        let ends_guesses = shared.files.has_unwritten_guesses.load(Relaxed)
+            && self.idle_steps
+                > self.began_at.map_or(IDLE_STEPS_WHEN_FULL, |_| IDLE_STEPS_AFTER_GUESSES);
         replaces_damage
+            || ends_guesses
             || is_log_long
             || outweighs_room
             || has_arrivals
@@ -283,6 +289,7 @@ impl Rounds {
         let mut state = shared.state.lock();
         (self.began_at, self.idle_steps) = (resumed.is_none().then_some(synced), 0);
         self.is_owed = false;
+        shared.files.has_unwritten_guesses.fetch_and(resumed.is_some(), Relaxed);
         let request = |Wanted { partition, is_whole: merges }| {
             let is_unread = self.catalog.manifest.slots[usize::from(partition)].is_unread;
             let is_whole = merges || is_unread || self.owe_whole.contains(&partition);

@@ -15,6 +15,7 @@ use triomphe::Arc;
 use crate::table::free::free_in_background;
 use crate::table::items::Tally;
 use crate::table::outcome::replacement;
+use crate::table::recount::Recount;
 use crate::table::{Entry, ITEM_OVERHEAD_BYTES, Table, decode_change_with_priors};
 
 /// A chunk is also one step of catching up.
@@ -209,6 +210,7 @@ impl Table {
         self.items.spares_tombstones = old.spares_tombstones;
         self.items.residency.is_cold = true;
         self.items.residency.evicted = Tally { count: footer.key_count as usize, bytes };
+        self.items.residency.recount = Recount::starting_at(footer.seqno, bytes);
         self.deadlines.note_evicted(footer.seqno);
         if old.pages.len() > 1 {
             free_in_background(Box::new(old.pages));

@@ -43,6 +43,7 @@ mod pending;
 mod prefetch;
 #[allow(unsafe_code)]
 mod raw;
+mod recount;
 mod residency;
 mod row;
 mod scan;

@@ -24,6 +24,7 @@ use crate::table::item::Item;
 use crate::table::items::Tally;
 use crate::table::large::{Body, Large, Rows};
 use crate::table::outcome::{builds_on_old_value, replacement};
+use crate::table::recount::Recount;
 use crate::table::slot::{NEVER, Slot};
 use crate::table::{
     ChunkItem, Effect, ITEM_OVERHEAD_BYTES, Table, TableImage, Value, decode_change_with_priors,
@@ -41,6 +42,7 @@ pub struct Residency {
     pub index_bytes: usize,
     /// The live keys that are only on disk. Their number is always exact.
     pub evicted: Tally,
+    pub recount: Recount,
     /// See [`Table::set_exact_size`].
     pub has_exact_size: bool,
     /// Tells this table's runs from those of the tables that it has replaced.
@@ -73,6 +75,7 @@ impl Default for Residency {
             disk: None,
             index_bytes: 0,
             evicted: Tally::default(),
+            recount: Recount::default(),
             has_exact_size: false,
             table_id: 1,
             last_table_id: Arc::new(1.into()),
@@ -149,10 +152,12 @@ impl Table {
         let Some(footer) = stack.runs().first().map(|run| run.footer()) else { return table };
         let count = footer.key_count as usize;
         let bytes = stack.whole_bytes() as usize + count * (ITEM_OVERHEAD_BYTES - 1);
+        let bytes = if count > 0 { bytes } else { 0 };
         (table.items.seqno, table.items.purged) = (footer.seqno, footer.purged);
         table.items.residency = Residency {
             is_cold: footer.seqno > 0,
-            evicted: Tally { count, bytes: if count > 0 { bytes } else { 0 } },
+            evicted: Tally { count, bytes },
+            recount: Recount::starting_at(footer.seqno, bytes),
             table_id: footer.table_id,
             last_table_id: Arc::new(footer.table_id.into()),
             imaged: Some(footer.seqno),
@@ -181,9 +186,7 @@ impl Table {
             self.items.purge_heavy_runs(runs);
         }
         let residency = &mut self.items.residency;
-        let loaded_bytes: u64 = runs.iter().map(|run| run.loaded_bytes()).sum();
-        let Tally { count, bytes } = &mut residency.evicted;
-        *bytes = (*bytes).min(loaded_bytes as usize + *count * ITEM_OVERHEAD_BYTES);
+        residency.recount.correct(&mut residency.evicted, &stack, residency.is_cold);
         residency.tombstones_kept_after = footer.seqno;
         residency.index_bytes = runs.iter().map(|run| run.memory_bytes()).sum();
         let disk = residency.disk.get_or_insert_with(|| Box::new(Disk::new(stack.clone())));
@@ -338,7 +341,11 @@ impl Table {
     ) -> bool {
         let Self { items, hasher, .. } = self;
         let disk = items.residency.cold().filter(|_| items.get(hasher.key(key)).is_none());
-        match disk.map(|disk| disk.size_of(key, items.residency.has_exact_size)) {
+        let size = disk.map(|disk| disk.size_of(key, items.residency.has_exact_size));
+        if let (Some(disk), Some(StoredSize::Unread)) = (disk, &size) {
+            disk.stack().ask_for_round();
+        }
+        match size {
             Some(StoredSize::Live(bytes)) => items.residency.count_off(bytes),
             Some(StoredSize::Unread) if !may_be_new() => {
                 let len = replacement(effect).flatten().map_or(0, |it| it.value.bytes().len());

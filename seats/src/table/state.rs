@@ -221,6 +221,8 @@ impl Table {
     /// deferred changes.
     pub fn sorted_run(&mut self, seed: u64) -> TableImage {
         let image = TableImage::new(&self.items, seed).folding(&mut self.deferred);
+        let (seqno, bytes) = (self.items.seqno, self.items.total().bytes);
+        self.items.residency.recount.note_image(seqno, bytes);
         self.items.count_as_imaged();
         self.items.residency.note_image(image.seqno());
         image

@@ -67,6 +67,12 @@ impl Pair {
         while self.replica.evict(Eviction::All) {}
     }
 
+    fn recount(&mut self) {
+        self.replica
+            .take_stack(self.stack.with_count_of(&self.stack).expect("it has asked for one"));
+        assert!(self.stack.with_count_of(&self.stack).is_none(), "it asks again for the same runs");
+    }
+
     /// The replica's size as a percentage of the active's.
     fn counted_percent(&self) -> usize {
         self.replica.data_bytes() * 100 / self.active.table.data_bytes()
@@ -126,20 +132,57 @@ fn an_unread_tombstone_is_not_taken_off_the_size() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_fold_counts_the_growth_of_small_values_beside_large_ones() {
     let mut pair = Pair { defers: true, ..Pair::default() };
     for (suffix, length) in [("order", 2_000), ("hold", 5), ("hold", 2_000)] {
         pair.set(suffix, length);
         pair.write_and_evict();
     }
-    assert!(pair.counted_percent() >= 99, "known bug: it counts {}%", pair.counted_percent());
+    pair.recount();
+    assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
+}
+
+#[test]
+fn the_guesses_of_restarts_do_not_add_up() {
+    let mut pair = Pair::default();
+    pair.set("hold", 5);
+    pair.add_members(0);
+    pair.defers = true;
+    for _ in 0..4 {
+        pair.set("order", 2_000);
+        pair.write_and_evict();
+        pair.replica.reopen(pair.stack.clone());
+        pair.for_each("order", |txn, key| _ = txn.delete(key));
+        pair.catch_up();
+        pair.write_and_evict();
+        assert!(pair.counted_percent() > 150);
+        pair.recount();
+        assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
+    }
+}
+
+#[test]
+fn counts_that_come_late_correct_an_error_only_once() {
+    let mut pair = Pair::default();
+    pair.set("order", 2_000);
+    pair.write_and_evict();
+    pair.replica.reopen(pair.stack.with_whole_bytes(1_000_000));
+    let mut counts = vec![pair.stack.clone()];
+    for suffix in ["hold", "ticket"] {
+        pair.set(suffix, 300);
+        pair.write_and_evict();
+        counts.push(pair.stack.clone());
+    }
+    pair.set("hold", 5);
+    for earlier in counts {
+        pair.replica.take_stack(pair.stack.with_count_of(&earlier).unwrap());
+        assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
+    }
 }
 
 /// 0.6.0 saved as little as 1% of the size.
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_whole_merge_mends_a_size_that_was_saved_too_low() {
+fn a_count_mends_a_size_that_was_saved_too_low() {
     let mut pair = Pair::default();
     for suffix in ["order", "ticket"] {
         pair.set(suffix, 2_000);
@@ -147,15 +190,16 @@ fn a_whole_merge_mends_a_size_that_was_saved_too_low() {
     }
     let [right, low] = [1, 100].map(|divisor| {
         let saved = pair.stack.with_whole_bytes(pair.stack.whole_bytes() / divisor);
-        pair.replica.reopen(saved.merged(0..2));
+        pair.stack = saved.merged(0..saved.runs().len());
+        pair.replica.reopen(pair.stack.clone());
+        pair.recount();
         pair.counted_percent()
     });
-    assert!(right >= 99, "{right}%");
-    assert!(low >= 99, "known bug: it counts {low}%");
+    assert_eq!([right, low], [100, 100]);
 }
 
-/// The counted percentage, after sets were deleted that lay among large values, or among equal ones.
-fn after_deleting_sets_among(values: u32, length: usize) -> usize {
+/// After sets were deleted that lay among large values, or among equal ones.
+fn after_deleting_sets_among(values: u32, length: usize) -> Pair {
     let mut pair = Pair::default();
     for number in 0..values {
         let key = format!("chart:{number}");
@@ -173,20 +217,28 @@ fn after_deleting_sets_among(values: u32, length: usize) -> usize {
     }
     pair.write_and_evict();
     sets.iter().for_each(|key| pair.commit(|txn| _ = txn.delete(key.as_bytes())));
-    pair.counted_percent()
+    pair
 }
 
 #[test]
 fn deleted_collections_take_off_nothing_of_their_large_neighbours() {
-    let percent = after_deleting_sets_among(50, 100_000);
+    let percent = after_deleting_sets_among(50, 100_000).counted_percent();
     assert!((98..=102).contains(&percent), "{percent}%");
 }
 
 #[test]
 #[should_panic(expected = "known bug:")]
 fn deleted_collections_take_off_nothing_of_neighbours_with_equal_values() {
-    let percent = after_deleting_sets_among(5_000, 1_000);
+    let percent = after_deleting_sets_among(5_000, 1_000).counted_percent();
     assert!(percent >= 98, "known bug: it counts {percent}%");
+}
+
+#[test]
+fn a_count_mends_what_deleted_collections_took_off_their_neighbours() {
+    let mut pair = after_deleting_sets_among(5_000, 1_000);
+    pair.write_and_evict();
+    pair.recount();
+    assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
 }
 
 #[test]

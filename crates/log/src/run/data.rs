@@ -53,7 +53,7 @@ impl<'a> Entry<'a> {
 
     /// A head's value ends in a varint: 0, or 1 more than the age of the collection that it starts.
     #[inline]
-    pub(super) fn split_head(&self) -> Option<(&'a [u8], u64)> {
+    pub fn split_head(&self) -> Option<(&'a [u8], u64)> {
         let (_, rest) =
             self.value.split_last().filter(|_| self.kind == HEAD && self.subkey.is_none())?;
         let length = rest.iter().rposition(|&byte| byte < 0x80).map_or(0, |last| last + 1);

@@ -25,6 +25,7 @@ pub struct Merge {
     /// The current entry's value, if it is a head.
     head: Vec<u8>,
     existed: bool,
+    decoded_bytes: usize,
 }
 
 /// Goes through one run's entries. It starts before the first.
@@ -40,13 +41,15 @@ impl Scan {
         (self.entry < self.block.len()).then(|| self.block.entry(self.entry))
     }
 
+    /// Returns how much it has decoded.
     #[inline]
-    fn advance(&mut self) -> Result<(), BadBlock> {
+    fn advance(&mut self) -> Result<usize, BadBlock> {
         self.entry += 1;
         if self.entry >= self.block.len() && self.blocks.decode_next(&mut self.block)? {
             self.entry = 0;
+            return Ok(self.block.memory_bytes());
         }
-        Ok(())
+        Ok(0)
     }
 }
 
@@ -75,7 +78,12 @@ impl Merge {
         }));
         let (ties, state) = ((0..scans.len()).collect(), State::Passed);
         let (row_depth, generation, head, existed) = Default::default();
-        Self { scans, since, ties, state, row_depth, generation, head, existed }
+        Self { scans, since, ties, state, row_depth, generation, head, existed, decoded_bytes: 0 }
+    }
+
+    /// The size of the blocks that it has gone into since the last call.
+    pub(super) fn take_decoded_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.decoded_bytes)
     }
 
     /// Leaves out these blocks of the runs that are in files. It must not have started.
@@ -118,7 +126,9 @@ impl Merge {
     }
 
     fn step(&mut self) -> Result<State, BadBlock> {
-        self.ties.drain(..).try_for_each(|tie| self.scans[tie].advance())?;
+        for tie in self.ties.drain(..) {
+            self.decoded_bytes += self.scans[tie].advance()?;
+        }
         let mut least = None;
         for (index, scan) in self.scans.iter().enumerate() {
             let Some(name) = scan.entry().map(|entry| entry.name()) else { continue };

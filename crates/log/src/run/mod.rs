@@ -9,6 +9,7 @@
 
 mod block;
 pub(crate) mod cache;
+mod count;
 mod data;
 mod filter;
 mod index;
@@ -26,6 +27,8 @@ use braidstream_replication::codec::Reader;
 use braidstream_replication::{Malformed, Seqno};
 
 pub use self::block::DataBlock;
+pub(crate) use self::count::Count;
+pub use self::count::{Counted, SizeOf};
 pub use self::data::{Entries, Entry};
 pub use self::filter::{key_hash, row_hash};
 pub use self::index::Line;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::index::Index;
 use super::reindex::reindex;
-use super::{DataBlock, Footer, Line};
+use super::{DataBlock, Footer, Line, SizeOf};
 use crate::files::{Files, is_damage};
 use crate::layer::{Layer, RUN_BLOCK_OVERHEAD_BYTES, Records, is_intact_run_block};
 
@@ -30,7 +30,9 @@ pub struct Run {
     pub(crate) layer: Layer,
     /// Where it starts in its file.
     start: u64,
-    files: Arc<Files>,
+    pub(super) files: Arc<Files>,
+    /// Of the stack that ends with it.
+    pub(crate) count_request: Mutex<Option<SizeOf>>,
     is_damaged: AtomicBool,
     failed_lookups: Mutex<BTreeSet<usize>>,
 }
@@ -94,6 +96,7 @@ impl Run {
             layer,
             start,
             files: Arc::clone(files),
+            count_request: Mutex::default(),
             is_damaged: false.into(),
             failed_lookups: Mutex::default(),
         })

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{MergedRun, Run};
+use super::{Counted, MergedRun, Run};
 use crate::files::Files;
 use crate::image_file::ImageWriter;
 use crate::{FakeDisk, Options};
@@ -13,9 +13,14 @@ use crate::{FakeDisk, Options};
 pub struct Stack {
     pub(crate) runs: Arc<[Arc<Run>]>,
     pub(crate) whole_bytes: u64,
+    pub(crate) counted: Option<Box<Counted>>,
 }
 
 impl Stack {
+    pub(crate) fn new(runs: Arc<[Arc<Run>]>, whole_bytes: u64) -> Self {
+        Self { runs, whole_bytes, counted: None }
+    }
+
     /// Newest first. The last has everything from seqno 0 on.
     #[inline]
     pub fn runs(&self) -> &[Arc<Run>] {
@@ -36,7 +41,7 @@ impl Stack {
         let run = on_fake_disk(blocks);
         let below = if run.footer().since == 0 { &[] } else { self.runs() };
         let runs: Arc<[_]> = [&[run], below].concat().into();
-        Self { whole_bytes: runs.iter().map(|run| run.loaded_bytes()).sum(), runs }
+        Self { whole_bytes: runs.iter().map(|run| run.loaded_bytes()).sum(), runs, counted: None }
     }
 
     /// For tests: the same runs, with another size on record.
@@ -50,7 +55,7 @@ impl Stack {
         let mut merged = MergedRun::new(&self.runs[range], below);
         while merged.step().expect("the runs are intact") {}
         let run = on_fake_disk(std::iter::from_fn(|| merged.writer.take_block()).collect());
-        Self { runs: [above, &[run], below].concat().into(), whole_bytes: self.whole_bytes }
+        Self::new([above, &[run], below].concat().into(), self.whole_bytes)
     }
 }
 
