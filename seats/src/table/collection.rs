@@ -379,10 +379,12 @@ impl<'a> Collection<'a> {
     fn merged(self, direction: Direction, from: &[u8]) -> impl Iterator<Item = Row<'a>> + use<'a> {
         let in_memory = self.trees().map(|(rows, hides)| {
             let matters = move |rows: &Summary| rows.live > 0 || (hides && rows.existed > 0);
-            Either::Left(rows.walk(direction, |subkey| subkey < from, matters))
+            rows.walk(direction, |subkey| subkey < from, matters)
         });
-        let on_disk = self.on_disk.map(|rows| rows.walk(direction, from));
-        merge_layers(in_memory.chain(on_disk.map(Either::Right)).collect(), direction)
+        match self.on_disk {
+            None => Either::Left(merge_layers(in_memory.collect(), direction)),
+            Some(rows) => Either::Right(rows.walk_under(in_memory.collect(), direction, from)),
+        }
     }
 }
 

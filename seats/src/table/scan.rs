@@ -16,6 +16,9 @@ pub const SCAN_POSITION_BITS: u32 = BOOKMARK_BITS + 1;
 /// The most bytes of keys that one step of a scan visits in memory, and on disk.
 pub(super) const SCAN_STEP_BYTES: usize = 1 << 20;
 
+/// A step in memory may read this many times as much of the values that its keys have replaced.
+const READ_PER_STEP_BYTE: usize = 16;
+
 /// In a position: the rest is a bookmark in the runs.
 const IN_RUNS: u32 = 1 << BOOKMARK_BITS;
 /// In a position among the pages: earlier steps have left keys to the runs.
@@ -71,10 +74,14 @@ impl Txn<'_, '_> {
                 base.pending_keys().filter(is_here).filter(|key| table.items.get(*key).is_none());
             committed.filter(is_here).chain(uncommitted)
         };
+        let cost = |key: Key| {
+            let disk = self.is_left_to_runs(key).err();
+            key.bytes.len() + disk.map_or(0, |it| it.lookup_bytes(key.bytes)) / READ_PER_STEP_BYTE
+        };
         // A page of long keys takes several steps, so a position can be inside a page.
         let mut mask = table.items.page_mask(position) | ((position + 1).next_power_of_two() - 1);
         while mask.count_ones() < PAGE_BITS
-            && keys_under(mask).map(|key| key.bytes.len()).sum::<usize>() > SCAN_STEP_BYTES
+            && keys_under(mask).map(cost).sum::<usize>() > SCAN_STEP_BYTES
         {
             mask = mask << 1 | 1;
         }
@@ -87,7 +94,7 @@ impl Txn<'_, '_> {
         }
         for key in keys_under(mask) {
             if self.scratch.position(key).is_none()
-                && !self.is_left_to_runs(key)
+                && !self.is_left_to_runs(key).unwrap_or_else(|disk| disk.is_live(key.bytes))
                 && let Some(entry) = self.touch_even_if_hidden(key)
             {
                 visit(key.bytes, entry);
@@ -97,20 +104,21 @@ impl Txn<'_, '_> {
         Some((position | !mask).reverse_bits().wrapping_add(1).reverse_bits()).filter(|&it| it > 0)
     }
 
-    /// Whether the key is live in the runs, and stays so for as long as it exists.
-    fn is_left_to_runs(&self, key: Key) -> bool {
+    /// Whether the key is live in the runs, and stays so for as long as it exists. If only they can
+    /// tell, it gives them.
+    fn is_left_to_runs(&self, key: Key) -> Result<bool, &Disk> {
         let items = &self.base.table.items;
-        let Some(disk) = items.residency.cold() else { return false };
+        let Some(disk) = items.residency.cold() else { return Ok(false) };
         let imaged = items.residency.imaged.filter(|&it| it > disk.seqno());
-        match items.get(key).map(|item| item.record()) {
+        Ok(match items.get(key).map(|item| item.record()) {
             // An earlier change may delete it, and an image may be taken before this one is applied.
             _ if self.base.is_pending(key) => false,
             Some(record) if record.entry.is_none() => false,
             Some(record) if record.seqno <= disk.seqno() => true,
             // An image that is on its way may have it as deleted.
             Some(record) if imaged.is_some_and(|it| record.seqno > it) => false,
-            _ => disk.record(key.bytes).is_some_and(|record| record.entry.is_some()),
-        }
+            _ => return Err(disk),
+        })
     }
 
     fn scan_runs(

@@ -98,7 +98,6 @@ fn large_elements_that_a_request_only_passes_take_no_room() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn small_elements_between_large_deleted_ones_can_be_listed() {
     let (mut session, mut stack) = (Session::default(), Stack::default());
     let value = "v".repeat(LARGE_BYTES);
@@ -111,7 +110,7 @@ fn small_elements_between_large_deleted_ones_can_be_listed() {
     checkpoint(&mut session, &mut stack);
     evict_all(&mut session);
     assert!(has_room_for(&mut session, "XRANGE log - + COUNT 10"));
-    assert!(has_room_for(&mut session, "XRANGE log - +"), "known bug: it loads each deleted entry");
+    assert!(has_room_for(&mut session, "XRANGE log - +"), "it loads each deleted entry");
 }
 
 #[test]
@@ -281,18 +280,56 @@ fn a_scan_needs_no_room_for_all_the_values_that_were_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_scan_needs_no_room_for_all_the_values_that_were_overwritten() {
     let (mut session, _) = with_large_values_replaced("SET", |it| format!("SET {it} sent"));
-    assert!(has_room_to_scan(&mut session), "known bug: it loads each old value");
+    assert!(has_room_to_scan(&mut session), "it loads each old value");
+}
+
+#[test]
+fn small_fields_that_replaced_large_ones_can_be_listed() {
+    let (mut session, _) =
+        with_large_values_replaced("HSET mail", |it| format!("HSET mail {it} x"));
+    assert!(has_room_for(&mut session, "HGETALL mail"), "it loads each old value");
+}
+
+#[test]
+fn large_and_small_elements_that_replace_each_other_are_listed_as_in_memory() {
+    for seed in 0..8 {
+        let [mut cold, mut warm] = [(); 2].map(|()| Session::default());
+        let (mut random, mut stack) = (fastrand::Rng::with_seed(seed), Stack::default());
+        for step in 0..600 {
+            let (seat, length) = (random.u8(..30), random.choice([1, 3_000, 5_000]).unwrap());
+            let value = format!("{step}{}", "v".repeat(length));
+            let name = seat.to_string().repeat(if seat < 5 { 80 } else { 1 });
+            let request = match random.u8(..12) {
+                0..3 => format!("HSET mail {name} {value}"),
+                3 => format!("HDEL mail {name}"),
+                4..6 => format!("RPUSH jobs {value}"),
+                6 => format!("LSET jobs {seat} {value}"),
+                7 => "LPOP jobs".into(),
+                8 => "RPOPLPUSH jobs jobs".into(),
+                9 => format!("LRANGE jobs {} -1", seat / 4),
+                _ => "HGETALL mail".into(),
+            };
+            assert!(cold.say(&request) == warm.say(&request), "seed {seed}, step {step}");
+            if random.u8(..25) == 0 {
+                checkpoint(&mut cold, &mut stack);
+                evict_all(&mut cold);
+            }
+        }
+        assert!(cold.disk_reads > 0);
+    }
 }
 
 #[test]
 #[should_panic(expected = "known bug:")]
-fn small_fields_that_replaced_large_ones_can_be_listed() {
-    let (mut session, _) =
-        with_large_values_replaced("HSET mail", |it| format!("HSET mail {it} x"));
-    assert!(has_room_for(&mut session, "HGETALL mail"), "known bug: it loads each old value");
+fn small_fields_with_long_names_that_replaced_large_ones_can_be_listed() {
+    let (mut session, value) = (Session::default(), "v".repeat(LARGE_BYTES));
+    (0..40).for_each(|it| _ = session.say(&format!("HSET mail {it:080} {value}")));
+    checkpoint(&mut session, &mut Stack::default());
+    evict_all(&mut session);
+    (0..40).for_each(|it| _ = session.say(&format!("HSET mail {it:080} x")));
+    assert!(has_room_for(&mut session, "HGETALL mail"), "known bug: the index cuts their names");
 }
 
 /// This is how `import --overwrite` fills a set over its earlier copy.

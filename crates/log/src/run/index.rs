@@ -8,6 +8,9 @@ use braidstream_replication::{Malformed, Seqno};
 use super::filter::Filter;
 use super::{INDEX, split_header};
 
+/// Added to the length in a line, if its block [is a lone row](Line::is_lone_row).
+pub(super) const LONE_ROW: u64 = 1 << 31;
+
 /// What the index says about a data block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Line<'a> {
@@ -15,6 +18,9 @@ pub struct Line<'a> {
     pub key: &'a [u8],
     pub subkey: Option<&'a [u8]>,
     pub stored_bytes: u64,
+    /// The block has only one row, which is live and large, and the separator is its whole name.
+    /// Runs from before format 5 never say so.
+    pub is_lone_row: bool,
     pub newest: Seqno,
     pub earliest_deadline: Option<u64>,
     /// How many rows the earlier blocks create, less those that they remove.
@@ -71,7 +77,7 @@ impl Index {
                 rows_before: self.net_rows,
             });
             read_name(&mut reader)?;
-            offset += u64::from(reader.narrow::<u32>()?);
+            offset += u64::from(reader.narrow::<u32>()?) % LONE_ROW;
             let (_newest, _deadline) = (reader.varint()?, reader.varint()?);
             let (created, removed) = (reader.narrow::<u32>()?, reader.narrow::<u32>()?);
             self.net_rows += i64::from(created) - i64::from(removed);
@@ -113,10 +119,12 @@ impl Index {
         let ((key, subkey), mut rest) = self.name(located);
         let [length, newest, deadline, created, removed] =
             [(); 5].map(|()| rest.varint().expect("it was checked"));
+        let (is_lone_row, length) = (length >= LONE_ROW, length % LONE_ROW);
         let line = Line {
             key,
             subkey,
             stored_bytes: length,
+            is_lone_row,
             newest,
             earliest_deadline: deadline.checked_sub(1),
             rows_before,

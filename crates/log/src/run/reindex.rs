@@ -27,8 +27,23 @@ pub(super) fn reindex(
     footer: Footer,
     index_blocks: &[[u64; 2]],
 ) -> io::Result<Option<RunOpener>> {
+    // Only the lost index said which format the run has.
+    let attempts = [true, false].into_iter().map(|marks_lone_rows| {
+        let mut writer = RunWriter::new(footer);
+        writer.marks_lone_rows = marks_lone_rows;
+        reindex_with(writer, files, layer, index_blocks)
+    });
+    attempts.filter_map(Result::transpose).next().transpose()
+}
+
+fn reindex_with(
+    writer: RunWriter,
+    files: &Files,
+    layer: Layer,
+    index_blocks: &[[u64; 2]],
+) -> io::Result<Option<RunOpener>> {
     let file = files.disk.open_to_read(FileName::Checkpoint(layer.file))?;
-    let mut rewrite = Rewrite { writer: RunWriter::new(footer), ..Rewrite::default() };
+    let mut rewrite = Rewrite { writer, ..Rewrite::default() };
     let (mut scanner, mut data_at) = (Scanner::new(&files.options), 0);
     for &[offset, length] in index_blocks {
         let mut data = LayerReader::within_run(layer, data_at..offset);

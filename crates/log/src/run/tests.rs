@@ -45,6 +45,7 @@ fn check_block(run: &Run, index: usize, number: &mut u64, rows: &mut i64) {
         key: entries[0].key,
         subkey: entries[0].subkey,
         stored_bytes: run.line(index).stored_bytes,
+        is_lone_row: false,
         newest: entries.iter().map(|entry| entry.seqno).max().unwrap(),
         earliest_deadline: entries.iter().filter_map(|entry| entry.deadline).min(),
         rows_before: *rows,

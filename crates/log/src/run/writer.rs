@@ -8,6 +8,7 @@ use braidstream_replication::codec::{put_bytes, put_varint};
 
 use super::data::Encoder;
 use super::filter::Filter;
+use super::index::LONE_ROW;
 use super::{DATA, Entry, FOOTER, Footer, INDEX, MAGIC, key_hash, row_hash};
 use crate::layer::RUN_BLOCK_OVERHEAD_BYTES;
 
@@ -39,6 +40,8 @@ pub struct RunWriter {
     /// The offset and length of each index block.
     index_blocks: Vec<[u64; 2]>,
     tombstone_bytes: usize,
+    /// It is off only to build the index of a run from before format 5 again.
+    pub(super) marks_lone_rows: bool,
     output: Output,
 }
 
@@ -50,6 +53,7 @@ struct Summary {
     earliest_deadline: Option<u64>,
     created_rows: u64,
     removed_rows: u64,
+    is_lone_row: bool,
 }
 
 #[derive(Default)]
@@ -72,6 +76,7 @@ impl RunWriter {
             key_hash,
             index_blocks,
             tombstone_bytes,
+            marks_lone_rows: true,
             output,
         }
     }
@@ -85,6 +90,10 @@ impl RunWriter {
                 self.put_index();
             }
         }
+        let is_lone_row = entry.value.len() >= BLOCK_BYTES
+            && entry.subkey.is_some()
+            && self.summary.is_none()
+            && self.encoder.separator(entry) == entry.name();
         let summary = self.summary.get_or_insert_with(|| {
             let (key, subkey) = self.encoder.separator(entry);
             self.encoder.start(entry.key);
@@ -98,6 +107,7 @@ impl RunWriter {
         if entry.kind == 0 {
             self.tombstone_bytes += self.encoder.bytes.len() - start + FILTER_BYTES_PER_ENTRY;
         }
+        summary.is_lone_row = is_lone_row && self.marks_lone_rows;
         summary.loaded_bytes += entry.loaded_bytes();
         summary.newest = summary.newest.max(entry.seqno);
         summary.earliest_deadline =
@@ -166,9 +176,10 @@ impl RunWriter {
 
     fn end_block(&mut self) {
         let Some(summary) = self.summary.take() else { return };
-        let Summary { loaded_bytes, newest, earliest_deadline, created_rows, removed_rows } =
+        let Summary { loaded_bytes, newest, earliest_deadline, created_rows, removed_rows, .. } =
             summary;
         let length = self.output.put(DATA, loaded_bytes, &self.encoder.bytes);
+        let length = length + if summary.is_lone_row { LONE_ROW } else { 0 };
         let deadline = earliest_deadline.map_or(0, |deadline| deadline.saturating_add(1));
         for number in [length, newest, deadline, created_rows, removed_rows] {
             put_varint(&mut self.index, number);

@@ -5,21 +5,28 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use braidstream_log::run::{DataBlock, Entry, Run};
+use braidstream_log::run::{DataBlock, Entry, Line, Run};
 use braidstream_node::Reads;
 
 use crate::table::tree::Direction;
 
 /// A cursor that lacks a block also asks for this many for each that it has passed. So a long walk is
 /// repeated only a few times.
-const READ_AHEAD_FACTOR: usize = 3;
+pub const READ_AHEAD_FACTOR: usize = 3;
 /// But for only about this much, since the request may need none of it and must have room for all.
-const READ_AHEAD_BYTES: usize = 8 << 20;
+pub const READ_AHEAD_BYTES: usize = 8 << 20;
+
+/// Its address stands for the value of a [lone row](Line::is_lone_row), which a newer one may hide.
+static UNREAD: [u8; 1] = [0];
+
+pub fn is_unread(value: &[u8]) -> bool {
+    std::ptr::eq(value, &UNREAD)
+}
 
 /// A key, and one of its subkeys or else its own value.
 pub type EntryKey<'a> = (&'a [u8], Option<&'a [u8]>);
 
-/// It ends early at a block that is not at hand.
+/// It ends early at a block that is not at hand. It gives a lone row from the index, [unread](is_unread).
 pub struct Cursor<'a> {
     reads: &'a Reads,
     run: &'a Arc<Run>,
@@ -31,9 +38,43 @@ pub struct Cursor<'a> {
     /// If it has this, it leaves out the blocks that create and remove no row, and notes that here.
     has_skipped: Option<Rc<Cell<bool>>>,
     /// `None` once it has ended.
-    block: Option<&'a DataBlock>,
+    block: Option<Entered<'a>>,
     /// How many of the block's entries are before it.
     position: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Entered<'a> {
+    Block(&'a DataBlock),
+    LoneRow(Entry<'a>),
+}
+
+impl<'a> Entered<'a> {
+    fn lone_row(Line { key, subkey, newest: seqno, created_rows, .. }: Line<'a>) -> Self {
+        let existed = created_rows == 0;
+        Self::LoneRow(Entry {
+            key,
+            subkey,
+            seqno,
+            deadline: None,
+            kind: 1,
+            value: &UNREAD,
+            existed,
+        })
+    }
+
+    #[inline]
+    fn len(&self) -> usize {
+        if let Self::Block(block) = self { block.len() } else { 1 }
+    }
+
+    #[inline]
+    fn entry(&self, index: usize) -> Entry<'a> {
+        match *self {
+            Self::Block(block) => block.entry(index),
+            Self::LoneRow(row) => row,
+        }
+    }
 }
 
 impl<'a> Cursor<'a> {
@@ -62,7 +103,10 @@ impl<'a> Cursor<'a> {
             position: 0,
         };
         cursor.enter_next_block();
-        cursor.position = cursor.block.map_or(0, |block| entries_before(block, (key, subkey)));
+        cursor.position = cursor.block.map_or(0, |block| match block {
+            Entered::Block(block) => entries_before(block, (key, subkey)),
+            Entered::LoneRow(row) => (row.name() < (key, subkey)).into(),
+        });
         cursor
     }
 
@@ -89,10 +133,15 @@ impl<'a> Cursor<'a> {
     }
 
     fn enter_next_block(&mut self) {
-        self.block = self.next_index().and_then(|index| self.reads.block(self.run, index));
+        self.block = self.next_index().and_then(|index| match self.run.line(index) {
+            line if line.is_lone_row => Some(Entered::lone_row(line)),
+            _ => self.reads.block(self.run, index).map(Entered::Block),
+        });
         let Some(block) = self.block else { return self.read_ahead() };
         self.position = if self.direction == Direction::Forward { 0 } else { block.len() };
-        self.largest_block_bytes = self.largest_block_bytes.max(block.memory_bytes());
+        if let Entered::Block(block) = block {
+            self.largest_block_bytes = self.largest_block_bytes.max(block.memory_bytes());
+        }
         self.entered += 1;
     }
 
@@ -100,6 +149,9 @@ impl<'a> Cursor<'a> {
         let mut bytes = 0;
         for _ in 0..self.entered * READ_AHEAD_FACTOR {
             let Some(index) = self.next_index() else { return };
+            if self.run.line(index).is_lone_row {
+                continue;
+            }
             // The index has only a block's compressed size.
             bytes += self.largest_block_bytes.max(self.run.line(index).stored_bytes as usize);
             if bytes > READ_AHEAD_BYTES {
@@ -115,7 +167,7 @@ impl<'a> Iterator for Cursor<'a> {
 
     fn next(&mut self) -> Option<Entry<'a>> {
         loop {
-            let block = self.block?;
+            let block = self.block.as_ref()?;
             match self.direction {
                 Direction::Forward if self.position < block.len() => {
                     self.position += 1;

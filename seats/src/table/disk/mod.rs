@@ -78,6 +78,17 @@ impl Disk {
         Some(record)
     }
 
+    pub fn is_live(&self, key: &[u8]) -> bool {
+        self.record(key).is_some_and(|record| record.entry.is_some())
+    }
+
+    /// About how much a lookup of the key reads, from the indexes alone.
+    pub fn lookup_bytes(&self, key: &[u8]) -> usize {
+        let hash = key_hash(key, self.footer.seed);
+        let in_run = |run: &Arc<Run>| Some(run.line(run.find(key, None, hash)?).stored_bytes);
+        self.stack.runs().iter().find_map(in_run).unwrap_or(0) as usize
+    }
+
     /// What the runs say of a key's size. A bad block does not fail [`Self::reads`], since only a size
     /// depends on it.
     pub fn size_of(&self, key: &[u8], may_wait: bool) -> StoredSize {

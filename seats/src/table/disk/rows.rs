@@ -8,9 +8,12 @@ use std::sync::Arc;
 
 use braidstream_log::run::{Entry, Run};
 use braidstream_replication::Seqno;
+use either::Either;
 
 use super::Disk;
-use super::cursor::{Cursor, entries_before, key_after, last_that};
+use super::cursor::{
+    Cursor, READ_AHEAD_BYTES, READ_AHEAD_FACTOR, entries_before, is_unread, key_after, last_that,
+};
 use crate::table::Row;
 use crate::table::collection::merge_layers;
 use crate::table::item::RawRecord;
@@ -50,21 +53,46 @@ impl<'a> StoredRows<'a> {
         self.row_in(entry)
     }
 
+    /// The runs' rows under these layers, which are given from the top down. No large value that one of
+    /// them hides is read.
+    pub fn walk_under<I: Iterator<Item = Row<'a>>>(
+        self,
+        above: Vec<I>,
+        direction: Direction,
+        from: &[u8],
+    ) -> impl Iterator<Item = Row<'a>> + use<'a, I> {
+        let has_skipped = Rc::new(Cell::new(false));
+        let own = Either::Right(self.walk(direction, from, &has_skipped));
+        let layers = above.into_iter().map(Either::Left).chain([own]).collect();
+        self.read_values(merge_layers(layers, direction).map(move |row| match row.value {
+            // A skipped block may have a newer value, unless the row is newer than all runs.
+            Some(_) if has_skipped.get() && (1..=self.seqno()).contains(&row.seqno) => {
+                let newest = self.get(row.subkey).unwrap_or(row);
+                if row.value.is_some_and(is_unread) {
+                    self.disk.hints.walked_bytes.update(|it| it + newest.byte_len() as u64);
+                }
+                newest
+            }
+            _ => row,
+        }))
+    }
+
     /// The runs' rows as one layer, going away from the place just before this subkey. It may leave
     /// out tombstones that hide nothing, of which a set with many passing members has millions.
-    pub fn walk(
+    /// Large values are left to [`Self::read_values`].
+    fn walk(
         self,
         direction: Direction,
         from: &[u8],
+        has_skipped: &Rc<Cell<bool>>,
     ) -> impl Iterator<Item = Row<'a>> + use<'a> {
-        let has_skipped = Rc::new(Cell::new(false));
         let in_run = |extent: &Extent| {
             Cursor::new(
                 (&self.disk.reads, self.run(extent)),
                 direction,
                 (self.key, Some(from)),
                 extent.blocks.clone(),
-                Some(Rc::clone(&has_skipped)),
+                Some(Rc::clone(has_skipped)),
             )
             .map_while(move |entry| self.row_in(entry))
             .filter(|row| row.existed || row.value.is_some())
@@ -73,11 +101,46 @@ impl<'a> StoredRows<'a> {
             })
         };
         let layers = self.extents().iter().map(in_run).collect();
-        merge_layers(layers, direction).map(move |row| match row.value {
-            // A skipped block may have a newer value.
-            Some(_) if has_skipped.get() => self.get(row.subkey).unwrap_or(row),
-            _ => row,
-        })
+        merge_layers(layers, direction)
+    }
+
+    /// Reads the values that a walk has left out, of the rows that no layer above has hidden. It ends at
+    /// one that is not at hand, and asks for the next few too.
+    fn read_values(self, mut rows: impl Iterator<Item = Row<'a>>) -> impl Iterator<Item = Row<'a>> {
+        let mut passed = 0;
+        let next = move || {
+            let row = self.with_value(rows.next()?);
+            if row.is_none() {
+                let limit = self.walked_bytes() + READ_AHEAD_BYTES as u64;
+                let ahead = rows.by_ref().take(passed * READ_AHEAD_FACTOR);
+                let blocks = ahead.map(|row| self.walk_to_value(row));
+                let blocks = blocks.take_while(|_| self.walked_bytes() <= limit).flatten();
+                blocks.for_each(|(run, index)| _ = self.disk.reads.block(run, index));
+            }
+            passed += 1;
+            row
+        };
+        std::iter::from_fn(next).fuse()
+    }
+
+    fn with_value(self, row: Row<'a>) -> Option<Row<'a>> {
+        let Some((run, index)) = self.walk_to_value(row) else { return Some(row) };
+        Some(Row { value: Some(self.disk.reads.block(run, index)?.entry(0).value), ..row })
+    }
+
+    /// If the row is unread, gives its block, and counts that as walked.
+    fn walk_to_value(self, Row { subkey, value, .. }: Row) -> Option<(&'a Arc<Run>, usize)> {
+        value.filter(|value| is_unread(value))?;
+        let name = (self.key, Some(subkey));
+        let mut runs = self.disk.stack.runs().iter().filter(|run| run.block_count() > 0);
+        let found = runs.find_map(|run| {
+            let index = run.seek(name.0, name.1);
+            let line =
+                Some(run.line(index)).filter(|it| it.is_lone_row && (it.key, it.subkey) == name)?;
+            self.disk.hints.walked_bytes.update(|it| it + line.stored_bytes);
+            Some((run, index))
+        });
+        Some(found.expect("an index gave the row"))
     }
 
     /// The size of all the rows that walks have met in the table's runs, hidden or not.
