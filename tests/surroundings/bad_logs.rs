@@ -11,7 +11,7 @@ use crate::bad_checkpoints::{
     NODE, accept_loss, await_operator, break_inode, fill_checkpoint, restart, start_with_unreadable,
 };
 use crate::lost_files::newest_segment;
-use crate::support::{assert_filled, fill, running};
+use crate::support::{assert_filled, fill, running, start_and_wait};
 
 fn segment(rig: &Rig) -> PathBuf {
     newest_segment(&rig.cluster.data_dir(NODE))
@@ -134,18 +134,40 @@ fn a_log_that_goes_bad_under_its_node_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_manifest_that_cannot_be_renamed_stops_no_node() {
     let mut rig = running(1);
+    fill(&rig);
     rig.cluster.kill(NODE).unwrap();
     rig.clear_log(NODE);
     let file = manifest(&rig);
-    let _fault = break_inode(&mut rig, &file);
+    let fault = break_inode(&mut rig, &file);
     rig.cluster.env(NODE).unwrap().insert("KEEPS_NAME".into(), "1".into());
     rig.cluster.start(NODE).unwrap();
     let has_ended = |log: &String| log.contains("loaded") || log.contains("cannot load");
     let log = eventually("the end of loading", || Some(rig.log(NODE)).filter(has_ended));
-    assert!(log.contains("loaded"), "known bug: the node stops at every start");
+    assert!(log.contains("loaded"), "the node stops at every start");
+    restart_while_waiting(&mut rig);
+    drop(fault);
+    for _ in 0..2 {
+        assert!(!restart(&mut rig));
+        assert_filled(&rig);
+    }
+}
+
+#[test]
+fn a_node_is_refilled_beside_a_manifest_that_keeps_its_name_for_good() {
+    let mut rig = running(3);
+    fill(&rig);
+    rig.cluster.kill(NODE).unwrap();
+    let file = manifest(&rig);
+    let _fault = break_inode(&mut rig, &file);
+    rig.cluster.env(NODE).unwrap().insert("KEEPS_NAME".into(), "1".into());
+    assert!(restart(&mut rig));
+    start_and_wait(&mut rig);
+    assert!(!restart(&mut rig));
+    start_and_wait(&mut rig);
+    rig.cluster.kill(1).unwrap();
+    assert_filled(&rig);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs::{self, TryLockError};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 use std::{fmt, io};
 
@@ -22,6 +22,8 @@ const FORMAT: u32 = 5;
 /// The files of every format since are valid in the current one, so only the number has to change.
 const FIRST_FORMAT: u32 = 1;
 const IDENTITY_FILE: &str = "identity.json";
+/// An empty file has this name and an old manifest's, once that and `manifest` have traded names.
+const TRADED_WITH: &str = "manifest-traded-with-";
 
 /// Whose data a folder holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +63,8 @@ pub struct Folder {
     handle: fs::File,
     inventory: Arc<Inventory>,
     reads: Arc<PendingReads>,
+    /// A manifest whose inode is damaged may refuse to be renamed, so its name gets a new meaning.
+    traded: OnceLock<FileName>,
 }
 
 struct DirectFile(fs::File, Arc<PendingReads>);
@@ -90,8 +94,9 @@ impl Folder {
         })?;
         braidstream_durable::sync_contents_named(&path, |name| FileName::parse(name).is_none())
             .map_err(cannot_open)?;
-        let (inventory, reads) = Default::default();
-        let folder = Self { path: path.clone(), handle, inventory, reads };
+        let (inventory, reads, traded) = Default::default();
+        let folder = Self { path: path.clone(), handle, inventory, reads, traded };
+        folder.find_trade().map_err(cannot_open)?;
         match Self::read_identity(&path)? {
             Some((found, FORMAT)) if found == expected => {}
             // Before any other file changes: the older program would take a new one for damage.
@@ -164,8 +169,26 @@ impl Folder {
         braidstream_durable::write(&self.path.join(IDENTITY_FILE), text)
     }
 
+    fn find_trade(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.path)? {
+            let name = entry?.file_name();
+            let other = name.to_str().and_then(|it| FileName::parse(it.strip_prefix(TRADED_WITH)?));
+            other.inspect(|&other| _ = self.traded.set(other));
+        }
+        Ok(())
+    }
+
+    /// Turns the store's name for a file into the folder's, and back.
+    fn translate(&self, name: FileName) -> FileName {
+        match self.traded.get() {
+            Some(&other) if name == FileName::Manifest => other,
+            Some(&other) if name == other => FileName::Manifest,
+            _ => name,
+        }
+    }
+
     fn path_of(&self, name: FileName) -> PathBuf {
-        self.path.join(name.to_string())
+        self.path.join(self.translate(name).to_string())
     }
 
     fn open_direct(&self, name: FileName, options: &mut fs::OpenOptions) -> io::Result<DirectFile> {
@@ -206,6 +229,7 @@ impl Disk for Folder {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().and_then(FileName::parse) {
+                let name = self.translate(name);
                 match entry.metadata() {
                     // The log thread has just renamed it for reuse.
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -236,10 +260,19 @@ impl Disk for Folder {
     }
 
     fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
+        let set_aside_as = (from == FileName::Manifest).then_some(to);
         let (from, to) = (self.path_of(from), self.path_of(to));
         let entry = self.inventory.take(&from);
         self.inventory.take(&to);
-        fs::rename(from, &to)?;
+        match (fs::rename(from, &to), set_aside_as) {
+            (Err(error), Some(name)) if is_media_error(&error) && self.traded.set(name).is_ok() => {
+                return braidstream_durable::write(
+                    &self.path.join(format!("{TRADED_WITH}{name}")),
+                    "",
+                );
+            }
+            (renamed, _) => renamed?,
+        }
         entry.into_iter().for_each(|entry| self.inventory.put(to.clone(), entry));
         Ok(())
     }
