@@ -1,5 +1,6 @@
 //! Changes that log little, and that a round writes at length, never wedge a disk (rule D3).
 
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::Knob;
@@ -102,21 +103,41 @@ fn overwrites_wait_for_merges_that_have_fallen_behind() {
     assert_eq!(resending(|| overwrite(step)), "OK");
 }
 
+/// Takes the rest of the disk, as another program might.
+fn leave_free(rig: &Rig, free_bytes: u64) {
+    let (pid, folder) = (rig.cluster.pid(0).unwrap(), rig.cluster.data_dir(0));
+    let folder = format!("/proc/{pid}/root{}", folder.display());
+    let free = || rustix::fs::statvfs(&folder).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    let ballast = std::fs::File::create(format!("{folder}/ballast")).unwrap();
+    let chunk = vec![0; MIB as usize / 4];
+    while free() > free_bytes && (&ballast).write_all(&chunk).is_ok() {}
+}
+
 /// Version 0.6.0 could leave a folder in this state with no other program's help.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn deletions_are_taken_when_the_unwritten_changes_no_longer_fit() {
     let rig = on_disk_of("600m");
     rig.turn(0, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
     (0..120).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
-    let (pid, folder) = (rig.cluster.pid(0).unwrap(), rig.cluster.data_dir(0));
-    let folder = format!("/proc/{pid}/root{}", folder.display());
-    let free = || rustix::fs::statvfs(&folder).map(|it| it.f_bavail * it.f_frsize).unwrap();
-    let ballast = vec![0; (free() - 60 * MIB) as usize];
-    std::fs::write(format!("{folder}/ballast"), ballast).unwrap();
+    leave_free(&rig, 60 * MIB);
     rig.turn(0, Knob::CheckpointWriteMillis, 0).unwrap();
+    within(PATIENCE, "growth is refused", || show(&set(&rig, 0)).contains("OOM"));
+    for batch in 1..120 {
+        assert_eq!(resending(|| on_each_key(&rig, batch, "'DEL', key")), "OK");
+    }
+    within(PATIENCE, "the round ends", || rig.node_status(0).usage.checkpoint_bytes > 0);
+    within(PATIENCE, "there is room again", || show(&set(&rig, 1)) == "OK");
+    assert_eq!(show(&rig.call(&["DBSIZE"])), (2 * KEYS_PER_BATCH).to_string());
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn deletions_are_taken_with_a_few_mib_free() {
+    let rig = on_disk_of("600m");
+    (0..20).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
+    leave_free(&rig, MIB / 2);
     for batch in 0..20 {
-        std::thread::sleep(Duration::from_secs(1));
+        std::thread::sleep(Duration::from_millis(500));
         let reply = show(&on_each_key(&rig, batch, "'DEL', key"));
         assert!(reply == "OK", "known bug: a deletion got {reply}");
     }

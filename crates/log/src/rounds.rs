@@ -130,7 +130,9 @@ impl Rounds {
                 self.remove_excess_segment(shared, space)? || self.start_if_due(shared, space)
             );
         };
-        if space.spendable_to_free(&self.options) <= self.writer.unwritten_bytes() as u64 {
+        if self.is_suspended(shared, space)?
+            || space.spendable_to_free(&self.options) <= self.writer.unwritten_bytes() as u64
+        {
             return self.remove_excess_segment(shared, space);
         }
         if self.writer.unwritten_bytes() >= self.write_bytes {
@@ -156,6 +158,42 @@ impl Rounds {
             }
         }
         self.encode_some(shared)
+    }
+
+    /// Only deletions or more space can end a round that does not fit, and deletions need the log (rule D3).
+    fn is_suspended(&mut self, shared: &Shared, space: Space) -> io::Result<bool> {
+        let (unwritten, open) = (shared.unwritten_bytes.load(Relaxed), self.writer.written_bytes());
+        let (mut state, options) = (shared.state.lock(), &self.options);
+        let may_fit = |free_then: &mut u64| {
+            unwritten <= space.spendable_to_free(options)
+                || space.free > *free_then + space.deletion_bytes(options)
+                || space.spendable(options) == 0
+        };
+        state.suspended_at.take_if(may_fit);
+        if self.outstanding != Some(0) && space.is_outgrown_by(unwritten, open, options) {
+            state.suspended_at.get_or_insert(space.free + open);
+        }
+        if state.suspended_at.is_none() {
+            return Ok(false);
+        }
+        // The images hold what is about to be deleted, so they are all taken again.
+        let mut again = Vec::from_iter(self.unpublished.drain(..).map(|(partition, _)| partition));
+        self.outstanding = self.outstanding.map(|count| count + again.len());
+        again.extend(self.current.as_ref().map(|(_, origin)| match origin {
+            Origin::Image(Supplied { request, .. }) | Origin::Log(request, ..) => {
+                request.wanted.partition
+            }
+        }));
+        let has_written = !again.is_empty();
+        again.extend(state.supplied.iter().map(|it| it.request.wanted.partition));
+        let images = std::mem::take(&mut state.supplied);
+        self.owe_whole.extend(&again);
+        state.wanted.extend(again.into_iter().map(Request::of_whole_image));
+        drop((state, images, self.current.take()));
+        if has_written {
+            self.writer.abandon()?;
+        }
+        Ok(true)
     }
 
     /// Reading the log back is dear, and most copies are busy only for a moment. So one is waited
@@ -349,9 +387,7 @@ impl Rounds {
             }
             ((_, Origin::Log(Request { wanted, .. }, ..)), None) => {
                 // If the damage is in a layer, the log alone can still be carried.
-                let wanted = Wanted { is_whole: true, ..wanted };
-                let request = Request { wanted, merges: false, is_overdue: false };
-                shared.state.lock().wanted.push_back(request);
+                shared.state.lock().wanted.push_back(Request::of_whole_image(wanted.partition));
                 self.stalled_at = None;
             }
         }

@@ -120,6 +120,21 @@ impl Space {
         self.free.saturating_sub(self.last_bytes(options) / 2)
     }
 
+    /// Whether a round would take the last of the log's room, and still not end. It has written
+    /// `open_bytes` of its `unwritten_bytes` to a file that it can give up. If that would not help the
+    /// log either, it may as well go on: the estimate can be far too high.
+    pub fn is_outgrown_by(self, unwritten_bytes: u64, open_bytes: u64, options: &Options) -> bool {
+        let without_file = Self { free: self.free + open_bytes, ..self };
+        self.spendable(options) < self.deletion_bytes(options)
+            && without_file.spendable(options) > 0
+            && without_file.spendable_to_free(options) < unwritten_bytes
+    }
+
+    /// What such a round leaves for the log of the deletions that can make it fit.
+    pub fn deletion_bytes(self, options: &Options) -> u64 {
+        self.working_bytes(options) / 4
+    }
+
     /// The log leaves running merges what they have yet to write.
     pub fn lets_log_grow(self, owed_to_merges: u64, options: &Options) -> bool {
         self.spendable(options) > owed_to_merges

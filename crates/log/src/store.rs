@@ -116,6 +116,12 @@ pub(crate) struct Request {
     pub is_overdue: bool,
 }
 
+impl Request {
+    pub fn of_whole_image(partition: PartitionId) -> Self {
+        Self { wanted: Wanted { partition, is_whole: true }, merges: false, is_overdue: false }
+    }
+}
+
 pub(crate) struct Supplied {
     pub request: Request,
     pub image: Option<Box<dyn Image>>,
@@ -144,6 +150,8 @@ pub(crate) struct State {
     pub free_segments: Vec<u64>,
     pub wanted: VecDeque<Request>,
     pub postponed: Vec<Request>,
+    /// If the round does not fit on the disk, what was free once it had given up its file.
+    pub suspended_at: Option<u64>,
     pub supplied: VecDeque<Supplied>,
     /// How far the log must be synced before the images so far can be published.
     pub imaged: Position,
@@ -187,7 +195,9 @@ pub(crate) struct State {
 impl State {
     pub fn wanted_image(&self) -> Option<Wanted> {
         // A table's image lies on the last stack that it was given, so that must be the newest.
-        let may_ask = self.supplied.len() < MAX_QUEUED_IMAGES && self.stacks.is_empty();
+        let may_ask = self.supplied.len() < MAX_QUEUED_IMAGES
+            && self.stacks.is_empty()
+            && self.suspended_at.is_none();
         self.wanted.front().map(|it| it.wanted).filter(|_| may_ask)
     }
 
@@ -217,6 +227,7 @@ pub(crate) struct Shared {
     /// For each partition, where the last written batch with an entry for it ends.
     pub last_entry: Vec<AtomicU64>,
     pub data_bytes: AtomicU64,
+    pub unwritten_bytes: AtomicU64,
     pub is_log_full: AtomicBool,
     pub is_memory_short: AtomicBool,
     pub disk_room: AtomicU64,
@@ -236,6 +247,7 @@ impl Shared {
             queued_bytes: 0.into(),
             last_entry,
             data_bytes: 0.into(),
+            unwritten_bytes: 0.into(),
             is_log_full: false.into(),
             is_memory_short: false.into(),
             disk_room: 0.into(),
@@ -299,6 +311,7 @@ impl Shared {
             is_memory_short: self.is_memory_short.load(Relaxed),
             disk_room,
             round_bytes: state.space.round_bytes(disk_room, options),
+            checkpoint_running: state.stats.checkpoint_running && state.suspended_at.is_none(),
             merge_backlog_bytes: state.backlog.bytes(supply, options),
             ..state.stats
         }
@@ -335,6 +348,11 @@ impl Store {
     /// About how large the images of all the copies would be now. It sets the pace of checkpoints.
     pub fn set_data_bytes(&self, bytes: u64) {
         self.shared.data_bytes.store(bytes, Relaxed);
+    }
+
+    /// About what rounds have yet to publish. One that cannot fit leaves the log its room.
+    pub fn set_unwritten_bytes(&self, bytes: u64) {
+        self.shared.unwritten_bytes.store(bytes, Relaxed);
     }
 
     /// While this is set, rounds follow each other at once and at full speed, so that the tables

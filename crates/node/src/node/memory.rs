@@ -43,6 +43,7 @@ impl<T: Table> Node<T> {
         while let Some((partition, stack)) = store.poll_stack() {
             self.outbox.lock().queue_task(partition, Task::TakeStack(stack));
         }
+        store.set_unwritten_bytes(usage.unwritten_bytes);
         store.set_memory_short(self.memory.wants_checkpoint(usage, stats));
         let arriving_bytes = self.outbox.lock().sizes.reserved;
         self.memory
