@@ -274,6 +274,26 @@ fn a_bad_index_costs_no_key() {
 }
 
 #[test]
+fn a_bad_sector_with_keys_and_their_index_costs_no_key() {
+    let mut rig = start(1);
+    sell(&rig, &[0]);
+    stop_all(&mut rig, &[0]);
+    for file in fs::read_dir(rig.cluster.data_dir(0)).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("checkpoint") {
+            let mut bytes = fs::read(file.path()).unwrap();
+            if let Some(at) = memchr::memmem::find(&bytes, b"BSR\x03") {
+                bytes[at - at % 4096..][..4096].fill(b'!');
+            }
+            fs::write(file.path(), bytes).unwrap();
+        }
+    }
+    start_until_failed(&mut rig, &[0], 1);
+    rig.run("mend");
+    assert_eq!(lost(&rig), (vec![], vec![]));
+    assert!(show(&rig.ask_until_served(&["GET", "plan"])) == plan());
+}
+
+#[test]
 fn a_bad_footer_costs_no_key() {
     assert_no_key_is_lost_with("BSR\x04", 2);
 }

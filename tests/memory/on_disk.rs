@@ -104,6 +104,24 @@ fn sold_seats_leave_memory_and_outlast_restarts_and_a_lost_disk() {
 }
 
 #[test]
+fn deletions_that_a_restart_replays_are_taken_off_the_size() {
+    let mut rig = start(1);
+    sell(&rig, "sold");
+    rig.edit_configs(|config| config.memory_limit = Some(ByteSize::b(32 * LIMIT)));
+    restart_all(&mut rig);
+    write_each(&rig, SEATS / 2, |seat| {
+        let key = spread_key(&rig, "sold", seat);
+        Request::new(&key, &["DEL", &key])
+    });
+    restart_all(&mut rig);
+    assert_eq!(key_count(&rig), SEATS - SEATS / 2);
+    let values = SEATS / 2 * VALUE_BYTES as u64;
+    within(TIMEOUT, "only the rest counts", || {
+        (values..values * 11 / 10).contains(&usage(&rig)[0].data_bytes)
+    });
+}
+
+#[test]
 fn holds_and_a_large_hash_on_disk_still_expire_and_change() {
     const FIELDS: u64 = 3_000;
     let mut rig = start(1);
