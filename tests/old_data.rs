@@ -181,6 +181,23 @@ fn every_saved_data_folder_opens_with_its_contents() {
     }
 }
 
+/// They have no parity, so one bad sector could cost a whole copy.
+#[test]
+fn the_runs_of_0_6_0_are_written_again_though_nothing_changes() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let (mut rig, archive) = (open(program()), fixtures().join("data-0.6.0.tar.gz"));
+    tar("-xzf", &archive, &rig.cluster.folder().node_dir(0), &[]);
+    let files = fs::read_dir(rig.cluster.data_dir(0)).unwrap().map(Result::unwrap);
+    let files = files.filter(|it| it.file_name().to_string_lossy().starts_with("checkpoint"));
+    let old = Vec::from_iter(files.map(|it| (it.path(), it.metadata().unwrap().len())));
+    start_after_a_move(&mut rig);
+    let old_bytes: u64 = old.iter().map(|(_, bytes)| bytes).sum();
+    until("they have grown", || rig.node_status(0).usage.checkpoint_bytes > old_bytes);
+    rig.cluster.kill(0).unwrap();
+    old.iter().for_each(|(path, _)| _ = fs::remove_file(path));
+    check_contents(&mut start(&mut rig), &archive);
+}
+
 /// Each restart brings the next round of checkpoints nearer, and may cut one short.
 #[test]
 fn the_layers_of_0_5_0_become_sorted_runs_through_kills() {

@@ -17,6 +17,13 @@ const SUMS_BYTES: usize = 16;
 /// A sector's offset in its file, and what was written there.
 pub(crate) type Sector = (u64, Vec<u8>);
 
+impl Layer {
+    /// Of one with a run. Before format 5, only padding followed its records.
+    pub fn has_parity(&self, options: &Options) -> bool {
+        self.length - self.records.unwrap_or_default().end >= options.block_bytes as u64
+    }
+}
+
 /// Of a layer's first sectors.
 pub(crate) struct Parity {
     xor: Vec<u8>,

@@ -155,6 +155,9 @@ impl Merger {
         if planned.len() <= slots.len() / 16 || supply != Supply::Plentiful {
             planned.extend(plan::for_space(slots, &catalog.files, options, supply));
         }
+        if planned.is_empty() && supply == Supply::Plentiful {
+            planned = plan::for_parity(slots, options);
+        }
         let spendable = space.spendable(options);
         let is_any_due = !planned.is_empty();
         self.admit(planned, slots, options, space, spendable);

@@ -97,6 +97,17 @@ pub(super) fn for_space(
     chosen.filter_map(|(file, _)| tenants.remove(&file)).flatten().collect()
 }
 
+/// Runs from before format 5 are written again, so that one bad sector cannot cost their copies. They go
+/// file by file, which frees the old files as the new ones fill.
+pub(super) fn for_parity(slots: &[Slot], options: &Options) -> Vec<Planned> {
+    let mut due = Vec::from_iter(slots.iter().enumerate().flat_map(|(index, slot)| {
+        let places = (0..slot.runs.len()).filter(|&it| !slot.runs[it].layer.has_parity(options));
+        places.map(move |place| (index, place..place + 1))
+    }));
+    due.sort_by_key(|(index, places)| slots[*index].runs[places.start].layer.file);
+    due
+}
+
 /// About how much a merge of all the slot's runs would drop. The samples are blocks' first entries,
 /// which the index has, so only a collection's rows need a read.
 pub(super) fn garbage_bytes(slot: &Slot) -> u64 {
