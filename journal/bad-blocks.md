@@ -39,5 +39,4 @@ A copy without runs gives an excerpt of its memory.
   `a_copy_supplies_a_hash_of_25_mib` is expected to fail.
 - A collection is fetched only whole, so two copies with bad blocks in the same one do not mend each other. `two_copies_mend_each_other_within_one_hash` is expected to fail.
 - A start builds a bad index block again from the run's data. The footer and the entries around the run have a duplicate, unless 0.6.0 wrote them.
-  But one sector can hold both keys and their index, as it does in most small runs. A running node can be mended without it. After a restart [the whole copy waits](bugs/x06-read-error-erases-copy.md), and forcing it loses what no other has.
-  `a_bad_sector_with_keys_and_their_index_does_not_cost_its_copy` is expected to fail. An index with one line for the unread stretch has not been tried.
+  One sector that holds both keys and their index is [worked out from the run's parity](bugs/new-sector-with-keys-and-index.md). With a second bad sector in that run, a restart still costs the copy.

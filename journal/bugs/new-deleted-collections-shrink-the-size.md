@@ -8,7 +8,7 @@ Rank 2. Fixed, except among equal values. Found by a tester, a model. 0.6.0 has 
 
 **Fix.** It is also at most its blocks' share of the run's stored bytes, and at least what they take on disk.
 
-**What is left.** Neighbours that all have the same value are stored in far less than their size, and so raise both estimates. The index would need each block's loaded size.
+**What is left.** Neighbours that all have the same value are stored in far less than their size, and so raise both estimates. The index would need each block's loaded size. The error lasts until [the next count](new-sizes-drift.md).
 
 **Cost.** Beside large values, some of a deleted collection may count until a merge.
 

@@ -9,6 +9,6 @@ A start does not, nor does a busy replica that applies its deferred changes to t
 
 **Fix.** Applying a change waits for no block just for a size. If the block is not in memory, it guesses as a fold does. A node with a `data_limit` still reads, as it did in 0.6.0.
 
-**Cost.** A fold's errors now also come from a restart and a failover, once for each change that they apply. Deleted values count until a merge, and small values that grow beside large ones count too little.
+**Cost.** A fold's errors now also come from a restart and a failover, once for each change that they apply. They last until [the next count](new-sizes-drift.md).
 
 **Tests.** `a_copy_that_takes_over_reads_no_block_for_a_size` and `an_unread_tombstone_is_not_taken_off_the_size`.

@@ -1,6 +1,6 @@
 # X6: one read error at a start erased a sound copy
 
-Rank 1. Fixed, except for durable tables. Found by a tester, a model.
+Rank 1. Fixed. Found by a tester, a model.
 
 **How it showed.** One read of a footer failed with `EIO`, once. The partition's only current copy was gone for good.
 
@@ -33,10 +33,10 @@ The first version lost its fallbacks if the node died before it had logged anyth
 | Free no log while a copy waits | The log would fill, and stop the node's other partitions. |
 | **Set the manifest aside** | Kept. The manifest gains a list, within format 5. |
 
-**What is left.** A durable table has no room for a second copy, so it still gives up what a start cannot read. An old copy goes when its replacement begins to arrive, and not when that is complete.
+**What is left.** An old copy goes when its replacement begins to arrive, and not when that is complete.
 If a sector that failed later reads as zeros at the very end of the log, that passes for a torn write, and rule F3 covers it. After a lost manifest, a disk that is over half full may have no room for the refill: empty its folder.
 `a_full_disk_has_room_for_its_refill_after_its_manifest_could_not_be_read` is expected to fail. Without the manifest, nothing says which files belong to the copies that have been replaced.
-The ledger's `the_only_copy_outlasts_a_start_that_cannot_read_its_manifest` is expected to fail.
+Durable tables were [fixed later](new-durable-table-emptied-at-a-start.md).
 
 If the start that could not read its manifest ends before it has registered, the next one gets the copies back, but counts them as an older disk's. If no other is current, they wait for a forced election, which loses nothing.
 By reading, the boot record still names a run of the old log, and the new manifest does not list it. `a_start_that_ends_early_without_its_manifest_needs_no_forced_election` is expected to fail.

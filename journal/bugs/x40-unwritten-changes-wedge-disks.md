@@ -1,6 +1,6 @@
 # X40: unwritten changes filled every disk for good
 
-Rank 2. Fixed, except for a disk that is already wedged. Found by a tester, a model.
+Rank 2. Fixed, except for a disk with no room for the log. Found by a tester, a model.
 
 **How it showed.** `MSET`s that gave many keys one value got `OK` for 800 MB, on disks of 600 MiB. The round never ended, and reads and `DEL` failed, also after a restart. `HINCRBY`s over one large partition used up the room that its merge needed.
 
@@ -10,8 +10,11 @@ Rank 2. Fixed, except for a disk that is already wedged. Found by a tester, a mo
 
 **An option that lost, on paper.** Taking the unwritten bytes off the room answers `OOM` on an estimate. That is far too high for a replica that folds, and a round soon gives the fact.
 
-**What is left.** A round that does not fit still takes the log's room and keeps its images. That can happen in a folder that 0.6.0 has filled, or when another program takes the space. It needs more disk. Letting such a round give up its file and take new images has not been tried.
+**A round that does not fit all the same**, as when another program takes the space, took the log's room and kept its images, so even `DEL` was refused. It now gives up its file just before that point, if what is unwritten cannot fit.
+It takes new images once deletions have made them fit, or the disk has grown. The estimate can be far too high, so a round that could not help the log by stopping goes on.
+
+**What is left.** If too little is free for the log even without the round's open file, the node needs more disk. The files that a round has published stay.
 
 **Cost.** Small disks get more rounds. The cost to the on-sale was not measured.
 
-**Tests.** `shared_values_and_new_expiries_leave_room_for_deletions` and `the_unwritten_bytes_are_what_the_next_run_takes`. Expected to fail: `deletions_are_taken_when_the_unwritten_changes_no_longer_fit`.
+**Tests.** `shared_values_and_new_expiries_leave_room_for_deletions` and `the_unwritten_bytes_are_what_the_next_run_takes`. Also `deletions_are_taken_when_the_unwritten_changes_no_longer_fit`. Expected to fail: `deletions_are_taken_with_a_few_mib_free`.

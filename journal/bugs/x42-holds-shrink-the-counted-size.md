@@ -1,6 +1,6 @@
 # X42: holds shrank the counted data to 1%
 
-Rank 2. Fixed, except in folds, restarts and failovers, and for sizes that 0.6.0 saved. Found by a tester, a model.
+Rank 2. Fixed. Found by a tester, a model.
 
 **How it showed.** Small holds came and went beside values of 8 KB. The counted data fell from 657 to 9 MiB. A dead node's copies then seemed to fit on the others, and filled them.
 
@@ -16,8 +16,8 @@ A fold still reads nothing, since no read may hold up a checkpoint. It now takes
 - The mean size in the key's own block is wrong as soon as holds lie between larger values.
 - Sampling the blocks' first entries is biased in the same case.
 
-**What is left.** A fold takes small values that it overwrites with larger ones to have had the mean size, so a busy replica can count too little. A size that 0.6.0 saved too low stays low. Both need a fresh count at whole merges, which has not been tried.
+**What is left.** A fold's guesses, and a size that 0.6.0 saved too low, stay until [the next count](new-sizes-drift.md).
 
 **Cost.** A replica reads a block for each evicted key that is overwritten or deleted. A restart and a failover [guess as a fold does](new-restart-reads-for-sizes.md).
 
-**Tests.** `small_keys_that_are_replaced_on_disk_take_off_only_their_own_size`. Expected to fail: `a_fold_counts_the_growth_of_small_values_beside_large_ones` and `a_whole_merge_mends_a_size_that_was_saved_too_low`.
+**Tests.** `small_keys_that_are_replaced_on_disk_take_off_only_their_own_size`.

@@ -8,8 +8,10 @@ Rank 2. Fixed. Found by a tester, a model.
 
 **Fix.** Such a file is listed, and acts as one whose reads fail. It is never reused, and stays if it cannot be removed. The same goes for a log segment and the manifest.
 
-**What is left.** A manifest that cannot even be renamed stops the node, since a new one needs its name. Nothing is given up.
+A manifest that cannot even be renamed keeps the name that a new one needs. An empty file then says that `manifest` and `manifest-N` have traded their meanings, which has the effect of the rename.
+
+**What is left.** A second such manifest in one folder stops the node. Nothing is given up.
 
 **Cost.** Its space is lost until `fsck`.
 
-**Tests.** `a_checkpoint_that_cannot_be_opened_stops_no_node`, `a_segment_that_cannot_be_opened_stops_no_node` and `the_only_copy_outlasts_two_manifests_that_cannot_be_opened`.
+**Tests.** `a_manifest_that_cannot_be_renamed_stops_no_node`, `a_node_is_refilled_beside_a_manifest_that_keeps_its_name_for_good`, `a_checkpoint_that_cannot_be_opened_stops_no_node`, `a_segment_that_cannot_be_opened_stops_no_node` and `the_only_copy_outlasts_two_manifests_that_cannot_be_opened`.

@@ -1,0 +1,15 @@
+# A start that could not read its journal emptied a durable table
+
+Rank 1. Fixed, except for two faults at once. It was the rest of [X6](x06-read-error-erases-copy.md), which a tester found, a model.
+
+**How it showed.** The ledger's only copy started once with an unreadable manifest. With the manifest back, its deposits were gone.
+
+**Cause.** A stand-in is empty, and a durable table has only one set of files. So the start emptied those, and kept no fallback.
+
+**Fix.** A stand-in needs no table, since it serves nothing. It now leaves the table alone, and empties it when it journals the old copy's deletion. Any table that does not match its journal gets a stand-in, and falls back as other copies do.
+
+**What is left.** If one start can read neither a table's checkpoint nor the log, the unread log is given up. The fallback would not know where the copy stood, and could later pair the old log with a refilled table.
+
+**Cost.** The old table takes its space until the copy joins an active.
+
+**Tests.** The ledger's `the_only_copy_outlasts_a_start_that_cannot_read_its_manifest`, the same for its checkpoint and its log, and `a_table_that_was_given_up_is_emptied_and_does_not_come_back`.
