@@ -74,7 +74,7 @@ Seeds 0 to 99,999 of each ran on the code of `3c7b2c25`. No seed reported a lost
 | Data | 82250 | Holds from before the storm end 118 ms early. | Three members, with overlapping slews of most clocks. Not traced. |
 | | 96248 | A minority of the clocks moved the lag to 75 ms. | Not traced. [Freezes](freezes-add-up.md) have the same effect. |
 | | 60978 | One node's time stays 30 ms off. | Not traced |
-| | 74246 | One partition stays degraded. | Not traced |
+| | 74246 | One partition stays degraded. | [Traced later](bugs/new-three-seeds-of-0.6.0.md) |
 | Control | 75256, 89773 | A machine takes part in Raft where no command put it. | By the traces, the simulator is wrong. It replaced both nodes by another application's, and then founded those. |
 | | 59529 | It reaches its limit on CPU time. | Just after `recover` on one node, the heartbeat and feed tasks run without pause, so the simulated clock stands still. We do not know whether a real clock would end that. |
 

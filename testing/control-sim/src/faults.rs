@@ -294,8 +294,11 @@ impl<'a> Storm<'a> {
         let are_ours = [victim, other].iter().all(|&it| world.machines[it].site == self.site);
         let exists = are_ours && world.history.lineage(self.site).is_some();
         let has_room = world.at(self.site).len() + world.at(Site::Outside).len() < MAX_MACHINES;
+        let strangers = world.machines.iter().filter(|it| it.runs_stranger).count();
         match fault {
             BlankDisk | OldDisk => self.may_forget && are_ours,
+            // With every founder's address, another application may found a cluster of its own.
+            Stranger if strangers > 0 && strangers + 1 == world.founders.len() => false,
             Twin | TwinOfCutOff | TwinOfPaused | Stranger | Clone | NewAddress | Move => {
                 // A sole founder has no peer that could call its address back.
                 let is_noticed = fault != Clone || world.founders.len() > 1;
