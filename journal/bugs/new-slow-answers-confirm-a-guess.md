@@ -1,6 +1,6 @@
 # Answers that had waited out a pause confirmed a slow clock
 
-Rank 1. Fixed, unless the node gets only such answers for 3.5 s. [No rule ends that](new-reboots-follow-a-slow-survivor.md#what-is-left).
+Rank 1. Fixed, unless the node gets no better answers for 3.5 s. [No rule ends that](new-reboots-follow-a-slow-survivor.md#what-is-left).
 
 **Found by** the data simulator, as seed 701051. A model traced it. It was not shown on real processes.
 
@@ -8,9 +8,14 @@ Rank 1. Fixed, unless the node gets only such answers for 3.5 s. [No rule ends t
 
 **Cause.** Node 0 booted with a clock that was 1.8 s slow, and was paused while two answers were under way. It went forward to what those showed, which was 750 ms old, and no longer called its clock a guess. The other two had rebooted meanwhile, and [yielded to it](new-reboots-outvote-a-running-clock.md).
 
-**Fix.** Beside a running clock, a guess is confirmed at once only if the answers prove that it is at most 100 ms behind most clocks.
+**Fix.** A guess is confirmed at once only if the answers prove that it is at most 30 ms behind most clocks.
+At first that was 100 ms, and only beside a running clock. After reboots of all, in 2 of 4,000 seeds about clocks, one then took back the very guesses that it had been set by.
 A restart still confirmed it, since every saved clock passed for a running one. The boot record now says whether its clock is a guess.
 
-**Cost.** Where answers take over 100 ms, a rebooted node's clock stays a guess for 3.5 s.
+**The first fix could end holds early.** The wait ended only while most members answered. If they went off during it, and booted after a step, all clocks were guesses and theirs won.
+A model found that by reading, and a unit test showed it. The wait now ends in their absence too.
 
-**Tests.** `answers_that_waited_out_a_pause_confirm_no_guess`, `a_restart_confirms_no_guess`. `slow_answers_confirm_no_guess_that_is_far_behind_however_long_they_come` is expected to fail.
+**Cost.** Where most members are over 30 ms away, a rebooted node's clock stays a guess for 3.5 s. It cannot outvote machines that go off, step and are back within that time.
+
+**Tests.** `answers_that_waited_out_a_pause_confirm_no_guess`, `a_restart_confirms_no_guess`, `a_guess_that_was_set_by_slow_answers_from_other_guesses_is_not_confirmed_at_once`,
+`a_guess_that_most_agreed_with_just_before_they_went_off_carries_holds_through_a_step`. `slow_answers_confirm_no_guess_that_is_far_behind_however_long_they_come` is expected to fail.

@@ -9,7 +9,7 @@ use braidstream_replication::NodeId;
 
 use super::Timekeeper;
 use crate::time::readings::Reading;
-use crate::time::{LEEWAY, SLACK, TOLERANCE, Time};
+use crate::time::{SLACK, Time};
 
 /// The members whose steady clocks may have run through the others' reboots. A forced election is the
 /// operator's word that those which were dead then have not.
@@ -44,24 +44,27 @@ impl Timekeeper {
     /// goes back if more machines turn out to have rebooted. So does one that may be behind. But none
     /// stays for long, since a guess carries no hold through a step in which the others reboot.
     pub(super) fn confirm_guess(&mut self) {
-        if self.is_guess && self.is_agreed() && !self.awaits_a_survivor() {
-            let (now, own) = (self.clocks.monotonic, self.estimate.own_offset);
-            let has_waited = now - *self.agreed_at.get_or_insert(now) >= self.answer_timeout;
-            let mut confirmed = self.readings.latest.values().filter(|it| !it.is_guess);
-            let is_backed = confirmed.any(|it| own <= it.greatest_offset() + SLACK);
-            // One that is further behind than a right clock boots would take the other guesses with it.
-            let most = self.readings.ceiling(self.majority(), own, Reading::least_offset);
-            let is_behind = most.is_some_and(|it| it > own + MAX_UNRECORDED_LEAD);
-            let is_sure = (is_backed || self.hears_all()) && !self.may_trail_running_clocks();
-            self.is_guess = (is_behind || !is_sure) && !has_waited;
+        if !self.is_guess {
+            return;
+        }
+        let now = self.clocks.monotonic;
+        let has_waited = self.agreed_at.is_some_and(|it| now - it >= self.answer_timeout);
+        if self.is_agreed() && !self.awaits_a_survivor() {
+            self.agreed_at.get_or_insert(now);
+            self.is_guess = !(has_waited || self.is_sure());
+        } else if self.estimate.steady_gap == 0 {
+            // Those that agreed have fallen silent, so they may be rebooting.
+            self.is_guess = !has_waited;
         }
     }
 
-    /// Answers that were long under way, as through a pause, hide that much of a clock's error.
-    fn may_trail_running_clocks(&self) -> bool {
+    /// A clock that is further behind than a right one boots would take the other guesses back with
+    /// it. Answers that were long under way hide that much of its error.
+    fn is_sure(&self) -> bool {
         let own = self.estimate.own_offset;
+        let mut confirmed = self.readings.latest.values().filter(|it| !it.is_guess);
+        let is_backed = confirmed.any(|it| own <= it.greatest_offset() + SLACK);
         let most = self.readings.ceiling(self.majority(), own, Reading::greatest_offset);
-        self.readings.latest.values().any(|it| !it.is_guess)
-            && most.is_some_and(|it| it - own > (TOLERANCE + LEEWAY) as Time)
+        (is_backed || self.hears_all()) && most.is_some_and(|it| it <= own + MAX_UNRECORDED_LEAD)
     }
 }

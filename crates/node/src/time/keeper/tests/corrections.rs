@@ -179,3 +179,27 @@ fn a_clock_that_stays_a_little_behind_carries_holds_through_a_step() {
     [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, 2 * MINUTE));
     assert_eq!((asker.steady(), asker.is_after(asker.0.round, MINUTE + 1_000)), (MINUTE, None));
 }
+
+/// Those two would go back to it, if they had yet to hear each other.
+#[test]
+fn a_guess_that_was_set_by_slow_answers_from_other_guesses_is_not_confirmed_at_once() {
+    for delay in [62, 750] {
+        let mut asker = Asker::booted_at(-2_000, &map_of(3, 0));
+        asker.0.clocks = Clocks { monotonic: delay, wall: NOW + delay - 2_000 };
+        [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, 0));
+        assert_eq!((asker.0.is_guess, asker.steady()), (true, 0));
+    }
+}
+
+#[test]
+fn a_guess_that_most_agreed_with_just_before_they_went_off_carries_holds_through_a_step() {
+    let mut asker = Asker::one_of(3);
+    asker.wait_until(300);
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 150, 150));
+    assert!(asker.0.is_guess);
+    asker.wait_until(MINUTE);
+    asker.ask();
+    asker.0.review();
+    [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, 2 * MINUTE));
+    assert_eq!((asker.steady(), asker.is_after(2, MINUTE + 1_000)), (MINUTE, None));
+}
