@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use braidstream_local::Turn;
-use braidstream_rig::{Rig, connect};
+use braidstream_rig::{Rig, connect, was_closed};
 use braidstream_seats::resp::{Connection, Value};
 
 use crate::on_sale::start;
@@ -82,5 +82,6 @@ fn a_client_that_reads_slowly_is_not_closed_when_another_needs_the_memory() {
     });
     assert_served(&mut reader);
     let rest = slow.stream().read_exact(&mut vec![0; VALUE_BYTES - read]);
-    assert!(rest.is_ok(), "known bug: it was closed, although it never stopped reading");
+    assert!(!was_closed(&rest), "known bug: it was closed, although it never stopped reading");
+    rest.unwrap();
 }

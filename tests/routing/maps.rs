@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::Lab;
 use braidstream_chaos::lab::network::{Plane, Trouble};
-use braidstream_rig::{PATIENCE, Rig, Setup, Wire, until};
+use braidstream_rig::{PATIENCE, Rig, Setup, Wire, until, was_closed};
 use braidstream_seats::resp::Connection;
 
 #[test]
@@ -203,5 +203,6 @@ fn node_redis_publishes_without_an_error_while_a_drained_node_stops() {
     assert!(rig.cluster.stop(1, Duration::from_secs(30)).unwrap().success());
     assert_eq!(clients[0].call("publish released A12"), "0");
     let reply = clients[usize::from(is_listed)].0.call(&["PUBLISH", "released", "A12"]);
-    assert!(reply.is_ok(), "known bug: it was sent to the node that stopped: {reply:?}");
+    assert!(!was_closed(&reply), "known bug: it was sent to the node that stopped");
+    reply.unwrap();
 }

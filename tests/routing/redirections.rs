@@ -3,7 +3,7 @@
 use std::net::TcpStream;
 use std::time::Duration;
 
-use braidstream_rig::{Rig, stdout_of, until};
+use braidstream_rig::{Rig, stdout_of, until, was_closed};
 
 #[test]
 fn an_unknown_script_is_redirected_before_it_is_refused() {
@@ -127,7 +127,8 @@ fn a_client_that_is_quiet_while_its_node_is_removed_gets_no_error() {
     until("the node exits", || !rig.cluster.is_running(leaver));
     assert_eq!(rig.wire(rig.holders("seat")[0]).call("get seat"), "ann");
     let reply = client.0.call(&["GET", "seat"]);
-    assert!(reply.is_ok(), "known bug: it was not redirected: {reply:?}");
+    assert!(!was_closed(&reply), "known bug: it was not redirected");
+    reply.unwrap();
 }
 
 #[test]

@@ -71,6 +71,9 @@ fn a_library_that_ignores_the_refusal_is_not_redirected_before_its_exec() {
     assert!(take_seat(&mut ann).starts_with("-EXECABORT"));
     assert!(ann.call("get seat").starts_with("-MOVED"));
     until("Bob's seat is read", || rig.say("get seat") == "bob");
+    let mut buyer = watcher(&rig);
+    assert_eq!(buyer.call("watch seat"), "OK");
+    assert_eq!(take_seat(&mut buyer), "OK");
 }
 
 #[test]

@@ -75,7 +75,8 @@ fn a_plain_transaction_runs_long_after_a_redirected_watch() {
     assert_eq!(rig.say("set seat bob nx"), "OK");
     // Its next user never watched, and should be redirected in turn.
     let reply = take_seat(&mut pooled);
-    assert!(reply.starts_with("-MOVED"), "known bug: it got {reply}");
+    assert!(!reply.starts_with("-EXECABORT"), "known bug: it got {reply}");
+    assert!(reply.starts_with("-MOVED"), "{reply}");
 }
 
 #[test]

@@ -66,7 +66,8 @@ fn write_in_turn(
 fn only_the_heavy_writers_wait(partitions: usize, connections: usize, value_bytes: usize) {
     const RATE: u32 = 5_000_000;
     // Other tests would share its disk and its proxies' threads, and a late commit is `AMBIGUOUS`.
-    let (rig, load) = start_in_turn(Setup::nodes(3), Turn::alone());
+    let (rig, load) =
+        start_in_turn(Setup::nodes(3).edit(|it| it.table_threads = Some(2)), Turn::alone());
     let epochs = |status: &ClusterStatus| {
         Vec::from_iter(status.map.partitions().map(|(_, partition)| partition.assignment.epoch))
     };
@@ -180,6 +181,7 @@ fn a_line_that_requests_from_clients_fill_is_not_narrow() {
 }
 
 /// Node 0's links get as little as in the tests above, but its clients move far more than any link.
+/// Its network is full, so it may lose weight. It must not be called slow, and lose all its actives.
 fn clients_take_most_of_the_line(
     is_shared: fn(Path) -> bool,
     request: for<'a> fn(&'a str, &'a str) -> Vec<&'a str>,

@@ -24,7 +24,8 @@ pub struct Relayed {
 
 impl Relayed {
     pub fn start(nodes: u32, partitions: u32) -> Self {
-        let mut rig = Setup::nodes(nodes).partitions(partitions).turn(Turn::shared()).open();
+        let setup = Setup::nodes(nodes).edit(|it| it.table_threads = Some(2));
+        let mut rig = setup.partitions(partitions).turn(Turn::shared()).open();
         let subject = nodes - 1;
         let link_address = rig.cluster.config(subject).me().link.to_string();
         let relays = Vec::from_iter((0..subject).map(|node| {

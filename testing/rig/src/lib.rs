@@ -42,7 +42,7 @@ pub use crate::commands::{
 };
 pub use crate::observing::Series;
 pub use crate::placement::actives_on;
-pub use crate::requests::{Wire, assert_ok, call, connect, show};
+pub use crate::requests::{Wire, assert_ok, call, connect, show, was_closed};
 pub use crate::setup::Setup;
 
 const LOG_LINES_SHOWN: usize = 20;

@@ -1,5 +1,7 @@
 //! Talking to the nodes as a client does.
 
+use std::io::{self, ErrorKind};
+
 use braidstream_bench::client::Client;
 use braidstream_bench::{Load, Options};
 use braidstream_seats::resp::{Connection, OwnedReply, Value};
@@ -133,4 +135,10 @@ pub fn show(reply: &OwnedReply) -> String {
 #[track_caller]
 pub fn assert_ok(reply: OwnedReply) {
     assert_eq!(reply.as_str(), Some("OK"), "{}", show(&reply));
+}
+
+/// Whether the node closed the connection, as opposed to answering, or letting it time out.
+pub fn was_closed<T>(result: &io::Result<T>) -> bool {
+    let closings = [ErrorKind::UnexpectedEof, ErrorKind::ConnectionReset, ErrorKind::BrokenPipe];
+    result.as_ref().is_err_and(|error| closings.contains(&error.kind()))
 }

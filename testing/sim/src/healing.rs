@@ -134,6 +134,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             ensure!(stuck.is_empty(), NeedsMending);
             self.ledgers.iter_mut().for_each(|it| it.spoilt.clear());
+            self.machines.iter_mut().for_each(|it| it.was_corrupted = false);
             return Ok(());
         }
     }

@@ -178,7 +178,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         let was_full = pipe.bytes >= socket_bytes;
         pipe.bytes -= frame.bytes.len();
         wiring.heard_at[peer.node as usize] = now;
-        connection.watch.note_delivery(end.side, &frame.contents, replicator);
+        let clock = &self.machines[connection.processes[end.side].node as usize].clock;
+        connection.watch.note_delivery(end.side, &frame.contents, clock.monotonic(now), replicator);
         let is_alive = |link_status: &braidstream_replication::LinkStatus| link_status.link == link;
         let taken = replicator.handle_bytes(link, &frame.bytes);
         ensure!(taken == frame.bytes.len(), "a whole frame was not taken");
@@ -222,9 +223,16 @@ impl<const DURABLE: bool> World<DURABLE> {
         trace!(self, "{from} > {to} on {}: {}", end.connection, crate::check::describe(&bytes));
         let receiver = (to, connection.processes[1 - end.side].token);
         let snapshots = self.network.snapshots.entry(receiver).or_default();
-        let watch = &mut connection.watch;
-        let contents =
-            watch.check_frame(end.side, &bytes, &self.ledgers, snapshots, &mut self.coverage)?;
+        let (watch, now) =
+            (&mut connection.watch, self.machines[from as usize].clock.monotonic(self.now));
+        let contents = watch.check_frame(
+            end.side,
+            &bytes,
+            now,
+            &self.ledgers,
+            snapshots,
+            &mut self.coverage,
+        )?;
         ensure!(
             !contents.asks_for_rebuild || self.machines[from as usize].was_corrupted,
             "an intact copy asks for a rebuild"

@@ -160,7 +160,10 @@ fn a_node_with_a_narrow_uplink_always_gives_up_its_actives() {
 #[test]
 fn an_uplink_that_makes_writes_fifty_times_slower_is_always_named() {
     let scenario = narrowed_to(Rates { uplink: 1_000_000, ..Rates::UNLIMITED });
-    for outcome in outcomes_of_seeds(scenario, 10) {
+    let outcomes = Vec::from_iter(outcomes_of_seeds(scenario, 10));
+    let lightened = outcomes.iter().filter(|it| !it.lightened.is_empty()).count();
+    assert!(lightened > 5, "only {lightened} of ten lost weight");
+    for outcome in outcomes {
         assert_network_is_blamed(&outcome);
         if outcome.lightened.is_empty() {
             assert_network_is_spared(&outcome, FAULT_AT + 3_000);

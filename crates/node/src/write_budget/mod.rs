@@ -410,6 +410,7 @@ mod tests {
     #[should_panic(expected = "known bug:")]
     fn disks_that_are_very_late_get_most_of_what_they_could_take() {
         let made = made_on_late_disks(1_000);
+        assert!(made >= 145, "only {made} writes were made");
         assert!(made >= 400, "known bug: only {made} writes were made");
     }
 
@@ -417,6 +418,7 @@ mod tests {
     #[should_panic(expected = "known bug:")]
     fn disks_that_are_very_late_get_all_that_they_could_take() {
         let made = made_on_late_disks(1_000);
+        assert!(made >= 145, "only {made} writes were made");
         assert_eq!(made, 464, "known bug: writes were held back while the pace grew");
     }
 
@@ -492,6 +494,7 @@ mod tests {
     #[should_panic(expected = "known bug:")]
     fn a_loaders_first_writes_leave_even_slower_disks_time_for_others() {
         let wait = first_wait_on_full_disks(4_000);
+        assert!(wait < 1_900, "a write waits {wait} ms");
         assert!(wait < Settings::default().answer_limit, "known bug: a write waits {wait} ms");
     }
 
@@ -503,6 +506,7 @@ mod tests {
             saturate_with(&budget, 5_000, &[100_000; 48], Conditions { bytes_at_disks, ..USUAL }).0
         });
         assert!(line < 400, "{line} ms on a full line");
+        assert!(disk < 850, "{disk} ms on a full disk");
         assert!(disk < line * 3 / 2, "known bug: a write waits {disk} ms, against {line} ms");
     }
 

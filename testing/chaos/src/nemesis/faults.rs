@@ -305,11 +305,12 @@ impl Nemesis {
         disks::copy_folder(&data, &copy)?;
         self.lab.cluster.start(node)?;
         let is_ready = |it: &NodeStatus| it.unready_reason().is_none();
+        let delayed = self.delayed;
         self.wait_until("take a node back", |it| {
             // In a catch-up, we are still delaying another node's packets, so it is rightly slow.
-            let mut marks = it.map.members().filter_map(|member| member.slow);
+            let mark = delayed.and_then(|node| it.map.slowness(node));
             let is_only_delayed =
-                it.problems.len() == 1 && marks.any(|mark| mark.cause.name() == "network");
+                it.problems.len() == 1 && mark.is_some_and(|mark| mark.cause.name() == "network");
             (it.healthy || is_only_delayed) && it.node(node).is_some_and(is_ready)
         })?;
         self.sleep_between(200, 1000)?;

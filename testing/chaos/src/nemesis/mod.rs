@@ -39,6 +39,8 @@ pub struct Nemesis {
     random: ChaCha8Rng,
     interrupted: Arc<AtomicBool>,
     paused_since: BTreeMap<u32, Micros>,
+    /// The node whose packets are delayed so that a fault meets its catch-up.
+    delayed: Option<u32>,
     /// The latest status in which the cluster was healthy.
     healthy: ClusterStatus,
 }
@@ -54,6 +56,7 @@ impl Nemesis {
         let mut nemesis = Self {
             lab,
             cuts: Cuts::Both,
+            delayed: None,
             cuts_made: 0,
             history,
             random: ChaCha8Rng::seed_from_u64(seed),

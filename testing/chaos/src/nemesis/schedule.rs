@@ -125,7 +125,10 @@ impl Nemesis {
         let status = self.wait_until("take a node back", |status| {
             status.node(node).is_some_and(|it| it.state == NodeState::Up && it.links_up() > 0)
         })?;
-        self.strike(deck, if status.healthy { "alone" } else { "in a catch-up" })
+        self.delayed = Some(node);
+        self.strike(deck, if status.healthy { "alone" } else { "in a catch-up" })?;
+        self.delayed = None;
+        Ok(())
     }
 
     fn strike_during_repair(&mut self, deck: &mut Deck) -> Result<()> {

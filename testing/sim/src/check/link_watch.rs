@@ -9,9 +9,10 @@ use braidstream_replication::wire::{
     StreamId, ToConsumer, ToProducer,
 };
 use braidstream_replication::{
-    LinkError, LinkStatus, MAX_STRETCH, NodeId, Replicator, Settings, Side, State,
+    LinkError, LinkStatus, MAX_STRETCH, Millis, NodeId, Replicator, Settings, Side, State,
 };
 
+use super::round_trips::RoundTrips;
 use super::stream_watch::StreamWatch;
 use super::{Ledger, SnapshotWatch};
 use crate::coverage::{Coverage, Reached};
@@ -22,6 +23,7 @@ pub struct LinkWatch {
     settings: Settings,
     /// What each side produces.
     flows: [Flow; 2],
+    round_trips: [RoundTrips; 2],
     /// The side took the other's hello.
     has_shaken_hands: [bool; 2],
     /// The ends that each side's host was told of.
@@ -48,6 +50,7 @@ pub struct Contents {
     pub asks_for_rebuild: bool,
     opens: Vec<StreamId>,
     data_bytes: u64,
+    pongs: usize,
 }
 
 /// The order of the messages in a frame (S7).
@@ -102,8 +105,8 @@ impl Flow {
 
 impl LinkWatch {
     pub fn new(nodes: [NodeId; 2], settings: Settings) -> Self {
-        let (flows, has_shaken_hands, local_ends) = Default::default();
-        Self { nodes, settings, flows, has_shaken_hands, local_ends }
+        let (flows, round_trips, has_shaken_hands, local_ends) = Default::default();
+        Self { nodes, settings, flows, round_trips, has_shaken_hands, local_ends }
     }
 
     /// Checks a frame that `side` sends.
@@ -111,6 +114,7 @@ impl LinkWatch {
         &mut self,
         side: usize,
         frame: &[u8],
+        now: Millis,
         ledgers: &[Ledger],
         snapshots: &mut SnapshotWatch,
         coverage: &mut Coverage,
@@ -120,7 +124,7 @@ impl LinkWatch {
             let (part, bytes) = part?;
             let checked = match part.direction() {
                 Direction::Link => {
-                    self.check_link_message(side, part, &mut contents)?;
+                    self.check_link_message(side, part, now, &mut contents)?;
                     continue;
                 }
                 Direction::ToProducer => self
@@ -139,6 +143,9 @@ impl LinkWatch {
             ensure!(priority >= reached, "a frame's messages are out of order (S7)");
             reached = priority;
         }
+        // Only a frame's last window counts, since several pongs can each have changed it.
+        let fitting = self.round_trips[side].largest_stretch() * self.settings.link_window_bytes;
+        ensure!(self.flows[1 - side].window <= fitting, "a window is too large for its link (S6)");
         Ok(contents)
     }
 
@@ -146,6 +153,7 @@ impl LinkWatch {
         &mut self,
         side: usize,
         part: Part,
+        now: Millis,
         contents: &mut Contents,
     ) -> Result<()> {
         let flow = &mut self.flows[1 - side];
@@ -158,6 +166,8 @@ impl LinkWatch {
                 ensure!(size <= largest, "a link's window is past its bound (S6)");
                 (flow.limit, flow.window) = (flow.limit.max(flow.freed + size), size);
             }
+            Some(LinkMessage::Ping(_)) => self.round_trips[side].note_ping(now),
+            Some(LinkMessage::Pong(_)) => contents.pongs += 1,
             Some(LinkMessage::Credit(limit)) => {
                 (flow.limit, flow.freed) = (flow.limit.max(limit), limit - flow.window);
                 ensure!(flow.freed <= flow.delivered, "a link got unspent credit back (S6)");
@@ -247,8 +257,13 @@ impl LinkWatch {
         &mut self,
         side: usize,
         frame: &Contents,
+        now: Millis,
         receiver: &Replicator<impl State>,
     ) {
+        if frame.is_hello {
+            self.round_trips[side].note_handshake(now);
+        }
+        self.round_trips[side].note_pongs(frame.pongs, now);
         self.flows[1 - side].delivered += frame.data_bytes;
         for id in &frame.opens {
             self.flows[side].streams.entry(*id).and_modify(|it| it.note_arrival(receiver));

@@ -7,6 +7,7 @@ mod ledger;
 mod link_watch;
 mod model;
 mod outline;
+mod round_trips;
 mod snapshot_watch;
 mod stream_watch;
 mod time_bounds;
