@@ -1,12 +1,11 @@
 //! `braidstream mend`: brings back the partitions whose actives have bad blocks.
 
-use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_replication::{NodeId, PartitionId};
-use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState};
+use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState, NodeStatus};
 
 use crate::target::Target;
 use crate::terminal::print;
@@ -31,10 +30,9 @@ pub fn run(Args { accept_data_loss, target }: Args) -> Result<()> {
     let status = await_settling(&admin)?;
     let is_active = |&(partition, node): &_| active_of(&status, partition) == Some(node);
     let stopped = Vec::from_iter(failed_copies(&status).filter(is_active));
-    let mut left = 0;
-    for partition in without_active(&status) {
-        print(&format!("partition {partition} has no active to mend; `status` says why"))?;
-        left += 1;
+    let mut left = count_without_active(&status);
+    if left > 0 {
+        print(&format!("{left} partitions have no active to mend; `status` says why"))?;
     }
     if stopped.is_empty() && left == 0 {
         return Ok(print("no partition's active has failed; nothing was changed")?);
@@ -56,7 +54,7 @@ fn await_settling(admin: &Admin) -> Result<ClusterStatus> {
     loop {
         let status = await_leader(admin)?;
         let is_loading = status.nodes.iter().any(|it| it.state == NodeState::Loading);
-        let is_settled = !is_loading && without_active(&status).is_empty();
+        let is_settled = !is_loading && count_without_active(&status) == 0;
         if is_settled || started.elapsed() > SETTLING_TIMEOUT {
             return Ok(status);
         }
@@ -72,10 +70,28 @@ fn active_of(status: &ClusterStatus, partition: PartitionId) -> Option<NodeId> {
     status.map.partition(partition)?.active()
 }
 
-/// Of the partitions that have a failed copy.
-fn without_active(status: &ClusterStatus) -> BTreeSet<PartitionId> {
-    let partitions = failed_copies(status).map(|(partition, _)| partition);
-    partitions.filter(|&it| active_of(status, it).is_none()).collect()
+fn count_without_active(status: &ClusterStatus) -> usize {
+    status.map.partitions().filter(|(_, partition)| partition.active().is_none()).count()
+}
+
+/// Fails if a running node could not say what its copy has. `before` is from before it was asked.
+fn ensure_was_heard(before: &ClusterStatus, node: &NodeStatus) -> Result<()> {
+    let was_loaded = |it: &NodeStatus| {
+        matches!(it.state, NodeState::Up | NodeState::Stopping)
+            && it.incarnation == node.incarnation
+    };
+    ensure!(
+        was_loaded(node) && before.node(node.id).is_some_and(was_loaded),
+        "node {} has not loaded its copy in time, which may have them. Run this again once it has, \
+         or stop it if it never will",
+        node.id
+    );
+    ensure!(
+        node.knows_cluster_version(2),
+        "node {} may have them, but its version cannot supply them. Upgrade it, or stop it",
+        node.id
+    );
+    Ok(())
 }
 
 fn mend(
@@ -117,14 +133,9 @@ fn mend(
             Err(error) => print(&format!("  node {other} cannot supply them: {error:#}"))?,
         }
     }
-    for other in others.iter().filter_map(|&id| status.node(id)) {
-        ensure!(
-            other.state != NodeState::Loading,
-            "node {} has not loaded its copy, which may have them. Run this again once it has, or \
-             stop it if it never will",
-            other.id
-        );
-    }
+    let now = admin.status()?;
+    (others.iter().filter_map(|&id| now.node(id)).filter(|it| it.state != NodeState::Down))
+        .try_for_each(|other| ensure_was_heard(status, other))?;
     ensure!(
         accepts_loss,
         "start any node that has another copy, and run this again. To give up the keys of those \

@@ -24,7 +24,8 @@ pub fn await_leader(admin: &Admin) -> Result<ClusterStatus> {
         let (status, is_late) = (admin.status()?, started.elapsed() > LEADER_TIMEOUT);
         let is_unnoticed =
             |it: &NodeStatus| it.state == NodeState::Down && status.map.is_alive(it.id);
-        match status.raft_leader {
+        // Just after a start of all, a node can know the leader before any has the map.
+        match status.raft_leader.filter(|_| status.map.is_bootstrapped()) {
             Some(_) if is_late || !status.nodes.iter().any(is_unnoticed) => return Ok(status),
             None if is_late => bail!("nothing was changed: {}", status.explain_missing_leader()),
             _ => sleep(POLL_INTERVAL),

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use braidstream_cluster::WaitReason;
-use braidstream_rig::{Setup, assert_says, stdout_of};
+use braidstream_rig::{Rig, Setup, assert_says, stdout_of, until};
 
 use crate::site::Site;
 
@@ -307,4 +307,17 @@ fn status_promises_nothing_without_a_node_that_has_the_only_copies() {
     let advice = status.advice_without_leader();
     assert!(!advice.contains("no write is lost"), "{advice}");
     assert_says(&advice, "1 partitions lose all their keys");
+}
+
+#[test]
+fn a_command_just_after_a_start_of_all_waits_for_the_map() {
+    let mut rig = Rig::start(5);
+    for _ in 0..3 {
+        (0..5).for_each(|node| rig.cluster.kill(node).unwrap());
+        (0..5).for_each(|node| rig.cluster.start(node).unwrap());
+        until("a node answers", || rig.cluster.admin().status().is_ok());
+        let (Ok(said) | Err(said)) = rig.attempt(&format!("move 2 --to {}", rig.address(2)));
+        assert!(!said.contains("there is no node"), "{said}");
+        rig.settle();
+    }
 }

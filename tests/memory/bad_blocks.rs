@@ -1,5 +1,7 @@
 //! Bad blocks that no sound copy can replace (rule D5).
 
+mod absent_nodes;
+
 use std::fs;
 use std::path::PathBuf;
 
@@ -219,6 +221,7 @@ fn with_the_seats_in_node_2s_log(last: &[&[&str]]) -> Rig {
     (0..3).for_each(|node| rig.cluster.start(node).unwrap());
     rig.wait_until(|status| {
         (0..3).all(|node| status.map.is_alive(node))
+            && status.nodes.iter().all(|it| it.raft_voters.len() == 3)
             && status.problems.concat().contains("its active has failed")
     });
     assert_eq!(rig.node_status(2).usage.runs, 0);

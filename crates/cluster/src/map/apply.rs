@@ -330,6 +330,10 @@ impl Map {
             self.policy_before_moves = self.policy.clone();
         }
         if let Some(policy) = &plan.policy {
+            let former = &self.policy.preferred_racks;
+            if self.cluster_version >= 2 && policy.preferred_racks != *former {
+                Arc::make_mut(&mut self.policy_before_moves).preferred_racks = former.clone();
+            }
             self.policy = Arc::new(policy.clone());
         }
         for (id, to) in &plan.moves {

@@ -59,7 +59,7 @@ pub struct Map {
     /// See [`TimeBase::floor`](crate::TimeBase::floor).
     clock_floor: i64,
     policy: Arc<Policy>,
-    /// What the policy was when there were last no moves. Cancelling them brings it back.
+    /// What cancelling the moves brings back: the copies from before them, and the former preference.
     policy_before_moves: Arc<Policy>,
     clock_leads: Arc<ClockLeads>,
     last_forced: u64,

@@ -563,6 +563,24 @@ fn an_emptied_copy_does_not_lower_the_size_of_a_partition_that_waits() {
     assert_eq!(world.map.size(0), 1000);
 }
 
+fn prefer(world: &mut World, rack: &str) {
+    let request = Rebalance::SetPolicy { copies: None, preferred_racks: Some(vec![rack.into()]) };
+    let plan = braidstream_cluster::plan_rebalance(&world.map, &request).unwrap();
+    world.map.apply(&plan.into()).unwrap();
+}
+
+#[test]
+fn cancelling_brings_back_the_last_preference_but_one() {
+    let mut world = in_racks("abcabc", 16);
+    world.apply(braidstream_cluster::Command::RaiseClusterVersion(2));
+    world.full.extend(1..6);
+    world.kill(0);
+    world.run(5000);
+    ["c", "b"].iter().for_each(|rack| prefer(&mut world, rack));
+    world.apply(braidstream_cluster::Command::CancelMoves { plan_id: world.map.plan_id() });
+    assert_eq!(world.map.policy().preferred_racks, ["c"]);
+}
+
 #[test]
 fn the_preferred_racks_can_change_while_a_rebuild_waits_for_room() {
     let mut world = in_racks("abcabc", 16);
@@ -570,9 +588,7 @@ fn the_preferred_racks_can_change_while_a_rebuild_waits_for_room() {
     world.kill(0);
     world.run(5000);
     assert!(world.map.move_counts().queued > 0);
-    let request = Rebalance::SetPolicy { copies: None, preferred_racks: Some(vec!["c".into()]) };
-    let plan = braidstream_cluster::plan_rebalance(&world.map, &request).unwrap();
-    world.map.apply(&plan.into()).unwrap();
+    prefer(&mut world, "c");
     assert_eq!(world.map.policy().preferred_racks, ["c"]);
     assert!(world.map.partitions().all(|(_, it)| !it.destination().copies.contains(&0)));
 }
