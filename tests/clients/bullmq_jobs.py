@@ -21,11 +21,18 @@ def check_stalled(nodes: Nodes) -> None:
     run("node", PROGRAMS / "bullmq-stalled.js", HOST, nodes.port)
 
 
+def check_outage(nodes: Nodes) -> None:
+    outcomes = run("node", PROGRAMS / "bullmq-outage.js", HOST, nodes.port)
+    require([] if outcomes.split() == ["completed", "completed", "ended"] else [outcomes])
+
+
 def expect_failures_without_settings(nodes: Nodes) -> None:
-    """Known bug: its scripts meet the limits, and a pause stops its connection for good."""
+    """Known bug: its scripts meet the limits, and outages fail jobs and stop connections."""
     for program in ("bullmq-backlog.js", "bullmq-stalled.js"):
         error = run("node", PROGRAMS / program, "stock", HOST, nodes.port)
         require([] if "exceeded its limit" in error or "may search" in error else [error])
+    outcomes = run("node", PROGRAMS / "bullmq-outage.js", "stock", HOST, nodes.port)
+    require([] if outcomes.split() == ["completed", "failed", "stuck"] else [outcomes])
     pids = map(nodes.pid, range(NODES))
     run("node", PROGRAMS / "bullmq-reconnect.js", "stock", *pids, HOST, nodes.port)
     nodes.wait_healthy()

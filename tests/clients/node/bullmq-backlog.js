@@ -5,11 +5,10 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Queue, Worker } from "bullmq";
-import { ignore, options } from "./bullmq-options.js";
+import { ignore, isStock, options } from "./bullmq-options.js";
 
 const [OLD_JOBS, BATCH, JOBS] = [100_000, 5_000, 10];
 const { connection, prefix } = options();
-const isStock = process.argv.includes("stock");
 const queue = new Queue(isStock ? "counted" : "backlog", { connection, prefix });
 for (let first = 0; first < OLD_JOBS; first += BATCH) {
   const entries = Array.from({ length: BATCH }, (_, i) => [1, `old${first + i}`]);

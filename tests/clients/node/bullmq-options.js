@@ -1,9 +1,29 @@
 // BullMQ's settings from docs/job-queues.md.
 
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { Worker } from "bullmq";
 import { Cluster } from "ioredis";
 import { seed } from "./flow.js";
 
 export const ignore = () => {};
+export const isStock = process.argv.includes("stock");
+
+/**
+ * Runs a block of the manual's code.
+ * @param {string} start
+ * @param {Record<string, unknown>} variables
+ */
+export function runRecipe(start, variables) {
+  const manual = readFileSync(new URL("../../../docs/job-queues.md", import.meta.url), "utf8");
+  const recipe = manual.split(/```(?:js\n)?/).find((block) => block.startsWith(start));
+  assert(recipe);
+  new Function(...Object.keys(variables), recipe)(...Object.values(variables));
+}
+
+if (!isStock) {
+  runRecipe("const { disconnect }", { Cluster, Worker });
+}
 
 export function options() {
   const seeds = [0, 1, 2].map((node) => ({ ...seed, port: seed.port + node }));

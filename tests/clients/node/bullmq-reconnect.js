@@ -5,9 +5,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
-import { ignore, options } from "./bullmq-options.js";
-
-const isStock = process.argv.includes("stock");
+import { ignore, isStock, options } from "./bullmq-options.js";
 
 /** @param {NodeJS.Signals} signal */
 function signalNodes(signal) {

@@ -3,13 +3,11 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Queue, Worker } from "bullmq";
-import { options } from "./bullmq-options.js";
+import { isStock, options, runRecipe } from "./bullmq-options.js";
 
 const [JOBS, BATCH] = [4_000, 100];
-const isStock = process.argv.includes("stock");
 const [name, settings] = [isStock ? "stranded" : "stalled", options()];
 const queue = new Queue(name, settings);
 const dead = new Worker(name, null, { ...settings, lockDuration: 100 });
@@ -27,10 +25,7 @@ if (isStock) {
   console.log(String(await once(worker, "error")));
   process.exit();
 }
-const manual = readFileSync(new URL("../../../docs/job-queues.md", import.meta.url), "utf8");
-const recipe = /^worker\.on[^`]+/m.exec(manual);
-assert(recipe);
-new Function("worker", "connection", recipe[0])(worker, settings.connection);
+runRecipe("worker.on", { worker, connection: settings.connection });
 while (await queue.getJobCountByTypes("waiting", "active")) {
   await sleep(100);
 }
