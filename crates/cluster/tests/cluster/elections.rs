@@ -6,7 +6,7 @@ use braidstream_cluster::{
 use braidstream_replication::NodeId;
 use braidstream_replication::wire::LogMark;
 
-use crate::model::{LEADER, World, info, new_map_of_five_copies};
+use crate::model::{LEADER, TICK, World, info, new_map_of_five_copies};
 
 #[track_caller]
 fn assert_waits(world: &mut World, reason: WaitReason, nodes: &[NodeId]) {
@@ -651,6 +651,23 @@ fn an_active_that_is_cut_off_is_not_left_out_if_the_others_lack_its_commits() {
     assert!(world.partition(0).active().is_none_or(|it| it == 0));
     world.cuts.clear();
     world.run_until(5000, World::all_serve);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_process_that_was_reverted_as_it_ran_is_noticed_beside_an_unlinked_active_that_hangs() {
+    let mut world = with_node_2_behind(3);
+    (1..3).for_each(|peer| world.cut(0, peer));
+    world.hung.insert(0);
+    let incarnation = world.map.member(1).unwrap().incarnation;
+    world.node(0).marks.insert(1, LogMark { incarnation, position: u64::MAX });
+    world.node(1).disk = world.node(2).disk.clone();
+    world.stalled.clear();
+    for _ in 0..15_000 / TICK {
+        world.tick();
+        let has_the_commits = world.partition(0).active().is_none_or(|it| it == 0);
+        assert!(has_the_commits, "known bug: only a link brings a running process its mark");
+    }
 }
 
 #[test]
