@@ -62,6 +62,8 @@ pub(crate) struct Memory {
     merging_since: Option<Millis>,
     /// Until when waste that fills the disk is taken to be on its way out.
     waste_leaves_by: Millis,
+    /// What the checkpoint files took when such waste left no room, until the wait for merges ends.
+    files_when_filled: Option<u64>,
     /// Even a write that adds no data must wait, since a round may write its whole key again (rule D3).
     pub awaits_disk: bool,
     /// Its peers have gone on without it, and it must take no more from them.
@@ -140,6 +142,7 @@ impl Memory {
             crowded: None,
             merging_since: None,
             waste_leaves_by: 0,
+            files_when_filled: None,
             awaits_disk: false,
             is_overrun: false,
             resident: 0,
@@ -173,7 +176,12 @@ impl Memory {
         } else if held < nearly(self.limit) && usage.data_bytes < nearly(self.capacity) {
             self.filled_at = None;
         }
+        let is_within_limit = self.data_limit.is_none_or(|limit| usage.data_bytes < limit);
+        let merges_make_room = self.merging_since.is_some() && is_full && is_within_limit;
+        self.files_when_filled =
+            merges_make_room.then(|| self.files_when_filled.unwrap_or(store.checkpoint_bytes));
         self.fullness = match self.filled_at {
+            _ if merges_make_room && is_passing => Fullness::Checkpointing,
             Some(since) if now < since + TIME_TO_MAKE_ROOM => Fullness::MakingRoom,
             _ if is_full || !is_passing => Fullness::Full,
             // Writes that outrun checkpoints, merges or compactions go at their pace.
@@ -186,6 +194,9 @@ impl Memory {
             && held.saturating_sub(self.limit).max(over_ceiling) >= OVERRUN_BYTES;
         self.is_overrun |= (unfitting_bytes >= OVERRUN_BYTES && is_passing)
             || store.merge_backlog_bytes >= OVERRUN_BACKLOG_BYTES;
+        // Its peers do not wait for it, so their changes would take the space that its merges need.
+        self.is_overrun |= (self.files_when_filled)
+            .is_some_and(|bytes| store.checkpoint_bytes > bytes + store.round_bytes);
     }
 
     /// The backlog shows only while a merge runs. The room can be gone before that, and returns only
@@ -436,15 +447,37 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug:")]
     fn a_node_that_only_waits_for_merges_is_not_full() {
         let mut memory = Memory::new(GIB, u64::MAX, true);
         let store = Stats { checkpoint_bytes: 400, merge_backlog_bytes: 250, ..Stats::default() };
         memory.capacity = 64;
+        for now in [0, TIME_TO_MAKE_ROOM, 60_000] {
+            memory.review(data(64), &store, now);
+            assert_eq!((memory.fullness, memory.awaits_disk), (Fullness::Checkpointing, true));
+        }
+        memory.review(data(64), &Stats { merge_backlog_bytes: 0, ..store }, 65_000);
+        assert_eq!(memory.fullness, Fullness::Full, "the merges have made no room");
+    }
+
+    #[test]
+    fn a_node_at_its_data_limit_is_full_whatever_its_merges_do() {
+        let mut memory = Memory::new(GIB, 64, true);
+        let store = Stats { checkpoint_bytes: 400, merge_backlog_bytes: 250, ..Stats::default() };
         memory.review(data(64), &store, 0);
         memory.review(data(64), &store, TIME_TO_MAKE_ROOM);
-        assert!(memory.awaits_disk);
-        assert!(memory.fullness != Fullness::Full, "known bug: its peers' actives answer OOM");
+        assert_eq!(memory.fullness, Fullness::Full);
+    }
+
+    #[test]
+    fn a_replica_that_is_full_of_waste_takes_only_one_more_round() {
+        let mut memory = Memory::new(GIB, u64::MAX, true);
+        let store = Stats { round_bytes: 20, merge_backlog_bytes: 250, ..Stats::default() };
+        memory.capacity = 64;
+        let is_overrun = [400, 420, 421, 410].map(|checkpoint_bytes| {
+            memory.review(data(64), &Stats { checkpoint_bytes, ..store }, 0);
+            memory.is_overrun
+        });
+        assert_eq!(is_overrun, [false, false, true, false]);
     }
 
     #[test]
