@@ -89,7 +89,9 @@ impl<T: Table> Shard<T> {
     }
 
     fn next_compaction(&mut self) -> Option<(usize, Work<T>)> {
-        let index = self.compaction.next(|index| self.slots[index].tables.is_some())?;
+        let now = self.millis();
+        let is_stuck = |index: usize| self.slots[index].is_stuck(&self.settings, now);
+        let index = self.compaction.next(|index| self.slots[index].tables.is_some(), is_stuck)?;
         Some((index, Work::Compact))
     }
 
