@@ -104,9 +104,10 @@ impl Balancer {
         if loads.nodes.keys().any(|node| view.nodes[node].load.is_none()) {
             return Vec::new();
         }
+        let serving = view.map.partitions().filter_map(|(_, it)| it.active()).collect();
         let mut commands = Vec::new();
         for (node, standing) in loads.standings() {
-            let Some(waits) = Waits::measure(view, node) else { continue };
+            let Some(waits) = Waits::measure(view, node, &serving) else { continue };
             let trend = self.trends.entry(node).or_default();
             let (low, role) = trend.review(view, node, waits, standing);
             if low != view.map.low_weight(node) {

@@ -2,6 +2,8 @@
 //!
 //! A weak node and a busy one need the same remedy, so nothing here tells them apart.
 
+use std::collections::BTreeSet;
+
 use braidstream_replication::{Millis, NodeId};
 
 use super::view::{View, backed_off, is_recent};
@@ -64,9 +66,12 @@ pub(super) struct Waits {
 }
 
 impl Waits {
-    /// `None` unless the node and two peers have reported lately.
-    pub fn measure(view: &View, node: NodeId) -> Option<Self> {
+    /// `None` unless the node and two peers have reported lately. Those that are `serving` have actives.
+    pub fn measure(view: &View, node: NodeId, serving: &BTreeSet<NodeId>) -> Option<Self> {
         let peers = view.nodes.keys().filter(|&&peer| peer != node && view.takes_actives(peer));
+        // A peer with no actives has no wait, however weak it is. So it counts only for want of others.
+        let are_few_serving = peers.clone().filter(|peer| serving.contains(peer)).count() < 2;
+        let peers = peers.filter(|peer| are_few_serving || serving.contains(peer));
         let mut waits = Vec::from_iter(peers.clone().filter_map(|&peer| wait_of(view, peer)));
         waits.sort_unstable();
         let peers_ms = *waits.get(waits.len() / 2).filter(|_| waits.len() > 1)?;

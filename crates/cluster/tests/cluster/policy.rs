@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use braidstream_cluster::{
-    Command, Map, NodeInfo, PlanError, Rebalance, Settings, Tolerance, forecast, plan_rebalance,
-    voters,
+    Command, FULL_LOAD, Map, NodeInfo, PlanError, Rebalance, Settings, Tolerance, WeightCause,
+    forecast, plan_rebalance, voters,
 };
 use braidstream_replication::NodeId;
 
@@ -215,6 +215,26 @@ fn actives_go_to_the_second_rack_even_if_the_third_wins_the_election_and_then_re
     assert_actives_settle_in(&mut world, "c");
     [0, 3].into_iter().for_each(|node| world.start(node));
     assert_actives_settle_in(&mut world, "a");
+}
+
+#[test]
+fn a_rack_that_takes_over_is_not_compared_with_one_that_has_no_actives() {
+    let mut world = World::running_on(nodes("abcabcabc"), 36, Settings::default());
+    world.rebalance(prefer("ab"));
+    assert_actives_settle_in(&mut world, "a");
+    [0, 3, 6].into_iter().for_each(|node| world.kill(node));
+    assert_actives_settle_in(&mut world, "b");
+    world.loads = (0..36).map(|id| (id, FULL_LOAD / 100)).collect();
+    let with_wait = |world: &World, node, ms| {
+        (node, (world.load_on(node) * ms / (ms - 2), WeightCause::Requests))
+    };
+    world.capacities = [1, 4, 7].map(|node| with_wait(&world, node, 20)).into();
+    world.applied.clear();
+    world.run(10_000);
+    assert_eq!(world.applied.iter().find(|it| matches!(it, Command::SetWeight { .. })), None);
+
+    world.capacities.extend([with_wait(&world, 1, 150)]);
+    world.run_until(5_000, |world| world.map.low_weight(1).is_some());
 }
 
 #[test]
