@@ -41,8 +41,11 @@ pub struct Vitals {
 /// counts with its age, so a hang shows while it lasts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delays {
-    /// The longest that a journal batch waited for its sync.
+    /// The longest that a journal batch waited for its sync, or the age of an unfinished read.
     pub disk_ms: Millis,
+    /// The quickest of the disk's last few reads, which may be older than the last vitals.
+    #[serde(default)]
+    pub reads_ms: Millis,
     /// The longest that writes waited for late checkpoints. `disk_ms` leaves that out.
     #[serde(default)]
     pub checkpoints_ms: Millis,

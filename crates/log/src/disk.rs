@@ -74,10 +74,19 @@ pub trait Disk: Send + Sync + 'static {
     /// How much the files can still grow by.
     fn free_bytes(&self) -> io::Result<u64>;
 
-    /// How long the oldest unfinished read has taken. It must not wait for the disk.
-    fn read_delay(&self) -> Duration {
-        Duration::ZERO
+    /// It must not wait for the disk.
+    fn read_delay(&self) -> ReadDelay {
+        ReadDelay::default()
     }
+}
+
+/// How long a disk's reads take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadDelay {
+    /// The age of the oldest that has not ended.
+    pub unfinished: Duration,
+    /// The quickest of the last few, so that no hiccup shows in it.
+    pub least: Duration,
 }
 
 /// What a disk with no limit has free. Sums of it do not overflow.

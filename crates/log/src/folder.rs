@@ -4,7 +4,7 @@ use std::fs::{self, TryLockError};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 use std::{fmt, io};
 
 use braidstream_replication::NodeId;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk::UNLIMITED_BYTES;
 use crate::inventory::{Entry, FileStamp, Inventory};
 use crate::pending_reads::PendingReads;
-use crate::{Disk, Error, File, FileName, Watch, is_media_error};
+use crate::{Disk, Error, File, FileName, ReadDelay, Watch, is_media_error};
 
 /// Covers every file of the store. Raise it when any of their layouts changes.
 const FORMAT: u32 = 5;
@@ -296,8 +296,8 @@ impl Disk for Folder {
         Ok(if sizes.f_blocks == 0 { UNLIMITED_BYTES } else { sizes.f_bavail * sizes.f_frsize })
     }
 
-    fn read_delay(&self) -> Duration {
-        self.reads.longest()
+    fn read_delay(&self) -> ReadDelay {
+        self.reads.delay()
     }
 }
 
@@ -311,7 +311,10 @@ impl File for DirectFile {
         let mut filled = 0;
         // Not `read_exact_at`: a direct read must ask for whole blocks, even past the end.
         while filled < available {
-            match self.1.during(|| self.0.read_at(&mut buffer[filled..], offset + filled as u64))? {
+            match self
+                .1
+                .transfer(|| self.0.read_at(&mut buffer[filled..], offset + filled as u64))?
+            {
                 0 => break,
                 count => filled += count,
             }

@@ -47,7 +47,7 @@ mod threads;
 mod zeros;
 
 pub use checkpoint::Checkpointer;
-pub use disk::{Disk, File, FileName, is_media_error};
+pub use disk::{Disk, File, FileName, ReadDelay, is_media_error};
 pub use error::Error;
 pub use fake::FakeDisk;
 pub use folder::{Folder, Identity};

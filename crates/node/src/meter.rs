@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use braidstream_cluster::Delays;
+use braidstream_log::ReadDelay;
 use braidstream_replication::{LinkStatus, Millis};
 
 use crate::Request;
@@ -69,9 +70,9 @@ impl Meter {
         while self.unsynced.pop_front_if(|(issued, _)| *issued <= batch).is_some() {}
     }
 
-    /// A read of the disk has taken this long so far.
-    pub fn note_reading(&mut self, delay: Duration) {
-        self.worst.disk_ms = self.worst.disk_ms.max(delay.as_millis() as Millis);
+    pub fn note_reading(&mut self, delay: ReadDelay) {
+        self.worst.disk_ms = self.worst.disk_ms.max(delay.unfinished.as_millis() as Millis);
+        self.worst.reads_ms = delay.least.as_millis() as Millis;
     }
 
     #[inline]

@@ -28,6 +28,9 @@ fn limit(cause: SlowCause) -> Limit {
     }
 }
 
+/// A majority commits without a slow sync, but every request that needs a block waits for a slow read.
+/// So a disk whose reads all take this long is judged by its peers' reads alone.
+const SLOW_READS_MS: Millis = 50;
 /// A slow node must come this close to its peers to count as well, so that it does not waver.
 const RECOVERY_RATIO: u64 = 2;
 /// A node that has much more to do than its peers may take this many times longer.
@@ -107,6 +110,9 @@ impl OutlierDetector {
             is_judged(node) && view.process(node).incarnation == score.incarnation
         });
         let delays = SlowCause::ALL.map(|cause| delays(view, cause));
+        let reads = longest_first(view, |&node| {
+            Some((node, view.vitals(node).filter(|vitals| vitals.loaded)?.delays.reads_ms))
+        });
         for &node in view.nodes.keys().filter(|&&node| is_judged(node)) {
             let score = self.scores.entry(node).or_insert_with(|| Score {
                 incarnation: view.process(node).incarnation,
@@ -118,8 +124,14 @@ impl OutlierDetector {
                 well_since: view.now,
                 proposed_at: None,
             });
-            let over =
-                SlowCause::ALL.map(|cause| excess(view, node, cause, &delays[cause as usize]));
+            let over = SlowCause::ALL.map(|cause| {
+                match excess(view, node, cause, limit(cause).floor_ms, &delays[cause as usize]) {
+                    None if cause == SlowCause::Disk => {
+                        excess(view, node, cause, SLOW_READS_MS, &reads)
+                    }
+                    other => other,
+                }
+            });
             score.add(over, elapsed);
             if score.is_suspect() {
                 score.well_since = view.now;
@@ -171,6 +183,13 @@ fn delays(view: &View, cause: SlowCause) -> Vec<(NodeId, Millis)> {
         let reported = &view.vitals(node).filter(|vitals| vitals.loaded)?.delays;
         Some((node, reported.own(cause).or_else(|| round_trip_to(view, node))?))
     };
+    longest_first(view, delay)
+}
+
+fn longest_first(
+    view: &View,
+    delay: impl Fn(&NodeId) -> Option<(NodeId, Millis)>,
+) -> Vec<(NodeId, Millis)> {
     let mut delays: Vec<_> = view.nodes.keys().filter_map(delay).collect();
     delays.sort_unstable_by_key(|&(node, delay)| (std::cmp::Reverse(delay), node));
     delays
@@ -199,9 +218,10 @@ fn excess(
     view: &View,
     node: NodeId,
     cause: SlowCause,
+    floor_ms: Millis,
     delays: &[(NodeId, Millis)],
 ) -> Option<Slowness> {
-    let Limit { floor_ms, ratio, .. } = limit(cause);
+    let ratio = limit(cause).ratio;
     let &(_, delay_ms) = delays.iter().find(|&&(of, delay)| of == node && delay >= floor_ms)?;
     let peers = delays.iter().filter(|&&(peer, _)| peer != node && !view.is_slow(peer));
     let &(_, peers_ms) = peers.take(COPIES - 1).last()?;

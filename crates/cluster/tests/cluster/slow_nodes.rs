@@ -328,14 +328,14 @@ fn a_node_whose_links_keep_failing_gets_its_actives_back_later_each_time() {
 
 /// A majority commits without a slow sync, but every request that needs a block waits for a slow read.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_whose_reads_take_90_ms_gives_up_its_actives() {
-    let is_relieved = |read_ms| {
+    let is_relieved = |reads_ms: [Millis; 3]| {
         let mut world = World::running(3, 48);
-        set_disks(&mut world, [SICK], read_ms);
+        let delays = reads_ms.map(|reads_ms| Delays { reads_ms, disk_ms: 20, ..Delays::default() });
+        world.delays.extend((SICK..).zip(delays));
         world.run(20_000);
         is_evicted(&world)
     };
-    assert!(is_relieved(110));
-    assert!(is_relieved(90), "known bug: reads are reported and judged as syncs are");
+    assert!(is_relieved([110, 1, 1]) && is_relieved([90, 1, 1]));
+    assert!(!is_relieved([40, 0, 0]) && !is_relieved([90, 20, 20]));
 }
