@@ -13,6 +13,7 @@ Our first guess was that a slow compaction outlasted the 5 s that writes wait. W
 
 **Cost.** A step that hangs holds up all of the node's compactions. Those crowded runs took 62 s and not 25, since their snapshots now do go to files.
 
-**Left.** A slow job between two steps still ends the table's compaction. With a script of 10 ms on that partition, a tester saw 578 MiB, which is past the ceiling and under the bound, and no `OOM`.
+**Slow jobs.** Another slow job between two steps still ended the table's compaction. With a script of 10 ms on that partition, a tester saw 578 MiB, which is past the ceiling.
+A compaction now goes on with the other tables, and comes back. It leaves out only a table that has been in one job for 750 ms. That load has not been run again.
 
-**Tests.** That one, unchanged, and `a_table_is_left_out_for_another_job_but_not_for_its_own_step`.
+**Tests.** That one, unchanged, `a_table_is_left_out_if_it_is_stuck_in_another_job_but_not_in_its_own_step` and `a_table_with_a_slow_job_between_two_steps_has_its_turn_later`.

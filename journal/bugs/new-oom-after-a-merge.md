@@ -1,6 +1,6 @@
 # A write that has waited for a merge gets OOM as it ends
 
-Rank 2, fixed on the node itself. CI found it, in the test of [X41](x41-merges-fall-behind.md).
+Rank 2, fixed. CI found it, in the test of [X41](x41-merges-fall-behind.md).
 
 **How it showed.** Overwrites of 64 MiB filled a disk of 1 GiB while a merge hung. When the merge went on, the waiting write got `OOM`, in 10 of 32 runs on a busy machine.
 
@@ -10,6 +10,6 @@ Rank 2, fixed on the node itself. CI found it, in the test of [X41](x41-merges-f
 
 **Cost.** If a slow reader keeps the old files, deletions wait 5 s longer.
 
-**Still open.** Such a node tells its peers that it is full, so by the code their actives answer `OOM` until the merge ends. That has not been run.
+Its peers' actives still answered `OOM`, which took [another fix](new-waste-on-a-replica-gives-oom.md).
 
 **Tests.** `overwrites_wait_for_merges_that_have_fallen_behind`, unchanged, and `writes_wait_from_when_waste_fills_the_disk_until_its_room_is_back`.
