@@ -192,6 +192,32 @@ fn the_search_for_overdue_keys_reads_their_newer_values_a_few_at_a_time() {
 }
 
 #[test]
+fn the_search_for_overdue_keys_looks_up_a_confirmed_hold_only_once() {
+    let (mut active, mut runs) = (Active::default(), Runs::default());
+    let deadline = |seat| NOW + 1_000 * u64::from(seat);
+    active.commit(|txn| (0..50).for_each(|it| txn.set(&[it], b"", Some(deadline(it))).unwrap()));
+    runs.add(&mut active.table);
+    active.commit(|txn| (0..49).for_each(|seat| txn.set(&[seat], &[7; 5_000], None).unwrap()));
+    runs.add(&mut active.table);
+    evict_all(&mut active.table);
+    let (Active { mut table, mut scratch, seqno }, mut blocks) = (active, 0);
+    for seat in 0..50 {
+        let mut more = true;
+        while more {
+            let expired = table.expire_due(deadline(seat) + 500, 256, &mut scratch);
+            blocks += table.reads().unwrap().count();
+            table.reads().unwrap().release();
+            more = expired.more;
+            if !expired.change.is_empty() {
+                table.apply(seqno + 1, expired.change);
+            }
+        }
+    }
+    assert_eq!(table.len(), 49);
+    assert!(blocks <= 2 * 50, "50 holds took {blocks} blocks");
+}
+
+#[test]
 fn the_expiry_of_fields_does_not_read_their_values() {
     let (mut active, mut runs) = (Active::default(), Runs::default());
     for name in (0..=200u8).map(|name| [name]) {

@@ -142,7 +142,9 @@ impl Block {
             else {
                 continue;
             };
-            if disk.reads.count() > max_reads {
+            if deadline < self.due {
+                continue;
+            } else if disk.reads.count() > max_reads {
                 return false;
             } else if deadline < now {
                 let in_memory = seqno_in_memory(key);
