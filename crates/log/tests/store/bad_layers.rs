@@ -75,6 +75,12 @@ fn image(keys: u32) -> Entries {
 
 /// A disk with one layer, and the bytes of that.
 fn with_layer(keys: u32) -> (FakeDisk, Vec<u8>) {
+    let (disk, layer) = with_image(image(keys));
+    assert!(opens_after(&disk, |_| {}));
+    (disk, layer)
+}
+
+fn with_image(image: Entries) -> (FakeDisk, Vec<u8>) {
     let (disk, mut batch, mut layer) = (FakeDisk::new(), Vec::new(), Vec::new());
     let mut open = start(&disk);
     put_entry(&mut batch, 0, &[b'x'; 15_000]);
@@ -86,10 +92,10 @@ fn with_layer(keys: u32) -> (FakeDisk, Vec<u8>) {
         open.store.wanted_image().is_some()
     });
     assert!(is_wanted);
-    open.store.supply_image(0, Offer::Image(Box::new(image(keys))));
+    open.store.supply_image(0, Offer::Image(Box::new(image)));
     while open.checkpointer.step().unwrap() {}
     disk.edit(FILE, |bytes| layer.clone_from(bytes));
-    assert!(!layer.is_empty() && opens_after(&disk, |_| {}));
+    assert!(!layer.is_empty());
     (disk, layer)
 }
 
@@ -165,7 +171,19 @@ fn no_bad_sector_of_a_small_run_costs_its_copy() {
     }
 }
 
-/// So is one such sector in a run that 0.6.0 wrote, which has no parity.
+/// Carried entries and the images of other applications make such layers.
+#[test]
+fn no_bad_sector_of_a_layer_without_a_run_costs_its_copy() {
+    let entries = Vec::from_iter((b'a'..=b'z').map(|letter| vec![letter; 500]));
+    let (disk, layer) = with_image(Entries(entries.clone().into()));
+    for sector in 0..layer.len() / SECTOR_BYTES {
+        let disk = disk.fork();
+        overwrite(&disk, sector);
+        assert!(start(&disk).copies[0].entries == entries, "sector {sector}");
+    }
+}
+
+/// One is enough in a run that 0.6.0 wrote, until a merge gives it parity.
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_second_bad_sector_beside_one_with_keys_and_their_index_does_not_cost_the_copy() {
