@@ -1,6 +1,10 @@
 //! A follower, through the procedures of docs/operations.md that stop nodes.
 
+use std::fs;
+use std::net::Ipv4Addr;
+
 use braidstream_bench::client::Client;
+use braidstream_local::Cluster;
 
 use crate::rig::{PATIENCE, Site, contents, fill, node, wait_for};
 
@@ -70,4 +74,27 @@ fn what_a_restarted_follower_stores_while_a_partition_waits_is_in_the_newest_sta
     let moments = site.spans("b");
     wait_for(|| site.restored("--from b").contains_key(&seat).then_some(()));
     assert_eq!(site.spans("b"), moments, "no partition was waiting");
+}
+
+#[test]
+fn a_follower_outlasts_nodes_that_die_before_its_first_link() {
+    let site = Site::new();
+    let mut source = Cluster::open(site.plan(1, 2)).unwrap();
+    // With nothing at its link address, the follower cannot be quicker than the kill.
+    let elsewhere = (Ipv4Addr::LOCALHOST, source.config(0).me().client.port + 100).into();
+    source.edit_config(0, |config| config.listen.link = Some(elsewhere)).unwrap();
+    source.start_all().unwrap();
+    source.wait_healthy(PATIENCE).unwrap();
+    let follow = format!("backup --to b --follow {}", node(&source));
+    let mut follower = site.spawn_with_errors_in("errors", &follow);
+    wait_for(|| site.path("b/head").exists().then_some(()));
+    source.kill_all().unwrap();
+    wait_for(|| {
+        let errors = fs::read_to_string(site.path("errors")).unwrap();
+        assert!(follower.try_wait().unwrap().is_none(), "{errors}");
+        errors.contains("still waiting").then_some(())
+    });
+    source.edit_config(0, |config| config.listen.link = None).unwrap();
+    source.start_stopped().unwrap();
+    site.wait_for_backup("b");
 }

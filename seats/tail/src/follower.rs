@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use braidstream_admin::{Admin, ClusterStatus};
+use braidstream_admin::{Admin, ClusterStatus, NodeState};
 use braidstream_cluster::{Lineage, LineageId, Map};
 use braidstream_net::links::{Connection, Sockets};
 use braidstream_net::{Poller, Transport};
@@ -36,6 +36,7 @@ const TROUBLE_LIMIT: Millis = 5_000;
 /// The queue needs no bound: each sender paces itself, and the follower never blocks.
 pub enum Message {
     Status { status: Box<ClusterStatus>, is_fresh: bool },
+    NoStatus(String),
     Connected(Connection),
     Trouble(String),
     Consumed,
@@ -107,6 +108,8 @@ pub struct Follower {
     check_due: Millis,
     report_due: Millis,
     last_trouble: String,
+    /// Every status since then has had a node in service.
+    serving_since: Option<Millis>,
 }
 
 impl Follower {
@@ -157,6 +160,7 @@ impl Follower {
             check_due: 0,
             report_due: TROUBLE_LIMIT,
             last_trouble: String::new(),
+            serving_since: None,
         };
         std::thread::Builder::new().name("tail-links".into()).spawn(move || {
             if let Err(error) = follower.run() {
@@ -175,8 +179,10 @@ impl Follower {
             while let Some(message) = self.poller.inbox().receive() {
                 match message {
                     Message::Status { status, is_fresh } => {
+                        self.check_admission(&status)?;
                         self.handle_status(*status, is_fresh)?
                     }
+                    Message::NoStatus(why) => (self.last_trouble, self.serving_since) = (why, None),
                     Message::Connected(connection) => {
                         self.sockets.add(connection, self.poller.registry(), &mut self.replicator);
                     }
@@ -217,6 +223,19 @@ impl Follower {
         self.poller.wait(self.started + Duration::from_millis(deadline), None)?;
         self.poller.events().for_each(|event| self.sockets.handle_event(event));
         self.now = self.started.elapsed().as_millis() as Millis;
+        Ok(())
+    }
+
+    /// Only nodes that serve, and yet give it no link, show that this process is set up wrongly.
+    fn check_admission(&mut self, status: &ClusterStatus) -> Result<()> {
+        let is_serving = status.nodes.iter().any(|node| node.state == NodeState::Up);
+        self.serving_since = self.serving_since.or(Some(self.now)).filter(|_| is_serving);
+        let is_overdue = self.serving_since.is_some_and(|since| self.now >= since + TROUBLE_LIMIT);
+        let was_let_in = self.start == Start::Again || self.replicator.counters().links_opened > 0;
+        let trouble = &self.last_trouble;
+        if is_overdue && !was_let_in && !trouble.is_empty() {
+            bail!("no node's link port lets this process in ({trouble}); does it need TLS?");
+        }
         Ok(())
     }
 
@@ -358,11 +377,6 @@ impl Follower {
         if self.now >= self.report_due {
             self.report_due = self.now + TROUBLE_LIMIT;
             let trouble = &self.last_trouble;
-            let was_let_in =
-                self.start == Start::Again || self.replicator.counters().links_opened > 0;
-            if !was_let_in && !trouble.is_empty() {
-                bail!("no node's link port lets this process in ({trouble}); does it need TLS?");
-            }
             tracing::warn!(partitions = missing, trouble, "still waiting for an active");
             self.reach.ask_afresh();
         }

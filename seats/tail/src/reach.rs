@@ -50,7 +50,7 @@ impl Reach {
                 };
                 maps.send(match status {
                     Ok(status) => Message::Status { status: Box::new(status), is_fresh },
-                    Err(error) => Message::Trouble(format!("{error:#}")),
+                    Err(error) => Message::NoStatus(format!("{error:#}")),
                 });
                 let failure = certificates.reload().err().map(|error| error.to_string());
                 if failure.is_some() && failure != last_failure {
