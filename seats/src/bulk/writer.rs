@@ -1,6 +1,7 @@
 //! Gathers keys into `BULKSET` commands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::hash::BuildHasher;
 
 use anyhow::Result;
 use braidstream_replication::codec::put_bytes;
@@ -49,15 +50,18 @@ pub struct OpenCollection {
     deadlines: Vec<u8>,
     /// What the node may have to read for those.
     read_bytes: usize,
-    /// Of all elements so far.
-    count: usize,
-    bytes: usize,
+    /// The sizes of a hash's fields that are larger than a block, by a hash of the name, which may
+    /// be as long. The node reads a field to give it a deadline.
+    large_fields: HashMap<u64, usize>,
+    /// How many of all the elements so far have no deadline, and the latest of the others'.
+    lasting: usize,
+    last_deadline: UnixMillis,
     has_parts: bool,
 }
 
 impl OpenCollection {
     pub fn new(key: &[u8], kind: Kind, expires_at: Option<UnixMillis>) -> Self {
-        let (elements, deadlines, read_bytes, count, bytes, has_parts) = Default::default();
+        let (elements, deadlines, read_bytes, large_fields, has_parts) = Default::default();
         Self {
             key: key.into(),
             kind,
@@ -65,10 +69,15 @@ impl OpenCollection {
             elements,
             deadlines,
             read_bytes,
-            count,
-            bytes,
+            large_fields,
+            lasting: 0,
+            last_deadline: 0,
             has_parts,
         }
+    }
+
+    fn id_of(&self, name: &[u8]) -> u64 {
+        self.large_fields.hasher().hash_one(name)
     }
 }
 
@@ -89,25 +98,31 @@ impl<'a> BulkWriter<'a> {
         elements: impl IntoIterator<Item = (&'e [u8], &'e [u8])>,
     ) -> Result<()> {
         for element in elements {
-            self.make_room(open, packed_size(element), BLOCK_BYTES)?;
-            open.count += 1;
-            open.bytes += packed_size(element);
+            let size = packed_size(element);
+            self.make_room(open, size, BLOCK_BYTES)?;
+            if size > BLOCK_BYTES && open.kind == Kind::Hash {
+                open.large_fields.insert(open.id_of(element.0), size);
+            }
+            open.lasting += 1;
             put_field(&mut open.elements, element);
         }
         Ok(())
     }
 
-    /// Gives deadlines, in Unix time, to fields of a hash that have been added.
+    /// Gives deadlines, in Unix time, to fields of a hash that have been added, one for each
+    /// addition at most.
     pub fn add_deadlines<'e>(
         &mut self,
         open: &mut OpenCollection,
         deadlines: impl IntoIterator<Item = (&'e [u8], UnixMillis)>,
     ) -> Result<()> {
-        // The node reads a field to give it a deadline.
-        let read_bytes = BLOCK_BYTES + open.bytes / open.count.max(1);
         for (name, time) in deadlines {
-            let pair = (name, &time.min(i64::MAX as u64).to_be_bytes()[..]);
+            let time = time.min(i64::MAX as u64);
+            let pair = (name, &time.to_be_bytes()[..]);
+            let read_bytes = BLOCK_BYTES + open.large_fields.get(&open.id_of(name)).unwrap_or(&0);
             self.make_room(open, packed_size(pair), read_bytes)?;
+            open.lasting -= 1;
+            open.last_deadline = open.last_deadline.max(time);
             put_field(&mut open.deadlines, pair);
         }
         Ok(())
@@ -135,7 +150,11 @@ impl<'a> BulkWriter<'a> {
 
     /// The collection must have been given an element.
     pub fn end(&mut self, open: OpenCollection) -> Result<()> {
-        self.add_part(&open, if open.has_parts { "-last" } else { "" })
+        match (open.has_parts, open.lasting) {
+            (false, _) => self.add_part(&open, ""),
+            (true, 0) => self.add_part(&open, &format!("-last-{}", open.last_deadline)),
+            (true, _) => self.add_part(&open, "-last"),
+        }
     }
 
     fn add_part(&mut self, open: &OpenCollection, part: &str) -> Result<()> {

@@ -198,7 +198,6 @@ fn a_client_can_delete_a_reserved_key_and_cannot_write_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_last_part_can_be_resent_after_all_the_fields_have_expired() {
     let mut session = opened();
     let request = |kind, field| {
@@ -206,10 +205,10 @@ fn a_last_part_can_be_resent_after_all_the_fields_have_expired() {
         format!("BULKSET fence one 1 {{s}}a expiring-hash-{kind} 0 {hold} 99")
     };
     assert_eq!(session.say(&request("first", 'f')), "OK");
-    assert_eq!(session.say(&request("last", 'l')), "OK");
+    assert_eq!(session.say(&request("last-4096", 'l')), "OK");
     session.now = 5_000;
     session.sweep();
-    let reply = session.say(&request("last", 'l'));
-    assert!(!reply.starts_with("-CONFLICT"), "known bug: it is taken for a client's deletion");
-    assert_eq!(reply, "OK");
+    assert_eq!(session.say(&request("last-4096", 'l')), "OK");
+    assert_eq!(session.table.len(), 1, "only the fence is left");
+    assert_error(&session.say(&request("last-6000", 'l')), "CONFLICT");
 }

@@ -73,6 +73,7 @@ pub(super) fn other_release() -> Failure {
 /// value is its elements, packed like a hash's fields. A large one comes in parts, such as
 /// `hash-first`, any number of `hash-middle`, and `hash-last`. A hash or a part whose kind starts with
 /// [`WITH_DEADLINES`] has the length of its elements, those, and packed names with Unix times.
+/// If every field has such a time, the last part's kind ends with a dash and the latest of them.
 ///
 /// If a key may have been deleted since both the fence and `version`, it only gives the present
 /// version. A run that is alive sends that back, and one that was killed cannot.
@@ -100,6 +101,7 @@ fn set_all(call: &mut Call, args: Args) -> Outcome {
     }
     for at in starts {
         let [key, kind, expiry, bytes] = [0, 1, 2, 3].map(|offset| &words[at + offset]);
+        let (kind, has_run_out) = split_end(kind, call.txn.time());
         let mut content = Content::parse(kind, bytes).ok_or(SYNTAX)?;
         let intents = content.is_part().then(|| intents_key(fence));
         let intent = intents.as_ref().and_then(|it| call.txn.get(it)?.value.as_hash()?.get(key));
@@ -117,6 +119,8 @@ fn set_all(call: &mut Call, args: Args) -> Outcome {
             // An earlier attempt has written it.
             Some((newer, _)) if content.is_in(newer, &overdue) => continue,
             Some(_) => return Err(conflict(key)),
+            // An earlier attempt has finished it, and its last field has expired since.
+            None if has_run_out && !is_under_way => continue,
             None => {}
         }
         match (write_key(call, key, content, expiry)?, intents) {
@@ -131,6 +135,15 @@ fn set_all(call: &mut Call, args: Args) -> Outcome {
         }
     }
     call.reply_ok()
+}
+
+/// Takes the time off the end of a kind, if it has one, and says whether that has passed.
+fn split_end<'a>(kind: &'a [u8], now: &Moment) -> (&'a [u8], bool) {
+    let split = || {
+        let (kind, end) = str::from_utf8(kind).ok()?.rsplit_once('-')?;
+        Some((kind.as_bytes(), now.deadline_at(end.parse().ok()?)? <= now.start() as i64))
+    };
+    split().unwrap_or((kind, false))
 }
 
 fn conflict(key: &[u8]) -> Failure {
