@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use braidstream_backup::{Capture, Captured, Listing, Place};
 use braidstream_config::{ByteSize, LogFormat, default_memory_limit};
-use braidstream_runtime::logging;
+use braidstream_runtime::{logging, memory};
 use braidstream_tail::LineageId;
 use signal_hook::consts::SIGHUP;
 
@@ -58,15 +58,18 @@ pub struct Args {
 
 #[derive(clap::Args)]
 pub struct Memory {
-    /// When rebuilding keys from a backup, hold about this much of them at a time [default: half
-    /// of what a node would use here]
+    /// When rebuilding keys from a backup, take about this much memory [default: half of
+    /// what a node would use here]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
 }
 
 impl Memory {
-    pub fn bytes(&self) -> u64 {
-        self.memory.map_or_else(|| default_memory_limit() / 2, |size| size.as_u64())
+    /// Holds the allocator to the limit, and returns that.
+    pub fn impose(&self) -> Result<u64> {
+        let bytes = self.memory.map_or_else(|| default_memory_limit() / 2, |size| size.as_u64());
+        memory::release_above(bytes)?;
+        Ok(bytes)
     }
 }
 
@@ -85,7 +88,7 @@ pub fn run(args: Args) -> Result<()> {
         print("every file is intact")?;
         listing
     } else if let Some(age) = args.drop_older_than {
-        let memory = args.memory.bytes();
+        let memory = args.memory.impose()?;
         braidstream_backup::drop_older_than(place, age, memory, &progress_bar("steps"))?
     } else {
         return capture(place, &args);

@@ -27,7 +27,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (place, admin) = (Place::open(&args.from)?, args.target.admin()?);
     let Restored { time, keys, expired_keys, bytes } =
-        restore(&place, &admin, args.until, args.memory.bytes(), &progress_bar("steps"))?;
+        restore(&place, &admin, args.until, args.memory.impose()?, &progress_bar("steps"))?;
     let size = terminal::bytes(bytes);
     Ok(print(&format!(
         "restored to {time}: {keys} keys, {size}; {expired_keys} have since expired"

@@ -72,6 +72,19 @@ pub(crate) fn watch_resident<T: Table>(
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
+/// Has a command keep no free memory while it holds more than `limit`. mimalloc would for a second.
+pub fn release_above(limit: u64) -> io::Result<()> {
+    let watch = move || {
+        loop {
+            if resident_bytes() > limit {
+                release_free_memory();
+            }
+            std::thread::sleep(READING_INTERVAL);
+        }
+    };
+    std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
 pub(crate) fn resident_bytes() -> u64 {
     resident_and_peak_bytes().0
 }

@@ -82,7 +82,7 @@ impl Replay<'_> {
     pub fn passes(&self) -> impl Iterator<Item = Result<Pass>> {
         let head = &self.catalog.head;
         // The nodes' estimate is only a first guess: a pass hands back what it has no room for.
-        let count = head.peak_memory_bytes.div_ceil(self.memory_bytes.max(1));
+        let count = head.peak_memory_bytes.div_ceil(self.keys_bytes());
         let count = (count as usize).clamp(1, head.partitions);
         let ids = (0..count).flat_map(|first| (first..head.partitions).step_by(count));
         let (mut left, mut number) = (VecDeque::from_iter(ids.map(|id| id as PartitionId)), 0);
@@ -99,7 +99,13 @@ impl Replay<'_> {
 
     /// How many segments or partitions may be worked on side by side.
     fn width(&self) -> usize {
-        (self.memory_bytes / WORKING_BYTES).clamp(1, WINDOW as u64) as usize
+        (self.memory_bytes / 2 / WORKING_BYTES).clamp(1, WINDOW as u64) as usize
+    }
+
+    /// The memory that such work leaves for the keys.
+    fn keys_bytes(&self) -> u64 {
+        let working_bytes = self.width() as u64 * WORKING_BYTES;
+        (self.memory_bytes - working_bytes.min(self.memory_bytes / 2)).max(1)
     }
 
     fn pass(
@@ -118,7 +124,7 @@ impl Replay<'_> {
         let tables_bytes =
             catalog.head.peak_memory_bytes / catalog.head.partitions as u64 * ids.len() as u64;
         let (mut held, room) =
-            (0, tables_bytes.min(self.memory_bytes.saturating_sub(tables_bytes)));
+            (0, tables_bytes.min(self.keys_bytes().saturating_sub(tables_bytes)));
         start_stage(progress, names.len(), format!("reading, pass {number}"));
         for window in names.chunks(self.width()) {
             let read = |&name| catalog.segment(place, name);
@@ -178,7 +184,7 @@ impl Replay<'_> {
         let mut bytes = 0;
         let fitting = partitions.iter().take_while(|it| {
             bytes += it.table.memory_bytes() as u64;
-            bytes <= self.memory_bytes
+            bytes <= self.keys_bytes()
         });
         fitting.count().max(1)
     }
@@ -322,7 +328,7 @@ mod tests {
     fn no_pass_outgrows_the_memory_however_low_the_nodes_estimate_was() {
         let changes = [(1, "ada"), (2, "bob")].map(|(seqno, key)| set(seqno, key, &[7; 100_000]));
         let records = changes.iter().flat_map(|it| (0..10).map(|id| (id, Raw::Changes(it))));
-        let passes = replay(&Vec::from_iter(records), 20, 700_000);
+        let passes = replay(&Vec::from_iter(records), 20, 2 * 700_000);
         for pass in &passes {
             assert!(pass.iter().map(|(_, table)| table.memory_bytes()).sum::<usize>() <= 700_000);
         }
