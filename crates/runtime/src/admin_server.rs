@@ -110,6 +110,7 @@ impl<T: Table> Admin<T> {
                 let partitions = self.checked(partitions)?;
                 Response::Digests(self.digests(token, partitions).await)
             }
+            Request::DigestEffort => Response::Millis(self.digests.effort().as_millis() as i64),
             Request::BadRanges { partition } => {
                 Response::Ranges(self.mender(partition)?.bad_ranges().await?)
             }

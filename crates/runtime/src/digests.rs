@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
 
 use braidstream_node::Digest as Mark;
 use braidstream_node::panics::contain;
@@ -14,6 +15,7 @@ use braidstream_replication::PartitionId;
 use parking_lot::Mutex;
 
 use crate::admin::Digest;
+use crate::cpu_clock::CpuClock;
 
 /// Each partition's latest digest, with its mark's token.
 type Done = Mutex<BTreeMap<PartitionId, (u64, Digest)>>;
@@ -22,14 +24,23 @@ type Done = Mutex<BTreeMap<PartitionId, (u64, Digest)>>;
 pub struct Digests {
     marks: Sender<(PartitionId, Mark)>,
     done: Arc<Done>,
+    cpu: CpuClock,
 }
 
 impl Digests {
     pub fn start() -> io::Result<Self> {
         let ((marks, arriving), done) = (mpsc::channel(), Arc::<Done>::default());
-        let digests = Self { marks, done: Arc::clone(&done) };
-        std::thread::Builder::new().name("digest".into()).spawn(move || serve(&arriving, &done))?;
-        Ok(digests)
+        let ((started, clock), results) = (mpsc::channel(), Arc::clone(&done));
+        std::thread::Builder::new().name("digest".into()).spawn(move || {
+            started.send(CpuClock::of_this_thread(0)).ok();
+            serve(&arriving, &results);
+        })?;
+        Ok(Self { marks, done, cpu: clock.recv().map_err(io::Error::other)? })
+    }
+
+    /// The thread's CPU time. It stands still while there is no mark, or a disk hangs.
+    pub fn effort(&self) -> Duration {
+        Duration::from_nanos(self.cpu.since_reading())
     }
 
     /// It replaces the partition's earlier mark, if that is still waiting.
@@ -63,6 +74,21 @@ fn serve(arriving: &Receiver<(PartitionId, Mark)>, done: &Done) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn effort_grows_while_a_digest_is_unfinished() {
+        let (digests, (_keep_going, stop)) = (Digests::start().unwrap(), mpsc::channel::<()>());
+        let compute = Box::new(move || {
+            while stop.try_recv() == Err(mpsc::TryRecvError::Empty) {}
+            None
+        });
+        digests.add(0, Mark { token: 1, seqno: 1, compute });
+        let has_grown = (0..6_000).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            digests.effort() > Duration::from_millis(20)
+        });
+        assert!(has_grown && digests.finished(1, &[0]).is_empty());
+    }
 
     #[test]
     fn a_new_attempt_does_not_wait_for_the_marks_of_the_last() {

@@ -157,6 +157,15 @@ fn verify_marks_a_few_partitions_at_a_time_and_retries_a_skipped_mark() {
 }
 
 #[test]
+fn verify_waits_for_a_digest_for_as_long_as_its_node_works() {
+    let cluster = FakeCluster::start();
+    let copy = cluster.world().map.assignment(7).unwrap().copies[1];
+    cluster.world().large.insert((copy, 7), 4);
+    cluster.admin().verify(|_, _| {}).unwrap().verdict().unwrap();
+    assert_eq!(cluster.world().marks[&7].len(), 1, "a new mark would start the digest again");
+}
+
+#[test]
 fn verify_fails_on_one_diverged_copy() {
     let cluster = FakeCluster::start();
     let copy = cluster.world().map.assignment(300).unwrap().copies[2];

@@ -56,6 +56,8 @@ pub enum Request {
     /// Gives [`Response::Digests`] for the copies here that have applied the mark and worked out
     /// their digest. The asker repeats it for the others. A copy need only keep its latest mark.
     Digests { token: u64, partitions: Vec<PartitionId> },
+    /// Gives [`Response::Millis`]: the CPU time that this node has spent on digests.
+    DigestEffort,
     /// Gives [`Response::Millis`]: how far this node's steady clock is behind its wall clock. With
     /// that as `accepted_ms`, the steady clock moves there.
     ResetClock { accepted_ms: Option<i64> },
@@ -161,6 +163,7 @@ impl Request {
                 | Self::SwapListed(_)
                 | Self::Mark { .. }
                 | Self::Digests { .. }
+                | Self::DigestEffort
                 | Self::Operate(
                     Operation::Health
                         | Operation::Rebalance { dry_run: true, .. }

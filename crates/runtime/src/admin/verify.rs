@@ -16,7 +16,7 @@ use crate::admin::{Admin, ClusterStatus, Digest, NodeState, Request};
 pub const MARKS_PER_NODE: usize = 64;
 /// A copy skips a mark if it catches up past it or moves away, and then needs another.
 const MAX_ATTEMPTS: u32 = 5;
-/// How long a round waits for its next digest. It doubles with each attempt.
+/// How long a round waits for a digest that no node works on. It doubles with each attempt.
 const FIRST_DIGEST_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -127,7 +127,7 @@ impl Admin {
         let marked = self.ask_each::<PartitionId>(status, by_active, mark);
         let marked: BTreeSet<_> = marked.into_iter().map(|(_, partition)| partition).collect();
 
-        let mut last_news = Instant::now();
+        let (mut last_news, mut efforts) = (Instant::now(), BTreeMap::new());
         loop {
             let mut owed = ByNode::new();
             for (partition, copies) in results.iter().filter(|(id, _)| marked.contains(id)) {
@@ -135,8 +135,14 @@ impl Admin {
                     owed.entry(node).or_default().push(*partition);
                 }
             }
-            if owed.is_empty() || last_news.elapsed() > patience {
+            if owed.is_empty() {
                 return results;
+            }
+            if last_news.elapsed() > patience {
+                if !self.any_has_worked(status, &owed, &mut efforts) {
+                    return results;
+                }
+                last_news = Instant::now();
             }
             std::thread::sleep(POLL_INTERVAL);
             let ask = |partitions| Request::Digests { token, partitions };
@@ -148,6 +154,23 @@ impl Admin {
                 }
             }
         }
+    }
+
+    /// Whether one of the nodes has been digesting since `efforts` were read. A large copy takes
+    /// longer than any fixed wait, and a new mark would only start it again.
+    fn any_has_worked(
+        &self,
+        status: &ClusterStatus,
+        nodes: &ByNode,
+        efforts: &mut BTreeMap<NodeId, i64>,
+    ) -> bool {
+        let readings = in_parallel(nodes.keys(), |&node| {
+            let address = status.address_of(node)?;
+            Some((node, self.call::<i64>(&address, &Request::DigestEffort, SLOW_TIMEOUT).ok()?))
+        });
+        let before = efforts.clone();
+        efforts.extend(readings.into_iter().flatten());
+        *efforts != before
     }
 
     /// A node that fails to answer contributes nothing, which leaves its partitions for a retry.

@@ -24,8 +24,11 @@ pub struct World {
     pub diverged: BTreeSet<(NodeId, PartitionId)>,
     /// These copies miss their partition's first mark.
     pub skipping: BTreeSet<(NodeId, PartitionId)>,
+    /// These copies are at work on a digest until they have been asked so often for their effort.
+    pub large: BTreeMap<(NodeId, PartitionId), i64>,
+    effort: i64,
     pub most_marks_at_once: usize,
-    marks: BTreeMap<PartitionId, Vec<u64>>,
+    pub marks: BTreeMap<PartitionId, Vec<u64>>,
     unanswered: Vec<Connection>,
 }
 
@@ -146,6 +149,10 @@ impl World {
                 partitions.iter().for_each(|&it| self.marks.entry(it).or_default().push(token));
                 Response::Marked(partitions)
             }
+            Request::DigestEffort => {
+                self.effort += i64::from(self.large.values().any(|&it| it > self.effort));
+                Response::Millis(self.effort)
+            }
             Request::Digests { token, partitions } => {
                 let digests = partitions.into_iter().filter_map(|it| self.digest(id, it, token));
                 Response::Digests(digests.collect())
@@ -157,6 +164,7 @@ impl World {
         let mark = self.marks[&partition].iter().position(|&mark| mark == token)?;
         let digest = self.diverged.contains(&(id, partition)).into();
         let skipped = mark == 0 && self.skipping.contains(&(id, partition));
-        (!skipped).then_some(Digest { partition, seqno: mark as u64, digest })
+        let is_at_work = self.large.get(&(id, partition)).is_some_and(|&it| it > self.effort);
+        (!skipped && !is_at_work).then_some(Digest { partition, seqno: mark as u64, digest })
     }
 }
