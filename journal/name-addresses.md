@@ -14,6 +14,6 @@ The winner is not remembered. That would save 100 ms on connections that last fo
 `init` cannot look a name up to choose a wildcard, since it runs on another machine, and often before the name exists. So it writes `[::]`, which
 takes both kinds. On a kernel with no IPv6 that socket cannot be made, and the node binds `0.0.0.0`. No test has had such a kernel.
 
-**Left.** `bench` still uses one address of a name, IPv4 first.
+**Left.** `bench` [keeps the address that first answered](bugs/new-bench-finds-no-cluster.md) for its whole run.
 
 **Tests** are in `crates/net/src/lookup.rs`.

@@ -103,3 +103,15 @@ fn bench_sells_seats_over_tls() {
     let output = braidstream_rig::command_in(rig.folder.path(), &line).output().unwrap();
     assert!(output.status.success(), "{}", output.stderr.escape_ascii());
 }
+
+#[test]
+fn bench_finds_the_cluster_by_the_variables_of_the_admin_commands() {
+    let mut rig = secured(1).open();
+    rig.start_all();
+    let line = "bench --workload long-holds --rate 200 --duration 1";
+    let mut bench = braidstream_rig::command_in(rig.folder.path(), line);
+    let nobody = rig.config(0).me().client.port + 100;
+    bench.env("BRAIDSTREAM_NODE", format!("127.0.0.1:{nobody},{}", rig.address(0)));
+    bench.env("BRAIDSTREAM_CA", "ca.pem").env("BRAIDSTREAM_PASSWORD_FILE", "password");
+    braidstream_rig::outcome(bench).unwrap();
+}

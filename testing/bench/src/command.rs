@@ -21,6 +21,10 @@ pub struct BenchArgs {
     #[command(flatten)]
     options: Options,
 
+    /// A file that holds the client password. It wins over --password
+    #[arg(long, value_name = "FILE", env = "BRAIDSTREAM_PASSWORD_FILE")]
+    password_file: Option<PathBuf>,
+
     /// Write the full report as JSON, to this file or else to standard output
     #[arg(long, value_name = "FILE", num_args = 0..=1, default_missing_value = "-")]
     json: Option<PathBuf>,
@@ -34,7 +38,10 @@ pub struct BenchArgs {
 }
 
 /// Runs `braidstream bench`. Fails on a wrong answer.
-pub fn bench(args: BenchArgs) -> Result<()> {
+pub fn bench(mut args: BenchArgs) -> Result<()> {
+    if let Some(path) = &args.password_file {
+        args.options.password = Some(braidstream_config::read_password(path)?);
+    }
     if let Some(count) = args.audience.subscribers {
         return listen(&args.options, count as usize, args.audience.watched);
     }

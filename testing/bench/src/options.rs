@@ -42,8 +42,9 @@ pub enum WorkloadName {
 /// The settings of one run. `Options::default()` has the flags' defaults.
 #[derive(Args, Clone, Debug)]
 pub struct Options {
-    /// Any node's client address
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7000")]
+    /// Any node's client address, or several, of which one must answer
+    #[arg(long, value_name = "HOST:PORT,...", env = "BRAIDSTREAM_NODE")]
+    #[arg(default_value = "127.0.0.1:7000")]
     pub node: String,
 
     /// The client password
@@ -51,7 +52,7 @@ pub struct Options {
     pub password: Option<String>,
 
     /// Use TLS, trusting this CA certificate
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = "BRAIDSTREAM_CA")]
     pub ca: Option<Trust>,
 
     /// The traffic to send

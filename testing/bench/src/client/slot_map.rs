@@ -25,7 +25,14 @@ pub(crate) struct SlotMap {
 }
 
 impl SlotMap {
-    pub fn fetch(client: &mut Client, node: &str) -> Result<Self> {
+    pub fn fetch(client: &mut Client, nodes: &str) -> Result<Self> {
+        match nodes.split_once(',') {
+            Some((first, rest)) => Self::ask(client, first).or_else(|_| Self::fetch(client, rest)),
+            None => Self::ask(client, nodes),
+        }
+    }
+
+    fn ask(client: &mut Client, node: &str) -> Result<Self> {
         let ranges = client.slot_ranges(node, "SLOTS")?;
         ensure!(!ranges.is_empty(), "{node} knows of no node that serves slots");
         let map = Self {
