@@ -5,7 +5,7 @@ No container engine was at hand, so the options were judged by reading. Only the
 
 | Question | Chosen | Not chosen |
 |---|---|---|
-| How does a rack match a zone? | One StatefulSet with three pods, no two in a zone. No zone has to be named, and an update takes one pod at a time. The price is that it cannot grow, and that each pod can read every node's key. | A StatefulSet for each zone. It can grow, but one `kubectl apply` restarts a pod in every zone at once. |
+| How does a rack match a zone? | Three pods, no two in a zone, so no zone has to be named. They were one StatefulSet, and [now each has its own](bugs/new-pod-reads-every-key.md). | A StatefulSet for each zone. It can grow, but each zone must be named. |
 | Where is the boot record? | In the pod's memory. It outlasts a crash. A new pod counts as a reboot, which the cluster must survive anyway. | In a folder of the host's. It outlasts the pod too, but the baseline Pod Security level forbids it, and root must first give it to the node's user. |
 | How does a node get its files? | Its secret is mounted whole, so a renewed certificate arrives with no restart. | A start-up script that copies them, or a `subPath` mount. Neither sees a change. |
 | Who founds the cluster? | The operator, once. | A job. If it ran again after the volumes were lost, every seat would be free. |

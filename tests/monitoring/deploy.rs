@@ -1,4 +1,4 @@
-//! The alert rules and the dashboard, against what real nodes export.
+//! The alert rules and the dashboard, against what real nodes export, and the Kubernetes manifest.
 
 use std::collections::BTreeSet;
 use std::process::Command;
@@ -11,6 +11,7 @@ use crate::support::{repeat, three_nodes};
 const ALERTS: &str = include_str!("../../deploy/alerts.yml");
 const ALERT_TESTS: &str = include_str!("../../deploy/alerts.test.yml");
 const DASHBOARD: &str = include_str!("../../deploy/dashboard.json");
+const MANIFEST: &str = include_str!("../../deploy/kubernetes.yml");
 const MANUAL: &str = include_str!("../../docs/monitoring.md");
 
 fn words_starting<'a>(start: &str, text: &'a str) -> BTreeSet<&'a str> {
@@ -34,6 +35,18 @@ fn every_metric_that_is_named_exists_on_a_node() {
         let named = words_starting("braidstream_", file);
         assert!(named.len() > 5);
         assert_eq!(Vec::from_iter(named.difference(&exported)), [] as [&&str; 0]);
+    }
+}
+
+#[test]
+fn each_pod_mounts_only_its_own_nodes_secret() {
+    let sets = Vec::from_iter(MANIFEST.split("kind: StatefulSet").skip(1));
+    assert_eq!(sets.len(), 3);
+    for (node, set) in sets.into_iter().enumerate() {
+        assert_eq!(set.matches("secretName").count(), 1);
+        for line in [&format!("secretName: node{node}}}"), "replicas: 1\n", "type: OnDelete"] {
+            assert!(set.contains(line), "node {node} lacks {line}");
+        }
     }
 }
 
