@@ -3,9 +3,11 @@
 mod copying;
 mod cut_off;
 mod doubts;
+mod every_type;
 #[path = "../support/line.rs"]
 mod line;
 mod refusals;
+mod round_trip;
 #[path = "../support/samples.rs"]
 mod samples;
 mod target;
