@@ -2,7 +2,7 @@
 
 use braidstream_seats::resp::{ArgsBuf, OwnedReply};
 use braidstream_seats::table::stream::Id;
-use braidstream_seats::table::{Kind, UnixMillis, list, packed_size, sorted_set};
+use braidstream_seats::table::{Kind, list, packed_size, sorted_set};
 
 use super::server::{Server, page_in, time_in};
 
@@ -22,8 +22,6 @@ pub struct Collection<'k> {
     pub bytes: usize,
     /// What is left to ask for. The last comes next.
     pub pages: Vec<Page>,
-    /// The source's time, as of the last [`Page::Time`].
-    pub now: UnixMillis,
 }
 
 pub enum Page {
@@ -37,7 +35,9 @@ pub enum Page {
     Entries(Id),
     /// A group's pending entries from this id on.
     Pending(Vec<u8>, Id),
-    Time,
+    /// The source's time, for a page of those, which says only how long ago each was delivered.
+    /// It is asked afterwards, so that no entry can be claimed early.
+    Time(Vec<u8>, OwnedReply),
 }
 
 pub fn length_command(kind: Kind) -> &'static [u8] {
@@ -59,16 +59,7 @@ impl<'k> Collection<'k> {
             Kind::Stream => Page::Outline,
             _ => Page::Scan(b"HSCAN", "0".into()),
         };
-        Self {
-            key,
-            kind,
-            weight,
-            step,
-            words: ArgsBuf::default(),
-            bytes: 0,
-            pages: vec![first],
-            now: 0,
-        }
+        Self { key, kind, weight, step, words: ArgsBuf::default(), bytes: 0, pages: vec![first] }
     }
 
     pub fn is_read(&self) -> bool {
@@ -97,7 +88,7 @@ impl<'k> Collection<'k> {
                 let start = start.to_string();
                 server.queue(&[b"XPENDING", key, group, start.as_bytes(), b"+", step.as_bytes()]);
             }
-            Page::Time => server.queue(&[b"TIME"]),
+            Page::Time(..) => server.queue(&[b"TIME"]),
             Page::Scan(command, cursor) => {
                 server.queue(&[command, key, cursor.as_bytes(), b"COUNT", step.as_bytes()]);
             }
@@ -117,8 +108,10 @@ impl<'k> Collection<'k> {
             }
             Page::Outline => self.take_outline(&reply)?,
             Page::Entries(_) => self.take_entries(reply.as_array()?)?,
-            Page::Pending(group, _) => self.take_pending(reply.as_array()?, group)?,
-            Page::Time => self.now = time_in(&reply)?,
+            Page::Pending(group, _) => self.pages.push(Page::Time(group, reply)),
+            Page::Time(group, rows) => {
+                self.take_pending(rows.as_array()?, group, time_in(&reply)?)?
+            }
             Page::Scan(command, _) => {
                 let (cursor, words) = page_in(reply)?;
                 self.pages.extend(cursor.map(|cursor| Page::Scan(command, cursor)));

@@ -20,7 +20,7 @@ impl Collection<'_> {
             let last_delivered_id = id_in(field(info, "last-delivered-id")?)?;
             let group = Group { last_delivered_id, entries_read: number(info, "entries-read") };
             self.hold(&Name::Group(name).encode(), &group.encode());
-            self.plan_pending(name.into(), Id::ZERO);
+            self.pages.push(Page::Pending(name.into(), Id::ZERO));
             for info in field(info, "consumers")?.as_array()? {
                 let (seen_at, active_at) =
                     (number(info, "seen-time")?, number(info, "active-time"));
@@ -45,25 +45,18 @@ impl Collection<'_> {
     }
 
     /// Takes a page of `XPENDING`.
-    pub fn take_pending(&mut self, rows: &[OwnedReply], group: Vec<u8>) -> Option<()> {
+    pub fn take_pending(&mut self, rows: &[OwnedReply], group: Vec<u8>, now: u64) -> Option<()> {
         for row in rows {
             let [id, consumer, idle, count] = row.as_array()? else { return None };
             let delivery = Delivery {
-                time: self.now.saturating_sub(idle.as_integer()? as u64),
+                time: now.saturating_sub(idle.as_integer()? as u64),
                 count: count.as_integer()? as u64,
                 consumer: consumer.as_bytes()?,
             };
             self.hold(&Name::Pending(&group, id_in(id)?).encode(), &delivery.encode());
         }
-        if let Some(start) = self.next_start(rows) {
-            self.plan_pending(group, start);
-        }
+        self.pages.extend(self.next_start(rows).map(|start| Page::Pending(group, start)));
         Some(())
-    }
-
-    /// `XPENDING` says only how long ago each entry was delivered, so the time is asked first.
-    fn plan_pending(&mut self, group: Vec<u8>, start: Id) {
-        self.pages.extend([Page::Pending(group, start), Page::Time]);
     }
 
     /// `None` after the last page.
