@@ -77,6 +77,9 @@ impl Trip {
         let (earlier, again) = (marker(&rig), rig.command(command));
         let again = std::thread::spawn(|| outcome(again));
         until("the second run has begun", || again.is_finished() || marker(&rig) != earlier);
+        // Until its first write, a command refuses a cluster of which no node answers.
+        let before = bulk_writes(&rig);
+        until("it writes", || again.is_finished() || bulk_writes(&rig) != before);
         std::thread::sleep(Duration::from_millis(self.random.random_range(0..500)));
         crash(&mut rig);
         again.join().unwrap().unwrap();
@@ -113,6 +116,11 @@ impl Trip {
         assert_eq!(Some(key_count(rig)), self.valkey.say("DBSIZE").as_integer(), "after {after}");
         all
     }
+}
+
+fn bulk_writes(rig: &Rig) -> Option<String> {
+    let info = rig.call(&["INFO", "commandstats"]);
+    info.as_str()?.lines().find(|line| line.starts_with("cmdstat_bulkset:")).map(String::from)
 }
 
 fn crash(rig: &mut Rig) {
