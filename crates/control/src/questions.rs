@@ -12,7 +12,7 @@ use crate::peers::CallError;
 use crate::wire::{Answer, Question, Reply, Request};
 
 /// Long enough for an election after a silent failure.
-const LEADER_SEARCH: Duration = Duration::from_millis(1200);
+pub(crate) const LEADER_SEARCH: Duration = Duration::from_millis(1200);
 const LEADER_SEARCH_STEP: Duration = Duration::from_millis(10);
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -28,6 +28,8 @@ impl Node {
                     () = self.route.find_leader_after(path.leader) => Err(CallError::NoAnswer),
                 };
                 match reply {
+                    // It has just lost the lead, as in a clean stop, so another may have it soon.
+                    Ok(Reply::Leader { answer: Err(RequestError::NoLeader(_)), .. }) => {}
                     Ok(Reply::Leader { next_index, answer, .. }) => {
                         let caught_up = timeout(QUESTION_TIMEOUT, self.catch_up(next_index));
                         return caught_up.await.map_err(|_| RequestError::NoAnswer).and(answer);

@@ -43,6 +43,16 @@ fn an_isolated_leader_steps_aside_and_rejoins() {
 }
 
 #[test]
+fn a_departing_leaders_refusal_does_not_end_the_search_for_one() {
+    let cluster = Cluster::running(3);
+    let old = cluster.leader();
+    cluster.cut(&[old], &cluster.all_but(&[old]));
+    let asked = Instant::now();
+    assert!(matches!(cluster.on(old, Control::ticket), Err(RequestError::NoLeader(_))));
+    assert!(asked.elapsed() >= crate::questions::LEADER_SEARCH);
+}
+
+#[test]
 fn a_leader_that_nobody_can_dial_gives_way() {
     let cluster = Cluster::running(3);
     let old = cluster.leader();

@@ -123,3 +123,20 @@ impl Disk {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn many_scans_that_take_turns_all_go_on() {
+        let all_go_on = |scans| {
+            let bookmarks = Bookmarks::default();
+            let numbers = Vec::from_iter((0..scans).map(|_| bookmarks.add(None, b"seat:256")));
+            numbers.into_iter().all(|it| bookmarks.resume(it).is_some())
+        };
+        assert!(all_go_on(100));
+        assert!(all_go_on(150), "known bug: a scan lost its bookmark, and starts again");
+    }
+}
