@@ -11,3 +11,4 @@ A pending entry's delivery time was early by a round trip to the source, or by a
 **Fix.** It asks afterwards, so a delivery can only be late, as an expiry can. It costs nothing.
 
 **Test.** `valkeys_keys_outlast_an_interrupted_import_backup_and_restore` in `tests/import/round_trip.rs`.
+It also fails if `restore` is made to move fields' deadlines by 1 ms, or to drop a set's later chunks.
