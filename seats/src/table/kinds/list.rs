@@ -58,10 +58,16 @@ pub fn spread(left: &[u8], right: &[u8], count: usize) -> Option<Vec<Position>> 
         let next = digits(Some(position)).skip(common).chain([0, 0]).take(2);
         next.fold(0, |number, digit| number << u64::BITS | u128::from(digit))
     });
-    // A last digit of 0 would leave no room between a position and its prefix, so all are odd.
-    let gap = Some(high.saturating_sub(low) / (count as u128 + 1)).filter(|&gap| gap > 1)?;
-    let position =
-        |n: u128| [&left[..common * DIGIT_BYTES], &((low + n * gap) | 1).to_be_bytes()].concat();
+    let gap = Some(high.saturating_sub(low) / (count as u128 + 1)).filter(|&gap| gap >= 4)?;
+    // A last digit of 0 would leave no room between a position and its prefix. And version 0.6.0
+    // refuses an insertion if counting a digit up or down takes it out of its range.
+    let margin = (gap / 4).min(MIDDLE as u128 / 2) as u64;
+    let position = |n: u128| {
+        let number = low + n * gap;
+        let last = (number as u64).clamp(margin, u64::MAX - margin);
+        let tail = [(number >> u64::BITS) as u64, last].map(u64::to_be_bytes);
+        [&left[..common * DIGIT_BYTES], tail.as_flattened()].concat()
+    };
     Some((1..=count as u128).map(|n| position(n).into()).collect())
 }
 
@@ -92,6 +98,16 @@ mod tests {
         assert_eq!([longest(|len| len.min(1)), longest(|len| len.saturating_sub(1))], [16, 16]);
         assert!(longest(|len| random.usize(..=len)) <= 32);
         assert!(longest(|len| len / 2) < 5_000, "the worst case adds under a byte each time");
+    }
+
+    #[test]
+    fn spread_positions_leave_their_last_digits_room_to_count() {
+        for count in 1..500 {
+            for position in spread(&position_of(0), &position_of(1), count).unwrap() {
+                let last = digits(Some(&position)).last().unwrap();
+                assert!(last.min(u64::MAX - last) > STEP << 32, "{count}: {last}");
+            }
+        }
     }
 
     #[test]
