@@ -6,8 +6,9 @@ Rank 2. Fixed for ioredis and node-redis. It came with [X56's fix](x56-watch-log
 
 **Cause.** These libraries send `UNWATCH` to any node, even with a routing key. The next `WATCH` is then a second one. A node cannot tell that from two callers who share a connection, so it bars the connection.
 
-**Fix.** Make the `UNWATCH` arrive. In the mode `required`, one that finds no watch gets `ASK` for the first node that has slots, and from there for each next one. It ends at a watch, or at the last node.
+**Fix.** Make the `UNWATCH` arrive. In the mode `required`, one that finds no watch gets `ASK` for the first other node that has slots, and from there for each next one. It ends at a watch, or at the last node.
 The `ASKING` before it tells a node that the walk has begun, so nodes share no state.
+A watch that a move left behind does not end the walk. At first it did, and a second tester's client was barred after about ten drains.
 
 | Other option | Judgement (on paper) |
 |---|---|
@@ -15,8 +16,8 @@ The `ASKING` before it tells a node that the walk has begun, so nodes share no s
 | Keep all open watches, and check each that covers the transaction | Safe, but a client could never write a key that changed after it gave up a watch of it |
 | `MOVED` | It changes the library's slot map, and does not mark the walk's start |
 
-**Cost.** Up to one round trip for each node. An `UNWATCH` with no watch raises `ASK` where nothing follows redirections: in a pipeline, or on one node's client.
+**Cost.** Up to one round trip for each node. An `UNWATCH` with no watch raises `ASK` where nothing follows redirections: in a pipeline, or on one node's client. Those look like the cluster client's connections. It takes a second node with slots.
 
-**What remains.** iovalkey does not name itself. A walk that meets a frozen node, or the library's limit on redirections, raises an error and may leave the watch open.
+**What remains.** iovalkey does not name itself. A walk that meets a frozen node, or the library's limit on redirections, raises an error and may leave the watch open. A 0.6.0 node ends the walk with `OK`.
 
-**Tests.** `an_unwatch_that_finds_no_watch_is_sent_to_each_node_in_turn`, and `check_unwatch` in `tests/clients/redirections.py`. `a_client_whose_unwatch_went_to_another_node_can_watch_again` has no name, and is expected to fail.
+**Tests.** `an_unwatch_that_finds_no_watch_is_sent_to_each_node_in_turn`, and `check_unwatch` in `tests/clients/redirections.py`. `a_client_whose_unwatch_went_to_another_node_can_watch_again` has no name, and is expected to fail. So is `a_client_that_follows_no_redirection_can_send_a_needless_unwatch`.

@@ -117,18 +117,6 @@ impl CommandInfo {
         }))
     }
 
-    /// For a library that routes by a fixed position alone, and otherwise asks any node.
-    pub(crate) fn with_fixed_first_key(self) -> Self {
-        let keys = match self.keys {
-            Keys::Counted { at, .. } | Keys::Listed { at } => {
-                Keys::Range { first: at + 1, last: at as i8 + 1 }
-            }
-            Keys::OneAndListed => Keys::One,
-            keys => keys,
-        };
-        Self { keys, ..self }
-    }
-
     /// Appends this command's entry in the reply to `COMMAND`.
     pub fn write(&self, out: &mut Vec<u8>, protocol: Protocol) {
         write::array(out, 10);

@@ -52,7 +52,7 @@ impl Session {
     ) -> Result<(), Failure> {
         let (number, keys) = (Waiter::next_number(), spec.info.keys(args)?);
         let route = encode::attempt(number, spec, args, &mut sink.dispatch.program)?;
-        self.note_pipelined(sink.output.next_sequence(), route);
+        self.note_pipelined(sink.output.next_sequence(), route, Some(spec));
         // Only the active sees a write as it is evaluated, so this is never a stale read.
         let request = sink.request(route, self.protocol, false);
         let Dispatch { shared, program, .. } = &*sink.dispatch;

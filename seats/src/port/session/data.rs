@@ -37,13 +37,13 @@ impl Session {
         }
         let mut route = encode::command(spec, args, script.as_deref(), &mut sink.dispatch.program)?;
         if route.slot.is_none() {
-            route.slot = self.slot_of_pipeline(spec, args);
+            route.slot = self.slot_of_pipeline();
         }
         // redis-py sends a `PUBLISH` to its channel's slot, and goes on doing so until that is moved.
         if route.slot.is_none() && sink.dispatch.shared.is_removed() {
             route.slot = args.iter().nth(1).map(key_slot);
         }
-        self.note_pipelined(sink.output.next_sequence(), route);
+        self.note_pipelined(sink.output.next_sequence(), route, Some(spec));
         self.submit(route, sink);
         Ok(())
     }
@@ -90,7 +90,7 @@ pub(super) fn exec(session: &mut Session, _: Args, sink: &mut Sink) -> Result<()
                     session.watched_execs.add(sink.output.next_sequence(), session.protocol);
                 } else if session.is_redis_rb() {
                     // Its pipelines can hold transactions.
-                    session.note_pipelined(sink.output.next_sequence(), route);
+                    session.note_pipelined(sink.output.next_sequence(), route, None);
                 }
                 return session.submit(route, sink);
             }

@@ -130,14 +130,9 @@ fn command(
     out: &mut Vec<u8>,
 ) -> Result<(), Failure> {
     let protocol = session.protocol;
-    // A `MOVED` can be an error for redis-rb, so it must need none to find a command's node.
-    let describe = |info: &CommandInfo, out: &mut Vec<u8>| {
-        if session.is_redis_rb() { info.with_fixed_first_key() } else { *info }
-            .write(out, protocol);
-    };
     if args.len() == 1 || (args.len() == 2 && args[1].eq_ignore_ascii_case(b"info")) {
         write::array(out, all().count());
-        all().for_each(|info| describe(info, out));
+        all().for_each(|info| info.write(out, protocol));
         return Ok(());
     }
     let subcommand = Subcommand::of(args);
@@ -151,7 +146,7 @@ fn command(
             write::array(out, args.len() - 2);
             for name in args.skip(2).iter() {
                 match find(name) {
-                    Some(info) => describe(info, out),
+                    Some(info) => info.write(out, protocol),
                     None => write::null(out, protocol),
                 }
             }

@@ -9,8 +9,7 @@ use braidstream_node::Reply;
 
 use super::Session;
 use super::watches::RETRYABLE;
-use crate::commands::{Route, Spec};
-use crate::resp::{Args, key_slot};
+use crate::commands::{Keys, Route, Spec};
 
 /// It names itself only if it is given this as its `id`.
 pub(super) const REDIS_RB: &str = "redis-rb";
@@ -24,13 +23,37 @@ const BYTES_PER_SLOT: usize = 16;
 /// A request's sequence number, and what to answer.
 pub(crate) type DueReply = (u32, Reply);
 
+#[derive(Clone, Copy)]
+struct Pipelined {
+    route: Route,
+    /// Its `MOVED` is no sign of a move.
+    may_be_astray: bool,
+}
+
+/// Whether redis-rb may send the command to any node. It finds no key in an array, nor after a count.
+fn may_go_astray(spec: &Spec) -> bool {
+    const ROUTED: [&str; 7] = [
+        "del",
+        "pfmerge",
+        "sdiffstore",
+        "sinterstore",
+        "sunionstore",
+        "zinterstore",
+        "zunionstore",
+    ];
+    match spec.info.keys {
+        Keys::None | Keys::One | Keys::Range { last: 0.., .. } | Keys::Streams => false,
+        _ => spec.script.is_none() && !ROUTED.contains(&spec.info.name),
+    }
+}
+
 /// Requests that arrived together, and so may be one pipeline.
 #[derive(Default)]
 struct Burst {
     unanswered: usize,
     has_written: bool,
     /// The replies after which the library would send it all again.
-    held: Vec<(Route, DueReply)>,
+    held: Vec<(Pipelined, DueReply)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,7 +69,7 @@ pub(super) struct Pipelines {
     /// The burst that the next request may join, with its slot.
     latest: Option<(u32, Option<u16>)>,
     /// Each with its burst.
-    unanswered: BTreeMap<u32, (u32, Route)>,
+    unanswered: BTreeMap<u32, (u32, Pipelined)>,
     /// The bursts that hold replies.
     refused: BTreeSet<u32>,
     /// What last happened to a request for each slot. redis-rb sends a pipeline's requests one by
@@ -83,16 +106,13 @@ impl Session {
     }
 
     /// For a request with no key. If it ran after its pipeline's slot had left, redis-rs could never
-    /// be told of the move. That library takes a channel for a key.
-    pub(super) fn slot_of_pipeline(&self, spec: &Spec, args: Args) -> Option<u16> {
-        match spec.info.name {
-            _ if !self.is_redis_rs() => None,
-            "publish" => Some(key_slot(&args[1])),
-            _ => self.pipelines.latest?.1,
-        }
+    /// be told of the move. One that comes alone has no slot, since its plain client follows no `MOVED`.
+    pub(super) fn slot_of_pipeline(&self) -> Option<u16> {
+        self.pipelines.latest.filter(|_| self.is_redis_rs())?.1
     }
 
-    pub(super) fn note_pipelined(&mut self, sequence: u32, route: Route) {
+    /// A transaction has no `spec`.
+    pub(super) fn note_pipelined(&mut self, sequence: u32, route: Route, spec: Option<&Spec>) {
         if self.is_redis_rs() {
             // Its callers share a connection, and each pipeline has one slot.
             let is_another = |(_, slot)| route.slot.is_some() && slot != route.slot;
@@ -105,7 +125,8 @@ impl Session {
         let Pipelines { bursts, latest, unanswered, .. } = &mut self.pipelines;
         let (first, _) = *latest.get_or_insert((sequence, route.slot));
         bursts.entry(first).or_default().unanswered += 1;
-        unanswered.insert(sequence, (first, route));
+        let may_be_astray = spec.is_some_and(may_go_astray);
+        unanswered.insert(sequence, (first, Pipelined { route, may_be_astray }));
     }
 
     /// Every request that has arrived has been started. While some are unanswered, more of their
@@ -127,7 +148,9 @@ impl Session {
     /// Takes every reply, and gives it back unless it is held for now.
     #[inline]
     pub fn hold_pipelined(&mut self, sequence: u32, mut reply: Reply) -> Option<Reply> {
-        let Some((first, route)) = self.pipelines.unanswered.remove(&sequence) else {
+        let Some((first, request @ Pipelined { route, .. })) =
+            self.pipelines.unanswered.remove(&sequence)
+        else {
             return Some(reply);
         };
         let is_redis_rb = self.is_redis_rb();
@@ -136,7 +159,7 @@ impl Session {
         burst.unanswered -= 1;
         let is_refused = RETRYABLE.iter().any(|code| reply.bytes.starts_with(code));
         if is_refused && (!is_redis_rb || reply.bytes.starts_with(b"-MOVED ")) {
-            burst.held.push((route, (sequence, reply)));
+            burst.held.push((request, (sequence, reply)));
             refused.insert(first);
             return None;
         }
@@ -162,9 +185,10 @@ impl Session {
                 continue;
             }
             let mut is_split = burst.has_written;
-            for (route, _) in burst.held.iter().filter(|_| is_redis_rb) {
+            for (Pipelined { route, may_be_astray }, _) in burst.held.iter().filter(|_| is_redis_rb)
+            {
                 // A `PUBLISH` has no slot, so it may be in any request's pipeline.
-                for slot in [route.slot, None] {
+                for slot in [route.slot].into_iter().chain((!may_be_astray).then_some(None)) {
                     is_split |= fates.insert(slot, Fate::Redirected) == Some(Fate::Written);
                 }
             }

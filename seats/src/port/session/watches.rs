@@ -167,14 +167,16 @@ impl Session {
 
     /// A watch that its `UNWATCH` missed would bar its connection. So one that finds none here is
     /// sent from node to node in the order of their ids, until one has a watch or none is left.
+    /// A watch that a move left behind may not be the one that is meant.
     pub(super) fn end_watch(&mut self, view: &View) -> Result<(), Failure> {
         let passed = std::mem::take(&mut self.is_asking).then_some(view.topology.myself);
         let is_astray = self.watch_mode == WatchMode::Required
-            && !self.is_watching
+            && (!self.is_watching || self.watches.is_left_behind(view))
             && UNWATCH_ANYWHERE.iter().any(|name| self.identity.library.starts_with(name));
         self.end_transaction();
         let runs = if is_astray { view.runs(false) } else { Vec::new() };
-        let later = runs.iter().filter(|run| run.active.alive && Some(run.active.id) > passed);
+        let others = runs.iter().filter(|run| run.active.id != view.topology.myself);
+        let later = others.filter(|run| run.active.alive && Some(run.active.id) > passed);
         let Some(Run { slots, active, .. }) = later.min_by_key(|run| run.active.id) else {
             return Ok(());
         };
