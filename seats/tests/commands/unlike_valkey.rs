@@ -38,6 +38,14 @@ fn a_seed_gives_the_same_random_numbers() {
 }
 
 #[test]
+fn a_random_number_cannot_have_a_nil_bound() {
+    for bounds in ["nil", "1, nil", "nil, 4", "1, 4, nil"] {
+        let script = format!("return math.random({bounds})");
+        assert_error(&Session::default().eval(&script, "0"), "argument");
+    }
+}
+
+#[test]
 fn functions_refuse_extra_arguments() {
     for name in
         ["math.random", "cjson.encode", "cjson.decode", "redis.error_reply", "redis.status_reply"]

@@ -199,12 +199,13 @@ local maths = pick(math, [[abs acos asin atan atan2 ceil cos cosh deg exp floor 
   ldexp log log10 max min modf pi pow rad sin sinh sqrt tan tanh]])
 maths.randomseed = native.randomseed
 
-function maths.random(low, high, extra)
-  if extra ~= nil then
+function maths.random(...)
+  local count, low, high = select("#", ...), ...
+  if count > 2 then
     error("wrong number of arguments", 2)
-  elseif not low then
+  elseif count == 0 then
     return native.random()
-  elseif not high then
+  elseif count == 1 then
     low, high = 1, low
   end
   low, high = math.modf(low), (math.modf(high))
