@@ -130,7 +130,14 @@ fn redis_rb_is_not_told_to_resend_a_pipeline_that_has_published() {
     let node = Node::start();
     refuse_jobs(&node, Refusal::Moved(1));
     let mut ruby = library(&node, "redis-rb");
-    for request in ["zunion 1 jobs", "blpop jobs 1", "mget jobs", "mset jobs 1", "unlink jobs"] {
+    for request in [
+        "zunion 1 jobs",
+        "blpop jobs 1",
+        "mget jobs",
+        "mset jobs 1",
+        "unlink jobs",
+        "eval_ro return(1) 1 jobs",
+    ] {
         assert!(ruby.call(request).starts_with("-MOVED"), "that takes no move: {request}");
         assert_eq!(ruby.call("publish news sold"), "0");
     }

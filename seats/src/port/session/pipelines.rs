@@ -32,8 +32,10 @@ struct Pipelined {
 
 /// Whether redis-rb may send the command to any node. It finds no key in an array, nor after a count.
 fn may_go_astray(spec: &Spec) -> bool {
-    const ROUTED: [&str; 7] = [
+    const ROUTED: [&str; 9] = [
         "del",
+        "eval",
+        "evalsha",
         "pfmerge",
         "sdiffstore",
         "sinterstore",
@@ -43,7 +45,7 @@ fn may_go_astray(spec: &Spec) -> bool {
     ];
     match spec.info.keys {
         Keys::None | Keys::One | Keys::Range { last: 0.., .. } | Keys::Streams => false,
-        _ => spec.script.is_none() && !ROUTED.contains(&spec.info.name),
+        _ => !ROUTED.contains(&spec.info.name),
     }
 }
 
