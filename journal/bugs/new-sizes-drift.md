@@ -12,6 +12,7 @@ The table remembers what it believed at each image, and corrects itself by the d
 Counting only in whole merges would cost no reads, but data that hardly changes never gets one.
 
 **What is left.** The size is wrong until the next round and count. A partition with no key wholly on disk is not corrected, as when its one collection is always in use.
+Nor is one whose runs' largest blocks add up to over 4 MiB. At first those were counted too, and `large_requests_stay_within_the_bound` then took 685 to 723 MiB of the 699 allowed, against 654 to 686 with no counts.
 
 **Cost.** While cold partitions change, the node reads up to 11 MB/s more, on a background thread. It reads all its runs once after each start. The cost to the on-sale was not measured.
 

@@ -5,6 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::{BadBlock, Entry, Footer, Merge, Stack};
 
+/// A count holds a block of each run, also while it rests, and the bound on memory has little to spare.
+const MAX_HELD_BYTES: u64 = 4 << 20;
+
 /// What a live entry adds to its table's size.
 pub type SizeOf = fn(Entry) -> u64;
 
@@ -49,7 +52,12 @@ impl Count {
         let newest = stack.runs.first()?;
         let size_of = newest.count_request.lock().take()?;
         let so_far = Counted { footer: newest.footer(), bytes: 0 };
-        Some(Self { merge: Merge::new(&stack.runs, 0), size_of, so_far })
+        let held_bytes: u64 = stack.runs.iter().map(|run| run.largest_block_bytes()).sum();
+        (held_bytes <= MAX_HELD_BYTES).then(|| Self {
+            merge: Merge::new(&stack.runs, 0),
+            size_of,
+            so_far,
+        })
     }
 
     /// Goes on until it is done, or the blocks that it has decoded use up the budget.

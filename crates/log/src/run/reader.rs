@@ -131,6 +131,12 @@ impl Run {
         by_count.min(by_size as u64).max(stored)
     }
 
+    /// About what its largest block takes once loaded.
+    pub(super) fn largest_block_bytes(&self) -> u64 {
+        let stored = (0..self.block_count()).map(|it| self.part(it)).map(|it| it.end - it.start);
+        stored.max().map_or(0, |most| most * (self.loaded_bytes() / self.stored_bytes()).max(1))
+    }
+
     /// About how many keys, rows and tombstones it has. Each takes 18 bits of a filter, or a few more.
     pub fn entry_count(&self) -> u64 {
         self.index.filter_bytes() as u64 * 8 / 18
