@@ -10,12 +10,13 @@ Rank 1. Fixed, unless the node gets no better answers for 3.5 s. [No rule ends t
 
 **Fix.** A guess is confirmed at once only if the answers prove that it is at most 30 ms behind most clocks.
 At first that was 100 ms, and only beside a running clock. After reboots of all, in 2 of 4,000 seeds about clocks, one then took back the very guesses that it had been set by.
-A restart still confirmed it, since every saved clock passed for a running one. The boot record now says whether its clock is a guess.
+A restart still confirmed it, since every saved clock passed for a running one. The boot record now says when its guess's wait ends.
+At first it said only that it was a guess, which then stayed one however long its process was down. A tester, a model, showed that on real nodes: the others rebooted after a step, and a hold ended 280 s early.
 
 **The first fix could end holds early.** The wait ended only while most members answered. If they went off during it, and booted after a step, all clocks were guesses and theirs won.
 A model found that by reading, and a unit test showed it. The wait now ends in their absence too.
 
 **Cost.** Where most members are over 30 ms away, a rebooted node's clock stays a guess for 3.5 s. It cannot outvote machines that go off, step and are back within that time.
 
-**Tests.** `answers_that_waited_out_a_pause_confirm_no_guess`, `a_restart_confirms_no_guess`, `a_guess_that_was_set_by_slow_answers_from_other_guesses_is_not_confirmed_at_once`,
+**Tests.** `answers_that_waited_out_a_pause_confirm_no_guess`, `a_restart_confirms_no_guess`, `the_wait_of_a_guess_runs_on_while_its_process_is_down`, `a_guess_that_was_set_by_slow_answers_from_other_guesses_is_not_confirmed_at_once`,
 `a_guess_that_most_agreed_with_just_before_they_went_off_carries_holds_through_a_step`. `slow_answers_confirm_no_guess_that_is_far_behind_however_long_they_come` is expected to fail.

@@ -42,7 +42,7 @@ pub struct ClockRecord {
     pub offset_ms: i64,
     pub corrected_at_ms: i64,
     #[serde(default)]
-    pub is_guess: bool,
+    pub guess_ends_at_ms: Option<i64>,
     /// The offsets of the process's time namespace. Under others, the monotonic clock differs.
     pub time_namespace: String,
 }
@@ -137,7 +137,7 @@ mod tests {
         let clock = ClockRecord {
             offset_ms: -7,
             corrected_at_ms: 9,
-            is_guess: false,
+            guess_ends_at_ms: None,
             time_namespace: String::new(),
         };
         BootRecord { clock: Some(clock) }

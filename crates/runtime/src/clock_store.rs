@@ -53,7 +53,7 @@ impl ClockStore {
         Some(SavedClock {
             offset: clock.offset_ms,
             corrected_at: clock.corrected_at_ms,
-            is_guess: clock.is_guess,
+            guess_ends_at: clock.guess_ends_at_ms,
         })
     }
 
@@ -67,12 +67,12 @@ impl ClockStore {
 
     /// A failure stops nothing, or any user who fills `/dev/shm` could stop the node.
     pub fn save(&mut self, clock: SavedClock) {
-        let SavedClock { offset, corrected_at, is_guess } = *self.latest.insert(clock);
+        let SavedClock { offset, corrected_at, guess_ends_at } = *self.latest.insert(clock);
         let time_namespace = self.time_namespace.clone();
         let clock = ClockRecord {
             offset_ms: offset,
             corrected_at_ms: corrected_at,
-            is_guess,
+            guess_ends_at_ms: guess_ends_at,
             time_namespace,
         };
         let record = BootRecord { clock: Some(clock) };

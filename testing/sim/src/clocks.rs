@@ -69,7 +69,7 @@ impl MachineClock {
     }
 
     pub fn is_guess(&self) -> bool {
-        !self.must_remember && self.saved.is_none_or(|it| it.is_guess)
+        !self.must_remember && self.saved.is_none_or(|it| it.guess_ends_at.is_some())
     }
 
     pub fn reboot(&mut self) {

@@ -16,8 +16,8 @@ pub struct SavedClock {
     pub offset: i64,
     /// The monotonic time up to which the oscillator's drift has been made up for.
     pub corrected_at: i64,
-    /// It was set from the wall clock at the boot, and is not yet confirmed.
-    pub is_guess: bool,
+    /// If it is still a guess from the boot, the monotonic time at which its wait ends.
+    pub guess_ends_at: Option<i64>,
 }
 
 /// Clones share it.

@@ -45,7 +45,7 @@ pub(crate) struct Timekeeper {
     /// The steady clock may move by a millisecond this often, to make up for its oscillator.
     correction_interval: Time,
     corrected_at: Time,
-    /// When this process first knew that most members had agreed with the steady clock.
+    /// When most members first agreed with the steady clock.
     agreed_at: Option<Time>,
     /// See [`TimeAnswer::is_guess`].
     is_guess: bool,
@@ -139,7 +139,10 @@ impl Timekeeper {
         self.catch_up.first_leads.clone_from(&map.clock_leads().first_leads);
         if let Some(saved) = self.estimate.saved.take() {
             (self.estimate.own_offset, self.corrected_at) = (saved.offset, saved.corrected_at);
-            (self.agreed_at, self.is_guess) = (Some(self.clocks.monotonic), saved.is_guess);
+            // The clock ran on while no process did, so that time counts toward a guess's wait.
+            let guess_ends_at = saved.guess_ends_at.unwrap_or(self.clocks.monotonic);
+            self.agreed_at = Some(guess_ends_at - self.answer_timeout);
+            self.is_guess = self.clocks.monotonic < guess_ends_at;
         } else if self.estimate.version == 0 {
             let lead = map.clock_leads().of(self.node);
             let by_wall = self.clocks.monotonic + self.estimate.own_offset - lag - lead;
@@ -383,7 +386,10 @@ impl Timekeeper {
         let clock = SavedClock {
             offset: self.estimate.own_offset,
             corrected_at: self.corrected_at,
-            is_guess: self.is_guess,
+            guess_ends_at: self
+                .agreed_at
+                .filter(|_| self.is_guess)
+                .map(|it| it + self.answer_timeout),
         };
         (self.agreed_at.is_some() && self.saved.replace(clock) != Some(clock)).then_some(clock)
     }

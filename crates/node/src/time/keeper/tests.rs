@@ -629,7 +629,7 @@ fn a_restored_clock_takes_up_a_days_drift_but_no_step() {
     let gain = |wall_gain: Time| {
         let clocks = Clocks { monotonic: DAY, wall: NOW + DAY + wall_gain };
         let clock = ClusterClock::new(clocks);
-        clock.restore(Some(SavedClock { offset: NOW, corrected_at: 0, is_guess: false }));
+        clock.restore(Some(SavedClock { offset: NOW, corrected_at: 0, guess_ends_at: None }));
         let mut keeper = Timekeeper::new(0, clock, &Settings::default(), clocks);
         keeper.handle_map(&map_of(3, 0));
         keeper.estimate.own_offset - NOW

@@ -155,6 +155,20 @@ fn a_restart_confirms_no_guess() {
     }
 }
 
+#[test]
+fn the_wait_of_a_guess_runs_on_while_its_process_is_down() {
+    let mut asker = Asker::booted_at(0, &map_of(3, 0));
+    asker.0.clocks = Clocks { monotonic: 200, wall: NOW + 200 };
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 100, 100));
+    assert!(asker.0.is_guess);
+    let clocks = Clocks { monotonic: 60_000, wall: NOW + 60_000 };
+    let clock = ClusterClock::new(clocks);
+    clock.restore(Some(asker.0.take_unsaved().unwrap()));
+    let mut next = Timekeeper::new(0, clock, &Settings::default(), clocks);
+    next.handle_map(&map_of(3, 0));
+    assert!(!next.is_guess);
+}
+
 /// It has heard both others run, so it knows as much as the one that then froze.
 #[test]
 fn a_right_clock_that_booted_a_little_behind_follows_no_frozen_one() {
