@@ -129,3 +129,10 @@ fn binary_libraries_refuse_what_would_exhaust_the_stack_or_the_memory() {
     let many = "local t = {} for i = 1, 7900 do t[i] = 'a' end return #cmsgpack.pack(unpack(t))";
     assert_eq!(session.eval(many, "0"), "15800");
 }
+
+/// Without that room, Lua's API checks end a debug build.
+#[test]
+fn pcall_makes_room_for_its_status_above_many_results() {
+    let script = "return select('#', pcall(unpack, {}, 1, 100))";
+    assert_eq!(Session::default().eval(script, "0"), "101");
+}

@@ -15,6 +15,11 @@ static const _Bool never_due __attribute__((unused));
 #define luai_userstateopen(L) (is_check_due(L) = &never_due, shared_of(L) = NULL)
 #define luai_userstatethread(L, L1) (is_check_due(L1) = is_check_due(L), shared_of(L1) = shared_of(L))
 
+#ifdef lbaselib_c
+/* pcall pushes its status above any number of results, without making room for it. */
+#define lua_pushboolean(L, value) (luaL_checkstack(L, 1, "too many results"), lua_pushboolean(L, value))
+#endif
+
 #ifdef lmem_c
 /* The file's only throw is for a failed allocation. */
 #define luaD_throw braidstream_out_of_memory
