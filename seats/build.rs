@@ -6,7 +6,13 @@ const PATCH_FOLDER: &str = "src/commands/lua";
 
 fn main() {
     println!("cargo::rerun-if-changed={PATCH_FOLDER}/patches.h");
-    let flags = env::var("CFLAGS").unwrap_or_default();
+    println!("cargo::rustc-check-cfg=cfg(address_sanitizer)");
+    let mut flags = env::var("CFLAGS").unwrap_or_default();
+    if env::var("CARGO_CFG_SANITIZE").is_ok_and(|it| it == "address") {
+        // Stable Rust does not let the code itself ask.
+        println!("cargo::rustc-cfg=address_sanitizer");
+        flags += " -fsanitize=address -DLUA_USE_APICHECK";
+    }
     // SAFETY: this program has one thread.
     unsafe { env::set_var("CFLAGS", format!("{flags} -I{PATCH_FOLDER} -DLUA_USER_H=<patches.h>")) };
     let lua = lua_src::Build::new().build(lua_src::Lua51);

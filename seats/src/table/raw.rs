@@ -50,8 +50,9 @@ fn layout(len: usize) -> Layout {
 
 /// Allocators round sizes up to this anyway.
 const SIZE_STEP: usize = 16;
-/// Blocks up to this many steps long are recycled, and this many of each size.
-const RECYCLED_SIZES: usize = 32;
+/// Blocks up to this many steps long are recycled, and this many of each size. That would hide a use
+/// after free from the sanitizer.
+const RECYCLED_SIZES: usize = if cfg!(address_sanitizer) { 0 } else { 32 };
 const RECYCLED_BLOCKS: usize = 128;
 const BLOCKS_AHEAD: usize = 5;
 

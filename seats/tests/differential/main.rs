@@ -15,6 +15,7 @@ mod loosely;
 #[expect(dead_code, reason = "the port's own tests use the rest")]
 #[path = "../port/node.rs"]
 mod node;
+mod seeded;
 mod servers;
 #[path = "../support/mod.rs"]
 mod support;

@@ -20,6 +20,8 @@ pub struct Session {
     pub seqno: Seqno,
     /// Set it to collect keyspace events, each as its key and its name.
     pub events: Option<Vec<(String, String)>>,
+    /// Set it to collect the changes.
+    pub changes: Option<Vec<Vec<u8>>>,
     /// How many of the latest changes stay staged.
     pub in_flight: usize,
     pub disk_reads: usize,
@@ -61,8 +63,7 @@ impl Session {
         }
         let change = txn.finish().expect("the executor keeps changes within the limit").to_vec();
         self.commit(change);
-        let parsed = parse_reply(&reply).expect("replies are RESP");
-        assert_eq!(parsed.map(|(_, length)| length), Some(reply.len()), "exactly one reply");
+        assert_well_formed(&reply);
         reply
     }
 
@@ -88,8 +89,10 @@ impl Session {
         }
     }
 
-    fn commit(&mut self, change: Vec<u8>) {
+    /// Stages a change, unless it is empty, and applies those that are no longer in flight.
+    pub fn commit(&mut self, change: Vec<u8>) {
         if !change.is_empty() {
+            self.changes.iter_mut().for_each(|all| all.push(change.clone()));
             self.seqno += 1;
             self.table.stage(self.seqno, &change);
             self.staged.push_back((self.seqno, change));
@@ -153,6 +156,15 @@ impl Session {
         encode::command(spec, args, script.as_ref(), &mut program)?;
         Ok(self.execute(&program))
     }
+}
+
+pub fn assert_well_formed(reply: &[u8]) {
+    let length = parse_reply(reply).map(|parsed| parsed.map(|(_, length)| length));
+    assert!(
+        length == Ok(Some(reply.len())),
+        "not one reply: {:.500}",
+        reply.escape_ascii().to_string()
+    );
 }
 
 fn key_and_name((name, key): (&str, &[u8])) -> (String, String) {
