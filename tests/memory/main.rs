@@ -3,13 +3,16 @@
 //! The short tests run in CI. For the full sizes, add `--release -- --ignored`.
 
 mod bad_blocks;
+mod bounds;
 mod cases;
 mod declined;
 mod default_limit;
 mod hot_tag;
 mod huge_pages;
 mod hung_reads;
+mod kills;
 mod limits;
+mod model;
 mod moves;
 mod on_disk;
 mod small_disks;

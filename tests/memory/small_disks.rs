@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::Knob;
-use braidstream_rig::{Rig, show, within};
+use braidstream_rig::{Rig, Setup, show, within};
 use braidstream_seats::resp::OwnedReply;
 
 use crate::limits::{MIB, limited};
@@ -13,15 +13,22 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const KEYS_PER_BATCH: u64 = 64;
 
 fn on_disk_of(size: &str) -> Rig {
+    on_disks_of(size, limited(1, 1, 1024 * MIB))
+}
+
+/// A node's disk is empty at each start.
+pub fn on_disks_of(size: &str, setup: Setup) -> Rig {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/memory/small_disk.sh");
-    let mut rig = limited(1, 1, 1024 * MIB).node_program(script).shim().open();
+    let mut rig = setup.node_program(script).shim().open();
     rig.edit_configs(|config| config.data_limit = None);
-    let folder = rig.cluster.data_dir(0).to_path_buf();
-    rig.cluster.env(0).unwrap().extend([
-        ("SMALL_DISK_PROGRAM".into(), env!("CARGO_BIN_EXE_braidstream").into()),
-        ("SMALL_DISK_FOLDER".into(), folder.into()),
-        ("SMALL_DISK_SIZE".into(), size.into()),
-    ]);
+    for node in rig.cluster.ids() {
+        let folder = rig.cluster.data_dir(node).to_path_buf();
+        rig.cluster.env(node).unwrap().extend([
+            ("SMALL_DISK_PROGRAM".into(), env!("CARGO_BIN_EXE_braidstream").into()),
+            ("SMALL_DISK_FOLDER".into(), folder.into()),
+            ("SMALL_DISK_SIZE".into(), size.into()),
+        ]);
+    }
     rig.start_all();
     rig
 }

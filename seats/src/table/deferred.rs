@@ -204,6 +204,7 @@ impl Table {
         let Some(last) = folded.last() else { return };
         let bytes = last.data_bytes.get().filter(|_| last.last == footer.seqno);
         let bytes = *bytes.expect("the run is a fold of these changes");
+        tracing::debug!(seqno = footer.seqno, "a checkpoint has folded deferred changes");
         let mut old = take(&mut self.items);
         std::mem::swap(&mut self.items.residency, &mut old.residency);
         (self.items.seqno, self.items.purged) = (footer.seqno, old.purged);

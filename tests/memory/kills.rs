@@ -1,0 +1,128 @@
+//! Every type, with data on disk, through a kill under load, in the set-ups that CI's `chaos` lacks.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc;
+
+use braidstream_config::Config;
+use braidstream_rig::{Rig, within};
+
+use crate::limits::{MIB, TIMEOUT, limited, usage};
+use crate::model::Model;
+use crate::writer::{Request, Writer};
+
+const LIMIT: u64 = 32 * MIB;
+/// The partitions before it have a model each.
+const BALLAST_PARTITION: u16 = 3;
+
+#[test]
+fn a_replica_that_has_folded_takes_over_on_a_node_with_several_shards() {
+    let (rig, mut models) = start(3, |config| config.table_threads = Some(2));
+    let mut writer = Writer::new(rig.address(0));
+    let (mut ballast, mut has_deleted) = (0.., false);
+    // A write to a collection would end the deferring for a minute, so only the later load has any.
+    within(TIMEOUT, "both replicas fold", || {
+        send(&mut writer, &models[0].sell());
+        if usage(&rig).iter().any(|it| it.deferred_bytes > 0) {
+            if !std::mem::replace(&mut has_deleted, true) {
+                send(&mut writer, &models[0].delete_some());
+            }
+            add_ballast(&rig, ballast.next().unwrap());
+        }
+        (0..3).filter(|&node| rig.log(node).contains("folded deferred changes")).count() >= 2
+    });
+    kill_under_load(rig, models, 1);
+}
+
+#[test]
+fn nodes_with_one_loop_keep_every_type_through_a_kill() {
+    let (rig, models) =
+        start(3, |config| (config.table_threads, config.client_threads) = (Some(0), None));
+    for node in 0..3 {
+        let threads =
+            std::fs::read_dir(format!("/proc/{}/task", rig.cluster.pid(node).unwrap())).unwrap();
+        let mut names = threads.flat_map(|it| std::fs::read_to_string(it?.path().join("comm")));
+        assert!(names.any(|name| name.contains("watchdog")), "only the one loop has that thread");
+    }
+    kill_under_load(rig, models, 1);
+}
+
+#[test]
+fn five_copies_keep_every_type_through_two_kills() {
+    let (rig, models) = start(5, |config| config.copies = 5);
+    assert_eq!(rig.holders(rig.key(0, "")).len(), 5);
+    kill_under_load(rig, models, 2);
+}
+
+/// Returns once there are collections on disk.
+fn start(nodes: u32, edit: impl Fn(&mut Config)) -> (Rig, Vec<Model>) {
+    let setup = limited(nodes, u32::from(BALLAST_PARTITION) + 1, LIMIT);
+    let mut rig = setup.edit(|config| config.data_limit = None).open();
+    rig.edit_configs(edit);
+    for node in 0..nodes {
+        rig.cluster
+            .env(node)
+            .unwrap()
+            .insert("BRAIDSTREAM_LOG".into(), "info,openraft=off,braidstream_seats=debug".into());
+    }
+    rig.start_all();
+    let mut models = Vec::from_iter((0..BALLAST_PARTITION).map(|it| Model::new(&rig, it)));
+    for model in &mut models {
+        send(&mut Writer::new(rig.address(0)), &model.edit(500));
+        model.check(&rig);
+    }
+    let block_reads = || (0..nodes).map(|it| rig.node_status(it).counters.block_reads).sum::<u64>();
+    within(TIMEOUT, "the collections leave memory", || {
+        (0..8).for_each(|step| add_ballast(&rig, step));
+        let before = block_reads();
+        models.iter().for_each(|model| model.check(&rig));
+        block_reads() > before + 100
+    });
+    (rig, models)
+}
+
+/// Writes an eighth of the limit, which brings on checkpoints and evictions.
+fn add_ballast(rig: &Rig, step: u64) {
+    let value = step.to_string() + &"b".repeat(LIMIT as usize / 32);
+    let keys = (0..4).map(|it| rig.key(BALLAST_PARTITION, step % 8 * 4 + it));
+    send(
+        &mut Writer::new(rig.address(0)),
+        &Vec::from_iter(keys.map(|key| Request::set(&key, &value))),
+    );
+}
+
+/// Kills the first partition's active, and more of its holders up to `count`. Then restarts all.
+fn kill_under_load(mut rig: Rig, mut models: Vec<Model>, count: usize) {
+    rig.map = rig.wait_until(|status| status.healthy).map;
+    let mut holders = rig.holders(rig.key(0, ""));
+    holders.sort_by_key(|&node| node != rig.active_of(rig.key(0, "")));
+    let (survivor, is_killed) = (&rig.address(holders[count]), &AtomicBool::new(false));
+    let (under_way, progress) = mpsc::channel();
+    std::thread::scope(|scope| {
+        for (index, model) in models.iter_mut().enumerate() {
+            let under_way = under_way.clone();
+            scope.spawn(move || {
+                let mut writer = Writer::new(survivor.clone());
+                while !is_killed.load(Relaxed) {
+                    send(&mut writer, &if index == 0 { model.sell() } else { model.edit(50) });
+                    (index == 0).then(|| under_way.send(()));
+                }
+                send(&mut writer, &model.edit(300));
+                send(&mut writer, &model.sell());
+            });
+        }
+        _ = progress.recv_timeout(TIMEOUT);
+        holders[..count].iter().for_each(|&node| rig.cluster.kill(node).unwrap());
+        is_killed.store(true, Relaxed);
+    });
+    models.iter().for_each(|model| model.check(&rig));
+    rig.start_all();
+    rig.cluster.kill_all().unwrap();
+    rig.start_all();
+    models.iter().for_each(|model| model.check(&rig));
+    rig.verify();
+}
+
+/// Memory may be full for a moment, if the disk is busy.
+fn send(writer: &mut Writer, requests: &[Request]) {
+    within(TIMEOUT, "the writes are taken", || writer.send(requests) == 0);
+}
