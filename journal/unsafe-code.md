@@ -32,8 +32,8 @@ RUSTFLAGS=-Zsanitizer=address cargo +nightly test --target x86_64-unknown-linux-
   --lib --test table --test commands
 ```
 
-That needs three edits first. Drop mimalloc's `override` feature, with which the sanitizer crashes at its start. Set `RECYCLED_SIZES`
-to 2, since a recycled block hides a use after free. Add `-fsanitize=address` to Lua's flags in `seats/build.rs`.
+That also needs `CFLAGS=-UMI_MALLOC_OVERRIDE`, since the sanitizer crashes at its start if mimalloc replaces `malloc`. `seats/build.rs`
+then instruments Lua, and turns off the recycling of blocks, which hides a use after free. `fuzz/requests` runs [the seeded tests](seeded-checks.md) in this way.
 
 It reported no bad access and no leak in 68 tests. One of them failed: `depth_is_bounded` met the time limit before the
 limit on depth, at the sanitizer's speed. Miri and ThreadSanitizer were not run, so aliasing and memory order are checked
