@@ -120,6 +120,8 @@ fn kill_under_load(mut rig: Rig, mut models: Vec<Model>, count: usize) {
     rig.start_all();
     models.iter().for_each(|model| model.check(&rig));
     rig.verify();
+    // A copy that panics is rebuilt, which the model cannot see.
+    assert!(rig.cluster.ids().into_iter().all(|node| !rig.log(node).contains("panicked")));
 }
 
 /// Memory may be full for a moment, if the disk is busy.

@@ -74,6 +74,8 @@ impl Copies {
             0..2 => self.pass_time(),
             2..8 => self.expire(),
             8 => self.fail_over(),
+            9..40 => evict(&mut self.active.table, &mut self.rng),
+            40..70 => evict(&mut self.replica, &mut self.rng),
             _ => {}
         }
     }
@@ -208,6 +210,10 @@ fn checkpoint(table: &mut Table, stack: &mut Stack, rng: &mut ChaCha8Rng) {
         *stack = stack.merged(first..rng.random_range(first + 2..=count));
     }
     table.take_stack(stack.clone());
+    evict(table, rng);
+}
+
+fn evict(table: &mut Table, rng: &mut ChaCha8Rng) {
     let evictions = [Eviction::All, Eviction::All, Eviction::WithoutDeadlines];
     if let Some(&eviction) = evictions.get(rng.random_range(0..4)) {
         while table.evict(eviction) {}
