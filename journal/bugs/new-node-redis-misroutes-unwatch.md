@@ -9,6 +9,7 @@ Rank 2. Fixed for ioredis and node-redis. It came with [X56's fix](x56-watch-log
 **Fix.** Make the `UNWATCH` arrive. In the mode `required`, one that finds no watch gets `ASK` for the first other node that has slots, and from there for each next one. It ends at a watch, or at the last node.
 The `ASKING` before it tells a node that the walk has begun, so nodes share no state.
 A watch that a move left behind does not end the walk. At first it did, and a second tester's client was barred after about ten drains.
+An `UNWATCH` that arrives with a `WATCH` behind it starts no walk. ioredis follows `ASK` in a pipeline too, and the walk came back and ended the new watch.
 
 | Other option | Judgement (on paper) |
 |---|---|
@@ -16,7 +17,7 @@ A watch that a move left behind does not end the walk. At first it did, and a se
 | Keep all open watches, and check each that covers the transaction | Safe, but a client could never write a key that changed after it gave up a watch of it |
 | `MOVED` | It changes the library's slot map, and does not mark the walk's start |
 
-**Cost.** Up to one round trip for each node. An `UNWATCH` with no watch raises `ASK` where nothing follows redirections: in a pipeline, or on one node's client. Those look like the cluster client's connections. It takes a second node with slots.
+**Cost.** Up to one round trip for each node. An `UNWATCH` with no watch raises `ASK` on one node's client, whose connection looks like a cluster client's. It takes a second node with slots.
 
 **What remains.** iovalkey does not name itself. A walk that meets a frozen node, or the library's limit on redirections, raises an error and may leave the watch open. A 0.6.0 node ends the walk with `OK`.
 

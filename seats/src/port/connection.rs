@@ -522,6 +522,7 @@ impl Connection {
             self.session.usage.requests += 1;
             self.session.usage.last_request = dispatch.now;
             let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
+            self.session.look_ahead(request.args, &self.input[self.consumed..]);
             let place = &mut socket.admission.place;
             if self.session.handle(request.args, place, &mut sink) == Flow::Close {
                 self.phase = Phase::Closing;

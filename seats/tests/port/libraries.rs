@@ -170,6 +170,17 @@ fn redis_rb_is_not_told_to_resend_a_pipeline_that_publishes_and_lists_its_keys()
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn redis_rb_hears_of_a_move_even_if_all_its_pipelines_publish() {
+    let node = Node::start();
+    refuse_jobs(&node, Refusal::Moved(1));
+    // The malformed reply makes it reconnect, with its old slot map.
+    let is_told =
+        |_| library(&node, "redis-rb").call("publish jobs 1\nllen jobs").contains("-MOVED");
+    assert!((0..3).any(is_told), "known bug: it fails until the program makes a new client");
+}
+
+#[test]
 fn a_watch_that_a_move_left_behind_does_not_stop_its_connection() {
     for is_redirected in [false, true] {
         let node = Node::start();
@@ -257,6 +268,14 @@ fn an_unwatch_goes_on_past_a_watch_that_a_move_left_behind() {
     assert_eq!(buyer.call("auth watch none\nwatch jobs"), "OK | OK");
     give_away(&node, PARTITIONS);
     assert_eq!(buyer.call("unwatch"), "-ASK 0 127.0.0.1:7001");
+}
+
+#[test]
+fn an_unwatch_is_not_sent_on_if_a_watch_is_pipelined_behind_it() {
+    let node = Node::start();
+    give_away(&node, 1);
+    let replies = library(&node, "ioredis").call("auth watch none\nunwatch\nwatch jobs");
+    assert_eq!(replies, "OK | OK | OK");
 }
 
 #[test]

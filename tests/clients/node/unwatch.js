@@ -16,6 +16,8 @@ for (let round = 0; round < 30; round++) {
   assert.equal(await ioredis.unwatch(), "OK");
   await ioredis.watch(seat);
   assert(await ioredis.multi().set(seat, "ann").exec());
+  await ioredis.pipeline().unwatch().watch(seat).get(seat).exec();
+  assert(await ioredis.multi().set(seat, "ada").exec());
 
   await nodeRedis.sendCommand(seat, false, ["WATCH", seat]);
   await nodeRedis.sendCommand(seat, false, ["UNWATCH"]);

@@ -11,7 +11,7 @@ use super::{Failure, Session, quoted};
 use crate::acl::WatchMode;
 use crate::commands::Spec;
 use crate::port::view::{Run, View};
-use crate::resp::{Args, Protocol, write};
+use crate::resp::{Args, Protocol, RequestParser, write};
 
 /// The errors after which a request may be sent again.
 pub(super) const RETRYABLE: [&[u8]; 4] =
@@ -56,6 +56,8 @@ pub(super) struct Watches {
     pub origin: Option<(u16, u64)>,
     /// A request for that slot has been answered `MOVED` since.
     is_redirected: bool,
+    /// The `UNWATCH` that is starting came with a `WATCH` behind it.
+    is_being_replaced: bool,
 }
 
 pub(super) enum ExecVerdict {
@@ -165,6 +167,17 @@ impl Session {
         Ok(())
     }
 
+    /// An `UNWATCH` that is sent on can come back, and would end a watch that was pipelined behind it.
+    #[inline]
+    pub fn look_ahead(&mut self, args: Args, unread: &[u8]) {
+        if args[0].eq_ignore_ascii_case(b"unwatch")
+            && let Ok(Some(next)) = RequestParser::default().parse(unread)
+        {
+            self.watches.is_being_replaced =
+                next.args.get(0).is_some_and(|name| name.eq_ignore_ascii_case(b"watch"));
+        }
+    }
+
     /// A watch that its `UNWATCH` missed would bar its connection. So one that finds none here is
     /// sent from node to node in the order of their ids, until one has a watch or none is left.
     /// A watch that a move left behind may not be the one that is meant.
@@ -172,6 +185,7 @@ impl Session {
         let passed = std::mem::take(&mut self.is_asking).then_some(view.topology.myself);
         let is_astray = self.watch_mode == WatchMode::Required
             && (!self.is_watching || self.watches.is_left_behind(view))
+            && !self.watches.is_being_replaced
             && UNWATCH_ANYWHERE.iter().any(|name| self.identity.library.starts_with(name));
         self.end_transaction();
         let runs = if is_astray { view.runs(false) } else { Vec::new() };
