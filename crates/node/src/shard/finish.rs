@@ -185,7 +185,7 @@ impl<T: Table> Shard<T> {
     }
 
     #[inline]
-    fn finish_task(&mut self, partition: PartitionId, weight: u64, effect: Effect) {
+    pub(super) fn finish_task(&mut self, partition: PartitionId, weight: u64, effect: Effect) {
         let (index, now) = (self.slot_of(partition), self.millis());
         let slot = &mut self.slots[index];
         self.weight_done += weight;

@@ -155,7 +155,7 @@ impl<T: Table> Shard<T> {
         }
         let slot = &mut self.slots[index];
         assert!(ends_tenure || slot.gate.tenure().is_none(), "a tenure would end unconfirmed");
-        (slot.gate, slot.tasks_before_gate) = (gate, slot.tasks.len());
+        slot.set_gate(gate);
         if let Admission::Moved(_) = gate.admission {
             slot.staged_weight = 0;
         } else if let Admission::Open { after, .. } = gate.admission {

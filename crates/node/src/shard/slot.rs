@@ -1,14 +1,16 @@
 //! What a shard keeps for one partition.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use braidstream_replication::{Fullness, Millis, Seqno};
+use braidstream_replication::{Changes, Fullness, Millis, Seqno};
 
 use super::expiry::Readiness;
 use super::job::TaskWithBytes;
 use super::load::{Cost, Load};
 use super::tables::Tables;
-use crate::messages::{Admission, Gate, Pressure, StaleReads, Tenure};
+use crate::messages::{Admission, Gate, Pressure, StaleReads, Task, Tenure};
 use crate::time::Round;
 use crate::write_budget::{Conditions, Permit};
 use crate::{
@@ -17,6 +19,8 @@ use crate::{
 
 /// Once its tenure has ended, a change has this many times fewer copies in memory.
 const COPIES_WHILE_OPEN: u64 = 4;
+/// A job of this many bytes of changes is still short, and pins few blocks.
+const MAX_JOINED_BYTES: usize = 16 << 10;
 
 pub(super) struct Slot<T: Table> {
     /// `None` until it is loaded, and while a job has it.
@@ -50,7 +54,9 @@ pub(super) struct Slot<T: Table> {
     /// Tasks that wait for the table, or for their turn.
     pub tasks: VecDeque<TaskWithBytes<T>>,
     /// How many of those came before the gate. Requests wait for them, and may pass the others.
-    pub tasks_before_gate: usize,
+    tasks_before_gate: usize,
+    /// The same for the task that a job took last. A gate may come while that job runs.
+    is_taken_before_gate: bool,
     pub has_offered_tasks: bool,
     /// The blocks that the first task waits for, and those that the search for overdue keys does.
     pub task_pins: Option<Pins>,
@@ -110,6 +116,7 @@ impl<T: Table> Slot<T> {
             shares: VecDeque::new(),
             tasks: VecDeque::new(),
             tasks_before_gate: 0,
+            is_taken_before_gate: false,
             has_offered_tasks: false,
             task_pins: None,
             expiry_pins: None,
@@ -135,11 +142,55 @@ impl<T: Table> Slot<T> {
         self.tables.is_some() && self.tasks_before_gate == 0
     }
 
+    pub fn set_gate(&mut self, gate: Gate) {
+        self.gate = gate;
+        (self.tasks_before_gate, self.is_taken_before_gate) = (self.tasks.len(), true);
+    }
+
+    #[inline]
+    pub fn take_task(&mut self) -> Option<TaskWithBytes<T>> {
+        let task = self.tasks.pop_front()?;
+        self.is_taken_before_gate = self.tasks_before_gate > 0;
+        self.tasks_before_gate = self.tasks_before_gate.saturating_sub(1);
+        Some(task)
+    }
+
+    /// Adds the changes that wait behind it to the task that was just taken. Returns how many tasks
+    /// that has used up.
+    ///
+    /// Tables take turns, so with one task a turn a busy one would fall ever further behind. Each
+    /// task would also wait for its own blocks.
+    #[inline]
+    pub fn join_changes(&mut self, first: &mut TaskWithBytes<T>) -> u64 {
+        let Task::Apply(mut last) = first.task else { return 0 };
+        let own = &first.buffer[first.bytes.clone()];
+        let (mut joined, mut counted_bytes, mut count) = (Cow::from(own), 0, 0);
+        while let Some(TaskWithBytes { task: Task::Apply(after), buffer, bytes }) =
+            self.tasks.front()
+            && self.is_taken_before_gate == (self.tasks_before_gate > 0)
+            && joined.len() + bytes.len() <= MAX_JOINED_BYTES
+        {
+            let mut uncounted = Changes { after: last, records: &joined[counted_bytes..] };
+            uncounted.by_ref().for_each(drop);
+            (last, counted_bytes) = (uncounted.after, joined.len());
+            // Aborted changes leave a gap.
+            if *after != last {
+                break;
+            }
+            joined.to_mut().extend_from_slice(&buffer[bytes.clone()]);
+            self.take_task();
+            count += 1;
+        }
+        if let Cow::Owned(records) = joined {
+            (first.bytes, first.buffer) = (0..records.len(), Arc::new(records));
+        }
+        count
+    }
+
     /// For a task that its job did not finish.
     pub fn put_back(&mut self, task: TaskWithBytes<T>) {
         self.tasks.push_front(task);
-        // A gate may have come while the job ran.
-        self.tasks_before_gate += 1;
+        self.tasks_before_gate += usize::from(self.is_taken_before_gate);
     }
 
     #[inline]

@@ -7,8 +7,9 @@ use super::Shard;
 use super::job::{Job, TaskWithBytes, Work};
 use super::lanes::Lane;
 use super::slot::is_reading;
+use super::tables::Effect;
 use crate::Table;
-use crate::messages::{Purpose, Task};
+use crate::messages::{Purpose, Task, weight};
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -120,14 +121,20 @@ impl<T: Table> Shard<T> {
         } else if slot.must_catch_up() {
             return Some(Work::CatchUp);
         }
-        let task = slot.tasks.pop_front()?;
-        slot.tasks_before_gate = slot.tasks_before_gate.saturating_sub(1);
+        let mut task = slot.take_task()?;
+        // One that has waited for its blocks must not go on to lack others.
+        if slot.task_pins.is_none()
+            && let used_up @ 1.. = slot.join_changes(&mut task)
+        {
+            self.finish_task(self.partition_in(index), used_up * weight(0), Effect::None);
+        }
         if is_for_checkpoint(&task.task)
             && let Some(place) = self.upkeep.awaited.iter().position(|&it| it == index)
         {
             self.upkeep.awaited.remove(place);
         }
-        let defers = matches!(task.task, Task::Apply(_)) && slot.may_defer(&self.traffic);
+        let defers =
+            matches!(task.task, Task::Apply(_)) && self.slots[index].may_defer(&self.traffic);
         Some(if defers { Work::Defer(task) } else { Work::Task(task) })
     }
 }

@@ -1,5 +1,6 @@
 //! What the attempts of one request are told of the time.
 
+mod backlogs;
 mod images;
 mod waiting;
 
@@ -52,7 +53,7 @@ impl Table for ColdClock {
     fn discard_staged(&mut self) {}
 
     fn apply(&mut self, _: Seqno, _: &[u8]) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+        Ok(())
     }
 
     fn snapshot(&self, _: Seqno) -> io::Result<NoSnapshot> {

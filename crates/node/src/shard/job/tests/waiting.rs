@@ -8,10 +8,10 @@ use crate::{Clocks, ClusterClock, Read, Replies, Results, Shard, ShardHost, Shar
 const CLOCKS: Clocks = Clocks { monotonic: 0, wall: 0 };
 
 #[derive(Default)]
-struct Host {
-    input: Option<ShardInput<ColdClock>>,
+pub(super) struct Host {
+    pub input: Option<ShardInput<ColdClock>>,
     /// A node's threads take them in this order.
-    reads: Vec<Read>,
+    pub reads: Vec<Read>,
 }
 
 impl ShardHost<ColdClock> for Host {
@@ -32,12 +32,12 @@ impl ShardHost<ColdClock> for Host {
     }
 }
 
-fn shard() -> Shard<ColdClock> {
+pub(super) fn shard() -> Shard<ColdClock> {
     let settings = Settings { shards: 1, ..Settings::default() };
     Shard::new(0, 2, settings, Budgets::new(&settings), ClusterClock::new(CLOCKS))
 }
 
-fn lack_of(blocks: usize) -> Lack {
+pub(super) fn lack_of(blocks: usize) -> Lack {
     let mut run = RunWriter::new(Footer { seqno: 1, ..Footer::default() });
     let ((subkey, deadline, existed), value) = (Default::default(), &[7; 5_000]);
     for key in (0..blocks).map(usize::to_be_bytes) {
