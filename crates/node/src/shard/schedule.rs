@@ -19,6 +19,9 @@ const QUICK_REQUESTS: usize = 32;
 const PIPELINES: usize = 4;
 /// While quick requests keep coming, their results leave this often.
 const FLUSH_INTERVAL: Nanos = 250_000;
+/// What a turn that yields no job is charged, which is somewhat more than it takes. If it were free,
+/// writes that wait for the budget would keep out the upkeep that frees it.
+const FRUITLESS_TURN: Nanos = 5_000;
 
 /// A flow that has been chosen to run some requests.
 #[derive(Clone, Copy)]
@@ -49,6 +52,7 @@ impl<T: Table> Shard<T> {
                     return Some(job);
                 }
                 self.turns.pop_front();
+                self.lanes.charge(lane, FRUITLESS_TURN);
             }
             let job = self.begin_round(host);
             if self.turns.is_empty() {
@@ -119,7 +123,10 @@ impl<T: Table> Shard<T> {
         firsts.clone().for_each(|queued| prefetch_all(&*queued.batch));
         firsts.clone().for_each(|queued| queued.batch.prefetch_entry(queued.index));
         let mut chosen = ArrayVec::<_, QUICK_REQUESTS>::new();
-        for turn in &self.turns {
+        // A write that has waited for the budget is likely to wait on.
+        let may_run =
+            |turn: &&Turn| !matches!(self.flows[turn.flow].awaits, Some(Blocker::WriteBudget(_)));
+        for turn in self.turns.iter().filter(may_run) {
             for queued in self.flows[turn.flow].requests.iter().take(turn.requests) {
                 let (request, body) = queued.batch.get(queued.index);
                 body.first().into_iter().for_each(prefetch_all);

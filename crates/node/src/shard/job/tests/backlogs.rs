@@ -1,10 +1,11 @@
 //! How a table gets through the changes that have queued for it.
 
-use braidstream_replication::record::Record;
+use braidstream_replication::wire::Record;
 
 use super::waiting::{Host, lack_of, shard};
 use super::*;
 use crate::messages::{Gate, Order};
+use crate::shard::lanes::Lane;
 use crate::{Shard, ShardInput, Tasks};
 
 /// Its table has a task for each of these changes, and a gate behind the one numbered `gate_after`.
@@ -71,4 +72,21 @@ fn requests_wait_for_the_blocks_of_a_change_only_if_it_came_before_their_gate() 
     };
     assert!(must_wait(Some(1), false) && must_wait(None, true));
     assert!(!must_wait(None, false));
+}
+
+#[test]
+fn a_change_is_not_applied_only_after_every_waiting_write_has_been_tried_again() {
+    let mut shard = shard_behind_by([1], 10, None);
+    for connection in 0..1_000 {
+        let ticket = Ticket { thread: 0, connection, sequence: 0 };
+        let (partition, allows_stale, is_keyless, tag) = Default::default();
+        let request = Request { ticket, partition, may_write: true, allows_stale, is_keyless, tag };
+        let mut batch = RequestBatch::default();
+        batch.push(request, &[]);
+        shard.set_aside(Queued::new(Arc::new(batch), 0));
+    }
+    let job = shard.next_job(0, &mut Host::default()).unwrap();
+    assert!(matches!(job.work, Work::Task(_)));
+    let untried = std::iter::from_fn(|| shard.flows.pop(Lane::New)).count();
+    assert!(untried > 900, "{} waiting writes went first", 1_000 - untried);
 }
