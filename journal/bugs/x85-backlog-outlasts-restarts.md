@@ -1,17 +1,24 @@
 # X85: a backlog outlasts the restarts that caused it
 
-Rank 2, open. A tester, a model, found it.
+Rank 2, partly fixed. A tester, a model, found it.
 
 **How it showed.** Three nodes with a limit of 128 MiB, and several times as much data, shared three cores with an on-sale that they could hold. All were restarted four times. The backlog was still growing 40 s later.
 
-**Cause.** Not traced. Late buyers' holds are evicted and then expire, so each write seems to cost more reads than before, which makes more buyers late.
+**Cause.** We counted what each refused request had waited for. It was mostly the write budget, which only applying a change frees, and up to 19,000 such tasks were queued in a shard. Four things kept them there.
 
-**What failed.** We expected the fixes of [X84](x84-overload-gives-oom.md) to end it. They did not, and the backlog is larger with them. These are three runs each, in turns, beside three such clusters on a machine with 32 cores.
-
-| Backlog at the end, in thousands | 0.6.0 | `8df7b4b2` |
+| Cause | Fix | Writes/s in the 40 s after the restarts |
 |---|---|---|
-| 44,000 writes/s, with restarts | 447, 382, 189 | 558, 475, 443 |
-| 44,000 writes/s, with none | 0.3, 0.5, 0.3 | 18, 1.8, 0.2 |
-| 34,000 writes/s, with restarts | 0.3, 0.1, 1.5 | 1.9, 0.1, 0.5 |
+| | None | 23,000, 19,000 |
+| A table did one task a turn however far behind it was, and each waited for its own blocks. | It joins up to 16 KiB of changes in one job. | Not run alone |
+| While a task waited for blocks, so did its partition's requests. | They wait only for tasks from before their gate. | 26,000, 25,000 |
+| Thousands of waiting writes were tried again at no charge to their lane, so they all went before each job of upkeep. | Such a turn is charged, and prefetches no keys. | 28,000 |
+| Each time a block was due, the search for overdue keys looked up all its confirmed holds again. | It skips those that it has found replaced. | 33,000 |
 
-**Test.** None. It shows only near a machine's own limit, so it needs a benchmark.
+Each row has the fixes above it. The load was 32,000 writes/s on tmpfs. Other work took a changing part of the cores, so the figures are rough.
+
+**What is left.** The last run still ended with a backlog of 155,000, which no longer grew much. Late buyers' holds are evicted and then expire. So there were three times as many expiries as before the restarts, and ten times as many block reads, and the cores stayed full.
+Each copy reads the block of a key that it deletes, for [its size](x42-holds-shrink-the-counted-size.md). Leaving that out while a table is behind has not been tried.
+
+**What failed.** We expected the fixes of [X84](x84-overload-gives-oom.md) to end it. At 44,000 writes/s the backlog was 443,000 to 558,000 with them (`8df7b4b2`), and 189,000 to 447,000 on 0.6.0, in three runs each.
+
+**Tests.** Those in `crates/node/src/shard/job/tests/backlogs.rs`, and `the_search_for_overdue_keys_looks_up_a_confirmed_hold_only_once`. What is left has none, since it shows only near a machine's own limit.
