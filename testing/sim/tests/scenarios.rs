@@ -55,7 +55,14 @@ fn writes_resume_within_two_seconds_of_a_silent_failure() {
         for outcome in outcomes(eight_busy_nodes().fault(FAULT_AT, fault, 0, DURATION)) {
             // Only a timeout can tell, so a short gap would mean that the failure was not silent.
             assert!((500..2_000).contains(&outcome.loads[0].longest_gap()), "{fault}");
-            assert!(outcome.loads[0].failures() > 0, "{fault}");
+            let traffic = &outcome.loads[0];
+            if fault == Fault::Pause {
+                // When it wakes, it refuses its requests until it has the map, and redirects the rest.
+                let redirected = traffic.refusals(|it| matches!(it, Refusal::Moved(_)));
+                assert!(traffic.failures() + redirected >= 80 && traffic.longest_wait() > 5_000);
+            } else {
+                assert!(traffic.failures() > 0, "{fault}");
+            }
         }
     }
 }
