@@ -1,6 +1,6 @@
 # X85: a backlog outlasts the restarts that caused it
 
-Rank 2, partly fixed. A tester, a model, found it.
+Rank 2, open. A tester, a model, found it.
 
 **How it showed.** Three nodes with a limit of 128 MiB, and several times as much data, shared three cores with an on-sale that they could hold. All were restarted four times. The backlog was still growing 40 s later.
 
@@ -16,7 +16,8 @@ Rank 2, partly fixed. A tester, a model, found it.
 
 Each row has the fixes above it. The load was 32,000 writes/s on tmpfs. Other work took a changing part of the cores, so the figures are rough.
 
-**What is left.** The last run still ended with a backlog of 155,000, which no longer grew much. Late buyers' holds are evicted and then expire. So there were three times as many expiries as before the restarts, and ten times as many block reads, and the cores stayed full.
+**What is left.** The last run still ended with a backlog of 155,000. In one pair of runs at 36,000 writes/s, it was 372,000 with all four fixes, and 249,000 on 0.6.0.
+Late buyers' holds are evicted and then expire. So there were three times as many expiries as before the restarts, and ten times as many block reads, and the cores stayed full.
 Each copy reads the block of a key that it deletes, for [its size](x42-holds-shrink-the-counted-size.md). Leaving that out while a table is behind has not been tried.
 
 **What failed.** We expected the fixes of [X84](x84-overload-gives-oom.md) to end it. At 44,000 writes/s the backlog was 443,000 to 558,000 with them (`8df7b4b2`), and 189,000 to 447,000 on 0.6.0, in three runs each.
