@@ -217,6 +217,45 @@ fn the_search_for_overdue_keys_looks_up_a_confirmed_hold_only_once() {
     assert!(blocks <= 2 * 50, "50 holds took {blocks} blocks");
 }
 
+/// Late buyers' holds leave memory before they expire. What their expiry then costs each copy makes
+/// more buyers late.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_replica_reads_no_block_to_apply_the_expiry_of_holds() {
+    let blocks_read = |are_evicted: bool| {
+        let (mut active, mut replica) = (Active::default(), Table::default());
+        let holds = active.commit(|txn| {
+            for seat in 0..50 {
+                txn.set(&[seat, 0], b"buyer", Some(NOW + 1)).unwrap();
+                txn.set(&[seat, 1], &[7; 5_000], None).unwrap();
+            }
+        });
+        replica.apply(active.seqno, &holds);
+        Runs::default().add(&mut replica);
+        if are_evicted {
+            evict_all(&mut replica);
+        }
+        let (Active { mut table, mut scratch, mut seqno }, mut more) = (active, true);
+        let mut blocks = 0;
+        while more {
+            let expired = table.expire_due(NOW + 1_000, 256, &mut scratch);
+            more = expired.more;
+            if !expired.change.is_empty() {
+                seqno += 1;
+                table.apply(seqno, expired.change);
+                replica.read_for_change(expired.change);
+                blocks += replica.reads().map_or(0, |reads| reads.count());
+                replica.apply(seqno, expired.change);
+            }
+        }
+        assert_eq!((replica.len(), replica.data_bytes()), (50, table.data_bytes()));
+        blocks
+    };
+    assert_eq!(blocks_read(false), 0);
+    let blocks = blocks_read(true);
+    assert!(blocks == 0, "known bug: it read {blocks} blocks for the sizes of 50 holds");
+}
+
 #[test]
 fn the_expiry_of_fields_does_not_read_their_values() {
     let (mut active, mut runs) = (Active::default(), Runs::default());
