@@ -6,6 +6,6 @@ Rank 3. Fixed. A model found it.
 
 **Cause.** Beside stuck moves, the planner took only a change of the preferred racks.
 
-**Fix.** It takes any change of the policy, and the command follows the moves to their end. It costs nothing.
+**Fix.** It also takes fewer copies, and the command follows the moves to their end. At first it took more too, and a tester showed that those used up the rebuild's room.
 
-**Test.** `fewer_copies_end_a_rebuild_that_waits_for_room`, in `crates/cluster/tests/cluster/memory.rs`.
+**Test.** `fewer_copies_end_a_rebuild_that_waits_for_room` and `more_copies_cannot_take_the_room_that_a_rebuild_waits_for`, in `crates/cluster/tests/cluster/memory.rs`.

@@ -175,6 +175,8 @@ impl View {
                 *tracker = NodeTracker {
                     incarnation: member.incarnation,
                     vitals,
+                    // They are facts about its peers, whichever of its processes heard them.
+                    marks: std::mem::take(&mut tracker.marks),
                     ..NodeTracker::default()
                 };
             }

@@ -106,9 +106,10 @@ pub fn plan_rebalance_within(
             Ok(plan_for(map, draft.into_placements()))
         }
         // A lost rack's rebuild may wait for good, and the application may have left that rack.
-        // With fewer copies, the rebuild may need no room.
+        // With fewer copies, the rebuild may need no room. More would take what it waits for.
         (remaining, Rebalance::SetPolicy { copies, preferred_racks })
-            if remaining == 0 || wants_nodes =>
+            if remaining == 0
+                || (wants_nodes && copies.is_none_or(|it| it <= map.policy().copies)) =>
         {
             plan_policy(map, room, changed_policy(map, *copies, preferred_racks.as_deref())?)
         }

@@ -641,6 +641,23 @@ fn a_mark_refutes_an_inherited_proof_without_a_link() {
 }
 
 #[test]
+fn a_mark_outlasts_a_restart_of_the_node_that_heard_it() {
+    let mut world = revert_node_1(0);
+    let incarnation = world.map.member(1).unwrap().incarnation;
+    let found = LogMark { incarnation, position: 100 };
+    world.node(1).disk.get_mut(&0).unwrap().inherited = Some(found);
+    world.node(2).marks.insert(1, LogMark { position: 101, ..found });
+    world.run(1000);
+    // Its new process has yet to report it.
+    world.node(2).marks.clear();
+    let disk = world.node(2).disk.clone();
+    world.start(2);
+    world.node(2).disk = disk;
+    world.run(10_000);
+    assert!(!world.serves(0));
+}
+
+#[test]
 fn an_active_that_is_cut_off_is_not_left_out_if_the_others_lack_its_commits() {
     let mut world = with_node_2_behind(3);
     (1..3).for_each(|peer| world.cut(0, peer));

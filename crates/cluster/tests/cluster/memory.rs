@@ -608,3 +608,14 @@ fn fewer_copies_end_a_rebuild_that_waits_for_room() {
     assert!(world.map.partitions().all(|(_, it)| it.assignment.copies.len() == 3));
     assert!(!world.map.uses(0));
 }
+
+#[test]
+fn more_copies_cannot_take_the_room_that_a_rebuild_waits_for() {
+    let mut world = soon_rebuilding(6, 16);
+    world.full.extend(1..6);
+    world.kill(0);
+    world.run(5000);
+    assert!(world.map.move_counts().queued > 0);
+    let request = Rebalance::SetPolicy { copies: Some(5), preferred_racks: None };
+    assert!(braidstream_cluster::plan_rebalance(&world.map, &request).is_err());
+}
