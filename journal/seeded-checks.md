@@ -30,5 +30,5 @@ Each was put into the product by hand.
 
 ## What they leave out
 
-`WATCH`, `SCAN`, `EVALSHA`, waiting clients and a `SPOP` of part of a set are not compared. The check of declared keys sees writes, and not reads.
+`WATCH`, the versions that `BULKSET` gives, `SCAN`, `EVALSHA`, waiting clients and a `SPOP` of part of a set are not compared. The check of declared keys sees writes, and not reads.
 The budget for blocks cannot go below 128 MiB, so attempts are dropped at random in its place.
