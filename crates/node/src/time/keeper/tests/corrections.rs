@@ -74,13 +74,17 @@ fn a_guess_that_is_a_little_behind_is_not_confirmed() {
     assert_eq!((asker.0.is_guess, asker.steady()), (false, 88));
 }
 
-/// Node 0 of five that have all run. Four have booted after a step of a minute, and node 4 is silent.
-fn four_of_five_after_a_boot() -> Asker {
+fn five_that_have_run() -> Map {
     let mut map = map_of(5, 0);
     for info in Vec::from_iter(map.members().map(|it| it.info.clone())) {
         map.apply(&Command::Register { info, token: 1, replaces: 0 }).unwrap();
     }
-    let mut asker = Asker::booted_at(MINUTE, &map);
+    map
+}
+
+/// Node 0 of five. Four have booted after a step of a minute, and node 4 is silent.
+fn four_of_five_after_a_boot() -> Asker {
+    let mut asker = Asker::booted_at(MINUTE, &five_that_have_run());
     for time in [0, MINUTE] {
         asker.0.clocks = Clocks { monotonic: time, wall: NOW + MINUTE + time };
         asker.ask();
@@ -216,4 +220,38 @@ fn a_guess_that_most_agreed_with_just_before_they_went_off_carries_holds_through
     asker.0.review();
     [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, 2 * MINUTE));
     assert_eq!((asker.steady(), asker.is_after(2, MINUTE + 1_000)), (MINUTE, None));
+}
+
+/// Node 3 kept running and is a minute behind the guesses. Only node 4 knows whether it is right.
+#[test]
+fn guesses_go_back_to_a_running_clock_only_once_no_silent_one_may_be_later() {
+    for error in [0, MINUTE] {
+        let mut asker = Asker::booted_at(0, &five_that_have_run());
+        for time in [0, MINUTE] {
+            asker.wait_until(time);
+            asker.ask();
+            [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, time));
+            asker.hear(3, time - MINUTE, time);
+            assert_eq!(asker.steady(), time);
+            let round = asker.0.round;
+            assert_eq!((asker.is_after(round, time - 1_000), asker.start(round)), (None, None));
+        }
+        asker.hear(4, MINUTE - error, MINUTE);
+        assert_eq!(asker.steady(), MINUTE - error);
+    }
+}
+
+#[test]
+fn no_wait_confirms_a_guess_that_may_still_have_to_go_back() {
+    let mut asker = Asker::booted_at(0, &five_that_have_run());
+    asker.hear_guess(1, 0);
+    asker.hear(3, -90, 0);
+    assert!(asker.0.agreed_at.is_some());
+    for time in (0..MINUTE).step_by(1_000) {
+        asker.wait_until(time);
+        asker.ask();
+        [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, time));
+        asker.hear(3, time - 90, time);
+        assert!(asker.0.is_guess);
+    }
 }
