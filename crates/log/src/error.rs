@@ -3,7 +3,9 @@
 use std::io;
 use std::path::PathBuf;
 
-use crate::Identity;
+use braidstream_replication::PartitionId;
+
+use crate::{FileName, Identity};
 
 /// A failure that stops the store.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +35,12 @@ pub enum Error {
          start the node again, and it is repaired from its peers"
     )]
     Changed { path: PathBuf, how: &'static str },
+    #[error(
+        "neither the checkpoint of partition {partition} nor the log in or just after {segment} can \
+         be read: start the node again once one of them can, or empty the folder so that the node \
+         is refilled from its peers"
+    )]
+    Unread { partition: PartitionId, segment: FileName },
 }
 
 impl From<io::Error> for Error {

@@ -14,12 +14,25 @@ use super::{Cause, LoadProgress, Source};
 use crate::fallback::{Fallback, Generation};
 use crate::image_file::ImageWriter;
 use crate::manifest::{Manifest, Slot};
-use crate::{FileName, Position};
+use crate::{Error, FileName, Position};
 
 /// Whether the copy has got nothing since the damage.
 fn still_waits<R: Replay>(rebuild: &Rebuild<R>, fallback: &Fallback) -> bool {
     let is_unchanged = |it: Standing| it.is_damaged && fallback.end.is_none_or(|end| end == it.end);
     rebuild.cause().is_none() && rebuild.standing().is_some_and(is_unchanged)
+}
+
+/// A stand-in with no standing can get no fallback, so a start would lose its unread log for good.
+pub(super) fn ensure_nothing_is_given_up<R: Replay>(rebuilt: &[Rebuild<R>]) -> Result<(), Error> {
+    for (index, rebuild) in rebuilt.iter().enumerate() {
+        if let Some(Cause::File(segment @ FileName::Segment(_))) = rebuild.cause()
+            && rebuild.copy.is_stand_in()
+            && rebuild.standing().is_none()
+        {
+            return Err(Error::Unread { partition: index as PartitionId, segment });
+        }
+    }
+    Ok(())
 }
 
 impl Source<'_> {

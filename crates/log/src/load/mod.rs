@@ -139,7 +139,7 @@ struct Source<'a> {
 /// Damage is not an error. It is on disk before this returns, so every later load calls
 /// [`Replay::mark_damaged`] at the same point, until the partition has a newer image. But a copy
 /// that has a [stand-in](Replay::stand_in) or a [standing](Replay::standing) is tried again, for as
-/// long as it has got nothing better.
+/// long as it has got nothing better. Damage that would prevent that is [an error](Error::Unread).
 pub fn load<R: Restore, D: Disk>(
     disk: D,
     options: Options,
@@ -176,6 +176,7 @@ pub fn load_with<R: Restore, D: Disk>(
             break (source, rebuilt, extent);
         }
     };
+    falling_back::ensure_nothing_is_given_up(&rebuilt)?;
     source.set_aside(&rebuilt)?;
     progress.done.store(progress.bytes_total(), Relaxed);
     let Source { files, mut manifest, generation, segments, checkpoints, .. } = source;

@@ -172,9 +172,8 @@ fn needs_force(rig: &Rig) -> bool {
     rig.attempt("force-election").is_err_and(|it| it.contains("--accept-data-loss"))
 }
 
-/// Starts the node several times with junk at the start of these files, and then once without.
-fn while_spoiled(rig: &mut Rig, prefix: &str, meanwhile: impl FnOnce(&Rig)) {
-    rig.cluster.kill(0).unwrap();
+/// Puts junk in these files of a stopped node. Returns what takes it out again.
+fn spoil(rig: &Rig, prefix: &str) -> impl FnOnce() + use<> {
     let entries = fs::read_dir(rig.cluster.data_dir(0)).unwrap().map(Result::unwrap);
     let entries = entries.filter(|it| it.file_name().to_string_lossy().starts_with(prefix));
     // A handle follows its file if a start sets that aside.
@@ -189,6 +188,13 @@ fn while_spoiled(rig: &mut Rig, prefix: &str, meanwhile: impl FnOnce(&Rig)) {
         file.write_all_at(&vec![0xff; length], at as u64).unwrap();
         Some((file, good[at..][..length].to_vec(), at as u64))
     }));
+    move || spoiled.iter().for_each(|(file, good, at)| file.write_all_at(good, *at).unwrap())
+}
+
+/// Starts the node several times with junk in these files, and then once without.
+fn while_spoiled(rig: &mut Rig, prefix: &str, meanwhile: impl FnOnce(&Rig)) {
+    rig.cluster.kill(0).unwrap();
+    let mend = spoil(rig, prefix);
     // Enough starts for a round that would free the unread files.
     for _ in 0..4 {
         rig.cluster.kill(0).unwrap();
@@ -197,7 +203,7 @@ fn while_spoiled(rig: &mut Rig, prefix: &str, meanwhile: impl FnOnce(&Rig)) {
     }
     meanwhile(rig);
     rig.cluster.kill(0).unwrap();
-    spoiled.iter().for_each(|(file, good, at)| file.write_all_at(good, *at).unwrap());
+    mend();
     rig.cluster.start(0).unwrap();
 }
 
@@ -209,10 +215,16 @@ fn assert_balance(rig: &Rig, balance: u64) {
     });
 }
 
+/// A synced deposit of 7, and one of 2 in the log.
+fn with_logged_deposit() -> Rig {
+    let rig = with_synced_deposit();
+    client_of(&rig).insist(&[b"DEPOSIT", b"b", b"marker", b"1"]).unwrap();
+    assert_eq!(number(client_of(&rig).insist(&[b"DEPOSIT", b"b", b"a", b"2"])), 9);
+    rig
+}
+
 fn assert_outlasts_spoiled(prefix: &str) {
-    let rig = &mut with_synced_deposit();
-    client_of(rig).insist(&[b"DEPOSIT", b"b", b"marker", b"1"]).unwrap();
-    assert_eq!(number(client_of(rig).insist(&[b"DEPOSIT", b"b", b"a", b"2"])), 9);
+    let rig = &mut with_logged_deposit();
     while_spoiled(rig, prefix, |_| {});
     assert_balance(rig, 9);
 }
@@ -230,6 +242,20 @@ fn the_only_copy_outlasts_a_start_that_cannot_read_its_checkpoint() {
 #[test]
 fn the_only_copy_outlasts_a_start_that_cannot_read_its_log() {
     assert_outlasts_spoiled("log");
+}
+
+#[test]
+fn the_only_copy_outlasts_a_start_that_can_read_neither_its_checkpoint_nor_its_log() {
+    let rig = &mut with_logged_deposit();
+    rig.cluster.kill(0).unwrap();
+    rig.clear_log(0);
+    let mends = ["checkpoint", "log"].map(|prefix| spoil(rig, prefix));
+    rig.cluster.start(0).unwrap();
+    until("loading ends", || ["loaded", "cannot load"].iter().any(|it| rig.log(0).contains(it)));
+    rig.cluster.kill(0).unwrap();
+    mends.into_iter().for_each(|mend| mend());
+    rig.cluster.start(0).unwrap();
+    assert_balance(rig, 9);
 }
 
 #[test]
