@@ -110,12 +110,13 @@ impl Files {
         })
     }
 
-    /// Works out a layer's bad sector from its [parity]. Returns whether it could.
+    /// Works out a layer's bad sector from its [parity]. Returns whether that is news.
     pub fn restore_sector(&self, layer: Layer) -> io::Result<bool> {
         let file = self.disk.open_to_read(FileName::Checkpoint(layer.file))?;
-        let Some(sector) = parity::restore(&*file, layer, &self.options)? else { return Ok(false) };
-        self.restored.lock().entry(layer.file).or_default().extend([sector]);
-        Ok(true)
+        let Some((offset, sector)) = parity::restore(&*file, layer, &self.options)? else {
+            return Ok(false);
+        };
+        Ok(self.restored.lock().entry(layer.file).or_default().insert(offset, sector).is_none())
     }
 
     /// Reads any part of a file, and returns where in `buffer` it starts. The file is open only

@@ -142,11 +142,17 @@ impl ImageWriter {
         let parity = replace(&mut self.parity, Parity::new(&self.options));
         if self.opener.is_complete() {
             duplicate.put(&mut self.unwritten, layer);
+        }
+        if layer.length > 0 {
             parity.put(&mut self.unwritten, self.layer_at);
         }
         self.unwritten.resize(self.unwritten_bytes().next_multiple_of(block_bytes));
         self.layer_at = self.unwritten_bytes();
-        layer.length = self.end().offset - layer.offset;
+        let own_bytes = replace(&mut layer.length, self.end().offset - layer.offset);
+        // Rounds would take the parity for waste, and write such a layer again and again.
+        if !layer.has_run() {
+            layer.raw_bytes += layer.length - own_bytes;
+        }
         layer.raw_bytes = layer.raw_bytes.next_multiple_of(block_bytes as u64);
         take(&mut self.opener).finish(&self.files, *layer)
     }

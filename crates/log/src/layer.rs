@@ -1,4 +1,4 @@
-//! A layer's bytes: records laid end to end, and then zeros up to a block's boundary.
+//! A layer's bytes: records laid end to end, then padding and the [parity](crate::parity).
 //!
 //! A record is 4 bytes with its kind and its payload's length, a checksum of 4, and the payload.
 //! The checksum also covers the record's place, so what a reused file held before is never replayed.

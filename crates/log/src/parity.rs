@@ -1,4 +1,4 @@
-//! One sector can hold a run's keys, their index, the footer and its duplicate. So a layer with a run ends
+//! One sector can hold a run's keys, their index, the footer and its duplicate. So each layer ends
 //! with the XOR of its other sectors, from which a start works out any one of them (rule D5).
 //!
 //! A disk need not say which sector is bad. So the sector before the parity ends with two sums of the

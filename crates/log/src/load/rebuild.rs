@@ -93,13 +93,16 @@ impl<R: Replay> Rebuild<R> {
             }
             let name = FileName::Checkpoint(layer.file);
             let (file, mut reader) =
-                (source.disk.open_to_read(name)?, LayerReader::new(partition, *layer));
+                (source.files.open(layer.file)?, LayerReader::new(partition, *layer));
             let advance = |bytes| {
                 source.progress.advance(bytes);
                 true
             };
             if !reader.replay(&mut copy, (&*file, scanner), advance)? {
                 drop(copy);
+                if source.files.restore_sector(*layer)? {
+                    return Self::from_layers(source, scanner, index, open);
+                }
                 let Some(empty) = stand_in() else { return reset(name) };
                 (copy, unread) = (empty, Some(name));
             }

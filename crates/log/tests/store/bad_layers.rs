@@ -173,14 +173,13 @@ fn no_bad_sector_of_a_small_run_costs_its_copy() {
 
 /// Carried entries and the images of other applications make such layers.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn no_bad_sector_of_a_layer_without_a_run_costs_its_copy() {
     let entries = Vec::from_iter((b'a'..=b'z').map(|letter| vec![letter; 500]));
     let (disk, layer) = with_image(Entries(entries.clone().into()));
     for sector in 0..layer.len() / SECTOR_BYTES {
         let disk = disk.fork();
         overwrite(&disk, sector);
-        assert!(start(&disk).copies[0].entries == entries, "known bug: it has no parity");
+        assert!(start(&disk).copies[0].entries == entries, "sector {sector}");
     }
 }
 
