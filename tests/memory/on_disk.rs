@@ -366,3 +366,15 @@ fn a_request_that_reads_too_much_gets_a_final_error() {
     });
     within(TIMEOUT, "a smaller request is served", || exists(10) == "10");
 }
+
+/// Other tests use the disk too, so it allows for a large change of what is free.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn nodes_that_share_a_file_system_share_its_room() {
+    let rig = start(5);
+    let rooms = || usage(&rig).into_iter().map(|it| it.disk_room_bytes);
+    within(TIMEOUT, "each has measured its room", || rooms().all(|it| it > 0));
+    let disk = rustix::fs::statvfs(rig.cluster.data_dir(0)).unwrap();
+    let (room, free) = (rooms().sum::<u64>(), disk.f_bavail * disk.f_frsize);
+    assert!(room <= free / 2 * 3, "known bug: they count on {room} bytes, of {free}");
+}

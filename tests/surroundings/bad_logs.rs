@@ -29,10 +29,14 @@ fn restart_while_waiting(rig: &mut Rig) {
     }
 }
 
+fn numbered_manifest(rig: &Rig) -> Option<PathBuf> {
+    let mut files = fs::read_dir(rig.cluster.data_dir(NODE)).unwrap().map(Result::unwrap);
+    files.find(|it| it.file_name().to_string_lossy().starts_with("manifest-0")).map(|it| it.path())
+}
+
 fn await_release(rig: &Rig) {
     eventually("the removal of the old manifests", || {
-        let mut files = fs::read_dir(rig.cluster.data_dir(NODE)).unwrap().map(Result::unwrap);
-        files.all(|it| !it.file_name().to_string_lossy().starts_with("manifest-0")).then_some(())
+        numbered_manifest(rig).is_none().then_some(())
     });
 }
 
@@ -133,19 +137,23 @@ fn a_log_that_goes_bad_under_its_node_is_replaced() {
     assert_filled(&rig);
 }
 
+/// Starts the node, whose bad inode now also refuses to be renamed.
+fn loads_though_the_name_is_kept(rig: &mut Rig) -> bool {
+    rig.clear_log(NODE);
+    rig.cluster.env(NODE).unwrap().insert("KEEPS_NAME".into(), "1".into());
+    rig.cluster.start(NODE).unwrap();
+    let has_ended = |log: &String| log.contains("loaded") || log.contains("cannot load");
+    eventually("the end of loading", || Some(rig.log(NODE)).filter(has_ended)).contains("loaded")
+}
+
 #[test]
 fn a_manifest_that_cannot_be_renamed_stops_no_node() {
     let mut rig = running(1);
     fill(&rig);
     rig.cluster.kill(NODE).unwrap();
-    rig.clear_log(NODE);
     let file = manifest(&rig);
     let fault = break_inode(&mut rig, &file);
-    rig.cluster.env(NODE).unwrap().insert("KEEPS_NAME".into(), "1".into());
-    rig.cluster.start(NODE).unwrap();
-    let has_ended = |log: &String| log.contains("loaded") || log.contains("cannot load");
-    let log = eventually("the end of loading", || Some(rig.log(NODE)).filter(has_ended));
-    assert!(log.contains("loaded"), "the node stops at every start");
+    assert!(loads_though_the_name_is_kept(&mut rig), "the node stops at every start");
     restart_while_waiting(&mut rig);
     drop(fault);
     for _ in 0..2 {
@@ -168,6 +176,22 @@ fn a_node_is_refilled_beside_a_manifest_that_keeps_its_name_for_good() {
     start_and_wait(&mut rig);
     rig.cluster.kill(1).unwrap();
     assert_filled(&rig);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_second_manifest_that_cannot_be_renamed_stops_no_node() {
+    let mut rig = running(1);
+    fill(&rig);
+    rig.cluster.kill(NODE).unwrap();
+    let first = manifest(&rig);
+    let _fault = break_inode(&mut rig, &first);
+    assert!(loads_though_the_name_is_kept(&mut rig));
+    await_operator(&rig);
+    rig.cluster.kill(NODE).unwrap();
+    let second = numbered_manifest(&rig).expect("the two have traded names");
+    let _fault = break_inode(&mut rig, &second);
+    assert!(loads_though_the_name_is_kept(&mut rig), "known bug: names are traded only once");
 }
 
 #[test]

@@ -198,6 +198,25 @@ fn a_count_mends_a_size_that_was_saved_too_low() {
     assert_eq!([right, low], [100, 100]);
 }
 
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_count_mends_the_size_of_a_collection_in_constant_use() {
+    let [idle, busy] = [false, true].map(|is_in_use| {
+        let mut pair = Pair::default();
+        (0..20).for_each(|step| pair.add_members(4 * step));
+        pair.write_and_evict();
+        pair.stack = pair.stack.with_whole_bytes(pair.stack.whole_bytes() / 2);
+        pair.replica.reopen(pair.stack.clone());
+        if is_in_use {
+            pair.add_members(100);
+        }
+        pair.recount();
+        pair.counted_percent()
+    });
+    assert_eq!(idle, 100);
+    assert!((98..=102).contains(&busy), "known bug: it counts {busy}%");
+}
+
 /// After sets were deleted that lay among large values, or among equal ones.
 fn after_deleting_sets_among(values: u32, length: usize) -> Pair {
     let mut pair = Pair::default();

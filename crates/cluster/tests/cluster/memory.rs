@@ -505,6 +505,23 @@ fn the_limit_of_a_node_that_is_away_counts_until_it_has_caught_up_or_is_lost() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn steady_growth_stops_at_the_limit_of_a_node_that_is_away() {
+    let mut world = World::running(3, 1);
+    world.limits.insert(2, 1000);
+    world.run(500);
+    world.kill(2);
+    world.run(2000);
+    let stopped_at = (1..2000).find(|&weight| {
+        world.weights.insert(0, weight);
+        world.run(10);
+        world.map.outgrown() == [2]
+    });
+    let weight = stopped_at.expect("growth is stopped");
+    assert!(weight <= 1000, "known bug: the map's sizes lag, so it grew to {weight}");
+}
+
+#[test]
 fn a_node_that_dies_of_a_full_disk_holds_no_write_back() {
     let mut world = World::running(3, 10);
     world.full.insert(2);

@@ -91,13 +91,51 @@ fn purged_tombstones_that_hide_nothing_are_waste() {
 }
 
 #[test]
-fn a_start_reads_no_data_block_and_the_scrubber_finds_the_bad_one() {
+#[should_panic(expected = "known bug:")]
+fn the_purged_tombstones_of_an_idle_partition_are_freed() {
+    let mut model = Model::new(1);
+    let mut churn = |partition, keys: std::ops::Range<_>, keeps_tombstones| {
+        model.open.copies[0].keeps_tombstones = keeps_tombstones;
+        for (key, deletes) in keys.flat_map(|key| [(key, false), (key, true)]) {
+            model.append(partition, Change { key, row: None, deletes });
+            model.settle();
+        }
+        model.open.copies[0].stack.runs().iter().map(|it| it.stored_bytes()).sum::<u64>()
+    };
+    let kept = churn(0, 0..2_000, true);
+    churn(1, 2_000..3_000, true);
+    let idle = churn(1, 3_000..4_000, false);
+    let written = churn(0, 4_000..4_200, false);
+    assert!(written < kept / 2, "{written} of {kept} bytes stay");
+    assert!(idle < kept / 2, "known bug: {idle} of {kept} bytes stay until a write");
+}
+
+fn with_bad_block() -> Model {
     let mut model = Model::new(1);
     (0..150).for_each(|key| model.change(key, false));
     let files = model.disk.list().unwrap().into_iter();
     let checkpoints = files.filter(|(name, _)| matches!(name, FileName::Checkpoint(_)));
     model.disk.edit(checkpoints.max_by_key(|it| it.1).unwrap().0, |bytes| bytes[100] ^= 1);
+    model
+}
 
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_restart_remembers_a_bad_block() {
+    let model = with_bad_block();
+    let [found, remembered] = [100, 0].map(|scrubs| {
+        let mut open = load_tiny(&model.disk, 2 + scrubs);
+        (0..scrubs).for_each(|_| open.checkpointer.scrub());
+        open.checkpointer.step().unwrap();
+        open.copies.iter().any(|table| table.stack.is_damaged())
+    });
+    assert!(found);
+    assert!(remembered, "known bug: the copy passes for sound until the block is read again");
+}
+
+#[test]
+fn a_start_reads_no_data_block_and_the_scrubber_finds_the_bad_one() {
+    let model = with_bad_block();
     let mut open = load_tiny(&model.disk, 2);
     assert_eq!(open.damage, []);
     assert!(open.store.poll_stack().is_none());
