@@ -120,6 +120,24 @@ fn leave_free(rig: &Rig, free_bytes: u64) {
     while free() > free_bytes && (&ballast).write_all(&chunk).is_ok() {}
 }
 
+/// A block has equal values only once, but the estimate has them all.
+#[test]
+fn a_round_that_only_seems_too_large_is_written() {
+    let rig = on_disk_of("600m");
+    rig.turn(0, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
+    let set_equal = |batch| {
+        let pairs =
+            (0..1_000).flat_map(|seat| [format!("{{hall}}{batch}/{seat}"), "v".repeat(1_000)]);
+        rig.call(&Vec::from_iter(["MSET".into()].into_iter().chain(pairs)))
+    };
+    // These take the round into the log's room.
+    (0..48).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
+    (0..75).for_each(|batch| assert_eq!(resending(|| set_equal(batch)), "OK"));
+    leave_free(&rig, 60 * MIB);
+    rig.turn(0, Knob::CheckpointWriteMillis, 0).unwrap();
+    within(PATIENCE, "the round ends", || rig.node_status(0).usage.checkpoint_bytes > 0);
+}
+
 /// Version 0.6.0 could leave a folder in this state with no other program's help.
 #[test]
 fn deletions_are_taken_when_the_unwritten_changes_no_longer_fit() {

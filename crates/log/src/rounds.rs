@@ -41,6 +41,29 @@ const MAX_STALLS_WHEN_FULL: u32 = 3;
 const IDLE_STEPS_WHEN_FULL: u32 = 10;
 /// A size that was guessed is counted only after a round. But for the first, that waits this many steps.
 const IDLE_STEPS_AFTER_GUESSES: u32 = 150;
+/// A suspended round is tried all the same once its estimate has hardly fallen for this many steps.
+const IDLE_STEPS_BEFORE_TRIAL: u32 = 50;
+
+/// The estimate that suspends a round can be far too high. Only writing it shows whether it fits.
+#[derive(Default)]
+struct Trial {
+    first_estimate: u64,
+    waited_steps: u32,
+}
+
+impl Trial {
+    fn is_running(&self) -> bool {
+        self.waited_steps >= IDLE_STEPS_BEFORE_TRIAL
+    }
+
+    /// A trial takes the log's room for a moment, so deletions that are helping go first.
+    fn wait(&mut self, estimate: u64) {
+        if self.waited_steps == 0 || estimate < self.first_estimate / 16 * 15 {
+            *self = Self { first_estimate: estimate, waited_steps: 0 };
+        }
+        self.waited_steps += 1;
+    }
+}
 
 pub(crate) struct Rounds {
     disk: Arc<dyn Disk>,
@@ -64,6 +87,7 @@ pub(crate) struct Rounds {
     earlier_peak_bytes: u64,
     /// The log's age when the round first had only busy copies left to wait for.
     stalled_at: Option<u64>,
+    trial: Trial,
     /// Partitions whose last image no delta can follow.
     owe_whole: BTreeSet<PartitionId>,
     /// How many images this round has yet to write, or `None` between rounds.
@@ -98,6 +122,7 @@ impl Rounds {
             peak_data_bytes: 0,
             earlier_peak_bytes: 0,
             stalled_at: None,
+            trial: Trial::default(),
             owe_whole: BTreeSet::new(),
             outstanding: None,
             writer: ImageWriter::new(files),
@@ -130,20 +155,21 @@ impl Rounds {
                 self.remove_excess_segment(shared, space)? || self.start_if_due(shared, space)
             );
         };
-        if self.is_suspended(shared, space)?
-            || space.spendable_to_free(&self.options) <= self.writer.unwritten_bytes() as u64
-        {
+        if self.is_suspended(shared, space)? || self.is_out_of(space) {
             return self.remove_excess_segment(shared, space);
         }
         if self.writer.unwritten_bytes() >= self.write_bytes {
             return self.write(shared).map(|()| true);
         }
-        let frees_memory = shared.is_memory_short.load(Relaxed) && !self.unpublished.is_empty();
+        // A trial must be able to give the log its room back, so it publishes all or nothing.
+        let may_publish = !(self.trial.is_running() && self.outgrows(shared, space));
+        let frees_memory =
+            may_publish && shared.is_memory_short.load(Relaxed) && !self.unpublished.is_empty();
         let shortening = if frees_memory { SHORT_FILES_PER_FILE } else { 1 };
         let file_is_full =
             self.writer.end().offset >= (space.file_bytes(&self.options) / shortening).max(1);
         if self.current.is_none() {
-            if outstanding == 0 || file_is_full {
+            if outstanding == 0 || (file_is_full && may_publish) {
                 return self.publish(shared);
             }
             self.current = self.next_origin(shared)?.map(|origin| (self.writer.end(), origin));
@@ -160,18 +186,35 @@ impl Rounds {
         self.encode_some(shared)
     }
 
+    fn outgrows(&self, shared: &Shared, space: Space) -> bool {
+        let unwritten = shared.unwritten_bytes.load(Relaxed);
+        space.is_outgrown_by(unwritten, self.writer.written_bytes(), &self.options)
+    }
+
+    fn is_out_of(&self, space: Space) -> bool {
+        space.spendable_to_free(&self.options) <= self.writer.unwritten_bytes() as u64
+    }
+
     /// Only deletions or more space can end a round that does not fit, and deletions need the log (rule D3).
     fn is_suspended(&mut self, shared: &Shared, space: Space) -> io::Result<bool> {
         let (unwritten, open) = (shared.unwritten_bytes.load(Relaxed), self.writer.written_bytes());
         let (mut state, options) = (shared.state.lock(), &self.options);
+        if state.suspended_at.is_some() {
+            self.trial.wait(unwritten);
+        }
         let may_fit = |free_then: &mut u64| {
-            unwritten <= space.spendable_to_free(options)
+            self.trial.is_running()
+                || unwritten <= space.spendable_to_free(options)
                 || space.free > *free_then + space.deletion_bytes(options)
                 || space.spendable(options) == 0
         };
         state.suspended_at.take_if(may_fit);
-        if self.outstanding != Some(0) && space.is_outgrown_by(unwritten, open, options) {
-            state.suspended_at.get_or_insert(space.free + open);
+        if state.suspended_at.is_none()
+            && self.outstanding != Some(0)
+            && self.outgrows(shared, space)
+            && (!self.trial.is_running() || self.is_out_of(space))
+        {
+            (state.suspended_at, self.trial) = (Some(space.free + open), Trial::default());
         }
         if state.suspended_at.is_none() {
             return Ok(false);
@@ -482,7 +525,7 @@ impl Rounds {
     }
 
     fn end_round(&mut self, shared: &Shared, cut: Mark) -> io::Result<()> {
-        self.outstanding = None;
+        (self.outstanding, self.trial) = (None, Trial::default());
         self.draw_segment_limit();
         let kept = self.catalog.manifest.fallbacks.kept();
         let first = shared.state.lock().first_segment.max(kept.next_segment);
