@@ -157,6 +157,17 @@ fn a_node_with_a_narrow_downlink_gives_up_its_actives() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_very_narrow_downlink_causes_no_long_gap() {
+    let scenario = narrowed_to(Rates { downlink: 250_000, ..Rates::UNLIMITED });
+    for outcome in outcomes_of_seeds(scenario, 10) {
+        assert!(outcome.relieved_at.contains_key(&0));
+        let gap = outcome.loads.iter().map(|it| it.longest_gap()).max().unwrap();
+        assert!(gap < 1_500, "known bug: a partition stopped for {gap} ms");
+    }
+}
+
+#[test]
 fn a_node_with_a_narrow_uplink_always_gives_up_its_actives() {
     let scenario = narrowed_to(Rates { uplink: 500_000, ..Rates::UNLIMITED });
     for outcome in outcomes_of_seeds(scenario, 40) {
@@ -282,6 +293,18 @@ fn a_loader_that_outruns_the_uplink_delays_only_itself() {
         // Its partitions are soon spread over the three uplinks. Each of node 0's is handed over once at most.
         assert!(outcome.handovers <= 8 && outcome.elections <= outcome.handovers);
         assert!((capacity..3 * capacity * 2).contains(&loader.successes()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_loader_on_equal_narrow_uplinks_learns_the_outcome_of_each_write() {
+    let rates = Rates { uplink: 3_000_000, ..Rates::UNLIMITED };
+    let scenario = (0..3).fold(Scenario::new(3, 24), |it, node| it.rates(0, node, rates));
+    let loader = Load::writes(scenario.actives_of(0).into_iter().take(6)).pool(24, 100_000);
+    for outcome in outcomes_of_seeds(scenario.load(loader), 10) {
+        let unknown = outcome.loads[0].refusals(|it| it == Refusal::Ambiguous);
+        assert_eq!(unknown, 0, "known bug: writes are ambiguous with no fault");
     }
 }
 

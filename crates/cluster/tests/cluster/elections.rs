@@ -640,8 +640,7 @@ fn a_mark_refutes_an_inherited_proof_without_a_link() {
     assert!(serves(i64::MAX, 101), "the mark is of no earlier process");
 }
 
-#[test]
-fn a_mark_outlasts_a_restart_of_the_node_that_heard_it() {
+fn restart_the_only_witness_of_a_revert() -> World {
     let mut world = revert_node_1(0);
     let incarnation = world.map.member(1).unwrap().incarnation;
     let found = LogMark { incarnation, position: 100 };
@@ -653,8 +652,23 @@ fn a_mark_outlasts_a_restart_of_the_node_that_heard_it() {
     let disk = world.node(2).disk.clone();
     world.start(2);
     world.node(2).disk = disk;
+    world
+}
+
+#[test]
+fn a_mark_outlasts_a_restart_of_the_node_that_heard_it() {
+    let mut world = restart_the_only_witness_of_a_revert();
     world.run(10_000);
     assert!(!world.serves(0));
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_mark_outlasts_a_restart_of_the_node_that_heard_it_and_a_change_of_leader() {
+    let mut world = restart_the_only_witness_of_a_revert();
+    world.change_leader();
+    world.run(10_000);
+    assert!(!world.serves(0), "known bug: only the old leader had the mark");
 }
 
 #[test]

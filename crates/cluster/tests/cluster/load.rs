@@ -73,6 +73,22 @@ fn waits_under_a_light_load_move_nothing_and_nor_do_waits_that_all_nodes_have() 
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_narrow_node_sheds_to_peers_that_have_room_though_their_requests_wait_too() {
+    let sheds_beside_waits_of = |wait: Millis| {
+        let mut world = evenly_loaded(4, 256, BUSY);
+        let capacity = (BUSY + 2 * BUSY / (wait - 2), WeightCause::Network);
+        world.capacities = (0..4).map(|node| (node, capacity)).collect();
+        world.capacities.insert(WEAK, (BUSY - BUSY / 64, WeightCause::Network));
+        assert!(world.wait_on(WEAK) > 5 * world.wait_on(1));
+        world.run(5_000);
+        lent(&world) > 0
+    };
+    assert!(sheds_beside_waits_of(18));
+    assert!(sheds_beside_waits_of(34), "known bug: it must wait ten times as long as they do");
+}
+
+#[test]
 fn a_loader_that_fills_one_of_equal_networks_lowers_no_weight() {
     let mut world = evenly_loaded(3, 24, 800);
     world.loads.extend(world.actives_of(0).into_iter().map(|id| (id, 10_000)));
@@ -97,6 +113,33 @@ fn a_scan_moves_nothing_though_it_makes_its_node_busy_or_its_own_requests_wait()
         }
         assert_eq!(world.map.weight(0), FULL_WEIGHT);
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_scan_that_fills_its_nodes_network_moves_nothing() {
+    let mut world = evenly_loaded(3, 60, 0);
+    world.capacities = (0..3).map(|node| (node, (BUSY, WeightCause::Network))).collect();
+    world.scanned = Some(0);
+    for reached in world.actives_of(0).windows(3) {
+        world.loads = reached.iter().map(|&id| (id, BUSY / 2)).collect();
+        world.run(500);
+        assert!(is_all_home(&world), "known bug: its own load causes a move, which ends it");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn scans_that_never_end_do_not_keep_load_uneven() {
+    let is_spread = |scanned| {
+        let mut world = evenly_loaded(3, 60, FULL_LOAD / 10);
+        world.scanned = scanned;
+        world.loads.extend(world.actives_of(0).into_iter().take(8).map(|id| (id, FULL_LOAD / 10)));
+        world.run(30_000);
+        world.load_on(0) < BUSY
+    };
+    assert!(is_spread(None));
+    assert!(is_spread(Some(1)), "known bug: nothing is lent until requests wait");
 }
 
 #[test]
@@ -188,6 +231,19 @@ fn a_node_that_cannot_carry_one_partition_is_tried_ever_more_rarely() {
         world.run_until(60_000, |world| !world.actives_of(WEAK).is_empty()) / 1000
     });
     assert!(pauses[..5].is_sorted() && pauses[0] < 16 && pauses[5] >= 39, "{pauses:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_that_cannot_carry_one_partition_is_in_the_end_left_without() {
+    let mut world = evenly_loaded(3, 12, BUSY);
+    world.capacities.insert(WEAK, (BUSY / 8, WeightCause::Network));
+    world.run(180_000);
+    world.run_until(10_000, |world| world.actives_of(WEAK).is_empty());
+    for _ in 0..600 {
+        world.run(100);
+        assert!(world.actives_of(WEAK).is_empty(), "known bug: idle, it passes for recovered");
+    }
 }
 
 #[test]

@@ -233,7 +233,11 @@ fn a_voter_restarts_just_after_another_has_died() {
     cluster.kill_at_once(&followers);
     cluster.start(followers[0]);
     sleep(A_WHILE * 4);
-    assert!(cluster.map(followers[0]).is_bootstrapped(), "known bug: it waits for the dead voter");
+    let has_started = cluster.map(followers[0]).is_bootstrapped();
+    if !has_started {
+        cluster.await_reason(followers[0], &format!("from the Raft voters [{}]", followers[1]));
+    }
+    assert!(has_started, "known bug: it waits for the dead voter");
 }
 
 /// Node 3 led after it had lost its vote, and only it has the entry that ends the next change.
@@ -277,7 +281,10 @@ fn a_voter_that_was_cut_off_stands_in_for_one_that_died_meanwhile() {
     cluster.kill(dead);
     cluster.heal();
     sleep(A_WHILE * 2);
-    assert!(cluster.on(leader, crate::Control::ticket).is_ok(), "known bug: there is no leader");
+    let has_leader = cluster.on(leader, crate::Control::ticket).is_ok();
+    let voter_sets = cluster.control(leader).raft_status().voter_sets;
+    assert!(has_leader || voter_sets.contains(&[leader, dead].into()), "{voter_sets:?}");
+    assert!(has_leader, "known bug: there is no leader");
 }
 
 #[test]
@@ -292,7 +299,10 @@ fn the_voter_that_stopped_first_and_one_other_are_enough_on_the_same_boot() {
     cluster.kill_all();
     (0..2).for_each(|id| cluster.start(id));
     sleep(A_WHILE * 3);
-    assert!(cluster.map(0).is_bootstrapped(), "known bug: they wait for node 2");
+    let has_started = cluster.map(0).is_bootstrapped();
+    let voter_sets = cluster.control(1).raft_status().voter_sets;
+    assert!(has_started || voter_sets.contains(&[1, 2].into()), "{voter_sets:?}");
+    assert!(has_started, "known bug: they wait for node 2");
 }
 
 #[test]

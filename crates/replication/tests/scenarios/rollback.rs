@@ -232,3 +232,27 @@ fn an_observer_hears_that_its_branch_is_not_among_those_remembered_of_its_time()
 fn an_observer_hears_that_all_disks_went_back_however_long_ago() {
     assert!(observer_hears_of_the_loss(diverge_beyond_memory(OBSERVER, 0, 70)));
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn an_observer_that_lost_nothing_goes_on_however_many_elections_it_missed() {
+    let goes_on_after = |elections| {
+        let mut cluster = Cluster::with_settings(1, small_settings());
+        cluster.add_node(OBSERVER);
+        cluster.run(100);
+        cluster.commit(0, "seat=sold");
+        cluster.run(1500);
+        cluster.node(OBSERVER).checkpoint();
+        cluster.crash(OBSERVER);
+        for _ in 0..elections {
+            cluster.elect(0, &[0, 1]);
+            cluster.run_until(|it| it.is_open(0));
+        }
+        cluster.restart(OBSERVER);
+        assert_eq!(cluster.text(OBSERVER, 0), "seat=sold");
+        cluster.run(500);
+        cluster.node(OBSERVER).divergences == 0
+    };
+    assert!(goes_on_after(60));
+    assert!(goes_on_after(70), "known bug: its branch is forgotten");
+}
