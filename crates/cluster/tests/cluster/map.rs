@@ -207,3 +207,18 @@ fn a_heartbeat_from_before_a_move_does_not_bring_the_node_back() {
         assert!(!world.map.is_alive(0));
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn an_address_that_a_node_left_is_watched_however_many_moves_follow() {
+    let mut map = World::running(3, 1).map;
+    map.apply(&Command::RaiseClusterVersion(2)).unwrap();
+    (0..2).for_each(|node| set_state(&mut map, node, MemberState::Down));
+    let is_watched = |map: &Map| map.abandoned_addresses().contains(&(0, info(0).control_address));
+    map.apply(&Command::Move(NodeInfo { id: 0, ..info(7) })).unwrap();
+    assert!(is_watched(&map));
+    for host in 10..74 {
+        map.apply(&Command::Move(NodeInfo { id: 1, ..info(host) })).unwrap();
+    }
+    assert!(is_watched(&map), "known bug: nobody would fence an old machine there");
+}
