@@ -6,7 +6,7 @@ use braidstream_replication::NodeId;
 use braidstream_replication::wire::TimeAnswer;
 use smallvec::SmallVec;
 
-use super::{Round, Time};
+use super::{Round, SLACK, Time};
 
 /// Far beyond any real time, and far from overflowing.
 pub(super) const MAX_TIME: u64 = 1 << 56;
@@ -47,6 +47,10 @@ impl Reading {
 
     pub fn greatest_offset(&self) -> Time {
         self.steady - self.asked_at
+    }
+
+    pub fn is_behind(&self, offset: Time) -> bool {
+        self.greatest_offset() + SLACK < offset
     }
 }
 

@@ -33,6 +33,10 @@ impl Referee {
         is_new
     }
 
+    pub fn dismiss(&mut self, is_cleared: impl Fn(NodeId) -> bool) {
+        self.cases.retain(|&peer, _| !is_cleared(peer));
+    }
+
     /// Ends the cases for which `verdict` finds a time to tell.
     pub fn decide(
         &mut self,

@@ -10,7 +10,7 @@ use braidstream_replication::wire::{TimeBound, TimeMessage, TimeQuestion};
 use super::Timekeeper;
 use crate::time::readings::MAX_TIME;
 use crate::time::referee::Referee;
-use crate::time::{Round, SLACK, TOLERANCE, Time};
+use crate::time::{Round, TOLERANCE, Time};
 
 #[derive(Default)]
 pub(super) struct Relay {
@@ -28,7 +28,7 @@ impl Timekeeper {
         let Some(reading) = self.readings.latest.get(&peer) else { return };
         let (round, expires_at) = (self.round + 1, self.clocks.monotonic + self.answer_timeout);
         let own = self.estimate.own_offset;
-        if reading.greatest_offset() + SLACK < own {
+        if reading.is_behind(own) {
             // It can end no hold early, so the next routine round is soon enough.
             self.relay.peers_behind.open(peer, question, round, expires_at);
         } else if reading.least_offset() > own + TOLERANCE as Time
@@ -47,11 +47,15 @@ impl Timekeeper {
             |_, bounds| Some(bounds.upper).filter(|&it| it <= limit),
             |peer, bound| tell(peer, TimeMessage::Bound(bound)),
         );
+        // A case that outlived its cause would let old answers decide the next dispute.
+        let is_cleared =
+            |peer| heard.get(&peer).is_none_or(|it| !it.is_behind(estimate.own_offset));
+        self.relay.peers_behind.dismiss(is_cleared);
         self.relay.peers_behind.decide(
             &estimate.bounds,
             now,
             |peer, bounds| {
-                let is_behind = now + heard.get(&peer)?.greatest_offset() + SLACK < bounds.passed;
+                let is_behind = heard.get(&peer)?.is_behind(bounds.passed - now);
                 // While a new lag is on its way to some member, that one may still go back.
                 (is_behind && heard.values().all(|it| it.lag == estimate.lag))
                     .then_some(bounds.passed)

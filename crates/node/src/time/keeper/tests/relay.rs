@@ -44,3 +44,23 @@ fn a_node_goes_on_to_a_time_that_has_passed_unless_time_may_have_gone_back_since
     assert_eq!(steady_after(|it| it.0.handle_map(&map_of(3, MINUTE))), 0);
     assert_eq!(steady_after(|it| (1..3).for_each(|peer| it.hear(peer, -200, 0))), -200);
 }
+
+/// Node 1 is always right. Node 0 is a little ahead, then node 2 leaps and dies, and then node 0 leaps.
+#[test]
+fn an_old_answer_and_a_later_leap_take_no_right_peer_forward() {
+    let mut asker = Asker::one_of(3);
+    let hear = |asker: &mut Asker, peer, time| {
+        asker.hear(peer, time, time);
+        asker.0.relay_bounds(|peer, message| panic!("node {peer} is told {message:?}"));
+    };
+    hear(&mut asker, 1, -30);
+    asker.0.judge_asker(1, QUESTION);
+    hear(&mut asker, 2, -30);
+    assert_eq!(asker.steady(), -30);
+    asker.ask();
+    hear(&mut asker, 1, -30);
+    hear(&mut asker, 2, 1_500);
+    asker.wait_until(1_500);
+    asker.ask();
+    hear(&mut asker, 1, -30);
+}
