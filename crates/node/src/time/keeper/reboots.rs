@@ -9,7 +9,7 @@ use braidstream_replication::NodeId;
 
 use super::Timekeeper;
 use crate::time::readings::Reading;
-use crate::time::{SLACK, TOLERANCE, Time};
+use crate::time::{MAX_ERROR, SLACK, TOLERANCE, Time};
 
 /// The members whose steady clocks may have run through the others' reboots. A forced election is the
 /// operator's word that those which were dead then have not.
@@ -44,10 +44,21 @@ impl Timekeeper {
     }
 
     /// While guesses alone are a majority, the offset of the latest steady clock that is no guess.
+    ///
+    /// This node's own clock settles what the links' delays leave open. If the answers show that one
+    /// to be wrong, only the least offset is sure to end no hold early.
     pub(super) fn limit_for_guesses(&self) -> Option<Time> {
+        let own = self.estimate.own_offset;
+        let least = self.latest_beside_most_guesses(Reading::least_offset)?;
+        let greatest = self.latest_beside_most_guesses(Reading::greatest_offset)?;
+        let is_wrong = own > greatest + MAX_ERROR as Time;
+        Some(if is_wrong { least } else { own.max(least).min(greatest) })
+    }
+
+    fn latest_beside_most_guesses(&self, offset: fn(&Reading) -> Time) -> Option<Time> {
         let all = self.readings.those(|_| true);
         let own = (!self.is_guess).then_some(self.estimate.own_offset);
-        let offsets = || all.values(own, |it| (!it.is_guess).then(|| it.greatest_offset()));
+        let offsets = || all.values(own, |it| (!it.is_guess).then(|| offset(it)));
         (offsets().filter(Option::is_none).count() >= self.majority()).then_some(())?;
         offsets().flatten().max()
     }

@@ -1,4 +1,5 @@
 mod corrections;
+mod far_survivors;
 mod freezes;
 mod limits;
 mod refusals;
