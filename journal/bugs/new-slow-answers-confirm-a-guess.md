@@ -17,6 +17,8 @@ At first it said only that it was a guess, which then stayed one however long it
 A model found that by reading, and a unit test showed it. The wait now ends in their absence too.
 
 **Cost.** Where most members are over 30 ms away, a rebooted node's clock stays a guess for 3.5 s. It cannot outvote machines that go off, step and are back within that time.
+A tester, a model, showed that on real nodes over links of 40 ms: a hold ended 292 s early, which it did not before this fix. `a_machine_that_booted_a_second_before_the_others_carries_holds_through_a_step` is expected to fail.
+Ending the wait when the others return far ahead was rejected on paper: they hear only guesses in their first round, and are confirmed before it can tell them.
 
 **Tests.** `answers_that_waited_out_a_pause_confirm_no_guess`, `a_restart_confirms_no_guess`, `the_wait_of_a_guess_runs_on_while_its_process_is_down`, `a_guess_that_was_set_by_slow_answers_from_other_guesses_is_not_confirmed_at_once`,
 `a_guess_that_most_agreed_with_just_before_they_went_off_carries_holds_through_a_step`. `slow_answers_confirm_no_guess_that_is_far_behind_however_long_they_come` is expected to fail.
