@@ -22,3 +22,13 @@ Ending the wait when the others return far ahead was rejected on paper: they hea
 
 **Tests.** `answers_that_waited_out_a_pause_confirm_no_guess`, `a_restart_confirms_no_guess`, `the_wait_of_a_guess_runs_on_while_its_process_is_down`, `a_guess_that_was_set_by_slow_answers_from_other_guesses_is_not_confirmed_at_once`,
 `a_guess_that_most_agreed_with_just_before_they_went_off_carries_holds_through_a_step`. `slow_answers_confirm_no_guess_that_is_far_behind_however_long_they_come` is expected to fail.
+
+## Answers that come in turn
+
+Open, and the proof does not cover it. The data simulator found it as seed 132 at `50607d5c`, where the wait is 290 ms. It was not shown on real processes.
+
+In a storm of reboots, one of five booted 80 ms behind. That is near enough to count as agreed. No round had three answers from right clocks, so nothing corrected it before its wait ended.
+The other guesses then went back to it, and cluster time lost 68 ms.
+
+Prolonging the wait while most members' latest answers show it to be behind was rejected on paper. Over links of unequal delay that can last for ever, and such a clock would carry no hold through a step.
+`members_that_answer_in_turn_confirm_no_guess_that_is_80_ms_behind` is expected to fail.

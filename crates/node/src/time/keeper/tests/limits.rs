@@ -100,3 +100,16 @@ fn a_machine_that_booted_a_second_before_the_others_carries_holds_through_a_step
     [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, MINUTE + 1_000));
     assert_ne!(asker.is_after(2, 2_000), Some(true), "known bug: its clock is still a guess");
 }
+
+/// Three of five show it to be behind, but never in one round.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn members_that_answer_in_turn_confirm_no_guess_that_is_80_ms_behind() {
+    let mut asker = Asker::booted_at(-80, &map_of(5, 0));
+    for (time, peers) in [(0, [1, 2]), (2_000, [1, 3]), (4_000, [1, 2])] {
+        asker.0.clocks = Clocks { monotonic: time, wall: NOW + time - 80 };
+        asker.ask();
+        peers.into_iter().for_each(|peer| asker.hear(peer, time, time));
+    }
+    assert!(asker.0.is_guess || asker.steady() >= 3_940, "known bug: waiting confirms it");
+}
