@@ -167,3 +167,25 @@ fn deletions_are_taken_with_a_few_mib_free() {
         assert!(reply == "OK", "known bug: a deletion got {reply}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn deleting_old_data_frees_its_files_when_the_unwritten_changes_do_not_fit() {
+    let rig = on_disk_of("600m");
+    let has_old_files = || rig.node_status(0).usage.checkpoint_bytes > 65 * MIB;
+    (0..85).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
+    within(PATIENCE, "the old data is on disk", || rig.node_status(0).usage.runs > 0);
+    rig.turn(0, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
+    (85..135).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
+    leave_free(&rig, 35 * MIB);
+    rig.turn(0, Knob::CheckpointWriteMillis, 0).unwrap();
+    for batch in 0..85 {
+        let delete = || show(&on_each_key(&rig, batch, "'DEL', key")) == "OK";
+        within(PATIENCE, "a deletion is taken", delete);
+    }
+    let deadline = Instant::now() + Duration::from_secs(15);
+    while has_old_files() {
+        assert!(Instant::now() < deadline, "known bug: the deleted data still fills the disk");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
