@@ -138,6 +138,24 @@ fn a_round_that_only_seems_too_large_is_written() {
     within(PATIENCE, "the round ends", || rig.node_status(0).usage.checkpoint_bytes > 0);
 }
 
+#[test]
+fn writes_wait_only_once_for_a_round_that_does_not_fit() {
+    let rig = on_disk_of("600m");
+    rig.turn(0, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
+    (0..120).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
+    leave_free(&rig, 60 * MIB);
+    rig.turn(0, Knob::CheckpointWriteMillis, 0).unwrap();
+    within(PATIENCE, "growth is refused", || show(&set(&rig, 120)).contains("OOM"));
+    within(PATIENCE, "the wait ends", || show(&on_each_key(&rig, 0, "'DEL', key")) == "OK");
+    // The round is tried again in this time.
+    let deadline = Instant::now() + Duration::from_secs(12);
+    while Instant::now() < deadline {
+        let reply = show(&set(&rig, 120));
+        assert!(!reply.contains("TRYAGAIN"), "a write got {reply}");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
 /// Version 0.6.0 could leave a folder in this state with no other program's help.
 #[test]
 fn deletions_are_taken_when_the_unwritten_changes_no_longer_fit() {

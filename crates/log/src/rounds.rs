@@ -216,6 +216,10 @@ impl Rounds {
         {
             (state.suspended_at, self.trial) = (Some(space.free + open), Trial::default());
         }
+        // Writes wait for a running round, and for some seconds after it. A trial is not worth that.
+        let is_doubted =
+            self.trial.is_running() && unwritten > space.spendable_to_free(options) + open;
+        state.stats.checkpoint_running = state.suspended_at.is_none() && !is_doubted;
         if state.suspended_at.is_none() {
             return Ok(false);
         }

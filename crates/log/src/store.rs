@@ -311,7 +311,6 @@ impl Shared {
             is_memory_short: self.is_memory_short.load(Relaxed),
             disk_room,
             round_bytes: state.space.round_bytes(disk_room, options),
-            checkpoint_running: state.stats.checkpoint_running && state.suspended_at.is_none(),
             merge_backlog_bytes: state.backlog.bytes(supply, options),
             ..state.stats
         }
