@@ -68,8 +68,8 @@ Models that wrote none of these changes checked them by reading, except where a 
 | The other tests of five copies, `AllButOneRebooted`, `restart_old_site` | Four no longer go on alone | As strict |
 | Four of the controller's memory tests, and `third_copies_*` on real nodes | `0f9def81`: an operator gives up the dead half | The same assertions, but no longer a rebuild that the timer starts |
 | The control plane's `upgrade.rs` and `verdict::ordered` | Cluster version 2, and addresses that were left | As strict |
-| `every_opcode_is_summarised_prefetched_and_evaluated` | Draws no transaction with an unknown script, since that is now only a refusal | No second reader yet |
-| `copy_folder`, `move_a_whole_cluster`, the test of `status` after a reboot, and the refusal of `MULTI` in `tests/access` | They follow new files, steps and replies | No second reader yet |
+| `every_opcode_is_summarised_prefetched_and_evaluated` | Draws no transaction with an unknown script, since that is now only a refusal | As strict: that case has its own test |
+| `copy_folder`, `move_a_whole_cluster`, the test of `status` after a reboot, and the refusal of `MULTI` in `tests/access` | They follow new files, steps and replies | As strict |
 | `a_folder_of_format_1_is_marked_...` | The draft has a new name, and format 5 is expected. | As strict. Its name still says format 3. |
 | `a_newer_or_unidentified_folder_is_refused` (unlisted) | The newer format is now 6. | As strict. |
 | `surroundings/syncs.rs` (unlisted) | The shim's compilation moved to a shared function. | As strict. |
@@ -103,3 +103,8 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `a_bad_footer_costs_no_key` | Was an expected failure. It spoils each footer but not its duplicate. | Stricter: it checks every key. |
 | `small_keys_that_are_replaced_on_disk_take_off_only_their_own_size` | Asks for a change's blocks first, as a running copy does. | Looser: it no longer demands exact sizes after a restart. |
 | `tests/identity/forcing.rs` | Waits for the map's sizes, repeats an unanswered `status`, and ignores changes of the map that are not of moves or sizes. | The same assertions, with an easier set-up. |
+| The simulator's checks of windows and corruption; the old disk in `chaos`; the narrow uplink; eight expected failures | A window is bounded by the link's round trips, and a corruption excuses nothing once the cluster has come to rest. Only the delayed node is excused. Most seeds must show a loss of weight. The expected failures pin today's figure, or the kind of error. | Stricter. |
+| The stream and loader tests | Two shards on each node, as before they were given eight cores. | As strict. |
+| `a_line_that_..._fill_is_not_narrow`, both | Unchanged. We tried to forbid a loss of weight there too, and that failed: 62%, for waits of 51 ms against 29. The manual says that a full network loses weight, whoever fills it. | They show only that the node is not called slow. |
+| `queued_scripts_count_by_their_length...`, `the_search_deletes_more_fields...`, `users_need_the_admin_password...` | 250 different scripts, 22,000 fields, and hashes only for the admin. | As strict. |
+| `a_guess_that_may_be_far_behind_is_not_saved` | An expected failure. It became `a_restart_confirms_no_guess`. | As strict. |
