@@ -89,7 +89,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [monitoring](monitoring.md) | Time requests by the turn, and sample keys by the second |
 | | [access](access.md) | Two passwords, certificates that name a node, reloading, and full ports |
 | | [users](users.md) | Users live in the map, and are checked in one place |
-| | [containers](containers.md) | One StatefulSet, the boot record's place, and the trial in namespaces |
+| | [containers](containers.md) | Three pods, the boot record's place, and the trial in namespaces |
 | | [import](import.md) | Plain scans of the source, and a check before anything is written |
 | | [bulk-write-fence](bulk-write-fence.md) | The nodes refuse the writes of a `restore` or `import` that is over |
 | | [switches](switches.md) | What is off by default, and why |
