@@ -175,7 +175,8 @@ fn turns_path(lab: &Lab) -> PathBuf {
 fn await_saved_turn(lab: &Lab, is_wanted: impl Fn([u64; 2]) -> bool) -> Vec<u8> {
     wait_for(|| {
         let file = fs::read(turns_path(lab)).ok()?;
-        let mut processes: Vec<ProcessTurns> = serde_json::from_slice(&file).unwrap();
+        // The node writes it in place, so it may still be empty.
+        let mut processes: Vec<ProcessTurns> = serde_json::from_slice(&file).ok()?;
         is_wanted(processes.pop()?.turns.pop()?).then_some(file)
     })
 }
