@@ -21,4 +21,14 @@ An `UNWATCH` that arrives with a `WATCH` behind it starts no walk. ioredis follo
 
 **What remains.** iovalkey does not name itself. A walk that meets a frozen node, or the library's limit on redirections, raises an error and may leave the watch open. A 0.6.0 node ends the walk with `OK`.
 
+An `UNWATCH` that is not sent alone is open too. A tester, a model, ran ioredis's cluster client on three nodes with no fault. No seat was sold twice.
+
+| Use | Failed rounds of 60 | On 0.6.0 | Cause |
+|---|---|---|---|
+| `WATCH a`, then a pipeline of `UNWATCH`, `WATCH b`, `GET b` | 30 | 0 | No walk starts, so the watch of `a` stays and bars the client |
+| A pipeline of `UNWATCH`, `EXISTS k`, `WATCH k` | 41 | 0 | The walk comes back and ends the new watch: `EXECABORT` |
+| `unwatch()` and `watch()` in one tick | 50 | 0 | The same |
+
+The last two came with the walk. `an_unwatch_is_not_sent_on_if_a_watch_comes_later_in_its_pipeline` shows the second, and is expected to fail.
+
 **Tests.** `an_unwatch_that_finds_no_watch_is_sent_to_each_node_in_turn`, and `check_unwatch` in `tests/clients/redirections.py`. `a_client_whose_unwatch_went_to_another_node_can_watch_again` has no name, and is expected to fail. So is `a_client_that_follows_no_redirection_can_send_a_needless_unwatch`.

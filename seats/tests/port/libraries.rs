@@ -279,6 +279,17 @@ fn an_unwatch_is_not_sent_on_if_a_watch_is_pipelined_behind_it() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn an_unwatch_is_not_sent_on_if_a_watch_comes_later_in_its_pipeline() {
+    let node = Node::start();
+    give_away(&node, 1);
+    let replies =
+        library(&node, "ioredis").call("auth watch none\nunwatch\nexists jobs\nwatch jobs");
+    assert!(replies.starts_with("OK | ") && replies.ends_with("0 | OK"), "{replies}");
+    assert!(!replies.contains("-ASK"), "known bug: it can come back and end the new watch");
+}
+
+#[test]
 fn a_needless_unwatch_ends_at_the_only_node() {
     assert_eq!(library(&Node::start(), "ioredis").call("auth watch none\nunwatch"), "OK | OK");
 }
