@@ -105,6 +105,22 @@ fn bench_sells_seats_over_tls() {
 }
 
 #[test]
+fn bench_takes_its_password_from_its_flag_before_any_variable() {
+    let mut rig = secured(1).open();
+    rig.start_all();
+    let password = rig.read("password");
+    let bench = |flags: &[&str], variable, value| {
+        let line = "bench --workload long-holds --rate 200 --duration 1 --ca ca.pem --node";
+        let mut bench = braidstream_rig::command_in(rig.folder.path(), line);
+        bench.arg(rig.address(0)).args(flags).env(variable, value);
+        braidstream_rig::outcome(bench).unwrap();
+    };
+    fs::write(rig.path("other"), "another-clusters-password").unwrap();
+    bench(&[], "BRAIDSTREAM_PASSWORD", password.as_str());
+    bench(&[&format!("--password={password}")], "BRAIDSTREAM_PASSWORD_FILE", "other");
+}
+
+#[test]
 fn bench_finds_the_cluster_by_the_variables_of_the_admin_commands() {
     let mut rig = secured(1).open();
     rig.start_all();

@@ -21,7 +21,7 @@ pub struct BenchArgs {
     #[command(flatten)]
     options: Options,
 
-    /// A file that holds the client password. It wins over --password
+    /// A file that holds the client password
     #[arg(long, value_name = "FILE", env = "BRAIDSTREAM_PASSWORD_FILE")]
     password_file: Option<PathBuf>,
 
@@ -39,8 +39,11 @@ pub struct BenchArgs {
 
 /// Runs `braidstream bench`. Fails on a wrong answer.
 pub fn bench(mut args: BenchArgs) -> Result<()> {
-    if let Some(path) = &args.password_file {
-        args.options.password = Some(braidstream_config::read_password(path)?);
+    if args.options.password.is_none() {
+        args.options.password = match &args.password_file {
+            Some(path) => Some(braidstream_config::read_password(path)?),
+            None => std::env::var("BRAIDSTREAM_PASSWORD").ok(),
+        };
     }
     if let Some(count) = args.audience.subscribers {
         return listen(&args.options, count as usize, args.audience.watched);

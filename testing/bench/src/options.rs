@@ -47,8 +47,8 @@ pub struct Options {
     #[arg(default_value = "127.0.0.1:7000")]
     pub node: String,
 
-    /// The client password
-    #[arg(long, env = "BRAIDSTREAM_PASSWORD", hide_env_values = true)]
+    /// The client password [default: from --password-file, or else BRAIDSTREAM_PASSWORD]
+    #[arg(long)]
     pub password: Option<String>,
 
     /// Use TLS, trusting this CA certificate
@@ -124,7 +124,33 @@ impl Options {
 
 impl Default for Options {
     fn default() -> Self {
-        let matches = Self::augment_args(clap::Command::new("bench")).get_matches_from(["bench"]);
+        let flags = Self::augment_args(clap::Command::new("bench"));
+        // The variables describe the operator's cluster, not one that the caller has started.
+        let matches = flags.mut_args(|flag| flag.env(None)).get_matches_from(["bench"]);
         Self::from_arg_matches(&matches).expect("every flag has a default")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::env;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn the_defaults_ignore_the_variables_of_the_admin_commands() {
+        const ELSEWHERE: &str = "127.0.0.1:1";
+        if env::var("BRAIDSTREAM_NODE").as_deref() == Ok(ELSEWHERE) {
+            let options = Options::default();
+            assert!(options.node != ELSEWHERE && options.ca.is_none());
+            return;
+        }
+        // A process with threads cannot safely set its own variables.
+        let mut again = Command::new(env::current_exe().unwrap());
+        again.arg("the_defaults_ignore_the_variables_of_the_admin_commands");
+        again.env("BRAIDSTREAM_NODE", ELSEWHERE).env("BRAIDSTREAM_CA", "no-such-ca.pem");
+        let said = String::from_utf8(again.output().unwrap().stdout).unwrap();
+        assert!(said.contains(" 1 passed"), "{said}");
     }
 }
