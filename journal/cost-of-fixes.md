@@ -30,3 +30,17 @@ So the on-sale on 8 nodes shows no clear change. On 48 nodes, [going by most clo
 | Through faults: requests that lost their connection | 864, 865, 743 | 946, 1,313, 863 |
 
 The steady on-sale is unchanged. Through faults its p99 was higher in every run, by about half; we did not trace that to a fix. All of this data fits in memory.
+
+## With parity, counts and the new order of a shard's work
+
+0.6.0 and `24fd7ef4` ran in the same way, but the host was crowded. In each run of 60 s the virtual cores waited for 370 to 480 s with 0.6.0, and for 170 to 410 s with the fixes.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| On-sale: p99, ms | 360, 979, 80 | 232, 20, 132 |
+| Flat out: thousand writes a second | 890, 998, 814 | 650, 1,130, 1,195 |
+| Flat out: CPU a write, µs | 17.5, 16.4, 16.9 | 17.7, 17.3, 17.1 |
+| Through faults: p99, ms | 1,344, 56, 174 | 373, 469, 31 |
+| Through faults: disk, MiB | 5,902, 6,933, 6,815 | 7,204, 7,034, 8,241 |
+
+That noise hides any change in rates and delays. No run had an error but the connections that the kill ended. Data larger than memory, which the counts cost most, was not timed.

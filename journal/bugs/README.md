@@ -5,6 +5,19 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Fixed | [X6: one read error at a start erased a sound copy](x06-read-error-erases-copy.md) |
+| 1 | Partly fixed | [Rebooted machines follow one whose steady clock is behind](new-reboots-follow-a-slow-survivor.md) |
+| 1 | Partly fixed | [After a move, a redis-rs pipeline with a `PUBLISH` fails for good](new-redis-rs-publishes-for-ever.md) |
+| 1 | Partly fixed | [Rebooted machines stayed ahead of a far survivor](new-far-survivor.md) |
+| 1 | Partly fixed | [In an outage, BullMQ fails jobs that succeeded, and its workers stop](new-bullmq-fails-good-jobs.md) |
+| 1 | Fixed | [One bad sector with keys and their index cost a whole copy](new-sector-with-keys-and-index.md) |
+| 1 | Fixed | [A clock that was a little behind stayed a guess](new-right-clock-stays-a-guess.md) |
+| 1 | Partly fixed | [A restart of the only witness let a reverted machine sell again](new-restart-drops-heard-marks.md) |
+| 1 | Fixed | [An old answer took a peer's right clock forward](new-old-answer-takes-a-peer-forward.md) |
+| 1 | Fixed | [`mend` gave up keys beside a node that had just started](new-mend-misses-a-starting-node.md) |
+| 1 | Fixed | [Hidden channels count toward a user's limit](new-hidden-channels-count.md) |
+| 1 | Fixed | [Rebooted machines followed the first running clock that they heard](new-guesses-follow-the-first-survivor.md) |
+| 1 | Fixed | [A start that could not read its journal emptied a durable table](new-durable-table-emptied-at-a-start.md) |
 | 1 | Partly fixed | [A reverted machine sold seats again beside an active without links](new-revert-beside-an-unlinked-active.md) |
 | 1 | Partly fixed | [Old snapshots replaced a live cluster, on the advice of `status`](new-snapshots-replace-a-live-cluster.md) |
 | 1 | Partly fixed | [A voter that was reverted with its boot record went on as if it had only paused](new-reverted-voter-resumes.md) |
@@ -17,10 +30,23 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [The first fix of X56 let a third caller through, and stopped a correct program](new-barred-keys-miss-a-third-caller.md) |
 | 1 | Fixed | [The simulator left out a bad block beside an emptied disk](new-simulator-left-out-a-pair.md) |
 | 1 | Fixed | [phpredis still takes some refusals for nil](new-phpredis-takes-limits-for-nil.md) |
-| 1 | Open | [Rebooted machines follow one whose steady clock is behind](new-reboots-follow-a-slow-survivor.md) |
 | 1 | Partly fixed | [Answers that had waited out a pause confirmed a slow clock](new-slow-answers-confirm-a-guess.md) |
 | 1 | Partly fixed | [Restarts hid a step back from the backup](new-restarts-hide-a-step-back.md) |
 | 1 | Partly fixed | [redis-rb publishes a pipeline's message twice after a move](new-redis-rb-publishes-twice.md) |
+| 2 | Fixed | [`LINSERT` in the very middle makes a small list too costly to search](new-linsert-positions-grow.md) |
+| 2 | Fixed | [BullMQ meets two limits that its settings cannot avoid](new-bullmq-meets-limits.md) |
+| 2 | Partly fixed | [A node-redis program that uses `UNWATCH` stops selling](new-node-redis-misroutes-unwatch.md) |
+| 2 | Partly fixed | [A replica whose disk fills with waste gives OOM to all writers](new-waste-on-a-replica-gives-oom.md) |
+| 2 | Partly fixed | [A round that fitted was suspended for good](new-round-that-fits-is-suspended.md) |
+| 2 | Partly fixed | [Requests on large collections are refused too soon](new-collections-below-their-limits.md) |
+| 2 | Fixed | [`status` did not say that a copy had writes which its active lacked](new-status-omits-a-diverged-copy.md) |
+| 2 | Partly fixed | [Guessed sizes added up for good](new-sizes-drift.md) |
+| 2 | Fixed | [A hash with a few large expiring fields could not be restored](new-restore-of-a-few-large-holds.md) |
+| 2 | Fixed | [A hash that had expired was taken for a client's deletion](new-resent-part-of-an-expired-hash.md) |
+| 2 | Fixed | [A kill of all just after a refill needed all three nodes back](new-refill-then-kill-needs-all.md) |
+| 2 | Fixed | [A follower gave up if the nodes died before its first link](new-follower-exits-at-its-start.md) |
+| 2 | Open | [Beside a dead node, one wrong steady clock stops new holds](new-clocks-apart-beside-a-dead-node.md) |
+| 2 | Fixed | [A Celery worker exits when its queue's node is killed](new-celery-worker-exits-at-a-kill.md) |
 | 2 | Fixed | [A compaction left out the table that it was working on](new-compaction-passes-its-own-table.md) |
 | 2 | Fixed | [One replica with a slow disk gives OOM to all writes](new-slow-replica-gives-oom.md) |
 | 2 | Partly fixed | [Scans and listings load values that have been replaced](new-scan-loads-old-values.md) |
@@ -28,9 +54,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A restart read a block for each overwrite in its log](new-restart-reads-for-sizes.md) |
 | 2 | Fixed | [A restart after a large deletion stopped all writes](new-restart-after-a-deletion-stops-writes.md) |
 | 2 | Fixed | [A write that has waited for a merge gets OOM as it ends](new-oom-after-a-merge.md) |
-| 2 | Open | [A node-redis program that uses `UNWATCH` stops selling](new-node-redis-misroutes-unwatch.md) |
 | 2 | Partly fixed | [Deleting collections took off the size of their large neighbours](new-deleted-collections-shrink-the-size.md) |
-| 2 | Open | [BullMQ meets two limits that its settings cannot avoid](new-bullmq-meets-limits.md) |
 | 2 | Partly fixed | [A small step of all clocks was not followed, and `TIME` stayed refused](new-small-step-is-not-followed.md) |
 | 2 | Fixed | [A round and a failed copy's snapshot waited for each other](new-round-and-rebuild-wait-for-each-other.md) |
 | 2 | Fixed | [A restart beside an active without links stopped its partitions](new-restart-beside-an-unlinked-active.md) |
@@ -72,6 +96,24 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [X63: BullMQ's workers stop after pauses](x63-bullmq-workers-stop.md) |
 | 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
 | 1 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |
+| 3 | Partly fixed | [Three small faults in `WATCH`, Lua and `ACL SETUSER`](new-small-faults-of-clients-commands.md) |
+| 3 | Fixed | [Weights fall against peers that have no actives](new-weights-fall-against-idle-peers.md) |
+| 3 | Fixed | [`verify` gave up on copies that took long to digest](new-verify-skips-large-partitions.md) |
+| 3 | Fixed | [A cut-off node honours old rules, and applications can read hashes](new-users-rules-and-hashes.md) |
+| 3 | Fixed | [Three admin commands said what was not so](new-three-wrong-admin-answers.md) |
+| 3 | Fixed | [Data seed 74246, and control seeds 75256 and 89773](new-three-seeds-of-0.6.0.md) |
+| 3 | Fixed | [A founder's steady clock started 1 ms ahead](new-start-past-the-floor.md) |
+| 3 | Open | [An interrupted restore is slow to run again](new-second-restore-is-slow.md) |
+| 3 | Fixed | [Each pod could read every node's key](new-pod-reads-every-key.md) |
+| 3 | Fixed | [`pcall` wrote one slot past its frame](new-pcall-passes-its-frame.md) |
+| 3 | Fixed | [A node that was moved just as it was heard again counted as up](new-moved-node-shown-as-up.md) |
+| 3 | Open | [Over 128 scans at once of one partition on disk never end](new-many-scans-never-end.md) |
+| 3 | Fixed | [Only the log said that a boot record could not be kept](new-lost-boot-record-not-shown.md) |
+| 3 | Fixed | [`import` made a stream's deliveries older than they were](new-import-ages-deliveries.md) |
+| 3 | Open | [Two libraries raise errors in a plain drain](new-errors-in-a-plain-drain.md) |
+| 3 | Fixed | [A clean stop of the Raft leader made commands say that there was none](new-departing-leader-ends-the-search.md) |
+| 3 | Fixed | [`rebalance --copies` was refused while a rebuild waited for room](new-copies-refused-beside-a-rebuild.md) |
+| 3 | Fixed | [`bench` did not find a cluster that the other commands found](new-bench-finds-no-cluster.md) |
 | 3 | Fixed | [`mend` reported success during an election, and mended nothing](new-mend-misses-an-election.md) |
 | 3 | Fixed | [A test of a takeover killed its site before the map had the sizes](new-takeover-test-outruns-the-sizes.md) |
 | 3 | Fixed | [The simulator excused more than two fixes cost](new-simulator-excused-too-much.md) |
@@ -93,19 +135,16 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Partly fixed | [`found` on emptied founders served an empty cluster](new-founded-twice.md) |
 | 1 | Fixed | [Two halves of a cluster stayed 105 ms apart](new-halves-straddle-the-wall-clocks.md) |
 | 2 | Fixed | [Heartbeats spun just after a recovery](new-heartbeats-spin.md) |
-| 2 | Open | [`LINSERT` in the very middle makes a small list too costly to search](new-linsert-positions-grow.md) |
 | 1 | Fixed | [A node took up a slew that it had missed](new-missed-slew-is-taken-up.md) |
 | 1 | Fixed | [Two clocks that were wrong at different times made a majority](new-old-answers-make-a-majority.md) |
 | 1 | Partly fixed | [Rebooted machines outvoted one that had kept running](new-reboots-outvote-a-running-clock.md) |
 | 1 | Fixed | [The commands behind a refused `MULTI` run as plain writes](new-refused-multi-splits-a-transaction.md) |
 | 1 | Partly fixed | [`reset-clock` cut holds short](new-reset-cuts-holds-short.md) |
-| 3 | Open | [Three small faults in `WATCH`, Lua and `ACL SETUSER`](new-small-faults-of-clients-commands.md) |
 | 1 | Fixed | [A `WATCH` from before a forced election overwrote a later sale](new-watch-outlives-a-forced-election.md) |
 | 1 | Fixed | [X1: a power cut soon after a move lost sales](x01-copied-folder-not-synced.md) |
 | 1 | Fixed | [X2: a data folder's own name was never synced](x02-folder-name-not-synced.md) |
 | 1 | Fixed | [A copy that returned 64 elections after a forced one kept the writes that were given up](x03-no-branch-in-common.md) |
 | 1 | Fixed | [Three nodes of nine called the others lost, and sold again](x04-minority-calls-the-rest-lost.md) |
-| 1 | Partly fixed | [X6: one read error at a start erased a sound copy](x06-read-error-erases-copy.md) |
 | 1 | Partly fixed | [One bad block can cost every write that only its copy had](x07-bad-block-costs-the-partition.md) |
 | 1 | Fixed | [Two old disks of five, and a fifth machine that booted late, lost sales](x08-four-do-not-wait-for-the-fifth.md) |
 | 1 | Partly fixed | [A machine that is reverted with its boot record counts as proven](x09-reverted-machine-is-proven.md) |
