@@ -16,7 +16,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [An old answer took a peer's right clock forward](new-old-answer-takes-a-peer-forward.md) |
 | 1 | Fixed | [`mend` gave up keys beside a node that had just started](new-mend-misses-a-starting-node.md) |
 | 1 | Fixed | [Hidden channels count toward a user's limit](new-hidden-channels-count.md) |
-| 1 | Fixed | [Rebooted machines followed the first running clock that they heard](new-guesses-follow-the-first-survivor.md) |
+| 1 | Open | [Rebooted machines followed the first running clock that they heard](new-guesses-follow-the-first-survivor.md) |
 | 1 | Fixed | [A start that could not read its journal emptied a durable table](new-durable-table-emptied-at-a-start.md) |
 | 1 | Partly fixed | [A reverted machine sold seats again beside an active without links](new-revert-beside-an-unlinked-active.md) |
 | 1 | Partly fixed | [Old snapshots replaced a live cluster, on the advice of `status`](new-snapshots-replace-a-live-cluster.md) |

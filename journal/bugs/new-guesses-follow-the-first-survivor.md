@@ -1,6 +1,6 @@
 # Rebooted machines followed the first running clock that they heard
 
-Rank 1. Fixed.
+Rank 1. Open: its fix did more harm, and was undone.
 
 **Found by** the data simulator, as seed 2119. A model traced it. It was not shown on real processes.
 
@@ -10,11 +10,13 @@ Rank 1. Fixed.
 Guesses go back to the latest running clock. They took that to be the latest one that they had heard, went back to node 1, and then outvoted node 2.
 A frozen machine that answered before a sound one would have cost its whole freeze in the same way.
 
-**Fix.** Guesses that are over 60 ms ahead of every running clock that they hear wait for the silent members, as they do when they hear no such clock. Meanwhile they neither go back nor are confirmed.
+**Tried** in `6bb01ab4`. Guesses that were over 60 ms ahead of every running clock that they heard waited for the silent members. Meanwhile they neither went back nor were confirmed.
 
 **Rejected on paper.** Keeping node 1 a guess for longer: it would carry no hold through a step, and holds would end early.
 
-**Cost.** With four members or more, if most boot after a step while one runs on and another is dead, holds get `TRYAGAIN` until that one returns or is lost, or an operator acts.
-The map records the step only then. If the last running machine reboots before that and the dead one never returns, holds end early by the step, as when all reboot.
+**Why that lost.** A tester, a model, showed two things on five real nodes with one dead. A freeze of 150 ms of the only running machine stopped all holds.
+And a step stayed unrecorded while the guesses waited, so when that machine rebooted too, a held seat was sold 253 s early. A late hold is the lesser harm.
 
-**Tests.** `guesses_go_back_to_a_running_clock_only_once_no_silent_one_may_be_later` and `no_wait_confirms_a_guess_that_may_still_have_to_go_back`.
+**Untried.** Waiting guesses could remember the running clock that they heard.
+
+**Tests.** `guesses_go_back_to_a_running_clock_only_once_no_silent_one_may_be_later` and `no_wait_confirms_a_guess_that_may_still_have_to_go_back` are expected to fail.

@@ -9,7 +9,7 @@ use braidstream_replication::NodeId;
 
 use super::Timekeeper;
 use crate::time::readings::Reading;
-use crate::time::{MAX_ERROR, SLACK, TOLERANCE, Time};
+use crate::time::{MAX_ERROR, SLACK, Time};
 
 /// The members whose steady clocks may have run through the others' reboots. A forced election is the
 /// operator's word that those which were dead then have not.
@@ -19,28 +19,16 @@ pub(super) fn possible_survivors(map: &Map) -> impl Iterator<Item = NodeId> {
 }
 
 impl Timekeeper {
-    /// The silent members that may know better, while no running clock bears its guess out.
+    /// While all the clocks that it hears are guesses, the silent members that may know better.
     pub(super) fn awaited_survivors(&self) -> impl Iterator<Item = NodeId> {
         let heard = &self.readings.latest;
         let are_all_guesses = self.is_guess && heard.values().all(|it| it.is_guess);
-        let is_in_doubt = are_all_guesses || self.is_far_past_running_clocks();
-        let survivors = if is_in_doubt { &self.possible_survivors[..] } else { &[] };
+        let survivors = if are_all_guesses { &self.possible_survivors[..] } else { &[] };
         survivors.iter().copied().filter(|it| !heard.contains_key(it))
     }
 
     pub(super) fn awaits_a_survivor(&self) -> bool {
         self.awaited_survivors().next().is_some()
-    }
-
-    fn is_far_past_running_clocks(&self) -> bool {
-        let own = self.estimate.own_offset;
-        self.is_guess && self.limit_for_guesses().is_some_and(|it| own > it + TOLERANCE as Time)
-    }
-
-    /// The running clocks that it hears may be behind, and a silent one right. Guesses that had gone
-    /// back would outvote that one.
-    pub(super) fn place_for_guesses(&self) -> Option<Time> {
-        self.limit_for_guesses().filter(|_| !self.awaits_a_survivor())
     }
 
     /// While guesses alone are a majority, the offset of the latest steady clock that is no guess.
@@ -67,7 +55,7 @@ impl Timekeeper {
     /// goes back if more machines turn out to have rebooted. So does one that may be behind. But none
     /// stays for long, since a guess carries no hold through a step in which the others reboot.
     pub(super) fn confirm_guess(&mut self) {
-        if !self.is_guess || self.is_far_past_running_clocks() {
+        if !self.is_guess {
             return;
         }
         let now = self.clocks.monotonic;

@@ -43,7 +43,7 @@ impl Timekeeper {
         let or_more = if is_one_silent { ", or more nodes answer" } else { "" };
         let problem = if self.reset_distance() == Ok(0) {
             Some(format!(
-                "has booted, as have most members, and only {} can tell whether the wall clocks \
+                "has booted, as have all that it hears, and only {} can tell whether the wall clocks \
                  were set meanwhile; holds neither start nor end until that is known, or for the \
                  `rebuild_delay`; if no clock was set, run `braidstream reset-clock {}`",
                 name_nodes(&Vec::from_iter(self.awaited_survivors())),

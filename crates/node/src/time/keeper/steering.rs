@@ -38,7 +38,7 @@ impl Timekeeper {
     fn corrected_offset(&mut self) -> Time {
         let own = self.relay.least_offset.take().into_iter().fold(self.settle_dispute(), Time::max);
         let limits =
-            [self.step_back(own), self.relay.greatest_offset.take(), self.place_for_guesses()];
+            [self.step_back(own), self.relay.greatest_offset.take(), self.limit_for_guesses()];
         held_back(own, limits)
     }
 
