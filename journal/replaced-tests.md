@@ -117,3 +117,5 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `positions_stay_short_if_every_insertion_is_in_the_middle` | An expected failure. Its successor demands that such a list can be searched. | It no longer bounds a position's length. |
 | `no_pass_outgrows_the_memory_...` | Twice the memory, since half is now for buffers. | As strict: the same bounds. |
 | `await_saved_turn`, `with_the_seats_in_node_2s_log` | They wait for a whole file, and for three voters. | The same assertions. |
+| `until_obeyed` | A set-up repeats `rebalance --add` while the new node has yet to answer. Three tests had failed there on a busy machine. | No second reader yet. A node's slow first start now passes. |
+| The seeded checks, which are new | `BULKSET` is not mangled, and only 80% of the data must fit again after deleting it all. | Both are weaker than they need be. |
