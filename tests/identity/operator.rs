@@ -174,10 +174,13 @@ impl Site {
     /// Gives `node` a copy of the data that it has in `other`, in place of its own.
     pub fn take_data_from(&self, other: &Site, node: u32) {
         let (from, to) = (other.data_dir(node), self.data_dir(node));
-        if to.exists() {
-            std::fs::remove_dir_all(&to).unwrap();
-        }
-        assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+        // A running node renames its drafts, which fails a copy that has just listed one.
+        braidstream_rig::until("the folder is copied", || {
+            if to.exists() {
+                std::fs::remove_dir_all(&to).unwrap();
+            }
+            Command::new("cp").arg("-r").args([&from, &to]).status().unwrap().success()
+        });
     }
 
     pub fn start_new_node_in_place_of(&mut self, gone: u32) -> u32 {
