@@ -55,10 +55,11 @@ def check_error_codes(nodes: Nodes) -> None:
             expect(f"rawCommand('seat', 'EVAL', {script}, 1, 'seat')", "threw")
             expect("get('seat')", '"ann"')
         expect("eval('while true do end', ['seat'], 1)", "threw")
-        expect("watch('seat')", "threw")
         # Programs look for these as they do on Valkey.
         expect("evalSha(sha1('unknown'), ['seat'], 1)", "false")
         expect("incr('seat')", "false")
+        # This goes last, since the node then closes, and a call that overtakes that throws too.
+        expect("watch('seat')", "threw")
 
 
 def check_transactions(nodes: Nodes) -> None:
