@@ -54,11 +54,11 @@ def check_error_codes(nodes: Nodes) -> None:
             expect(f"eval({script}, ['seat'], 1)", "threw")
             expect(f"rawCommand('seat', 'EVAL', {script}, 1, 'seat')", "threw")
             expect("get('seat')", '"ann"')
-        expect("eval('while true do end', ['seat'], 1)", "threw")
         # Programs look for these as they do on Valkey.
         expect("evalSha(sha1('unknown'), ['seat'], 1)", "false")
         expect("incr('seat')", "false")
-        # This goes last, since the node then closes, and a call that overtakes that throws too.
+        # These go last, since on a busy machine a call after them can throw too.
+        expect("eval('while true do end', ['seat'], 1)", "threw")
         expect("watch('seat')", "threw")
 
 
