@@ -120,4 +120,4 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `until_obeyed` | A set-up repeats `rebalance --add` while the new node has yet to answer. Three tests had failed there on a busy machine. | No second reader yet. A node's slow first start now passes. |
 | The seeded checks, which are new | `BULKSET` is not mangled, and only 80% of the data must fit again after deleting it all. | Both are weaker than they need be. |
 | `Site::call`, `take_data_from`, and CI's untimed tests | The first waits for the port, and the second repeats a `cp` that met a draft. CI runs 18 of those tests at once, not 34, since starts and a `recover` timed out. We guess that syncs stalled. | No second reader yet. The same assertions, on a less crowded machine. |
-| `check_error_codes` | The endless script and the refused `WATCH` go last. In two busy runs the call after them threw, which is not traced. | No second reader yet. Looser: no call follows those two. |
+| `answers.py` | It waits until paused nodes have stopped, and runs on cores of its own. [Why](bugs/new-library-checks-on-a-crowded-machine.md) | The same calls and assertions. |

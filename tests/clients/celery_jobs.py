@@ -62,7 +62,7 @@ def check_celery(nodes: Nodes) -> None:
         work_off_more()
         nodes.admin("drain", "--undo", NODE)
         nodes.wait_healthy()
-        nodes.signal(paused := owner(), signal.SIGSTOP)
+        nodes.pause(paused := owner())
         work_off_more()
         nodes.signal(paused, signal.SIGCONT)
         nodes.wait_healthy()

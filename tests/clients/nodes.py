@@ -11,7 +11,7 @@ import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
-from processes import PATIENCE_S, process, run
+from processes import PATIENCE_S, process, run, wait_until
 
 HOST = "127.0.0.1"
 NODES, PARTITIONS = 4, 256
@@ -58,6 +58,12 @@ class Nodes:
 
     def signal(self, node: int, blow: signal.Signals) -> None:
         os.kill(self.pid(node), blow)
+
+    def pause(self, node: int) -> None:
+        """Returns once every thread has stopped. On a busy machine they run on after the signal."""
+        self.signal(node, signal.SIGSTOP)
+        listing = ["ps", "-L", "-o", "state=", self.pid(node)]
+        wait_until(f"node {node} to stop", lambda: set(run(*listing).split()) == {"T"})
 
     def kill_all(self) -> None:
         """`dev` does that as it ends."""

@@ -39,7 +39,7 @@ def check_refusals(nodes: Nodes) -> None:
         for expect in clients:
             expect(f"set('{seat}', 'ann')", "true")
         for node in others:
-            nodes.signal(node, signal.SIGSTOP)
+            nodes.pause(node)
             stack.callback(nodes.signal, node, signal.SIGCONT)
         for expect, call in zip(clients, calls, strict=True):
             expect(call, "threw")
@@ -54,12 +54,11 @@ def check_error_codes(nodes: Nodes) -> None:
             expect(f"eval({script}, ['seat'], 1)", "threw")
             expect(f"rawCommand('seat', 'EVAL', {script}, 1, 'seat')", "threw")
             expect("get('seat')", '"ann"')
+        expect("eval('while true do end', ['seat'], 1)", "threw")
+        expect("watch('seat')", "threw")
         # Programs look for these as they do on Valkey.
         expect("evalSha(sha1('unknown'), ['seat'], 1)", "false")
         expect("incr('seat')", "false")
-        # These go last, since on a busy machine a call after them can throw too.
-        expect("eval('while true do end', ['seat'], 1)", "threw")
-        expect("watch('seat')", "threw")
 
 
 def check_transactions(nodes: Nodes) -> None:
