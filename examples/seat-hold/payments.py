@@ -24,6 +24,8 @@ class PaymentWorker:
     def __init__(self, client: RedisCluster, show: str, abandoned_after_ms: int = 30_000) -> None:
         self._client, self._key, self._name = client, payments_key(show), uuid.uuid4().hex
         self._abandoned_after_ms = abandoned_after_ms
+        # Each search goes on from the last, so that jobs which keep failing hide no later one.
+        self._cursor = "0-0"
         try:
             until_answered(lambda: client.xgroup_create(self._key, GROUP, 0, mkstream=True))
         except ResponseError as error:
@@ -41,7 +43,9 @@ class PaymentWorker:
 
     def _take(self) -> list[Job]:
         client, key = self._client, self._key
-        abandoned = client.xautoclaim(key, GROUP, self._name, self._abandoned_after_ms, count=1)[1]
+        self._cursor, abandoned, _ = client.xautoclaim(
+            key, GROUP, self._name, self._abandoned_after_ms, self._cursor, count=1
+        )
         if abandoned:
             return list(abandoned)
         streams: Any = client.xreadgroup(GROUP, self._name, {key: ">"}, count=1, block=BLOCK_MS)

@@ -5,6 +5,7 @@ from contextlib import ExitStack
 
 import bullmq_jobs
 import celery_jobs
+import declined_cards
 import overdue_fans
 import php_answers
 import redirections
@@ -19,6 +20,7 @@ CHECKS = [
     redirections.expect_errors_in_a_drain,
     redirections.expect_automatic_pipeline_to_fail,
     overdue_fans.check_waiting_room,
+    declined_cards.check_payments,
     bullmq_jobs.check_backlog,
     bullmq_jobs.check_pause,
     bullmq_jobs.check_stalled,

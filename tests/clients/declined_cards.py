@@ -1,0 +1,34 @@
+"""The example's payment worker reaches every abandoned job, however many others keep failing."""
+
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+from redis import RedisCluster
+
+from nodes import HOST, Nodes
+from processes import require
+
+sys.path.append(str(Path(__file__).resolve().parent / "../../examples/seat-hold"))
+from payments import PaymentWorker
+from seats import payments_key
+
+JOBS = 13
+
+
+def check_payments(nodes: Nodes) -> None:
+    tried = set[str]()
+
+    def decline(token: str, _seats: list[str]) -> None:
+        tried.add(token)
+        raise PermissionError
+
+    with RedisCluster(HOST, nodes.port, decode_responses=True) as client:
+        key, worker = payments_key("declined"), PaymentWorker(client, "declined", 0)
+        for token in range(JOBS):
+            client.xadd(key, {"token": token, "seats": "1"})
+        client.xreadgroup("payers", "dead", {key: ">"})
+        for _ in range(JOBS):
+            with suppress(PermissionError):
+                worker.pay_next(decline)
+    require([] if len(tried) == JOBS else [f"only the jobs {tried} were tried"])
