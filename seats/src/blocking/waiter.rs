@@ -82,6 +82,12 @@ impl Waiter {
         }
     }
 
+    pub fn try_again(&self) {
+        if let Some(attempts) = self.lines.lock().attempts(self.number) {
+            attempts.send_soon();
+        }
+    }
+
     /// No attempt that is evaluated from now on takes anything.
     pub fn cancel(&self, how: Cancellation) {
         if let Some(attempts) = self.lines.lock().attempts(self.number) {

@@ -403,6 +403,7 @@ impl Connection {
         self.show();
         if self.phase == Phase::Serving {
             self.session.leave_moved_channels(&dispatch.shared, &mut self.output);
+            self.session.wake_if_moved(&dispatch.shared);
         }
         let Some(socket) = &mut self.socket else { return };
         // A blocked client whose machine has vanished would still take an element.

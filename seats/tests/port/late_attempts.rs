@@ -1,11 +1,13 @@
-//! The dates of a command's later steps, from which the node counts its time limit.
+//! A command's later steps, and their dates, from which the node counts its time limit.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use braidstream_node::Refusal;
 use braidstream_runtime::ClientPort;
+use braidstream_seats::resp::key_slot;
 
-use crate::node::Node;
+use crate::node::{Node, PARTITIONS, topology};
 
 fn last_arrival(node: &Node) -> Instant {
     node.engine.last_arrival.lock().unwrap().unwrap()
@@ -55,4 +57,17 @@ fn no_attempt_of_a_blocking_read_is_dated_after_its_timeout() {
     node.port.deliver(0, answers);
     assert_eq!([producer.receive(), worker.receive()], ["1", "[jobs first]"]);
     assert!(last_arrival(&node) < past_the_timeout, "it gets a whole new time limit");
+}
+
+/// This engine's table never hears that its tenure has ended, like one that waits for a hung disk.
+#[test]
+fn a_blocked_client_is_sent_on_though_its_table_does_not_wake_it() {
+    let node = Node::start();
+    let mut worker = node.connect();
+    worker.send("blpop jobs 0");
+    node.wait_for(|it| it.blocked == 1);
+    let partition = node.engine.last_request.lock().unwrap().unwrap().partition;
+    node.engine.refusing.lock().unwrap().push((partition, Refusal::Moved(1)));
+    node.port.set_topology(topology(&[1; PARTITIONS]));
+    assert_eq!(worker.receive(), format!("-MOVED {} 127.0.0.1:7001", key_slot(b"jobs")));
 }

@@ -9,6 +9,7 @@ use super::{Failure, Session};
 use crate::blocking::{Attempts, Cancellation, Guard, STILL_WAITING, Waiter};
 use crate::commands::{Spec, encode};
 use crate::port::dispatch::{Dispatch, Sink};
+use crate::port::shared::Shared;
 use crate::resp::{Args, ArgsBuf};
 
 /// About what a place in one key's queue takes, if nobody else waits there.
@@ -24,6 +25,7 @@ pub(super) struct Wait {
     waiter: Arc<Waiter>,
     /// Of every attempt.
     sequence: u32,
+    slot: Option<u16>,
     deadline: Option<Instant>,
     /// Its first attempt has found nothing.
     is_blocked: bool,
@@ -73,6 +75,7 @@ impl Session {
         self.wait = Some(Box::new(Wait {
             waiter: Waiter::arrive(number, lines, needs, attempts, guard),
             sequence: request.ticket.sequence,
+            slot: route.slot,
             deadline,
             is_blocked: false,
             bytes,
@@ -138,6 +141,15 @@ impl Session {
     pub fn cancel_wait(&self) {
         if let Some(wait) = &self.wait {
             wait.waiter.cancel(Cancellation::WithError(CLOSING));
+        }
+    }
+
+    /// A table wakes its waiters when its slots leave, but not while it waits for a disk that hangs.
+    pub fn wake_if_moved(&self, shared: &Shared) {
+        if let Some(wait) = self.wait.as_ref().filter(|wait| wait.is_blocked)
+            && wait.slot.is_some_and(|slot| shared.view().myself_if_serving(slot).is_none())
+        {
+            wait.waiter.try_again();
         }
     }
 
