@@ -7,6 +7,7 @@ Celery's own Redis transport knows one server, and its worker ends at the first 
 # mypy: allow-untyped-calls
 
 import random
+import time
 from contextlib import suppress
 from functools import cached_property
 from typing import Any
@@ -19,7 +20,8 @@ from redis.exceptions import ClusterDownError, MovedError, TryAgainError
 from redis.retry import Retry
 
 TIMEOUT_S = 2.5
-RETRY = Retry(ConstantBackoff(0.2), 100)
+RETRY_DELAY_S = 0.2
+RETRY = Retry(ConstantBackoff(RETRY_DELAY_S), 100)
 NO_RETRY = Retry(NoBackoff(), 0)
 
 
@@ -57,13 +59,24 @@ class Connection(redis.Connection):
             return super().read_response(*args, **options)
         except redis.ResponseError as error:
             is_refusal = isinstance(error, MovedError | TryAgainError | ClusterDownError)
-            if is_refusal or str(error).startswith("AMBIGUOUS"):
+            if is_refusal or str(error).startswith("AMBIGUOUS") or "'maxmemory'" in str(error):
                 self.disconnect()
                 raise redis.ConnectionError(repr(error)) from error
             raise
 
 
+class QoS(stock.QoS):
+    def append(self, message: Any, delivery_tag: Any) -> None:  # noqa: ANN401
+        """A job that has been popped is lost, unless this write records it."""
+        while True:
+            with suppress(redis.ConnectionError, redis.TimeoutError):
+                super().append(message, delivery_tag)
+                return
+            time.sleep(RETRY_DELAY_S)
+
+
 class Channel(stock.Channel):
+    QoS = QoS
     connection_class: Any = Connection
     # A worker leaves a frozen node once its `BRPOP` is this many seconds late.
     health_check_interval = 3
@@ -83,8 +96,7 @@ class Channel(stock.Channel):
             "slot": key_slot(self.global_keyprefix.encode()),
             "socket_timeout": TIMEOUT_S,
             "socket_connect_timeout": TIMEOUT_S,
-            # A job that has been popped is lost, unless the write that records it gets through.
-            # But the event loop must see its own connections fail, or it sends a second `BRPOP`
+            # The event loop must see its own connections fail, or it sends a second `BRPOP`
             # on one that has quietly dialled again, and no longer matches replies to requests.
             "retry": NO_RETRY if asynchronous else RETRY,
         }

@@ -27,6 +27,7 @@ CHECKS = [
     bullmq_jobs.check_outage,
     bullmq_jobs.expect_failures_without_settings,
     celery_jobs.check_late_return_of_jobs,
+    celery_jobs.check_full_cluster,
     celery_jobs.expect_stranded_jobs,
     celery_jobs.check_celery,
 ]

@@ -23,7 +23,7 @@ def check_stalled(nodes: Nodes) -> None:
 
 def check_outage(nodes: Nodes) -> None:
     outcomes = run("node", PROGRAMS / "bullmq-outage.js", HOST, nodes.port)
-    require([] if outcomes.split() == ["completed", "completed", "ended"] else [outcomes])
+    require([] if outcomes.split() == ["completed"] * 3 + ["ended"] else [outcomes])
 
 
 def expect_failures_without_settings(nodes: Nodes) -> None:
@@ -32,7 +32,7 @@ def expect_failures_without_settings(nodes: Nodes) -> None:
         error = run("node", PROGRAMS / program, "stock", HOST, nodes.port)
         require([] if "exceeded its limit" in error or "may search" in error else [error])
     outcomes = run("node", PROGRAMS / "bullmq-outage.js", "stock", HOST, nodes.port)
-    require([] if outcomes.split() == ["completed", "failed", "stuck"] else [outcomes])
+    require([] if outcomes.split() == ["completed", "failed", "failed", "stuck"] else [outcomes])
     pids = map(nodes.pid, range(NODES))
     run("node", PROGRAMS / "bullmq-reconnect.js", "stock", *pids, HOST, nodes.port)
     nodes.wait_healthy()

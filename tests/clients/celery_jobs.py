@@ -91,6 +91,28 @@ def check_late_return_of_jobs(nodes: Nodes) -> None:
     require([] if connect(nodes.port).llen("{late}celery") == 1 else ["its job is stranded"])
 
 
+def check_full_cluster(nodes: Nodes) -> None:
+    """A worker keeps the job that it has popped, however long its record is refused."""
+    add_user(nodes)
+    program = """if True:
+        import braidstream_transport, redis
+        from celery_app import app, task
+        braidstream_transport.RETRY.update_retries(1)
+        task.delay(1)
+        read, refusals = redis.Connection.read_response, iter(range(1, 6))
+        def refuse(*args, **options):
+            reply = read(*args, **options)
+            if reply in ([1, 1], [0, 0]) and next(refusals, 0):
+                raise redis.exceptions.ExecAbortError("OOM as used memory > 'maxmemory'.")
+            return reply
+        redis.Connection.read_response = refuse
+        assert app.connection().default_channel.basic_get("celery")
+        assert not list(refusals)
+    """
+    with process([*PYTHON, "-c", program], f"{nodes.port} full {nodes.folder}/never") as child:
+        require(["the worker would have lost its job"] if child.wait(PATIENCE_S) else [])
+
+
 def expect_stranded_jobs(nodes: Nodes) -> None:
     """Known bug: the default login is refused the `WATCH` with which Celery puts jobs back."""
     add_user(nodes)

@@ -1,5 +1,6 @@
-// Prints what becomes of two jobs whose completion gets `AMBIGUOUS`, of which one was applied, and
-// of a client that hears of a node while it disconnects. The argument "stock" leaves out the recipe.
+// Prints what becomes of two jobs whose completion gets `AMBIGUOUS`, of which one was applied, of
+// one whose completion passes the time limit if it also fetches, and of a client that hears of a
+// node while it disconnects. The argument "stock" leaves out the recipe.
 
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -11,6 +12,9 @@ import { seed } from "./flow.js";
 async function loseFirstCompletion(job) {
   const complete = job.moveToCompleted.bind(job);
   job.moveToCompleted = async (...args) => {
+    if (job.name === "costly") {
+      return args[2] ? Promise.reject(Error("ERR Script exceeded its limit")) : complete(...args);
+    }
     job.moveToCompleted = complete;
     if (job.name === "applied") {
       await complete(...args);
@@ -24,7 +28,7 @@ new Worker(queue.name, loseFirstCompletion, { ...options(), runRetryDelay: 10 })
   "error",
   ignore,
 );
-for (const name of ["applied", "lost"]) {
+for (const name of ["applied", "lost", "costly"]) {
   const job = await queue.add(name, {});
   while (!["completed", "failed"].includes(await job.getState())) {
     await sleep(50);
