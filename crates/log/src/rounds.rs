@@ -400,7 +400,7 @@ impl Rounds {
                 None
             }
             Origin::Image(_) => None,
-            Origin::Log(.., carry) => match carry.step(&*self.disk, &self.catalog.manifest)? {
+            Origin::Log(.., carry) => match carry.step(&shared.files, &self.catalog.manifest)? {
                 Carried::Batch(batch) => {
                     return self.writer.put_batch(layer, &batch, false).map(|()| true);
                 }

@@ -64,6 +64,7 @@ impl Scrubber {
             bytes += length;
             bytes < files.options.transfer_bytes as u64 * 7 / 8
         };
+        // Only here are restored sectors left out, so that their runs are replaced.
         let is_intact = (files.disk.open_to_read(FileName::Checkpoint(run.layer.file)))
             .and_then(|file| reader.replay(&mut Discard, (&*file, &mut self.scanner), has_room));
         match is_intact {

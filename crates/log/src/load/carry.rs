@@ -9,6 +9,7 @@ use braidstream_replication::{Malformed, PartitionId};
 
 use super::rebuild::Rebuild;
 use super::segments::{Cursor, Step, Stretch};
+use crate::files::Files;
 use crate::frame::Scanner;
 use crate::layer::LayerReader;
 use crate::manifest::{Manifest, Mark, Slot};
@@ -124,8 +125,8 @@ impl Carry {
     }
 
     /// Gives a batch, or reads some of a layer, or a segment.
-    pub fn step(&mut self, disk: &dyn Disk, manifest: &Manifest) -> io::Result<Carried> {
-        let rebuild = &mut self.rebuild;
+    pub fn step(&mut self, files: &Files, manifest: &Manifest) -> io::Result<Carried> {
+        let (disk, rebuild) = (&*files.disk, &mut self.rebuild);
         if rebuild.cause().is_some() {
             return Ok(Carried::Failed);
         }
@@ -133,7 +134,7 @@ impl Carry {
             return Ok(Carried::Batch(batch));
         }
         if let Some(layer) = self.unread_layers.pop() {
-            return self.read_some(disk, layer);
+            return self.read_some(files, layer);
         }
         if let Some(segment) = self.unread_segments.pop() {
             return self.read_segment(disk, manifest, segment).map(|()| Carried::Pending);
@@ -155,8 +156,8 @@ impl Carry {
     }
 
     /// A layer may be larger than the memory that there is to spare.
-    fn read_some(&mut self, disk: &dyn Disk, mut reader: LayerReader) -> io::Result<Carried> {
-        let (file, mut bytes) = (disk.open_to_read(FileName::Checkpoint(reader.layer.file))?, 0);
+    fn read_some(&mut self, files: &Files, mut reader: LayerReader) -> io::Result<Carried> {
+        let (file, mut bytes) = (files.open(reader.layer.file)?, 0);
         let has_room = |length| {
             bytes += length;
             bytes < self.options.transfer_bytes as u64 / 2

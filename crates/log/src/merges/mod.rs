@@ -13,6 +13,7 @@ use braidstream_replication::journal::{Replay, put_entry};
 use braidstream_replication::{Malformed, PartitionId};
 use parking_lot::Mutex;
 
+use crate::Options;
 use crate::catalog::Catalog;
 use crate::files::Files;
 use crate::frame::Scanner;
@@ -23,7 +24,6 @@ use crate::rounds::Rounds;
 use crate::run::{BadBlock, MergedRun, Run};
 use crate::space::{Space, Supply};
 use crate::store::Shared;
-use crate::{FileName, Options};
 
 /// A step passes at most one entry for each this many bytes of a transfer, even if it writes none.
 const BYTES_PER_ENTRY: usize = 32;
@@ -302,7 +302,7 @@ impl Task {
     /// The entries on one side of the newest run, as a batch.
     fn read_entries(&self, mut reader: LayerReader, files: &Files) -> Result<Vec<u8>, BadBlock> {
         let mut copy = Batch(self.partition, Vec::new());
-        let file = files.disk.open_to_read(FileName::Checkpoint(reader.layer.file));
+        let file = files.open(reader.layer.file);
         let scanner = &mut Scanner::new(&files.options);
         match file.and_then(|file| reader.replay(&mut copy, (&*file, scanner), |_| true)) {
             Ok(true) => Ok(copy.1),

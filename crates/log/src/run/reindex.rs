@@ -7,7 +7,6 @@ use braidstream_replication::journal::{Entry, Replay};
 use braidstream_replication::wire::Data;
 
 use super::{DataBlock, Footer, RunOpener, RunWriter, is_data};
-use crate::FileName;
 use crate::files::Files;
 use crate::frame::Scanner;
 use crate::layer::{Layer, LayerReader};
@@ -42,7 +41,7 @@ fn reindex_with(
     layer: Layer,
     index_blocks: &[[u64; 2]],
 ) -> io::Result<Option<RunOpener>> {
-    let file = files.disk.open_to_read(FileName::Checkpoint(layer.file))?;
+    let file = files.open(layer.file)?;
     let mut rewrite = Rewrite { writer, ..Rewrite::default() };
     let (mut scanner, mut data_at) = (Scanner::new(&files.options), 0);
     for &[offset, length] in index_blocks {

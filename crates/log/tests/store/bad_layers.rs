@@ -10,9 +10,11 @@ use braidstream_replication::journal::{self, Image, Replay, put_entry};
 use braidstream_replication::wire::Data;
 
 const FILE: FileName = FileName::Checkpoint(0);
+const FILE_BYTES: usize = 4 << 20;
 const SECTOR_BYTES: usize = 4096;
 const FOOTER: Footer = Footer { since: 0, seqno: 9, purged: 2, key_count: 7, seed: 5, table_id: 3 };
 const AROUND: [&[u8]; 2] = [b"before the run", b"after the run"];
+const LOGGED: &[u8] = &[b'x'; 15_000];
 
 #[derive(Default)]
 struct Opened {
@@ -46,7 +48,12 @@ impl Image for Entries {
 }
 
 fn start(disk: &FakeDisk) -> Loaded<Opened> {
-    let options = Options { segment_bytes: 8192, log_floor_bytes: 8192, ..Options::new(1, 1) };
+    let options = Options {
+        segment_bytes: 8192,
+        log_floor_bytes: 8192,
+        checkpoint_file_bytes: FILE_BYTES as u64,
+        ..Options::new(1, 1)
+    };
     load(disk.clone(), options, 1, &LoadProgress::default()).unwrap()
 }
 
@@ -80,15 +87,20 @@ fn with_layer(keys: u32) -> (FakeDisk, Vec<u8>) {
     (disk, layer)
 }
 
+fn log_an_entry(open: &mut Loaded<Opened>, token: u64) {
+    let mut batch = Vec::new();
+    put_entry(&mut batch, 0, LOGGED);
+    open.store.append(batch, token);
+    open.log.write().unwrap();
+    open.log.sync().unwrap();
+    while open.checkpointer.step().unwrap() {}
+}
+
 fn with_image(image: Entries) -> (FakeDisk, Vec<u8>) {
-    let (disk, mut batch, mut layer) = (FakeDisk::new(), Vec::new(), Vec::new());
+    let (disk, mut layer) = (FakeDisk::new(), Vec::new());
     let mut open = start(&disk);
-    put_entry(&mut batch, 0, &[b'x'; 15_000]);
     let is_wanted = (1..10).any(|token| {
-        open.store.append(batch.clone(), token);
-        open.log.write().unwrap();
-        open.log.sync().unwrap();
-        while open.checkpointer.step().unwrap() {}
+        log_an_entry(&mut open, token);
         open.store.wanted_image().is_some()
     });
     assert!(is_wanted);
@@ -181,6 +193,35 @@ fn no_bad_sector_of_a_layer_without_a_run_costs_its_copy() {
         overwrite(&disk, sector);
         assert!(start(&disk).copies[0].entries == entries, "sector {sector}");
     }
+}
+
+#[test]
+fn a_layer_that_is_carried_over_has_its_restored_sector() {
+    let mut entries = Vec::from_iter((b'a'..=b'z').map(|letter| vec![letter; 500]));
+    let (disk, _) = with_image(Entries(entries.clone().into()));
+    overwrite(&disk, 0);
+    let mut open = start(&disk);
+    for token in 1..30 {
+        log_an_entry(&mut open, token);
+        entries.push(LOGGED.to_vec());
+        if open.store.wanted_image().is_some() {
+            open.store.supply_image(0, Offer::Busy);
+        }
+    }
+    disk.set_unreadable_part(Some(FILE), 0..u64::MAX);
+    assert!(start(&disk).copies[0].entries == entries, "the bad layer is still needed");
+}
+
+#[test]
+fn a_run_that_is_merged_has_its_restored_sector() {
+    let (disk, _) = with_layer(20);
+    overwrite(&disk, 0);
+    // This waste has a merge move the run out.
+    disk.edit(FILE, |bytes| bytes.resize(2 * FILE_BYTES, 0));
+    let mut open = start(&disk);
+    while open.checkpointer.step().unwrap() {}
+    assert_eq!((open.store.stats().merges_done, open.store.stats().damaged_runs), (1, 0));
+    assert_eq!(keys_after(&disk, |it| it.set_unreadable_part(Some(FILE), 0..u64::MAX)), Some(20));
 }
 
 /// One is enough in a run that 0.6.0 wrote, until a merge gives it parity.
