@@ -3,7 +3,7 @@
 //! A cursor is too short to hold a key, and a block's number would not outlast a merge. So the table
 //! remembers where each scan is, and the cursor names that bookmark.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -19,16 +19,24 @@ use crate::table::tree::Direction;
 pub const BOOKMARK_BITS: u32 = 23;
 /// How many keys and tombstones one step passes.
 const STEP_ENTRIES: usize = 256;
-/// Past either of these a table forgets its oldest bookmarks.
-const MAX_BOOKMARKS: usize = 128;
+/// A table forgets its oldest bookmarks past this many, since most belong to scans that were given up.
+const USUAL_BOOKMARKS: usize = 128;
+/// A scan that misses its own shows that they did not, and makes room for one more scan's...
+const BOOKMARKS_PER_SCAN: usize = 2;
+/// ...up to either of these.
+const MAX_BOOKMARKS: usize = 8 << 10;
 const MAX_BOOKMARK_BYTES: usize = 256 << 10;
 
 /// One count for all tables, so that a table never mistakes the cursor of one that it has replaced.
 static NEXT_BOOKMARK: AtomicU32 = AtomicU32::new(0);
 
-/// Oldest first.
 #[derive(Default)]
-pub(super) struct Bookmarks(RefCell<VecDeque<Bookmark>>);
+pub(super) struct Bookmarks {
+    /// Oldest first.
+    all: RefCell<VecDeque<Bookmark>>,
+    /// How often one has been missed.
+    misses: Cell<usize>,
+}
 
 struct Bookmark {
     number: u32,
@@ -41,15 +49,18 @@ struct Bookmark {
 
 impl Bookmarks {
     fn resume(&self, number: u32) -> Option<Vec<u8>> {
-        let mut all = self.0.borrow_mut();
-        let found = all.iter().rfind(|it| it.number == number)?;
+        let mut all = self.all.borrow_mut();
+        let Some(found) = all.iter().rfind(|it| it.number == number) else {
+            self.misses.update(|count| count + 1);
+            return None;
+        };
         let (previous, next_key) = (found.previous, found.next_key.clone());
         all.retain(|it| Some(it.number) != previous);
         Some(next_key)
     }
 
     fn add(&self, previous: Option<u32>, next_key: &[u8]) -> u32 {
-        let mut all = self.0.borrow_mut();
+        let mut all = self.all.borrow_mut();
         // A step that is repeated must not crowd out other scans, or its own start.
         let is_same = |it: &&Bookmark| it.previous == previous && it.next_key == next_key;
         if let Some(same) = previous.and_then(|_| all.iter().find(is_same)) {
@@ -57,7 +68,8 @@ impl Bookmarks {
         }
         let number = NEXT_BOOKMARK.fetch_add(1, Relaxed) % (1 << BOOKMARK_BITS);
         all.push_back(Bookmark { number, previous, next_key: next_key.to_vec(), has_ended: false });
-        while all.len() > MAX_BOOKMARKS
+        let limit = MAX_BOOKMARKS.min(USUAL_BOOKMARKS + BOOKMARKS_PER_SCAN * self.misses.get());
+        while all.len() > limit
             || all.iter().map(|it| it.next_key.len()).sum::<usize>() > MAX_BOOKMARK_BYTES
         {
             let oldest = all.iter().position(|it| it.has_ended).unwrap_or(0);
@@ -67,7 +79,17 @@ impl Bookmarks {
     }
 
     fn end(&self, number: Option<u32>) {
-        self.0.borrow_mut().iter_mut().for_each(|it| it.has_ended |= Some(it.number) == number);
+        let mut all = self.all.borrow_mut();
+        let Some(at) = all.iter().position(|it| Some(it.number) == number) else { return };
+        let ended = all.remove(at).map(|it| Bookmark { has_ended: true, ..it });
+        all.extend(ended);
+        // A crowd that moves from table to table must not leave thousands in each.
+        let beyond_usual =
+            (0..all.len()).rev().filter(|&at| all[at].has_ended).nth(USUAL_BOOKMARKS);
+        if let Some(oldest) = beyond_usual {
+            all.remove(oldest);
+            all.shrink_to_fit();
+        }
     }
 }
 
@@ -128,15 +150,34 @@ impl Disk {
 mod tests {
     use super::*;
 
+    const KEY_BYTES: usize = 128;
+
+    /// Whether so many scans of 20 steps end, if they take turns.
+    fn all_end(scans: usize) -> bool {
+        let (bookmarks, mut cursors) = (Bookmarks::default(), vec![None; scans]);
+        for _ in 0..30 {
+            cursors.retain_mut(|cursor| {
+                let step = cursor.and_then(|it| bookmarks.resume(it)).map_or(0, |key| key[0]);
+                match step {
+                    20 => bookmarks.end(*cursor),
+                    _ => *cursor = Some(bookmarks.add(*cursor, &[step + 1; KEY_BYTES])),
+                }
+                step < 20
+            });
+        }
+        assert!(!cursors.is_empty() || bookmarks.all.borrow().len() <= 2 * USUAL_BOOKMARKS);
+        cursors.is_empty()
+    }
+
+    #[test]
+    fn many_scans_that_take_turns_all_go_on() {
+        [100, 150, 1_000].into_iter().for_each(|scans| assert!(all_end(scans), "{scans} scans"));
+    }
+
     #[test]
     #[should_panic(expected = "known bug:")]
-    fn many_scans_that_take_turns_all_go_on() {
-        let all_go_on = |scans| {
-            let bookmarks = Bookmarks::default();
-            let numbers = Vec::from_iter((0..scans).map(|_| bookmarks.add(None, b"seat:256")));
-            numbers.into_iter().all(|it| bookmarks.resume(it).is_some())
-        };
-        assert!(all_go_on(100));
-        assert!(all_go_on(150), "known bug: a scan lost its bookmark, and starts again");
+    fn scans_go_on_though_their_bookmarks_pass_the_bound() {
+        let scans = 1 + MAX_BOOKMARK_BYTES / KEY_BYTES;
+        assert!(all_end(scans), "known bug: scans lose their bookmarks, and start again");
     }
 }
