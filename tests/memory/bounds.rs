@@ -50,7 +50,12 @@ fn data_of_any_shape_keeps_the_bounds_and_deleting_it_makes_room() {
         store.delete(lot);
     }
     within(TIMEOUT, "no data is counted", || usage(&rig).iter().all(|it| it.data_bytes == 0));
-    within(TIMEOUT, "about as much fits again", || store.churn_until(&rig, real * 4 / 5));
+    within(TIMEOUT, "as much fits again", || {
+        std::thread::sleep(Duration::from_millis(500));
+        let fits = store.churn_until(&rig, real);
+        println!("{} of {real} bytes fit again", store.bytes());
+        fits
+    });
     rig.wait_until(|status| status.healthy);
     check_peak_resident(&rig);
     rig.verify();

@@ -1,5 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
+use braidstream_seats::table::{Effect, decode_change};
+
 use crate::assert_error;
 use crate::support::Session;
 
@@ -126,15 +128,34 @@ fn a_long_member_that_commands_only_pass_counts_as_a_transactions_work() {
     }
 }
 
-#[test]
-fn a_list_can_be_searched_after_many_insertions_in_its_very_middle() {
-    const LAST: usize = 15_000;
+fn with_insertions_in_the_middle(last: usize) -> Session {
     let mut session = Session::default();
+    session.changes = Some(Vec::new());
     session.expect("RPUSH line 0 1 => 2");
-    for n in 2..=LAST {
+    for n in 2..=last {
         let side = ["BEFORE", "AFTER"][n % 2];
         session.expect(&format!("LINSERT line {side} {} {n} => {}", n - 1, n + 1));
     }
+    session
+}
+
+#[test]
+fn positions_stay_short_if_every_insertion_is_in_the_middle() {
+    let mut longest = 0;
+    for change in with_insertions_in_the_middle(5_000).changes.unwrap() {
+        let measure = |effect: Effect| {
+            let Effect::EditRows { edits, .. } = effect else { panic!("it only edits rows") };
+            longest = edits.elements().map(|it| it.0.len()).fold(longest, usize::max);
+        };
+        decode_change(&change, measure).unwrap();
+    }
+    assert!((8..=256).contains(&longest), "a position has {longest} bytes");
+}
+
+#[test]
+fn a_list_can_be_searched_after_many_insertions_in_its_very_middle() {
+    const LAST: usize = 15_000;
+    let mut session = with_insertions_in_the_middle(LAST);
     let order = (0..=LAST).step_by(2).chain((1..LAST).rev().step_by(2));
     let order = Vec::from_iter(order.map(|n| n.to_string())).join(" ");
     assert!(session.say("LRANGE line 0 -1") == format!("[{order}]"));

@@ -120,7 +120,7 @@ impl Copies {
         let actual = self.active.execute(&program);
         if is_out_of_time(&actual) {
             changes.into_iter().for_each(|change| self.active.commit(change));
-        } else if actual != expected {
+        } else if actual != expected && !differ_only_in_versions(&expected, &actual, request, all) {
             let same = expected.iter().zip(&actual).take_while(|(one, other)| one == other).count();
             let [expected, actual] = [expected, actual]
                 .map(|it| it[same.saturating_sub(40)..].escape_ascii().to_string());
@@ -253,6 +253,23 @@ fn has_failed(reply: &[u8]) -> bool {
     let reply = parse_reply(reply).unwrap().unwrap().0;
     let parts = reply.as_array().filter(|it| !it.is_empty());
     parts.unwrap_or(std::slice::from_ref(&reply)).iter().all(|it| matches!(it, Reply::Error(_)))
+}
+
+/// Given an old version, `BULKSET` replies with the present one, which depends on how many changes are
+/// still staged. That is its only reply that is a number.
+fn differ_only_in_versions(one: &[u8], other: &[u8], request: &Request, all: &[Request]) -> bool {
+    let [one, other] = [one, other].map(|it| parse_reply(it).unwrap().unwrap().0);
+    let agree = |request: &Request, one: &Reply, other: &Reply| {
+        let is_bulk = request.iter().any(|word| word.eq_ignore_ascii_case("BULKSET"));
+        one == other || (is_bulk && matches!((one, other), (Reply::Integer(_), Reply::Integer(_))))
+    };
+    match (one.as_array(), other.as_array()) {
+        (Some(one), Some(other)) if request[0] == "EXEC" && one.len() == other.len() => {
+            let queued = all.iter().skip_while(|it| it[0] != "MULTI").skip(1);
+            queued.zip(one.iter().zip(other)).all(|(it, (one, other))| agree(it, one, other))
+        }
+        _ => agree(request, &one, &other),
+    }
 }
 
 /// That depends on the machine.

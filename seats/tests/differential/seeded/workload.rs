@@ -71,10 +71,8 @@ impl Workload {
     /// The same, with some words replaced, repeated or left out.
     pub fn mangled_requests(&mut self) -> Vec<Request> {
         let mut requests = self.requests();
-        // The port draws what `SPOP` takes, so no seed would repeat. Given an old version, `BULKSET`
-        // replies with the present one, which depends on how many changes are still staged.
-        let is_spared =
-            |word: &String| ["SPOP", "BULKSET"].iter().any(|it| word.eq_ignore_ascii_case(it));
+        // The port draws what `SPOP` takes, so no seed would repeat.
+        let is_spared = |word: &String| word.eq_ignore_ascii_case("SPOP");
         for words in requests.iter_mut().filter(|it| !it.iter().any(is_spared)) {
             while words.len() > 2 && self.rng.random_ratio(1, 3) {
                 let [at, other] = [(); 2].map(|()| self.rng.random_range(2..words.len()));
