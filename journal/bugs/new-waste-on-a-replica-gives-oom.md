@@ -10,6 +10,6 @@ Rank 2, fixed. A tester, a model, found it. 0.6.0 has it too.
 The same load then got no error in 70 s, and that node's files stayed at 370 MiB or less.
 
 **Cost.** The replica falls behind meanwhile, by up to 26 s in that run. `status` calls it slow.
-If another copy dies then, reads stop too, until the replica has room and catches up. That took 9 s and 28 s in two runs, with no stale read. On 0.6.0 reads went on, and writes got `OOM`.
+At first, [reads stopped too if another copy died then](new-death-beside-waste-stops-reads.md).
 
 **Tests.** `a_node_that_only_waits_for_merges_is_not_full`, which was an expected failure, `a_node_at_its_data_limit_is_full_whatever_its_merges_do` and `a_replica_that_is_full_of_waste_takes_only_one_more_round`.

@@ -14,7 +14,8 @@ Rank 2. Fixed, except for a disk with no room for the log. Found by a tester, a 
 It takes new images once deletions have made them fit, or the disk has grown. The estimate can be far too high, so a round that could not help the log by stopping goes on.
 
 **What is left.** If too little is free for the log even without the round's open file, the node needs more disk. The files that a round has published stay.
+Deletions get `TRYAGAIN` for the first 5 s after a round has turned out not to fit, like all writes that wait for one.
 
 **Cost.** Small disks get more rounds. The cost to the on-sale was not measured.
 
-**Tests.** `shared_values_and_new_expiries_leave_room_for_deletions` and `the_unwritten_bytes_are_what_the_next_run_takes`. Also `deletions_are_taken_when_the_unwritten_changes_no_longer_fit`. Expected to fail: `deletions_are_taken_with_a_few_mib_free`.
+**Tests.** `shared_values_and_new_expiries_leave_room_for_deletions` and `the_unwritten_bytes_are_what_the_next_run_takes`. Also `deletions_are_taken_when_the_unwritten_changes_no_longer_fit`. Expected to fail: `deletions_are_taken_with_a_few_mib_free` and `no_deletion_is_refused_when_the_unwritten_changes_no_longer_fit`.

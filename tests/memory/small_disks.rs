@@ -8,6 +8,7 @@ use braidstream_rig::{Rig, Setup, show, within};
 use braidstream_seats::resp::OwnedReply;
 
 use crate::limits::{MIB, limited};
+use crate::writer::{Request, Writer, spread_key};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const KEYS_PER_BATCH: u64 = 64;
@@ -110,9 +111,58 @@ fn overwrites_wait_for_merges_that_have_fallen_behind() {
     assert_eq!(resending(|| overwrite(step)), "OK");
 }
 
+/// Node 2's merges hang until it lags, and then node 1 dies. Returns whether reads go on.
+fn is_read_beside_a_replica_full_of_waste(most_free_bytes: u64, patience: Duration) -> bool {
+    const KEYS: u64 = 16;
+    let mut rig = on_disks_of("700m", limited(3, KEYS as u32, 1024 * MIB));
+    let mut writer = Writer::new(rig.address(0));
+    let value = |step: u64| format!("{step:08}").repeat(MIB as usize / 8);
+    let mut overwrite = |step| {
+        let request = Request::set(&spread_key(&rig, "seat", step % KEYS), &value(step));
+        assert_eq!(writer.send(&[request]), 0, "a write got OOM");
+    };
+    rig.turn(2, Knob::ReadsStalled, 1).unwrap();
+    let (mut step, mut grown_at, mut file_bytes) = (0, 0, 0);
+    while file_bytes < 250 * MIB || step < grown_at + 200 {
+        assert!(step < 10_000, "its files stay at {file_bytes} bytes");
+        overwrite(step);
+        let bytes = rig.node_status(2).usage.checkpoint_bytes;
+        if bytes > file_bytes {
+            (grown_at, file_bytes) = (step, bytes);
+        }
+        step += 1;
+    }
+    leave_free(&rig, 2, most_free_bytes);
+    rig.cluster.kill(1).unwrap();
+    let deadline = Instant::now() + patience;
+    (step - KEYS..step).all(|step| {
+        let read = format!("GETRANGE {} 0 7", spread_key(&rig, "seat", step % KEYS));
+        while Instant::now() < deadline {
+            if let Some(reply) = rig.try_say(&read).filter(|it| !it.starts_with('-')) {
+                assert_eq!(reply, format!("{step:08}"));
+                return true;
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        false
+    })
+}
+
+#[test]
+fn reads_go_on_if_a_node_dies_beside_a_replica_whose_merges_hang() {
+    assert!(is_read_beside_a_replica_full_of_waste(u64::MAX, PATIENCE));
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn reads_go_on_though_that_replica_has_no_space_to_catch_up() {
+    let is_read = is_read_beside_a_replica_full_of_waste(70 * MIB, Duration::from_secs(5));
+    assert!(is_read, "known bug: reads are refused until its merges end");
+}
+
 /// Takes the rest of the disk, as another program might.
-fn leave_free(rig: &Rig, free_bytes: u64) {
-    let (pid, folder) = (rig.cluster.pid(0).unwrap(), rig.cluster.data_dir(0));
+fn leave_free(rig: &Rig, node: u32, free_bytes: u64) {
+    let (pid, folder) = (rig.cluster.pid(node).unwrap(), rig.cluster.data_dir(node));
     let folder = format!("/proc/{pid}/root{}", folder.display());
     let free = || rustix::fs::statvfs(&folder).map(|it| it.f_bavail * it.f_frsize).unwrap();
     let ballast = std::fs::File::create(format!("{folder}/ballast")).unwrap();
@@ -133,18 +183,23 @@ fn a_round_that_only_seems_too_large_is_written() {
     // These take the round into the log's room.
     (0..48).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
     (0..75).for_each(|batch| assert_eq!(resending(|| set_equal(batch)), "OK"));
-    leave_free(&rig, 60 * MIB);
+    leave_free(&rig, 0, 60 * MIB);
     rig.turn(0, Knob::CheckpointWriteMillis, 0).unwrap();
     within(PATIENCE, "the round ends", || rig.node_status(0).usage.checkpoint_bytes > 0);
 }
 
-#[test]
-fn writes_wait_only_once_for_a_round_that_does_not_fit() {
+fn with_changes_that_do_not_fit() -> Rig {
     let rig = on_disk_of("600m");
     rig.turn(0, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
     (0..120).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
-    leave_free(&rig, 60 * MIB);
+    leave_free(&rig, 0, 60 * MIB);
     rig.turn(0, Knob::CheckpointWriteMillis, 0).unwrap();
+    rig
+}
+
+#[test]
+fn writes_wait_only_once_for_a_round_that_does_not_fit() {
+    let rig = with_changes_that_do_not_fit();
     within(PATIENCE, "growth is refused", || show(&set(&rig, 120)).contains("OOM"));
     within(PATIENCE, "the wait ends", || show(&on_each_key(&rig, 0, "'DEL', key")) == "OK");
     // The round is tried again in this time.
@@ -159,11 +214,7 @@ fn writes_wait_only_once_for_a_round_that_does_not_fit() {
 /// Version 0.6.0 could leave a folder in this state with no other program's help.
 #[test]
 fn deletions_are_taken_when_the_unwritten_changes_no_longer_fit() {
-    let rig = on_disk_of("600m");
-    rig.turn(0, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
-    (0..120).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
-    leave_free(&rig, 60 * MIB);
-    rig.turn(0, Knob::CheckpointWriteMillis, 0).unwrap();
+    let rig = with_changes_that_do_not_fit();
     within(PATIENCE, "growth is refused", || show(&set(&rig, 0)).contains("OOM"));
     for batch in 1..120 {
         assert_eq!(resending(|| on_each_key(&rig, batch, "'DEL', key")), "OK");
@@ -175,10 +226,22 @@ fn deletions_are_taken_when_the_unwritten_changes_no_longer_fit() {
 
 #[test]
 #[should_panic(expected = "known bug:")]
+fn no_deletion_is_refused_when_the_unwritten_changes_no_longer_fit() {
+    let rig = with_changes_that_do_not_fit();
+    for batch in 0..20 {
+        std::thread::sleep(Duration::from_secs(1));
+        let reply = show(&on_each_key(&rig, batch, "'DEL', key"));
+        assert!(!reply.contains("TRYAGAIN"), "known bug: deletion {batch} got {reply}");
+        assert_eq!(reply, "OK");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
 fn deletions_are_taken_with_a_few_mib_free() {
     let rig = on_disk_of("600m");
     (0..20).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
-    leave_free(&rig, MIB / 2);
+    leave_free(&rig, 0, MIB / 2);
     for batch in 0..20 {
         std::thread::sleep(Duration::from_millis(500));
         let reply = show(&on_each_key(&rig, batch, "'DEL', key"));
@@ -195,7 +258,7 @@ fn deleting_old_data_frees_its_files_when_the_unwritten_changes_do_not_fit() {
     within(PATIENCE, "the old data is on disk", || rig.node_status(0).usage.runs > 0);
     rig.turn(0, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
     (85..135).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
-    leave_free(&rig, 35 * MIB);
+    leave_free(&rig, 0, 35 * MIB);
     rig.turn(0, Knob::CheckpointWriteMillis, 0).unwrap();
     for batch in 0..85 {
         let delete = || show(&on_each_key(&rig, batch, "'DEL', key")) == "OK";

@@ -117,5 +117,8 @@ fn measure_room(shared: &Shared, rounds: &Rounds) -> io::Result<Space> {
     let (space, used) = (shared.measure_space()?, shared.state.lock().stats.checkpoint_bytes);
     let room = space.room(used, rounds.catalog.largest_stack_bytes, &shared.files.options);
     shared.disk_room.store(room, Relaxed);
+    let mut state = shared.state.lock();
+    let for_merges = state.owed_to_merges.unwrap_or(0) + rounds.catalog.largest_stack_bytes;
+    state.stats.slack_bytes = space.spendable(&shared.files.options).saturating_sub(for_merges);
     Ok(space)
 }

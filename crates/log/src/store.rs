@@ -81,6 +81,8 @@ pub struct Stats {
     pub round_bytes: u64,
     /// What merges must free before the host may take more writes.
     pub merge_backlog_bytes: u64,
+    /// What could still be written and leave the merges their space, even if there is no room.
+    pub slack_bytes: u64,
     /// About how large the copy is whose image is being written, if one is.
     pub frozen_bytes: u64,
     /// What [`Store::set_data_bytes`] was last told.

@@ -68,6 +68,8 @@ pub(crate) struct Memory {
     pub awaits_disk: bool,
     /// Its peers have gone on without it, and it must take no more from them.
     pub is_overrun: bool,
+    /// A death has left a partition that cannot even be read until this node has caught up.
+    pub is_needed: bool,
     resident: u64,
     /// The least that the process has held beyond its data, since it last did what it could.
     unavoidable: u64,
@@ -145,6 +147,7 @@ impl Memory {
             files_when_filled: None,
             awaits_disk: false,
             is_overrun: false,
+            is_needed: false,
             resident: 0,
             unavoidable: 0,
             compaction: 0,
@@ -192,11 +195,17 @@ impl Memory {
         // A full node must get its peers' deletions, so it only waits for what a round can free.
         self.is_overrun = (self.fullness == Fullness::Checkpointing || round_frees_much)
             && held.saturating_sub(self.limit).max(over_ceiling) >= OVERRUN_BYTES;
-        self.is_overrun |= (unfitting_bytes >= OVERRUN_BYTES && is_passing)
-            || store.merge_backlog_bytes >= OVERRUN_BACKLOG_BYTES;
-        // Its peers do not wait for it, so their changes would take the space that its merges need.
-        self.is_overrun |= (self.files_when_filled)
-            .is_some_and(|bytes| store.checkpoint_bytes > bytes + store.round_bytes);
+        self.is_overrun |=
+            (unfitting_bytes >= OVERRUN_BYTES && is_passing) || self.lags_for_merges(usage, store);
+    }
+
+    /// Its peers do not wait for it, so their changes would take the space that its merges need.
+    /// Where it is needed they do wait, and it may catch up with whatever the merges can spare.
+    fn lags_for_merges(&self, usage: Usage, store: &Stats) -> bool {
+        let has_grown = |bytes| store.checkpoint_bytes > bytes + store.round_bytes;
+        let is_far_behind = store.merge_backlog_bytes >= OVERRUN_BACKLOG_BYTES
+            || self.files_when_filled.is_some_and(has_grown);
+        is_far_behind && !(self.is_needed && store.slack_bytes > usage.unwritten_bytes)
     }
 
     /// The backlog shows only while a merge runs. The room can be gone before that, and returns only
@@ -478,6 +487,24 @@ mod tests {
             memory.is_overrun
         });
         assert_eq!(is_overrun, [false, false, true, false]);
+    }
+
+    #[test]
+    fn a_replica_that_is_needed_takes_only_what_its_merges_can_spare() {
+        let mut memory = Memory::new(GIB, u64::MAX, true);
+        let store = Stats {
+            round_bytes: 99,
+            merge_backlog_bytes: GIB,
+            slack_bytes: 50,
+            ..Stats::default()
+        };
+        let is_overrun =
+            [(false, 0), (true, 49), (true, 50)].map(|(is_needed, unwritten_bytes)| {
+                memory.is_needed = is_needed;
+                memory.review(Usage { unwritten_bytes, ..data(64) }, &store, 0);
+                memory.is_overrun
+            });
+        assert_eq!(is_overrun, [true, false, true]);
     }
 
     #[test]

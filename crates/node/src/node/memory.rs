@@ -78,6 +78,7 @@ impl<T: Table> Node<T> {
         let store = self.store.as_ref().filter(|_| T::READS_RUNS);
         let stats = store.map(|store| store.stats()).unwrap_or_default();
         self.exchange_with_store(&stats);
+        self.memory.is_needed = self.memory.awaits_disk && self.stands_in_for_the_dead();
         self.memory.review(self.usage(), &stats, self.now);
         self.review_snapshots();
         self.replicator.set_fullness(match self.may_lag_for_checkpoints() {
@@ -91,6 +92,18 @@ impl<T: Table> Node<T> {
             self.full_peers = full_peers().collect();
             self.review_all_fullness();
         }
+    }
+
+    /// Whether a partition has a majority of live copies only with this node's.
+    fn stands_in_for_the_dead(&self) -> bool {
+        let is_needed = |partition| {
+            let assignment = self.replicator.assignment(partition as PartitionId);
+            let helps = |node| node != self.identity.node && self.map.is_alive(node);
+            assignment.is_held_by(self.identity.node)
+                && assignment.majority_value(|node| helps(node).into()) == 0
+        };
+        self.map.members().any(|member| !member.state.is_alive())
+            && (0..self.identity.partitions).any(is_needed)
     }
 
     pub(super) fn review_all_fullness(&mut self) {
