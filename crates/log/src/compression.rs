@@ -60,14 +60,19 @@ impl Compressor {
         if length > MAX_PAYLOAD_BYTES {
             return Ok(None);
         }
-        self.input.clear();
-        parts.iter().for_each(|part| self.input.extend_from_slice(part.as_ref()));
+        let input = if let [only] = parts {
+            only.as_ref()
+        } else {
+            self.input.clear();
+            parts.iter().for_each(|part| self.input.extend_from_slice(part.as_ref()));
+            &self.input
+        };
         self.output.clear();
         self.output.reserve(zstd::zstd_safe::compress_bound(length));
         self.context.set_compression_level(LEVEL)?;
         self.context.set_parameter(CParameter::TargetLength(SEARCH_STEP))?;
         self.context.set_parameter(CParameter::LiteralCompressionMode(ParamSwitch::Enable))?;
-        self.context.compress_to_buffer(&self.input, &mut self.output)?;
+        self.context.compress_to_buffer(input, &mut self.output)?;
         Ok((self.output.len() < length - length / 8).then_some(&self.output))
     }
 }

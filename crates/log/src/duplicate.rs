@@ -27,7 +27,9 @@ impl Duplicate {
     pub fn put(self, out: &mut Blocks, layer: &mut Layer) {
         let Some(mut duplicate) = place(layer) else { return };
         out.resize(out.bytes().len() + (duplicate.offset - layer.offset - layer.length) as usize);
-        self.0.iter().for_each(|(kind, payload)| put_record(out, &mut duplicate, *kind, payload));
+        for (kind, payload) in self.0 {
+            put_record(out, &mut duplicate, kind, &payload);
+        }
         layer.length = duplicate.offset - layer.offset + duplicate.length;
     }
 }

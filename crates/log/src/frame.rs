@@ -63,6 +63,9 @@ impl Header {
     }
 }
 
+/// What [`Blocks`] reserve for a checkpoint's largest usual write, with their alignment.
+const MAX_KEPT_CAPACITY: usize = 12 << 20;
+
 /// Bytes at a block-aligned address, as direct I/O requires.
 pub(crate) struct Blocks {
     storage: Vec<u8>,
@@ -91,6 +94,18 @@ impl Blocks {
     /// Drops the first bytes.
     pub fn consume(&mut self, length: usize) {
         self.storage.drain(self.start..self.start + length);
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.storage.capacity()
+    }
+
+    /// Gives up a buffer that a very large record has grown.
+    pub fn shrink(&mut self) {
+        if self.capacity() > MAX_KEPT_CAPACITY {
+            let grown = std::mem::replace(self, Self::new(self.block_bytes));
+            self.extend(grown.bytes());
+        }
     }
 
     /// Appends one frame, whose payload is the parts laid end to end.
@@ -223,6 +238,13 @@ impl Scanner {
             found.into_iter().for_each(|(stored, length)| visit(stored, length));
         }
         Ok(())
+    }
+
+    /// Call it before a pause, and [seek](Self::seek) after that.
+    pub fn rest(&mut self) {
+        self.held = 0..0;
+        self.window.clear();
+        self.window.shrink();
     }
 
     /// Turns to another file, or to an earlier place. Later reads must not go backwards.

@@ -17,6 +17,9 @@ use crate::parity::Parity;
 use crate::run::{Run, RunOpener};
 use crate::{File, FileName, Options, run};
 
+/// No budget counts a writer's buffers, so it keeps none that a large value has grown past this.
+const MAX_KEPT_BYTES: usize = 2 << 20;
+
 /// Streams images into one checkpoint file at a time.
 pub(crate) struct ImageWriter {
     files: Arc<Files>,
@@ -81,7 +84,6 @@ impl ImageWriter {
         let (mut entry, mut batch) = (take(&mut self.entry), take(&mut self.batch));
         let (mut more, mut bytes, step_bytes) = (true, 0, self.options.transfer_bytes / 2);
         while more && bytes < step_bytes {
-            entry.clear();
             more = image.next_entry(&mut entry);
             let block = run_block(&entry);
             bytes += 1 + entry.len().max(block.and_then(run::loaded_bytes).unwrap_or(0) as usize);
@@ -90,11 +92,12 @@ impl ImageWriter {
             }
             if !batch.is_empty() && (block.is_some() || !more || bytes >= step_bytes) {
                 self.put_batch(layer, &batch, image.is_delta())?;
-                batch.clear();
+                empty(&mut batch);
             }
             if let Some(block) = block {
                 self.put_run_block(layer, block);
             }
+            empty(&mut entry);
         }
         (self.entry, self.batch) = (entry, batch);
         Ok(more)
@@ -114,13 +117,15 @@ impl ImageWriter {
             compressed.map_or((Kind::Batch, batch), |it| (Kind::CompressedBatch, it));
         put_record(&mut self.unwritten, layer, kind, payload);
         self.duplicate.note(layer, kind, payload);
+        if batch.len() > MAX_KEPT_BYTES {
+            self.compressor = Compressor::default();
+        }
         Ok(())
     }
 
     pub fn put_run_block(&mut self, layer: &mut Layer, block: &[u8]) {
         let (start, loaded_bytes) = (layer.length, run::loaded_bytes(block).unwrap_or(0));
         self.opener.push(block);
-        self.record.clear();
         Entry::Data(Data::SnapshotChunk(block)).put(&mut self.record);
         layer.raw_bytes += self.record.len().max(loaded_bytes as usize) as u64;
         put_record(&mut self.unwritten, layer, Kind::RunBlock, &self.record);
@@ -132,6 +137,7 @@ impl ImageWriter {
         if self.opener.is_complete() {
             self.duplicate.note(layer, Kind::RunBlock, &self.record);
         }
+        empty(&mut self.record);
     }
 
     /// Pads a layer, so that the next starts on a block's boundary. Returns its run, if it has one.
@@ -183,6 +189,7 @@ impl ImageWriter {
         self.written += length as u64;
         self.parity.add(&self.unwritten.bytes()[take(&mut self.layer_at)..length]);
         self.unwritten.consume(length);
+        self.unwritten.shrink();
         Ok(length as u64)
     }
 
@@ -205,7 +212,31 @@ impl ImageWriter {
     }
 }
 
+fn empty(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    if buffer.capacity() > MAX_KEPT_BYTES {
+        *buffer = Vec::new();
+    }
+}
+
 fn run_block(entry: &[u8]) -> Option<&[u8]> {
     let Ok(Entry::Data(Data::SnapshotChunk(chunk))) = Entry::read(entry) else { return None };
     run::loaded_bytes(chunk).map(|_| chunk)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FakeDisk;
+
+    #[test]
+    fn a_writer_keeps_no_buffer_that_a_large_value_has_grown() {
+        let files = Files::new(Arc::new(FakeDisk::new()), Options::new(1, 0), 0);
+        let mut writer = ImageWriter::new(&files);
+        writer.put_run_block(&mut writer.end(), &vec![7; (8 << 20) + 100]);
+        let bytes = writer.unwritten_bytes() as u64;
+        let written_bytes = writer.write().unwrap();
+        assert_eq!(writer.unwritten.bytes(), vec![7; (bytes - written_bytes) as usize]);
+        assert!(writer.record.capacity() + writer.unwritten.capacity() < MAX_KEPT_BYTES);
+    }
 }

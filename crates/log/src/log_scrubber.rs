@@ -26,6 +26,7 @@ impl LogScrubber {
         let synced_bytes = self.choose_segment(shared);
         // An error that says nothing about the data only puts the check off.
         let is_intact = self.check(shared, synced_bytes).unwrap_or(true);
+        self.scanner.rest();
         let mut state = shared.state.lock();
         // A segment that a round has freed meanwhile may have been overwritten.
         if !is_intact && self.segment >= state.first_segment {

@@ -67,6 +67,7 @@ impl Scrubber {
         // Only here are restored sectors left out, so that their runs are replaced.
         let is_intact = (files.disk.open_to_read(FileName::Checkpoint(run.layer.file)))
             .and_then(|file| reader.replay(&mut Discard, (&*file, &mut self.scanner), has_room));
+        self.scanner.rest();
         match is_intact {
             Ok(true) => self.current = (!reader.is_done()).then_some((run.id(), reader)),
             Ok(false) => _ = run.fail(io::ErrorKind::InvalidData.into()),

@@ -4,6 +4,9 @@ use braidstream_replication::{Malformed, Seqno};
 
 use super::{Block, Entry};
 
+/// The names get this fraction more at once, or the first would double a large value's buffer.
+const BYTES_PER_SPARE: usize = 64;
+
 /// The entries of one block, in order.
 #[derive(Default)]
 pub struct DataBlock {
@@ -37,7 +40,9 @@ impl DataBlock {
         let (Self { bytes, entries }, mut buffer) = (self, Vec::new());
         entries.clear();
         let Block::Data(encoded) = Block::read(block, &mut buffer)? else { return Err(Malformed) };
-        encoded.0.clone_into(bytes);
+        bytes.clear();
+        bytes.reserve(encoded.0.len() + encoded.0.len() / BYTES_PER_SPARE);
+        bytes.extend_from_slice(encoded.0);
         let mut put = |name: &[u8]| {
             bytes.extend_from_slice(name);
             ((bytes.len() - name.len()) as u32, name.len() as u32)
@@ -62,6 +67,20 @@ impl DataBlock {
             Ok(())
         })?;
         if entries.is_empty() { Err(Malformed) } else { Ok(()) }
+    }
+
+    /// Frees its first entry's value, which then reads as empty, and all other entries.
+    pub(super) fn keep_only_first_name(&mut self) {
+        let (key, subkey) = self.entry(0).name();
+        let names = [key, subkey.unwrap_or_default()];
+        let [key, subkey] = names.map(|name| name.len() as u32);
+        self.bytes = names.concat();
+        self.entries = vec![Decoded {
+            key: (0, key),
+            subkey: (key, subkey),
+            value: (0, 0),
+            ..self.entries[0]
+        }];
     }
 
     pub(super) fn shrink_to_fit(&mut self) {

@@ -6,11 +6,14 @@ use std::sync::Arc;
 use braidstream_replication::Seqno;
 use braidstream_replication::codec::put_varint;
 
-use super::reader::{Blocks, Sequential};
+use super::reader::{Blocks, LARGE_BLOCK_BYTES, Sequential};
 use super::{BadBlock, DataBlock, Entry, Footer, Run, RunWriter, key_hash};
 
+/// While its other runs hold this much, a merge drops a large value, and reads it again if it is wanted.
+const MAX_HELD_BYTES: usize = 4 << 20;
+
 /// The newest version of each key and row, tombstones included, in order. It waits for the disk,
-/// and holds about a quarter of a MiB for each run.
+/// and holds about a quarter of a MiB for each run, and two large values.
 pub struct Merge {
     /// Newest first.
     scans: Vec<Scan>,
@@ -33,6 +36,8 @@ struct Scan {
     blocks: Box<dyn Blocks>,
     block: DataBlock,
     entry: usize,
+    /// While the entry lacks its value, this gives the block again.
+    repeater: Option<Box<Sequential>>,
 }
 
 impl Scan {
@@ -45,11 +50,35 @@ impl Scan {
     #[inline]
     fn advance(&mut self) -> Result<usize, BadBlock> {
         self.entry += 1;
-        if self.entry >= self.block.len() && self.blocks.decode_next(&mut self.block)? {
-            self.entry = 0;
-            return Ok(self.block.memory_bytes());
+        if self.entry < self.block.len() { Ok(0) } else { self.enter_next_block() }
+    }
+
+    fn enter_next_block(&mut self) -> Result<usize, BadBlock> {
+        self.repeater = None;
+        if self.block.memory_bytes() > LARGE_BLOCK_BYTES {
+            self.block = DataBlock::default();
         }
-        Ok(0)
+        if !self.blocks.decode_next(&mut self.block)? {
+            return Ok(0);
+        }
+        self.entry = 0;
+        Ok(self.block.memory_bytes())
+    }
+
+    /// A large value has a block of its own. Only a head's matters beneath a newer version.
+    fn drop_lone_value(&mut self) {
+        if self.block.len() == 1
+            && self.block.entry(0).split_head().is_none()
+            && let Some(repeater) = self.blocks.repeater()
+        {
+            self.repeater = Some(Box::new(repeater));
+            self.block.keep_only_first_name();
+        }
+    }
+
+    #[inline]
+    fn restore_value(&mut self) -> Result<(), BadBlock> {
+        self.repeater.take().map_or(Ok(()), |mut it| it.decode_next(&mut self.block).map(drop))
     }
 }
 
@@ -75,6 +104,7 @@ impl Merge {
             blocks,
             block: DataBlock::default(),
             entry: 0,
+            repeater: None,
         }));
         let (ties, state) = ((0..scans.len()).collect(), State::Passed);
         let (row_depth, generation, head, existed) = Default::default();
@@ -127,7 +157,12 @@ impl Merge {
 
     fn step(&mut self) -> Result<State, BadBlock> {
         for tie in self.ties.drain(..) {
-            self.decoded_bytes += self.scans[tie].advance()?;
+            let bytes = self.scans[tie].advance()?;
+            self.decoded_bytes += bytes;
+            let held_bytes = || self.scans.iter().map(|it| it.block.memory_bytes()).sum::<usize>();
+            if bytes > LARGE_BLOCK_BYTES && held_bytes() > bytes + MAX_HELD_BYTES {
+                self.scans[tie].drop_lone_value();
+            }
         }
         let mut least = None;
         for (index, scan) in self.scans.iter().enumerate() {
@@ -145,7 +180,10 @@ impl Merge {
             Some((_, None)) => self.reach_key(),
             Some(_) => self.reach_row(),
         };
-        Ok(if is_wanted { State::AtEntry } else { State::Passed })
+        if !is_wanted {
+            return Ok(State::Passed);
+        }
+        self.scans[self.ties[0]].restore_value().map(|()| State::AtEntry)
     }
 
     /// Returns whether the entry is wanted.
@@ -223,5 +261,53 @@ impl MergedRun {
         }
         self.merge.advance();
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::run::Stack;
+
+    const VALUE_BYTES: usize = 2 << 20;
+    const RUNS: u8 = 12;
+
+    /// It replaces the key 0 and that key's row 0, and adds a row and a key with its own number.
+    fn with_run(stack: Stack, number: u8) -> Stack {
+        let (seqno, value, own) = (Seqno::from(number), &vec![number; VALUE_BYTES], &[number]);
+        let mut writer = RunWriter::new(Footer { since: seqno - 1, seqno, ..Footer::default() });
+        let entry = Entry {
+            key: &[0],
+            subkey: None,
+            seqno,
+            deadline: None,
+            kind: 1,
+            value,
+            existed: false,
+        };
+        writer.push(&Entry { kind: 3, value: &[u8::from(number == 1)], ..entry });
+        writer.push(&Entry { subkey: Some(&[0]), ..entry });
+        writer.push(&Entry { subkey: Some(own), ..entry });
+        writer.push(&Entry { key: own, ..entry });
+        writer.finish();
+        stack.with_run(std::iter::from_fn(|| writer.take_block()).collect())
+    }
+
+    #[test]
+    fn a_merge_holds_few_large_values_and_gives_them_all() {
+        let stack = (1..=RUNS).fold(Stack::default(), with_run);
+        let (mut merge, mut given) = (Merge::new(stack.runs(), 0), Vec::new());
+        while let Some(entry) = merge.peek().unwrap() {
+            if entry.split_head().is_none() {
+                assert!(entry.value == vec![entry.seqno as u8; VALUE_BYTES]);
+                given.push((entry.key[0], entry.subkey.map(|it| it[0]), entry.value[0]));
+            }
+            let held_bytes: usize = merge.scans.iter().map(|it| it.block.memory_bytes()).sum();
+            assert!(held_bytes < MAX_HELD_BYTES + 3 * VALUE_BYTES, "it holds {held_bytes} bytes");
+            merge.advance();
+        }
+        let rows = (1..=RUNS).map(|it| (0, Some(it), it));
+        let keys = (1..=RUNS).map(|it| (it, None, it));
+        assert_eq!(given, Vec::from_iter([(0, Some(0), RUNS)].into_iter().chain(rows).chain(keys)));
     }
 }

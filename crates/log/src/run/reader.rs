@@ -326,7 +326,15 @@ pub(super) trait Blocks: Send {
 
     /// Leaves out these blocks, if the run is in a file.
     fn skip(&mut self, _is_skipped: &dyn Fn(&Run, usize) -> bool) {}
+
+    /// What would give the last block once more, if the run is in a file.
+    fn repeater(&self) -> Option<Sequential> {
+        None
+    }
 }
+
+/// A reader keeps no buffer of this size that it can do without, since a merge has one for each run.
+pub(super) const LARGE_BLOCK_BYTES: usize = 1 << 20;
 
 /// Goes through a run in large reads, past the cache.
 pub(super) struct Sequential {
@@ -385,10 +393,18 @@ impl Blocks for Sequential {
             }
         };
         let decoded = self.read(index).and_then(|bytes| block.decode(bytes).map_err(invalid));
+        if self.buffer.capacity() > LARGE_BLOCK_BYTES {
+            (self.buffer, self.held) = Default::default();
+        }
         decoded.map(|()| true).map_err(|error| self.run.fail(error))
     }
 
     fn skip(&mut self, is_skipped: &dyn Fn(&Run, usize) -> bool) {
         self.is_skipped = (0..self.run.block_count()).map(|it| is_skipped(&self.run, it)).collect();
+    }
+
+    fn repeater(&self) -> Option<Sequential> {
+        let unread = self.unread.start.checked_sub(1)?..self.unread.start;
+        Some(Self { unread, ..Self::new(&self.run, self.since) })
     }
 }
