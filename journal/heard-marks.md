@@ -34,7 +34,7 @@ A copy of the mark on a second disk needs a second disk. The peers are one.
 - **No peer that is up has heard from the node since its snapshot.** Those that are up then have the very bytes of a run in which the node stopped at its snapshot, and must serve in that one.
   The two intervals widen this by 10 to 100 ms, or by about a second for a peer that has stopped too. With a fixed 100 ms, the first tester's script fitted in that window in two runs of five.
 - After a reboot of all, a peer that has no link for 3 s tells too late. So does one that misses a whole incarnation of the node.
-- A process that is reverted as it runs gets its mark [only over links](bugs/new-revert-beside-an-unlinked-active.md).
+- A process that is reverted as it runs and has no links gets its mark from the Raft leader, [which may be too late](bugs/new-revert-beside-an-unlinked-active.md).
 - A [reverted voter](bugs/new-reverted-voter-resumes.md) can still lose an entry of the map that only dead nodes have seen, if no peer that answers has a later mark of it, or if its process runs on.
 
 The first and the last two have tests that are expected to fail.

@@ -21,7 +21,8 @@ We first meant to put the marks in the answers. But an answer waits for a sync, 
 **Cost.** Such partitions wait for node 0's links. A heartbeat grows by about 30 bytes for each unlinked peer. Nodes and Raft leaders of 0.6.0 send and use none of this.
 
 **Left.** The evidence must have reached the Raft leader. A node that it has not heard counts as a dead one, which is [the limit of F10](../heard-marks.md#what-is-left).
-A process that was reverted as it ran, and has no link to a peer with its mark, is shown only by a copy that answers and has heard of the commit.
+A process that was reverted as it ran, and has no link to a peer with its mark, stops when [the leader passes that on](new-restart-drops-heard-marks.md), unless its log has grown past it by then.
+An election that it answers sooner is held back only by a copy that answers and has heard of the commit.
 
 **Tests.** The two that end in `loses_no_sale_beside_an_unlinked_active`, in `tests/identity/heard_marks.rs`. In `crates/cluster/tests/cluster/elections.rs`:
 `a_mark_refutes_an_inherited_proof_without_a_link` and `an_active_that_is_cut_off_is_not_left_out_if_the_others_lack_its_commits`.

@@ -138,7 +138,8 @@ fn a_reverted_voter_of_three_waits_for_the_dead_one() {
 }
 
 /// Only the active keeps the sale. All who have the mark stay up, with no link to the reverted node.
-fn revert_beside_an_unlinked_active(nodes: u32, is_voter: bool) -> Result<(), &'static str> {
+/// Returns the seat, and the active, the reverted node and the one that is behind.
+fn revert_beside_an_unlinked_active(nodes: u32, is_voter: bool) -> (Site, String, [u32; 3]) {
     let mut site = interposed(nodes);
     let status = site.settle();
     let voters = &status.node(status.raft_leader.unwrap()).unwrap().raft_voters;
@@ -174,29 +175,51 @@ fn revert_beside_an_unlinked_active(nodes: u32, is_voter: bool) -> Result<(), &'
         let incarnation = |it: &ClusterStatus, node| it.map.member(node).unwrap().incarnation;
         [reverted, behind].iter().all(|&it| incarnation(now, it) > incarnation(&status, it))
     });
+    assert_is_not_resold(&mut site, &seat, [reverted, behind]);
+    (site, seat, [active, reverted, behind])
+}
+
+#[track_caller]
+fn assert_is_not_resold(site: &mut Site, seat: &str, nodes: [u32; 2]) {
     let end = Instant::now() + 4 * AN_ELECTION;
     while Instant::now() < end {
-        for node in [reverted, behind] {
-            let reply = site.rig.ask(node, &["SET", &seat, "resold", "NX"]);
-            if reply.is_some_and(|it| it.as_str() == Some("OK")) {
-                return Err("the seat was sold twice");
-            }
+        for node in nodes {
+            let reply = site.rig.ask(node, &["SET", seat, "resold", "NX"]);
+            assert!(reply.is_none_or(|it| it.as_str() != Some("OK")), "the seat was sold twice");
         }
         sleep(AN_ELECTION / 10);
     }
-    site.mend();
-    assert_heals(&mut site, &seat);
-    Ok(())
 }
 
 #[test]
 fn a_reverted_voter_loses_no_sale_beside_an_unlinked_active() {
-    revert_beside_an_unlinked_active(3, true).unwrap();
+    let (mut site, seat, _) = revert_beside_an_unlinked_active(3, true);
+    site.mend();
+    assert_heals(&mut site, &seat);
 }
 
 #[test]
 fn a_reverted_node_without_a_vote_loses_no_sale_beside_an_unlinked_active() {
-    revert_beside_an_unlinked_active(7, false).unwrap();
+    let (mut site, seat, _) = revert_beside_an_unlinked_active(7, false);
+    site.mend();
+    assert_heals(&mut site, &seat);
+}
+
+#[test]
+fn a_reverted_node_stays_unproven_when_the_leader_and_all_who_heard_from_it_are_gone() {
+    let (mut site, seat, [active, reverted, behind]) = revert_beside_an_unlinked_active(7, false);
+    let others = Vec::from_iter((0..7).filter(|it| ![reverted, behind].contains(it)));
+    others.iter().for_each(|&node| site.pause(node).unwrap());
+    for &node in &others {
+        site.kill(node).unwrap();
+        // As if only the active, which stays dead, had had a link to the reverted node.
+        fs::remove_file(site.data_dir(node).join("peers.json")).unwrap();
+    }
+    site.mend();
+    site.start_each(others.into_iter().filter(|&it| it != active));
+    site.rig.wait_until(|it| it.raft_leader.is_some() && !it.map.is_alive(active));
+    assert_is_not_resold(&mut site, &seat, [reverted, behind]);
+    assert_heals(&mut site, &seat);
 }
 
 #[test]

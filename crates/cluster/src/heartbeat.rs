@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use braidstream_replication::wire::LogMark;
 use braidstream_replication::{HeardMarks, Incarnation, Millis, NodeId, PartitionId, Report};
 use serde::{Deserialize, Serialize};
 
@@ -80,10 +81,13 @@ pub struct Heartbeat {
     pub sizes: Vec<(PartitionId, u64)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     /// The controller is new, or has missed a heartbeat.
     pub wants_all: bool,
+    /// The furthest mark of each of the node's processes that its peers have reported (rule F10).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub marks: Vec<LogMark>,
 }
 
 /// Keeps a node's latest report for each partition, and builds its heartbeats.
@@ -103,6 +107,7 @@ pub struct Reporter {
     sizes: Vec<u64>,
     sent_sizes: Vec<u64>,
     send_all: bool,
+    relayed_marks: Vec<LogMark>,
 }
 
 impl Reporter {
@@ -118,6 +123,7 @@ impl Reporter {
             sizes: Vec::new(),
             sent_sizes: Vec::new(),
             send_all: true,
+            relayed_marks: Vec::new(),
         }
     }
 
@@ -151,6 +157,13 @@ impl Reporter {
 
     pub fn handle_reply(&mut self, reply: HeartbeatReply) {
         self.send_all |= reply.wants_all;
+        self.relayed_marks.retain(|mark| !reply.marks.contains(mark));
+        self.relayed_marks.extend(reply.marks);
+    }
+
+    /// The [marks](HeartbeatReply::marks) that have come since the last call.
+    pub fn take_relayed_marks(&mut self) -> Vec<LogMark> {
+        std::mem::take(&mut self.relayed_marks)
     }
 
     pub fn has_news(&self) -> bool {

@@ -61,6 +61,7 @@ use braidstream_cluster::{
 };
 use braidstream_config::Config;
 use braidstream_net::Transport;
+use braidstream_replication::wire::LogMark;
 use braidstream_replication::{HeardMarks, Incarnation, NodeId, PartitionId, Report};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -165,6 +166,11 @@ impl Control {
     /// Replaces [`LogMarks::heard`].
     pub fn set_heard_marks(&self, heard: HeardMarks) {
         self.process.marks.lock().heard = heard;
+    }
+
+    /// This node's marks that Raft leaders have passed on from its peers since the last call.
+    pub fn take_relayed_marks(&self) -> Vec<LogMark> {
+        self.process.outbox.take_relayed_marks()
     }
 
     /// What keeps this process from serving, to follow "the node". `None` while it serves.

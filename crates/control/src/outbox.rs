@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use braidstream_cluster::{Heartbeat, Overload, OverloadMeter, Reporter, Vitals};
-use braidstream_replication::{Incarnation, Millis, NodeId, PartitionId, Report};
+use braidstream_replication::wire::LogMark;
+use braidstream_replication::{HeardMarks, Incarnation, Millis, NodeId, PartitionId, Report};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -28,7 +29,9 @@ struct State {
 }
 
 impl Outbox {
-    pub fn open(&self, node: NodeId, incarnation: Incarnation) {
+    /// The saved `marks` go with the first heartbeat, since an election may not wait for the link
+    /// thread's first vitals.
+    pub fn open(&self, node: NodeId, incarnation: Incarnation, marks: HeardMarks) {
         let mut state = self.state.lock();
         // A process that is recovered before it has served registers again, and keeps its
         // incarnation. The new leader may have had its heartbeats, so their numbers must go on.
@@ -36,7 +39,8 @@ impl Outbox {
             return;
         }
         let mut reporter = Reporter::new(node, incarnation);
-        reporter.set_vitals(state.vitals.clone().map(|(vitals, _)| vitals).unwrap_or_default());
+        let starting = Vitals { marks, ..Vitals::default() };
+        reporter.set_vitals(state.vitals.clone().map_or(starting, |(vitals, _)| vitals));
         state.reporter = Some(reporter);
         self.news.notify_one();
     }
@@ -57,6 +61,10 @@ impl Outbox {
         self.update(|reporter| reporter.set_vitals(vitals));
     }
 
+    pub fn take_relayed_marks(&self) -> Vec<LogMark> {
+        self.state.lock().reporter.as_mut().map(Reporter::take_relayed_marks).unwrap_or_default()
+    }
+
     pub fn overload(&self) -> Option<Overload> {
         self.state.lock().meter.overload()
     }
@@ -73,5 +81,18 @@ impl Outbox {
         let mut state = self.state.lock();
         let is_stuck = state.vitals.as_ref().is_some_and(|(_, at)| at.elapsed() > STUCK_AFTER);
         state.reporter.as_mut().filter(|_| !is_stuck).map(Reporter::heartbeat)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_heartbeat_has_the_saved_marks() {
+        let marks = HeardMarks::from([(1, LogMark { incarnation: 2, position: 300 })]);
+        let outbox = Outbox::default();
+        outbox.open(0, 3, marks.clone());
+        assert_eq!(outbox.take().unwrap().vitals.marks, marks);
     }
 }

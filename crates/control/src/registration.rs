@@ -28,7 +28,8 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
     let mut feed = node.feed.subscribe();
     // A process that is recovered while it runs keeps its incarnation.
     if *process.incarnation.borrow() == 0 {
-        process.outbox.open(node.id, register(&node).await?);
+        let marks = process.marks.lock().heard.clone();
+        process.outbox.open(node.id, register(&node).await?, marks);
         timeout(PROMOTION_TIMEOUT, regain_vote(&node)).await.ok();
     }
     feed.wait_for(|latest| latest.applied.map.is_bootstrapped()).await.ok();

@@ -39,12 +39,15 @@ pub async fn keep_saved<T: Table>(
     }
 }
 
-/// A starting voter has no links yet, so it gets its mark through the control plane.
+/// A node that lacks links, as a starting voter does, gets its marks through the control plane.
 pub async fn keep_shared<T: Table>(control: Control, link: Outbox<Message<T>>) {
     loop {
         tokio::time::sleep(SHARE_INTERVAL).await;
         if let Some(heard) = latest(&link).await {
             control.set_heard_marks(heard);
+            for mark in control.take_relayed_marks() {
+                call(&link, move |node, _| node.handle_relayed_mark(mark)).await;
+            }
         }
     }
 }

@@ -148,7 +148,7 @@ impl<const DURABLE: bool> World<DURABLE> {
                 let reply = controller.handle_heartbeat(*heartbeat, now);
                 if reply.wants_all {
                     for delay in self.draw_deliveries() {
-                        let event = ProcessEvent::HeartbeatReply(reply);
+                        let event = ProcessEvent::HeartbeatReply(reply.clone());
                         self.schedule(delay, Event::Process(from, event));
                     }
                 }

@@ -301,7 +301,9 @@ impl<const DURABLE: bool> World<DURABLE> {
             ProcessEvent::Map(map) if map.version() > process.map.version() => process.map = map,
             ProcessEvent::Map(_) => {}
             ProcessEvent::HeartbeatReply(reply) => {
-                process.running.iter_mut().for_each(|it| it.wiring.reporter.handle_reply(reply));
+                if let Some(running) = &mut process.running {
+                    running.wiring.reporter.handle_reply(reply);
+                }
             }
             ProcessEvent::Load => return self.load(id),
             ProcessEvent::CrashWhileLoading => {

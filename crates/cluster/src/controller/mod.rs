@@ -136,7 +136,7 @@ impl Controller {
             self.next_sizes = self.view.now;
         }
         let Some(tracker) = self.view.nodes.get_mut(&node) else {
-            return HeartbeatReply { wants_all: false };
+            return HeartbeatReply::default();
         };
         self.view.lease_wait.note_heartbeat(node, heartbeat.vitals.map_version);
         let condition = tracker.condition();
@@ -146,12 +146,12 @@ impl Controller {
             self.dirty.extend(self.view.map.partitions_using(node));
             self.links_changed = true;
         }
-        let reply = HeartbeatReply { wants_all: is_current && !tracker.has_all_reports };
+        let wants_all = is_current && !tracker.has_all_reports;
         if let Some(report) = tracker.vitals.as_mut().and_then(|vitals| vitals.load.take()) {
             self.balancer.note_report(&self.view.map, node, &report);
             tracker.load = Some((self.view.now, report));
         }
-        reply
+        HeartbeatReply { wants_all, marks: self.view.marks_of(node) }
     }
 
     /// A control connection with `node` was reset or refused.

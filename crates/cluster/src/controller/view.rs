@@ -1,5 +1,6 @@
 //! What the controller knows: the map, and what each node last said.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::wire::LogMark;
@@ -398,8 +399,17 @@ impl View {
     /// Whether any member heard more from an earlier process of `node` than the present one found (F10).
     fn was_heard_past(&self, node: NodeId, found: LogMark) -> bool {
         let earlier = found.incarnation..self.process(node).incarnation;
-        let mut marks = self.nodes.values().filter_map(|tracker| tracker.marks.get(&node));
+        let mut marks = self.marks_of(node).into_iter();
         marks.any(|mark| earlier.contains(&mark.incarnation) && mark.position > found.position)
+    }
+
+    /// The furthest that any member has heard from each process of `node`.
+    pub fn marks_of(&self, node: NodeId) -> Vec<LogMark> {
+        let mut marks =
+            Vec::from_iter(self.nodes.values().filter_map(|it| it.marks.get(&node)).copied());
+        marks.sort_unstable_by_key(|mark| (mark.incarnation, Reverse(mark.position)));
+        marks.dedup_by_key(|mark| mark.incarnation);
+        marks
     }
 
     /// The active's report in the partition's present epoch.

@@ -663,12 +663,11 @@ fn a_mark_outlasts_a_restart_of_the_node_that_heard_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_mark_outlasts_a_restart_of_the_node_that_heard_it_and_a_change_of_leader() {
     let mut world = restart_the_only_witness_of_a_revert();
     world.change_leader();
     world.run(10_000);
-    assert!(!world.serves(0), "known bug: only the old leader had the mark");
+    assert!(!world.serves(0));
 }
 
 #[test]
@@ -697,7 +696,10 @@ fn a_process_that_was_reverted_as_it_ran_is_noticed_beside_an_unlinked_active_th
     for _ in 0..15_000 / TICK {
         world.tick();
         let has_the_commits = world.partition(0).active().is_none_or(|it| it == 0);
-        assert!(has_the_commits, "known bug: only a link brings a running process its mark");
+        assert!(
+            has_the_commits,
+            "known bug: the election does not wait until the process has its mark"
+        );
     }
 }
 

@@ -175,7 +175,7 @@ fn heartbeats_do_not_spin_while_the_controller_lacks_their_registration() {
     let register = Question::Register { info: member.info, token: 1, replaces: member.incarnation };
     cluster.on(leader, async |it| it.node().ask(register).await).unwrap();
     let (node, started) = (cluster.control(leader).node(), Instant::now());
-    node.process.outbox.open(dead, cluster.incarnation_seen(leader, dead) + 1);
+    node.process.outbox.open(dead, cluster.incarnation_seen(leader, dead) + 1, Default::default());
     sleep(Duration::from_millis(500));
     let sent = node.process.outbox.take().unwrap().sequence;
     let due = started.elapsed().as_millis() as u64 / node.settings.heartbeat_interval;

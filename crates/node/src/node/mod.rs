@@ -10,6 +10,7 @@ use std::io;
 use braidstream_cluster::{Map, MemberState, Vitals};
 use braidstream_log::{Offer, Store, Wanted};
 use braidstream_replication::journal::Entry;
+use braidstream_replication::wire::LogMark;
 use braidstream_replication::{
     Checkpoint, Event, FIRST_OBSERVER_ID, Fullness, HeardMarks, Identity, Incarnation, Millis,
     NodeId, PartitionId, Replicator, StoredCopy,
@@ -192,6 +193,11 @@ impl<T: Table> Node<T> {
     /// See [`Replicator::restore_marks`]. Call it before the first step.
     pub fn restore_marks(&mut self, predecessor: Incarnation, heard: HeardMarks) {
         self.replicator.restore_marks(predecessor, heard);
+    }
+
+    /// See [`Replicator::handle_relayed_mark`].
+    pub fn handle_relayed_mark(&mut self, mark: LogMark) {
+        self.replicator.handle_relayed_mark(mark);
     }
 
     /// Deals with all that has happened. Call it whenever the host has something new, and at

@@ -28,8 +28,8 @@ pub(super) struct LogMarks {
     pub(super) proven_since: Incarnation,
     /// The furthest that a peer has heard of the predecessor's log.
     expected: u64,
-    /// The same for the earlier ones that have handed proofs on.
-    expected_earlier: u64,
+    /// The furthest marks that can only void proofs. Which of them count is known only with the log.
+    refutations: BTreeMap<Incarnation, u64>,
     /// Where the log ended when it was loaded.
     found: Option<u64>,
     /// The position in this incarnation's last mark, the batch that it covers, and when it was made.
@@ -62,10 +62,11 @@ impl<S: State> Replicator<S> {
 
     /// Call it right after [`handle_loaded`](Self::handle_loaded), with the journal's length.
     pub fn note_loaded_position(&mut self, position: u64) {
-        self.log_marks.found = Some(position);
-        if position < self.log_marks.expected {
+        let marks = &mut self.log_marks;
+        marks.found = Some(position);
+        if position < marks.expected {
             self.mark_copies_gone_back();
-        } else if position < self.log_marks.expected_earlier {
+        } else if marks.refutations.range(marks.proven_since..).any(|(_, &it)| position < it) {
             self.void_inherited_proofs();
         }
     }
@@ -109,25 +110,34 @@ impl<S: State> Replicator<S> {
     }
 
     pub(super) fn handle_returned_mark(&mut self, link: LinkId, mark: LogMark) {
-        if self.member_on(link).is_none() {
-            return;
+        if self.member_on(link).is_some() {
+            self.compare_with_mark(mark, mark.incarnation == self.log_marks.predecessor);
         }
+    }
+
+    /// Takes a mark of this node that a Raft leader has passed on. The node voids the proofs that the
+    /// leader would, so that they stay void when both the leader and the peer are gone.
+    pub fn handle_relayed_mark(&mut self, mark: LogMark) {
+        self.compare_with_mark(mark, false);
+    }
+
+    fn compare_with_mark(&mut self, mark: LogMark, accuses_copies: bool) {
         let marks = &mut self.log_marks;
         if mark.incarnation == self.identity.incarnation {
             marks.is_reverted |= marks.told.is_some_and(|(told, ..)| told < mark.position);
             return;
         }
-        let is_latest = mark.incarnation == marks.predecessor;
-        if !is_latest && mark.incarnation < marks.proven_since {
-            return;
-        }
-        let expected = if is_latest { &mut marks.expected } else { &mut marks.expected_earlier };
+        let expected = if accuses_copies {
+            &mut marks.expected
+        } else {
+            marks.refutations.entry(mark.incarnation).or_default()
+        };
         let news = *expected..mark.position;
         *expected = mark.position.max(*expected);
         match marks.found.is_some_and(|found| news.contains(&found)) {
-            true if is_latest => self.mark_copies_gone_back(),
-            true => self.void_inherited_proofs(),
-            false => {}
+            true if accuses_copies => self.mark_copies_gone_back(),
+            true if mark.incarnation >= marks.proven_since => self.void_inherited_proofs(),
+            _ => {}
         }
     }
 

@@ -13,6 +13,12 @@ fn restarted() -> (Cluster, LogMark) {
 
 /// The proofs had been handed on this many times before.
 fn restarted_after(handovers: u64) -> (Cluster, LogMark) {
+    let (mut cluster, mark) = loading();
+    finish_loading(&mut cluster, mark.incarnation - handovers);
+    (cluster, mark)
+}
+
+fn loading() -> (Cluster, LogMark) {
     let mut cluster = Cluster::new(1);
     cluster.commit(0, "seat=ada");
     cluster.settle();
@@ -20,11 +26,14 @@ fn restarted_after(handovers: u64) -> (Cluster, LogMark) {
     cluster.raise_epoch(0);
     cluster.start_loading(1);
     cluster.node(1).replicator.restore_marks(incarnation, Default::default());
-    cluster.node(1).replicator.restore_proofs(incarnation - handovers, |_| true);
+    (cluster, LogMark { incarnation, position: LOADED + 1 })
+}
+
+fn finish_loading(cluster: &mut Cluster, proven_since: u64) {
+    cluster.node(1).replicator.restore_proofs(proven_since, |_| true);
     cluster.node(1).load();
     cluster.node(1).replicator.note_loaded_position(LOADED);
     cluster.run(100);
-    (cluster, LogMark { incarnation, position: LOADED + 1 })
 }
 
 fn tell(cluster: &mut Cluster, mark: LogMark) {
@@ -52,6 +61,39 @@ fn a_mark_of_a_former_disk_voids_no_proof() {
     let (mut cluster, mark) = restarted_after(0);
     tell(&mut cluster, LogMark { incarnation: mark.incarnation - 1, ..mark });
     assert!(cluster.answer(1, 0).unwrap().proven);
+}
+
+#[test]
+fn a_mark_that_comes_during_the_load_voids_proofs_unless_it_is_of_a_former_disk() {
+    for is_of_a_former_disk in [false, true] {
+        let (mut cluster, mark) = loading();
+        let earlier = LogMark { incarnation: mark.incarnation - 1, ..mark };
+        cluster.run(100);
+        tell(&mut cluster, earlier);
+        finish_loading(&mut cluster, earlier.incarnation + u64::from(is_of_a_former_disk));
+        assert_eq!(cluster.answer(1, 0).unwrap().proven, is_of_a_former_disk);
+    }
+}
+
+#[test]
+fn a_relayed_mark_voids_the_proofs_that_it_refutes() {
+    let (mut cluster, mark) = restarted();
+    for (position, is_proven) in [(LOADED, true), (LOADED + 1, false)] {
+        cluster.node(1).replicator.handle_relayed_mark(LogMark { position, ..mark });
+        cluster.run(100);
+        assert_eq!(cluster.answer(1, 0).unwrap().proven, is_proven);
+    }
+}
+
+#[test]
+fn a_relayed_mark_shows_a_process_that_it_was_reverted_while_it_ran() {
+    let (mut cluster, _) = restarted();
+    let incarnation = cluster.node(1).identity.incarnation;
+    cluster.node(1).replicator.share_log_position(LOADED);
+    for (position, is_reverted) in [(LOADED, false), (LOADED + 1, true)] {
+        cluster.node(1).replicator.handle_relayed_mark(LogMark { incarnation, position });
+        assert_eq!(cluster.on(1).is_reverted(), is_reverted);
+    }
 }
 
 #[test]

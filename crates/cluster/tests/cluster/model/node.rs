@@ -89,6 +89,16 @@ impl Copy {
 }
 
 impl Node {
+    pub fn handle_relayed_mark(&mut self, mark: LogMark) {
+        let own = self.process.as_ref().map_or(0, |it| it.incarnation);
+        for copy in self.disk.values_mut() {
+            copy.proven &= !copy.inherited.is_some_and(|found| {
+                (found.incarnation..own).contains(&mark.incarnation)
+                    && mark.position > found.position
+            });
+        }
+    }
+
     /// Acts on the node's map by itself: drops the copy, answers the election, or takes office.
     /// Returns the assignment if the node is the active.
     pub fn obey(&mut self, me: NodeId, id: PartitionId, can_sync: bool) -> Option<Assignment> {

@@ -118,6 +118,9 @@ impl World {
                 reporter.handle_reply(self.controller.handle_heartbeat(heartbeat, self.now));
             }
         }
+        for mark in reporter.take_relayed_marks() {
+            self.node(node).handle_relayed_mark(mark);
+        }
     }
 
     fn lead(&mut self, node: NodeId, id: PartitionId, assignment: &Assignment) {
