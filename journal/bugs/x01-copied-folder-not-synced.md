@@ -11,7 +11,7 @@ With that file put back, 72 to 85 of 100 sales that the new hosts had acknowledg
 
 One `syncfs` would do too, but it waits for all that other programs have written to the same disk. It is used only for a parent that may not be read.
 
-**Cost.** A sync for each file and parent at a start. Not measured.
+**Cost.** A sync for each file and parent at a start. With TLS and a folder six deep, a blank node does 42 before its first port opens, where 0.6.0 did 3.
 
 **Test.** `a_node_syncs_a_copied_folder_and_the_way_to_it`.
 

@@ -270,6 +270,7 @@ fn a_removed_node_that_was_recovered_does_not_fence_the_node_that_took_its_place
     site.run(1, "verify");
     recover_alone(&mut site, 0..1);
     // Node 0 has never heard of this one, which has nobody else to talk to.
+    site.rig.clear_log(added);
     site.start(added).unwrap();
     site.rig.wait_for_log(added, "this node ");
     site.start_each(1..3);

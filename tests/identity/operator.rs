@@ -175,7 +175,7 @@ impl Site {
     pub fn take_data_from(&self, other: &Site, node: u32) {
         let (from, to) = (other.data_dir(node), self.data_dir(node));
         // A running node renames its drafts, which fails a copy that has just listed one.
-        braidstream_rig::until("the folder is copied", || {
+        until("the folder is copied", || {
             if to.exists() {
                 std::fs::remove_dir_all(&to).unwrap();
             }

@@ -137,9 +137,8 @@ impl Site {
 
     /// Follows redirections, which must stay within this cluster's ports.
     pub fn call(&self, node: u32, words: &[&str]) -> OwnedReply {
-        let address = self.client_address(node);
-        until("the port opens", || std::net::TcpStream::connect(&address).is_ok());
-        match connect(&address).call(words).unwrap() {
+        let mut client = connect(&self.client_address(node));
+        match client.call(words).unwrap() {
             OwnedReply::Error(text) if text.starts_with(b"MOVED") => {
                 let target = str::from_utf8(&text).unwrap().rsplit(' ').next().unwrap();
                 let next = self.ids().into_iter().find(|&id| self.client_address(id) == target);

@@ -6,14 +6,12 @@ use std::process::Command;
 
 use crate::{Rig, eventually};
 
-/// A command that meets an election, a failover or a slow start may be refused so, and has then
-/// changed nothing.
-const PASSING_REFUSALS: [&str; 5] = [
+/// A command that meets an election or a failover may be refused so, and has then changed nothing.
+const PASSING_REFUSALS: [&str; 4] = [
     "this node finds no Raft leader",
     "the Raft group has no leader: ",
     "is not up; start it, or remove it",
     "so nothing was changed; try again",
-    "start the new node first",
 ];
 
 /// Everything that a command printed, as an error if it failed.
