@@ -17,7 +17,7 @@ A resumed voter also ignored the commits that its peers had seen, and those name
 
 **Cost.** With one node of three dead and another reverted, there is now no leader, so going on takes `recover` and not `force-election`. The answer and the boot record have a new field each, which 0.6.0 skips.
 
-**Left.** A voter whose log of data has not grown since the snapshot has no later mark. Nor is a peer heard that takes over 1 s to answer, and a process that is reverted as it runs votes until a link shows it its mark.
-`a_reverted_voter_that_no_live_node_heard_from_loses_no_entry` is expected to fail.
+**Left.** A voter whose log of data has not grown since the snapshot has no later mark. Nor is a peer heard that takes over 1 s to answer, and a process that is reverted as it runs votes until a link or a leader shows it its mark.
+`a_reverted_voter_that_no_live_node_heard_from_loses_no_entry` and `a_voter_that_is_reverted_as_it_runs_loses_no_entry` are expected to fail.
 
 **Tests.** `a_reverted_voter_of_three_waits_for_the_dead_one` on real nodes, and the last three in `crates/control/src/tests/forgetting.rs`.

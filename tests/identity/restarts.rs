@@ -4,9 +4,12 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
+use braidstream_chaos::lab::Sickness;
 use braidstream_cluster::WaitReason;
-use braidstream_rig::{Rig, Setup, assert_says, stdout_of, until};
+use braidstream_rig::{Rig, Setup, assert_says, eventually, stdout_of, until};
 
 use crate::site::Site;
 
@@ -320,4 +323,22 @@ fn a_command_just_after_a_start_of_all_waits_for_the_map() {
         assert!(!said.contains("there is no node"), "{said}");
         rig.settle();
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_write_in_flight_does_not_wait_out_its_time_limit_when_the_raft_majority_dies() {
+    // On a busy machine the write may come after the deaths, and be refused.
+    let wait = eventually("a write is in flight as the others die", || {
+        let mut rig = Setup::nodes(3).shim().start();
+        let holders = rig.holders("seat");
+        let mut buyer = rig.wire(holders[0]);
+        holders[1..].iter().for_each(|&node| rig.sicken(node, Sickness::HungSyncs).unwrap());
+        let sent = Instant::now();
+        buyer.send("set seat sold");
+        sleep(Duration::from_millis(100));
+        holders[1..].iter().for_each(|&node| rig.cluster.kill(node).unwrap());
+        buyer.receive().starts_with("-AMBIGUOUS").then(|| sent.elapsed())
+    });
+    assert!(wait < Duration::from_millis(1500), "known bug: it waited {wait:?}");
 }

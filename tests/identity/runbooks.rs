@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::process::Command;
 
-use braidstream_config::{Address, Listen};
+use braidstream_config::{Address, Config, Listen};
 use braidstream_local::{Folder, PortBlock, Process};
 use braidstream_rig::{PATIENCE, eventually, program};
-use braidstream_runtime::admin::Admin;
+use braidstream_runtime::admin::{Admin, NodeStatus};
 use braidstream_seats::resp::OwnedReply;
 use tempfile::TempDir;
 
@@ -227,13 +227,16 @@ fn losing_a_site() {
     book.finish();
 }
 
-#[test]
-fn old_hosts_are_fenced_after_the_ca_has_been_replaced_twice() {
+/// Moves a cluster, replaces its CA twice, and starts the old hosts.
+fn with_old_hosts_under_a_former_ca(has_old_key: bool) -> Runbook {
     let mut book = Runbook::start("Move a whole cluster", 3);
     book.step(1);
     book.stop_nodes("cluster", 0..3);
     book.shell("cp -r cluster old");
     (0..3).for_each(|id| book.change_host("cluster", id, &ip_of("new", id)));
+    if !has_old_key {
+        book.shell("rm cluster/ca.key");
+    }
     for step in ["new-ca", "reissue", "drop-old-ca"].repeat(2) {
         book.shell(&format!("braidstream certs {step} --dir cluster"));
     }
@@ -242,11 +245,34 @@ fn old_hosts_are_fenced_after_the_ca_has_been_replaced_twice() {
     book.step(6);
 
     book.start_nodes("old", 0..3);
-    for config in book.files("old").configs().unwrap().values() {
-        let ask = || book.admin("old").node_status(&config.me().client.to_string(), false).ok();
-        eventually("it is fenced", || ask().filter(|it| it.fenced));
-    }
+    book
+}
+
+fn old_hosts(book: &Runbook) -> Option<Vec<NodeStatus>> {
+    let ask = |it: &Config| book.admin("old").node_status(&it.me().client.to_string(), false).ok();
+    book.files("old").configs().unwrap().values().map(ask).collect()
+}
+
+#[test]
+fn old_hosts_are_fenced_after_the_ca_has_been_replaced_twice() {
+    let book = with_old_hosts_under_a_former_ca(true);
+    eventually("they are fenced", || old_hosts(&book).filter(|all| all.iter().all(|it| it.fenced)));
     book.finish();
+}
+
+/// Version 0.6.0 leaves the same files even with the key, since it has the old CA sign nothing.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn old_hosts_are_fenced_after_the_ca_has_been_replaced_without_its_key() {
+    let book = with_old_hosts_under_a_former_ca(false);
+    let has_settled = |it: &NodeStatus| it.fenced || it.incarnation != 0;
+    eventually("they serve or are fenced", || {
+        old_hosts(&book).filter(|all| all.iter().all(has_settled))
+    });
+    // Time for several calls from the new hosts.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let are_fenced = eventually("they answer", || old_hosts(&book)).iter().all(|it| it.fenced);
+    assert!(are_fenced, "known bug: they trust no caller, and serve their old data");
 }
 
 /// All the founders of a cluster that has sold a seat run with empty data folders.

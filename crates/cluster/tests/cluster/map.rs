@@ -222,3 +222,15 @@ fn an_address_that_a_node_left_is_watched_however_many_moves_follow() {
     }
     assert!(is_watched(&map), "known bug: nobody would fence an old machine there");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn an_address_that_a_node_left_under_0_6_0_is_watched_after_the_upgrade() {
+    let mut map = World::running(3, 1).map;
+    assert!(map.cluster_version() < 2);
+    set_state(&mut map, 0, MemberState::Down);
+    map.apply(&Command::Move(NodeInfo { id: 0, ..info(7) })).unwrap();
+    map.apply(&Command::RaiseClusterVersion(2)).unwrap();
+    let is_watched = map.abandoned_addresses().contains(&(0, info(0).control_address));
+    assert!(is_watched, "known bug: nobody would fence an old machine there");
+}

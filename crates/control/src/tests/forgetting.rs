@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::thread::sleep;
+use std::time::Instant;
 
 use braidstream_replication::NodeId;
 use braidstream_replication::wire::LogMark;
 use openraft::{BasicNode, EntryPayload, Membership};
 
-use super::cluster::{A_WHILE, Cluster, eventually};
-use crate::Error;
+use super::cluster::{A_WHILE, Cluster, PATIENCE, eventually};
 use crate::host::BootRecord;
 use crate::storage::{Change, Stored};
 use crate::types::{Ballot, Entry, LogId, Vote};
+use crate::{Control, Error};
 
 /// The length of a node's log of data, by its boot record.
 const RECORDED: u64 = 1000;
@@ -321,6 +322,42 @@ fn a_reverted_voter_that_no_live_node_heard_from_loses_no_entry() {
     cluster.boot_records[&1].write(&record);
     cluster.start_all(1..3);
     assert_eq!(cluster.incarnation_seen(1, 0), registered, "known bug: the map has gone back");
+}
+
+/// Node 1's process is the snapshot. A twin with its disk and boot record is what the revert undoes.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_voter_that_is_reverted_as_it_runs_loses_no_entry() {
+    const TWIN: NodeId = 3;
+    let mut cluster = Cluster::new(3, 1);
+    (cluster.keeps_boot_records, cluster.marks.recorded_position) = (true, Some(RECORDED));
+    let twin = &mut cluster.configs[TWIN as usize];
+    let twins_port = twin.control_listen();
+    (twin.listen.control, twin.join, twin.node_id) = (Some(twins_port), None, 1);
+    cluster.add_proxies();
+    let incarnation = cluster.start_all(0..3)[1];
+    cluster.await_voters(&[0, 1, 2]);
+    cluster.settle();
+    cluster.cut(&[1], &[0, 2, TWIN]);
+    cluster.cut(&[2], &[0, TWIN]);
+    cluster.kill(0);
+    cluster.copy_folder(1, TWIN);
+    let record = cluster.boot_records[&1].read();
+    cluster.boot_records.entry(TWIN).or_default().write(&record);
+    cluster.configs[0].routes[1].control = Some(twins_port.into());
+    let registered = cluster.start_all([0, TWIN])[0];
+    cluster.kill_at_once(&[0, TWIN]);
+
+    let mark = LogMark { incarnation, position: RECORDED + 1 };
+    cluster.control(2).set_heard_marks([(1, mark)].into());
+    cluster.heal();
+    let end = Instant::now() + PATIENCE;
+    while Instant::now() < end {
+        let has_lost_it = cluster.on(2, Control::cancel_moves).is_ok()
+            && cluster.incarnation_seen(2, 0) != registered;
+        assert!(!has_lost_it, "known bug: the map has gone back");
+        sleep(A_WHILE / 10);
+    }
 }
 
 /// Commits an entry on a bare majority of the voters. One of those is then reverted with its boot

@@ -4,14 +4,25 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
+use braidstream_replication::NodeId;
 use openraft::raft::VoteRequest;
 
 use super::cluster::{A_WHILE, Cluster, eventually};
 use crate::types::Vote;
 use crate::wire::{Question, RaftRequest};
-use crate::{Control, RequestError, voter};
+use crate::{Control, OUTCOME_UNKNOWN, RequestError, voter};
 
 const SLOW_SYNC: Duration = Duration::from_millis(600);
+
+/// The disk goes on when the result is dropped.
+fn stall_disk(cluster: &Cluster, id: NodeId) -> mpsc::Sender<()> {
+    let store = cluster.control(id).node().store.clone();
+    let (resume, resumed) = mpsc::channel::<()>();
+    let (stall, stalled) = mpsc::channel();
+    thread::spawn(move || store.stall(|| stall.send(()).map(|()| resumed.recv()).map_or((), drop)));
+    stalled.recv().unwrap();
+    resume
+}
 
 #[test]
 fn a_killed_leader_is_replaced_and_declared_dead() {
@@ -92,11 +103,7 @@ fn a_leader_with_a_stuck_disk_keeps_committing_and_then_hands_over() {
     let cluster = Cluster::running(3);
     cluster.settle();
     let old = cluster.leader();
-    let store = cluster.control(old).node().store.clone();
-    let (resume, resumed) = mpsc::channel::<()>();
-    let (stall, stalled) = mpsc::channel();
-    thread::spawn(move || store.stall(|| stall.send(()).map(|()| resumed.recv()).map_or((), drop)));
-    stalled.recv().unwrap();
+    let resume = stall_disk(&cluster, old);
     cluster.commit_something(old);
     cluster.commit_something(cluster.leader_among(&cluster.all_but(&[old])));
     drop(resume);
@@ -135,6 +142,34 @@ fn a_stopping_leader_hands_over_first() {
     let heir = cluster.control(old).node().route.path().expect("a successor").leader.node_id;
     assert_ne!(heir, old);
     assert_eq!(cluster.leader_among(&cluster.all_but(&[old])), heir);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_command_that_is_under_way_as_the_leader_stops_gets_its_outcome() {
+    // On a busy machine the leader may step down before the command comes.
+    let outcome = eventually("a leader stops with the command in its log", || {
+        let cluster = Cluster::running(3);
+        cluster.settle();
+        let old = cluster.leader();
+        let followers = cluster.all_but(&[old]);
+        let ticket = cluster.on(followers[0], Control::ticket).ok()?;
+        let stalls = Vec::from_iter(followers.iter().map(|&id| stall_disk(&cluster, id)));
+        let drain = async |it: &Control| it.with_ticket(ticket).set_drained(old, true).await;
+        thread::scope(|scope| {
+            let command = scope.spawn(|| cluster.on(followers[0], drain));
+            let is_logged = eventually("the command is logged or refused", || {
+                let map = cluster.control(old).node().store.state().newest().map.clone();
+                (map.is_drained(old) || command.is_finished()).then(|| map.is_drained(old))
+            });
+            cluster.on(old, Control::stop);
+            cluster.cut(&[old], &followers);
+            drop(stalls);
+            Some(command.join().unwrap()).filter(|_| is_logged)
+        })
+    });
+    let is_unknown = outcome.is_err_and(|it| it.to_string().contains(OUTCOME_UNKNOWN));
+    assert!(!is_unknown, "known bug: the next leader is not asked what became of it");
 }
 
 /// A voter that abandons a ballot promises the next one up, which may name the present leader.
