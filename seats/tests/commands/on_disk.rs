@@ -231,6 +231,29 @@ fn a_small_set_is_read_in_a_few_attempts_after_many_members_have_passed_through_
     assert!(attempts < 30, "the request started again {attempts} times");
 }
 
+/// A script's time limit depends on the machine, so this counts the work that uses it up.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_draw_searches_only_the_blocks_around_its_member() {
+    let blocks_per_draw = |runs| {
+        let (mut session, mut stack) = (Session::default(), Stack::default());
+        for run in 0..runs {
+            let members = (run..48_000).step_by(runs).map(|it| format!(" {it:030}"));
+            session.say(&format!("SADD fans{}", String::from_iter(members)));
+            checkpoint(&mut session, &mut stack);
+        }
+        evict_all(&mut session);
+        let draw = |_| {
+            assert_eq!(session.say("SRANDMEMBER fans").len(), 30);
+            session.table.reads().unwrap().count()
+        };
+        (0..50).map(draw).sum::<usize>() / 50
+    };
+    assert!((1..=4).contains(&blocks_per_draw(1)));
+    let blocks = blocks_per_draw(8);
+    assert!(blocks <= 4, "known bug: each draw counts rows in every run, in {blocks} blocks");
+}
+
 #[test]
 fn the_last_step_of_a_scan_can_be_repeated() {
     let mut session = Session::default();

@@ -183,6 +183,24 @@ fn a_weak_node_comes_to_rest_with_the_load_that_it_can_carry() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_weak_node_is_relieved_once_and_for_all() {
+    let mut world = evenly_loaded(4, 128, BUSY);
+    world.capacities.insert(WEAK, (BUSY / 2, WeightCause::Requests));
+    world.run_until(5_000, |world| world.wait_on(WEAK) < 10);
+    world.run(2_000);
+    assert_nothing_moves(&mut world, 5_000);
+    let kept = world.actives_of(WEAK);
+    world.run(30_000);
+    assert!(world.all_serve());
+    assert_eq!(
+        world.actives_of(WEAK),
+        kept,
+        "known bug: its weight falls too far, and rises again"
+    );
+}
+
+#[test]
 fn a_narrow_node_is_relieved_whether_it_has_less_load_than_its_peers_or_more() {
     for own_load in [300, 3_000] {
         let mut world = evenly_loaded(3, 24, 8_000);

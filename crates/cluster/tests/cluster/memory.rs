@@ -1,7 +1,7 @@
 //! Plans put copies where there is room for them.
 
 use braidstream_cluster::{
-    Capacity, Command, MemberState, NodeInfo, Partition, PartitionStep, RackRisk, Rebalance,
+    Capacity, Command, MemberState, NodeInfo, Partition, PartitionStep, RackRisk, Rebalance, Room,
     Settings, SizeChanges, Space, Step, rack_risks,
 };
 use braidstream_replication::NodeId;
@@ -519,6 +519,46 @@ fn steady_growth_stops_at_the_limit_of_a_node_that_is_away() {
     });
     let weight = stopped_at.expect("growth is stopped");
     assert!(weight <= 1000, "known bug: the map's sizes lag, so it grew to {weight}");
+}
+
+/// `recover` asks this of a survivor's map, which no longer changes.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_recovery_just_after_a_quick_fill_foresees_a_lack_of_room() {
+    let is_foreseen_after = |delay| {
+        let mut world = in_racks("eeewww", 24);
+        world.limits.extend((0..6).map(|node| (node, 140)));
+        world.run(3000);
+        let fits = |world: &World| Room::has_majorities_on(&world.map, |node| node >= 3);
+        assert!(fits(&world));
+        world.weights.extend((0..24).map(|id| (id, 10)));
+        world.run(delay);
+        !fits(&world)
+    };
+    assert!(is_foreseen_after(3000));
+    assert!(is_foreseen_after(0), "known bug: it goes by the map's sizes, which lag");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_rebalance_just_after_deletions_uses_the_room_that_they_made() {
+    let copies_after = |delay| {
+        let mut world = World::running(3, 40);
+        world.weights.extend((0..40).map(|id| (id, 10)));
+        world.limits.insert(3, 100);
+        world.run(1000);
+        world.start(3);
+        world.rebalance(even_out(&[3], &[]));
+        world.run(20_000);
+        assert!(world.copies_on(3) <= 10 && world.map.move_counts().remaining() == 0);
+        world.weights.clear();
+        world.run(delay);
+        world.rebalance(even_out(&[], &[]));
+        world.run(20_000);
+        world.copies_on(3)
+    };
+    assert_eq!(copies_after(3000), 30);
+    assert_eq!(copies_after(0), 30, "known bug: it goes by the map's sizes, which lag");
 }
 
 #[test]

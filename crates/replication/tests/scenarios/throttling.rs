@@ -107,6 +107,16 @@ fn a_copy_that_falls_further_behind_the_records_on_disk_is_waited_for() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_copy_that_is_slower_than_the_writes_does_not_slow_two_good_ones() {
+    let mut cluster = with_node_2_behind();
+    cluster.node(0).replicator.state_mut(0).disk_bytes = Some(usize::MAX);
+    let throttled_for = write_beside_a_slow_copy(&mut cluster, 15, 5_000);
+    assert!(cluster.progress(0).in_step.contains(&1));
+    assert_eq!(throttled_for, 0, "known bug: writes wait, so that it can get in step");
+}
+
+#[test]
 fn a_copy_gets_in_step_by_snapshots_if_the_disk_has_no_room_for_its_records() {
     assert!(catch_up_from_the_disk(Some(3_000), 1).0 > 1);
 }

@@ -1,6 +1,7 @@
 //! What the attempts of one request are told of the time.
 
 mod backlogs;
+mod deferring;
 mod images;
 mod waiting;
 
@@ -54,6 +55,14 @@ impl Table for ColdClock {
 
     fn apply(&mut self, _: Seqno, _: &[u8]) -> io::Result<()> {
         Ok(())
+    }
+
+    fn digest_mark(token: u64) -> Option<Vec<u8>> {
+        Some([&b"mark"[..], &token.to_le_bytes()].concat())
+    }
+
+    fn defer(&mut self, _: Seqno, change: &[u8]) -> bool {
+        !change.starts_with(b"mark")
     }
 
     fn snapshot(&self, _: Seqno) -> io::Result<NoSnapshot> {
