@@ -45,13 +45,10 @@ fn editing_a_field_or_an_expiry_does_not_log_the_hash() {
     let mut active = Active::default();
     let names: Vec<_> = (0..1_000u32).map(u32::to_be_bytes).collect();
     active.commit(|txn| _ = txn.hash_set(b"h", names.iter().map(|name| (&name[..], &b"free"[..]))));
-    assert!(
-        active.commit(|txn| _ = txn.hash_set(b"h", [(&names[500][..], &b"held"[..])])).len()
-            < HEADER_BYTES + 25
-    );
-    assert!(
-        active.commit(|txn| _ = txn.hash_delete(b"h", [&names[3][..]])).len() < HEADER_BYTES + 25
-    );
+    let set = active.commit(|txn| _ = txn.hash_set(b"h", [(&names[500][..], &b"held"[..])]));
+    let delete = active.commit(|txn| _ = txn.hash_delete(b"h", [&names[3][..]]));
+    // Each also has the hash's new head, and the four bytes that order its row.
+    assert_eq!([set.len(), delete.len()], [HEADER_BYTES + 24, HEADER_BYTES + 20]);
     assert!(active.commit(|txn| _ = txn.set_expiry(b"h", Some(NOW))).len() < HEADER_BYTES + 20);
 }
 

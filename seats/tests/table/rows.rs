@@ -165,6 +165,24 @@ fn deleted_fields_make_room_at_once_and_their_tombstones_when_purged() {
 }
 
 #[test]
+fn deleting_fields_makes_room_and_never_takes_any() {
+    // A hash of rows, and one that is kept whole.
+    for value in [&[7; 100][..], &[7]] {
+        let mut active = Active::default();
+        active.table.spare_tombstones(true);
+        let names = Vec::from_iter((0..200).map(|seat| format!("seat{seat}").into_bytes()));
+        let fields = names.iter().map(|name| (&name[..], value));
+        active.commit(|txn| assert_eq!(txn.hash_set(b"hash", fields), Ok(200)));
+        let mut sizes = vec![active.table.memory_bytes()];
+        for name in &names[..50] {
+            active.commit(|txn| assert_eq!(txn.hash_delete(b"hash", [&name[..]]), Ok(1)));
+            sizes.push(active.table.memory_bytes());
+        }
+        assert!(sizes.iter().rev().is_sorted() && sizes[50] < sizes[0] * 85 / 100, "{sizes:?}");
+    }
+}
+
+#[test]
 fn memory_levels_off_while_fields_come_and_go_with_no_purge() {
     let mut active = Active::default();
     active.set_fields(0..5_000);
