@@ -47,7 +47,7 @@ pub struct Load {
     /// Requests a second.
     pub rate: u64,
     pub seed: u64,
-    /// Whether every fault will be noted in the history.
+    /// Whether every fault will be noted in the history. Such a cluster has no other clients either.
     pub has_all_faults: bool,
     /// Of seats to sell before it begins, and to read back throughout.
     pub sold_bytes: u64,
@@ -80,7 +80,7 @@ pub fn record(
     let end = std::thread::scope(|scope| {
         let probes = scope.spawn(|| run.keep_probing(admin, scope));
         let follower = death_log.map(|log| scope.spawn(|| run.follow(log)));
-        let scanner = scope.spawn(|| run.keep_scanning());
+        let scanner = scope.spawn(|| run.keep_scanning(!load.has_all_faults));
         let archive = scope.spawn(|| run.keep_reading_archive(load.sold_bytes));
         let end = run.load_and_read_back(admin, &load, meanwhile);
         run.is_over.store(true, Ordering::Relaxed);
