@@ -106,9 +106,7 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     /// The limit leaves out the time in which fragments flow, up to what the values need.
     pub fn settle(&mut self) -> Result<()> {
-        // A narrow link is a fault until its queue has drained, since new frames wait behind that.
-        let queues = self.machines.iter().map(|it| it.hardware.idle_at());
-        let mut give_up_at = queues.fold(self.now, Millis::max) + SETTLE_LIMIT;
+        let mut give_up_at = self.now + SETTLE_LIMIT;
         let (latest, mut flows_until) = (give_up_at + self.time_to_copy_values(), 0);
         loop {
             for node in self.node_ids() {

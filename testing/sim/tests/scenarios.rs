@@ -115,6 +115,21 @@ fn a_node_with_a_hung_or_slow_disk_is_relieved_with_no_long_gap() {
     }
 }
 
+/// No stall comes near the time for which a write may wait.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_few_short_stalls_leave_no_write_in_doubt() {
+    let stall = |it: Scenario, n: u64| it.fault(FAULT_AT + n * 260, Fault::Pause, 0, 200);
+    let busy = Scenario::new(3, 6).delays(8, 1).load(Load { interval: 2, ..Load::writes([0, 1]) });
+    // Most seeds show it.
+    for outcome in outcomes_of_seeds((0..5).fold(busy, stall), 30) {
+        let unknown = outcome.loads[0].refusals(|it| it == Refusal::Ambiguous);
+        let is_called_slow = matches!(outcome.called_slow.get(&0), Some((_, SlowCause::Process)));
+        assert!(is_called_slow || unknown == 0);
+        assert_eq!(unknown, 0, "known bug: it is called slow, and replaced with no handover");
+    }
+}
+
 #[test]
 fn disks_that_are_all_slow_move_nothing() {
     let rates = Rates { disk: 8 << 10, ..Rates::UNLIMITED };
@@ -321,6 +336,26 @@ fn handovers_admit_no_more_than_the_uplink_carries() {
         let outcome = scenario.run(seed, 200).unwrap();
         let unknown = outcome.loads.iter().map(|it| it.refusals(|it| it == Refusal::Ambiguous));
         assert!(outcome.handovers > 8 && unknown.sum::<usize>() == 0, "{outcome:?}");
+    }
+}
+
+/// Node 2 is cut off first, so node 0 has every commit, as an active or as a replica. So the checks
+/// allow no loss.
+#[test]
+fn a_forced_election_keeps_every_commit_of_the_one_copy_that_is_left() {
+    use Fault::{Isolation, Kill, LeaderChange, Pause, PowerLoss, Reset, SlowDisk};
+    const FORCED_AT: Millis = 4_000;
+    let scenario = (Scenario::new(3, 6).load(Load { read_percent: 30, ..Load::writes(0..6) }))
+        .fault(500, Isolation, 2, 600)
+        .destroy(FAULT_AT, 1)
+        .destroy(FAULT_AT, 2)
+        .force_elections(FORCED_AT);
+    for fault in [Kill, LeaderChange, Pause, PowerLoss, Reset, SlowDisk] {
+        for (seed, at) in (0..).zip([FAULT_AT, FORCED_AT + 2, FORCED_AT + 10, FORCED_AT + 40]) {
+            let outcome = scenario.clone().fault(at, fault, 0, 200).run(seed, 8_000);
+            let outcome = outcome.unwrap_or_else(|error| panic!("{fault} at {at}: {error:#}"));
+            assert_eq!(outcome.forced, 6, "{fault} at {at}");
+        }
     }
 }
 

@@ -19,9 +19,12 @@ use crate::coverage::Reached;
 use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::hardware::{Handicap, Rates};
+use crate::machine::Death;
 use crate::shape::Shape;
 use crate::sites::Sites;
 use crate::world::World;
+
+const FORCING_INTERVAL: Millis = 1_000;
 
 /// Times are in milliseconds from when the new cluster is first healthy, and its load starts.
 ///
@@ -41,6 +44,7 @@ pub struct Scenario {
     loads: Vec<Load>,
     script: Vec<(Millis, NodeId, Action)>,
     preferred_racks: Option<Vec<String>>,
+    forces_from: Millis,
     is_traced: bool,
 }
 
@@ -51,6 +55,7 @@ enum Action {
     SetHandicap(Handicap),
     Cut { to: NodeId, duration: Millis },
     HandOver(PartitionId),
+    Destroy,
 }
 
 impl Scenario {
@@ -61,6 +66,7 @@ impl Scenario {
             loads: Vec::new(),
             script: Vec::new(),
             preferred_racks: None,
+            forces_from: Millis::MAX,
             is_traced: false,
         }
     }
@@ -131,6 +137,17 @@ impl Scenario {
         self
     }
 
+    /// The node comes back with an empty disk, even if that is more than its partitions can bear.
+    pub fn destroy(mut self, at: Millis, node: NodeId) -> Self {
+        self.script.push((at, node, Action::Destroy));
+        self
+    }
+
+    /// From then on, an operator forces the elections that need it. The checks still allow no loss.
+    pub fn force_elections(self, from: Millis) -> Self {
+        Self { forces_from: from, ..self }
+    }
+
     /// Prints every frame, map and reply.
     pub fn traced(self) -> Self {
         Self { is_traced: true, ..self }
@@ -178,6 +195,11 @@ impl Scenario {
             for &(_, node, action) in self.script.iter().filter(|step| step.0 == time) {
                 act(world, node, action)?;
             }
+            if time.checked_sub(self.forces_from).is_some_and(|it| it % FORCING_INTERVAL == 0)
+                && let Some((_, controller)) = &world.control.leader
+            {
+                world.propose(controller.plan_force().command);
+            }
             connections.iter_mut().try_for_each(|it| it.send_if_due(world))?;
             world.run_for(1)?;
             outcome.note_map(&world.control.map, time);
@@ -205,6 +227,8 @@ fn act(world: &mut World<false>, node: NodeId, action: Action) -> Result<()> {
         Action::SetRates(rates) => world.machine(node).hardware.rates = rates,
         Action::SetHandicap(handicap) => world.machine(node).hardware.handicap = handicap,
         Action::Cut { to, duration } => world.cut(node, to, world.now + duration),
+        Action::Destroy => (world.spoil_disk(node, Fault::EmptyDisk, Death::PowerLoss))
+            .expect("any disk can be emptied"),
         Action::HandOver(partition) => {
             let epoch = world.control.map.assignment(partition).expect("it is in range").epoch;
             let step = Step::HandOver(Some(node));

@@ -19,6 +19,8 @@ pub struct Outcome {
     /// These two count each partition by itself. A handover that succeeds ends in an election.
     pub handovers: u64,
     pub elections: u64,
+    /// How many partitions have had a forced election.
+    pub forced: usize,
     /// When each node was first called slow, and why.
     pub called_slow: BTreeMap<NodeId, (Millis, SlowCause)>,
     /// When each node's weight first fell, and why.
@@ -64,6 +66,7 @@ impl Outcome {
 
     pub(super) fn note_map(&mut self, map: &Map, time: Millis) {
         self.actives = Vec::from_iter(map.partitions().map(|(_, it)| it.last_active));
+        self.forced = map.partitions().filter(|(_, it)| it.assignment.forced_epoch > 0).count();
         let excluded = map.partitions().flat_map(|(_, it)| &it.assignment.excluded);
         self.excluded_until.extend(excluded.map(|&node| (node, time)));
         for node in map.members().map(|member| member.info.id) {
