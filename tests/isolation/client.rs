@@ -9,6 +9,8 @@ use braidstream_bench::client::moved_to;
 use braidstream_seats::resp::{Connection, Value, write};
 use socket2::SockRef;
 
+use crate::on_sale::Loans;
+
 /// A client that waits this long for its node starts again on a new connection.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(20);
@@ -23,6 +25,7 @@ pub struct NoisyClient {
     pub replies_per_request: usize,
     pub in_flight: usize,
     pub habit: Habit,
+    pub loans: Loans,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,7 +44,8 @@ impl NoisyClient {
         write_request: impl Fn(usize, &mut Vec<u8>) + Send + Sync + 'static,
     ) -> Self {
         let (address, write_request) = (address.into(), Box::new(write_request));
-        Self { address, write_request, replies_per_request: 1, in_flight, habit: Habit::Pipelines }
+        let (habit, loans) = (Habit::Pipelines, Loans::Forbidden);
+        Self { address, write_request, replies_per_request: 1, in_flight, habit, loans }
     }
 
     /// Sends one command over and over.
@@ -96,6 +100,10 @@ impl NoisyClient {
             return Err(ErrorKind::ConnectionAborted.into());
         }
         let text = String::from_utf8_lossy(&text);
+        // A loan ends a `SCAN`. The next request starts another.
+        if self.loans == Loans::Allowed && text.starts_with("ERR partitions have moved") {
+            return Ok(());
+        }
         let expected = ["TRYAGAIN", "AMBIGUOUS", "CLUSTERDOWN", "exceeded its limit", "may search"];
         assert!(expected.iter().any(|part| text.contains(part)), "a noisy client got: {text}");
         Ok(())

@@ -12,6 +12,7 @@
 
 mod bystanders;
 mod client;
+mod complaints;
 mod crowd;
 mod dead_nodes;
 mod noise;

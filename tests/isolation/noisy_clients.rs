@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use braidstream_local::Turn;
 
-use crate::bystanders::{complaints, probe};
+use crate::bystanders::probe;
+use crate::client::NoisyClient;
+use crate::complaints::complaints;
 use crate::noise::{self, Noise};
 use crate::on_sale::{
-    Size, partitions_of, partitions_outside_the_on_sale, peak_resident_mib, start, start_on_sale,
+    Loans, Size, partitions_of, partitions_outside_the_on_sale, peak_resident_mib, start,
+    start_on_sale,
 };
 
 /// For the clients' buffers and replies, on top of the on-sale's own growth.
@@ -40,12 +43,16 @@ macro_rules! at_both_sizes {
         mod short {
             use super::*;
             $(#[test]
-            fn $noise() { run(Size::SHORT, noise::$noise, Reach::$reach).check(&PROMISED) })*
+            fn $noise() {
+                run(Size::SHORT, Loans::Forbidden, noise::$noise, Reach::$reach).check(&PROMISED)
+            })*
         }
         mod full {
             use super::*;
             $(#[test] #[ignore = "needs a release build and 32 cores"]
-            fn $noise() { run(Size::FULL, noise::$noise, Reach::$reach).check(&AT_FULL_SIZE) })*
+            fn $noise() {
+                run(Size::FULL, Loans::Allowed, noise::$noise, Reach::$reach).check(&AT_FULL_SIZE)
+            })*
         }
     };
 }
@@ -86,7 +93,7 @@ struct Seen {
     growth_mib: u64,
 }
 
-fn run(size: Size, noise: Noise, reach: Reach) -> Seen {
+fn run(size: Size, loans: Loans, noise: Noise, reach: Reach) -> Seen {
     let turn = if reach == Reach::TheDisk { Turn::alone() } else { Turn::shared() };
     let mut rig = start(size.nodes, turn);
     let partitions = partitions_of(&rig);
@@ -94,20 +101,20 @@ fn run(size: Size, noise: Noise, reach: Reach) -> Seen {
     if reach != Reach::Dozens {
         noisy.truncate(1);
     }
-    let clients = noise(&rig, &noisy[0]);
+    let clients = noise(&rig, &noisy[0]).into_iter().map(|it| NoisyClient { loans, ..it });
     let on_sale = start_on_sale(&rig, size.on_sale_rate, 5);
     thread::sleep(Duration::from_secs(1));
     let (resident_before, admin, stop) =
         (peak_resident_mib(&rig), rig.cluster.admin(), &AtomicBool::new(false));
     let (noisy_requests, probes, complaints) = thread::scope(|scope| {
-        let complaints = scope.spawn(|| complaints(&admin, stop));
+        let complaints = scope.spawn(|| complaints(&admin, loans, stop));
         let probes = Vec::from_iter(rig.addresses().iter().map(|address| {
             let here = partitions.iter().filter(|it| it.active == *address);
             let others =
                 Vec::from_iter(here.filter(|it| noisy.iter().all(|noisy| noisy.id != it.id)));
-            scope.spawn(move || probe(&others, stop))
+            scope.spawn(move || probe(&others, loans, stop))
         }));
-        let clients = Vec::from_iter(clients.into_iter().map(|it| scope.spawn(|| it.run(stop))));
+        let clients = Vec::from_iter(clients.map(|it| scope.spawn(|| it.run(stop))));
         thread::sleep(size.duration);
         stop.store(true, Relaxed);
         on_sale.stop();

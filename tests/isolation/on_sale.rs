@@ -29,6 +29,13 @@ impl Size {
         Self { nodes: 3, on_sale_rate: 2_000, duration: Duration::from_secs(2) };
 }
 
+/// Whether the balancer may lend actives, and take them back. No partition may ever fail over.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Loans {
+    Forbidden,
+    Allowed,
+}
+
 /// A partition as it was placed at the start.
 #[derive(Clone)]
 pub struct Partition {

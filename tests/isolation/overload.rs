@@ -10,9 +10,9 @@ use braidstream_local::{Turn, until};
 use braidstream_rig::{PATIENCE, Rig, connect};
 use braidstream_seats::resp::{Value, write};
 
-use crate::bystanders::complaints;
+use crate::complaints::complaints;
 use crate::crowd::{Crowd, Pace, Period};
-use crate::on_sale::{Disk, partitions_of, start_with};
+use crate::on_sale::{Disk, Loans, partitions_of, start_with};
 
 const CROWD: (usize, usize) = (10_000, 1);
 /// It is short, so that the best rate bears the cost of expiry too.
@@ -126,7 +126,7 @@ impl Trial {
     fn while_nothing_moves<R>(&mut self, run: impl FnOnce(&Self) -> R) -> R {
         let (admin, stop) = (self.rig.cluster.admin(), AtomicBool::new(false));
         let (result, said) = thread::scope(|scope| {
-            let said = scope.spawn(|| complaints(&admin, &stop));
+            let said = scope.spawn(|| complaints(&admin, Loans::Forbidden, &stop));
             let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run(self)));
             stop.store(true, Relaxed);
             (result.unwrap(), said.join().unwrap())
