@@ -14,6 +14,9 @@ use crate::on_sale::Loans;
 /// A client that waits this long for its node starts again on a new connection.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(20);
+/// A client that hangs up looks for a `MOVED` now and then, or a loan would end its noise.
+const CONNECTIONS_PER_LOOK: usize = 2_000;
+const LOOK: Duration = Duration::from_millis(2);
 
 /// Appends the request with this serial number.
 type WriteRequest = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
@@ -78,7 +81,14 @@ impl NoisyClient {
         }
         while !stop.load(Relaxed) {
             match self.habit {
-                Habit::HangsUp => break,
+                Habit::HangsUp => {
+                    let is_due = done.is_multiple_of(CONNECTIONS_PER_LOOK * self.in_flight);
+                    if is_due && self.loans == Loans::Allowed {
+                        connection.stream().set_read_timeout(Some(LOOK))?;
+                        self.receive(&mut connection).ok();
+                    }
+                    break;
+                }
                 Habit::NeverReads => thread::sleep(PAUSE),
                 Habit::Pipelines => {
                     (0..self.replies_per_request)
