@@ -41,7 +41,7 @@ Runs on 10 and 22 cores kept their files on tmpfs, so they say nothing of a disk
 
 These are `noisy_clients::full::*` in `isolation`, on `3c7b2c25` and 22 cores. **All failed.**
 
-The test is older than [the balancer](weights.md). It takes any new epoch for a failover, and its probes count `MOVED` as an error. Now a noisy client's node lends its other actives:
+The test was older than [the balancer](weights.md). It took any new epoch for a failover, and its probes counted `MOVED` as an error. Now a noisy client's node lends its other actives:
 `status`, polled during the runs, often showed 511 of 512 lent. With no noise, the on-sale gave one node just 1.25 times its share, which is where lending begins. That is the likely cause for `none`,
 whose first run was not polled, and whose second, made to look at the loads, passed.
 
@@ -76,7 +76,18 @@ Lending does not explain these:
 
 And in `walks`, lending ended the noisy client's own `SCAN`, once its node's requests were said to wait 1.5 s. The [manual](../docs/health.md#while-a-client-scans) allows that.
 
-The test is unchanged. It should either pin the actives at full size, as the overload tests do, or follow `MOVED` and tell a loan from a failover. Only the second would test the defaults.
+### Their replacement
+
+The loads and bounds are the same, and the balancer stays on. The short forms, which CI runs, still forbid any move. At full size:
+
+- A partition may have one election for each change of the node that it is lent to. Any other is a failover.
+- The probes follow `MOVED`, within the same bound on a write's wait, and read all three copies.
+- `status` may say that a node lacks the newest map only while one of its partitions changes hands.
+- A loan may end the noisy client's `SCAN`. The client that hangs up looks for `MOVED`, so that its noise follows its partition.
+
+We tried the 13 cases only on 3 nodes and four crowded cores, at 15,000 writes/s. Three had loans, of up to 1,286 actives, and passed. So did seven without loans.
+`hash_writes`, `churn` and `stale_reads` had no loan, and missed the bounds on time. The last also got 13 `TRYAGAIN`. With a node stopped for 2 s, `none` failed with "partitions failed over".
+`a_failover_does_not_pass_for_a_loan_even_once_the_actives_are_back` checks that in CI, with a kill.
 
 ## Deep pipelines
 
