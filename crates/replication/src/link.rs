@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use crate::credit::{ReceiveWindow, SendWindow};
 use crate::pacer::{Mark, Pacer};
 use crate::wire::{
-    Fragmented, Hello, LinkMessage, Reassembly, StreamId, TimeAnswer, TimeMessage, TimeQuestion,
+    Fragmented, Hello, LinkMessage, Reassembly, StreamId, TimeAnswer, TimeGuess, TimeMessage,
+    TimeQuestion,
 };
 use crate::{FIRST_OBSERVER_ID, Fullness, Incarnation, Millis, NodeId, PartitionId, Settings};
 
@@ -83,7 +84,7 @@ pub(crate) struct Link {
     pub time_answer: Option<TimeAnswer>,
     /// The peer's last question and its last answer, until the host takes them.
     pub heard_times: [Option<TimeMessage>; 4],
-    pub next_time_is_guess: bool,
+    pub next_time_guess: Option<TimeGuess>,
     /// The last round of questions that the peer was asked on this link, and the last that it answered.
     pub time_asked: u64,
     pub time_answered: u64,
@@ -141,7 +142,7 @@ impl Link {
             time_question: None,
             time_answer: None,
             heard_times: [None; 4],
-            next_time_is_guess: false,
+            next_time_guess: None,
             time_asked: 0,
             time_answered: 0,
             time_owed_since: now,

@@ -43,6 +43,8 @@ pub struct ClockRecord {
     pub corrected_at_ms: i64,
     #[serde(default)]
     pub guess_ends_at_ms: Option<i64>,
+    #[serde(default)]
+    pub agreed_offsets_ms: Option<[i64; 2]>,
     /// The offsets of the process's time namespace. Under others, the monotonic clock differs.
     pub time_namespace: String,
 }
@@ -138,6 +140,7 @@ mod tests {
             offset_ms: -7,
             corrected_at_ms: 9,
             guess_ends_at_ms: None,
+            agreed_offsets_ms: Some([-9, 3]),
             time_namespace: String::new(),
         };
         BootRecord { clock: Some(clock) }

@@ -54,6 +54,7 @@ impl ClockStore {
             offset: clock.offset_ms,
             corrected_at: clock.corrected_at_ms,
             guess_ends_at: clock.guess_ends_at_ms,
+            agreed_offsets: clock.agreed_offsets_ms,
         })
     }
 
@@ -67,12 +68,14 @@ impl ClockStore {
 
     /// A failure stops nothing, or any user who fills `/dev/shm` could stop the node.
     pub fn save(&mut self, clock: SavedClock) {
-        let SavedClock { offset, corrected_at, guess_ends_at } = *self.latest.insert(clock);
+        let SavedClock { offset, corrected_at, guess_ends_at, agreed_offsets } =
+            *self.latest.insert(clock);
         let time_namespace = self.time_namespace.clone();
         let clock = ClockRecord {
             offset_ms: offset,
             corrected_at_ms: corrected_at,
             guess_ends_at_ms: guess_ends_at,
+            agreed_offsets_ms: agreed_offsets,
             time_namespace,
         };
         let record = BootRecord { clock: Some(clock) };

@@ -3,8 +3,8 @@
 use braidstream_peer::{frame, parts};
 use braidstream_replication::wire::{
     BadFrame, Data, Direction, EndReason, Fragment, Hello, Lane, LinkMessage, LogMark,
-    MAX_FRAME_BYTES, Offer, Open, Record, TimeAnswer, TimeBound, TimeMessage, TimeQuestion,
-    ToConsumer, ToProducer, put_data, split_frame,
+    MAX_FRAME_BYTES, Offer, Open, Record, TimeAnswer, TimeBound, TimeGuess, TimeMessage,
+    TimeQuestion, ToConsumer, ToProducer, put_data, split_frame,
 };
 use braidstream_replication::{Branch, Fullness, History, HistoryId, LinkError, Snapshot, State};
 use braidstream_seats::table::{Effect, Entry, Scratch, Table, Value, decode_chunk};
@@ -82,7 +82,7 @@ fn the_example_frames_are_what_the_codec_writes() {
     let cost = put_data(&mut Vec::new(), PARTITION, 2, &changes);
     let end = |reason, seqno| ToConsumer::End { reason, seqno };
     let question = TimeQuestion { round: 3, asked_at: 900 };
-    let answer = TimeAnswer { question, steady: 30_000, wall: 30_002, lag: 2, is_guess: false };
+    let answer = TimeAnswer { question, steady: 30_000, wall: 30_002, lag: 2, guess: None };
     let bound = TimeBound { question, time: 30_001 };
     let fragment =
         Fragment { lane: Lane::Changes, offset: 0, length: 300_000, bytes: &[0x30, 0xac, 2] };
@@ -114,7 +114,7 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| LinkMessage::MapVersion(42).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Question(question)).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Answer(answer)).put(out)),
-        frame(|out| LinkMessage::TimeGuess.put(out)),
+        frame(|out| LinkMessage::TimeGuess(TimeGuess { margins: Some([40, 45]) }).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Bound(bound)).put(out)),
         frame(|out| LinkMessage::Time(TimeMessage::Passed(bound)).put(out)),
         frame(|out| LinkMessage::TakesFragments.put(out)),

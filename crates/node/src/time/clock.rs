@@ -18,6 +18,8 @@ pub struct SavedClock {
     pub corrected_at: i64,
     /// If it is still a guess from the boot, the monotonic time at which its wait ends.
     pub guess_ends_at: Option<i64>,
+    /// If it is still a guess, the least and the greatest offset that the members' answers allow.
+    pub agreed_offsets: Option<[i64; 2]>,
 }
 
 /// Clones share it.

@@ -12,7 +12,7 @@ use arrayvec::ArrayVec;
 use braidstream_cluster::{
     ClockReport, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD, MAX_STEP_BACK, Map, TimeBase,
 };
-use braidstream_replication::wire::{TimeAnswer, TimeMessage};
+use braidstream_replication::wire::{TimeAnswer, TimeGuess, TimeMessage};
 use braidstream_replication::{NodeId, PartitionId, Replicator, State};
 use smallvec::SmallVec;
 
@@ -47,8 +47,10 @@ pub(crate) struct Timekeeper {
     corrected_at: Time,
     /// When most members first agreed with the steady clock.
     agreed_at: Option<Time>,
-    /// See [`TimeAnswer::is_guess`].
+    /// See [`TimeAnswer::guess`].
     is_guess: bool,
+    /// See [`SavedClock::agreed_offsets`].
+    agreed_offsets: Option<[Time; 2]>,
     /// The newest round that had an answer when the readings began to call for a correction.
     disputed_in: Option<Round>,
     saved: Option<SavedClock>,
@@ -110,6 +112,7 @@ impl Timekeeper {
             corrected_at: clocks.monotonic,
             agreed_at: None,
             is_guess: true,
+            agreed_offsets: None,
             disputed_in: None,
             saved: None,
             answer_timeout: 2 * settings.answer_limit as Time,
@@ -143,6 +146,7 @@ impl Timekeeper {
             let guess_ends_at = saved.guess_ends_at.unwrap_or(self.clocks.monotonic);
             self.agreed_at = Some(guess_ends_at - self.answer_timeout);
             self.is_guess = self.clocks.monotonic < guess_ends_at;
+            self.agreed_offsets = saved.agreed_offsets;
         } else if self.estimate.version == 0 {
             let lead = map.clock_leads().of(self.node);
             let by_wall = self.clocks.monotonic + self.estimate.own_offset - lag - lead;
@@ -201,8 +205,10 @@ impl Timekeeper {
                 TimeMessage::Question(question) => {
                     let [steady, wall] =
                         [now + self.estimate.own_offset, wall].map(|it| it.max(0) as u64);
-                    let (lag, is_guess) = (self.estimate.lag, self.is_guess);
-                    let answer = TimeAnswer { question, steady, wall, lag, is_guess };
+                    let margins = self.margins().map(|it| it.map(Time::unsigned_abs));
+                    let (lag, guess) =
+                        (self.estimate.lag, self.is_guess.then_some(TimeGuess { margins }));
+                    let answer = TimeAnswer { question, steady, wall, lag, guess };
                     replicator.answer_time(peer, answer);
                     self.judge_asker(peer, question);
                 }
@@ -284,7 +290,8 @@ impl Timekeeper {
         let Clocks { monotonic, wall } = self.clocks;
         let steady = monotonic + self.estimate.own_offset;
         let (round, lag, is_guess) = (self.round, self.estimate.lag, self.is_guess);
-        Reading { round, steady, wall, lag, is_guess, asked_at: monotonic, answered_at: monotonic }
+        let (margins, asked_at, answered_at) = (self.margins(), monotonic, monotonic);
+        Reading { round, steady, wall, lag, is_guess, margins, asked_at, answered_at }
     }
 
     /// It compares the times in the answers as they are. By clocks' offsets, a leap could hide a freeze.
@@ -390,6 +397,7 @@ impl Timekeeper {
                 .agreed_at
                 .filter(|_| self.is_guess)
                 .map(|it| it + self.answer_timeout),
+            agreed_offsets: self.agreed_offsets.filter(|_| self.is_guess),
         };
         (self.agreed_at.is_some() && self.saved.replace(clock) != Some(clock)).then_some(clock)
     }

@@ -20,8 +20,9 @@ pub(super) struct Reading {
     pub wall: Time,
     /// By the peer's map.
     pub lag: Time,
-    /// See [`TimeAnswer::is_guess`].
+    /// See [`TimeAnswer::guess`].
     pub is_guess: bool,
+    pub margins: Option<[Time; 2]>,
     /// By this node's monotonic clock.
     pub asked_at: Time,
     pub answered_at: Time,
@@ -29,11 +30,13 @@ pub(super) struct Reading {
 
 impl Reading {
     pub fn new(answer: TimeAnswer, answered_at: Time) -> Self {
-        let [steady, wall, asked_at] = [answer.steady, answer.wall, answer.question.asked_at]
-            .map(|it| it.min(MAX_TIME) as Time);
+        let bounded = |it: u64| it.min(MAX_TIME) as Time;
+        let [steady, wall, asked_at] =
+            [answer.steady, answer.wall, answer.question.asked_at].map(bounded);
         let lag = answer.lag.clamp(-(MAX_TIME as Time), MAX_TIME as Time);
-        let (round, is_guess) = (answer.question.round, answer.is_guess);
-        Self { round, steady, wall, lag, is_guess, asked_at, answered_at }
+        let (round, is_guess) = (answer.question.round, answer.guess.is_some());
+        let margins = answer.guess.and_then(|it| it.margins).map(|it| it.map(bounded));
+        Self { round, steady, wall, lag, is_guess, margins, asked_at, answered_at }
     }
 
     /// The cluster time that both of its clocks show to have come.
@@ -47,6 +50,12 @@ impl Reading {
 
     pub fn greatest_offset(&self) -> Time {
         self.steady - self.asked_at
+    }
+
+    /// Where the time may be that most members agreed on with this guess.
+    pub fn agreed_offsets(&self) -> Option<[Time; 2]> {
+        let [ahead, behind] = self.margins?;
+        Some([self.least_offset() - ahead, self.greatest_offset() + behind])
     }
 
     pub fn is_behind(&self, offset: Time) -> bool {

@@ -39,8 +39,8 @@ impl<S: State> Replicator<S> {
             LinkMessage::Hello(link.own_hello).put(out);
         } else if link.peer.is_some() {
             out.append(&mut link.control);
-            if link.time_answer.is_some_and(|it| it.is_guess) {
-                LinkMessage::TimeGuess.put(out);
+            if let Some(guess) = link.time_answer.and_then(|it| it.guess) {
+                LinkMessage::TimeGuess(guess).put(out);
             }
             let question = link.time_question.take().map(TimeMessage::Question);
             for message in

@@ -114,8 +114,8 @@ pub enum LinkMessage {
     /// The version of the sender's cluster map.
     MapVersion(u64),
     Time(TimeMessage),
-    /// Sets [`TimeAnswer::is_guess`] in the next answer. Earlier releases skip it.
-    TimeGuess,
+    /// Sets [`TimeAnswer::guess`] in the next answer. Earlier releases skip it.
+    TimeGuess(TimeGuess),
     /// The sender can put [fragments](super::Fragment) together.
     TakesFragments,
     /// An observer is still working through data whose credit it has not returned.
@@ -177,8 +177,14 @@ pub struct TimeAnswer {
     pub wall: u64,
     /// How far cluster time is behind Unix time, by the node's map.
     pub lag: i64,
-    /// The steady clock was set from the wall clock at a boot, and is not yet confirmed.
-    pub is_guess: bool,
+    pub guess: Option<TimeGuess>,
+}
+
+/// The steady clock was set from the wall clock at a boot, and is not yet confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeGuess {
+    /// Once most members have agreed with it: how far it may be ahead of their time, and behind it.
+    pub margins: Option<[u64; 2]>,
 }
 
 /// What most members' clocks showed, at some moments after the question arrived.
@@ -244,7 +250,9 @@ impl LinkMessage {
                     &[],
                 );
             }
-            Self::TimeGuess => put(TIME_GUESS, &[], &[]),
+            Self::TimeGuess(TimeGuess { margins }) => {
+                put(TIME_GUESS, margins.as_slice().as_flattened(), &[])
+            }
             Self::Time(TimeMessage::Bound(TimeBound { question, time })) => {
                 put(TIME_BOUND, &[question.round, question.asked_at, time], &[]);
             }
@@ -301,9 +309,12 @@ impl LinkMessage {
                 steady: reader.varint()?,
                 wall: reader.varint()?,
                 lag: reader.varint()? as i64,
-                is_guess: false,
+                guess: None,
             })),
-            TIME_GUESS => Self::TimeGuess,
+            TIME_GUESS if reader.is_empty() => Self::TimeGuess(TimeGuess { margins: None }),
+            TIME_GUESS => {
+                Self::TimeGuess(TimeGuess { margins: Some([reader.varint()?, reader.varint()?]) })
+            }
             TIME_BOUND => Self::Time(TimeMessage::Bound(TimeBound::read(&mut reader)?)),
             TIME_PASSED => Self::Time(TimeMessage::Passed(TimeBound::read(&mut reader)?)),
             _ => return Ok(None),

@@ -14,8 +14,7 @@ fn ask_time(cluster: &mut Cluster, round: u64) {
         let Some((0, TimeMessage::Question(question))) = replicator.poll_time_message() else {
             panic!("node {peer} was not asked");
         };
-        replicator
-            .answer_time(0, TimeAnswer { question, steady: 0, wall: 0, lag: 0, is_guess: false });
+        replicator.answer_time(0, TimeAnswer { question, steady: 0, wall: 0, lag: 0, guess: None });
     }
     cluster.run(20);
 }

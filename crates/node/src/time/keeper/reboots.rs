@@ -31,29 +31,69 @@ impl Timekeeper {
         self.awaited_survivors().next().is_some()
     }
 
-    /// While guesses alone are a majority, the offset of the latest steady clock that is no guess.
+    /// While guesses alone are a majority, the offset of the latest steady clock that kept running.
     ///
     /// This node's own clock settles what the links' delays leave open. If the answers show that one
     /// to be wrong, only the least offset is sure to end no hold early.
     pub(super) fn limit_for_guesses(&self) -> Option<Time> {
-        let own = self.estimate.own_offset;
-        let least = self.latest_beside_most_guesses(Reading::least_offset)?;
-        let greatest = self.latest_beside_most_guesses(Reading::greatest_offset)?;
-        let is_wrong = own > greatest + MAX_ERROR as Time;
-        Some(if is_wrong { least } else { own.max(least).min(greatest) })
+        let all = self.readings.those(|_| true);
+        let guesses = all.values(self.is_guess, |it| it.is_guess).filter(|&it| it);
+        (guesses.count() >= self.majority()).then_some(())?;
+        // Another's guess takes this one back only once no silent member may know better.
+        let is_known = self.margins().is_some() || !self.awaits_a_survivor();
+        let agreed = self.latest(Reading::agreed_offsets).filter(|_| is_known);
+        // A clock that is behind what most have agreed on since a boot has lost time.
+        let running = self
+            .latest_confirmed()
+            .filter(|&[_, greatest]| agreed.is_none_or(|[least, _]| least <= greatest + SLACK));
+        let [least, greatest] = running.or(agreed)?;
+        let (own, is_wrong) = (self.estimate.own_offset, |it| it > greatest + MAX_ERROR as Time);
+        let most = self.readings.floor(self.majority(), own, Reading::least_offset)?;
+        Some(if is_wrong(own) {
+            least
+        } else if running.is_none() && !is_wrong(most) {
+            // The guess that was agreed with may be behind, and has to be able to catch up.
+            greatest
+        } else {
+            own.max(least).min(greatest)
+        })
     }
 
-    fn latest_beside_most_guesses(&self, offset: fn(&Reading) -> Time) -> Option<Time> {
+    fn latest_confirmed(&self) -> Option<[Time; 2]> {
+        self.latest(|it| (!it.is_guess).then(|| [it.least_offset(), it.greatest_offset()]))
+    }
+
+    /// The least and the greatest offset of the latest clock that has such `offsets`.
+    fn latest(&self, offsets: fn(&Reading) -> Option<[Time; 2]>) -> Option<[Time; 2]> {
         let all = self.readings.those(|_| true);
-        let own = (!self.is_guess).then_some(self.estimate.own_offset);
-        let offsets = || all.values(own, |it| (!it.is_guess).then(|| offset(it)));
-        (offsets().filter(Option::is_none).count() >= self.majority()).then_some(())?;
-        offsets().flatten().max()
+        let ranges = all.values(offsets(&self.own_reading()), offsets).flatten();
+        ranges.reduce(|a, b| [a[0].max(b[0]), a[1].max(b[1])])
+    }
+
+    /// How far this guess may be ahead of the time that most members agreed on with it, and behind it.
+    pub(super) fn margins(&self) -> Option<[Time; 2]> {
+        let [least, greatest] = self.agreed_offsets.filter(|_| self.is_guess)?;
+        let own = self.estimate.own_offset;
+        Some([(own - least).max(0), (greatest - own).max(0)])
+    }
+
+    /// Later answers only narrow the range, until the clock is moved out of it.
+    fn narrowed_offsets(&self) -> Option<[Time; 2]> {
+        let (own, majority) = (self.estimate.own_offset, self.majority());
+        // Other guesses may be ahead of the running clocks by as much as this one.
+        let running = self.latest_confirmed().map(|[least, _]| least.min(own));
+        let backed = running.or(self.hears_all().then_some(own))?;
+        let least = self.readings.floor(majority, own, Reading::least_offset)?.min(backed);
+        let greatest = self.readings.ceiling(majority, own, Reading::greatest_offset)?.max(own);
+        Some(match self.agreed_offsets {
+            Some([from, to]) if (from..=to).contains(&own) => [least.max(from), greatest.min(to)],
+            _ => [least, greatest],
+        })
     }
 
     /// One that is a little ahead of the running clocks stays a guess for a while, so that it still
     /// goes back if more machines turn out to have rebooted. So does one that may be behind. But none
-    /// stays for long, since a guess carries no hold through a step in which the others reboot.
+    /// stays for long, since a guess carries no hold through a step that is within its margins.
     pub(super) fn confirm_guess(&mut self) {
         if !self.is_guess {
             return;
@@ -62,6 +102,7 @@ impl Timekeeper {
         let has_waited = self.agreed_at.is_some_and(|it| now - it >= self.answer_timeout);
         if self.is_agreed() && !self.awaits_a_survivor() {
             self.agreed_at.get_or_insert(now);
+            self.agreed_offsets = self.narrowed_offsets();
             self.is_guess = !(has_waited || self.is_sure());
         } else if self.estimate.steady_gap == 0 {
             // Those that agreed have fallen silent, so they may be rebooting.

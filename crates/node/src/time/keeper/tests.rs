@@ -1,3 +1,4 @@
+mod agreed_guesses;
 mod corrections;
 mod far_survivors;
 mod freezes;
@@ -19,6 +20,14 @@ fn map_of(founders: NodeId, lag: Time) -> Map {
     let (mut map, members) = (Map::default(), (0..founders).map(info).collect());
     map.apply(&Command::Bootstrap { members, partitions: 1 }).unwrap();
     map.apply(&Command::RaiseClockLag { to: lag as u64 }).unwrap();
+    map
+}
+
+fn that_have_run(founders: NodeId) -> Map {
+    let mut map = map_of(founders, 0);
+    for info in Vec::from_iter(map.members().map(|it| it.info.clone())) {
+        map.apply(&Command::Register { info, token: 1, replaces: 0 }).unwrap();
+    }
     map
 }
 
@@ -69,7 +78,7 @@ impl Asker {
     fn reading(&self, steady: Time, wall: Time, lag: Time) -> Reading {
         let Timekeeper { round, asked_at, clocks, .. } = self.0;
         let (steady, wall, answered_at) = (NOW + steady, NOW + wall, clocks.monotonic);
-        Reading { round, steady, wall, lag, is_guess: false, asked_at, answered_at }
+        Reading { round, steady, wall, lag, is_guess: false, margins: None, asked_at, answered_at }
     }
 
     fn take(&mut self, peer: NodeId, reading: Reading) {
@@ -630,7 +639,12 @@ fn a_restored_clock_takes_up_a_days_drift_but_no_step() {
     let gain = |wall_gain: Time| {
         let clocks = Clocks { monotonic: DAY, wall: NOW + DAY + wall_gain };
         let clock = ClusterClock::new(clocks);
-        clock.restore(Some(SavedClock { offset: NOW, corrected_at: 0, guess_ends_at: None }));
+        clock.restore(Some(SavedClock {
+            offset: NOW,
+            corrected_at: 0,
+            guess_ends_at: None,
+            agreed_offsets: None,
+        }));
         let mut keeper = Timekeeper::new(0, clock, &Settings::default(), clocks);
         keeper.handle_map(&map_of(3, 0));
         keeper.estimate.own_offset - NOW

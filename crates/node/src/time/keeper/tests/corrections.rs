@@ -74,17 +74,9 @@ fn a_guess_that_is_a_little_behind_is_not_confirmed() {
     assert_eq!((asker.0.is_guess, asker.steady()), (false, 88));
 }
 
-fn five_that_have_run() -> Map {
-    let mut map = map_of(5, 0);
-    for info in Vec::from_iter(map.members().map(|it| it.info.clone())) {
-        map.apply(&Command::Register { info, token: 1, replaces: 0 }).unwrap();
-    }
-    map
-}
-
 /// Node 0 of five. Four have booted after a step of a minute, and node 4 is silent.
 fn four_of_five_after_a_boot() -> Asker {
-    let mut asker = Asker::booted_at(MINUTE, &five_that_have_run());
+    let mut asker = Asker::booted_at(MINUTE, &that_have_run(5));
     for time in [0, MINUTE] {
         asker.0.clocks = Clocks { monotonic: time, wall: NOW + MINUTE + time };
         asker.ask();
@@ -227,7 +219,7 @@ fn a_guess_that_most_agreed_with_just_before_they_went_off_carries_holds_through
 #[should_panic(expected = "known bug:")]
 fn guesses_go_back_to_a_running_clock_only_once_no_silent_one_may_be_later() {
     for error in [0, MINUTE] {
-        let mut asker = Asker::booted_at(0, &five_that_have_run());
+        let mut asker = Asker::booted_at(0, &that_have_run(5));
         for time in [0, MINUTE] {
             asker.wait_until(time);
             asker.ask();
@@ -245,7 +237,7 @@ fn guesses_go_back_to_a_running_clock_only_once_no_silent_one_may_be_later() {
 #[test]
 #[should_panic(expected = "known bug:")]
 fn no_wait_confirms_a_guess_that_may_still_have_to_go_back() {
-    let mut asker = Asker::booted_at(0, &five_that_have_run());
+    let mut asker = Asker::booted_at(0, &that_have_run(5));
     asker.hear_guess(1, 0);
     asker.hear(3, -90, 0);
     assert!(asker.0.agreed_at.is_some());

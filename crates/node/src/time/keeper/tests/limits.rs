@@ -89,18 +89,6 @@ fn slow_answers_confirm_no_guess_that_is_far_behind_however_long_they_come() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_machine_that_booted_a_second_before_the_others_carries_holds_through_a_step() {
-    let mut asker = Asker::one_of(3);
-    asker.wait_until(80);
-    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 40, 40));
-    asker.0.clocks = Clocks { monotonic: 1_000, wall: NOW + MINUTE + 1_000 };
-    asker.ask();
-    [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, MINUTE + 1_000));
-    assert_ne!(asker.is_after(2, 2_000), Some(true), "known bug: its clock is still a guess");
-}
-
 /// Three of five show it to be behind, but never in one round.
 #[test]
 #[should_panic(expected = "known bug:")]

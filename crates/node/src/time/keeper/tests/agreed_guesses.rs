@@ -1,0 +1,88 @@
+//! A guess that most members have agreed with, while it waits to be confirmed.
+
+use super::*;
+
+/// Node 0 has booted with a right clock, and its links take 40 ms each way.
+fn agreed_over_slow_links() -> Asker {
+    let mut asker = Asker::one_of(3);
+    asker.wait_until(80);
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 40, 40));
+    assert!(asker.0.is_guess);
+    asker
+}
+
+impl Asker {
+    fn hear_from(&mut self, peer: NodeId, other: &Self) {
+        let Reading { steady, wall, is_guess, margins, .. } = other.0.own_reading();
+        self.take(peer, Reading { steady, wall, is_guess, margins, ..self.reading(0, 0, 0) });
+    }
+
+    fn restart(&mut self) {
+        let clock = ClusterClock::new(self.0.clocks);
+        clock.restore(self.0.take_unsaved());
+        *self = Self(
+            Timekeeper::new(0, clock, &Settings::default(), self.0.clocks),
+            Timeline::default(),
+        );
+        self.0.handle_map(&map_of(3, 0));
+        self.ask();
+    }
+}
+
+#[test]
+fn a_machine_that_booted_a_second_before_the_others_carries_holds_through_a_step() {
+    for is_restarted in [false, true] {
+        let mut asker = agreed_over_slow_links();
+        asker.0.clocks = Clocks { monotonic: 1_000, wall: NOW + MINUTE + 1_000 };
+        if is_restarted {
+            asker.restart();
+        }
+        asker.ask();
+        [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, MINUTE + 1_000));
+        assert_eq!((asker.steady(), asker.is_after(2, 2_000)), (1_000, None));
+    }
+}
+
+#[test]
+fn machines_that_boot_after_a_step_go_back_to_an_agreed_guess_in_their_first_round() {
+    let mut first = agreed_over_slow_links();
+    first.0.clocks = Clocks { monotonic: 1_000, wall: NOW + MINUTE + 1_000 };
+    let mut asker = Asker::booted_at(MINUTE + 1_000, &map_of(3, 0));
+    asker.hear_from(1, &first);
+    asker.hear_guess(2, MINUTE + 1_000);
+    assert_eq!((asker.steady(), asker.is_after(1, 2_000)), (1_000, Some(false)));
+}
+
+#[test]
+fn an_agreed_guess_that_may_be_far_behind_takes_no_right_one_back_and_catches_up() {
+    let mut slow = Asker::booted_at(-2_000, &map_of(3, 0));
+    slow.0.clocks = Clocks { monotonic: 750, wall: NOW - 1_250 };
+    [1, 2].into_iter().for_each(|peer| slow.hear(peer, 0, 0));
+    let mut right = Asker::booted_at(750, &map_of(3, 0));
+    right.hear_from(1, &slow);
+    right.hear_guess(2, 750);
+    slow.ask();
+    [1, 2].into_iter().for_each(|peer| slow.hear_guess(peer, 750));
+    assert_eq!([slow.steady(), right.steady()], [750; 2]);
+}
+
+/// The two would then outvote the third.
+#[test]
+fn no_guess_follows_a_frozen_one_before_the_last_member_has_answered() {
+    let mut asker = Asker::booted_at(1_000, &that_have_run(3));
+    asker.hear_from(1, &agreed_over_slow_links());
+    assert_eq!((asker.steady(), asker.start(1)), (1_000, None));
+}
+
+#[test]
+fn no_guess_follows_a_clock_that_froze_after_one_of_them_was_agreed_with() {
+    let mut first = agreed_over_slow_links();
+    first.wait_until(1_000);
+    let mut second = Asker::booted_at(1_000, &map_of(3, 0));
+    first.ask();
+    first.hear_from(1, &second);
+    first.hear(2, 500, 500);
+    second.hear_from(1, &first);
+    second.hear(2, 500, 500);
+    assert_eq!([first.steady(), second.steady()], [1_000; 2]);
+}
