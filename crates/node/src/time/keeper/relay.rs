@@ -72,9 +72,7 @@ impl Timekeeper {
     }
 
     pub(super) fn take_passed(&mut self, peer: NodeId, TimeBound { question, time }: TimeBound) {
-        // Holds may have started from an earlier time since then.
-        let outdated = self.round_before_lag.max(self.relay.round_before_step_back);
-        if self.is_current(peer, question) && question.round > outdated {
+        if self.is_current(peer, question) && question.round > self.last_outdated_round() {
             let offset = time.min(MAX_TIME) as Time - self.clocks.monotonic;
             self.relay.least_offset = self.relay.least_offset.max(Some(offset));
         }

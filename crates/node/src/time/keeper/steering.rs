@@ -36,10 +36,25 @@ impl Timekeeper {
     /// Moves only as far as most members show to be needed, so never past a right clock. Going back
     /// makes holds last longer, so most wall clocks may ask for that too.
     fn corrected_offset(&mut self) -> Time {
-        let own = self.relay.least_offset.take().into_iter().fold(self.settle_dispute(), Time::max);
+        let floors = [self.relay.least_offset.take(), self.floor_for_guess()];
+        let own = floors.into_iter().flatten().fold(self.settle_dispute(), Time::max);
         let limits =
             [self.step_back(own), self.relay.greatest_offset.take(), self.limit_for_guesses()];
         held_back(own, limits)
+    }
+
+    /// A guess that most agree with goes by their latest answers, even if no one round had them all.
+    /// If it were confirmed while behind, it would take the next guesses back with it.
+    fn floor_for_guess(&self) -> Option<Time> {
+        (self.is_guess && self.agreed_at.is_some() && self.is_agreed()).then_some(())?;
+        let answers = self.readings.those(|it| it.round > self.last_outdated_round());
+        let reached = |it: &Reading| it.reached(self.estimate.lag.max(it.lag)) - it.answered_at;
+        answers.floor(self.majority(), self.estimate.own_offset, reached)
+    }
+
+    /// Holds may have started from an earlier time since this round.
+    pub(super) fn last_outdated_round(&self) -> Round {
+        self.round_before_lag.max(self.relay.round_before_step_back)
     }
 
     /// An old answer may be from a clock that has been corrected since. With a later one from another

@@ -86,3 +86,15 @@ fn no_guess_follows_a_clock_that_froze_after_one_of_them_was_agreed_with() {
     second.hear(2, 500, 500);
     assert_eq!([first.steady(), second.steady()], [1_000; 2]);
 }
+
+/// Three of five show it to be behind, but never in one round.
+#[test]
+fn members_that_answer_in_turn_confirm_no_guess_that_is_80_ms_behind() {
+    let mut asker = Asker::booted_at(-80, &map_of(5, 0));
+    for (time, peers) in [(0, [1, 2]), (2_000, [1, 3]), (4_000, [1, 2])] {
+        asker.0.clocks = Clocks { monotonic: time, wall: NOW + time - 80 };
+        asker.ask();
+        peers.into_iter().for_each(|peer| asker.hear(peer, time, time));
+    }
+    assert_eq!((asker.0.is_guess, asker.steady()), (false, 4_000));
+}

@@ -88,16 +88,3 @@ fn slow_answers_confirm_no_guess_that_is_far_behind_however_long_they_come() {
         asker.ask();
     }
 }
-
-/// Three of five show it to be behind, but never in one round.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn members_that_answer_in_turn_confirm_no_guess_that_is_80_ms_behind() {
-    let mut asker = Asker::booted_at(-80, &map_of(5, 0));
-    for (time, peers) in [(0, [1, 2]), (2_000, [1, 3]), (4_000, [1, 2])] {
-        asker.0.clocks = Clocks { monotonic: time, wall: NOW + time - 80 };
-        asker.ask();
-        peers.into_iter().for_each(|peer| asker.hear(peer, time, time));
-    }
-    assert!(asker.0.is_guess || asker.steady() >= 3_940, "known bug: waiting confirms it");
-}
