@@ -7,7 +7,10 @@ use braidstream_chaos::lab::network::{Plane, Trouble};
 
 use super::sale::{FIVE_MINUTES, Sale};
 use super::seats::{SEAT, Seats, assert_refused};
-use super::{TEN_MINUTES, set_clock, shut_down, unix_millis, wait_for_time, while_paused};
+use super::{
+    TEN_MINUTES, eventually, set_clock, shut_down, time_error, unix_millis, wait_for_time,
+    while_paused,
+};
 
 use crate::support::{running, small, start_and_wait};
 
@@ -98,6 +101,29 @@ fn two_machines_that_boot_after_a_step_do_not_outvote_the_one_that_kept_running(
     wait_for_time(&mut rig, TEN_MINUTES);
     let ends = ends.start() + TEN_MINUTES * 1_000..=ends.end() + TEN_MINUTES * 1_000;
     assert_eq!(seats.assert_whole_or_absent(&rig, ends), seats.keys.len());
+}
+
+/// Over such links its clock stays a guess for a few seconds.
+#[test]
+fn a_far_machine_that_booted_just_before_the_others_carries_holds_through_a_step() {
+    const HOLD_MS: i64 = 300_000;
+    let mut rig = small(3).shim_and_proxies().open();
+    start_and_wait(&mut rig);
+    wait_for_time(&mut rig, 0);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    let ends = seats.hold(HOLD_MS);
+    rig.network.trouble(Trouble::Delay(Duration::from_millis(50)), |it| it.plane == Plane::Link);
+    rig.cluster.power_off(0).unwrap();
+    rig.cluster.start(0).unwrap();
+    eventually("node 0 tells the time", || time_error(0, || rig.ask(0, &["TIME"])));
+    (1..3).for_each(|node| rig.cluster.power_off(node).unwrap());
+    rig.network.heal();
+    (0..3).for_each(|node| set_clock(&rig, node, TEN_MINUTES));
+    (1..3).for_each(|node| rig.cluster.start(node).unwrap());
+    wait_for_time(&mut rig, TEN_MINUTES);
+    // They may be late by however long node 0's answers took.
+    let earliest = ends.start() + TEN_MINUTES * 1_000;
+    assert_eq!(seats.assert_whole_or_absent(&rig, earliest..=earliest + HOLD_MS), seats.keys.len());
 }
 
 /// The pause keeps up what is otherwise a moment: the booted nodes hear each other first.
