@@ -220,8 +220,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     /// While most machines have only a guess of the time, they yield to one that kept running. Cluster
     /// time may then lose what that one has lost in freezes, and no more.
     pub fn allow_for_a_frozen_survivor(&mut self) {
-        let wait = 2 * self.shape.node.answer_limit;
-        let guesses = |node: NodeId| self.machines[node as usize].clock.is_guess(self.now, wait);
+        let guesses = |node: NodeId| !self.machines[node as usize].clock.knows_the_time();
         if self.control.map.most_members(guesses) {
             let survivors = self.wrong_clocks.frozen.extract_if(.., |&node, _| !guesses(node));
             if let Some(loss) = survivors.map(|(_, frozen_for)| frozen_for).max() {

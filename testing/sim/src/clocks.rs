@@ -31,8 +31,6 @@ pub struct MachineClock {
     /// It has been part of a cluster at rest since it booted, so a new process must know the time.
     pub must_remember: bool,
     pub saved: Option<SavedClock>,
-    /// The time of this boot's first save, as a node counts it.
-    first_saved_at: Option<i64>,
 }
 
 impl MachineClock {
@@ -70,24 +68,8 @@ impl MachineClock {
         self.must_remember || self.saved.is_some()
     }
 
-    pub fn save(&mut self, clock: SavedClock, now: Millis) {
-        self.saved = Some(clock);
-        self.first_saved_at = self.first_saved_at.or(Some(self.since_boot(now)));
-    }
-
-    fn since_boot(&self, now: Millis) -> i64 {
-        Clocks::from(self.read(now)).monotonic
-    }
-
-    /// Whatever its process says, a clock stays a guess only for `wait` after its first save.
-    pub fn is_guess(&self, now: Millis, wait: Millis) -> bool {
-        let may_wait =
-            self.first_saved_at.is_some_and(|it| self.since_boot(now) < it + wait as i64);
-        !self.must_remember && self.saved.is_none_or(|it| it.guess_ends_at.is_some() && may_wait)
-    }
-
     pub fn reboot(&mut self) {
-        (self.must_remember, self.saved, self.first_saved_at) = (false, None, None);
+        (self.must_remember, self.saved) = (false, None);
     }
 
     pub fn slew(&mut self, size: i64) {

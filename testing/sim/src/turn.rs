@@ -47,8 +47,7 @@ impl<const DURABLE: bool> Host<WatchedTable<DURABLE>> for Turn<'_, DURABLE> {
     }
 
     fn save_clock(&mut self, clock: braidstream_node::SavedClock) {
-        let now = self.world.now;
-        self.world.machine(self.process.id.node).clock.save(clock, now);
+        self.world.machine(self.process.id.node).clock.saved = Some(clock);
         // Answers from before a freeze may have confirmed a guess.
         self.world.allow_for_a_frozen_survivor();
     }
