@@ -98,3 +98,15 @@ fn members_that_answer_in_turn_confirm_no_guess_that_is_80_ms_behind() {
     }
     assert_eq!((asker.0.is_guess, asker.steady()), (false, 4_000));
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_step_within_the_margin_of_a_guess_ends_no_hold() {
+    let mut asker = Asker::one_of(3);
+    asker.wait_until(300);
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 300, 300));
+    asker.0.clocks.wall += 250;
+    asker.ask();
+    [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, 550));
+    assert_ne!(asker.is_after(2, 500), Some(true), "known bug: it passes for the answers' delay");
+}

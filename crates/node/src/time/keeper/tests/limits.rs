@@ -88,3 +88,15 @@ fn slow_answers_confirm_no_guess_that_is_far_behind_however_long_they_come() {
         asker.ask();
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_minority_of_answers_confirms_no_guess_that_is_80_ms_behind() {
+    let mut asker = Asker::booted_at(-80, &map_of(5, 0));
+    for time in [0, 2_000, 4_000] {
+        asker.0.clocks = Clocks { monotonic: time, wall: NOW + time - 80 };
+        asker.ask();
+        [1, 2].into_iter().for_each(|peer| asker.hear(peer, time, time));
+    }
+    assert!(asker.0.is_guess || asker.steady() >= 3_940, "known bug: waiting confirms it");
+}
