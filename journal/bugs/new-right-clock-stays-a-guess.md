@@ -11,7 +11,6 @@ Rank 1. Fixed. It was not shown on real processes.
 That had no time limit either. A clock that could not catch up stayed a guess for good, so reboots of the others after a step would have ended holds early.
 
 **Fix.** A clock may be 30 ms behind, as a right one can be at a boot. One that most members agree with is confirmed after 3.5 s in any case.
-The simulator took every saved clock for a confirmed one, and now goes by [the record's mark](new-slow-answers-confirm-a-guess.md).
 
 **Cost.** If the others then reboot, holds last longer by what that clock trails.
 
