@@ -140,7 +140,7 @@ mod tests {
             offset_ms: -7,
             corrected_at_ms: 9,
             guess_ends_at_ms: None,
-            agreed_offsets_ms: Some([-9, 3]),
+            agreed_offsets_ms: None,
             time_namespace: String::new(),
         };
         BootRecord { clock: Some(clock) }
