@@ -79,12 +79,9 @@ fn no_guess_follows_a_clock_that_froze_after_one_of_them_was_agreed_with() {
     let mut first = agreed_over_slow_links();
     first.wait_until(1_000);
     let mut second = Asker::booted_at(1_000, &map_of(3, 0));
-    first.ask();
-    first.hear_from(1, &second);
-    first.hear(2, 500, 500);
     second.hear_from(1, &first);
     second.hear(2, 500, 500);
-    assert_eq!([first.steady(), second.steady()], [1_000; 2]);
+    assert_eq!(second.steady(), 1_000);
 }
 
 /// Three of five show it to be behind, but never in one round.

@@ -170,6 +170,7 @@ fn the_wait_of_a_guess_runs_on_while_its_process_is_down() {
 fn a_right_clock_that_booted_a_little_behind_follows_no_frozen_one() {
     let mut asker = Asker::one_of(3);
     [1, 2].into_iter().for_each(|peer| asker.hear(peer, 15, 0));
+    assert!(!asker.0.is_guess);
     asker.wait_until(300);
     asker.ask();
     asker.take(1, Reading { is_guess: true, ..asker.reading(315, 300, 0) });
@@ -185,6 +186,7 @@ fn a_clock_that_stays_a_little_behind_carries_holds_through_a_step() {
         asker.ask();
         asker.hear(1, time + 50, time + 50);
     }
+    assert!(!asker.0.is_guess);
     asker.ask();
     [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, 2 * MINUTE));
     assert_eq!((asker.steady(), asker.is_after(asker.0.round, MINUTE + 1_000)), (MINUTE, None));
