@@ -1,5 +1,6 @@
 //! Rule N3: recoveries, copies and fences.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 
 use braidstream_cluster::LineageId;
@@ -217,4 +218,29 @@ fn a_sole_survivor_needs_the_operator_after_each_restart() {
     assert!(!cluster.is_leading(4));
     cluster.recover(&replacing([first]), &[4]);
     assert_eq!(cluster.lineage(4).replaces, [old, first].into());
+}
+
+#[test]
+fn a_disk_that_was_blank_before_a_recovery_takes_no_vote_from_the_survivors() {
+    let mut cluster = Cluster::new(3, 0);
+    // Each start raises the numbers of the runs.
+    for _ in 0..3 {
+        cluster.start_all(0..3);
+        cluster.await_voters(&[0, 1, 2]);
+        cluster.settle();
+        cluster.kill_at_once(&[0, 1, 2]);
+    }
+    cluster.wipe(1);
+    (0..2).for_each(|id| cluster.start(id));
+    let runs = cluster.control(1).node().runs.clone();
+    eventually("the blank node has heard of the runs", || runs.known().get(0));
+    cluster.on(1, async |_| runs.sync(0).await).unwrap();
+    let blank_disk = std::fs::read(cluster.log_file(1)).unwrap();
+    cluster.recover(&replacing([cluster.lineage(0).id]), &[0, 1]);
+
+    cluster.kill(1);
+    cluster.wipe(1);
+    cluster.write_log(1, &blank_disk);
+    cluster.start_all([1]);
+    assert!(!cluster.control(0).node().process.was_outbid.load(Relaxed));
 }
