@@ -339,13 +339,15 @@ fn handovers_admit_no_more_than_the_uplink_carries() {
     }
 }
 
-/// Node 2 is cut off first, so node 0 has every commit, as an active or as a replica. So the checks
-/// allow no loss.
+/// Node 2 loses node 1 first, and then node 0. So node 0 has every commit, as an active or as a
+/// replica, and the checks allow no loss.
 #[test]
 fn a_forced_election_keeps_every_commit_of_the_one_copy_that_is_left() {
     use Fault::{Isolation, Kill, LeaderChange, Pause, PowerLoss, Reset, SlowDisk};
     const FORCED_AT: Millis = 4_000;
     let scenario = (Scenario::new(3, 6).load(Load { read_percent: 30, ..Load::writes(0..6) }))
+        .cut(400, 1, 2, 700)
+        .cut(400, 2, 1, 700)
         .fault(500, Isolation, 2, 600)
         .destroy(FAULT_AT, 1)
         .destroy(FAULT_AT, 2)
