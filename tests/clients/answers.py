@@ -9,6 +9,7 @@ import declined_cards
 import overdue_fans
 import php_answers
 import redirections
+import subscribers
 from nodes import Nodes, free_base_port
 
 CHECKS = [
@@ -30,6 +31,8 @@ CHECKS = [
     celery_jobs.check_full_cluster,
     celery_jobs.expect_stranded_jobs,
     celery_jobs.check_celery,
+    subscribers.expect_valkey_py_to_raise_moved,
+    subscribers.expect_redis_py_to_stay_with_a_dead_node,
 ]
 
 
