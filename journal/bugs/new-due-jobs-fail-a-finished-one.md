@@ -10,4 +10,4 @@ Rank 1. Fixed in the manual's recipe.
 
 **What is left.** Other scripts of BullMQ can pass the limit on large queues: `clean` of waiting jobs, `promoteJobs`, `retryJobs`, and flows of 900 children. They fail, and change nothing.
 
-**Test.** The job `costly` in `tests/clients/node/bullmq-outage.js`, which puts the error in at the client.
+**Test.** The job `costly` in `tests/clients/node/bullmq-outage.js`, which puts the error in at the client. `bullmq-clean.js` expects `clean` to fail.

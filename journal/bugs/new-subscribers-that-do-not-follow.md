@@ -14,7 +14,7 @@ The manual first said only to subscribe again. A second tester (a model) showed 
 **What remains.** iovalkey gives no name, and to close every nameless subscriber would cost those that do follow their other channels' messages.
 
 **Tests.** `a_redis_py_subscriber_is_closed_when_its_channel_leaves`, in `tests/routing/redirections.rs`, has a valkey-py connection too. Beside it,
-`a_nameless_subscriber_that_ignores_sunsubscribe_hears_on_or_gets_an_error` is expected to fail.
+`a_nameless_subscriber_that_ignores_sunsubscribe_hears_on_or_gets_an_error` is expected to fail. `tests/clients/subscribers.py` expects the errors of the real valkey-py and redis-py.
 
 **Judged on paper.** iovalkey's subscriber does have a connection name, and picks another node at random when it is closed. But it ignores the `MOVED` there, so each wrong node would have to close it too.
 It reconnects with no pause, so one that does not know the right node would do that for ever, and lose its plain channels too.

@@ -33,6 +33,7 @@ CHECKS = [
     celery_jobs.check_celery,
     subscribers.expect_valkey_py_to_raise_moved,
     subscribers.expect_redis_py_to_stay_with_a_dead_node,
+    bullmq_jobs.expect_clean_to_fail,
 ]
 
 

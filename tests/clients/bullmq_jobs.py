@@ -37,3 +37,9 @@ def expect_failures_without_settings(nodes: Nodes) -> None:
     run("node", PROGRAMS / "bullmq-reconnect.js", "stock", *pids, HOST, nodes.port)
     nodes.wait_healthy()
     print("known bug: BullMQ failed without the manual's settings")
+
+
+def expect_clean_to_fail(nodes: Nodes) -> None:
+    """Known bug: to remove even one waiting job, `clean` searches the whole queue in one script."""
+    run("node", PROGRAMS / "bullmq-clean.js", HOST, nodes.port)
+    print("known bug: BullMQ could not clean a long queue of waiting jobs")
