@@ -108,11 +108,7 @@ impl Identity {
     pub async fn adopt(&self, lineage: &Lineage) -> io::Result<()> {
         let _turn = self.adopting.lock().await;
         match self.standing() {
-            Standing::Blank => {
-                // The change of lineage writes out the whole state.
-                self.store.state().forget_runs_unless_of(lineage);
-                self.store.change(Change::Lineage(lineage.clone()), None).await?;
-            }
+            Standing::Blank => self.store.change(Change::Lineage(lineage.clone()), None).await?,
             Standing::Founding(id) if id == lineage.id => {}
             _ => return Ok(()),
         }

@@ -18,18 +18,12 @@ pub struct RunRecord {
 
 impl RunRecord {
     pub fn new(store: Store) -> Self {
-        // A blank node may yet forget its runs, and then learn lower ones.
-        let kept = Some(store.state()).filter(|it| it.lineage.is_some()).map(|it| it.runs.clone());
-        let synced = Mutex::new(kept.unwrap_or_default());
+        let synced = Mutex::new(store.state().runs.clone());
         Self { store, synced, has_news: Notify::new() }
     }
 
-    /// A blank node shows none of a log that it has yet to rejoin, since the call that carries them
-    /// may be the one that takes it into another.
     pub fn known(&self) -> Runs {
-        let state = self.store.state();
-        let may_be_foreign = state.lineage.is_none() && state.runs_log.is_some();
-        if may_be_foreign { Runs::default() } else { state.runs.clone() }
+        self.store.state().runs.clone()
     }
 
     /// What a Raft message carries. `None` if this process has been replaced, and must send none.

@@ -43,9 +43,6 @@ pub struct Stored {
     pub runs: Runs,
     /// The last run that voted, or was about to, with this disk.
     pub own_run: Option<Run>,
-    /// The log that those runs are of. Each log numbers its runs anew.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub runs_log: Option<LineageId>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -107,14 +104,10 @@ impl Stored {
             heard: Applied::default(),
             runs: Runs::default(),
             own_run: None,
-            runs_log: None,
         }
     }
 
     pub fn apply(&mut self, change: Change) {
-        if matches!(change, Change::Runs(_) | Change::OwnRun(_)) {
-            self.runs_log = self.lineage.as_ref().map(Lineage::log);
-        }
         match change {
             Change::Vote(vote) => self.vote = vote,
             Change::Append(entries) => self.entries.extend(entries),
@@ -131,14 +124,6 @@ impl Stored {
             Change::Heard(_) => {}
             Change::Runs(runs) => self.runs.merge(&runs),
             Change::OwnRun(run) => self.own_run = Some(run),
-        }
-    }
-
-    /// A disk with no history forgets its lineage in a restart, but not its runs. In another log,
-    /// those would outbid the voters that are running.
-    pub fn forget_runs_unless_of(&mut self, lineage: &Lineage) {
-        if self.runs_log.take_if(|log| *log != lineage.log()).is_some() {
-            (self.runs, self.own_run) = Default::default();
         }
     }
 
@@ -198,7 +183,6 @@ impl Stored {
             prepared_earlier: Vec::new(),
             runs: Runs::default(),
             own_run: None,
-            runs_log: None,
             snapshot: start,
         };
     }
