@@ -12,6 +12,7 @@ mod huge_pages;
 mod hung_reads;
 mod kills;
 mod limits;
+mod loaded_values;
 mod model;
 mod moves;
 mod on_disk;

@@ -4,6 +4,8 @@
 //! it. Whatever else takes memory is given up in time, so that the process stays under a ceiling a
 //! little above the limit. Growth is refused at the limit, the ceiling or the capacity.
 
+use std::collections::BTreeMap;
+
 use braidstream_log::Stats;
 use braidstream_replication::{Fullness, Millis};
 
@@ -70,6 +72,8 @@ pub(crate) struct Memory {
     pub is_overrun: bool,
     /// A death has left a partition that cannot even be read until this node has caught up.
     pub is_needed: bool,
+    /// By shard, the unwritten bytes of the copies that are receiving snapshots.
+    pub beneath_snapshots: BTreeMap<usize, u64>,
     resident: u64,
     /// The least that the process has held beyond its data, since it last did what it could.
     unavoidable: u64,
@@ -148,6 +152,7 @@ impl Memory {
             awaits_disk: false,
             is_overrun: false,
             is_needed: false,
+            beneath_snapshots: BTreeMap::new(),
             resident: 0,
             unavoidable: 0,
             compaction: 0,
@@ -162,10 +167,14 @@ impl Memory {
     pub fn review(&mut self, usage: Usage, store: &Stats, now: Millis) {
         let held = self.held(usage);
         let is_over = held >= self.limit || self.is_at_ceiling();
-        let unfitting_bytes = usage.unwritten_bytes.saturating_sub(2 * store.round_bytes);
+        // No round frees these until their snapshots end, so those must not wait for one.
+        let beneath = usage.unwritten_bytes.min(self.beneath_snapshots.values().sum());
+        let (held_beside, writable) =
+            (held.saturating_sub(beneath), usage.unwritten_bytes - beneath);
+        let unfitting_bytes = writable.saturating_sub(2 * store.round_bytes);
         let round_frees_much = self.wants_checkpoint(usage, store)
-            && (usage.unwritten_bytes >= OVERRUN_BYTES.min(self.limit / 16) || unfitting_bytes > 0);
-        self.over = (is_over || unfitting_bytes > 0)
+            && (writable >= OVERRUN_BYTES.min(self.limit / 16) || unfitting_bytes > 0);
+        self.over = (held_beside >= self.limit || self.is_at_ceiling() || unfitting_bytes > 0)
             .then(|| Shortage::after(self.over, round_frees_much, store, now));
         let is_passing = self.over.is_none_or(|it| it.is_passing(now));
         self.merging_since =
@@ -194,7 +203,7 @@ impl Memory {
         let over_ceiling = self.resident.saturating_sub(resident_ceiling(self.limit));
         // A full node must get its peers' deletions, so it only waits for what a round can free.
         self.is_overrun = (self.fullness == Fullness::Checkpointing || round_frees_much)
-            && held.saturating_sub(self.limit).max(over_ceiling) >= OVERRUN_BYTES;
+            && held_beside.saturating_sub(self.limit).max(over_ceiling) >= OVERRUN_BYTES;
         self.is_overrun |=
             (unfitting_bytes >= OVERRUN_BYTES && is_passing) || self.lags_for_merges(usage, store);
     }
@@ -434,6 +443,18 @@ mod tests {
     fn a_full_replica_takes_changes_at_the_pace_of_its_rounds_and_stays_full() {
         let seen = during_rounds([(100, 9), (100, 1), (100, 1), (109, 9), (100, 1)]);
         assert_eq!(seen[2..], [false, true, false].map(|is_overrun| (Fullness::Full, is_overrun)));
+    }
+
+    #[test]
+    fn what_only_a_snapshot_can_free_neither_stops_that_nor_makes_the_node_full() {
+        let mut memory = Memory::new(64 * MIB, u64::MAX, true);
+        let store = Stats { round_bytes: 20 * MIB, ..Stats::default() };
+        let seen = [(0, 150), (60_000, 150), (60_001, 0)].map(|(now, beneath)| {
+            memory.beneath_snapshots.insert(0, beneath * MIB);
+            memory.review(Usage { unwritten_bytes: 150 * MIB, ..data(160 * MIB) }, &store, now);
+            (memory.fullness, memory.is_overrun)
+        });
+        assert_eq!(seen, [false, false, true].map(|it| (Fullness::Checkpointing, it)));
     }
 
     /// Whether writes wait at each time, with this data, room and backlog, beside files of 400 bytes.

@@ -231,6 +231,8 @@ pub struct Results {
     pub(crate) stuck: Vec<PartitionId>,
     /// And what each partition has cost since the last such answer.
     pub(crate) costs: Vec<(PartitionId, Nanos)>,
+    /// And the unwritten bytes of each table that has many.
+    pub(crate) unwritten: Vec<(PartitionId, u64)>,
 }
 
 impl Results {

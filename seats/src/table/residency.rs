@@ -33,6 +33,8 @@ use crate::table::{
 
 /// How many pages one step of an eviction goes through.
 const PAGES_PER_EVICTION_STEP: usize = 8;
+/// A value that a change has loaded is in memory twice until its block is released.
+const LOADED_PER_RELEASE_BYTES: usize = 8 << 20;
 
 #[derive(Clone)]
 pub struct Residency {
@@ -303,6 +305,7 @@ impl Table {
         let (mut len, mut replaced) = (Some(self.len()), BTreeSet::new());
         let all = changes.clone();
         let created = LazyCell::new(|| created_keys(all));
+        let mut released_at = self.items.live.bytes;
         for (_, change) in changes.clone() {
             _ = decode_change_with_priors(change, |effect, prior| {
                 let Some(key) = effect.key() else { return };
@@ -321,6 +324,10 @@ impl Table {
                     replaced.insert(key.to_vec());
                 }
             });
+            if self.items.live.bytes > released_at + LOADED_PER_RELEASE_BYTES {
+                released_at = self.items.live.bytes;
+                self.release_blocks();
+            }
         }
         self.release_blocks();
         self.apply_in_memory(changes);

@@ -23,6 +23,11 @@ impl<T: Table> Node<T> {
         self.memory.capacity
     }
 
+    pub(super) fn note_unwritten(&mut self, shard: usize, tables: &[(PartitionId, u64)]) {
+        let receiving = tables.iter().filter(|it| self.replicator.is_receiving_snapshot(it.0));
+        self.memory.beneath_snapshots.insert(shard, receiving.map(|it| it.1).sum());
+    }
+
     /// Gives the tables their new runs, and tells the store how much memory there is.
     fn exchange_with_store(&mut self, stats: &Stats) {
         let usage = self.usage();

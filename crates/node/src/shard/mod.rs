@@ -46,6 +46,8 @@ pub type Nanos = u64;
 const NANOS_PER_MILLI: u64 = 1_000_000;
 /// The node is told a table's size when that has changed by this fraction.
 const SIZE_STEPS: u64 = 128;
+/// It is told a table's own unwritten bytes from this many on.
+const MANY_UNWRITTEN_BYTES: u64 = 256 << 10;
 
 /// The shard that owns a partition's table.
 #[inline]
@@ -272,6 +274,9 @@ impl<T: Table> Shard<T> {
     fn report_sizes(&mut self) {
         for index in 0..self.slots.len() {
             let (partition, slot) = (self.partition_in(index), &mut self.slots[index]);
+            if slot.unwritten_bytes >= MANY_UNWRITTEN_BYTES {
+                self.results.unwritten.push((partition, slot.unwritten_bytes));
+            }
             let bytes = slot.data_bytes;
             if slot.is_loaded
                 && slot.reported_bytes.is_none_or(|it| it.abs_diff(bytes) > bytes / SIZE_STEPS)

@@ -158,6 +158,11 @@ impl<S: State> Replicator<S> {
         )
     }
 
+    /// Until the snapshot ends, no checkpoint writes the copy's changes.
+    pub fn is_receiving_snapshot(&self, partition: PartitionId) -> bool {
+        self.copy(partition).stored.log.is_receiving_snapshot()
+    }
+
     fn is_between_batches(&self) -> bool {
         self.is_loaded && !self.journal.has_open_batch() && self.proposed.is_empty()
     }
