@@ -26,6 +26,7 @@ class PaymentWorker:
         self._abandoned_after_ms = abandoned_after_ms
         # Each search goes on from the last, so that jobs which keep failing hide no later one.
         self._cursor = "0-0"
+        self._new_goes_first = False
         try:
             until_answered(lambda: client.xgroup_create(self._key, GROUP, 0, mkstream=True))
         except ResponseError as error:
@@ -42,13 +43,20 @@ class PaymentWorker:
         return int(until_answered(lambda: self._client.xlen(self._key)))
 
     def _take(self) -> list[Job]:
-        client, key = self._client, self._key
-        self._cursor, abandoned, _ = client.xautoclaim(
-            key, GROUP, self._name, self._abandoned_after_ms, self._cursor, count=1
+        """New and abandoned jobs take turns, so that neither kind can keep the other waiting."""
+        self._new_goes_first = not self._new_goes_first
+        new = self._take_new(None) if self._new_goes_first else []
+        return new or self._take_abandoned() or self._take_new(BLOCK_MS)
+
+    def _take_abandoned(self) -> list[Job]:
+        self._cursor, jobs, _ = self._client.xautoclaim(
+            self._key, GROUP, self._name, self._abandoned_after_ms, self._cursor, count=1
         )
-        if abandoned:
-            return list(abandoned)
-        streams: Any = client.xreadgroup(GROUP, self._name, {key: ">"}, count=1, block=BLOCK_MS)
+        return list(jobs)
+
+    def _take_new(self, block_ms: int | None) -> list[Job]:
+        client, key = self._client, self._key
+        streams: Any = client.xreadgroup(GROUP, self._name, {key: ">"}, count=1, block=block_ms)
         return [job for _, jobs in streams for job in jobs]
 
     def _finish(self, job_id: str) -> None:

@@ -6,6 +6,7 @@ Rank 2. Fixed.
 
 **Cause.** `XAUTOCLAIM ... COUNT 1` looks at ten pending jobs, as on Valkey. `payments.py` dropped its cursor, so those were always the first ten.
 
-**Fix.** The worker keeps the cursor. No other recipe uses that command. It costs nothing.
+**Fix.** The worker keeps the cursor. No other recipe uses that command.
+That alone let about 20 failing jobs keep every new one waiting, as a second tester showed. So new and abandoned jobs now take turns, which costs up to one more request in two turns.
 
 **Test.** `tests/clients/declined_cards.py`.

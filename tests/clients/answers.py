@@ -22,6 +22,7 @@ CHECKS = [
     redirections.expect_automatic_pipeline_to_fail,
     overdue_fans.check_waiting_room,
     declined_cards.check_payments,
+    declined_cards.check_new_payments,
     bullmq_jobs.check_backlog,
     bullmq_jobs.check_pause,
     bullmq_jobs.check_stalled,
