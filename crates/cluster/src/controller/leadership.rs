@@ -222,6 +222,8 @@ impl Reconciler<'_> {
             }
             self.timers.is_withdrawing = true;
         }
+        // Requests would wait for a node that the partition can do without.
+        self.timers.is_withdrawing |= view.is_slow(successor);
         match self.timers.is_withdrawing {
             true => Decision::Urgent(Step::HandOver(None)),
             false => Decision::Requeue,

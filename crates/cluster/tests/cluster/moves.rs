@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use braidstream_cluster::{
-    Delays, MemberState, Placement, Plan, Rebalance, Settings, plan_rebalance,
+    Command, Delays, MemberState, Placement, Plan, Rebalance, Settings, SlowCause, Slowness,
+    plan_rebalance,
 };
 use braidstream_replication::{Millis, NodeId};
 
@@ -183,6 +184,23 @@ fn a_handover_that_does_not_drain_is_withdrawn_and_tried_again() {
     assert_eq!(world.partition(0).active(), Some(0));
     world.stalled.clear();
     world.settle();
+}
+
+#[test]
+fn a_handover_is_withdrawn_as_soon_as_its_successor_is_called_slow() {
+    let mut world = World::running(3, 1);
+    world.write_rate = 1.0;
+    world.stalled.extend([1, 2]);
+    world.run(50);
+    world.ask_to_stop(0);
+    world.run_until(500, |world| world.partition(0).assignment.handover_to.is_some());
+    let node = world.partition(0).assignment.handover_to.unwrap();
+    let incarnation = world.map.member(node).unwrap().incarnation;
+    let slow = Some(Slowness { cause: SlowCause::Disk, delay_ms: 1000, peers_ms: 1 });
+    world.apply(Command::SetSlow { node, incarnation, slow });
+    world.run(100);
+    assert_eq!(world.partition(0).assignment.handover_to, None);
+    assert_eq!(world.partition(0).active(), Some(0));
 }
 
 #[test]
