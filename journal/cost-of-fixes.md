@@ -44,3 +44,11 @@ The steady on-sale is unchanged. Through faults its p99 was higher in every run,
 | Through faults: disk, MiB | 5,902, 6,933, 6,815 | 7,204, 7,034, 8,241 |
 
 That noise hides any change in rates and delays. No run had an error but the connections that the kill ended. Data larger than memory, which the counts cost most, was not timed.
+
+`7180ad78`, which adds little to that code, then ran on a quiet host:
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| On-sale: p99, ms | 8.5, 5.9, 5.9 | 6.5, 6.1, 6.0 |
+| Flat out: thousand writes a second | 1,270, 1,399, 1,416 | 1,473, 1,386, 1,472 |
+| Through faults: p99, ms | 15.0, 10.2, 10.2 | 23.7, 22.5, 21.1 |

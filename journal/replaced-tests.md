@@ -108,7 +108,6 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `a_line_that_..._fill_is_not_narrow`, both | Unchanged. We tried to forbid a loss of weight there too, and that failed: 62%, for waits of 51 ms against 29. The manual says that a full network loses weight, whoever fills it. | They show only that the node is not called slow. |
 | `queued_scripts_count_by_their_length...`, `the_search_deletes_more_fields...`, `users_need_the_admin_password...` | 250 different scripts, 22,000 fields, and hashes only for the admin. | As strict. |
 | `a_guess_that_may_be_far_behind_is_not_saved` | An expected failure. It became `a_restart_confirms_no_guess`. | As strict. |
-| Simulator: `allow_for_a_frozen_survivor`, again | A saved guess counts as a guess. A reader refused that without a limit, so it now counts only for its wait. | Looser by that wait. |
 | Control simulator: `Stranger` | It leaves one founder's address alone, since with all of them it founded a cluster of its own. | No check changed, but that fault is no longer drawn. |
 | `writes_resume_within_two_seconds_of_a_silent_failure` | It demanded that a pause fail some request, but a node that wakes may redirect them all. It now demands 80 refused or redirected, and a wait of over 5 s. | As strict: the bound on the gap is the same. |
 | Two tests in `bad_checkpoints.rs` | Two unreadable sectors, since parity restores one. | As strict. |
@@ -117,7 +116,22 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `positions_stay_short_if_every_insertion_is_in_the_middle` | An expected failure. Its successor demands that such a list can be searched. | It no longer bounds a position's length. |
 | `no_pass_outgrows_the_memory_...` | Twice the memory, since half is now for buffers. | As strict: the same bounds. |
 | `await_saved_turn`, `with_the_seats_in_node_2s_log` | They wait for a whole file, and for three voters. | The same assertions. |
-| `until_obeyed` | A set-up repeats `rebalance --add` while the new node has yet to answer. Three tests had failed there on a busy machine. | No second reader yet. A node's slow first start now passes. |
 | The seeded checks, which are new | `BULKSET` is not mangled, and only 80% of the data must fit again after deleting it all. | Both are weaker than they need be. |
-| `Site::call`, `take_data_from`, and CI's untimed tests | The first waits for the port, and the second repeats a `cp` that met a draft. CI runs 18 of those tests at once, not 34, since starts and a `recover` timed out. We guess that syncs stalled. | No second reader yet. The same assertions, on a less crowded machine. |
-| `answers.py` | It waits until paused nodes have stopped, and runs on cores of its own. [Why](bugs/new-library-checks-on-a-crowded-machine.md) | The same calls and assertions. |
+| `answers.py` | It waits until paused nodes have stopped, and runs on cores of its own. [Why](bugs/new-library-checks-on-a-crowded-machine.md) | As strict: the same calls and assertions. |
+| `take_data_from` | It repeats a `cp` that met a running node's draft. | As strict: it still needs one whole copy, and asserts nothing of the product. |
+| `a_removed_node_that_was_recovered_does_not_fence_...` | It clears the log before it waits for a line. | Stricter: an earlier process's line no longer counts. |
+| The untimed identity tests | CI runs them with `BRAIDSTREAM_PREFAULT=false`. | No second reader yet. The same assertions and limits. Other tests keep the default. |
+| `a_mark_outlasts_..._and_a_change_of_leader` | No longer an expected failure. The model's node takes relayed marks. | No second reader yet. A test of real nodes shows the same. |
+| `noisy_clients::full::*` | They follow `MOVED`, and allow one election for each change of a loan. [More](full-size-tests.md#their-replacement) | The same bounds. A forced election of a partition that is just being lent passes, unless a client gets an error. The short forms still forbid any move. |
+| The scan of `chaos record` | Its 60 s start again at each further partition. | Looser, by the fix. `chaos` on its own cluster is unchanged. |
+| Simulator: forced elections | Gone since `04d22b1c`. A scenario now destroys two copies and forces, beside one of six faults. | It demands every commit. Random seeds still force none. |
+| Simulator: the 60 s to heal | `6b2673d7` counted them from when queues had drained. | Restored. In 4,380 seeds the longest queue was 9.5 s. |
+| Simulator: a node's lead after a storm | `6b2f7e58`: 40 ms plus the right clocks' error. | Still looser, by up to 30 ms. A plain 40 fails 8 of 4,380 seeds, at 41 to 51 ms. 40 from the median right clock fails 6 of 2,500. |
+| `chaos --seed 2` in CI | Six new kinds changed what the seed deals. | Restored: CI also runs the old deck. |
+| `deleting_fields_makes_room_and_never_takes_any` | Deleted in `86227ab8`. | Its checks of memory are restored. |
+| `editing_a_field_or_an_expiry_does_not_log_the_hash` | `86227ab8`: under 25 bytes, not 20. | The format of rows needs 24 and 20, which are now pinned. |
+| `a_sharded_subscription_outlasts_a_time_with_no_majority` | `e0108651`: the subscriber is now closed. | By design. Its successor is `a_subscriber_is_given_no_reason_to_give_up_in_a_time_with_no_majority`. |
+| The takeover half of `a_node_that_dies_after_the_dry_run_is_not_left_out_unlisted` | `7ed94ed8` | `recover_does_only_what_was_confirmed` kills a node during the prompt. |
+| `a_run_that_waits_does_not_keep_others_from_the_place`, `a_run_goes_on_waiting_when_the_moved_nodes_stop_answering`, `a_run_that_starts_while_no_known_node_answers_waits_too` | `7ed94ed8`: a copy is refused by its lineage, before the place is claimed, and with no wait. | By design. Successors: `a_copy_of_the_cluster_cannot_add_to_the_backup_or_the_output_of_its_original`, `a_drill_is_refused_while_only_a_node_that_it_added_answers`. |
+| `a_refused_run_does_not_keep_the_real_cluster_from_a_backup_without_addresses` | `7ed94ed8` | That commit added `a_backup_of_version_0_5_0_follows_the_upgrade_and_refuses_other_clusters`. Matched by name only. |
+| Control simulator: "a running process keeps its name" | `bb8ebd38` | By design. `check_address` demands an address that an operator gave. |

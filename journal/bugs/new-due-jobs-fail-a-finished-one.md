@@ -8,6 +8,6 @@ Rank 1. Fixed in the manual's recipe.
 
 **Fix.** After an `ERR`, the recipe finishes the job without fetching. That costs one more request.
 
-**What is left.** Other scripts of BullMQ can pass the limit on large queues: `clean` of waiting jobs, `promoteJobs`, `retryJobs`, and flows of 900 children. They fail, and change nothing.
+**What is left.** Other scripts of BullMQ can pass the limit on large queues: `clean` of waiting jobs, `promoteJobs`, `retryJobs`, and flows of 900 children. They fail, and change nothing. So can the fetch itself: on crowded cores, one run of two finished one job in 40 s.
 
 **Test.** The job `costly` in `tests/clients/node/bullmq-outage.js`, which puts the error in at the client. `bullmq-clean.js` expects `clean` to fail.

@@ -10,4 +10,6 @@ Rank 1. Fixed in the manual's transport.
 
 **Cost.** Such a worker does nothing else until there is room. A producer hears of a full cluster only after its retries.
 
+**What is left.** If the queue itself fills the cluster, no room comes by itself, and the workers wait; before, they exited. A worker could run the job unrecorded, but would lose it if it stopped first. A tester's prototype of that ran once, and was not kept.
+
 **Test.** `check_full_cluster` in `tests/clients/celery_jobs.py`, which puts the refusals in at the client.
