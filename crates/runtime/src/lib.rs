@@ -30,6 +30,7 @@ mod port;
 mod process;
 mod read_threads;
 mod simple_port;
+mod sleepers;
 mod status;
 mod stopping;
 mod storage;

@@ -8,7 +8,7 @@ use std::ffi::c_long;
 use std::hint::black_box;
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{Table, WriteBudget, resident_ceiling};
@@ -17,6 +17,7 @@ use mimalloc::sys;
 
 use crate::holes::Holes;
 use crate::link_thread::{Message, call};
+use crate::sleepers;
 
 /// mimalloc hands out address space in 32 MiB chunks. A smaller probe would find only gaps in them.
 const PROBE_BYTES: usize = 64 << 20;
@@ -37,6 +38,8 @@ const MAX_INTERVALS: u64 = 10;
 const GROWTH_BYTES: u64 = 128 << 20;
 /// This close to its ceiling, a process keeps no free memory.
 const CEILING_MARGIN_BYTES: u64 = 128 << 20;
+/// Sleeping threads are woken for their pages no more often than this.
+const WAKING_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Tells the node what the process holds, and gives free memory back when it says so (rule D2).
@@ -49,6 +52,7 @@ pub(crate) fn watch_resident<T: Table>(
     mimalloc::option_set(sys::mi_option_page_max_reclaim, PAGES_PER_THREAD);
     let runtime = tokio::runtime::Handle::current();
     let mut holes = Holes::new(limit);
+    let mut next_waking = Instant::now();
     let watch = move || {
         loop {
             // The link thread answers late when it is copying large changes, which free much.
@@ -61,6 +65,11 @@ pub(crate) fn watch_resident<T: Table>(
             if runtime.block_on(call(&node, move |node, _| node.note_resident(resident)))
                 == Some(true)
             {
+                // What they give up goes with the next release.
+                if Instant::now() >= next_waking {
+                    sleepers::ask_for_pages();
+                    next_waking = Instant::now() + WAKING_INTERVAL;
+                }
                 release_free_memory();
                 holes.note_release();
             }
@@ -97,7 +106,7 @@ fn resident_and_peak_bytes() -> (u64, u64) {
 }
 
 /// Left to itself, mimalloc gives back only huge pages that are entirely free.
-fn release_free_memory() {
+pub(crate) fn release_free_memory() {
     let usual = mimalloc::option_get(sys::mi_option_arena_purge_min_size);
     mimalloc::option_set(sys::mi_option_arena_purge_min_size, SLICE_KIB);
     // SAFETY: it has no precondition, and touches only memory that is free.

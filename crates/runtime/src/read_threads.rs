@@ -6,6 +6,7 @@ use std::sync::Arc;
 use braidstream_node::{Read, ShardInput, Table};
 use parking_lot::{Condvar, Mutex};
 
+use crate::sleepers;
 use crate::table_threads::ShardQueue;
 
 /// How many reads a node has at its disk at once. Threads are started as they are needed.
@@ -13,7 +14,7 @@ const MAX_THREADS: usize = 32;
 
 pub struct ReadThreads<T: Table> {
     state: Mutex<State<T>>,
-    has_work: Condvar,
+    has_work: Arc<Condvar>,
 }
 
 struct State<T: Table> {
@@ -46,7 +47,7 @@ impl<R> Lines<R> {
 impl<T: Table> ReadThreads<T> {
     pub fn new() -> Arc<Self> {
         let state = Mutex::new(State { lines: Lines::new(), threads: 0 });
-        Arc::new(Self { state, has_work: Condvar::new() })
+        Arc::new(Self { state, has_work: sleepers::condvar() })
     }
 
     pub fn start(self: &Arc<Self>, read: Read, shard: Arc<ShardQueue<T>>) {
@@ -71,6 +72,7 @@ impl<T: Table> ReadThreads<T> {
     fn serve(self: Arc<Self>) {
         loop {
             let mut state = self.state.lock();
+            sleepers::give_up_pages(&mut state);
             let Some((read, shard)) = state.lines.pop() else {
                 self.has_work.wait(&mut state);
                 continue;
@@ -87,7 +89,38 @@ impl<T: Table> ReadThreads<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::{Duration, Instant};
+
     use super::*;
+    use crate::memory::{release_free_memory, resident_bytes};
+
+    #[test]
+    fn sleeping_threads_give_up_the_pages_of_blocks_that_others_have_freed() {
+        let readers = ReadThreads::<braidstream_seats::table::Table>::new();
+        let before = resident_bytes();
+        let (cache, cached) = std::sync::mpsc::channel();
+        for _ in 0..MAX_THREADS {
+            let (readers, cache) = (Arc::clone(&readers), cache.clone());
+            std::thread::spawn(move || {
+                // Too few of each size to fill a page, since a full one leaves its thread.
+                let sizes = [12, 14, 16, 20, 24, 28, 32, 40, 48, 56, 64];
+                let blocks = sizes.map(|kib| vec![vec![1u8; kib << 10]; 384 / kib]);
+                cache.send(blocks).unwrap();
+                readers.serve();
+            });
+        }
+        drop(Vec::from_iter(cached.iter().take(MAX_THREADS)));
+        let held_mib = || {
+            release_free_memory();
+            resident_bytes().saturating_sub(before) >> 20
+        };
+        let deadline = Instant::now() + Duration::from_secs(25);
+        while held_mib() > 50 {
+            assert!(Instant::now() < deadline, "the threads keep {} MiB", held_mib());
+            sleepers::ask_for_pages();
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
 
     #[test]
     fn neither_line_waits_for_all_of_the_other() {

@@ -31,6 +31,7 @@ use crate::link_thread::Message;
 use crate::one_loop::{Guest, OneLoop};
 use crate::port::{ClientPort, SLOW_REQUEST, deliver};
 use crate::read_threads::ReadThreads;
+use crate::sleepers;
 use crate::timing::{Timing, read_clocks};
 
 const TAKEOVER_AFTER: Nanos = 5_000_000;
@@ -49,13 +50,13 @@ fn time_for_jobs(turn_time: Nanos) -> Nanos {
 /// What waits for a shard. It needs no bound: the port and the node bound what they send.
 pub struct ShardQueue<T: Table> {
     inputs: Mutex<Inputs<T>>,
-    has_input: Condvar,
+    has_input: Arc<Condvar>,
     /// When the leader's job began.
     job_began: AtomicU64,
     /// The leader's, as it was read shortly before that.
     cpu: Mutex<Option<CpuClock>>,
     crew: Mutex<Crew>,
-    needs_leader: Condvar,
+    needs_leader: Arc<Condvar>,
     timing: Arc<Timing>,
     /// If the leader also takes the links' and the port's turns.
     one_loop: Option<OneLoop>,
@@ -83,11 +84,11 @@ impl<T: Table> ShardQueue<T> {
                 is_rung: false,
                 is_polling: false,
             }),
-            has_input: Condvar::new(),
+            has_input: sleepers::condvar(),
             job_began: AtomicU64::new(NO_JOB),
             cpu: Mutex::new(None),
             crew: Mutex::new(Crew { needs_leader: true, threads: 1, spares: 1 }),
-            needs_leader: Condvar::new(),
+            needs_leader: sleepers::condvar(),
             timing,
             one_loop,
         })
@@ -229,7 +230,10 @@ impl<T: Table> TableThreads<T> {
     fn await_turn(self: &Arc<Self>) {
         let queue = &self.surroundings.queue;
         let mut crew = queue.crew.lock();
-        queue.needs_leader.wait_while(&mut crew, |crew| !std::mem::take(&mut crew.needs_leader));
+        while !std::mem::take(&mut crew.needs_leader) {
+            queue.needs_leader.wait(&mut crew);
+            sleepers::give_up_pages(&mut crew);
+        }
         crew.spares -= 1;
         if crew.spares > 0 || crew.threads >= MAX_THREADS {
             return;
@@ -332,6 +336,7 @@ impl<T: Table> TableThreads<T> {
     fn sleep(&self, deadline: u64) {
         let queue = &self.surroundings.queue;
         let mut inputs = queue.inputs.lock();
+        sleepers::give_up_pages(&mut inputs);
         if inputs.queue.is_empty() && !inputs.is_rung {
             match deadline {
                 u64::MAX => queue.has_input.wait(&mut inputs),
