@@ -111,12 +111,10 @@ Models that wrote none of these changes checked them by reading, except where a 
 | Control simulator: `Stranger` | It leaves one founder's address alone, since with all of them it founded a cluster of its own. | No check changed, but that fault is no longer drawn. |
 | `writes_resume_within_two_seconds_of_a_silent_failure` | It demanded that a pause fail some request, but a node that wakes may redirect them all. It now demands 80 refused or redirected, and a wait of over 5 s. | As strict: the bound on the gap is the same. |
 | Two tests in `bad_checkpoints.rs` | Two unreadable sectors, since parity restores one. | As strict. |
-| `deletions_are_taken_when_the_unwritten_changes_no_longer_fit`, and two in `sizes.rs` | They were expected failures. The first resends `TRYAGAIN`, and the others run a count first. | Looser in that, and stricter in their outcome. |
+| `deletions_are_taken_when_the_unwritten_changes_no_longer_fit`, and two in `sizes.rs` | They were expected failures. The first resends `TRYAGAIN`, and the others run a count first. | The form that resends nothing stays, as an expected failure. |
 | The tests of slow reads, and of a compaction beside a slow job | The first sets `reads_ms`. The second demanded the bug. | As strict. The first checks only the controller. |
-| `positions_stay_short_if_every_insertion_is_in_the_middle` | An expected failure. Its successor demands that such a list can be searched. | It no longer bounds a position's length. |
 | `no_pass_outgrows_the_memory_...` | Twice the memory, since half is now for buffers. | As strict: the same bounds. |
 | `await_saved_turn`, `with_the_seats_in_node_2s_log` | They wait for a whole file, and for three voters. | The same assertions. |
-| The seeded checks, which are new | `BULKSET` is not mangled, and only 80% of the data must fit again after deleting it all. | Both are weaker than they need be. |
 | `answers.py` | It waits until paused nodes have stopped, and runs on cores of its own. [Why](bugs/new-library-checks-on-a-crowded-machine.md) | As strict: the same calls and assertions. |
 | `take_data_from` | It repeats a `cp` that met a running node's draft. | As strict: it still needs one whole copy, and asserts nothing of the product. |
 | `a_removed_node_that_was_recovered_does_not_fence_...` | It clears the log before it waits for a line. | Stricter: an earlier process's line no longer counts. |
@@ -135,3 +133,4 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `a_run_that_waits_does_not_keep_others_from_the_place`, `a_run_goes_on_waiting_when_the_moved_nodes_stop_answering`, `a_run_that_starts_while_no_known_node_answers_waits_too` | `7ed94ed8`: a copy is refused by its lineage, before the place is claimed, and with no wait. | By design. Successors: `a_copy_of_the_cluster_cannot_add_to_the_backup_or_the_output_of_its_original`, `a_drill_is_refused_while_only_a_node_that_it_added_answers`. |
 | `a_refused_run_does_not_keep_the_real_cluster_from_a_backup_without_addresses` | `7ed94ed8` | That commit added `a_backup_of_version_0_5_0_follows_the_upgrade_and_refuses_other_clusters`. Matched by name only. |
 | Control simulator: "a running process keeps its name" | `bb8ebd38` | By design. `check_address` demands an address that an operator gave. |
+| `many_scans_that_take_turns_all_go_on` | An expected failure. It now demands that 100, 150 and 1,000 scans end. | Looser in one point: a scan may lose its bookmark once, and start again. |

@@ -5,6 +5,10 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Fixed | [Carrying a layer over, and merging a run, did not use a restored sector](new-readers-bypass-the-parity.md) |
+| 1 | Fixed | [The upgrade's steps copied the folders of running nodes](new-going-back-to-live-copies.md) |
+| 1 | Fixed | [A full cluster made Celery's workers lose jobs](new-full-cluster-loses-celery-jobs.md) |
+| 1 | Fixed | [BullMQ recorded a job that had succeeded as failed, when many fell due](new-due-jobs-fail-a-finished-one.md) |
 | 1 | Fixed | [X6: one read error at a start erased a sound copy](x06-read-error-erases-copy.md) |
 | 1 | Partly fixed | [Rebooted machines follow one whose steady clock is behind](new-reboots-follow-a-slow-survivor.md) |
 | 1 | Partly fixed | [After a move, a redis-rs pipeline with a `PUBLISH` fails for good](new-redis-rs-publishes-for-ever.md) |
@@ -33,6 +37,11 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Partly fixed | [Answers that had waited out a pause confirmed a slow clock](new-slow-answers-confirm-a-guess.md) |
 | 1 | Partly fixed | [Restarts hid a step back from the backup](new-restarts-hide-a-step-back.md) |
 | 1 | Partly fixed | [redis-rb publishes a pipeline's message twice after a move](new-redis-rb-publishes-twice.md) |
+| 2 | Fixed | [A replica withheld the credit for the snapshot that would have freed its memory](new-snapshot-waits-for-its-own-checkpoint.md) |
+| 2 | Fixed | [Blocked clients stayed at a node whose disk hung](new-hung-disk-strands-waiters.md) |
+| 2 | Fixed | [A handover went on waiting for a successor that was called slow](new-handover-waits-for-a-slow-successor.md) |
+| 2 | Fixed | [The example never paid a job behind ten that kept failing](new-example-starves-a-payment.md) |
+| 2 | Partly fixed | [A death beside a replica that was full of waste stopped reads](new-death-beside-waste-stops-reads.md) |
 | 2 | Fixed | [`LINSERT` in the very middle makes a small list too costly to search](new-linsert-positions-grow.md) |
 | 2 | Fixed | [BullMQ meets two limits that its settings cannot avoid](new-bullmq-meets-limits.md) |
 | 2 | Partly fixed | [A node-redis program that uses `UNWATCH` stops selling](new-node-redis-misroutes-unwatch.md) |
@@ -96,6 +105,14 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [X63: BullMQ's workers stop after pauses](x63-bullmq-workers-stop.md) |
 | 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
 | 1 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |
+| 3 | Fixed | [Merges, checkpoints and scrubbers kept large buffers that nothing counted](new-storage-keeps-large-buffers.md) |
+| 3 | Fixed | [Small changes to large values on disk take a lagging replica past its memory bound](new-small-changes-load-large-values.md) |
+| 3 | Fixed | [Identity tests failed on slow starts in CI](new-slow-starts-in-ci.md) |
+| 3 | Open | [An old, blank disk took the votes of a recovered cluster](new-runs-of-another-lineage.md) |
+| 3 | Fixed | [The recorder gives up a scan that is getting on](new-recorder-gives-up-its-scan.md) |
+| 3 | Fixed | [A former disk's mark stopped partitions if it came during the load](new-mark-during-the-load.md) |
+| 3 | Fixed | [Two checks of phpredis failed on a crowded machine](new-library-checks-on-a-crowded-machine.md) |
+| 3 | Fixed | [`demo` failed in a shell that was set up for a cluster](new-demo-reads-admin-variables.md) |
 | 3 | Partly fixed | [Three small faults in `WATCH`, Lua and `ACL SETUSER`](new-small-faults-of-clients-commands.md) |
 | 3 | Fixed | [Weights fall against peers that have no actives](new-weights-fall-against-idle-peers.md) |
 | 3 | Fixed | [`verify` gave up on copies that took long to digest](new-verify-skips-large-partitions.md) |
