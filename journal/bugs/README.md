@@ -7,8 +7,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 |---|---|---|
 | 1 | Fixed | [Carrying a layer over, and merging a run, did not use a restored sector](new-readers-bypass-the-parity.md) |
 | 1 | Fixed | [The upgrade's steps copied the folders of running nodes](new-going-back-to-live-copies.md) |
-| 1 | Fixed | [A full cluster made Celery's workers lose jobs](new-full-cluster-loses-celery-jobs.md) |
-| 1 | Fixed | [BullMQ recorded a job that had succeeded as failed, when many fell due](new-due-jobs-fail-a-finished-one.md) |
+| 1 | Partly fixed | [A full cluster made Celery's workers lose jobs](new-full-cluster-loses-celery-jobs.md) |
+| 1 | Partly fixed | [BullMQ recorded a job that had succeeded as failed, when many fell due](new-due-jobs-fail-a-finished-one.md) |
 | 1 | Fixed | [X6: one read error at a start erased a sound copy](x06-read-error-erases-copy.md) |
 | 1 | Partly fixed | [Rebooted machines follow one whose steady clock is behind](new-reboots-follow-a-slow-survivor.md) |
 | 1 | Partly fixed | [After a move, a redis-rs pipeline with a `PUBLISH` fails for good](new-redis-rs-publishes-for-ever.md) |
@@ -106,7 +106,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
 | 1 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |
 | 3 | Fixed | [Merges, checkpoints and scrubbers kept large buffers that nothing counted](new-storage-keeps-large-buffers.md) |
-| 3 | Fixed | [Small changes to large values on disk take a lagging replica past its memory bound](new-small-changes-load-large-values.md) |
+| 3 | Open | [Small changes to large values on disk take a lagging replica past its memory bound](new-small-changes-load-large-values.md) |
 | 3 | Fixed | [Identity tests failed on slow starts in CI](new-slow-starts-in-ci.md) |
 | 3 | Open | [An old, blank disk took the votes of a recovered cluster](new-runs-of-another-lineage.md) |
 | 3 | Fixed | [The recorder gives up a scan that is getting on](new-recorder-gives-up-its-scan.md) |
@@ -124,7 +124,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [Each pod could read every node's key](new-pod-reads-every-key.md) |
 | 3 | Fixed | [`pcall` wrote one slot past its frame](new-pcall-passes-its-frame.md) |
 | 3 | Fixed | [A node that was moved just as it was heard again counted as up](new-moved-node-shown-as-up.md) |
-| 3 | Open | [Over 128 scans at once of one partition on disk never end](new-many-scans-never-end.md) |
+| 3 | Partly fixed | [Over 128 scans at once of one partition on disk never end](new-many-scans-never-end.md) |
 | 3 | Fixed | [Only the log said that a boot record could not be kept](new-lost-boot-record-not-shown.md) |
 | 3 | Fixed | [`import` made a stream's deliveries older than they were](new-import-ages-deliveries.md) |
 | 3 | Open | [Two libraries raise errors in a plain drain](new-errors-in-a-plain-drain.md) |
