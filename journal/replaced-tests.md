@@ -133,4 +133,4 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `a_run_that_waits_does_not_keep_others_from_the_place`, `a_run_goes_on_waiting_when_the_moved_nodes_stop_answering`, `a_run_that_starts_while_no_known_node_answers_waits_too` | `7ed94ed8`: a copy is refused by its lineage, before the place is claimed, and with no wait. | By design. Successors: `a_copy_of_the_cluster_cannot_add_to_the_backup_or_the_output_of_its_original`, `a_drill_is_refused_while_only_a_node_that_it_added_answers`. |
 | `a_refused_run_does_not_keep_the_real_cluster_from_a_backup_without_addresses` | `7ed94ed8` | That commit added `a_backup_of_version_0_5_0_follows_the_upgrade_and_refuses_other_clusters`. Matched by name only. |
 | Control simulator: "a running process keeps its name" | `bb8ebd38` | By design. `check_address` demands an address that an operator gave. |
-| `many_scans_that_take_turns_all_go_on` | An expected failure. It now demands that 100, 150 and 1,000 scans end. | Looser in one point: a scan may lose its bookmark once, and start again. |
+| `many_scans_that_take_turns_all_go_on` | An expected failure. It now demands that 100, 150 and 1,000 scans end. | As strict for 100. Of more, a scan may lose its bookmark once, and start again. |

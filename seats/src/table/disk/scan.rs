@@ -171,6 +171,9 @@ mod tests {
 
     #[test]
     fn many_scans_that_take_turns_all_go_on() {
+        let bookmarks = Bookmarks::default();
+        let numbers = Vec::from_iter((0..100).map(|_| bookmarks.add(None, b"seat:256")));
+        assert!(numbers.into_iter().all(|it| bookmarks.resume(it).is_some()));
         [100, 150, 1_000].into_iter().for_each(|scans| assert!(all_end(scans), "{scans} scans"));
     }
 
