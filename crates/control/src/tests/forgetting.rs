@@ -83,6 +83,50 @@ fn four_of_five_voters_restart_without_the_fifth() {
     assert!(cluster.start_all(1..5).iter().min() > before.iter().max());
 }
 
+/// Commits an entry on three of five voters. All lose power, two of those three get old disks, and
+/// all but the third start. Returns that one, and the entry's plan id.
+fn reboot_with_two_old_disks(copies: usize) -> (Cluster, NodeId, u64) {
+    let mut cluster = Cluster::new(5, 0);
+    cluster.configs.iter_mut().for_each(|it| it.copies = copies);
+    cluster.start_all(0..5);
+    cluster.await_voters(&[0, 1, 2, 3, 4]);
+    cluster.settle();
+    let holder = cluster.leader();
+    let others = cluster.all_but(&[holder]);
+    let old_disks = [others[0], others[1]].map(|id| (id, fs::read(cluster.log_file(id)).unwrap()));
+    cluster.kill_at_once(&others[2..]);
+    cluster.commit_something(holder);
+    let plan_id = cluster.control(holder).node().feed.latest().map.plan_id();
+    cluster.kill_all();
+    old_disks.iter().for_each(|(id, disk)| cluster.write_log(*id, disk));
+    others.iter().for_each(|&id| cluster.start(id));
+    (cluster, holder, plan_id)
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn two_old_voters_of_five_lose_no_entry_with_three_copies() {
+    let (cluster, _, plan_id) = reboot_with_two_old_disks(3);
+    let id = cluster.all_but(&[])[0];
+    let end = Instant::now() + PATIENCE;
+    while Instant::now() < end {
+        let map = cluster.map(id);
+        let has_lost_it = map.is_bootstrapped() && map.plan_id() < plan_id;
+        assert!(!has_lost_it, "known bug: the map has gone back");
+        sleep(A_WHILE / 10);
+    }
+}
+
+#[test]
+fn two_old_voters_of_five_lose_no_entry_with_five_copies() {
+    let (mut cluster, holder, plan_id) = reboot_with_two_old_disks(5);
+    sleep(A_WHILE * 5);
+    let is_led = cluster.all_but(&[]).into_iter().any(|id| cluster.is_leading(id));
+    assert!(!is_led, "elected without the entry");
+    cluster.start_all([holder]);
+    assert_eq!(cluster.map(holder).plan_id(), plan_id);
+}
+
 #[test]
 fn emptied_founders_never_found_a_second_group() {
     let mut cluster = Cluster::new(5, 0);
