@@ -1,4 +1,6 @@
-# The data simulator's long run before 0.7.0
+# The simulators' long runs before 0.7.0
+
+## The data simulator
 
 There was time for 75,000 of the 100,000 seeds, and they ran on three builds. No seed reported a lost write, or a hold that ended over 100 ms early.
 
@@ -25,3 +27,30 @@ A model read their traces. Only the first two causes were confirmed by a change 
 | 28401, 5000002646 | A block is unreadable on a disk that counts as intact. | That disk was corrupted before the cluster last came to rest, which ends the excuse. Probably the block was not yet read in the first, and an old disk brought it back in the second. |
 
 37925, 72234 and 28401 pass at `82cbdcbd`. Any change of the clocks' messages redraws a run, so we cannot tell whether those kinds became more common.
+
+## The control simulator
+
+There was time for 55,000 of the 100,000 seeds. All ran on `057679c3`.
+
+| Seeds | Failures |
+|---|---|
+| 0 to 54,999 | 7 |
+| 1,500 that draw three or five copies | 1 |
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 6779, 11467, 13073, 19443, 32610, 36191, 1000000145 | No leader is elected again. | [An old, blank disk takes the votes of a recovered cluster.](bugs/new-runs-of-another-lineage.md) Each trace has a recovery, then such a disk, then a claimed vote. No fix was run against them. |
+| 38866 | Two maps have one version. | Two of five voters get old disks, in a cluster with three copies. |
+
+### Seed 38866
+
+1. Of six nodes, two voters are killed. A fault left over from the storm kills the only non-voter.
+2. The other three voters commit map 25, and all lose power.
+3. Two of those three get old disks. All but the third start.
+4. The four voters' logs end at the same entry, and the non-voter knows of no later one. After 1 s they elect a leader, which commits another map 25.
+
+This is the last row of [two old disks](two-old-disks.md), for voters. With three copies, four rebooted voters go on without the fifth, so that a power loss with one dead machine needs no `recover`.
+Such a cluster is promised only one old disk at a time. The story expects more if there is a non-voter, and does not check that one ran. The simulator has no writes, so it shows only the lost map.
+
+With five copies the four [wait](bugs/x08-four-do-not-wait-for-the-fifth.md). `two_old_voters_of_five_lose_no_entry_with_five_copies` passes,
+and the same steps are expected to fail in `two_old_voters_of_five_lose_no_entry_with_three_copies`.
