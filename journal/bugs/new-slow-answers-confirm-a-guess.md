@@ -44,6 +44,9 @@ That looks exactly like the step.
 
 **Tests.** `a_far_machine_that_booted_just_before_the_others_carries_holds_through_a_step`, and `keeper/tests/agreed_guesses.rs`. `a_step_within_the_margin_of_a_guess_ends_no_hold` is expected to fail.
 
+**A regression.** At first, a confirmed clock that was behind an agreed guess was ignored, and the others could then stay anywhere within the margins. A tester froze the survivor, delayed the guess's links by 400 ms, and bought a held seat 340 ms early.
+Now such a clock is made up for by what the guess shows for sure, and at most 60 ms more. `a_frozen_survivor_is_made_up_for_only_as_far_as_an_agreed_guess_is_sure` shows that.
+
 ## Answers that come in turn
 
 Rank 1. Fixed where most members show the guess to be behind within its wait. It was not shown on real processes.

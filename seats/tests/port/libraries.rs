@@ -126,6 +126,16 @@ fn redis_rb_is_redirected_only_from_slots_that_it_has_not_written_here() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn redis_rb_with_no_id_is_not_told_to_resend_a_pipeline_that_has_written() {
+    let node = Node::start();
+    let mut ruby = node.connect();
+    assert_eq!(ruby.call("rpush jobs 1"), "1");
+    refuse_jobs(&node, Refusal::Moved(1));
+    assert!(!ruby.call("rpush jobs 2").starts_with("-MOVED"), "known bug: job 1 is resent");
+}
+
+#[test]
 fn redis_rb_is_not_told_to_resend_a_pipeline_that_has_published() {
     let node = Node::start();
     refuse_jobs(&node, Refusal::Moved(1));

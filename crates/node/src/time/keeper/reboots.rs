@@ -9,7 +9,7 @@ use braidstream_replication::NodeId;
 
 use super::Timekeeper;
 use crate::time::readings::Reading;
-use crate::time::{MAX_ERROR, SLACK, Time};
+use crate::time::{MAX_ERROR, SLACK, TOLERANCE, Time};
 
 /// The members whose steady clocks may have run through the others' reboots. A forced election is the
 /// operator's word that those which were dead then have not.
@@ -42,10 +42,14 @@ impl Timekeeper {
         // Another's guess takes this one back only once no silent member may know better.
         let is_known = self.margins().is_some() || !self.awaits_a_survivor();
         let agreed = self.latest(Reading::agreed_offsets).filter(|_| is_known);
-        // A clock that is behind what most have agreed on since a boot has lost time.
-        let running = self
-            .latest_confirmed()
-            .filter(|&[_, greatest]| agreed.is_none_or(|[least, _]| least <= greatest + SLACK));
+        // A clock that is behind what most have agreed on since a boot has lost time, but perhaps
+        // no more than that shows for sure. A wide margin would hide a step.
+        let running = self.latest_confirmed().map(|[least, greatest]| match agreed {
+            Some([sure, possible]) if sure > greatest + SLACK => {
+                [sure, possible.min(sure + TOLERANCE as Time)]
+            }
+            _ => [least, greatest],
+        });
         let [least, greatest] = running.or(agreed)?;
         let (own, is_wrong) = (self.estimate.own_offset, |it| it > greatest + MAX_ERROR as Time);
         let most = self.readings.floor(self.majority(), own, Reading::least_offset)?;

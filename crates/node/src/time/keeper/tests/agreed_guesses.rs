@@ -84,6 +84,19 @@ fn no_guess_follows_a_clock_that_froze_after_one_of_them_was_agreed_with() {
     assert_eq!(second.steady(), 1_000);
 }
 
+#[test]
+fn a_frozen_survivor_is_made_up_for_only_as_far_as_an_agreed_guess_is_sure() {
+    let mut first = Asker::one_of(5);
+    first.wait_until(400);
+    [1, 2].into_iter().for_each(|peer| first.hear(peer, 400, 400));
+    first.wait_until(1_000);
+    let mut stepped = Asker::booted_at(1_350, &map_of(5, 0));
+    stepped.hear_from(1, &first);
+    stepped.hear(2, 500, 500);
+    [3, 4].into_iter().for_each(|peer| stepped.hear_guess(peer, 1_350));
+    assert_eq!(stepped.steady(), 1_000);
+}
+
 /// Three of five show it to be behind, but never in one round.
 #[test]
 fn members_that_answer_in_turn_confirm_no_guess_that_is_80_ms_behind() {
