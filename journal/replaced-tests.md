@@ -118,9 +118,9 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `answers.py` | It waits until paused nodes have stopped, and runs on cores of its own. [Why](bugs/new-library-checks-on-a-crowded-machine.md) | As strict: the same calls and assertions. |
 | `take_data_from` | It repeats a `cp` that met a running node's draft. | As strict: it still needs one whole copy, and asserts nothing of the product. |
 | `a_removed_node_that_was_recovered_does_not_fence_...` | It clears the log before it waits for a line. | Stricter: an earlier process's line no longer counts. |
-| The untimed identity tests | CI runs them with `BRAIDSTREAM_PREFAULT=false`. | No second reader yet. The same assertions and limits. Other tests keep the default. |
-| `a_mark_outlasts_..._and_a_change_of_leader` | No longer an expected failure. The model's node takes relayed marks. | No second reader yet. A test of real nodes shows the same. |
-| `noisy_clients::full::*` | They follow `MOVED`, and allow one election for each change of a loan. [More](full-size-tests.md#their-replacement) | The same bounds. A forced election of a partition that is just being lent passes, unless a client gets an error. The short forms still forbid any move. |
+| The untimed identity tests | CI runs them with `BRAIDSTREAM_PREFAULT=false`. | The same assertions and limits. Other tests keep the default. |
+| `a_mark_outlasts_..._and_a_change_of_leader` | No longer an expected failure. The model's node takes relayed marks. | A test of real nodes shows the same. |
+| `noisy_clients::full::*` | They follow `MOVED`, and allow one election for each change of a loan. [More](full-size-tests.md#their-replacement) | The same bounds, but looser on elections: one also passes for each poll while a handover is owed. A forced election of a partition that is just being lent passes, unless a client gets an error. The short forms still forbid any move. |
 | The scan of `chaos record` | Its 60 s start again at each further partition. | Looser, by the fix. `chaos` on its own cluster is unchanged. |
 | Simulator: forced elections | Gone since `04d22b1c`. A scenario now destroys two copies and forces, beside one of six faults. | It demands every commit. Random seeds still force none. |
 | Simulator: the 60 s to heal | `6b2673d7` counted them from when queues had drained. | Restored. In 4,380 seeds the longest queue was 9.5 s. |
@@ -134,3 +134,6 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `a_refused_run_does_not_keep_the_real_cluster_from_a_backup_without_addresses` | `7ed94ed8` | That commit added `a_backup_of_version_0_5_0_follows_the_upgrade_and_refuses_other_clusters`. Matched by name only. |
 | Control simulator: "a running process keeps its name" | `bb8ebd38` | By design. `check_address` demands an address that an operator gave. |
 | `many_scans_that_take_turns_all_go_on` | An expected failure. It now demands that 100, 150 and 1,000 scans end. | As strict for 100. Of more, a scan may lose its bookmark once, and start again. |
+| Simulator: `allow_for_a_frozen_survivor`, again | A saved guess counted as a guess for a while. That is undone. | Stricter if most machines have saved guesses. Looser for a frozen one, which counts as a survivor. |
+| `a_machine_that_booted_a_second_before...`, `members_that_answer_in_turn...` | They were expected failures. | Stricter. |
+| `protocol_doc.rs` | The example of `time_guess` has a body. | It no longer pins the empty one. |

@@ -37,6 +37,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Partly fixed | [Answers that had waited out a pause confirmed a slow clock](new-slow-answers-confirm-a-guess.md) |
 | 1 | Partly fixed | [Restarts hid a step back from the backup](new-restarts-hide-a-step-back.md) |
 | 1 | Partly fixed | [redis-rb publishes a pipeline's message twice after a move](new-redis-rb-publishes-twice.md) |
+| 2 | Fixed | [After plain kills, an idle node with a small limit stays full](new-idle-node-stays-full.md) |
 | 2 | Fixed | [A replica withheld the credit for the snapshot that would have freed its memory](new-snapshot-waits-for-its-own-checkpoint.md) |
 | 2 | Fixed | [Blocked clients stayed at a node whose disk hung](new-hung-disk-strands-waiters.md) |
 | 2 | Fixed | [A handover went on waiting for a successor that was called slow](new-handover-waits-for-a-slow-successor.md) |
