@@ -18,4 +18,6 @@ A start does [sync more than it did](x01-copied-folder-not-synced.md).
 
 Two set-ups also raced. One waited for a line that the node's earlier process had already logged. Another copied a running node's folder, and `cp` failed when a draft was renamed.
 
+Four more tests copied running nodes' folders, and one of them failed a later run. Two now pause the nodes meanwhile, and two copy again.
+
 **Fix.** CI runs the identity tests with that tuning off. The first set-up clears the log, and the second copies again. Two waits that had been added for slow starts are gone again.

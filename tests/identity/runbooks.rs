@@ -80,7 +80,13 @@ impl Runbook {
     fn step(&mut self, number: u32) {
         let (step, commands) = self.steps.pop_front().unwrap();
         assert_eq!(step, number, "the page has changed");
+        // Here `cluster` also has the nodes' data, and `cp` fails if a file is renamed under it.
+        let is_copying = commands.contains("cp -r cluster ");
+        self.nodes.values_mut().filter(|_| is_copying).for_each(|node| node.pause().unwrap());
         self.shell(&commands);
+        for node in self.nodes.values_mut().filter(|_| is_copying) {
+            node.signal(braidstream_local::Signal::CONT).unwrap();
+        }
     }
 
     #[track_caller]

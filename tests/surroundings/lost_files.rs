@@ -32,10 +32,18 @@ fn assert_node_stops(harm: impl FnOnce(&Path), named: &str, how: &str) {
     assert_filled(&rig);
 }
 
+/// `cp` fails if the running node renames a draft under it.
+fn copy_whole(flags: &str, from: &Path, to: &Path) {
+    braidstream_rig::until("a copy is whole", || {
+        _ = fs::remove_dir_all(to);
+        Command::new("cp").arg(flags).args([from, to]).status().unwrap().success()
+    });
+}
+
 /// Puts a copy of `path` in its place.
 fn replace(path: &Path) {
     let (copy, old) = (path.with_extension("copy"), path.with_extension("old"));
-    assert!(Command::new("cp").arg("-a").args([path, &copy]).status().unwrap().success());
+    copy_whole("-a", path, &copy);
     fs::rename(path, old).unwrap();
     fs::rename(copy, path).unwrap();
 }
@@ -93,7 +101,7 @@ fn a_backup_by_hard_links_and_a_change_of_mode_stop_nothing() {
     let mut rig = running(1);
     let data = rig.cluster.data_dir(0);
     let backup = data.with_extension("backup");
-    assert!(Command::new("cp").arg("-al").args([&data, &backup]).status().unwrap().success());
+    copy_whole("-al", &data, &backup);
     assert!(Command::new("chmod").args(["-R", "g+r"]).arg(&data).status().unwrap().success());
     fs::write(data.join("notes"), "mine").unwrap();
     std::thread::sleep(Duration::from_millis(1_500));

@@ -109,7 +109,9 @@ impl Nemesis {
         let (from, is_spared) = (self.history.now(), vec![true; self.healthy.partitions]);
         body(self)?;
         let (name, until) = (name.into(), self.history.now());
-        self.history.note(&Note::Trial(Trial { name, from, until, gap_limit, is_spared }))
+        self.history.note(&Note::Trial(Trial { name, from, until, gap_limit, is_spared }))?;
+        // Its last requests count too, so the next fault must not meet them.
+        self.sleep(SILENCE_LIMIT / 1000)
     }
 
     fn restart_in_turn(&mut self) -> Result<()> {
