@@ -112,6 +112,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [separate-servers](separate-servers.md) | Power cuts, three sites, and turns with 0.5.0 on 8 and 32 servers |
 | | [cost-of-fixes](cost-of-fixes.md) | What the fixes since 0.6.0 cost in speed |
 | | [seeds-of-0.7.0](seeds-of-0.7.0.md) | The long runs of both simulators before 0.7.0 |
+| | [checks-of-0.7.0](checks-of-0.7.0.md) | The last checks before 0.7.0, and those that failed |
 | | [seeded-checks](seeded-checks.md) | Seeded checks of requests, folds and space |
 | | [earlier-scale](earlier-scale.md), [earlier-figures](earlier-figures.md), [earlier-targets](earlier-targets.md) | The figures and missed targets of earlier releases |
 | | [traffic](traffic.md) | The first runs of the other workloads |

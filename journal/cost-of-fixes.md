@@ -52,3 +52,16 @@ That noise hides any change in rates and delays. No run had an error but the con
 | On-sale: p99, ms | 8.5, 5.9, 5.9 | 6.5, 6.1, 6.0 |
 | Flat out: thousand writes a second | 1,270, 1,399, 1,416 | 1,473, 1,386, 1,472 |
 | Through faults: p99, ms | 15.0, 10.2, 10.2 | 23.7, 22.5, 21.1 |
+
+## The release
+
+0.6.0 and `02238e62`, in the same way. The first run of each was the worst, and we do not know why.
+
+| | 0.6.0 | 0.7.0 |
+|---|---|---|
+| On-sale: p99, ms | 12.7, 5.7, 5.7 | 34.0, 6.0, 6.1 |
+| On-sale: CPU a write, µs | 31.7, 29.5, 29.7 | 30.2, 29.9, 29.8 |
+| Flat out: thousand writes a second | 1,199, 1,394, 1,455 | 1,310, 1,416, 1,554 |
+| Through faults: p99, ms | 58.6, 9.2, 10.2 | 35.8, 16.9, 12.9 |
+
+The steady on-sale shows no clear change. Through faults, the median p99 was higher in all three quiet comparisons, by half to twice. Data larger than memory was not timed.

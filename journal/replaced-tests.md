@@ -137,5 +137,5 @@ Models that wrote none of these changes checked them by reading, except where a 
 | Simulator: `allow_for_a_frozen_survivor`, again | A saved guess counted as a guess for a while. That is undone. | Stricter if most machines have saved guesses. Looser for a frozen one, which counts as a survivor. |
 | `a_machine_that_booted_a_second_before...`, `members_that_answer_in_turn...` | They were expected failures. | Stricter. |
 | `protocol_doc.rs` | The example of `time_guess` has a body. | It no longer pins the empty one. |
-| `runbooks.rs`, `lost_files.rs` | Nodes are paused while a runbook copies their folder. The other's copy is repeated if a draft was renamed under it. | The same assertions. |
-| The trials of `chaos` that allow no error | The next fault waits 2 s. [Why](checks-of-0.7.0.md#chaos) | The same requests are judged. |
+| `runbooks.rs`, `lost_files.rs` | Nodes are paused while a runbook copies their folder. The other's copy is repeated if a draft was renamed under it. | The same assertions. The drill no longer copies nodes as they run. |
+| The trials of `chaos` that allow no error | The next fault waits 2 s. [Why](checks-of-0.7.0.md#chaos) | The same requests are judged. No fault now comes within those 2 s. |
