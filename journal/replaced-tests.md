@@ -139,3 +139,4 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `protocol_doc.rs` | The example of `time_guess` has a body. | It no longer pins the empty one. |
 | `runbooks.rs`, `lost_files.rs` | Nodes are paused while a runbook copies their folder. The other's copy is repeated if a draft was renamed under it. | The same assertions. The drill no longer copies nodes as they run. |
 | The trials of `chaos` that allow no error | The next fault waits 2 s. [Why](checks-of-0.7.0.md#chaos) | The same requests are judged. No fault now comes within those 2 s. |
+| CI's untimed tests | 18 at once, not 34, since [their syncs stalled](bugs/new-slow-starts-in-ci.md). | No second reader. The same assertions, on a less crowded disk. |

@@ -1,6 +1,6 @@
 # Identity tests failed on slow starts in CI
 
-Fixed in the tests. Found by three runs of CI, and traced by a model.
+Partly fixed, in the tests. Found by three runs of CI, and traced by a model.
 
 **How it showed.** When 34 identity tests first ran together, a new node missed the 3 s that `rebalance --add` gives it, `recover` timed out, or a port was not open.
 
@@ -21,3 +21,6 @@ Two set-ups also raced. One waited for a line that the node's earlier process ha
 Four more tests copied running nodes' folders, and one of them failed a later run. Two now pause the nodes meanwhile, and two copy again.
 
 **Fix.** CI runs the identity tests with that tuning off. The first set-up clears the log, and the second copies again. Two waits that had been added for slow starts are gone again.
+
+**Syncs stall too.** In a later run with 34 tests at once, three failed. The logs of two show syncs of 0.8 to 1.6 s, so the first guess was also right. We do not know what stalled the disk.
+In the third, `recover` ended a planned move by saying that copies were old or damaged; that is not traced. CI now runs 18 at once, which makes such stalls less likely at best.
