@@ -36,6 +36,11 @@ impl Executor {
         self.memory_full = memory_full;
     }
 
+    /// Lets scripts run for any time, so that tests of their other limits do not race a clock.
+    pub fn lift_time_limit(&mut self) {
+        self.scripts.lift_time_limit();
+    }
+
     /// Evaluates one program in a fresh transaction, and appends exactly one reply. Returns the
     /// messages that it published.
     ///

@@ -7,7 +7,7 @@ use crate::support::Session;
 
 #[test]
 fn the_longest_key_value_and_script_work_and_longer_ones_are_refused() {
-    let mut session = Session::default();
+    let mut session = Session::untimed();
     let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
     assert_eq!(session.say(&format!("SET {key} {value}")), "OK");
     assert!(session.eval("return redis.call('GET', KEYS[1])", &format!("1 {key}")) == value);
@@ -19,13 +19,10 @@ fn the_longest_key_value_and_script_work_and_longer_ones_are_refused() {
 
 #[test]
 fn too_large_a_change_has_no_effect_even_if_the_script_catches_the_error() {
-    let mut session = Session::default();
+    let mut session = Session::untimed();
     let script = "for _, key in ipairs(KEYS) do redis.pcall('SET', key, ARGV[1]) end return 1";
     let reply = session.eval(script, &format!("3 {{s}}a {{s}}b {{s}}c {}", "v".repeat(6 << 20)));
-    // On a slow machine, copying that much meets the limit on time first.
-    if !reply.starts_with("-ERR Script exceeded its limit of") {
-        assert_error(&reply, "may write at most");
-    }
+    assert_error(&reply, "may write at most");
     assert_eq!(session.seqno, 0);
 
     // Here the script has only the last bytes to write.
@@ -67,7 +64,7 @@ fn too_large_a_transaction_is_refused_while_it_is_queued() {
 
 #[test]
 fn searching_is_bounded() {
-    let mut session = Session::default();
+    let mut session = Session::untimed();
     session.say(&format!("HSET h {} v", "a".repeat(4 << 20)));
     assert_error(&session.say(&format!("HSCAN h 0 MATCH *{}b", "a".repeat(1_000))), "may search");
     for request in ["HSCAN h 0 MATCH b", &format!("HDEL h{}", " b".repeat(20_000))] {
@@ -124,7 +121,7 @@ fn reading_more_overdue_keys_than_one_change_can_delete_is_refused_and_then_work
 
 #[test]
 fn a_string_grows_in_parts_only_up_to_the_limit() {
-    let mut session = Session::default();
+    let mut session = Session::untimed();
     let last = MAX_VALUE_BYTES - 1;
     assert_eq!(session.say(&format!("SETRANGE k {last} v")), MAX_VALUE_BYTES.to_string());
     assert_error(&session.say("APPEND k v"), "exceeds maximum allowed size");

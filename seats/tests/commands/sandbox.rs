@@ -2,13 +2,21 @@ use crate::assert_error;
 use crate::support::Session;
 
 /// Each script writes first, must fail with the given text, and must leave the interpreter usable.
-fn assert_stopped(scripts: &[&str], error: &str) {
-    let mut session = Session::default();
+fn assert_stopped_in(mut session: Session, scripts: &[&str], error: &str) {
     for script in scripts {
         let reply = session.eval(&format!("redis.call('SET', 'k', 1); {script}"), "1 k");
         assert_error(&format!("{reply} from {script}"), error);
         assert_eq!(session.eval("return redis.call('EXISTS', 'k')", "1 k"), "0", "{script}");
     }
+}
+
+fn assert_out_of_budget(scripts: &[&str]) {
+    assert_stopped_in(Session::default(), scripts, "exceeded its limit of");
+}
+
+/// The limit on time cannot come first, however slow the machine is.
+fn assert_stopped(scripts: &[&str], error: &str) {
+    assert_stopped_in(Session::untimed(), scripts, error);
 }
 
 #[test]
@@ -23,7 +31,7 @@ fn endless_scripts_are_stopped_whatever_they_catch() {
         "while true do redis.pcall('INCR', 'k') end",
         "while true do pcall(cjson.decode, '{') end",
     ];
-    assert_stopped(&scripts, "exceeded its limit of");
+    assert_out_of_budget(&scripts);
 }
 
 #[test]
@@ -43,7 +51,7 @@ fn library_functions_cannot_outrun_the_budget() {
         "local t = {} for i = 1, 50 do t = {t, t} end return t",
         "local t = {} for i = 1, 50 do t = {t, t} end cjson.encode(t)",
     ];
-    assert_stopped(&scripts, "exceeded its limit of");
+    assert_out_of_budget(&scripts);
 }
 
 #[test]
@@ -58,13 +66,12 @@ fn the_scripts_of_a_transaction_share_one_budget() {
 
 #[test]
 fn memory_is_bounded() {
-    // On a slow machine, the limit on time may come first.
     let scripts = [
         "local s = 'x' for i = 1, 40 do s = s .. s end",
         "('a'):rep(2e9)",
         "local s, t = ('x'):rep(1e6), {} for i = 1, 7000 do t[i] = s end redis.call('DEL', unpack(t))",
     ];
-    assert_stopped(&scripts, "exceeded its limit");
+    assert_stopped(&scripts, "exceeded its limit on memory");
 }
 
 #[test]
@@ -116,7 +123,7 @@ fn nothing_passes_from_one_script_to_the_next() {
 
 #[test]
 fn binary_libraries_refuse_what_would_exhaust_the_stack_or_the_memory() {
-    let mut session = Session::default();
+    let mut session = Session::untimed();
     for (body, error) in [
         ("cmsgpack.unpack(string.rep('\\145', 100000))", "excessive nesting"),
         ("cmsgpack.unpack(string.rep('\\161a', 100000))", "too many return values"),

@@ -90,7 +90,7 @@ fn an_unknown_command_is_named() {
 
 #[test]
 fn a_table_that_is_collected_while_it_is_returned_gives_one_whole_reply() {
-    let mut session = Session::default();
+    let mut session = Session::untimed();
     for shape in ["weak", "{map = weak}", "{set = weak}"] {
         let script = format!(
             "local weak, kept = setmetatable({{}}, {{__mode = 'v'}}), {{}}

@@ -30,8 +30,8 @@ fn collections_that_are_partly_staged_and_partly_on_disk_answer_as_in_memory() {
     for (seed, family) in
         (0..).zip([&SORTED_SETS, &SETS, &LISTS, &STREAMS, &RENAMES, &BLOCKING, &FIELD_EXPIRY])
     {
-        let (mut plain, mut layered, mut stack) = <(Session, Session, Stack)>::default();
-        let mut generator = Generator::new(seed);
+        let (mut plain, mut layered) = (Session::untimed(), Session::untimed());
+        let (mut stack, mut generator) = (Stack::default(), Generator::new(seed));
         (generator.family, layered.in_flight) = (Some(family), 3);
         for (index, request) in (0..4_000).flat_map(|_| generator.requests()).enumerate() {
             let (expected, actual) = (plain.send(&request), layered.send(&request));
@@ -143,7 +143,7 @@ fn move_to_disk(session: &mut Session) {
 
 #[test]
 fn a_script_reads_streams_from_disk_as_from_memory() {
-    let mut session = Session::default();
+    let mut session = Session::untimed();
     session.send("XGROUP CREATE jobs workers 0 MKSTREAM".split(' '));
     for worker in 0..150 {
         (0..100).for_each(|_| _ = session.send("XADD jobs * seat 12".split(' ')));

@@ -37,6 +37,14 @@ pub struct Session {
 }
 
 impl Session {
+    /// For scripts that take milliseconds. Their CPU time includes page faults, which a busy
+    /// virtual machine can make many times slower.
+    pub fn untimed() -> Self {
+        let mut session = Self::default();
+        session.executor.lift_time_limit();
+        session
+    }
+
     /// The reply to a request, as it would be sent.
     pub fn send<W: AsRef<[u8]>>(&mut self, words: impl IntoIterator<Item = W>) -> Vec<u8> {
         let words: ArgsBuf = words.into_iter().collect();

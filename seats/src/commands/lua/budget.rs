@@ -44,6 +44,7 @@ pub(crate) struct Budget {
     /// Starts at the first reading of the clock, which is at most a tick late.
     timer: Cell<Option<CpuTimer>>,
     exhausted: Cell<Option<Exhausted>>,
+    pub(super) is_untimed: Cell<bool>,
 }
 
 impl Budget {
@@ -62,6 +63,7 @@ impl Budget {
     pub(super) fn read_clock(&self) -> Result<(), Exhausted> {
         match self.timer.get() {
             None => self.timer.set(Some(CpuTimer::start())),
+            Some(_) if self.is_untimed.get() => {}
             Some(timer) if timer.elapsed() > MAX_CPU_TIME => self.exhaust(Exhausted::Time),
             Some(_) => {}
         }

@@ -101,6 +101,10 @@ impl Default for ScriptRunner {
 }
 
 impl ScriptRunner {
+    pub fn lift_time_limit(&mut self) {
+        self.shared.budget.is_untimed.set(true);
+    }
+
     /// Starts the time limit that all the scripts of one request share.
     pub fn start_budget(&self) -> Rc<Budget> {
         self.shared.budget.reset();
