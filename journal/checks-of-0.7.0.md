@@ -26,7 +26,7 @@ A trial judges every request that overlaps it, so the next fault now waits 2 s. 
 ## The demo
 
 One run of `demo` failed, with 22 kB of catch-up data for partitions that did not move. It began just after a build. At 620,000 writes a second the rebalance took 28 s, and the nodes fell behind after the restart. No answer was wrong.
-The bytes are not traced; a loan's handover might explain them. We thought of halving the rate after any bad second, but a second reader found that this would only ease a failing test.
+Later runs [traced such bytes to handovers for busy or slow nodes](bugs/new-demo-blames-loans-on-moves.md). We thought of halving the rate after any bad second, but a second reader found that this would only ease a failing test.
 
 ## The testers' scripts
 

@@ -2,6 +2,7 @@
 
 mod report;
 
+use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use braidstream_config::{cores, default_memory_limit};
 use braidstream_local::{Cluster, Scratch};
 use braidstream_runtime::admin::ClusterStatus;
 
-use self::report::{Crash, Moves, Outcome};
+use self::report::{Crash, Moves, Outcome, Relief};
 use crate::terminal::{interrupt_flag, print};
 
 const NODES: u32 = 8;
@@ -145,11 +146,15 @@ impl Demo {
         let before = admin.status_with_partitions()?;
         let began = clock.elapsed();
         let plan = admin.rebalance(Rebalance::Shuffle(MOVED_PARTITIONS), false)?;
+        let relief = RefCell::new(Relief::under_way(&before.map));
         self.wait_until("the rebalance", |status| {
+            relief.borrow_mut().note(&status.map);
             status.map.plan_id() > before.map.plan_id() && status.is_settled()
         })?;
         let during = began..clock.elapsed();
-        Ok(Moves { plan, before, after: admin.status_with_partitions()?, during })
+        let after = admin.status_with_partitions()?;
+        relief.borrow_mut().note(&after.map);
+        Ok(Moves { plan, before, after, relief: relief.into_inner(), during })
     }
 
     fn crash_and_restart(&mut self) -> Result<Crash> {
