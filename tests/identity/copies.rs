@@ -57,7 +57,7 @@ fn a_restore_drill_runs_beside_the_live_cluster() {
         copy.settle();
         copy.assert_seats_are_held(0);
         assert_eq!(copy.call(0, &["SET", "drill", "1"]).as_str(), Some("OK"));
-        assert_eq!(live.call(0, &["SET", "drill", "2", "NX"]).as_str(), Some("OK"));
+        live.take_free(0, "drill", "2");
         copy.kill_all().unwrap();
     });
     live.settle();
@@ -186,7 +186,7 @@ fn assert_both_go_on(live: &mut Site, copy: &Site) {
     live.settle();
     live.await_seats(0);
     copy.sell(2, "sold");
-    assert_eq!(live.call(0, &["SET", "sold", "2", "NX"]).as_str(), Some("OK"));
+    live.take_free(0, "sold", "2");
     copy.assert_is_sold(2, "sold");
 }
 

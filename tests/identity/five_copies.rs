@@ -62,7 +62,7 @@ fn a_cluster_that_grows_to_five_copies_outlasts_two_deaths_and_shrinks_again() {
 #[test]
 fn four_copies_recover_from_a_power_loss_by_command_and_their_backup_restores() {
     let (mut site, target) = (founded_with_five(5), founded_with_five(5));
-    site.hold_seats(0, "first");
+    site.take_seats();
     site.power_off_all().unwrap();
     site.start_each(0..4);
     (0..4).for_each(|node| site.rig.wait_for_log(node, "waits to hear from the Raft voters [4]"));
@@ -82,7 +82,7 @@ fn four_copies_recover_from_a_power_loss_by_command_and_their_backup_restores() 
 #[test]
 fn two_survivors_of_five_take_over_and_grow_back_to_five_copies() {
     let mut site = founded_with_five(5);
-    site.hold_seats(0, "first");
+    site.take_seats();
     site.rig.verify();
     (0..3).for_each(|node| site.kill(node).unwrap());
     site.recover_survivors(3..5);
@@ -96,7 +96,7 @@ fn two_survivors_of_five_take_over_and_grow_back_to_five_copies() {
 #[test]
 fn partitions_that_lose_three_copies_of_five_can_be_forced() {
     let mut site = founded_with_five(7);
-    site.hold_seats(0, "first");
+    site.take_seats();
     site.rig.verify();
     (4..7).for_each(|node| site.kill(node).unwrap());
     site.rig.wait_until(|it| it.raft_leader.is_some() && !(4..7).any(|id| it.map.is_alive(id)));

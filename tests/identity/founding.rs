@@ -47,7 +47,7 @@ fn blank_nodes_say_what_they_wait_for_until_they_are_founded_once() {
 
     assert!(site.run(1, "found").contains("founded the cluster"));
     site.settle();
-    site.hold_seats(0, "first");
+    site.take_seats();
     assert!(site.run(2, "found").contains("already exists; nothing was changed"));
     site.assert_seats_are_held(0);
 }

@@ -39,7 +39,7 @@ impl Delayer {
         });
         site.start_all().unwrap();
         site.settle();
-        site.hold_seats(0, "first");
+        site.take_seats();
         (site, delayer)
     }
 

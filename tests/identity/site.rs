@@ -5,7 +5,9 @@ use std::ops::{Deref, DerefMut};
 
 use braidstream_chaos::lab::network::Trouble;
 use braidstream_local::Cluster;
-use braidstream_rig::{PATIENCE, Rig, Setup, command, connect, outcome, until, until_obeyed};
+use braidstream_rig::{
+    PATIENCE, Rig, Setup, command, connect, eventually, outcome, show, until, until_obeyed,
+};
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::OwnedReply;
 
@@ -32,7 +34,7 @@ impl Site {
             site.insist(0, &format!("rebalance --add {}", site.client_address(id)));
         }
         site.settle();
-        assert_eq!(site.hold_seats(0, "first"), SEATS);
+        site.take_seats();
         site
     }
 
@@ -58,7 +60,7 @@ impl Site {
         }
         site.start_all().unwrap();
         site.settle();
-        assert_eq!(site.hold_seats(0, "first"), SEATS);
+        site.take_seats();
         site
     }
 
@@ -111,6 +113,33 @@ impl Site {
         let (succeeded, output) = self.attempt_line(line);
         assert!(succeeded, "{line}: {output}");
         output
+    }
+
+    /// Holds every seat for the first buyer. None may be held yet.
+    #[track_caller]
+    pub fn take_seats(&self) {
+        for seat in 0..SEATS {
+            self.take_free(0, &format!("seat{seat}"), "first");
+        }
+    }
+
+    /// Sets a key that must not exist. A write whose sync stalls may be refused, or be left in doubt.
+    #[track_caller]
+    pub fn take_free(&self, node: u32, key: &str, buyer: &str) {
+        let mut may_have_it = false;
+        let is_taken = eventually("the write is answered", || {
+            let reply = self.call(node, &["SET", key, buyer, "NX", "GET"]);
+            let OwnedReply::Error(error) = &reply else {
+                let is_own = |holder| may_have_it && holder == buyer;
+                return Some(reply.as_str().is_none_or(is_own));
+            };
+            let is_in_doubt = error.starts_with(b"AMBIGUOUS");
+            assert!(is_in_doubt || error.starts_with(b"TRYAGAIN"), "{key}: {}", show(&reply));
+            eprintln!("{key}: {}", show(&reply));
+            may_have_it |= is_in_doubt;
+            None
+        });
+        assert!(is_taken, "{key} was not free");
     }
 
     /// Tries to hold each seat until one fails, and returns how many holds were granted.

@@ -61,6 +61,9 @@ fn a_replaced_site_that_is_restored_from_before_the_upgrade_waits_and_is_fenced_
     restore(&mut old);
     old.assert_stay_out(0..3);
     assert!(old.run(0, "upgrade").contains("upgraded the cluster"));
+    // The command waits only for node 0. One that is fenced before it hears names no lineage.
+    let upgraded = old.lineage_of(0);
+    until("all are upgraded", || (1..3).all(|node| old.lineage_of(node) == upgraded));
     new.start_each(0..3);
     old.await_fencing(0..3);
 
@@ -84,6 +87,6 @@ fn a_folder_from_a_drill_that_ran_before_the_upgrade_is_refused() {
     site.start(2).unwrap();
     site.settle();
     site.assert_is_sold(2, "sold");
-    assert_eq!(site.call(2, &["SET", "drill", "2", "NX"]).as_str(), Some("OK"));
+    site.take_free(2, "drill", "2");
     site.run(0, "verify");
 }
