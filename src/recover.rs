@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use braidstream_cluster::{LineageId, WaitReason, name_nodes};
+use braidstream_cluster::{LineageId, WaitReason, Waiting, name_nodes};
 use braidstream_config::Address;
 use braidstream_control::{Intent, LISTENING_TIME, RecoveryPlan, Remains};
 use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState, NodeStatus};
@@ -224,13 +224,11 @@ fn lacks_room(status: &ClusterStatus, plan: &RecoveryPlan) -> bool {
 /// Returns once every partition serves. It forces elections only if the plan warned of losses.
 fn finish(admin: &Admin, plan: &RecoveryPlan, lineage: LineageId) -> Result<()> {
     let waiting = await_elections(admin, plan, lineage)?;
-    if waiting == 0 {
+    if waiting.is_empty() {
         return Ok(());
     }
-    ensure!(
-        may_lose_writes(plan),
-        "{waiting} partitions wait, since their copies are old or damaged"
-    );
+    let causes = Vec::from_iter(waiting.iter().map(Waiting::to_string));
+    ensure!(may_lose_writes(plan), causes.join("; "));
     let attempt = || {
         let forcing = admin.plan_force()?;
         force::print_plan(&forcing)?;
@@ -243,8 +241,8 @@ fn finish(admin: &Admin, plan: &RecoveryPlan, lineage: LineageId) -> Result<()> 
     attempt().or_else(|_| attempt())
 }
 
-/// Waits until the elections have gone as far as they can unforced. Returns how many still wait.
-fn await_elections(admin: &Admin, plan: &RecoveryPlan, lineage: LineageId) -> Result<usize> {
+/// Waits until the elections have gone as far as they can unforced. Returns what still waits.
+fn await_elections(admin: &Admin, plan: &RecoveryPlan, lineage: LineageId) -> Result<Vec<Waiting>> {
     let (mut progress, mut all_answered_at) = (Progress::new("nodes"), Instant::now());
     loop {
         let status = admin.status()?;
@@ -266,17 +264,48 @@ fn await_elections(admin: &Admin, plan: &RecoveryPlan, lineage: LineageId) -> Re
         let is_new_map = status.map.lineage().is_some_and(|it| it.id == lineage);
         let ready = if is_new_map { survivors().filter(is_ready).count() } else { 0 };
         progress.set(ready, plan.survivors.len());
-        if ready == plan.survivors.len() && has_only_lasting_waits(&status) {
-            return Ok(status.without_active);
+        if ready == plan.survivors.len() && has_only_lasting_waits(&status, &plan.survivors) {
+            return Ok(status.waiting);
         }
         progress.explain(&status, Vec::new);
         sleep(POLL_INTERVAL);
     }
 }
 
-fn has_only_lasting_waits(status: &ClusterStatus) -> bool {
-    let lasting = [WaitReason::NodesDown, WaitReason::CopiesLost];
-    let waits = status.waiting.iter().filter(|waiting| lasting.contains(&waiting.reason));
+/// The leader gives its reasons after the map was read, and may since have called a survivor dead.
+/// That wait passes, or else the survivor's silence ends the command.
+fn has_only_lasting_waits(status: &ClusterStatus, survivors: &[u32]) -> bool {
+    let lasts = |waiting: &Waiting| match waiting.reason {
+        WaitReason::NodesDown => !waiting.nodes.iter().any(|node| survivors.contains(node)),
+        reason => reason.needs_operator(),
+    };
+    let explained: usize = status.waiting.iter().map(|waiting| waiting.partitions.len()).sum();
     status.raft_leader.is_some()
-        && waits.map(|waiting| waiting.partitions.len()).sum::<usize>() == status.without_active
+        && status.waiting.iter().all(lasts)
+        && explained == status.without_active
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lasts(reason: WaitReason, nodes: &[u32]) -> bool {
+        let (partitions, nodes, risk) = (vec![0], nodes.to_vec(), Default::default());
+        let status = ClusterStatus {
+            raft_leader: Some(0),
+            without_active: 1,
+            waiting: vec![Waiting { partitions, nodes, reason, risk, is_given_up: false }],
+            ..ClusterStatus::default()
+        };
+        has_only_lasting_waits(&status, &[0, 1])
+    }
+
+    #[test]
+    fn a_survivor_that_the_leader_has_just_called_dead_is_waited_for() {
+        assert!(!lasts(WaitReason::NodesDown, &[1]));
+        assert!(!lasts(WaitReason::NodesDown, &[1, 2]));
+        assert!(!lasts(WaitReason::Electing, &[]));
+        assert!(lasts(WaitReason::NodesDown, &[2]));
+        assert!(lasts(WaitReason::CopiesLost, &[0, 1]));
+    }
 }
