@@ -38,6 +38,17 @@ or it is this same path. That was not traced.
 **A second way for the test to fail,** found by reading. It filled the partitions without waiting for the killed node to be left out. Until then an active keeps up to 32 MiB of records
 for it, and sends them with no offer. That is within the memory bound, but more than the test's whole limit. The test now waits. The test beside it that saturates the disk now runs alone.
 
+**The test failed in CI once more,** and its message was lost again. We ran it with 8 s of watching in place of 90, and stalled all syncs:
+
+| Stall | Failed |
+|---|---|
+| 1.8 s in every 4.3 s, or 1.2 s in every 1.5 s | 0 of 65 runs |
+| 4 s in every 5.7 s | 1 of 60 |
+| 2.9 s in every 3.3 s | 26 of 60 |
+
+In 13 of those 27, the node took both copies. We did not trace whether twelve needed offers or the controller forced it. The other 14 were [a passing `OOM`](new-return-brings-passing-oom.md).
+So the tests in which a copy declines now keep their folders in `/dev/shm`, where they meet only their own faults. The system is unchanged.
+
 **Tests.** `a_copy_without_room_stays_behind_through_stalls_that_pass_but_not_one_that_lasts` in `crates/replication/tests/scenarios/offers.rs`, and
 `a_stall_of_another_copy_that_passes_does_not_fill_the_node` in `tests/memory/declined.rs`. Both fail without the fix.
 `partitions_stop_at_the_limit_of_a_node_that_is_away_so_that_no_later_fault_overfills_it` in `tests/memory/uncounted.rs` checks that nothing is left to decline.

@@ -13,7 +13,7 @@ use braidstream_seats::resp::{MAX_VALUE_BYTES, Value};
 
 use crate::limits::{
     MIB, Size, TIMEOUT, check_peak_resident, fullest_percent, leave_without_limit, limited,
-    limited_in_turn, most_bytes, resident_bound, usage,
+    limited_in_turn, limited_on_quiet_disks, most_bytes, resident_bound, usage,
 };
 use crate::writer::{Request, Writer, send_each, spread_key};
 
@@ -112,7 +112,7 @@ const TAG_BYTES: u64 = LIMIT * 80 / 100;
 
 /// Has `AWAY` leave. Also returns two partitions that meet only there.
 fn without_a_node(leave: fn(&mut Rig, u32)) -> (Rig, [u16; 2]) {
-    let mut rig = limited(5, 64, LIMIT).start();
+    let mut rig = limited_on_quiet_disks(5, 64, LIMIT).start();
     let copies = |partition| &rig.map.assignment(partition).unwrap().copies;
     let mut pairs = (0..64).flat_map(|one| (0..one).map(move |other| [one, other]));
     let meet_only_there = |&[one, other]: &[_; 2]| {
