@@ -310,6 +310,15 @@ fn a_scan_needs_no_room_for_all_the_values_that_were_overwritten() {
 }
 
 #[test]
+fn a_scan_needs_no_room_for_a_large_member_of_every_set() {
+    let (mut session, member) = (Session::default(), "m".repeat(LARGE_BYTES));
+    (0..40).for_each(|it| _ = session.say(&format!("SADD {it} {member}")));
+    checkpoint(&mut session, &mut Stack::default());
+    evict_all(&mut session);
+    assert!(has_room_to_scan(&mut session), "one step loads them all");
+}
+
+#[test]
 fn small_fields_that_replaced_large_ones_can_be_listed() {
     let (mut session, _) =
         with_large_values_replaced("HSET mail", |it| format!("HSET mail {it} x"));

@@ -110,6 +110,11 @@ impl<'a> Cursor<'a> {
         cursor
     }
 
+    /// Of those that it has entered.
+    pub fn largest_block_bytes(&self) -> usize {
+        self.largest_block_bytes
+    }
+
     fn next_index(&mut self) -> Option<usize> {
         let index = self.take_index(0)?;
         let line = self.run.line(index);

@@ -19,6 +19,8 @@ use crate::table::tree::Direction;
 pub const BOOKMARK_BITS: u32 = 23;
 /// How many keys and tombstones one step passes.
 const STEP_ENTRIES: usize = 256;
+/// It ends sooner once it has loaded about this much to get past collections, whose rows may be large.
+const STEP_ROW_BYTES: usize = 4 << 20;
 /// A table forgets its oldest bookmarks past this many, since most belong to scans that were given up.
 const USUAL_BOOKMARKS: usize = 128;
 /// A scan that misses its own shows that they did not, and makes room for one more scan's...
@@ -99,13 +101,16 @@ impl Disk {
     pub fn scan(&self, bookmark: Option<u32>) -> (Vec<&[u8]>, Option<u32>) {
         let from = bookmark.and_then(|it| self.bookmarks.resume(it)).unwrap_or_default();
         let runs = self.stack.runs().iter().filter(|run| run.block_count() > 0);
-        let mut walks = Vec::from_iter(runs.map(|run| self.keys_in(run, &from).peekable()));
+        let row_bytes = Cell::new(0);
+        let mut walks =
+            Vec::from_iter(runs.map(|run| self.keys_in(run, &from, &row_bytes).peekable()));
         let (mut keys, mut passed, mut bytes) = (Vec::new(), 0, 0);
         let next = loop {
             // Of equal keys this takes the first, which is the newest run's.
             let firsts = walks.iter_mut().filter_map(|walk| walk.peek().copied());
             let Some(entry) = firsts.min_by_key(|entry| entry.key) else { break None };
-            if passed == STEP_ENTRIES || bytes + entry.key.len() > SCAN_STEP_BYTES {
+            let is_full = passed == STEP_ENTRIES || passed > 0 && row_bytes.get() > STEP_ROW_BYTES;
+            if is_full || bytes + entry.key.len() > SCAN_STEP_BYTES {
                 break Some(entry.key);
             }
             // Older versions have been read too.
@@ -125,12 +130,14 @@ impl Disk {
         }
     }
 
-    /// The keys' own entries, from this key on. Their rows are skipped unread.
-    fn keys_in<'a>(
+    /// The keys' own entries, from this key on. To skip a key's rows it may load the first and the last,
+    /// and adds roughly their size to `row_bytes`.
+    fn keys_in<'a, 'b>(
         &'a self,
         run: &'a Arc<Run>,
         from: &[u8],
-    ) -> impl Iterator<Item = Entry<'a>> + use<'a> {
+        row_bytes: &'b Cell<usize>,
+    ) -> impl Iterator<Item = Entry<'a>> + use<'a, 'b> {
         let start = move |key: &[u8]| {
             let blocks = 0..=run.block_count() - 1;
             Cursor::new((&self.reads, run), Direction::Forward, (key, None), blocks, None)
@@ -138,6 +145,7 @@ impl Disk {
         let mut cursor = start(from);
         std::iter::from_fn(move || match cursor.next()? {
             Entry { key, subkey: Some(_), .. } => {
+                row_bytes.update(|bytes| bytes + cursor.largest_block_bytes());
                 cursor = start(&key_after(key));
                 cursor.next()
             }
