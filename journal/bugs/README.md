@@ -60,6 +60,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A compaction left out the table that it was working on](new-compaction-passes-its-own-table.md) |
 | 2 | Fixed | [One replica with a slow disk gives OOM to all writes](new-slow-replica-gives-oom.md) |
 | 2 | Partly fixed | [Scans and listings load values that have been replaced](new-scan-loads-old-values.md) |
+| 2 | Fixed | [A scan loads a large element of every collection](new-scan-loads-large-rows.md) |
 | 2 | Fixed | [A round waited for an image that a failed table would never give](new-round-waits-for-an-abandoned-image.md) |
 | 2 | Fixed | [A restart read a block for each overwrite in its log](new-restart-reads-for-sizes.md) |
 | 2 | Fixed | [A restart after a large deletion stopped all writes](new-restart-after-a-deletion-stops-writes.md) |
@@ -460,7 +461,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [On a busy machine, a rebuild fills a node past 90% of its limit](new-rebuild-overfills-its-target.md) |
 | 3 | Fixed | [A redis-py client that only listened lost its sharded channels for good](new-redis-py-subscriber-goes-deaf.md) |
 | 3 | Fixed | [A removed founder's address cannot be used again](new-removed-founders-address.md) |
-| 3 | Fixed | [A node that was removed while it was dead never exited](new-removed-node-runs-on.md) |
+| 3 | Partly fixed | [A node that was removed while it was dead never exited](new-removed-node-runs-on.md) |
+| 3 | Open | [A node that returns without room for a copy can bring a passing `OOM`](new-return-brings-passing-oom.md) |
+| 3 | Fixed | [`demo` blamed the balancer's handovers on its rebalance](new-demo-blames-loans-on-moves.md) |
 | 3 | Fixed | [A removed node stayed ready while it saw its clients off](new-removed-node-stays-ready.md) |
 | 3 | Fixed | [A restore of another version leaves a key, and does not say why it failed](new-restore-of-another-version.md) |
 | 3 | Fixed | [`restore --memory` takes far more than it is given](new-restore-passes-its-memory.md) |

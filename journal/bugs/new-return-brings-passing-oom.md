@@ -11,3 +11,5 @@ In 14 runs of 60, small writes got `OOM` at least 3 s after the restart, while t
 So its limit is recorded, `Map::outgrown` names it, and its partitions refuse growth until a second Raft entry takes the limit out again. After each of the 14 failures the limit was out.
 
 **A fix to try.** Record no new limit for a node that is behind and whose copies already pass it. We had no time to test that.
+
+**Test.** `a_node_that_has_yet_to_decline_a_copy_stops_no_growth` in `crates/cluster/tests/cluster/memory.rs` shows that cause in a model of the nodes, and is expected to fail.

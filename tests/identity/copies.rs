@@ -274,3 +274,15 @@ fn a_node_that_was_removed_while_it_was_dead_exits_when_it_starts() {
     until("it exits", || !site.is_running(3));
     site.await_seats(0);
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_removed_node_exits_when_it_starts_with_an_empty_disk() {
+    let mut site = Site::running(4, 0);
+    site.remove_while_dead(3);
+    site.wipe(3);
+    site.start(3).unwrap();
+    site.rig.wait_for_log(3, "was removed from the cluster");
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(!site.is_running(3), "known bug: with no map of its own, it believes no peer");
+}

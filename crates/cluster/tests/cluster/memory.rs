@@ -521,6 +521,25 @@ fn steady_growth_stops_at_the_limit_of_a_node_that_is_away() {
     assert!(weight <= 1000, "known bug: the map's sizes lag, so it grew to {weight}");
 }
 
+/// It left with no limit, so nothing kept its partitions from growing.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_that_has_yet_to_decline_a_copy_stops_no_growth() {
+    let mut world = World::running(3, 10);
+    world.kill(2);
+    world.weights.insert(0, 10);
+    world.run(2000);
+    assert!(world.map.outgrown().is_empty());
+    world.limits.insert(2, 15);
+    world.stalled.insert(2);
+    world.start(2);
+    world.run(1000);
+    let before_declining = world.map.outgrown();
+    world.declined.insert((0, 2));
+    world.run_until(1000, |world| world.map.outgrown().is_empty());
+    assert!(before_declining.is_empty(), "known bug: its limit counts until it has had an offer");
+}
+
 /// `recover` asks this of a survivor's map, which no longer changes.
 #[test]
 #[should_panic(expected = "known bug:")]
