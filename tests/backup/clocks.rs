@@ -200,10 +200,18 @@ fn refuses_the_last_time_before(stop: impl Fn(&mut Lab, Vec<u8>)) -> bool {
     say(&lab.cluster, ["DEL seat"]);
     let _follower = site.spawn(&format!("{backup} --follow"));
     wait_for(|| site.spans("b").pop().filter(|&(_, to)| to < first));
+    // The restarted node runs on a guess until it takes its clock. If that is slow, the guess itself
+    // passes that time, and a refusal shows nothing unless the node also remembers the first turn.
+    let status =
+        wait_for(|| lab.cluster.admin().node_status(&lab.cluster.client_address(0), false).ok());
+    let has_it =
+        |turns: &[[u64; 2]]| turns.iter().any(|&[from, to]| (from..=to).contains(&twice.0));
+    let is_luck = has_it(&status.clock_turns)
+        && !status.earlier_clock_turns.iter().any(|it| has_it(&it.turns));
     let step_ms = twice.0 - 4 * STEP_MS - (now().0 - 3_600_000);
     lab.turn(0, Knob::WallMicros, 1_000 * step_ms as i64).unwrap();
     wait_for(|| site.spans("b").pop().filter(|&(_, to)| to > twice));
-    site.spans("b").iter().all(|&(from, to)| twice < from || to < twice)
+    !is_luck && site.spans("b").iter().all(|&(from, to)| twice < from || to < twice)
 }
 
 #[test]

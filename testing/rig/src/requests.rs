@@ -95,14 +95,17 @@ impl Rig {
 pub struct Wire(pub Connection);
 
 impl Wire {
+    #[track_caller]
     pub fn send(&mut self, lines: &str) {
         self.0.send_raw(format!("{lines}\n").as_bytes()).unwrap();
     }
 
+    #[track_caller]
     pub fn receive(&mut self) -> String {
         show(&self.0.receive().unwrap())
     }
 
+    #[track_caller]
     pub fn call(&mut self, line: &str) -> String {
         self.send(line);
         self.receive()
