@@ -152,6 +152,12 @@ fn another_copy_stops_cleanly_without_waiting_out_its_limit() {
 #[test]
 fn a_rebalance_onto_a_new_node_makes_room_for_a_declined_copy() {
     let (mut outgrown, _) = Outgrown::start();
+    // `status` asks the node, but the leader plans, and hears later. The map shows that it has
+    // heard: a node that declines a copy is on record with its capacity and without a limit.
+    outgrown.rig.wait_until(|it| {
+        it.map.capacity(AWAY).is_some_and(|it| it.bytes <= LIMIT && it.limit.is_none())
+            && LARGE.iter().all(|&id| it.map.size(id) > LIMIT * 70 / 100)
+    });
     let id = outgrown.rig.add_node().unwrap();
     let cluster = &mut outgrown.rig.cluster;
     cluster.edit_config(id, |it| set_limits(it, 32 * LIMIT)).unwrap();
