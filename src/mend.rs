@@ -157,3 +157,21 @@ fn mend(
     admin.mend(&own, partition, &ranges, None, true)?;
     Ok(print("  the keys of those blocks were given up, and every other key was kept")?)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_was_loading_or_has_restarted_was_not_heard() {
+        let node = |state, incarnation| NodeStatus { state, incarnation, ..NodeStatus::default() };
+        let was_loading = |before, now| {
+            let before = ClusterStatus { nodes: vec![before], ..ClusterStatus::default() };
+            ensure_was_heard(&before, &now).is_err_and(|it| it.to_string().contains("not loaded"))
+        };
+        assert!(!was_loading(node(NodeState::Up, 1), node(NodeState::Up, 1)));
+        assert!(was_loading(node(NodeState::Loading, 1), node(NodeState::Up, 1)));
+        assert!(was_loading(node(NodeState::Up, 1), node(NodeState::Loading, 1)));
+        assert!(was_loading(node(NodeState::Up, 1), node(NodeState::Up, 2)));
+    }
+}

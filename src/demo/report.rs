@@ -15,6 +15,9 @@ use crate::terminal::{bytes, print};
 
 /// The most that one change of the on-sale takes on a stream, with its framing.
 const MOST_CHANGE_BYTES: u64 = 400;
+/// A few seconds of one partition's changes at the full rate. Without this, a long rebalance would
+/// leave room to send a whole partition again.
+const MOST_HANDOVER_BYTES: u64 = 64 << 10;
 
 pub struct Outcome {
     pub start: ClusterStatus,
@@ -219,7 +222,8 @@ impl Moves {
                 true => copies_of(&self.after, id).map(|copy| copy.seqno).fold(held, u64::max) + 1,
                 false => held,
             };
-            bytes.abs_diff(bytes_before).saturating_sub((last - held) * MOST_CHANGE_BYTES)
+            let explained = MOST_HANDOVER_BYTES.min((last - held) * MOST_CHANGE_BYTES);
+            bytes.abs_diff(bytes_before).saturating_sub(explained)
         });
         resent.sum()
     }

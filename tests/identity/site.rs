@@ -131,7 +131,7 @@ impl Site {
             let reply = self.call(node, &["SET", key, buyer, "NX", "GET"]);
             let OwnedReply::Error(error) = &reply else {
                 let is_own = |holder| may_have_it && holder == buyer;
-                return Some(reply.as_str().is_none_or(is_own));
+                return Some(reply == OwnedReply::Null || reply.as_str().is_some_and(is_own));
             };
             let is_in_doubt = error.starts_with(b"AMBIGUOUS");
             assert!(is_in_doubt || error.starts_with(b"TRYAGAIN"), "{key}: {}", show(&reply));
