@@ -133,6 +133,10 @@ fn is_read_beside_a_replica_full_of_waste(most_free_bytes: u64, patience: Durati
         step += 1;
     }
     leave_free(&rig, 2, most_free_bytes);
+    if most_free_bytes < u64::MAX {
+        // Until it has measured its disk again, it would catch up as if it had the space.
+        std::thread::sleep(Duration::from_secs(2));
+    }
     rig.cluster.kill(1).unwrap();
     let deadline = Instant::now() + patience;
     (step - KEYS..step).all(|step| {
@@ -156,7 +160,7 @@ fn reads_go_on_if_a_node_dies_beside_a_replica_whose_merges_hang() {
 #[test]
 #[should_panic(expected = "known bug:")]
 fn reads_go_on_though_that_replica_has_no_space_to_catch_up() {
-    let is_read = is_read_beside_a_replica_full_of_waste(70 * MIB, Duration::from_secs(5));
+    let is_read = is_read_beside_a_replica_full_of_waste(40 * MIB, Duration::from_secs(5));
     assert!(is_read, "known bug: reads are refused until its merges end");
 }
 
