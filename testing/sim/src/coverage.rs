@@ -88,6 +88,7 @@ pub enum Reached {
     ReadsEvaluatedOnOldState,
     Redirections,
     UnavailableReplies,
+    WritesPastRefusedReads,
     TimeInDoubtReplies,
     OverloadedReplies,
     LoadingReplies,
