@@ -140,3 +140,12 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `runbooks.rs`, `lost_files.rs` | Nodes are paused while a runbook copies their folder. The other's copy is repeated if a draft was renamed under it. | The same assertions. The drill no longer copies nodes as they run. |
 | The trials of `chaos` that allow no error | The next fault waits 2 s. [Why](checks-of-0.7.0.md#chaos) | The same requests are judged. No fault now comes within those 2 s. |
 | CI's untimed tests | 18 at once, not 34, since [their syncs stalled](bugs/new-slow-starts-in-ci.md). | No second reader. The same assertions, on a less crowded disk. |
+| The demo's checks of unmoved partitions and moved actives | A copy of a partition that was lent, or has a slow home, may get 400 bytes of catch-up for each change, and 64 KiB at most. [Why](bugs/new-demo-blames-loans-on-moves.md) | Looser for those partitions, which also count as moved by their home. Others must still get 0 bytes. The cap came after the second reading. |
+| Ten tests of scripts' other limits | They run with no limit on time, which they raced. | Two are stricter. None now shows that its scripts fit in 50 ms. |
+| `upgrade.rs`, the replaced site | It waits until all three old nodes have heard of the upgrade. | The same assertions. It no longer meets a half-upgraded site by chance. |
+| The identity tests' first holds | `take_free` sends a hold again after `TRYAGAIN` or `AMBIGUOUS`, which a stalled sync can cause. | Needless refusals of those kinds now pass. |
+| `memory/declined.rs`, and three tests in `memory/uncounted.rs` | Their folders are in memory, since [a stall of 3 s is a second fault](bugs/new-passing-stall-fills-node.md). | Looser: they no longer show [a passing `OOM`](bugs/new-return-brings-passing-oom.md). As the second reader asked, that has its own test. |
+| `no_key_is_given_up_while_another_copy_is_loading` | It also accepts "no active to mend". | Looser in those runs. A unit test now covers the guard. |
+| `a_time_just_before_a_power_cut...`, and its twin | A refusal does not count if only a restarted node's guess passed that time. | Stricter. |
+| `a_rebalance_onto_a_new_node_makes_room_for_a_declined_copy` | It waits until the map shows the decline and the sizes. 15 of 132 runs failed before, and 0 of 48 after. | The same assertions. It no longer shows that an earlier `rebalance` drops a move. |
+| `reads_go_on_though_that_replica_has_no_space_to_catch_up` | This expected failure leaves 40 MiB, not 70, and gives the node 2 s to notice. | A harder fault. It missed its bug in 4 of 20 runs before, and 0 of 24 after. |

@@ -5,6 +5,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Partly fixed | [A pipeline's read is refused while the write behind it succeeds](new-read-overtaken-by-its-write.md) |
 | 1 | Fixed | [Carrying a layer over, and merging a run, did not use a restored sector](new-readers-bypass-the-parity.md) |
 | 1 | Fixed | [The upgrade's steps copied the folders of running nodes](new-going-back-to-live-copies.md) |
 | 1 | Partly fixed | [A full cluster made Celery's workers lose jobs](new-full-cluster-loses-celery-jobs.md) |
@@ -464,6 +465,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Partly fixed | [A node that was removed while it was dead never exited](new-removed-node-runs-on.md) |
 | 3 | Open | [A node that returns without room for a copy can bring a passing `OOM`](new-return-brings-passing-oom.md) |
 | 3 | Fixed | [`demo` blamed the balancer's handovers on its rebalance](new-demo-blames-loans-on-moves.md) |
+| 3 | Probably fixed | [`recover` blamed sound copies for a wait that would have passed](new-recover-blames-sound-copies.md) |
 | 3 | Fixed | [A removed node stayed ready while it saw its clients off](new-removed-node-stays-ready.md) |
 | 3 | Fixed | [A restore of another version leaves a key, and does not say why it failed](new-restore-of-another-version.md) |
 | 3 | Fixed | [`restore --memory` takes far more than it is given](new-restore-passes-its-memory.md) |
