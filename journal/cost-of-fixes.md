@@ -65,3 +65,11 @@ That noise hides any change in rates and delays. No run had an error but the con
 | Through faults: p99, ms | 58.6, 9.2, 10.2 | 35.8, 16.9, 12.9 |
 
 The steady on-sale shows no clear change. Through faults, the median p99 was higher in all three quiet comparisons, by half to twice. Data larger than memory was not timed.
+
+`e1b68988`, which adds three small fixes, of which [one was undone](bugs/new-read-overtaken-by-its-write.md), ran on a busy host:
+
+| | 0.6.0 | With them |
+|---|---|---|
+| On-sale: p99, ms | 184.3, 30.3, 23.7 | 76.3, 23.3, 37.4 |
+| On-sale: CPU a write, µs | 20.6, 22.8, 24.0 | 21.2, 24.9, 23.9 |
+| Through faults: p99, ms | 218.1, 70.7, 71.7 | 128.0, 85.5, 133.1 |

@@ -154,8 +154,7 @@ pub enum Refusal {
     Panicked,
     /// A panic has left this copy's table unfit for use, and no other copy has taken over.
     CopyFailed,
-    /// No majority confirmed the write in time. It may still apply. An unconfirmed read gets this
-    /// too, if such a write of its connection is behind it.
+    /// No majority confirmed the write in time. It may still apply.
     Ambiguous,
 }
 

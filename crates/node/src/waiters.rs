@@ -1,12 +1,11 @@
 //! Replies that are ready, and wait for a commit or a confirmation.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use braidstream_replication::prefetch::{prefetch_all, prefetch_at};
 use braidstream_replication::{Epoch, Millis, PartitionId, ReadTicket, Seqno};
 
-use crate::request::ClientId;
-use crate::{Reply, Request, Ticket};
+use crate::{Reply, Request};
 
 /// An empty queue keeps room for this many.
 const KEPT_WAITERS: usize = 64;
@@ -20,13 +19,6 @@ pub(crate) enum Awaited {
 }
 
 impl Awaited {
-    pub fn epoch(self) -> Epoch {
-        match self {
-            Self::Commit { epoch, .. } => epoch,
-            Self::Confirmation(ticket) => ticket.epoch,
-        }
-    }
-
     /// The last record that must commit first.
     #[inline]
     pub fn seqno(self) -> Seqno {
@@ -44,17 +36,6 @@ pub(crate) struct Waiter {
     pub awaited: Awaited,
     pub reply: Reply,
 }
-
-impl Waiter {
-    /// A read can log too, but only the expiry of a key that it touched.
-    #[inline]
-    pub fn is_write(&self) -> bool {
-        self.request.may_write && !matches!(self.awaited, Awaited::Confirmation(_))
-    }
-}
-
-/// Each connection's last logged write among one partition's waiters.
-pub(crate) type LastWrites = BTreeMap<ClientId, (Ticket, Awaited)>;
 
 /// A queue for each partition. The port bounds the requests in flight.
 pub(crate) struct Waiters {
@@ -98,14 +79,6 @@ impl Waiters {
     #[inline]
     pub fn first(&self, partition: PartitionId) -> Option<&Waiter> {
         self.queues[usize::from(partition)].waiters.front()
-    }
-
-    pub fn last_writes(&self, partition: PartitionId) -> LastWrites {
-        let mut last = LastWrites::new();
-        for write in self.queues[usize::from(partition)].waiters.iter().filter(|it| it.is_write()) {
-            last.insert(write.request.ticket.client(), (write.request.ticket, write.awaited));
-        }
-        last
     }
 
     /// The first waiter of each partition that has any.

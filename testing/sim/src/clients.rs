@@ -193,7 +193,6 @@ impl<const DURABLE: bool> World<DURABLE> {
             deadline: limit.max(machine.stopped_until(shard_of(partition, self.shape.node.shards)))
                 + REPLY_SLACK,
             was_evaluated: false,
-            refused_ahead: None,
         }
     }
 

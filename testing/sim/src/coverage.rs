@@ -88,7 +88,6 @@ pub enum Reached {
     ReadsEvaluatedOnOldState,
     Redirections,
     UnavailableReplies,
-    WritesPastRefusedReads,
     TimeInDoubtReplies,
     OverloadedReplies,
     LoadingReplies,

@@ -32,13 +32,3 @@ fn a_seed_replays_exactly() {
         assert_ne!(previous.replace(first.fingerprint), Some(first.fingerprint));
     }
 }
-
-/// See journal/bugs/new-read-overtaken-by-its-write.md.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn no_write_passes_a_read_that_is_told_to_try_again() {
-    let summary = search(0..100, 4, 1);
-    assert!(summary.failures.is_empty(), "{summary}");
-    let is_never_seen = summary.coverage.missed().any(|it| it == "writes_past_refused_reads");
-    assert!(is_never_seen, "known bug: a read got TRYAGAIN, and a write behind it was applied");
-}

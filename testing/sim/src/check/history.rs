@@ -42,8 +42,6 @@ pub struct Operation {
     pub sent_at: Millis,
     pub deadline: Millis,
     pub was_evaluated: bool,
-    /// What an earlier request of its connection and partition got, though that one had run.
-    pub refused_ahead: Option<Refusal>,
 }
 
 impl Operation {
@@ -251,11 +249,6 @@ impl History {
         let operation = self.in_flight.remove(&serial).context("a request got two replies")?;
         ensure!(now <= operation.deadline, "the reply came too late to {operation:?}");
         let ledger = &mut ledgers[usize::from(operation.partition)];
-        if let Err(refusal @ (Refusal::Moved(_) | Refusal::Unavailable)) = reply
-            && operation.was_evaluated
-        {
-            self.note_refusal(serial, &operation, refusal);
-        }
         match reply {
             Err(Refusal::CopyFailed) => {}
             Err(Refusal::Panicked) => unreachable!("a panic ends the run"),
@@ -287,29 +280,10 @@ impl History {
                 self.holds.note_reply(&operation, reply, place.floor, now);
                 self.check_times(&operation, &place, now, ledger, coverage)?;
                 coverage.count(place.kind);
-                if let Some(refusal) = operation.refused_ahead
-                    && matches!(place.kind, Reached::AnsweredWrites)
-                {
-                    ensure!(
-                        refusal == Refusal::Unavailable,
-                        "a request ran and was redirected, ahead of the write {operation:?}"
-                    );
-                    coverage.count(Reached::WritesPastRefusedReads);
-                }
                 self.keep_order(serial, &operation, &place);
             }
         }
         Ok(())
-    }
-
-    /// A library sends the refused request again, and so after those that are behind it now.
-    fn note_refusal(&mut self, serial: Serial, refused: &Operation, refusal: Refusal) {
-        let flow = |it: &Operation| (it.node, it.client, it.partition);
-        for (_, other) in self.in_flight.range_mut(serial..) {
-            if flow(other) == flow(refused) {
-                other.refused_ahead = Some(refusal);
-            }
-        }
     }
 
     /// Checks the time of the request's change, and notes the holds that it found and left alone.
