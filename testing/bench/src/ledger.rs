@@ -120,9 +120,8 @@ impl<'a, W: Workload> Ledger<'a, W> {
                 }
                 Fault::TryAgain
             }
-            "TRYAGAIN" | "ASK" | "EXECABORT" | "READONLY" | "MASTERDOWN" | "NOREPLICAS" => {
-                Fault::TryAgain
-            }
+            "TRYAGAIN" | "UNAVAILABLE" | "ASK" | "EXECABORT" | "READONLY" | "MASTERDOWN"
+            | "NOREPLICAS" => Fault::TryAgain,
             "LOADING" => Fault::Loading,
             "CLUSTERDOWN" => Fault::ClusterDown,
             "OOM" => return self.failed(request, Fault::OutOfMemory, Loss::NotApplied, now_us),
