@@ -39,8 +39,8 @@ pub use load::{
     FULL_LOAD, FULL_WEIGHT, Load, LoadReport, LowWeight, VITALS_PER_LOAD_REPORT, WeightCause,
 };
 pub use map::{
-    CLUSTER_VERSION, MAX_PARTITIONS, MAX_USERS_BYTES, Map, MoveCounts, UserChanges, UserRecord,
-    Users,
+    CLUSTER_VERSION, MAX_PARTITIONS, MAX_USERS_BYTES, Map, MoveCounts, OLDEST_PEER_VERSION,
+    UserChanges, UserRecord, Users,
 };
 pub use member::{Member, MemberState, NodeInfo};
 pub use partition::{Move, Partition, Placement, Step, is_majority};
@@ -54,8 +54,8 @@ pub use slowness::{Overload, OverloadMeter, SlowCause, Slowness};
 pub use space::{Capacity, SizeChanges, Space};
 pub use succession::Succession;
 pub use time_base::{
-    ClockLeads, ClockReport, LEASE, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD,
-    MAX_STEP_BACK, MAX_UNRECORDED_LEAD, TimeBase, step_forward,
+    ClockLeads, ClockReport, MAX_CLOCK_SKEW, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD, MAX_STEP_BACK,
+    MAX_UNRECORDED_LEAD, TimeBase, step_forward,
 };
 pub use tolerance::{CopiesLeft, Tolerance};
 pub use voters::{MAX_VOTERS, awaited_voters, voters, voters_without};

@@ -5,9 +5,6 @@ use std::collections::BTreeMap;
 use braidstream_replication::{Millis, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// How long nodes of 0.6.0 may serve with no answer from most members (rule T4).
-pub const LEASE: Millis = 3_000;
-
 /// Wall clocks that are at most this many milliseconds apart agree.
 pub const MAX_CLOCK_SPREAD: i64 = 60;
 /// A wall clock that is further than this from most is wrong. A nearer one may be the right one.

@@ -8,12 +8,12 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use braidstream_cluster::{CLUSTER_VERSION, Map, NodeInfo};
+use braidstream_cluster::{CLUSTER_VERSION, Map, NodeInfo, OLDEST_PEER_VERSION};
 use braidstream_config::Config;
 use braidstream_net::HANDSHAKE_TIMEOUT;
 use braidstream_replication::NodeId;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
@@ -24,7 +24,6 @@ use crate::guard::RunId;
 use crate::handshake::{self, Denial, Introduction, OtherProtocol};
 use crate::host::{Connection, Host};
 use crate::identity::Identity;
-use crate::old_protocol::{self, OldIntroduction};
 use crate::process::Process;
 use crate::roster::node_info;
 use crate::verdict::{self, Consequence};
@@ -125,40 +124,13 @@ impl Admission {
         self.meet(stream).await
     }
 
-    /// Begins one that it has accepted. The caller's header says which protocol to answer in.
+    /// Begins one that it has accepted. A caller of another protocol is answered too, so that it can
+    /// name the cause.
     pub async fn receive(&self, stream: &mut Connection) -> io::Result<Introduction> {
         let header = handshake::read_header(stream, self.config.cluster_id).await;
-        if let Some(version) = old_version(&header)
-            && self.meet_old_release(stream, version, true).await?
-        {
-            return Err(invalid("it runs an earlier release, and was given up".into()));
-        }
         handshake::write(stream, self.config.cluster_id, &self.introduction()).await?;
         header?;
         self.meet(stream).await
-    }
-
-    /// Returns whether the peer was told to stop.
-    async fn meet_old_release(
-        &self,
-        stream: &mut Connection,
-        version: u32,
-        is_caller: bool,
-    ) -> io::Result<bool> {
-        let peer = OldIntroduction::read(stream, self.config.cluster_id).await?;
-        let own = self.introduction();
-        if !peer.was_left_by(&own, is_caller) {
-            return Ok(false);
-        }
-        if peer.goes_on_without(own.id()) {
-            self.consequence.set(Consequence::Fence(None)).ok();
-        }
-        self.directory.note_left_behind(peer.addresses());
-        if is_caller {
-            handshake::write_magic(stream).await?;
-        }
-        stream.write_all(&handshake::version_and_cluster(version, self.config.cluster_id)).await?;
-        peer.dismiss(stream, &own, is_caller).await.map(|()| true)
     }
 
     /// Every handshake ends here, so every meeting has its consequence.
@@ -193,7 +165,7 @@ impl Admission {
     /// The control addresses of the nodes that this folder's cluster has gone on without.
     pub fn former_addresses(&self) -> BTreeSet<(NodeId, String)> {
         let (map, roster) = (self.identity.newest_map(), self.directory.roster());
-        let mut addresses = &map.abandoned_addresses() | &self.directory.left_behind();
+        let mut addresses = map.abandoned_addresses();
         // A takeover of an earlier release may have recorded none. A copy has no origin, so the
         // original's addresses in its config do not count.
         if self.identity.standing().lineage().is_some_and(|it| it.origin.is_some()) {
@@ -231,7 +203,8 @@ impl Admission {
         verdict::admission(&self.introduction(), peer)?;
         let (node, address) = (peer.id(), &peer.info.control_address);
         // It could not even read the entry that tells it to stop.
-        if peer.cluster_version.max(1) < self.feed.latest().map.cluster_version() {
+        if peer.cluster_version < self.feed.latest().map.cluster_version().max(OLDEST_PEER_VERSION)
+        {
             return Err(Denial::EarlierVersion(node));
         }
         // A new process votes before it registers. If the old one still runs, and came back in on
@@ -282,46 +255,26 @@ impl Admission {
             .await?
     }
 
-    /// As [`Self::probe`], but also with an earlier release. Returns whether a node of this cluster
-    /// was running there, and not fenced.
+    /// As [`Self::probe`], but also under a former CA. Returns whether a node of this cluster may
+    /// be running there, and not fenced.
     pub async fn visit(&self, node: NodeId, address: &str) -> bool {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, InvalidData};
-        // An earlier release hangs up on this one's version, but answers the magic alone.
-        let listen = async {
-            let mut stream =
-                self.host.connect(&self.route(node, address)).await.ok()?.await.ok()?;
-            handshake::write_magic(&mut stream).await.ok()?;
-            let header = handshake::read_header(&mut stream, self.config.cluster_id).await;
-            self.meet_old_release(&mut stream, old_version(&header)?, false).await.ok()
-        };
         match self.probe(node, address).await {
-            Ok(peer) => {
-                if let Some(notice) = verdict::notice(&self.introduction(), &peer) {
-                    let route = self.route(node, address);
-                    let told =
-                        async { self.tell(self.host.connect(&route).await?.await?, notice).await };
-                    timeout(HANDSHAKE_TIMEOUT, told).await.ok();
-                }
-                peer.id() == node && !peer.standing.is_suspended()
-            }
+            Ok(peer) => peer.id() == node && !peer.standing.is_suspended(),
+            Err(error) if error.get_ref().is_some_and(|it| it.is::<OtherProtocol>()) => true,
             Err(error) if matches!(error.kind(), InvalidData | BrokenPipe | ConnectionReset) => {
                 let told = timeout(HANDSHAKE_TIMEOUT, self.tell_under_former_ca(node, address));
-                matches!(told.await, Ok(Ok(())))
-                    || matches!(timeout(HANDSHAKE_TIMEOUT, listen).await, Ok(Some(_)))
+                // A node of another protocol may hang up before its header has been read.
+                matches!(told.await, Ok(Ok(()))) || error.kind() != InvalidData
             }
             Err(_) => false,
         }
     }
 
-    /// Introduces this node to one that has missed a change of the CA.
+    /// Introduces this node to one that has missed a change of the CA, and throws the answer away.
     async fn tell_under_former_ca(&self, node: NodeId, address: &str) -> io::Result<()> {
-        let stream = self.host.dial_former(&self.route(node, address)).await?;
-        self.tell(stream, self.introduction()).await
-    }
-
-    /// Sends an introduction, and throws the answer away.
-    async fn tell(&self, mut stream: Connection, own: Introduction) -> io::Result<()> {
-        let own = Introduction { is_probe: true, ..own };
+        let mut stream = self.host.dial_former(&self.route(node, address)).await?;
+        let own = Introduction { is_probe: true, ..self.introduction() };
         handshake::write(&mut stream, self.config.cluster_id, &own).await?;
         // To hang up on unread bytes would reset the connection before the peer has read these.
         let mut answer = stream.take(handshake::MAX_INTRODUCTION_BYTES as u64);
@@ -367,9 +320,4 @@ impl Admission {
     pub fn denial(&self) -> Option<(NodeId, Denial)> {
         self.denial.lock().clone()
     }
-}
-
-fn old_version(header: &io::Result<()>) -> Option<u32> {
-    let version = OtherProtocol::version_in(header.as_ref().err()?)?;
-    old_protocol::VERSIONS.contains(&version).then_some(version)
 }

@@ -13,16 +13,12 @@ use crate::handshake::Introduction;
 use crate::identity::Identity;
 use crate::roster::Roster;
 
-const MAX_LEFT_BEHIND: usize = 1000;
-
 pub struct Directory {
     feed: Feed,
     /// The config may know of a move that the disk has missed.
     founders: Roster,
     newest: Mutex<Arc<Roster>>,
     peers: Mutex<BTreeMap<NodeId, Peer>>,
-    /// The control addresses that given-up nodes of an earlier release had for their members.
-    left_behind: Mutex<BTreeSet<(NodeId, String)>>,
 }
 
 #[derive(Default)]
@@ -43,8 +39,7 @@ impl Directory {
         let founders = Roster::of_founders(config);
         let newest = Roster::of(&identity.at_start, false).unwrap_or_else(|| founders.clone());
         let newest = newest.with_committed(identity.committed_departures());
-        let (peers, left_behind) = Default::default();
-        Self { feed, founders, newest: Mutex::new(Arc::new(newest)), peers, left_behind }
+        Self { feed, founders, newest: Mutex::new(Arc::new(newest)), peers: Mutex::default() }
     }
 
     /// The newest that this node has had from its disk, its feed or an admitted peer.
@@ -77,16 +72,6 @@ impl Directory {
     pub fn addresses(&self, node: NodeId) -> Vec<String> {
         let address = |roster: &Roster| Some(roster.members.get(&node)?.control_address.clone());
         [&*self.roster(), &self.founders].into_iter().filter_map(address).collect()
-    }
-
-    pub fn note_left_behind(&self, addresses: impl Iterator<Item = (NodeId, String)>) {
-        let mut known = self.left_behind.lock();
-        let room = MAX_LEFT_BEHIND - known.len();
-        known.extend(addresses.take(room));
-    }
-
-    pub fn left_behind(&self) -> BTreeSet<(NodeId, String)> {
-        self.left_behind.lock().clone()
     }
 
     /// From now on only this process speaks for its node. The map names the `registered` one.

@@ -126,11 +126,6 @@ pub enum RequestError {
          changed; make their configs agree, and restart them"
     )]
     CopiesDiffer { node: NodeId, copies: usize, differing: Vec<NodeId> },
-    #[error(
-        "the members {0:?} may still run an earlier version, so nothing was changed; start them \
-         with this version first, or remove them all at once while they are down"
-    )]
-    NotUpgraded(Vec<NodeId>),
 }
 
 impl From<Late> for RequestError {

@@ -117,29 +117,13 @@ impl From<Denial> for io::Error {
 #[error("it speaks control protocol {0}, and this build speaks {PROTOCOL}")]
 pub struct OtherProtocol(u32);
 
-impl OtherProtocol {
-    /// The peer's version, if that is what `error` is about.
-    pub fn version_in(error: &io::Error) -> Option<u32> {
-        error.get_ref()?.downcast_ref().map(|&Self(version)| version)
-    }
-}
-
-pub async fn write_magic(stream: &mut Connection) -> io::Result<()> {
-    stream.write_all(&MAGIC).await?;
-    stream.flush().await
-}
-
-/// The header, without the magic.
-pub fn version_and_cluster(version: u32, cluster: ClusterId) -> Vec<u8> {
-    [&version.to_le_bytes()[..], &cluster.0.to_le_bytes()].concat()
-}
-
 pub async fn write(
     stream: &mut Connection,
     cluster: ClusterId,
     own: &Introduction,
 ) -> io::Result<()> {
-    stream.write_all(&[&MAGIC[..], &version_and_cluster(PROTOCOL, cluster)].concat()).await?;
+    let header = [&MAGIC[..], &PROTOCOL.to_le_bytes(), &cluster.0.to_le_bytes()];
+    stream.write_all(&header.concat()).await?;
     framing::write(stream, own).await
 }
 
@@ -161,13 +145,6 @@ pub async fn read_header(
     if version != PROTOCOL {
         return Err(io::Error::new(io::ErrorKind::InvalidData, OtherProtocol(version)));
     }
-    read_cluster(stream, own_cluster).await
-}
-
-pub async fn read_cluster(
-    stream: &mut (impl AsyncRead + Unpin),
-    own_cluster: ClusterId,
-) -> io::Result<()> {
     let cluster = ClusterId(stream.read_u128_le().await?);
     if cluster != own_cluster {
         return Err(invalid(format!(

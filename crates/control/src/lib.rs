@@ -29,7 +29,6 @@ mod leader;
 mod lifecycle;
 mod log_marks;
 mod node;
-mod old_protocol;
 mod outbox;
 mod packing;
 mod peers;

@@ -2,9 +2,7 @@
 
 mod fake;
 
-use braidstream_cluster::{
-    CLUSTER_VERSION, Command, MemberState, NodeInfo, PartitionStep, Rebalance, Step,
-};
+use braidstream_cluster::{CLUSTER_VERSION, Command, MemberState, PartitionStep, Step};
 use braidstream_runtime::admin::{MARKS_PER_NODE, NodeState, NodeStatus};
 use fake::{FakeCluster, PARTITIONS};
 
@@ -46,26 +44,6 @@ fn any_doubt_about_one_node_makes_the_cluster_unhealthy() {
         assert!(!status.healthy, "{expected}");
         let problem = &status.problems[0];
         assert!(problem.contains(expected), "{problem}");
-    }
-}
-
-#[test]
-fn an_earlier_version_is_asked_for_no_seal_and_no_departure() {
-    let cluster = FakeCluster::start();
-    for version in [None, Some(CLUSTER_VERSION)] {
-        cluster.world().statuses.values_mut().for_each(|it| it.cluster_version = version);
-        let (admin, removal) =
-            (cluster.admin(), Rebalance::EvenOut { add: vec![], remove: vec![3] });
-        let outcomes = [
-            admin.seal("7f3a"),
-            admin.rebalance(removal, false).map(drop),
-            admin.move_node(NodeInfo::default()),
-        ];
-        // The fake nodes refuse all of these, if they are asked.
-        let reason = if version.is_some() { "refused: no leader" } else { "an earlier version" };
-        for error in outcomes.map(|it| format!("{:#}", it.unwrap_err())) {
-            assert!(error.contains(reason), "{error}");
-        }
     }
 }
 

@@ -2,7 +2,9 @@
 //! from it may be late, lost or repeated.
 
 use anyhow::Result;
-use braidstream_cluster::{Command, Controller, Heartbeat, Map, Partition, first_layout};
+use braidstream_cluster::{
+    CLUSTER_VERSION, Command, Controller, Heartbeat, Map, Partition, first_layout,
+};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use crate::coverage::Reached;
@@ -37,6 +39,7 @@ impl Control {
         let mut map = Map::default();
         let layout = first_layout(&members, shape.partitions, shape.copies);
         map.apply(&Command::Found { members, layout }).expect("the shape is a valid cluster");
+        map.apply(&Command::RaiseClusterVersion(CLUSTER_VERSION)).expect("it cannot fail");
         Self { time_base_is_set_by: 0, map, leader: None, poll_at: NEVER }
     }
 }

@@ -30,7 +30,7 @@ impl Reconciler<'_> {
                 Decision::Idle
             };
         }
-        if partition.forcing.is_some() && !view.lease_wait.is_over(&view.map) {
+        if partition.forcing.is_some() && !view.force_wait.is_over(&view.map) {
             return Decision::Requeue;
         }
         let decisive_since = *self.timers.decisive_since.get_or_insert(view.now);

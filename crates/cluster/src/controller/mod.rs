@@ -7,9 +7,9 @@ mod distances;
 mod election;
 mod eviction;
 mod force;
+mod force_wait;
 mod health;
 mod leadership;
-mod leases;
 mod liveness;
 mod moves;
 mod outliers;
@@ -29,8 +29,8 @@ use balancer::Balancer;
 use clocks::WallClocks;
 use distances::Distances;
 pub use force::{ForcePlan, PossibleLoss, nothing_is_lost_unless};
+use force_wait::ForceWait;
 pub use health::{Health, WaitReason, Waiting, name_nodes};
-use leases::LeaseWait;
 use moves::Throttle;
 use outliers::OutlierDetector;
 use reconciler::{Decision, Reconciler, Timers};
@@ -81,7 +81,7 @@ impl Controller {
                 nodes: BTreeMap::new(),
                 outnumbered: BTreeSet::new(),
                 distances: Distances::default(),
-                lease_wait: LeaseWait::default(),
+                force_wait: ForceWait::default(),
             },
             outliers: OutlierDetector::new(now),
             balancer: Balancer::default(),
@@ -138,7 +138,7 @@ impl Controller {
         let Some(tracker) = self.view.nodes.get_mut(&node) else {
             return HeartbeatReply::default();
         };
-        self.view.lease_wait.note_heartbeat(node, heartbeat.vitals.map_version);
+        self.view.force_wait.note_heartbeat(node, heartbeat.vitals.map_version);
         let condition = tracker.condition();
         self.dirty.extend(tracker.take(heartbeat));
         if tracker.condition() != condition {

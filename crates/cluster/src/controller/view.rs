@@ -10,7 +10,7 @@ use braidstream_replication::{
 };
 
 use super::distances::Distances;
-use super::leases::LeaseWait;
+use super::force_wait::ForceWait;
 use crate::partition::nodes_where;
 use crate::{Heartbeat, LoadReport, Map, Member, MemberState, Partition, Settings, Vitals};
 
@@ -146,7 +146,7 @@ pub(super) struct View {
     /// The live nodes that lack links to most members, while some other node has them.
     pub outnumbered: BTreeSet<NodeId>,
     pub distances: Distances,
-    pub lease_wait: LeaseWait,
+    pub force_wait: ForceWait,
 }
 
 impl View {
@@ -184,7 +184,7 @@ impl View {
             tracker.history = history;
             tracker.state_since = self.now;
         }
-        self.lease_wait.note_map(&self.map);
+        self.force_wait.note_map(&self.map);
         self.note_readmissions(&older);
         self.note_slowness(&older);
         older
@@ -237,7 +237,6 @@ impl View {
         self.now += elapsed;
         // Polls are due twice per interval, so a longer gap was a pause, or a leap of the clock.
         let listened = elapsed.min(self.settings.heartbeat_interval);
-        self.lease_wait.advance(listened);
         if elapsed > 0 && self.hears_others() {
             for tracker in self.nodes.values_mut() {
                 tracker.silent_for += listened;

@@ -1,7 +1,7 @@
 //! When an election is decided, for whom, and when it waits.
 
 use braidstream_cluster::{
-    Command, LEASE, Lineage, LineageId, PartitionStep, Rebalance, Settings, Step, WaitReason,
+    Command, Lineage, LineageId, PartitionStep, Rebalance, Settings, Step, WaitReason,
 };
 use braidstream_replication::NodeId;
 use braidstream_replication::wire::LogMark;
@@ -492,40 +492,28 @@ fn forced_among(nodes: NodeId) -> World {
 }
 
 #[test]
-fn a_forced_election_waits_for_a_lease_from_ten_members_on() {
-    forced_among(9).run_until(500, World::all_serve);
-    assert!(forced_among(10).run_until(2 * LEASE, World::all_serve) > LEASE);
-}
-
-#[test]
-fn the_wait_for_a_lease_counts_from_when_the_last_live_member_has_the_map() {
+fn a_forced_election_waits_until_the_last_live_member_has_the_map() {
+    forced_among(11).run_until(500, World::all_serve);
     let mut world = forced_among(11);
     world.frozen.insert(10);
-    world.run(1000);
+    world.run(600);
+    assert!(!world.serves(0));
     world.frozen.clear();
-    assert!(world.run_until(2 * LEASE, World::all_serve) > LEASE);
+    world.run_until(500, World::all_serve);
 }
 
 #[test]
-fn neither_a_leap_nor_a_new_leader_shortens_the_wait_for_a_lease() {
-    let mut world = forced_among(10);
+fn a_recovery_waits_until_the_last_survivor_has_the_map() {
+    let mut world = World::running(10, 1);
+    (5..10).for_each(|node| world.kill(node));
+    let lineage = Lineage { id: LineageId(2), replaces: [LineageId(1)].into(), origin: None };
+    world.frozen.insert(4);
+    world.map.recover(lineage, &Vec::from_iter((0..5).map(info)), 1 << 32);
     world.change_leader();
-    world.run(200);
-    world.now += 10 * LEASE;
-    assert!(world.run_until(2 * LEASE, World::all_serve) > LEASE);
-}
-
-#[test]
-fn a_recovery_waits_for_a_lease_if_it_leaves_members_out() {
-    let wait = |survivors| {
-        let mut world = World::running(10, 1);
-        (survivors..10).for_each(|node| world.kill(node));
-        let lineage = Lineage { id: LineageId(2), replaces: [LineageId(1)].into(), origin: None };
-        world.map.recover(lineage, &Vec::from_iter((0..survivors).map(info)), 1 << 32);
-        world.change_leader();
-        world.run_until(2 * LEASE, World::all_serve)
-    };
-    assert!(wait(5) > LEASE && wait(10) < 500);
+    world.run(600);
+    assert!(!world.serves(0));
+    world.frozen.clear();
+    world.run_until(500, World::all_serve);
 }
 
 #[test]
@@ -773,7 +761,7 @@ fn before_cluster_version_2_nodes_that_return_call_for_a_second_forced_election(
     world.run(30_000);
     assert!(world.controller.health().waiting[0].reason.needs_operator());
     world.apply(world.controller.plan_force().command);
-    world.run_until(2 * LEASE, World::all_serve);
+    world.run_until(500, World::all_serve);
 }
 
 #[test]

@@ -44,6 +44,7 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
     node.feed.subscribe().wait_for(|latest| is_current(latest.applied.log_id)).await.ok();
     bootstrap(node, raft).await?;
     record_lineage(node, raft).await;
+    version::raise_to_oldest(node, raft).await;
 
     let mut controller = Controller::new(node.settings.clone(), node.feed.latest().map, 0);
     if let Some((earlier, at)) = node.route.last_heard().filter(|&(id, _)| id != node.id) {

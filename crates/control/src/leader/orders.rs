@@ -6,7 +6,7 @@ use braidstream_cluster::{
 };
 use openraft::impls::ProgressResponder;
 
-use super::{Leader, version};
+use super::Leader;
 use crate::RequestError;
 use crate::node::Node;
 use crate::tickets::Ticket;
@@ -22,11 +22,9 @@ impl Leader {
         ticket: Ticket,
         order: Order,
     ) -> Result<Answer, RequestError> {
-        let mut commands = Vec::new();
         let (command, answer) = match order {
             Order::Rebalance(request) => {
                 let plan = self.plan_moves(node, request).await?;
-                commands.extend(version::before_departure(node, &plan.removed)?);
                 (plan.clone().into(), Answer::Plan(plan))
             }
             Order::CancelMoves => {
@@ -40,7 +38,6 @@ impl Leader {
                 if node.admission.directory.roster().has(&to) {
                     return Ok(Answer::Done);
                 }
-                commands.extend(version::before_departure(node, &[to.id])?);
                 // Peers act on a logged move, so it is logged only after the demotion has committed.
                 let command = Command::Move(to);
                 node.feed.latest().execute(&command)?;
@@ -49,8 +46,7 @@ impl Leader {
             Order::SetUsers(changes) => (Command::SetUsers(changes), Answer::Done),
             Order::Force(accepted) => return self.force(node, ticket, accepted).await,
         };
-        commands.push(command);
-        self.commit_in_turn(ticket, commands).await??;
+        self.commit_in_turn(ticket, vec![command]).await??;
         Ok(answer)
     }
 

@@ -2,17 +2,27 @@
 
 use std::convert::Infallible;
 
-use braidstream_cluster::{CLUSTER_VERSION, Command};
-use braidstream_replication::NodeId;
+use braidstream_cluster::{CLUSTER_VERSION, Command, OLDEST_PEER_VERSION};
 use tokio::time::sleep;
 
 use super::watch::CHECK_INTERVAL;
-use crate::RequestError;
 use crate::node::{Leader, Node};
+use crate::types::Raft;
+
+/// No older peer is admitted, so this waits for nobody. It comes before any order, since an older
+/// map would not record the addresses that a move or a removal leaves.
+pub async fn raise_to_oldest(node: &Node, raft: &Raft) {
+    while node.feed.latest().map.cluster_version() < OLDEST_PEER_VERSION {
+        let command = Command::RaiseClusterVersion(OLDEST_PEER_VERSION);
+        if raft.client_write(command.into()).await.is_err() {
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+}
 
 pub async fn raise(node: &Node, leader: &Leader) -> Infallible {
     while node.feed.latest().map.cluster_version() < CLUSTER_VERSION {
-        if holdouts(node).is_empty() {
+        if are_all_upgraded(node) {
             leader.commit(Command::RaiseClusterVersion(CLUSTER_VERSION)).await.ok();
         }
         sleep(CHECK_INTERVAL).await;
@@ -20,25 +30,10 @@ pub async fn raise(node: &Node, leader: &Leader) -> Infallible {
     std::future::pending().await
 }
 
-/// What to log before `leaving` are moved or removed. A map of an earlier version would not record
-/// the addresses that they leave, so nothing would stop old snapshots there.
-pub fn before_departure(node: &Node, leaving: &[NodeId]) -> Result<Option<Command>, RequestError> {
+/// Whether every member has told this node that it knows this node's version.
+fn are_all_upgraded(node: &Node) -> bool {
     let map = node.feed.latest().map;
-    if leaving.is_empty() || map.cluster_version() >= CLUSTER_VERSION {
-        return Ok(None);
-    }
-    let mut holdouts = holdouts(node);
-    holdouts.retain(|&id| map.is_alive(id) || !leaving.contains(&id));
-    match holdouts.is_empty() {
-        true => Ok(Some(Command::RaiseClusterVersion(CLUSTER_VERSION))),
-        false => Err(RequestError::NotUpgraded(holdouts)),
-    }
-}
-
-/// The members that have not told this node that they know its version.
-fn holdouts(node: &Node) -> Vec<NodeId> {
-    let map = node.feed.latest().map;
-    let peers =
+    let mut peers =
         map.members().map(|it| it.info.id).filter(|&id| id != node.id && !map.was_given_up(id));
-    peers.filter(|&id| node.admission.directory.cluster_version(id) < CLUSTER_VERSION).collect()
+    peers.all(|id| node.admission.directory.cluster_version(id) >= CLUSTER_VERSION)
 }

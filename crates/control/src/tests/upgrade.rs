@@ -1,11 +1,9 @@
 //! Raft files that earlier releases wrote. Never replace one: add another.
 //!
 //! `0.5.0-real-N` are those of three nodes at ports 7000 to 7002. `0.5.0-drill-N` are copies of
-//! them that then ran at ports 7100 to 7102. `0.5.0-handshake.bin` is what 0.5.0 sent as real node 2.
+//! them that then ran at ports 7100 to 7102.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
 use std::thread::sleep;
 
 use braidstream_cluster::CLUSTER_VERSION;
@@ -13,7 +11,7 @@ use braidstream_config::{Address, ClusterId, Member};
 use braidstream_replication::NodeId;
 use serde_json::json;
 
-use super::cluster::{A_WHILE, Cluster, PATIENCE, eventually};
+use super::cluster::{A_WHILE, Cluster, eventually};
 use crate::storage::{Folder, Store};
 use crate::{Control, Error, Intent};
 
@@ -108,42 +106,6 @@ fn a_folder_that_was_given_up_is_fenced_alone_and_can_be_recovered() {
     cluster.recover(&Intent::Replace([cluster.lineage(0).id].into()), &[0]);
     assert!(cluster.lineage(0).continues(None));
     cluster.await_reason(1, "has replaced its own");
-}
-
-/// Plays real node 2 on 0.5.0, and returns all that the other end says.
-fn hear_as_0_5_0(mut stream: TcpStream) -> Vec<u8> {
-    let mut handshake = include_bytes!("0.5.0-handshake.bin").to_vec();
-    let name = handshake.windows(6).position(|it| it == b"\xa5seats").unwrap();
-    // The harness's application, in a form of the same length.
-    handshake[name..name + 6].copy_from_slice(b"\xd9\x04test");
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
-    stream.write_all(&handshake).unwrap();
-    let mut heard = Vec::new();
-    stream.read_to_end(&mut heard).ok();
-    heard
-}
-
-#[test]
-fn a_node_that_still_runs_0_5_0_is_told_to_stop_once_it_has_been_given_up() {
-    let mut cluster = with_folders(["real"; 3]);
-    start(&mut cluster);
-    upgrade(&cluster);
-    cluster.await_service(&[0, 1, 2], cluster.lineage(0).id);
-    let (survivor, lost) =
-        (cluster.configs[0].control_listen(), cluster.configs[2].control_listen());
-    let gives_it_up = |heard: &[u8]| {
-        heard.starts_with(b"BRAIDCTL\x05") && heard.windows(10).any(|it| it == b"given_up\x91\x02")
-    };
-    let call = || hear_as_0_5_0(TcpStream::connect(survivor).unwrap());
-    cluster.kill_at_once(&[1, 2]);
-    assert!(call().starts_with(b"BRAIDCTL\x06"), "a member only has the wrong version");
-
-    cluster.recover(&Intent::Replace([cluster.lineage(0).id].into()), &[0]);
-    let answer = call();
-    assert!(gives_it_up(&answer) && answer.ends_with(b"\xa3Err\xa7GivenUp"));
-    let port = TcpListener::bind(lost).unwrap();
-    port.set_nonblocking(true).unwrap();
-    eventually("it is called", || gives_it_up(&hear_as_0_5_0(port.accept().ok()?.0)).then_some(()));
 }
 
 /// Node 1 of four was drained, nodes 0 and 1 took over, and node 4 was added.

@@ -3,7 +3,8 @@
 use std::io::{Read, Write};
 use std::net::TcpListener;
 
-use braidstream_cluster::{NodeInfo, Rebalance};
+use braidstream_cluster::{CLUSTER_VERSION, NodeInfo, OLDEST_PEER_VERSION, Rebalance};
+use braidstream_replication::NodeId;
 use serde_json::json;
 
 use super::cluster::{Cluster, eventually};
@@ -54,23 +55,76 @@ fn a_node_says_that_it_waits_because_of_its_version() {
     assert_eq!(cluster.control(0).raft_status().incompatible_peers, [0; 0]);
 }
 
-#[test]
-fn version_0_6_is_not_admitted_once_the_cluster_has_been_upgraded() {
-    let mut cluster = Cluster::new(2, 0);
-    cluster.start_all(0..2);
-    eventually("it is raised", || (cluster.map(0).cluster_version() > 1).then_some(()));
+/// What node 0 answers to node 1, if that says that it knows only `cluster_version`.
+fn verdict_on(cluster: &Cluster, cluster_version: u32) -> Result<(), Denial> {
     let (address, id) =
         (cluster.configs[0].me().control.to_string(), cluster.configs[0].cluster_id);
-    let verdict: Result<(), Denial> = cluster.on(1, async |control| {
+    cluster.on(1, async |control| {
         let admission = &control.node().admission;
-        let says = Introduction { cluster_version: 0, ..admission.introduction() };
+        let says = Introduction { cluster_version, ..admission.introduction() };
         let mut stream = admission.host.connect(&address).await.unwrap().await.unwrap();
         handshake::write(&mut stream, id, &says).await.unwrap();
         handshake::read_header(&mut stream, id).await.unwrap();
         handshake::read_introduction(&mut stream).await.unwrap();
         framing::read(&mut stream).await.unwrap()
+    })
+}
+
+#[test]
+fn the_last_release_is_admitted_until_every_member_is_upgraded_and_no_older_one_ever() {
+    let mut cluster = Cluster::new(6, 0);
+    cluster.start_all(0..6);
+    restart_with_version(&mut cluster, 1, 5);
+    eventually("it is raised", || (cluster.map(0).cluster_version() > 1).then_some(()));
+    assert_eq!(verdict_on(&cluster, 0), Err(Denial::EarlierVersion(1)));
+    assert_eq!(verdict_on(&cluster, OLDEST_PEER_VERSION), Ok(()));
+
+    cluster.kill(1);
+    cluster.start_all([1, 5]);
+    await_upgrade(&cluster);
+    assert_eq!(verdict_on(&cluster, OLDEST_PEER_VERSION), Err(Denial::EarlierVersion(1)));
+}
+
+/// `upgrade` refuses while it finds one that the cluster has given up.
+#[test]
+fn a_node_of_an_older_protocol_is_found_running() {
+    let mut cluster = Cluster::new(1, 0);
+    cluster.start_all([0]);
+    let older = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = older.local_addr().unwrap().to_string();
+    let is_found = || cluster.on(0, async |it| it.node().admission.visit(7, &address).await);
+    let answer = std::thread::spawn(move || {
+        let (mut socket, _) = older.accept().unwrap();
+        socket.write_all(b"BRAIDCTL\x05\0\0\0").unwrap();
+        socket.read_to_end(&mut Vec::new()).ok();
     });
-    assert_eq!(verdict, Err(Denial::EarlierVersion(1)));
+    assert!(is_found());
+    answer.join().unwrap();
+    assert!(!is_found());
+}
+
+fn await_upgrade(cluster: &Cluster) {
+    let is_raised = || cluster.map(0).cluster_version() == CLUSTER_VERSION;
+    eventually("it is raised", || is_raised().then_some(()));
+}
+
+/// Stops every node, and starts the first `count` on a map of an earlier `version`.
+fn restart_with_version(cluster: &mut Cluster, version: u32, count: NodeId) {
+    await_upgrade(cluster);
+    cluster.settle();
+    let mut applied = cluster.control(0).node().feed.latest();
+    cluster.settle();
+    cluster.kill_at_once(&cluster.all_but(&[]));
+    let mut map = serde_json::to_value(&applied.map).unwrap();
+    map["cluster_version"] = version.into();
+    applied.map = serde_json::from_value(map).unwrap();
+    for config in &cluster.configs[..count as usize] {
+        let (store, _) = Store::open(config, Box::new(Folder::new(config))).unwrap();
+        let go_back =
+            |it: &mut Stored| (it.snapshot, it.heard) = (applied.clone(), applied.clone());
+        store.reopen(go_back).unwrap();
+    }
+    cluster.start_all(0..count);
 }
 
 fn move_away(cluster: &Cluster, id: usize) -> Result<(), RequestError> {
@@ -80,53 +134,15 @@ fn move_away(cluster: &Cluster, id: usize) -> Result<(), RequestError> {
 }
 
 #[test]
-fn version_0_6_at_an_address_that_was_left_is_told_that_its_lineage_was_replaced() {
-    let mut cluster = Cluster::new(3, 0);
-    cluster.start_all(0..3);
-    let says = cluster.control(2).node().admission.introduction();
-    let says = framing::encode(&Introduction { cluster_version: 0, ..says }).unwrap();
-    let version = handshake::version_and_cluster(6, cluster.configs[2].cluster_id);
-    let header = [&b"BRAIDCTL"[..], &version].concat();
-    cluster.kill(2);
-    eventually("it is moved", || move_away(&cluster, 2).ok());
-
-    let snapshot = TcpListener::bind(cluster.configs[2].control_listen()).unwrap();
-    eventually("it is told", || {
-        let ((mut socket, _), mut heard) = (snapshot.accept().unwrap(), Vec::new());
-        socket.write_all(&[&header[..], &says].concat()).ok()?;
-        socket.read_exact(&mut header.clone()).ok()?;
-        socket.shutdown(std::net::Shutdown::Write).ok()?;
-        socket.read_to_end(&mut heard).ok()?;
-        let caller: Introduction = framing::decode(heard.get(4..)?).ok()?;
-        caller.standing.lineage()?.has_replaced(&cluster.lineage(0)).then_some(())
-    });
-}
-
-#[test]
-fn no_node_departs_while_the_map_would_not_record_it() {
+fn an_older_map_records_departures_before_every_member_is_upgraded() {
     let mut cluster = Cluster::new(7, 0);
     cluster.start_all(0..7);
-    eventually("it is raised", || (cluster.map(0).cluster_version() > 1).then_some(()));
-    cluster.settle();
-    let mut applied = cluster.control(0).node().feed.latest();
-    cluster.settle();
-    cluster.kill_at_once(&cluster.all_but(&[]));
-    let mut map = serde_json::to_value(&applied.map).unwrap();
-    map["cluster_version"] = 1.into();
-    applied.map = serde_json::from_value(map).unwrap();
-    for config in &cluster.configs[..5] {
-        let (store, _) = Store::open(config, Box::new(Folder::new(config))).unwrap();
-        let go_back =
-            |it: &mut Stored| (it.snapshot, it.heard) = (applied.clone(), applied.clone());
-        store.reopen(go_back).unwrap();
-    }
-
-    cluster.start_all(0..5);
-    let refusal = Err(RequestError::NotUpgraded(vec![6]));
-    eventually("the move is refused", || (move_away(&cluster, 5) == refusal).then_some(()));
+    restart_with_version(&mut cluster, 1, 5);
+    eventually("it is moved", || move_away(&cluster, 5).ok());
+    eventually("it is recorded", || (cluster.map(0).departures() == 1).then_some(()));
+    assert_eq!(cluster.map(0).cluster_version(), OLDEST_PEER_VERSION);
     let both = || Rebalance::EvenOut { add: Vec::new(), remove: vec![5, 6] };
     eventually("both are removed", || {
         cluster.on(0, async |it| it.rebalance(both(), false).await).ok()
     });
-    eventually("it is raised", || (cluster.map(0).cluster_version() > 1).then_some(()));
 }

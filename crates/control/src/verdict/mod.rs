@@ -13,7 +13,8 @@ use crate::handshake::{Denial, Introduction};
 use crate::standing::Standing::{Blank, Fenced, Founding, Member, Prepared};
 use crate::types::era_of;
 
-/// Stands for the cluster itself in a [`notice`].
+/// The folder of an old snapshot may be fenced by this lineage. 0.7.0 made it up, to stop nodes of
+/// 0.6.0 at the addresses that their cluster had left.
 const MOVED_ON: LineageId = LineageId(u64::MAX);
 
 /// What a meeting changes for this process, whether or not the two admit each other.
@@ -118,15 +119,6 @@ fn has_forked(end: &Introduction, other: &Introduction) -> bool {
     knows_more_departures(other, end) && (is_later || is_unknown)
 }
 
-/// What to tell `peer`, found at an address that the cluster has left, if it runs version 0.6.0.
-/// That version counts no departures, and stops only for a lineage that has replaced its own.
-pub fn notice(own: &Introduction, peer: &Introduction) -> Option<Introduction> {
-    let replaces = [peer.standing.lineage()?.id].into();
-    let standing = Member(Lineage { replaces, ..Lineage::new(MOVED_ON) });
-    (peer.cluster_version == 0 && peer.roster.has(&peer.info) && knows_more_departures(own, peer))
-        .then(|| Introduction { standing, ..own.clone() })
-}
-
 pub fn consequence(own: &Introduction, peer: &Introduction) -> Option<Consequence> {
     // A removed node's key must not be able to stop a cluster.
     if peer.application != own.application || own.roster.removed.contains(&peer.id()) {
@@ -156,7 +148,7 @@ pub fn consequence(own: &Introduction, peer: &Introduction) -> Option<Consequenc
 fn fencer<'a>(node: NodeId, own: &Lineage, peer: &'a Introduction) -> Option<&'a Lineage> {
     let fences = |other: &Lineage| other.has_replaced(own) || other.conflicts_with(own);
     match &peer.standing {
-        // The snapshots pass their notice on, also to the cluster that gave it.
+        // It stands for the cluster itself, which it must not fence.
         Member(by) | Fenced { by: Some(by), .. } if by.id == MOVED_ON => None,
         // The peer believes nothing that a removed node says, so it is that node which must stop.
         Member(theirs) if peer.roster.removed.contains(&node) && own.has_replaced(theirs) => {

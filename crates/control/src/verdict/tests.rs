@@ -303,7 +303,7 @@ fn a_node_that_has_heard_of_a_move_joins_only_those_that_have_it() {
 
 #[test]
 fn a_notice_that_comes_back_does_not_fence_the_cluster() {
-    let by = notice(&moved(), &member(1, FIRST)).unwrap().standing.lineage().cloned();
+    let by = Some(Lineage { replaces: [lineage(FIRST).id].into(), ..Lineage::new(MOVED_ON) });
     let standing = Standing::Fenced { lineage: lineage(FIRST), by };
     assert_eq!(consequence(&moved(), &Introduction { standing, ..member(1, FIRST) }), None);
 }

@@ -65,11 +65,6 @@ impl<T: Table> Node<T> {
         self.memory.fullness == Fullness::Full
     }
 
-    /// Whether all members know [`Fullness::Checkpointing`], and that cause of slowness.
-    pub(super) fn may_lag_for_checkpoints(&self) -> bool {
-        self.map.cluster_version() >= 2
-    }
-
     /// What this node's own actives go by.
     pub(super) fn own_fullness(&self) -> Fullness {
         if self.memory.awaits_disk {
@@ -86,10 +81,7 @@ impl<T: Table> Node<T> {
         self.memory.is_needed = self.memory.awaits_disk && self.stands_in_for_the_dead();
         self.memory.review(self.usage(), &stats, self.now);
         self.review_snapshots();
-        self.replicator.set_fullness(match self.may_lag_for_checkpoints() {
-            true => self.memory.fullness,
-            false => self.own_fullness(),
-        });
+        self.replicator.set_fullness(self.memory.fullness);
         // A node that is away cannot say that it is full, so the map does.
         let outgrown = self.outgrown.iter().map(|&node| (node, Fullness::Full));
         let full_peers = || self.replicator.full_peers().chain(outgrown.clone());

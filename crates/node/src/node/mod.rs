@@ -302,7 +302,7 @@ impl<T: Table> Node<T> {
         }
         self.meter.note_synced(self.last_synced, self.now);
         // Without credit it falls behind, like any slow replica, and its memory keeps its bound.
-        if !(self.memory.is_overrun && self.may_lag_for_checkpoints()) {
+        if !self.memory.is_overrun {
             self.last_counted = self.last_synced;
         }
     }
@@ -490,10 +490,8 @@ impl<T: Table> Node<T> {
         let sent_bytes = self.replicator.counters().wire_bytes_sent;
         self.store.iter().for_each(|store| self.meter.note_reading(store.read_delay()));
         let mut delays = self.meter.take(&links, requests, now);
-        if self.may_lag_for_checkpoints() {
-            let pause = self.store.as_ref().map_or(0, |store| store.stats().log_pause_millis);
-            blame_checkpoints(&mut delays, pause, self.memory.checkpoint_wait(now));
-        }
+        let pause = self.store.as_ref().map_or(0, |store| store.stats().log_pause_millis);
+        blame_checkpoints(&mut delays, pause, self.memory.checkpoint_wait(now));
         for (partition, waiter) in self.waiters.firsts() {
             self.load_meter.note_wait(partition, now.saturating_sub(waiter.arrived_at));
         }

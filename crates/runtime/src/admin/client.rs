@@ -7,9 +7,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use braidstream_cluster::{CLUSTER_VERSION, Map, NodeInfo, Plan, Rebalance};
+use braidstream_cluster::{Map, NodeInfo, Plan, Rebalance};
 use braidstream_config::{Address, Secret, read_password};
-use braidstream_control::{OUTCOME_UNKNOWN, RequestError};
+use braidstream_control::OUTCOME_UNKNOWN;
 use braidstream_replication::NodeId;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, InvalidMessage, StreamOwned};
@@ -119,13 +119,6 @@ impl Admin {
     pub(crate) fn order<T: DeserializeOwned>(&self, operation: Operation) -> Result<T> {
         let status = self.status()?;
         let via = way_to_leader(&status)?;
-        // A leader of this version checks the other members. An earlier one checks nothing.
-        if let Some(leader) = status.raft_leader.and_then(|id| status.node(id))
-            && operation.is_departure()
-            && !leader.knows_cluster_version(CLUSTER_VERSION)
-        {
-            bail!(RequestError::NotUpgraded(vec![leader.id]));
-        }
         let ticket =
             self.call(&via, &Request::Ticket, SLOW_TIMEOUT).context("nothing was changed")?;
         self.call(&via, &Request::Order(ticket, operation), SLOW_TIMEOUT)

@@ -14,7 +14,6 @@ use crate::admin::{Admin, Request};
 
 /// Long enough for a node to open its port, or to notice that its leader is gone.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
-const FIRST_VERSION_WITH_SEALS: u32 = 2;
 const UNCHANGED: &str = "nothing was changed";
 const UNFINISHED: &str = "the recovery is not finished; run the same command again";
 
@@ -40,14 +39,6 @@ impl Admin {
     /// Has the seeds serve nothing more until they are recovered. They must be all the members of
     /// the lineage that starts with `digits`.
     pub fn seal(&self, digits: &str) -> Result<()> {
-        for seed in &self.seeds {
-            let node = self.node_status(seed, false).context(UNCHANGED)?;
-            ensure!(
-                node.knows_cluster_version(FIRST_VERSION_WITH_SEALS),
-                "{UNCHANGED}: node {} runs an earlier version; upgrade it first",
-                node.id
-            );
-        }
         let remains = self.remains_now().context(UNCHANGED)?;
         for node in &remains {
             let is_meant =

@@ -100,18 +100,6 @@ pub enum Operation {
     Move(NodeInfo),
 }
 
-impl Operation {
-    /// Whether it has a member leave its addresses.
-    pub(crate) fn is_departure(&self) -> bool {
-        match self {
-            Self::Rebalance { request: Rebalance::EvenOut { remove, .. }, .. } => {
-                !remove.is_empty()
-            }
-            _ => matches!(self, Self::Move(_)),
-        }
-    }
-}
-
 /// On the wire, just the content: the asker knows which kind to expect.
 #[derive(Clone, Debug, Serialize)]
 #[serde(untagged)]
