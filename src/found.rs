@@ -4,11 +4,10 @@ use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use braidstream_net::HANDSHAKE_TIMEOUT;
-use braidstream_runtime::admin::Admin;
+use braidstream_runtime::admin::{Founders, FoundingToken};
 
-use crate::init::authority::save;
 use crate::target::Target;
 use crate::terminal::{print, warn};
 
@@ -18,13 +17,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The members of a running cluster keep dialing their absent peers, and a dial may hang for the
 /// whole timeout. After this long they have reached the founders, if they can.
 const LISTENING_TIME: Duration = HANDSHAKE_TIMEOUT.saturating_add(Duration::from_millis(500));
-const RECORD_TEXT: &str = "While this file exists, `braidstream found` needs --again.\n";
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The founding token that `init` wrote, which this uses up [default: founding-token, beside the
+    /// password file or else the CA's]
+    #[arg(long, value_name = "FILE")]
+    token: Option<PathBuf>,
+
     // It lets an operator start over with the same files. It is off because founders that have lost
-    // their disks would serve an empty cluster: journal/bugs/new-founded-twice.md.
-    /// Found an empty cluster although this one has been founded before
+    // their disks would serve an empty cluster: journal/founding-token.md.
+    /// Found an empty cluster with no token, although it may have been founded before
     #[arg(long)]
     again: bool,
 
@@ -40,22 +43,27 @@ pub fn run(args: Args) -> Result<()> {
             answer => break answer?,
         }
     };
-    let record = record_path(&args.target, &admin)?;
     if is_new {
         sleep(LISTENING_TIME);
-        is_new = match record.as_ref().filter(|it| it.exists() && !args.again) {
-            None => admin.found(false)?,
-            Some(_) if !admin.found(true)? => false,
-            Some(record) => bail!(
-                "nothing was changed: {} shows that this cluster has been founded before, so its \
-                 founders have lost their data. Start or reconnect its other nodes. To begin again \
-                 with no keys, as before a `restore`, add --again",
-                record.display()
-            ),
-        };
     }
-    if let Some(Err(error)) = record.map(|path| save(&path, RECORD_TEXT)) {
-        warn(&format!("warning: {error:#}, so a second `found` will not be refused"));
+    // They are named first, so that it is these processes that are then found to be blank.
+    let founders = Founders::of(&admin.status()?)?;
+    is_new = is_new && admin.found(true)?;
+    let beside_credentials = args.target.credentials_file().map(|it| FoundingToken::beside(it));
+    let token = args.token.map(FoundingToken).or(beside_credentials);
+    if is_new {
+        let spent = match &token {
+            Some(token) => token.spend(&founders),
+            // Nodes with no password listen only on loopback, and come with no operator's files.
+            None if args.target.password()?.is_none() => Ok(()),
+            None => Err(anyhow!("no --token was given")),
+        };
+        spent.or_else(|why| if args.again { Ok(()) } else { Err(refusal(&why)) })?;
+        is_new = admin.found(false)?;
+    }
+    let discarded = token.map_or(Ok(()), |token| token.discard(founders.cluster));
+    if let Err(error) = discarded.context("delete the token, so that nobody founds with it again") {
+        warn(&format!("warning: {error:#}"));
     }
     Ok(print(if is_new {
         "founded the cluster"
@@ -64,10 +72,11 @@ pub fn run(args: Args) -> Result<()> {
     })?)
 }
 
-/// Emptied founders remember nothing, so the record is kept with the operator's own files.
-fn record_path(target: &Target, admin: &Admin) -> Result<Option<PathBuf>> {
-    let Some(file) = target.credentials_file() else { return Ok(None) };
-    let mut ids = admin.status()?.nodes.into_iter().map(|node| node.cluster_id);
-    let cluster = ids.find(|id| !id.is_empty()).context("nothing was changed: no node answers")?;
-    Ok(Some(file.with_file_name(format!("founded-{cluster}"))))
+fn refusal(why: &anyhow::Error) -> anyhow::Error {
+    anyhow!(
+        "nothing was changed: {why:#}. If this cluster has been founded before, its founders have \
+         lost their data: start or reconnect its other nodes. If it is new, name the token that \
+         `init` wrote with --token, in a folder that can be written to. To begin with no keys all \
+         the same, as before a `restore`, add --again"
+    )
 }

@@ -152,7 +152,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Open | [X88: a boot record on a hung disk blocks the link thread](x88-boot-record-on-a-hung-disk.md) |
 | 3 | Partly fixed | [Doubt about the Unix time stopped job queues](new-job-queues-stop-with-time.md) |
 | 3 | Fixed | [A node without links does not call itself cut off while the map keeps changing](new-busy-map-hides-cut.md) |
-| 1 | Partly fixed | [`found` on emptied founders served an empty cluster](new-founded-twice.md) |
+| 1 | Fixed | [`found` on emptied founders served an empty cluster](new-founded-twice.md) |
 | 1 | Fixed | [Two halves of a cluster stayed 105 ms apart](new-halves-straddle-the-wall-clocks.md) |
 | 2 | Fixed | [Heartbeats spun just after a recovery](new-heartbeats-spin.md) |
 | 1 | Fixed | [A node took up a slew that it had missed](new-missed-slew-is-taken-up.md) |

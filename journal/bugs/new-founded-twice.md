@@ -1,11 +1,11 @@
 # `found` on emptied founders served an empty cluster
 
-Rank 1, narrowed. Found by a model, from reading. Every seat was then free.
+Rank 1, fixed for every cluster that has a password. Found by a model, from reading. Every seat was then free.
 
 **Cause.** Founders that have lost their disks, and reach no other member, have just what a new cluster has. No node can tell the two apart.
 
-**Fix.** The operator's files can. `found` leaves `founded-<cluster id>` beside the password file or the CA's, also when it finds that the cluster exists. With that file there, a founding needs `--again`.
+**First fix.** `found` left `founded-<cluster id>` beside the password file. With another copy of that file, or in a pod, it had no record and went ahead.
 
-**What is left.** The command has no record if it is given neither file, runs with another copy of them, or cannot write there, as in a pod. It warns in the last case.
+**Fix.** `found` [uses up a token](../founding-token.md), and refuses with none.
 
-**Tests.** `emptied_founders_are_founded_again_only_on_purpose`. `emptied_founders_are_not_founded_again_by_an_operator_who_has_no_files` is expected to fail.
+**Tests.** In `tests/identity`: `emptied_founders_are_founded_again_only_on_purpose`, `emptied_founders_are_not_founded_again_by_an_operator_who_has_no_files`, and the three after it.

@@ -13,6 +13,7 @@ use braidstream_config::{
 };
 use braidstream_control::node_info;
 use braidstream_local::{Folder, create_private_dir, joining_config};
+use braidstream_runtime::admin::FoundingToken;
 use rand::distr::{Alphanumeric, SampleString};
 
 use self::authority::{
@@ -123,6 +124,7 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     print(&describe_tolerance(args.copies.min(members.len()), forecast.tolerance))?;
     warn_of_risks(&forecast.rack_risks);
     write_nodes(folder, &configs, Some(&authority))?;
+    FoundingToken::in_folder(&folder.0).issue(shared.cluster_id)?;
 
     Ok(print(&format!(
         "Then found the cluster, once:\n  braidstream found {}\n\

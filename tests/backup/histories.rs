@@ -45,6 +45,7 @@ fn observers_stop_and_claim_nothing(replace: impl FnOnce(&Site, &mut Cluster)) {
 
     source.kill_all().unwrap();
     fs::remove_dir_all(source.data_dir(0)).unwrap();
+    source.issue_token().unwrap();
     let lost_at = crate::rig::now();
     replace(&site, &mut source);
     restart(&mut source);
@@ -398,6 +399,7 @@ fn a_run_that_reaches_no_link_of_a_cluster_that_was_founded_anew_is_not_complete
 
     source.kill_all().unwrap();
     fs::remove_dir_all(source.data_dir(0)).unwrap();
+    source.issue_token().unwrap();
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let announce_silence = |config: &mut Config| {
         config.listen.link = Some(config.link_listen());

@@ -3,8 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
-use braidstream_rig::{PATIENCE, until};
-use braidstream_runtime::admin::ClusterStatus;
+use braidstream_rig::{PATIENCE, Rig, Setup, eventually, until};
+use braidstream_runtime::admin::{ClusterStatus, Founders, FoundingToken};
 
 use crate::site::Site;
 
@@ -111,6 +111,7 @@ fn a_cluster_founded_by_mistake_does_no_harm_to_the_real_one() {
     wipe_founders(&mut site, 3);
     (3..6).for_each(|id| site.pause(id).unwrap());
     (0..3).for_each(|id| site.start(id).unwrap());
+    site.issue_token().unwrap();
     site.found().unwrap();
     (3..6).for_each(|id| site.resume(id).unwrap());
     (0..3).for_each(|id| site.rig.wait_for_log(id, "founded separately"));
@@ -139,14 +140,66 @@ fn a_new_node_is_not_blamed_while_the_cluster_has_no_map() {
     site.run(0, &add);
 }
 
-/// Neither the nodes nor the command have anything left that could tell.
+/// The one node of a cluster that `init` wrote, running and blank.
+fn blank_founder() -> Rig {
+    let mut rig = Setup::nodes(1).init("").open();
+    rig.cluster.start(0).unwrap();
+    rig
+}
+
+fn empty_and_restart(rig: &mut Rig) {
+    rig.cluster.kill(0).unwrap();
+    fs::remove_dir_all(rig.cluster.data_dir(0)).unwrap();
+    rig.cluster.start(0).unwrap();
+}
+
+#[track_caller]
+fn assert_refused(rig: &Rig, line: &str, why: &str) {
+    let refusal = rig.attempt(line).unwrap_err();
+    assert!(refusal.contains(why), "{refusal}");
+    assert!(rig.cluster.admin().found(true).unwrap(), "the founder is no longer blank");
+}
+
 #[test]
-#[should_panic(expected = "known bug:")]
 fn emptied_founders_are_not_founded_again_by_an_operator_who_has_no_files() {
+    let mut rig = blank_founder();
+    assert!(rig.run("found --password-file admin-password").contains("founded the cluster"));
+    assert!(!rig.path("founding-token").exists());
+    empty_and_restart(&mut rig);
+    assert_refused(&rig, "found", "no --token was given");
+    fs::create_dir(rig.path("pod")).unwrap();
+    fs::copy(rig.path("admin-password"), rig.path("pod/password")).unwrap();
+    assert_refused(&rig, "found --password-file pod/password", "there is no pod/founding-token");
+}
+
+#[test]
+fn a_token_that_cannot_be_used_up_founds_nothing() {
+    let rig = blank_founder();
+    // Root can write to a read-only folder, so a folder takes the name of the token's draft.
+    fs::create_dir(rig.path("founding-token.new")).unwrap();
+    assert_refused(&rig, "found --token founding-token", "cannot write founding-token");
+}
+
+#[test]
+fn an_interrupted_founding_can_be_repeated_and_leaves_no_token_for_a_second() {
+    let mut rig = blank_founder();
+    let token = FoundingToken(rig.path("founding-token"));
+    let status = eventually("it answers", || rig.cluster.admin().status().ok());
+    token.spend(&Founders::of(&status).unwrap()).unwrap();
+    let spent = rig.read("founding-token");
+    assert!(rig.run("found --token founding-token").contains("founded the cluster"));
+
+    // This time it has founded the cluster, and has not come to remove the token.
+    fs::write(&token.0, spent).unwrap();
+    empty_and_restart(&mut rig);
+    assert_refused(&rig, "found --token founding-token", "an earlier `found` has spent");
+}
+
+#[test]
+fn the_launcher_of_dev_does_not_found_its_emptied_folder_again() {
     let mut site = Site::running(1, 0);
-    site.run(0, "found");
     site.wipe(0);
-    site.start(0).unwrap();
-    site.rig.wait_for_log(0, HINT);
-    assert!(!site.attempt(0, "found").0, "known bug: an empty cluster has been founded");
+    let refusal = site.start_all().unwrap_err().to_string();
+    assert!(refusal.contains("has been founded before"), "{refusal}");
+    assert_eq!(site.hold_seats(0, "second"), 0);
 }

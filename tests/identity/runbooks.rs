@@ -293,7 +293,7 @@ fn with_emptied_founders() -> Runbook {
 #[test]
 fn emptied_founders_are_founded_again_only_on_purpose() {
     let mut book = with_emptied_founders();
-    book.shell("braidstream found 2>&1 | grep 'has been founded before'");
+    book.shell("braidstream found 2>&1 | grep 'there is no cluster/founding-token'");
     book.shell("braidstream found --again | grep 'founded the cluster'");
     assert_eq!(book.call("cluster", &["SET", "seat", "bob", "NX"]).as_str(), Some("OK"));
 }

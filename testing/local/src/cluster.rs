@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_config::{Config, DEFAULT_COPIES, DEFAULT_PARTITIONS};
-use braidstream_runtime::admin::{Admin, ClusterStatus};
+use braidstream_runtime::admin::{Admin, ClusterStatus, FoundingToken};
 
 use crate::folder::{base_port, founding_configs};
-use crate::{Folder, MAX_NODES, PortBlock, Process, Signal, joining_config};
+use crate::{Folder, MAX_NODES, PortBlock, Process, Signal, create_private_dir, joining_config};
 
 pub const DEFAULT_NODES: u32 = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -74,6 +74,9 @@ impl Cluster {
             let partitions = plan.partitions.unwrap_or(DEFAULT_PARTITIONS);
             let copies = plan.copies.unwrap_or(DEFAULT_COPIES);
             configs = founding_configs(nodes, partitions, copies, ports.base())?;
+            // The token goes first, since a folder with configs gets none.
+            create_private_dir(&folder.0)?;
+            FoundingToken::in_folder(&folder.0).issue(configs[0].cluster_id)?;
             configs.iter().try_for_each(|config| folder.save(config))?;
             ports
         } else {
@@ -175,17 +178,41 @@ impl Cluster {
     }
 
     /// Returns once the cluster exists, whether or not it did before. Its founders must be running.
+    /// It uses up the folder's token, and with none it refuses to found.
     pub fn found(&mut self) -> Result<()> {
+        let has_token = FoundingToken::in_folder(&self.folder.0).0.exists();
+        let is_new = self.ask_to_found(!has_token)?;
+        ensure!(
+            has_token || !is_new,
+            "the cluster in {} has been founded before, and its nodes have lost their data. To \
+             begin again with no keys, remove that folder",
+            self.folder.0.display()
+        );
+        let cluster = self.nodes.values().next().context("there are no nodes")?.config.cluster_id;
+        FoundingToken::in_folder(&self.folder.0).discard(cluster)
+    }
+
+    /// Lets emptied nodes be founded once more, as `found --again` does.
+    pub fn issue_token(&self) -> Result<()> {
+        let cluster = self.nodes.values().next().context("there are no nodes")?.config.cluster_id;
+        FoundingToken::in_folder(&self.folder.0).issue(cluster)
+    }
+
+    /// Returns whether the founders knew of no cluster.
+    fn ask_to_found(&mut self, dry_run: bool) -> Result<bool> {
         let (admin, deadline) = (self.admin(), Instant::now() + FOUNDING_PATIENCE);
-        while let Err(error) = admin.found(false) {
+        loop {
+            let error = match admin.found(dry_run) {
+                Ok(is_new) => return Ok(is_new),
+                Err(error) => error,
+            };
             self.check_running()?;
             if admin.status().is_ok_and(|status| status.map.is_bootstrapped()) {
-                break;
+                return Ok(false);
             }
             ensure!(Instant::now() < deadline, "cannot found the cluster: {error:#}");
             std::thread::sleep(POLL_INTERVAL);
         }
-        Ok(())
     }
 
     /// Lets the running nodes serve, if their folders are of version 0.5.0 or earlier.

@@ -23,6 +23,7 @@ mod recover;
 mod request;
 mod strangers;
 mod survey;
+mod token;
 mod verify;
 
 pub use crate::admin::activity::{ClientActivity, HotKey, HotPartition, WorstDelays};
@@ -38,4 +39,5 @@ pub use crate::admin::node_status::{
 };
 pub(crate) use crate::admin::request::DROPPED;
 pub use crate::admin::request::{Digest, Excerpt, Operation, Request, Response};
+pub use crate::admin::token::{Founders, FoundingToken};
 pub use crate::admin::verify::{MARKS_PER_NODE, Verification};

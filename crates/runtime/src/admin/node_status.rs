@@ -52,6 +52,8 @@ pub struct NodeStatus {
     /// The founders' client addresses, by which to find the cluster before there is a map.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub founders: BTreeMap<NodeId, String>,
+    /// Drawn at random when the process starts. Version 0.7.0 does not say.
+    pub process_id: Option<String>,
     /// 0 until this run has registered through Raft.
     pub incarnation: Incarnation,
     /// What keeps it from serving, worded to follow "node 3".
@@ -271,6 +273,7 @@ impl NodeStatus {
             cluster_version: Some(braidstream_cluster::CLUSTER_VERSION),
             member: Some(config.me().clone()),
             founders: founders.collect(),
+            process_id: Some(format!("{:016x}", rand::random::<u64>())),
             usage: Usage { memory_limit_bytes: config.memory_limit(), ..Usage::default() },
             ..Self::default()
         }

@@ -16,7 +16,7 @@ pub fn start_ledger(nodes: u32, partitions: u32) -> Rig {
     let setup = Setup::nodes(nodes).partitions(partitions).folder(folder);
     let mut rig = setup.init("--client-tls").node_program(LEDGER).open();
     rig.cluster.start_stopped().unwrap();
-    rig.run("found");
+    rig.run("found --token founding-token");
     rig.settle();
     rig
 }
