@@ -81,6 +81,7 @@ impl Store {
         }
         let own = stored.data_lineage.as_ref().or(stored.lasting_lineage());
         stored.data_lineage = label.or(own.cloned());
+        stored.forget_runs_if_blank();
         Self::create(path, stored, disk)
     }
 

@@ -138,6 +138,14 @@ impl Stored {
         self.lineage.as_ref().filter(|_| self.has_history())
     }
 
+    /// Such a disk may join another lineage after a restart, where its runs would outbid the voters.
+    /// No voter has relied on its record of them, since a blank disk is no witness (F5).
+    pub fn forget_runs_if_blank(&mut self) {
+        if !self.has_history() {
+            (self.runs, self.own_run) = Default::default();
+        }
+    }
+
     /// Whether this Raft file can be the one that belongs with data of that lineage.
     pub fn fits_data_of(&self, lineage: &Lineage) -> bool {
         let fits = |own: &Lineage| own.shares_log_with(lineage);

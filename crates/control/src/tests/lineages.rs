@@ -221,7 +221,6 @@ fn a_sole_survivor_needs_the_operator_after_each_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_disk_that_was_blank_before_a_recovery_takes_no_vote_from_the_survivors() {
     let mut cluster = Cluster::new(3, 0);
     // Each start raises the numbers of the runs.
@@ -247,5 +246,5 @@ fn a_disk_that_was_blank_before_a_recovery_takes_no_vote_from_the_survivors() {
     eventually("it registers or outbids", || {
         (was_outbid() || cluster.map(1).is_bootstrapped()).then_some(())
     });
-    assert!(!was_outbid(), "known bug: it brings the runs of the old lineage");
+    assert!(!was_outbid(), "it brings the runs of the old lineage");
 }
