@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 const BUCKET_MS: u32 = 10;
 
-/// Items wait here for minutes at most, which bounds it by the rate.
+/// Items wait here for a hold's length at most, which bounds it by the rate.
 pub(crate) struct Calendar<T> {
     /// The front bucket comes due at this multiple of `BUCKET_MS`.
     first: u32,
@@ -33,8 +33,7 @@ impl<T> Calendar<T> {
             if (self.first + 1) * BUCKET_MS > now_ms {
                 break;
             }
-            // The emptied bucket goes to the back, where its memory will serve again.
-            self.buckets.rotate_left(self.buckets.len().min(1));
+            self.buckets.pop_front();
             self.first += 1;
         }
         None
@@ -70,5 +69,16 @@ mod tests {
             }
         }
         assert_eq!(yielded, 1_000);
+    }
+
+    #[test]
+    fn its_memory_follows_the_items_that_wait_and_not_the_longest_wait() {
+        let mut calendar = Calendar::new();
+        calendar.add(600_000, 0);
+        for now_ms in 0..100_000 {
+            calendar.add(now_ms + 1_000, now_ms);
+            while calendar.pop_due(now_ms).is_some() {}
+        }
+        assert!(calendar.buckets.iter().map(Vec::capacity).sum::<usize>() < 2_000);
     }
 }

@@ -93,6 +93,10 @@ pub struct Figures {
     /// thread counts only its own writes, so no partition went longer.
     #[serde(default)]
     pub longest_gap_ms: f64,
+    /// The longest that the load took to begin a request once it was due. The waits include that,
+    /// so if it is long they are not only the cluster's.
+    #[serde(default)]
+    pub load_behind_ms: f64,
     pub histogram: Waits,
 }
 
@@ -126,6 +130,7 @@ impl Figures {
         self.redirects += other.redirects;
         self.unanswered += other.unanswered;
         self.longest_gap_ms = self.longest_gap_ms.max(other.longest_gap_ms);
+        self.load_behind_ms = self.load_behind_ms.max(other.load_behind_ms);
         for (&fault, &count) in &other.errors {
             self.count_fault(fault, count);
         }
@@ -143,10 +148,12 @@ impl Figures {
     fn percentile_ms(&self, quantile: f64) -> f64 {
         let answered = self.histogram.0.len() as f64;
         let rank = quantile * (answered + self.unanswered as f64);
+        let give_up_ms = GIVE_UP_AFTER.as_millis() as f64;
         if rank > answered {
-            return GIVE_UP_AFTER.as_millis() as f64;
+            return give_up_ms;
         }
-        self.histogram.0.value_at_quantile(rank / answered.max(1.0)) as f64 / 1e3
+        // A slower answer is still better than none.
+        give_up_ms.min(self.histogram.0.value_at_quantile(rank / answered.max(1.0)) as f64 / 1e3)
     }
 }
 
@@ -167,6 +174,13 @@ mod tests {
         let bad = figures(980, 20);
         assert_eq!(bad.p99_ms, 10_000.0);
         assert!(bad.p50_ms < 1.1 && bad.max_ms < 1.1);
+    }
+
+    #[test]
+    fn the_median_is_never_above_the_p99() {
+        let mut total = figures(0, 20);
+        total.add(&Figures { histogram: vec![(15_000_000, 80)].into(), ..Figures::default() });
+        assert_eq!((total.p50_ms, total.p99_ms), (10_000.0, 10_000.0));
     }
 
     #[test]

@@ -6,6 +6,7 @@ use crate::calendar::Calendar;
 use crate::client::{NodeIndex, SlotMap};
 use crate::figures::{Fault, Figures, GIVE_UP_AFTER};
 use crate::gaps::Gaps;
+use crate::late::LateWrites;
 use crate::report::Checks;
 use crate::workload::{Effect, Loss, Times, Workload};
 
@@ -27,6 +28,8 @@ pub(crate) struct Request<Op> {
     /// The node that served its slot when it was due.
     home: NodeIndex,
     redirects: u8,
+    /// Whether it is part of the offered rate.
+    counts: bool,
 }
 
 /// The longest wait of a write, among those that were due for one node.
@@ -42,6 +45,7 @@ pub(crate) struct Ledger<'a, W: Workload> {
     pub workload: W,
     pub figures: Figures,
     pub checks: Checks,
+    pub late: LateWrites,
     pub longest_waits: Vec<LongestWait>,
     /// Requests that have begun and not ended.
     pub open: usize,
@@ -60,6 +64,7 @@ impl<'a, W: Workload> Ledger<'a, W> {
             workload,
             figures: Figures::default(),
             checks: Checks::default(),
+            late: LateWrites::default(),
             longest_waits: Vec::new(),
             open: 0,
             to_route: Vec::new(),
@@ -70,18 +75,23 @@ impl<'a, W: Workload> Ledger<'a, W> {
         }
     }
 
-    pub fn begin(&mut self, op: W::Op, due_us: u64) {
+    pub fn begin(&mut self, op: W::Op, due_us: u64, counts: bool) {
         let slot = self.workload.slot(&op);
         let home = self.map.owner(slot);
         self.open += 1;
         if !W::is_read(&op) {
             self.gaps.begin(slot, due_us);
         }
-        self.to_route.push(Request { op, due_us, sent_us: due_us, slot, home, redirects: 0 });
+        if counts {
+            self.late.offered(due_us);
+        }
+        let sent_us = due_us;
+        self.to_route.push(Request { op, due_us, sent_us, slot, home, redirects: 0, counts });
     }
 
     /// Counts an arrival for which there was no room.
-    pub fn shed(&mut self) {
+    pub fn shed(&mut self, due_us: u64) {
+        self.late.offered(due_us);
         self.figures.count_fault(Fault::Shed, 1);
         self.figures.unanswered += 1;
     }
@@ -99,6 +109,9 @@ impl<'a, W: Workload> Ledger<'a, W> {
         now_us: u64,
     ) {
         self.end(&request, true, now_us);
+        if request.counts {
+            self.late.answered(request.due_us, now_us);
+        }
         self.figures.histogram.record(now_us.saturating_sub(request.due_us));
         let times = Times { sent_ms: millis(request.sent_us), answered_ms: millis(now_us) };
         match self.workload.check(request.op, reply, times) {
@@ -137,9 +150,9 @@ impl<'a, W: Workload> Ledger<'a, W> {
         self.retry_later(request, now_us);
     }
 
-    /// Handles a request that has no answer. Only a read is safe to send again.
+    /// Handles a request that has no answer. Few writes are safe to send again.
     pub fn failed(&mut self, mut request: Request<W::Op>, fault: Fault, loss: Loss, now_us: u64) {
-        if self.reading_back {
+        if self.reading_back || W::is_repeatable_write(&request.op) {
             request.due_us = now_us;
         } else if fault == Fault::Timeout || !W::is_read(&request.op) {
             return self.give_up(request, fault, loss, now_us);

@@ -14,7 +14,9 @@ use crate::figures::Figures;
 use crate::lag::LagProbes;
 use crate::options::{Options, WorkloadName};
 use crate::plan::Plan;
-use crate::report::{Checks, REPORT_FORMAT, Report, Second, keep_highest, keep_longest};
+use crate::report::{
+    Checks, REPORT_FORMAT, Report, Second, keep_highest, keep_longest, lost_seconds,
+};
 use crate::worker::{Closing, SECOND_US, Worker};
 use crate::workload::{Counter, OnSale, Plain, Workload, run_name};
 
@@ -55,6 +57,7 @@ impl Load {
         let open_files =
             rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open file limit")?;
         let plan = Arc::new(Plan::new(options));
+        plan.check_sale()?;
         plan.check_mass_expiry(0)?;
         let mut client = plan.options.client(FIRST_CALL_TIMEOUT);
         let map = SlotMap::fetch(&mut client, &plan.options.node)?;
@@ -119,7 +122,7 @@ fn coordinate(
     thread::scope(|scope| {
         scope.spawn(|| map.keep_fresh(plan));
         // The probes' own writes would keep an idle cluster awake.
-        if plan.options.workload != WorkloadName::Idle {
+        if plan.options.workload != WorkloadName::Idle && !plan.options.no_lag_probes {
             scope.spawn(|| probes.run());
         }
         let messages = match plan.options.workload {
@@ -244,6 +247,10 @@ fn summarise(
         checks.add(&closing.checks);
         keep_longest(&mut outages, &closing.outages);
     }
+    let late_in = |second: &Second| -> u64 {
+        closings.iter().filter_map(|it| it.late_writes.get(second.second as usize - 1)).sum()
+    };
+    let late_writes = Vec::from_iter(measured.iter().map(late_in));
     Report {
         format: REPORT_FORMAT,
         workload: plan.options.workload,
@@ -253,6 +260,8 @@ fn summarise(
         measured_seconds: measured.len() as u32,
         writes_per_s,
         answers_per_s,
+        lost_seconds: lost_seconds(&late_writes, plan.rate),
+        late_writes,
         total,
         timeline,
         outages,

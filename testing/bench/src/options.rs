@@ -1,5 +1,6 @@
 //! What a run does, as flags and as a library struct.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use clap::{Args, FromArgMatches, ValueEnum, value_parser};
@@ -7,12 +8,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::{Client, Trust};
 
+const LONGEST_HOLD_SECONDS: u32 = 3_600;
+
 /// The traffic that a run sends. Each definition is fixed, so that figures stay comparable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum WorkloadName {
     /// Buyers hold 1 to 4 seats, then confirm them, release them or let them expire
     OnSale,
+    /// On-sale in which some holds are made by MULTI, MSETNX and PEXPIRE, some are extended, and
+    /// some last 10 minutes
+    VariedSale,
     /// On-sale at 20,000 writes/s for 12 minutes, with holds of 5 to 10 minutes
     LongHolds,
     /// SET with 100-byte values, Zipf 0.99 over 4 million keys
@@ -37,6 +43,12 @@ pub enum WorkloadName {
     Crowd,
     /// Plain at 20 writes/s, for the latency of one write on an idle cluster
     Idle,
+}
+
+impl WorkloadName {
+    pub(crate) fn sells_seats(self) -> bool {
+        !matches!(self, Self::Plain | Self::LargeValues | Self::Idle | Self::Counter)
+    }
 }
 
 /// The settings of one run. `Options::default()` has the flags' defaults.
@@ -73,6 +85,10 @@ pub struct Options {
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=3_600))]
     pub warmup: u32,
 
+    /// Seconds without load before those [default: 0; 3 for jump]
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(..=3_600))]
+    pub rest: Option<u32>,
+
     /// Chooses the keys and values. A cluster must not have seen it before [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -102,6 +118,24 @@ pub struct Options {
     #[arg(value_parser = value_parser!(u16).range(..16384))]
     pub hot_slots: Vec<u16>,
 
+    /// On-sale: how long holds last. Buyers decide after 4% to 40% of MIN
+    /// [default: 5..10; 300..600 for long-holds]
+    #[arg(long, value_name = "MIN..MAX", value_parser = parse_hold_seconds)]
+    pub hold_seconds: Option<RangeInclusive<u32>>,
+
+    /// On-sale: make other events and sections the popular ones this often [default: never]
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..=86_400))]
+    #[arg(conflicts_with = "hot_slots")]
+    pub shift_every: Option<u32>,
+
+    /// On-sale: first sell this many seats, evenly over the sections. They are checked too
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub sold_seats: u64,
+
+    /// Do not measure the replicas' lag. Its stale reads keep busy replicas from deferring changes
+    #[arg(long)]
+    pub no_lag_probes: bool,
+
     /// For Valkey: follow each batch with WAITAOF 1 1, and count its writes when that returns
     #[arg(long)]
     pub waitaof: bool,
@@ -110,6 +144,10 @@ pub struct Options {
     #[arg(long, value_name = "PERCENT", default_value_t = 100)]
     #[arg(value_parser = value_parser!(u32).range(..=100))]
     pub read_back: u32,
+
+    /// Report this long after the load at the latest, and fail if the checks are not through
+    #[arg(long, value_name = "SECONDS")]
+    pub finish_within: Option<u32>,
 
     /// Start the load at this Unix time, to line up runs on several machines
     #[arg(long, value_name = "SECONDS")]
@@ -120,6 +158,14 @@ impl Options {
     pub(crate) fn client(&self, timeout: Duration) -> Client {
         Client::new(self.password.clone(), timeout).trusting(self.ca.clone())
     }
+}
+
+fn parse_hold_seconds(text: &str) -> Result<RangeInclusive<u32>, String> {
+    let parse = |(min, max): (&str, &str)| Some(min.parse().ok()?..=max.parse().ok()?);
+    let range = text.split_once("..").and_then(parse);
+    range
+        .filter(|it| !it.is_empty() && *it.start() > 0 && *it.end() <= LONGEST_HOLD_SECONDS)
+        .ok_or(format!("give a range such as 30..60, within 1..{LONGEST_HOLD_SECONDS}"))
 }
 
 impl Default for Options {
@@ -137,6 +183,15 @@ mod tests {
     use std::process::Command;
 
     use super::*;
+
+    #[test]
+    fn the_holds_seconds_are_a_range_that_is_not_empty() {
+        assert_eq!(parse_hold_seconds("30..60"), Ok(30..=60));
+        assert_eq!(parse_hold_seconds("8..8"), Ok(8..=8));
+        for bad in ["", "30", "60..30", "0..5", "5..", "1..3601", "1.5..2", "-1..2"] {
+            assert!(parse_hold_seconds(bad).is_err(), "{bad}");
+        }
+    }
 
     #[test]
     fn the_defaults_ignore_the_variables_of_the_admin_commands() {

@@ -18,6 +18,8 @@ const SPARE_FILES: u64 = 128;
 pub(crate) const IDLE_RATE: u64 = 20;
 /// Flat out, twelve minutes of sales would fill any cluster's memory.
 const LONG_HOLDS_RATE: u64 = 20_000;
+/// A thread can name twice as many, which leaves the sale the rest.
+const MAX_SOLD_SEATS_PER_THREAD: u64 = 1 << 28;
 const SECONDS_BEFORE_JUMP: u32 = 3;
 /// On the run's clock, which starts before the holds are placed.
 pub(crate) const MASS_EXPIRY_AT_MS: u32 = 15_000;
@@ -54,7 +56,8 @@ impl Plan {
         };
         let pipeline = options.pipeline.unwrap_or(pipeline) as usize;
         let threads = options.threads.map_or(default_threads(rate, pipeline), |n| n as usize);
-        let idle_seconds = if workload == WorkloadName::Jump { SECONDS_BEFORE_JUMP } else { 0 };
+        let usual_rest = if workload == WorkloadName::Jump { SECONDS_BEFORE_JUMP } else { 0 };
+        let idle_seconds = options.rest.unwrap_or(usual_rest);
         Self {
             seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             rate,
@@ -79,6 +82,19 @@ impl Plan {
         self.idle_seconds + self.options.warmup
     }
 
+    /// Fails on options for a sale that the workload would ignore, or could not follow.
+    pub fn check_sale(&self) -> Result<()> {
+        let Options { workload, ref hold_seconds, shift_every, sold_seats, .. } = self.options;
+        ensure!(
+            workload.sells_seats()
+                || (hold_seconds.is_none() && shift_every.is_none() && sold_seats == 0),
+            "--hold-seconds, --shift-every and --sold-seats need a workload that sells seats"
+        );
+        let threads = sold_seats.div_ceil(MAX_SOLD_SEATS_PER_THREAD);
+        ensure!(threads <= self.threads as u64, "so many --sold-seats need --threads {threads}");
+        Ok(())
+    }
+
     /// Fails if the load could open only some of its connections, and so would measure another.
     pub fn check_open_files(&self, nodes: usize, limit: u64) -> Result<()> {
         let needed = (nodes * self.threads * self.connections) as u64 + SPARE_FILES;
@@ -95,7 +111,8 @@ impl Plan {
         if self.options.workload == WorkloadName::MassExpiry {
             let at_s = MASS_EXPIRY_AT_MS / 1_000;
             ensure!(self.last_second() > at_s, "mass-expiry needs a --duration over {at_s}");
-            let measured_from_s = start_us.div_ceil(1_000_000) + u64::from(self.options.warmup);
+            let measured_from_s =
+                start_us.div_ceil(1_000_000) + u64::from(self.unmeasured_seconds());
             let in_time = measured_from_s < at_s.into();
             ensure!(in_time, "the holds expire after {at_s} s, before the measuring would start");
         }

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::figures::Figures;
+use crate::late::LATE_AFTER;
 use crate::options::WorkloadName;
 
 /// The version of the JSON form of [`Report`].
@@ -68,7 +69,7 @@ pub struct Checks {
     /// The first few of them, described.
     pub examples: Vec<String>,
     pub keys_read_back: u64,
-    /// The cluster stopped answering before the read-back was through.
+    /// The cluster stopped answering, or the time ran out, before the read-back was through.
     pub read_back_incomplete: bool,
 }
 
@@ -103,6 +104,13 @@ pub struct Report {
     pub writes_per_s: f64,
     /// Writes, refusals and reads together.
     pub answers_per_s: f64,
+    /// The late writes over the offered rate. It shows stalls that a long run's p99 hides.
+    #[serde(default)]
+    pub lost_seconds: Option<f64>,
+    /// For each measured second, the writes due in it that got no definite answer within
+    /// [`LATE_AFTER`].
+    #[serde(default)]
+    pub late_writes: Vec<u64>,
     /// The measured seconds, and the requests that were still open after them.
     pub total: Figures,
     /// Every second, the warm-up included.
@@ -124,7 +132,7 @@ impl Report {
         let Checks { wrong_answers, examples, read_back_incomplete, .. } = &self.checks;
         let first = examples.first().map_or("", String::as_str);
         ensure!(*wrong_answers == 0, "{wrong_answers} wrong answers; the first: {first}");
-        ensure!(!read_back_incomplete, "the cluster stopped answering during the read-back");
+        ensure!(!read_back_incomplete, "the cluster did not answer the whole read-back in time");
         ensure!(self.total.writes > 0, "no write succeeded; errors: {}", self.total.error_list());
         Ok(())
     }
@@ -154,6 +162,9 @@ impl Report {
         self.offered_rate = self.offered_rate.zip(other.offered_rate).map(|(a, b)| a + b);
         self.writes_per_s += other.writes_per_s;
         self.answers_per_s += other.answers_per_s;
+        self.late_writes.iter_mut().zip(&other.late_writes).for_each(|(ours, it)| *ours += it);
+        let both_counted = self.lost_seconds.and(other.lost_seconds);
+        self.lost_seconds = both_counted.and(lost_seconds(&self.late_writes, self.offered_rate));
         self.total.add(&other.total);
         self.timeline.iter_mut().zip(&other.timeline).for_each(|(ours, theirs)| ours.add(theirs));
         keep_longest(&mut self.outages, &other.outages);
@@ -176,6 +187,9 @@ impl fmt::Display for Report {
         write!(f, "latency    p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, ")?;
         writeln!(f, "p99.9 {p999_ms:.2} ms, slowest answer {max_ms:.1} ms")?;
         writeln!(f, "errors     {}; {unanswered} unanswered", self.total.error_list())?;
+        if let Some(lost) = self.lost_seconds {
+            writeln!(f, "lost       {lost:.3} s of the load had no answer within {LATE_AFTER:?}")?;
+        }
         if let Some((node, Outage { ms, from_s })) = self.longest_outage() {
             writeln!(f, "outage     at most {ms:.0} ms: the slots of {node}, at {from_s:.1} s")?;
         }
@@ -188,13 +202,18 @@ impl fmt::Display for Report {
             let nodes = self.max_lag_ms.len();
             writeln!(f, "lag        at most {lag_ms:.1} ms on {nodes} replica nodes")?;
         }
-        writeln!(f, "load       its busiest thread worked {:.0}%", self.load_busy * 100.0)?;
+        write!(f, "load       its busiest thread worked {:.0}%, ", self.load_busy * 100.0)?;
+        writeln!(f, "and it fell at most {:.1} ms behind", self.total.load_behind_ms)?;
         let Checks { wrong_answers, keys_read_back, ref examples, .. } = self.checks;
         let percent = self.read_back_percent;
         write!(f, "checks     {wrong_answers} wrong answers; ")?;
         write!(f, "{keys_read_back} keys read back ({percent}%)")?;
         examples.iter().try_for_each(|example| write!(f, "\n  wrong: {example}"))
     }
+}
+
+pub(crate) fn lost_seconds(late_writes: &[u64], offered_rate: Option<u64>) -> Option<f64> {
+    offered_rate.map(|rate| late_writes.iter().sum::<u64>() as f64 / rate as f64)
 }
 
 pub(crate) fn highest(by_node: &BTreeMap<String, f64>) -> Option<f64> {

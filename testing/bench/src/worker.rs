@@ -11,6 +11,7 @@ use rand_distr::Exp1;
 
 use crate::client::{NodeIndex, SlotMap};
 use crate::figures::Figures;
+use crate::late::LateWrites;
 use crate::ledger::{Ledger, LongestWait, millis};
 use crate::plan::Plan;
 use crate::pool::Pool;
@@ -33,6 +34,8 @@ pub(crate) struct Closing {
     /// The requests that were still open after the last second.
     pub stragglers: Figures,
     pub checks: Checks,
+    /// For each second, the warm-up included.
+    pub late_writes: Vec<u64>,
     pub outages: BTreeMap<String, Outage>,
     pub busy: f64,
 }
@@ -73,9 +76,10 @@ impl<'a, W: Workload> Worker<'a, W> {
         let mut worker =
             Self { plan, map, index, pool, ledger, turn_began_us: 0, sweep_at_us: 0, rested_us: 0 };
         worker.connect()?;
-        worker.send_all(W::prepare)?;
+        worker.send_all(u64::MAX, W::prepare)?;
         let prepared = take(&mut worker.ledger.figures);
-        ensure!(prepared.unanswered == 0, "preparing failed; errors: {}", prepared.error_list());
+        let is_prepared = prepared.unanswered == 0 && worker.ledger.open == 0;
+        ensure!(is_prepared, "preparing failed; errors: {}", prepared.error_list());
         worker.ledger.longest_waits.clear();
         Ok(worker)
     }
@@ -87,14 +91,21 @@ impl<'a, W: Workload> Worker<'a, W> {
     /// Sends `share` of the load from `start_us` on, and then checks what it left behind.
     pub fn run(mut self, start_us: u64, share: f64, report: impl Fn(Second)) -> Result<Closing> {
         let busy = self.send_load(start_us, share, report)?;
-        self.send_all(|_| None)?;
-        let stragglers = take(&mut self.ledger.figures);
+        let after = |seconds| self.plan.now_us() + u64::from(seconds) * SECOND_US;
+        let deadline_us = self.plan.options.finish_within.map_or(u64::MAX, after);
+        self.send_all(deadline_us, |_| None)?;
+        let mut stragglers = take(&mut self.ledger.figures);
+        stragglers.unanswered += self.ledger.open as u64;
         let outages = self.outages(start_us);
-        self.ledger.reading_back = true;
-        let percent = self.plan.options.read_back;
-        self.send_all(|workload| workload.read_back(percent))?;
-        self.ledger.checks.read_back_incomplete = self.ledger.open > 0;
-        Ok(Closing { stragglers, checks: self.ledger.checks, outages, busy })
+        // A write that is still open could change what is read.
+        if self.ledger.open == 0 {
+            self.ledger.reading_back = true;
+            let percent = self.plan.options.read_back;
+            self.send_all(deadline_us, |workload| workload.read_back(percent))?;
+        }
+        let Ledger { mut checks, late, open, .. } = self.ledger;
+        checks.read_back_incomplete = open > 0;
+        Ok(Closing { stragglers, checks, late_writes: late.by_second, outages, busy })
     }
 
     /// A node that is down does not stop the run, but the others get time to accept.
@@ -118,6 +129,8 @@ impl<'a, W: Workload> Worker<'a, W> {
     fn send_load(&mut self, start_us: u64, share: f64, report: impl Fn(Second)) -> Result<f64> {
         let at = |second: u32| start_us + u64::from(second) * SECOND_US;
         let first_arrival_us = at(self.plan.idle_seconds);
+        self.ledger.late = LateWrites::starting_at(start_us);
+        self.ledger.workload.start(millis(first_arrival_us));
         let mut arrivals = self.plan.rate.map(|rate| Arrivals {
             rng: SmallRng::seed_from_u64(!self.plan.seed.rotate_left(8) ^ self.index as u64),
             mean_gap_us: SECOND_US as f64 / (rate as f64 * share),
@@ -140,14 +153,18 @@ impl<'a, W: Workload> Worker<'a, W> {
                 second += 1;
             }
         }
-        while arrivals.as_mut().and_then(|missed| missed.pop_before(at(second - 1))).is_some() {
-            self.ledger.shed();
+        while let Some(due_us) = arrivals.as_mut().and_then(|it| it.pop_before(at(second - 1))) {
+            self.ledger.shed(due_us);
         }
-        Ok(1.0 - self.rested_us as f64 / (self.plan.now_us() - began_us) as f64)
+        let now_us = self.plan.now_us();
+        let worked_us = (now_us - began_us).saturating_sub(self.rested_us);
+        Ok(worked_us as f64 / now_us.saturating_sub(first_arrival_us).max(SECOND_US) as f64)
     }
 
     /// Begins the requests that are due, and returns when the next one is.
     fn arrive_on_time(&mut self, arrivals: &mut Arrivals, now_us: u64) -> u64 {
+        let behind_ms = (self.plan.now_us() as f64 - arrivals.next_us) / 1e3;
+        self.ledger.figures.load_behind_ms = self.ledger.figures.load_behind_ms.max(behind_ms);
         let mut begun = 0;
         while begun < MAX_ARRIVALS_PER_TURN {
             let Some(due_us) = arrivals.pop_before(now_us) else { break };
@@ -155,7 +172,7 @@ impl<'a, W: Workload> Worker<'a, W> {
                 self.arrive(due_us, now_us);
                 begun += 1;
             } else {
-                self.ledger.shed();
+                self.ledger.shed(due_us);
             }
         }
         arrivals.next_us as u64
@@ -171,7 +188,7 @@ impl<'a, W: Workload> Worker<'a, W> {
     fn arrive(&mut self, due_us: u64, now_us: u64) {
         loop {
             let (op, counts) = self.ledger.workload.next(millis(now_us));
-            self.ledger.begin(op, due_us);
+            self.ledger.begin(op, due_us, counts);
             if counts {
                 return;
             }
@@ -179,16 +196,20 @@ impl<'a, W: Workload> Worker<'a, W> {
     }
 
     /// Sends all that `next` yields, flat out, until nothing is open or the cluster seems gone.
-    fn send_all(&mut self, mut next: impl FnMut(&mut W) -> Option<W::Op>) -> Result<()> {
+    fn send_all(
+        &mut self,
+        deadline_us: u64,
+        mut next: impl FnMut(&mut W) -> Option<W::Op>,
+    ) -> Result<()> {
         let mut progressed_us = self.plan.now_us();
         loop {
             let now_us = self.plan.now_us();
             while self.ledger.open < BULK_WINDOW {
                 let Some(op) = next(&mut self.ledger.workload) else { break };
-                self.ledger.begin(op, now_us);
+                self.ledger.begin(op, now_us, false);
             }
             let open = self.ledger.open;
-            if open == 0 || now_us > progressed_us + READ_BACK_PATIENCE_US {
+            if open == 0 || now_us > deadline_us.min(progressed_us + READ_BACK_PATIENCE_US) {
                 return Ok(());
             }
             self.turn(0)?;

@@ -59,6 +59,9 @@ pub(crate) trait Workload {
         None
     }
 
+    /// Says when the first request of the load is due.
+    fn start(&mut self, _start_ms: u32) {}
+
     /// The next request, and whether it counts towards the rate.
     fn next(&mut self, now_ms: u32) -> (Self::Op, bool);
 
@@ -68,6 +71,12 @@ pub(crate) trait Workload {
     fn slot(&self, op: &Self::Op) -> u16;
 
     fn is_read(op: &Self::Op) -> bool;
+
+    /// Whether it is a write that does the same whenever and however often it is applied.
+    /// Such a write is sent again until it is answered.
+    fn is_repeatable_write(_op: &Self::Op) -> bool {
+        false
+    }
 
     /// Appends the request's commands, and returns their number. Only the last reply is checked.
     fn encode(&mut self, op: &Self::Op, now_ms: u32, out: &mut Vec<u8>) -> u8;

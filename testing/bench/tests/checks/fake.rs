@@ -22,6 +22,8 @@ pub enum Quirk {
     TakesPartOfAHold,
     /// Wrong: loses its data just before the first read.
     ForgetsAllAtTheEnd,
+    /// Wrong: PEXPIRE deletes its key.
+    ExpiresAtOnce,
     /// Right: now and then refuses, leaves the outcome unknown, or hangs up.
     Flaky,
     /// Right: WAITAOF reports no replica, and the writes before it are lost.
@@ -43,6 +45,8 @@ pub struct State {
     pub down: [bool; 2],
     /// A node that hangs takes requests and never answers.
     pub hangs: [bool; 2],
+    /// How long each read takes.
+    pub read_time: Duration,
     /// Whether a node has run a command as the active one.
     pub has_served: [bool; 2],
 }
@@ -164,6 +168,9 @@ impl State {
             self.keys.clear();
         }
         self.has_been_read |= is_read;
+        if is_read {
+            std::thread::sleep(self.read_time);
+        }
         let flake = if self.quirk == Quirk::Flaky { self.requests % 200 } else { 0 };
         match flake {
             10 => write::error(out, "TRYAGAIN later"),
@@ -199,7 +206,7 @@ impl State {
                 self.put(key, value);
                 write::ok(out);
             }
-            [b"MSETEX", _, ref pairs @ .., b"NX", b"PX", _] => {
+            [b"MSETEX", _, ref pairs @ .., b"NX", b"PX", _] | [b"MSETNX", ref pairs @ ..] => {
                 let granted = pairs.chunks(2).all(|pair| !self.is_taken(pair[0]));
                 for pair in pairs.chunks(2) {
                     if granted || (self.quirk == Quirk::TakesPartOfAHold && !self.is_taken(pair[0]))
@@ -208,6 +215,16 @@ impl State {
                     }
                 }
                 write::integer(out, granted.into());
+            }
+            [b"MSET", ref pairs @ ..] => {
+                pairs.chunks(2).for_each(|pair| self.put(pair[0], pair[1]));
+                write::ok(out);
+            }
+            [b"PEXPIRE", key, _] => {
+                write::integer(out, self.get(key).is_some().into());
+                if self.quirk == Quirk::ExpiresAtOnce {
+                    self.keys.remove(key);
+                }
             }
             [b"DELIFEQ", key, old] => {
                 let removed = self.get(key) == Some(old) && self.keys.remove(key).is_some();

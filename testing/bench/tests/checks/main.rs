@@ -5,7 +5,9 @@ mod fake;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
-use braidstream_bench::WorkloadName::{Counter, LargeValues, MostlyReads, OnSale, Plain};
+use braidstream_bench::WorkloadName::{
+    Counter, LargeValues, MostlyReads, OnSale, Plain, VariedSale,
+};
 use braidstream_bench::{Fault, Load, Options, Report, WorkloadName};
 use fake::{Fake, Quirk};
 
@@ -52,17 +54,18 @@ fn assert_caught(report: &Report, problem: &str) {
 
 #[test]
 fn a_correct_store_passes_and_is_read_back() {
-    for report in run_each(Quirk::None, [OnSale, LargeValues, Counter, MostlyReads]) {
+    for report in run_each(Quirk::None, [OnSale, VariedSale, LargeValues, Counter, MostlyReads]) {
         report.verdict().unwrap();
         assert!(report.total.answered() > 1_700 && report.checks.keys_read_back > 0, "{report}");
         assert_eq!(report.total.error_count(), 0, "{report}");
         assert_eq!(report.worst_lag_ms(), None);
+        assert!(report.late_writes[0] < report.total.answered() / 2, "{report}");
     }
 }
 
 #[test]
 fn unknown_outcomes_and_refusals_are_not_wrong_answers() {
-    for report in run_each(Quirk::Flaky, [OnSale, Plain, Counter]) {
+    for report in run_each(Quirk::Flaky, [OnSale, VariedSale, Plain, Counter]) {
         report.verdict().unwrap();
         for fault in [Fault::TryAgain, Fault::Loading, Fault::Ambiguous, Fault::ConnectionLost] {
             assert!(report.total.errors.contains_key(&fault), "{report}");
@@ -73,7 +76,7 @@ fn unknown_outcomes_and_refusals_are_not_wrong_answers() {
 
 #[test]
 fn a_lost_write_is_caught() {
-    for report in run_each(Quirk::ForgetsWrites, [OnSale, Plain, Counter]) {
+    for report in run_each(Quirk::ForgetsWrites, [OnSale, VariedSale, Plain, Counter]) {
         assert_caught(&report, "lost write");
     }
 }
@@ -87,8 +90,63 @@ fn data_lost_after_the_last_write_is_caught_by_the_read_back() {
 
 #[test]
 fn a_double_hold_is_caught() {
-    let [report] = run_each(Quirk::IgnoresNx, [OnSale]);
+    for report in run_each(Quirk::IgnoresNx, [OnSale, VariedSale]) {
+        assert_caught(&report, "double hold");
+    }
+}
+
+#[test]
+fn a_hold_that_its_pexpire_ended_is_caught() {
+    let [report] = run_each(Quirk::ExpiresAtOnce, [VariedSale]);
     assert_caught(&report, "double hold");
+}
+
+#[test]
+fn seats_sold_before_the_load_are_sent_until_answered_and_are_read_back() {
+    let run = |quirk| {
+        let few_writes = Options { rate: Some(50), ..options(&Fake::start(quirk), OnSale) };
+        start(Options { sold_seats: 16_000, ..few_writes }).finish().unwrap()
+    };
+    let report = run(Quirk::Flaky);
+    report.verdict().unwrap();
+    assert!(report.checks.keys_read_back >= 16_000 && report.total.writes < 200, "{report}");
+    assert_caught(&run(Quirk::ForgetsWrites), "a sale is not there");
+}
+
+#[test]
+fn options_for_a_sale_are_refused_if_they_would_be_ignored() {
+    let plain = Options { sold_seats: 1, ..options(&Fake::start(Quirk::None), Plain) };
+    let refusal = Load::start(plain, |_| {}).err().unwrap();
+    assert!(refusal.to_string().contains("need a workload that sells seats"), "{refusal}");
+}
+
+#[test]
+fn a_cluster_that_never_answers_again_loses_every_second_and_still_gets_a_report() {
+    let fake = Fake::start(Quirk::None);
+    let two_seconds = Options { rest: Some(1), duration: 2, ..options(&fake, OnSale) };
+    let load = start(Options { finish_within: Some(1), ..two_seconds });
+    fake.state().hangs = [true; 2];
+    let report = load.finish().unwrap();
+    assert!((1.85..2.15).contains(&report.lost_seconds.unwrap()), "{report}");
+    assert!(report.late_writes.len() == 2 && report.late_writes.iter().all(|&it| it > 1_700));
+    assert_eq!(report.total.p99_ms, 10_000.0, "{report}");
+    assert!(report.checks.read_back_incomplete, "{report}");
+}
+
+#[test]
+fn a_read_back_that_only_trickles_is_cut_short_and_fails() {
+    let fake = Fake::start(Quirk::None);
+    fake.state().read_time = Duration::from_millis(50);
+    let one_at_a_time = Options { pipeline: Some(1), ..options(&fake, OnSale) };
+    let report = start(Options { finish_within: Some(2), ..one_at_a_time }).finish().unwrap();
+    assert!(report.verdict().unwrap_err().to_string().contains("whole read-back"), "{report}");
+}
+
+#[test]
+fn a_load_that_cannot_keep_up_says_so() {
+    let fake = Fake::start(Quirk::None);
+    let report = start(Options { pace_us: 100_000, ..options(&fake, OnSale) }).finish().unwrap();
+    assert!(report.total.load_behind_ms > 80.0, "{report}");
 }
 
 #[test]
@@ -162,6 +220,7 @@ fn a_stall_counts_against_the_requests_that_were_due_during_it() {
     drop(stall);
     let report = load.finish().unwrap();
     assert!(report.total.p50_ms > 200.0, "{report}");
+    assert!(report.lost_seconds.unwrap() > 0.5, "{report}");
 }
 
 #[test]
@@ -185,9 +244,11 @@ fn runs_with_different_seeds_merge_and_a_used_seed_is_refused() {
     assert!(merged.merge(&other).unwrap_err().to_string().contains("started 1000 ms apart"));
     other.started_unix_ms -= 1;
     let writes = merged.total.writes + other.total.writes;
+    (merged.late_writes, other.late_writes) = (vec![400], vec![1_600]);
     merged.merge(&serde_json::from_str(&serde_json::to_string(&other).unwrap()).unwrap()).unwrap();
     merged.verdict().unwrap();
     assert_eq!((merged.total.writes, merged.offered_rate), (writes, Some(4_000)));
+    assert_eq!(merged.lost_seconds, Some(0.5));
     assert!(merged.merge(&other).is_err());
 
     let refusal = Load::start(seeded(1), |_| {}).err().unwrap();

@@ -1,35 +1,87 @@
 //! Which answers the on-sale allows, and what each one teaches about the seats.
 
 use braidstream_seats::resp::Value;
-use rand::RngExt;
 
 use super::venue::Seat;
-use super::{CLOCK_SLACK_MS, Fate, Hold, OnSale, THINK_MS};
+use super::{CLOCK_SLACK_MS, EXTEND_AT_PERCENT, Fate, Hold, OnSale};
 use crate::workload::text::show;
 use crate::workload::{Effect, Times, Verdict};
 
 impl OnSale {
     pub(super) fn check_hold<B: AsRef<[u8]>>(
         &mut self,
-        mut hold: Hold,
+        hold: Hold,
         reply: &Value<B>,
         times: Times,
     ) -> Verdict {
-        if succeeded(reply) != Some(true) {
+        // An MSETNX is followed by a PEXPIRE for each seat.
+        let answers = if hold.by_msetnx { 1 + hold.seats().len() } else { 1 };
+        if all_succeeded(reply, answers) != Some(true) {
             return Err(self.write_off(&hold, "free seat refused", reply));
         }
+        self.follow(hold, times);
+        Ok(Effect::Wrote)
+    }
+
+    pub(super) fn check_extension<B: AsRef<[u8]>>(
+        &mut self,
+        hold: Hold,
+        reply: &Value<B>,
+        times: Times,
+    ) -> Verdict {
+        let is_in_time = times.answered_ms < hold.safe_until_ms;
+        let outcome = all_succeeded(reply, hold.seats().len());
+        // Once the hold has ended a rival may get its first seat, and PEXPIRE cannot tell whose it is.
+        if !is_in_time && self.venue.is_contested(hold.seats[0]) {
+            self.mark(hold.seats(), Seat::Unchecked);
+            return Ok(if outcome == Some(true) { Effect::Wrote } else { Effect::Refused });
+        }
+        if let Some(problem) = problem_with(&hold, outcome, times) {
+            return Err(self.write_off(&hold, problem, reply));
+        }
+        if outcome == Some(false) {
+            self.free(hold.section, hold.seats());
+            return Ok(Effect::Refused);
+        }
+        self.follow(Hold { extends: false, ..hold }, times);
+        Ok(Effect::Wrote)
+    }
+
+    /// Plans the next step of a hold whose lifetime began at `times`.
+    fn follow(&mut self, mut hold: Hold, times: Times) {
         let lifetime_ms = self.lifetime_ms(&hold, times.sent_ms);
         hold.safe_until_ms = (times.sent_ms + lifetime_ms).saturating_sub(CLOCK_SLACK_MS);
         hold.gone_after_ms = times.answered_ms + lifetime_ms + CLOCK_SLACK_MS;
         if hold.fate != Fate::Release {
             self.set_landmark(hold);
         }
-        if matches!(hold.fate, Fate::Confirm | Fate::Release) {
-            self.deciding
-                .add(times.answered_ms + self.rng.random_range(self.scaled(THINK_MS)), hold);
+        if hold.extends {
+            self.deciding.add(times.sent_ms + lifetime_ms / 100 * EXTEND_AT_PERCENT, hold);
+        } else if matches!(hold.fate, Fate::Confirm | Fate::Release) {
+            let due_ms = times.answered_ms + self.think_ms();
+            self.deciding.add(due_ms, hold);
         } else {
             self.let_expire(hold);
         }
+    }
+
+    pub(super) fn check_row_sale<B: AsRef<[u8]>>(&mut self, row: u32, reply: &Value<B>) -> Verdict {
+        let (section, seats) = (self.venue.section_of_row(row), Self::row_seats(row));
+        if succeeded(reply) != Some(true) {
+            return Err(self.describe("MSET refused", section, seats[0], reply));
+        }
+        seats.into_iter().for_each(|seat| self.venue.set(seat, Seat::Sold { serial: seat }));
+        self.set_landmark(Hold {
+            seats: [seats[0]; 4],
+            count: 1,
+            fate: Fate::Confirm,
+            by_msetnx: false,
+            extends: false,
+            section,
+            serial: seats[0],
+            safe_until_ms: u32::MAX,
+            gone_after_ms: u32::MAX,
+        });
         Ok(Effect::Wrote)
     }
 
@@ -59,23 +111,18 @@ impl OnSale {
         reply: &Value<B>,
         times: Times,
     ) -> Verdict {
-        let problem = match all_succeeded(reply, hold.seats().len()) {
-            None => "torn transaction: its seats got different answers",
-            Some(true) if times.sent_ms > hold.gone_after_ms => "a hold outlived its time",
-            Some(false) if times.answered_ms < hold.safe_until_ms => {
-                "lost write: a hold was gone before its time"
-            }
-            Some(true) if hold.fate == Fate::Confirm => {
-                self.mark(hold.seats(), Seat::Sold { serial: hold.serial });
-                self.set_landmark(Hold { safe_until_ms: u32::MAX, ..hold });
-                return Ok(Effect::Wrote);
-            }
-            Some(changed) => {
-                self.free(hold.section, hold.seats());
-                return Ok(if changed { Effect::Wrote } else { Effect::Refused });
-            }
-        };
-        Err(self.write_off(&hold, problem, reply))
+        let outcome = all_succeeded(reply, hold.seats().len());
+        if let Some(problem) = problem_with(&hold, outcome, times) {
+            return Err(self.write_off(&hold, problem, reply));
+        }
+        let changed = outcome == Some(true);
+        if changed && hold.fate == Fate::Confirm {
+            self.mark(hold.seats(), Seat::Sold { serial: hold.serial });
+            self.set_landmark(Hold { safe_until_ms: u32::MAX, ..hold });
+        } else {
+            self.free(hold.section, hold.seats());
+        }
+        Ok(if changed { Effect::Wrote } else { Effect::Refused })
     }
 
     pub(super) fn check_hold_read<B: AsRef<[u8]>>(
@@ -176,6 +223,18 @@ impl OnSale {
         got: &Value<B>,
     ) -> String {
         format!("{problem}: {} gave {}", self.tickets.key(section, seat).escape_ascii(), show(got))
+    }
+}
+
+/// What is wrong, if anything, with the outcome of a request that needs all of a hold's seats.
+fn problem_with(hold: &Hold, outcome: Option<bool>, times: Times) -> Option<&'static str> {
+    match outcome {
+        None => Some("torn transaction: its seats got different answers"),
+        Some(true) if times.sent_ms > hold.gone_after_ms => Some("a hold outlived its time"),
+        Some(false) if times.answered_ms < hold.safe_until_ms => {
+            Some("lost write: a hold was gone before its time")
+        }
+        Some(_) => None,
     }
 }
 

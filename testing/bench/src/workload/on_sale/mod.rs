@@ -8,7 +8,7 @@ mod answers;
 mod tickets;
 mod venue;
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use braidstream_seats::resp::Value;
 use rand::rngs::SmallRng;
@@ -24,11 +24,14 @@ use crate::calendar::Calendar;
 use crate::options::WorkloadName;
 use crate::plan::{MASS_EXPIRY_AT_MS, Plan};
 
-const HOLD_MS: RangeInclusive<u32> = 5_000..=10_000;
-/// How long a buyer takes to confirm or release.
-const THINK_MS: RangeInclusive<u32> = 200..=2_000;
-/// `long-holds` multiplies both by this.
-const LONG_HOLDS_SCALE: u32 = 60;
+const HOLD_SECONDS: RangeInclusive<u32> = 5..=10;
+const LONG_HOLD_SECONDS: RangeInclusive<u32> = 300..=600;
+/// How long a buyer takes to confirm or release, as a percentage of the shortest hold.
+const THINK_PERCENT: RangeInclusive<u32> = 4..=40;
+/// A shift moves the ranks of events and sections by so many places. These share no factor with
+/// their numbers, so the hottest section is another for 200 shifts.
+const EVENTS_PER_SHIFT: usize = 37;
+const SECTIONS_PER_SHIFT: usize = 61;
 /// How far a hold's end may differ from what its lifetime says, for clocks that disagree.
 const CLOCK_SLACK_MS: u32 = 250;
 const RIVAL_SHARE: f64 = 0.1;
@@ -41,6 +44,15 @@ const HOT_SHARE: f64 = 0.95;
 const HOT_SECTIONS: usize = 4;
 const MOSTLY_READS_SHARE: f64 = 0.9;
 const MASS_HOLDS: usize = 1_000_000;
+
+/// In the varied sale, this share of the holds is made by `MSETNX`.
+const MSETNX_SHARE: f64 = 0.5;
+/// This share is extended once, by its own length, when so much of it has passed.
+const EXTENDED_SHARE: f64 = 0.25;
+const EXTEND_AT_PERCENT: u32 = 80;
+/// And one in so many lasts ten minutes.
+const TEN_MINUTES_ONE_IN: u64 = 20;
+const TEN_MINUTES_MS: u32 = 600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fate {
@@ -56,6 +68,9 @@ pub(crate) struct Hold {
     seats: [u32; 4],
     count: u8,
     fate: Fate,
+    by_msetnx: bool,
+    /// It is to be extended before it meets its fate.
+    extends: bool,
     section: u16,
     serial: u32,
     /// Its seats are certainly taken before this time. `u32::MAX` once they are sold.
@@ -75,10 +90,13 @@ pub(crate) enum Op {
     Hold(Hold),
     /// The last seat is another's until `safe_until_ms`. The others are free, and must stay so.
     Rival(Hold),
+    Extend(Hold),
     Confirm(Hold),
     Release(Hold),
     ReadHold(Hold),
     ReadRow(u32),
+    /// Before the load. A seat's own number is its sale's serial.
+    SellRow(u32),
 }
 
 /// Each section's hash tag and its share of the buyers, the most popular first.
@@ -94,19 +112,26 @@ pub(crate) fn sections_by_share() -> Vec<(String, f64)> {
 
 pub(crate) struct OnSale {
     workload: WorkloadName,
+    hold_ms: RangeInclusive<u32>,
     rng: SmallRng,
     events: WeightedAliasIndex<f64>,
     sections: WeightedAliasIndex<f64>,
     /// If there are any, every buyer wants one of these.
     hot_sections: Vec<u16>,
+    shift_every_ms: Option<u32>,
+    start_ms: u32,
+    shifts: usize,
     venue: Venue,
     tickets: Tickets,
     next_serial: u32,
+    /// Holds whose buyers will extend, confirm or release them.
     deciding: Calendar<Hold>,
     expiring: Calendar<Hold>,
     /// Each section's latest hold or sale that will not be released, for rivals and readers.
     landmarks: Vec<Option<Hold>>,
     latest_landmark: Option<Hold>,
+    /// The numbers, among all threads', of the rows that this one has yet to sell before the load.
+    rows_to_sell: Range<u64>,
     mass_holds_left: usize,
     read_back_row: u32,
 }
@@ -122,12 +147,21 @@ impl OnSale {
         };
         let venue = Venue::new();
         let mass_holds = if workload == WorkloadName::MassExpiry { MASS_HOLDS } else { 0 };
+        let usual =
+            if workload == WorkloadName::LongHolds { LONG_HOLD_SECONDS } else { HOLD_SECONDS };
+        let hold_seconds = plan.options.hold_seconds.clone().unwrap_or(usual);
+        let sold_rows = plan.options.sold_seats.div_ceil(ROW_SEATS.into());
+        let first_row_of = |thread: usize| sold_rows * thread as u64 / plan.threads as u64;
         Self {
             workload,
+            hold_ms: hold_seconds.start() * 1_000..=hold_seconds.end() * 1_000,
             rng: SmallRng::seed_from_u64(tickets.salt),
             events: zipf(EVENTS),
             sections: zipf(SECTIONS_PER_EVENT),
             hot_sections: plan.options.hot_slots.iter().map(|&it| venue.section_near(it)).collect(),
+            shift_every_ms: plan.options.shift_every.map(|seconds| seconds * 1_000),
+            start_ms: 0,
+            shifts: 0,
             venue,
             tickets,
             next_serial: 0,
@@ -135,6 +169,7 @@ impl OnSale {
             expiring: Calendar::new(),
             landmarks: vec![None; EVENTS * SECTIONS_PER_EVENT],
             latest_landmark: None,
+            rows_to_sell: first_row_of(thread)..first_row_of(thread + 1),
             mass_holds_left: mass_holds.div_ceil(plan.threads),
             read_back_row: 0,
         }
@@ -144,12 +179,15 @@ impl OnSale {
         if let Some(&section) = self.hot_sections.choose(&mut self.rng) {
             return section;
         }
-        let section = if self.workload == WorkloadName::HotPartitions && self.chance(HOT_SHARE) {
-            self.rng.random_range(0..HOT_SECTIONS)
-        } else {
-            self.rng.sample(&self.events) * SECTIONS_PER_EVENT + self.rng.sample(&self.sections)
-        };
-        section as u16
+        let (event_rank, section_rank) =
+            if self.workload == WorkloadName::HotPartitions && self.chance(HOT_SHARE) {
+                (0, self.rng.random_range(0..HOT_SECTIONS))
+            } else {
+                (self.rng.sample(&self.events), self.rng.sample(&self.sections))
+            };
+        let event = (event_rank + self.shifts * EVENTS_PER_SHIFT) % EVENTS;
+        let section = (section_rank + self.shifts * SECTIONS_PER_SHIFT) % SECTIONS_PER_EVENT;
+        (event * SECTIONS_PER_EVENT + section) as u16
     }
 
     fn chance(&mut self, probability: f64) -> bool {
@@ -165,8 +203,18 @@ impl OnSale {
         let fates = [Fate::Confirm, Fate::Confirm, Fate::Release, Fate::Expire];
         let fate = fates[self.rng.random_range(0..fates.len())];
         self.next_serial = (self.next_serial + 1) % (1 << NUMBER_BITS);
-        let serial = self.next_serial;
-        Hold { seats, count, fate, section, serial, safe_until_ms: 0, gone_after_ms: 0 }
+        let is_varied = self.workload == WorkloadName::VariedSale;
+        Hold {
+            seats,
+            count,
+            fate,
+            by_msetnx: is_varied && self.chance(MSETNX_SHARE),
+            extends: is_varied && self.chance(EXTENDED_SHARE),
+            section,
+            serial: self.next_serial,
+            safe_until_ms: 0,
+            gone_after_ms: 0,
+        }
     }
 
     /// A hold that will last a while yet, from a section picked as a buyer would if it has one.
@@ -195,14 +243,18 @@ impl OnSale {
         if hold.fate == Fate::ExpireTogether {
             return MASS_EXPIRY_AT_MS.saturating_sub(sent_ms).max(1);
         }
-        let (shortest, longest) = self.scaled(HOLD_MS).into_inner();
-        let choices = u64::from(longest - shortest + 1);
-        shortest + (mix(!self.tickets.salt ^ u64::from(hold.serial)) % choices) as u32
+        let (shortest, longest) = self.hold_ms.clone().into_inner();
+        let dice = mix(!self.tickets.salt ^ u64::from(hold.serial));
+        if self.workload == WorkloadName::VariedSale && mix(dice).is_multiple_of(TEN_MINUTES_ONE_IN)
+        {
+            return TEN_MINUTES_MS.max(longest);
+        }
+        shortest + (dice % u64::from(longest - shortest + 1)) as u32
     }
 
-    fn scaled(&self, ms: RangeInclusive<u32>) -> RangeInclusive<u32> {
-        let scale = if self.workload == WorkloadName::LongHolds { LONG_HOLDS_SCALE } else { 1 };
-        ms.start() * scale..=ms.end() * scale
+    fn think_ms(&mut self) -> u32 {
+        let percent_ms = self.hold_ms.start() / 100;
+        self.rng.random_range(THINK_PERCENT.start() * percent_ms..=THINK_PERCENT.end() * percent_ms)
     }
 
     fn free(&mut self, section: u16, seats: &[u32]) {
@@ -230,12 +282,26 @@ impl Workload for OnSale {
     }
 
     fn prepare(&mut self) -> Option<Op> {
+        if let Some(number) = self.rows_to_sell.next() {
+            let section = number % (EVENTS * SECTIONS_PER_EVENT) as u64;
+            let row = self.venue.take_row(section as u16);
+            // No later hold may have the value of one of these sales.
+            self.next_serial = (row + 1) * ROW_SEATS;
+            return Some(Op::SellRow(row));
+        }
         self.mass_holds_left = self.mass_holds_left.checked_sub(1)?;
         let section = self.pick_section();
         Some(Op::Hold(Hold { fate: Fate::ExpireTogether, ..self.new_hold(section, None) }))
     }
 
+    fn start(&mut self, start_ms: u32) {
+        self.start_ms = start_ms;
+    }
+
     fn next(&mut self, now_ms: u32) -> (Op, bool) {
+        if let Some(every_ms) = self.shift_every_ms {
+            self.shifts = (now_ms.saturating_sub(self.start_ms) / every_ms) as usize;
+        }
         for _ in 0..EXPIRIES_PER_REQUEST {
             let Some(hold) = self.expiring.pop_due(now_ms) else { break };
             self.free(hold.section, hold.seats());
@@ -248,7 +314,11 @@ impl Workload for OnSale {
             return (op, true);
         }
         if let Some(hold) = self.deciding.pop_due(now_ms) {
-            let decide = if hold.fate == Fate::Confirm { Op::Confirm } else { Op::Release };
+            let decide = match hold.fate {
+                _ if hold.extends => Op::Extend,
+                Fate::Confirm => Op::Confirm,
+                _ => Op::Release,
+            };
             return (decide(hold), true);
         }
         if !mostly_reads
@@ -277,10 +347,11 @@ impl Workload for OnSale {
         self.venue.slot(match op {
             Op::Hold(hold)
             | Op::Rival(hold)
+            | Op::Extend(hold)
             | Op::Confirm(hold)
             | Op::Release(hold)
             | Op::ReadHold(hold) => hold.section,
-            Op::ReadRow(row) => self.venue.section_of_row(*row),
+            Op::ReadRow(row) | Op::SellRow(row) => self.venue.section_of_row(*row),
         })
     }
 
@@ -288,16 +359,35 @@ impl Workload for OnSale {
         matches!(op, Op::ReadHold(_) | Op::ReadRow(_))
     }
 
+    fn is_repeatable_write(op: &Op) -> bool {
+        matches!(op, Op::SellRow(_))
+    }
+
     fn encode(&mut self, op: &Op, now_ms: u32, out: &mut Vec<u8>) -> u8 {
         match op {
             Op::Confirm(hold) => return self.tickets.write_confirm(hold, out),
             Op::Release(hold) => return self.tickets.write_release(hold, out),
+            Op::Extend(hold) => {
+                return self.tickets.write_extension(hold, self.lifetime_ms(hold, now_ms), out);
+            }
+            Op::Hold(hold) if hold.by_msetnx => {
+                return self.tickets.write_hold_in_steps(hold, self.lifetime_ms(hold, now_ms), out);
+            }
+            // A PEXPIRE would run even after the refusal, and put an end to the other's sale.
+            Op::Rival(hold) if hold.by_msetnx => self.tickets.write_msetnx(hold, out),
             Op::Hold(hold) | Op::Rival(hold) => {
                 self.tickets.write_hold(hold, self.lifetime_ms(hold, now_ms), out);
             }
             Op::ReadHold(hold) => self.tickets.write_read(hold.section, hold.seats(), out),
             &Op::ReadRow(row) => {
                 self.tickets.write_read(self.venue.section_of_row(row), &Self::row_seats(row), out);
+            }
+            &Op::SellRow(row) => {
+                self.tickets.write_sales(
+                    self.venue.section_of_row(row),
+                    &Self::row_seats(row),
+                    out,
+                );
             }
         }
         1
@@ -307,9 +397,11 @@ impl Workload for OnSale {
         match op {
             Op::Hold(hold) => self.check_hold(hold, reply, times),
             Op::Rival(hold) => self.check_rival(&hold, reply, times),
+            Op::Extend(hold) => self.check_extension(hold, reply, times),
             Op::Confirm(hold) | Op::Release(hold) => self.check_decision(hold, reply, times),
             Op::ReadHold(hold) => self.check_hold_read(&hold, reply, times),
             Op::ReadRow(row) => self.check_row(row, reply),
+            Op::SellRow(row) => self.check_row_sale(row, reply),
         }
     }
 
@@ -317,15 +409,17 @@ impl Workload for OnSale {
         match (op, loss) {
             (Op::Hold(hold), Loss::NotApplied) => self.free(hold.section, hold.seats()),
             (Op::Rival(hold), Loss::NotApplied) => self.rival_took_nothing(&hold),
-            (Op::Confirm(hold) | Op::Release(hold), Loss::NotApplied) => self.let_expire(hold),
-            (Op::Hold(hold) | Op::Confirm(hold), Loss::Unknown) => {
+            (Op::Extend(hold) | Op::Confirm(hold) | Op::Release(hold), Loss::NotApplied) => {
+                self.let_expire(hold)
+            }
+            (Op::Hold(hold) | Op::Extend(hold) | Op::Confirm(hold), Loss::Unknown) => {
                 self.mark(hold.seats(), Seat::Unsure { serial: hold.serial });
             }
             (Op::Rival(hold), Loss::Unknown) => self.rival_may_have_won(&hold),
             (Op::Release(hold), Loss::Unknown) => {
                 self.let_expire(Hold { safe_until_ms: 0, ..hold })
             }
-            (Op::ReadHold(_) | Op::ReadRow(_), _) => {}
+            (Op::ReadHold(_) | Op::ReadRow(_) | Op::SellRow(_), _) => {}
         }
     }
 }

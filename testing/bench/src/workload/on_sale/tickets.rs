@@ -98,6 +98,41 @@ impl Tickets {
         bulk(out, lifetime);
     }
 
+    /// A hold without an expiry.
+    pub fn write_msetnx(&self, hold: &Hold, out: &mut Vec<u8>) {
+        let value = self.held(hold.serial);
+        array(out, 1 + 2 * hold.seats().len());
+        bulk(out, "MSETNX");
+        for key in self.keys(hold) {
+            bulk(out, key);
+            bulk(out, &*value);
+        }
+    }
+
+    /// Returns the number of commands.
+    pub fn write_hold_in_steps(&self, hold: &Hold, lifetime_ms: u32, out: &mut Vec<u8>) -> u8 {
+        request(out, &["MULTI"]);
+        self.write_msetnx(hold, out);
+        self.keys(hold).for_each(|key| write_pexpire(out, &key, lifetime_ms));
+        request(out, &["EXEC"]);
+        hold.count + 3
+    }
+
+    /// Returns the number of commands.
+    pub fn write_extension(&self, hold: &Hold, lifetime_ms: u32, out: &mut Vec<u8>) -> u8 {
+        self.for_all_seats(hold, out, |out, key| write_pexpire(out, key, lifetime_ms))
+    }
+
+    /// Sells each seat under its own number as the serial.
+    pub fn write_sales(&self, section: u16, seats: &[u32], out: &mut Vec<u8>) {
+        array(out, 1 + 2 * seats.len());
+        bulk(out, "MSET");
+        for &seat in seats {
+            bulk(out, self.key(section, seat));
+            bulk(out, &*self.sold(seat));
+        }
+    }
+
     /// Returns the number of commands.
     pub fn write_confirm(&self, hold: &Hold, out: &mut Vec<u8>) -> u8 {
         let (held, sold) = (self.held(hold.serial), self.sold(hold.serial));
@@ -137,4 +172,8 @@ impl Tickets {
     fn keys(&self, hold: &Hold) -> impl Iterator<Item = Key> {
         hold.seats().iter().map(|&seat| self.key(hold.section, seat))
     }
+}
+
+fn write_pexpire(out: &mut Vec<u8>, key: &Key, lifetime_ms: u32) {
+    request(out, &[b"PEXPIRE".as_slice(), key, itoa::Buffer::new().format(lifetime_ms).as_bytes()]);
 }

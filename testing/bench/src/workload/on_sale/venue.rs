@@ -126,6 +126,16 @@ impl Venue {
         seat
     }
 
+    /// Takes a whole new row, and returns its number.
+    pub fn take_row(&mut self, section: u16) -> u32 {
+        assert!(self.rows < NO_SEAT / ROW_SEATS, "one thread has used {NO_SEAT} seats");
+        let page = self.rows as usize / PAGE_ROWS;
+        self.pages.resize_with(page + 1, || Vec::with_capacity(PAGE_ROWS));
+        self.pages[page].push(Row { section, seats: [Seat::Unchecked.pack(); _] });
+        self.rows += 1;
+        self.rows - 1
+    }
+
     /// Puts a seat back on sale, unless a rival's request may still take it.
     pub fn free(&mut self, section: u16, seat: u32) {
         if self.is_contested(seat) {
@@ -151,17 +161,12 @@ impl Venue {
     }
 
     fn fresh_seat(&mut self, section: u16) -> u32 {
-        let fresh = &mut self.sections[usize::from(section)].fresh;
-        if fresh.is_multiple_of(ROW_SEATS) {
-            assert!(self.rows < NO_SEAT / ROW_SEATS, "one thread has used {NO_SEAT} seats");
-            let page = self.rows as usize / PAGE_ROWS;
-            self.pages.resize_with(page + 1, || Vec::with_capacity(PAGE_ROWS));
-            self.pages[page].push(Row { section, seats: [Seat::Unchecked.pack(); _] });
-            *fresh = self.rows * ROW_SEATS;
-            self.rows += 1;
+        let mut seat = self.sections[usize::from(section)].fresh;
+        if seat.is_multiple_of(ROW_SEATS) {
+            seat = self.take_row(section) * ROW_SEATS;
         }
-        *fresh += 1;
-        *fresh - 1
+        self.sections[usize::from(section)].fresh = seat + 1;
+        seat
     }
 
     fn row(&self, row: u32) -> &Row {
