@@ -12,7 +12,7 @@ fn pass(faults: usize, kinds: &str) -> String {
 }
 
 fn pass_with(faults: usize, kinds: &str, flags: &str) -> String {
-    let (_turn, folder) = (Turn::shared(), tempfile::tempdir().unwrap());
+    let (_turn, folder) = (Turn::shared(), braidstream_folders::in_memory());
     let mut chaos = command("chaos --nodes 4 --partitions 64 --rate 4000 --seed 1");
     chaos.args(["--faults", &faults.to_string(), "--kinds", kinds]).args(flags.split(' '));
     chaos.arg("--dir").arg(folder.path());

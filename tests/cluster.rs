@@ -128,7 +128,7 @@ fn a_node_whose_start_is_stuck_on_its_disk_lets_no_client_in() {
 
 #[test]
 fn dev_outlives_a_killed_node_and_reopens_its_folder() {
-    let (folder, mut ports) = (tempfile::tempdir().unwrap(), PortBlock::find(3).unwrap());
+    let (folder, mut ports) = (braidstream_folders::in_memory(), PortBlock::find(3).unwrap());
     let (dir, base_port) = (folder.path().display(), ports.hand_over());
     let node = format!("127.0.0.1:{base_port}");
     let start_dev = |flags: &str| {

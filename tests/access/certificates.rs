@@ -178,7 +178,7 @@ fn a_node_survives_sighup_reloads_good_files_and_reports_bad_and_ending_ones() {
 fn the_operators_own_ca_signs_founders_and_added_nodes_with_or_without_its_key() {
     let root = company_ca("Root", None);
     let issuing = company_ca("Issuing", Some(&root));
-    let folder = tempfile::tempdir().unwrap();
+    let folder = braidstream_folders::in_memory();
     fs::write(folder.path().join("ca.pem"), root.pem() + &issuing.pem()).unwrap();
     fs::write(folder.path().join("ca.key"), issuing.key().serialize_pem()).unwrap();
     let rig = secured(3).folder(folder).open();

@@ -87,7 +87,7 @@ fn has_pong(mut bytes: &[u8]) -> bool {
 
 /// Whether a control plane that runs as `node` with this certificate gets an answer from the leader.
 fn reaches_leader(rig: &Rig, transport: &Transport, node: u32, patience: Duration) -> bool {
-    let data = tempfile::tempdir().unwrap();
+    let data = braidstream_folders::in_memory();
     let config = Config { data_dir: data.path().into(), ..rig.config(node) };
     Runtime::new().unwrap().block_on(async {
         let record = std::sync::Arc::new(braidstream_control::host::MemoryRecord::default());

@@ -26,7 +26,7 @@ pub struct Site {
 impl Site {
     pub fn new() -> Self {
         let _turn = Turn::shared();
-        Self { folder: tempfile::tempdir().unwrap(), environment: Vec::new(), _turn }
+        Self { folder: braidstream_folders::in_memory(), environment: Vec::new(), _turn }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

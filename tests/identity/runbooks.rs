@@ -57,7 +57,7 @@ impl Runbook {
             exports: String::new(),
             lineage: String::new(),
             nodes: BTreeMap::new(),
-            folder: tempfile::tempdir().unwrap(),
+            folder: braidstream_folders::in_memory(),
             ports: PortBlock::find(1).unwrap(),
         };
         let hosts = Vec::from_iter((0..nodes).map(|id| format!("db{id}.example:7000"))).join(",");

@@ -45,7 +45,7 @@ impl Valkey {
 
     fn start(count: u16, options: &[&str]) -> Self {
         let (folder, ports) =
-            (tempfile::tempdir().unwrap(), PortBlock::find(count.into()).unwrap());
+            (braidstream_folders::in_memory(), PortBlock::find(count.into()).unwrap());
         let client = Client::new(Some(PASSWORD.into()), PATIENCE);
         let mut valkey = Self { nodes: Vec::new(), client, processes: Vec::new(), folder, ports };
         valkey.write_credentials();

@@ -9,8 +9,6 @@ use braidstream_config::{Config, DEFAULT_PARTITIONS};
 use braidstream_local::Turn;
 use braidstream_rig::{Rig, Setup};
 
-const MEMORY_FOLDER: &str = "/dev/shm";
-const MEMORY_NEEDED: u64 = 4 << 30;
 /// A modest disk, which one client can saturate.
 const DISK_BYTES_PER_SECOND: i64 = 200 << 20;
 
@@ -68,12 +66,10 @@ pub fn start(nodes: u32, turn: Turn) -> Rig {
 }
 
 pub fn start_with(nodes: u32, turn: Turn, disk: Disk, edit: fn(&mut Config)) -> Rig {
-    let room = rustix::fs::statvfs(MEMORY_FOLDER).map_or(0, |it| it.f_bavail * it.f_frsize);
-    let is_in_memory = disk == Disk::Private && cfg!(debug_assertions) && room >= MEMORY_NEEDED;
-    let parent = if is_in_memory { MEMORY_FOLDER } else { env!("CARGO_TARGET_TMPDIR") };
+    let is_private = disk == Disk::Private && cfg!(debug_assertions);
     let setup = Setup::nodes(nodes).partitions(DEFAULT_PARTITIONS).shim().edit(edit).turn(turn);
-    let mut rig = setup.folder(tempfile::tempdir_in(parent).unwrap()).open();
-    for node in (0..nodes).filter(|_| is_in_memory) {
+    let mut rig = if is_private { setup.open() } else { setup.on_disk().open() };
+    for node in (0..nodes).filter(|_| is_private) {
         rig.turn(node, Knob::BytesPerSecond, DISK_BYTES_PER_SECOND).unwrap();
     }
     rig.start_all();

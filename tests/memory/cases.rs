@@ -12,7 +12,8 @@ use braidstream_seats::resp::Value;
 
 use crate::huge_pages;
 use crate::limits::{
-    MIB, Size, TIMEOUT, check_peak_resident, fullest_percent, limit_of, limited, most_bytes, usage,
+    MIB, Size, TIMEOUT, check_peak_resident, fullest_percent, limit_of, limited_on_disk,
+    most_bytes, usage,
 };
 use crate::writer::{Request, Writer, send_each, spread_key};
 
@@ -22,7 +23,7 @@ const ITEM_BYTES: u64 = 68;
 pub fn a_full_replica_stops_only_its_own_partitions(size: Size) {
     const VALUE_BYTES: u64 = 1_900;
     const REPLICA: u32 = 0;
-    let rig = limited(5, size.partitions, size.limit).start();
+    let rig = limited_on_disk(5, size.partitions, size.limit).start();
     let tag_where = |wanted: &dyn Fn(u32, &[u32]) -> bool| {
         let mut partitions = rig.map.partitions();
         let found = partitions.find(|(_, it)| wanted(it.active().unwrap(), &it.assignment.copies));
@@ -64,7 +65,7 @@ pub fn a_full_replica_stops_only_its_own_partitions(size: Size) {
 }
 
 pub fn waves_of_other_sizes_reuse_memory_and_give_it_back(size: Size) {
-    let rig = limited(1, size.partitions, size.limit_for_waves).start();
+    let rig = limited_on_disk(1, size.partitions, size.limit_for_waves).start();
     let (mut kept, mut refused, mut waves) = (0, 0, Vec::new());
     for bytes in [500, 1_000, 2_000, 4_000, 20_000] {
         let count = (limit_of(&rig) * 84 / 100 - kept) / (bytes + ITEM_BYTES);
@@ -103,8 +104,9 @@ pub fn waves_of_other_sizes_reuse_memory_and_give_it_back(size: Size) {
 }
 
 pub fn clients_that_do_not_read_cost_no_writes(size: Size) {
-    let rig =
-        limited(1, size.partitions, size.limit).edit(|it| it.client_threads = Some(4)).start();
+    let rig = limited_on_disk(1, size.partitions, size.limit)
+        .edit(|it| it.client_threads = Some(4))
+        .start();
     // The node itself budgets only for replies of over 4 KiB.
     assert_eq!(Writer::new(rig.address(0)).send(&[Request::set("k", &"v".repeat(4_000))]), 0);
     let pipeline = "GET k\r\n".repeat(20_000);
@@ -134,7 +136,7 @@ pub fn fill_to(rig: &Rig, nodes: u64, percent: u64) {
 }
 
 pub fn tombstones_go_before_a_write_is_refused(size: Size) {
-    let mut rig = limited(4, size.partitions, size.limit).start();
+    let mut rig = limited_on_disk(4, size.partitions, size.limit).start();
     fill_to(&rig, 4, 71);
     rig.cluster.kill(3).unwrap();
     // Their tombstones would take 60% of each limit. No more than a twentieth is live at a time.
@@ -159,7 +161,7 @@ pub fn tombstones_go_before_a_write_is_refused(size: Size) {
 pub fn expiry_keeps_up_with_holds_of_many_seats(size: Size) {
     const SEATS: u64 = 20;
     const ROUNDS_PER_SECOND: u64 = 10;
-    let rig = limited(3, size.partitions, size.limit).start();
+    let rig = limited_on_disk(3, size.partitions, size.limit).start();
     let (count, live) = (size.holds_per_second / ROUNDS_PER_SECOND, size.holds_per_second * SEATS);
     let mut most_stored = Vec::new();
     for sections in [rig.tags.len(), 1] {
@@ -194,7 +196,7 @@ pub fn expiry_keeps_up_with_holds_of_many_seats(size: Size) {
 
 pub fn a_restart_makes_no_room_for_a_rebuild(size: Size) {
     let soon = |config: &mut Config| config.rebuild_delay = Duration::from_secs(3);
-    let mut rig = limited(4, size.partitions, size.limit).edit(soon).start();
+    let mut rig = limited_on_disk(4, size.partitions, size.limit).edit(soon).start();
     fill_to(&rig, 4, 80);
     rig.cluster.kill(3).unwrap();
     let await_rest = |rig: &Rig| {
@@ -221,7 +223,7 @@ pub fn a_rebuild_waits_for_room(size: Size) {
     let soon = |config: &mut Config| {
         config.rebuild_delay = Duration::from_secs(1);
     };
-    let mut rig = limited(4, size.partitions, size.limit).edit(soon).start();
+    let mut rig = limited_on_disk(4, size.partitions, size.limit).edit(soon).start();
     // Three nodes would each need 107% of their limit.
     fill_to(&rig, 4, 80);
     rig.cluster.kill(3).unwrap();

@@ -7,7 +7,7 @@ use braidstream_chaos::lab::Sickness;
 use braidstream_rig::Rig;
 use braidstream_runtime::admin::{ClusterStatus, NodeState};
 
-use crate::limits::{Size, TIMEOUT, leave_without_limit, limited_on_quiet_disks, set_limits};
+use crate::limits::{Size, TIMEOUT, leave_without_limit, limited, set_limits};
 use crate::writer::{Request, Writer};
 
 const LIMIT: u64 = Size::SHORT.limit;
@@ -35,7 +35,7 @@ fn declined(status: &ClusterStatus) -> Option<u16> {
 impl Outgrown {
     /// Also returns the partition that is declined.
     fn start() -> (Self, u16) {
-        let mut rig = limited_on_quiet_disks(5, 64, LIMIT).shim().start();
+        let mut rig = limited(5, 64, LIMIT).shim().start();
         leave_without_limit(&mut rig, AWAY);
         let cluster = &mut rig.cluster;
         let (mut writer, value) = (Writer::new(cluster.client_address(0)), "v".repeat(160_000));

@@ -46,17 +46,9 @@ pub fn limited_in_turn(turn: Turn, nodes: u32, partitions: u32, limit: u64) -> S
     setup.edit(move |config| set_limits(config, limit))
 }
 
-/// For tests in which a node declines a copy. It must take that copy once another has not synced
-/// for some seconds, and other tests can stall the disk for that long. So the folders are in
-/// memory, if there is room.
-pub fn limited_on_quiet_disks(nodes: u32, partitions: u32, limit: u64) -> Setup<'static> {
-    const MEMORY_FOLDER: &str = "/dev/shm";
-    let setup = limited(nodes, partitions, limit);
-    let room = rustix::fs::statvfs(MEMORY_FOLDER).map_or(0, |it| it.f_bavail * it.f_frsize);
-    if room < 4096 * MIB {
-        return setup;
-    }
-    setup.folder(tempfile::tempdir_in(MEMORY_FOLDER).unwrap())
+/// For tests of what waits in memory for a disk, and of keys that are read from one.
+pub fn limited_on_disk(nodes: u32, partitions: u32, limit: u64) -> Setup<'static> {
+    limited(nodes, partitions, limit).on_disk()
 }
 
 /// With both, a node is full at this much data, and its process has the bound of this much memory.

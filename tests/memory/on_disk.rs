@@ -8,7 +8,7 @@ use braidstream_config::ByteSize;
 use braidstream_rig::{Rig, assert_ok, show, within};
 use braidstream_seats::resp::Value;
 
-use crate::limits::{MIB, TIMEOUT, limited, usage};
+use crate::limits::{MIB, TIMEOUT, limited_on_disk, usage};
 use crate::writer::{Request, send_each, spread_key};
 
 pub const LIMIT: u64 = 8 * MIB;
@@ -17,7 +17,7 @@ const VALUE_BYTES: usize = 1_000;
 const SEATS: u64 = 5 * LIMIT / VALUE_BYTES as u64;
 
 fn start(nodes: u32) -> Rig {
-    let mut rig = limited(nodes, PARTITIONS, LIMIT).open();
+    let mut rig = limited_on_disk(nodes, PARTITIONS, LIMIT).open();
     rig.edit_configs(|config| config.data_limit = None);
     rig.start_all();
     rig
@@ -145,7 +145,7 @@ fn holds_and_a_large_hash_on_disk_still_expire_and_change() {
 
 #[test]
 fn deleting_large_values_on_disk_makes_room_under_a_data_limit() {
-    let mut rig = limited(1, 1, LIMIT).start();
+    let mut rig = limited_on_disk(1, 1, LIMIT).start();
     write_each(&rig, 2_000, |seat| Request::set(&format!("seat:{seat}"), "ada"));
     let chart = "v".repeat(MIB as usize);
     write_each(&rig, 7, |it| Request::set(&format!("chart:{it}"), &chart));
@@ -162,7 +162,7 @@ fn deleting_large_values_on_disk_makes_room_under_a_data_limit() {
 /// If a script drew again whenever it lacked a block, it would stop at a key in memory.
 #[test]
 fn a_lottery_does_not_favour_the_keys_in_memory() {
-    let mut rig = limited(1, 1, LIMIT).open();
+    let mut rig = limited_on_disk(1, 1, LIMIT).open();
     rig.edit_configs(|config| config.data_limit = None);
     rig.start_all();
     write_each(&rig, SEATS, |fan| Request::set(&format!("{{fans}}{fan}"), &buyer(fan)));
@@ -214,7 +214,7 @@ pub fn spoil_one_in(count: usize, rig: &Rig, node: u32, text: &str) {
 
 /// Node 0 has a bad block with seat 0 in it, node 1 is empty, and node 2 lacks the `later` writes.
 fn with_a_bad_block_in_the_only_current_copy(earlier: fn(&Rig), later: fn(&Rig)) -> Rig {
-    let mut rig = limited(3, 1, LIMIT).open();
+    let mut rig = limited_on_disk(3, 1, LIMIT).open();
     rig.edit_configs(|config| config.data_limit = None);
     rig.start_all();
     earlier(&rig);
@@ -270,7 +270,7 @@ fn the_only_current_copy_passes_on_what_is_not_in_its_bad_block() {
 
 #[test]
 fn a_refill_waits_for_a_slow_disk_and_does_not_pile_up_in_memory() {
-    let mut rig = limited(3, 64, 4 * LIMIT).shim().open();
+    let mut rig = limited_on_disk(3, 64, 4 * LIMIT).shim().open();
     rig.edit_configs(|config| config.data_limit = None);
     rig.start_all();
     let chart = "v".repeat(MIB as usize / 4);
@@ -334,7 +334,7 @@ fn one_partition_outgrows_memory_and_the_node_stops_at_its_data_limit() {
 /// The allocator keeps a MiB or more for each thread that has read runs.
 #[test]
 fn verify_does_not_take_a_thread_for_each_partition() {
-    let mut rig = limited(1, 64, LIMIT).open();
+    let mut rig = limited_on_disk(1, 64, LIMIT).open();
     rig.edit_configs(|config| config.data_limit = None);
     rig.start_all();
     sell(&rig, "sold");

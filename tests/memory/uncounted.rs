@@ -13,7 +13,7 @@ use braidstream_seats::resp::{MAX_VALUE_BYTES, Value};
 
 use crate::limits::{
     MIB, Size, TIMEOUT, check_peak_resident, fullest_percent, leave_without_limit, limited,
-    limited_in_turn, limited_on_quiet_disks, most_bytes, resident_bound, usage,
+    limited_in_turn, limited_on_disk, most_bytes, resident_bound, usage,
 };
 use crate::writer::{Request, Writer, send_each, spread_key};
 
@@ -28,7 +28,7 @@ fn fill_tag(rig: &Rig, tag: u32, bytes: u64) -> u64 {
 #[test]
 fn one_value_for_many_keys_stops_near_the_limit_while_replicas_stall() {
     // With two of five paused, most members still answer questions about the time.
-    let mut rig = limited(5, 8, LIMIT).start();
+    let mut rig = limited_on_disk(5, 8, LIMIT).start();
     let entry = rig.map.partition(0).unwrap();
     let active = entry.active().unwrap();
     let replicas =
@@ -55,7 +55,8 @@ fn one_value_for_many_keys_stops_near_the_limit_while_replicas_stall() {
 #[test]
 fn small_requests_for_large_values_stop_near_the_limit() {
     const PARTITIONS: u64 = 64;
-    let rig = limited(1, PARTITIONS as u32, LIMIT).edit(|it| it.table_threads = Some(16)).start();
+    let rig =
+        limited_on_disk(1, PARTITIONS as u32, LIMIT).edit(|it| it.table_threads = Some(16)).start();
     let last_bit = (8 * MAX_VALUE_BYTES - 1).to_string();
     let for_each_key = |words: &[&str]| {
         let request = |key: String| Request::new(&key, &[&[words[0], &key], &words[1..]].concat());
@@ -78,7 +79,7 @@ fn small_requests_for_large_values_stop_near_the_limit() {
 fn large_requests_stay_within_the_bound() {
     const CONNECTIONS: u64 = 8;
     // The values that stay take 122 MiB.
-    let setup = limited_in_turn(Turn::alone(), 1, CONNECTIONS as u32, 144 * MIB);
+    let setup = limited_in_turn(Turn::alone(), 1, CONNECTIONS as u32, 144 * MIB).on_disk();
     let rig = setup.edit(|it| (it.table_threads, it.client_threads) = (Some(8), Some(1))).start();
     let (rig, deadline) = (&rig, Instant::now() + TIMEOUT);
     let mut values = [vec![0; 8_000_000], vec![0; 8_000_000]];
@@ -112,7 +113,7 @@ const TAG_BYTES: u64 = LIMIT * 80 / 100;
 
 /// Has `AWAY` leave. Also returns two partitions that meet only there.
 fn without_a_node(leave: fn(&mut Rig, u32)) -> (Rig, [u16; 2]) {
-    let mut rig = limited_on_quiet_disks(5, 64, LIMIT).start();
+    let mut rig = limited(5, 64, LIMIT).start();
     let copies = |partition| &rig.map.assignment(partition).unwrap().copies;
     let mut pairs = (0..64).flat_map(|one| (0..one).map(move |other| [one, other]));
     let meet_only_there = |&[one, other]: &[_; 2]| {
@@ -214,7 +215,7 @@ fn a_copy_that_commits_need_is_taken_whatever_the_room() {
 #[test]
 fn slow_observers_cost_no_writes() {
     const DATA_BYTES: u64 = 64 * MIB;
-    let rig = limited(1, 1, 2 * DATA_BYTES).start();
+    let rig = limited_on_disk(1, 1, 2 * DATA_BYTES).start();
     // Together they could keep twice what the process may hold.
     let observers = 2 * resident_bound(&rig) / DATA_BYTES;
     let (stop, stopped) = tokio::sync::watch::channel(());

@@ -16,7 +16,7 @@ pub const MIB: u64 = 1 << 20;
 
 /// Nodes whose disks can be slowed, with time for these writers' volumes.
 pub fn setup(nodes: u32, partitions: u32) -> Setup<'static> {
-    Setup::nodes(nodes).partitions(partitions).shim().timeout(TIMEOUT)
+    Setup::nodes(nodes).partitions(partitions).on_disk().shim().timeout(TIMEOUT)
 }
 
 /// The keys `{TAG}GROUP:N`. A group shares a tag, and is written by one `MSET`.

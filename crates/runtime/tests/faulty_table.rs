@@ -152,7 +152,7 @@ impl Node {
             }
             std::process::exit(0);
         }
-        let (folder, mut ports) = (tempfile::tempdir().unwrap(), PortBlock::find(1).unwrap());
+        let (folder, mut ports) = (braidstream_folders::in_memory(), PortBlock::find(1).unwrap());
         let (path, log) = (folder.path().join("config.toml"), folder.path().join("log"));
         let address = Address::loopback(ports.hand_over());
         let members = vec![Member::at(0, address.clone()).unwrap()];

@@ -121,7 +121,7 @@ impl Valkey {
     pub fn start() -> Self {
         let _ports = PortBlock::find(1).unwrap();
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, _ports.base()));
-        let folder = tempfile::tempdir().unwrap();
+        let folder = braidstream_folders::in_memory();
         let process = Command::new(env::var_os("VALKEY_SERVER").unwrap_or("valkey-server".into()))
             .args(["--bind", "127.0.0.1", "--port", &address.port().to_string(), "--save", ""])
             .current_dir(&folder)

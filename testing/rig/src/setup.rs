@@ -13,7 +13,8 @@ use crate::{Rig, attempt_in, program};
 
 type Edit<'a> = Box<dyn Fn(&mut Config) + 'a>;
 
-/// By default there are 32 partitions and no passwords. The nodes run as a user would run them.
+/// By default there are 32 partitions and no passwords, and the nodes' files are in memory.
+/// The nodes run as a user would run them.
 #[must_use]
 pub struct Setup<'a> {
     nodes: u32,
@@ -55,6 +56,11 @@ impl<'a> Setup<'a> {
 
     pub fn folder(self, folder: TempDir) -> Self {
         Self { folder: Some(folder), ..self }
+    }
+
+    /// For a test whose subject is a real disk. Other tests can stall its syncs.
+    pub fn on_disk(self) -> Self {
+        self.folder(braidstream_folders::on_disk())
     }
 
     /// In place of a free block of ports.
@@ -105,7 +111,7 @@ impl<'a> Setup<'a> {
     /// Writes the nodes' files, and starts nothing.
     pub fn open(self) -> Rig {
         let Self { nodes, partitions, timeout, .. } = self;
-        let folder = self.folder.unwrap_or_else(|| tempfile::tempdir().unwrap());
+        let folder = self.folder.unwrap_or_else(braidstream_folders::in_memory);
         let claim = |base| PortBlock::claim(base, nodes);
         let mut ports = self.base_port.map_or_else(|| PortBlock::find(nodes), claim).unwrap();
         let base = ports.hand_over();

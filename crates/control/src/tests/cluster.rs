@@ -74,7 +74,7 @@ fn member(id: NodeId, control: SocketAddr) -> Member {
 impl Cluster {
     /// Configs for `founders` nodes and then `joiners` more, none of them running.
     pub fn new(founders: u32, joiners: u32) -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = braidstream_folders::in_memory();
         let ports: Vec<_> = (0..founders + joiners).map(|_| reserve_port()).collect();
         let members: Vec<_> =
             (0..).zip(&ports).map(|(id, port)| member(id, port.local_addr().unwrap())).collect();

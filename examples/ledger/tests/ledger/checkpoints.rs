@@ -45,7 +45,7 @@ pub fn assert_no_contents(data_dir: &Path) {
 
 /// Loads a copy of the folder that has no log, so that all that is replayed is from checkpoints.
 fn load_checkpoints(data_dir: &Path) -> Vec<Survey> {
-    let copy = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let copy = braidstream_folders::in_memory();
     for name in fs::read_dir(data_dir).unwrap().map(|entry| entry.unwrap().file_name()) {
         let name = name.to_str().unwrap();
         if ["identity.json", "manifest"].contains(&name) || name.starts_with("checkpoint-") {

@@ -12,8 +12,7 @@ use crate::client::Client;
 pub const LEDGER: &str = env!("CARGO_BIN_EXE_ledger");
 
 pub fn start_ledger(nodes: u32, partitions: u32) -> Rig {
-    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let setup = Setup::nodes(nodes).partitions(partitions).folder(folder);
+    let setup = Setup::nodes(nodes).partitions(partitions);
     let mut rig = setup.init("--client-tls").node_program(LEDGER).open();
     rig.cluster.start_stopped().unwrap();
     rig.run("found --token founding-token");

@@ -13,7 +13,7 @@ const GUIDE: &str = include_str!("../../../../docs/embedding.md");
 #[test]
 #[ignore = "needs valkey-cli"]
 fn the_guides_commands_give_what_it_says_in_valkey_cli() {
-    let (folder, ports) = (tempfile::tempdir().unwrap(), PortBlock::find(3).unwrap());
+    let (folder, ports) = (braidstream_folders::in_memory(), PortBlock::find(3).unwrap());
     let hosts = [0, 1, 2].map(|offset| format!("localhost:{}", ports.base() + offset));
     let block = GUIDE.split("```").nth(1).unwrap();
     let lines = block.lines().skip(1).filter(|line| !line.starts_with("cargo "));
