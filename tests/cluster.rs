@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use braidstream_bench::client::Client;
 use braidstream_local::{PortBlock, Process, Signal};
-use braidstream_rig::{PATIENCE, Rig, Setup, command, outcome};
+use braidstream_rig::{PATIENCE, Rig, Setup, Twice, command, outcome, resend};
 use braidstream_seats::resp::{Connection, OwnedReply};
 
 const KEYS: usize = 200;
@@ -33,7 +33,8 @@ fn call(address: &str, words: &[&str]) -> OwnedReply {
 
 fn hold_seats(address: &str) {
     for seat in 0..KEYS {
-        let reply = call(address, &["SET", &format!("seat{seat}"), &seat.to_string(), "NX"]);
+        let hold = ["SET", &format!("seat{seat}"), &seat.to_string(), "NX"];
+        let reply = resend(Twice::Harms, || call(address, &hold));
         assert_eq!(reply.as_str(), Some("OK"), "{reply:?}");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use braidstream_rig::{Rig, Setup, Wire, assert_says, connect, until};
+use braidstream_rig::{Rig, Setup, Twice, Wire, assert_says, connect, resend, show, until};
 use braidstream_seats::acl::catalog::{CATEGORIES, entries};
 use braidstream_seats::commands::{COMMANDS, Keys};
 use braidstream_seats::resp::ArgsBuf;
@@ -22,12 +22,10 @@ fn new_user(rig: &Rig, name: &str, rules: &str) -> Wire {
 
 /// Repeats a request while the node says that it was not applied.
 fn served(wire: &mut Wire, line: &str) -> String {
-    let mut reply = String::new();
-    until(line, || {
-        reply = wire.call(line);
-        !reply.starts_with("-TRYAGAIN")
-    });
-    reply
+    show(&resend(Twice::Harms, || {
+        wire.send(line);
+        wire.0.receive().unwrap()
+    }))
 }
 
 /// For each place where a command takes a key, a request with `theirs` there. Other keys are `1`.
@@ -114,7 +112,7 @@ fn scans_and_events_show_only_the_keys_that_a_user_may_read() {
     let mut other = rig.wire(0);
     other.call("SUBSCRIBE __keyspace@0__:theirs");
     for key in ["theirs", "drop", "mine"] {
-        assert_eq!(rig.say(&format!("SET {key} 1")), "OK");
+        assert_eq!(rig.prepare(&format!("SET {key} 1")), "OK");
     }
     assert_eq!(listener.receive(), "pmessage * __keyspace@0__:mine set");
     assert_eq!(listener.receive(), "pmessage * __keyevent@0__:set mine");
@@ -140,7 +138,7 @@ fn new_rules_hold_for_connections_that_are_open_queueing_blocked_or_subscribed()
     assert_says(&idle.call("WATCH jobs"), "watch=required");
 
     assert_eq!(admin.call("ACL SETUSER tenant resetkeys resetchannels ~seat watch=required"), "OK");
-    rig.say("RPUSH jobs one");
+    rig.prepare("RPUSH jobs one");
     rig.say("PUBLISH news secret");
     assert_says(&idle.call("LLEN jobs"), NO_KEY);
     assert_says(&idle.call("SET seat sold"), "writes only in watched transactions");

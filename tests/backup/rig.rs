@@ -10,7 +10,7 @@ use braidstream_backup::Time;
 use braidstream_bench::client::Client;
 use braidstream_chaos::lab::Lab;
 use braidstream_local::{Cluster, Plan, Process, Turn};
-pub use braidstream_rig::{PATIENCE, program};
+pub use braidstream_rig::{PATIENCE, Twice, program, resend};
 use braidstream_rig::{command_in, eventually, until_obeyed};
 use braidstream_seats::resp::{OwnedReply, Value};
 use tempfile::TempDir;
@@ -166,7 +166,8 @@ pub fn wait_for<T>(look: impl FnMut() -> Option<T>) -> T {
 pub fn say(cluster: &Cluster, lines: impl IntoIterator<Item = impl AsRef<str>>) {
     let (mut client, seed) = (Client::new(None, PATIENCE), cluster.client_address(0));
     for line in lines {
-        let reply = client.call_via(&seed, &Vec::from_iter(line.as_ref().split(' '))).unwrap();
+        let words = Vec::from_iter(line.as_ref().split(' '));
+        let reply = resend(Twice::of(&words), || client.call_via(&seed, &words).unwrap());
         assert!(!matches!(reply, Value::Error(_)), "{reply:?}");
     }
 }

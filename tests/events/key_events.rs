@@ -33,7 +33,7 @@ fn holds_that_lapse_while_partitions_move_are_each_told_once() {
     let mut seats = 0;
     while seats < HOLDS || !mover.is_finished() {
         let keys = Vec::from_iter((0..20).map(|n| format!("{{{seats}}}{n} buyer")));
-        assert_eq!(rig.say(&format!("MSETEX 20 {} PX 300", keys.join(" "))), "1");
+        assert_eq!(rig.prepare(&format!("MSETEX 20 {} PX 300", keys.join(" "))), "1");
         seats += 20;
     }
     mover.join().unwrap();
@@ -53,7 +53,7 @@ fn a_seat_that_is_taken_again_has_still_expired_and_a_restart_repeats_nothing() 
     let mut rig = Rig::start(3);
     let pattern = "PSUBSCRIBE __keyspace@0__:seat:*";
     let heard = merge(on_each_node(&rig, pattern));
-    rig.say("SET seat:1 ada PX 100");
+    rig.prepare("SET seat:1 ada PX 100");
     while rig.say("SET seat:1 bo NX") != "OK" {}
     let events = [(); 4].map(|()| heard.recv_timeout(PATIENCE).unwrap());
     assert_eq!(events, ["set", "expire", "expired", "set"]);
@@ -63,7 +63,7 @@ fn a_seat_that_is_taken_again_has_still_expired_and_a_restart_repeats_nothing() 
     rig.disconnect();
     let heard = merge(on_each_node(&rig, pattern));
     rig.cluster.wait_healthy(PATIENCE).unwrap();
-    assert_eq!(rig.say("DEL seat:1"), "1");
+    assert_eq!(rig.prepare("DEL seat:1"), "1");
     assert_eq!(heard.recv_timeout(PATIENCE).unwrap(), "del");
 }
 
@@ -80,7 +80,7 @@ fn a_million_holds_that_lapse_together_are_each_told_once() {
     for section in 0..SECTIONS {
         let keys = Vec::from_iter((0..SEATS).map(|seat| format!("{{{section}}}{seat}")));
         let hold = format!("MSETEX {SEATS} {} buyer PXAT {end_ms}", keys.join(" buyer "));
-        assert_eq!(rig.say(&hold), "1");
+        assert_eq!(rig.prepare(&hold), "1");
         unheard.extend(keys);
     }
     assert!(SystemTime::now() < end, "they did not lapse together");

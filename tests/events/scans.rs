@@ -11,7 +11,7 @@ fn clusterscan_misses_no_key_through_moves_and_a_kill() {
     // Each tag has more keys than one step visits.
     for tag in 0..16 {
         let section = Vec::from_iter((0..1_500).map(|n| format!("{{{tag}}}{n}")));
-        assert_eq!(rig.say(&format!("MSET {} v", section.join(" v "))), "OK");
+        assert_eq!(rig.prepare(&format!("MSET {} v", section.join(" v "))), "OK");
         keys.extend(section);
     }
     let (mut cursor, mut found, mut steps) = ("0".to_owned(), BTreeSet::new(), 0);

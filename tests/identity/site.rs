@@ -6,7 +6,7 @@ use std::ops::{Deref, DerefMut};
 use braidstream_chaos::lab::network::Trouble;
 use braidstream_local::Cluster;
 use braidstream_rig::{
-    PATIENCE, Rig, Setup, command, connect, eventually, outcome, show, until, until_obeyed,
+    PATIENCE, Rig, Setup, Twice, command, connect, outcome, resend, show, until, until_obeyed,
 };
 use braidstream_runtime::admin::ClusterStatus;
 use braidstream_seats::resp::OwnedReply;
@@ -126,20 +126,15 @@ impl Site {
     /// Sets a key that must not exist. A write whose sync stalls may be refused, or be left in doubt.
     #[track_caller]
     pub fn take_free(&self, node: u32, key: &str, buyer: &str) {
-        let mut may_have_it = false;
-        let is_taken = eventually("the write is answered", || {
+        // `GET` tells whether an earlier try, which was left in doubt, took the key.
+        let mut was_in_doubt = false;
+        let reply = resend(Twice::IsHarmless, || {
             let reply = self.call(node, &["SET", key, buyer, "NX", "GET"]);
-            let OwnedReply::Error(error) = &reply else {
-                let is_own = |holder| may_have_it && holder == buyer;
-                return Some(reply == OwnedReply::Null || reply.as_str().is_some_and(is_own));
-            };
-            let is_in_doubt = error.starts_with(b"AMBIGUOUS");
-            assert!(is_in_doubt || error.starts_with(b"TRYAGAIN"), "{key}: {}", show(&reply));
-            eprintln!("{key}: {}", show(&reply));
-            may_have_it |= is_in_doubt;
-            None
+            was_in_doubt |= show(&reply).starts_with("-AMBIGUOUS");
+            reply
         });
-        assert!(is_taken, "{key} was not free");
+        let is_taken = reply == OwnedReply::Null || was_in_doubt && reply.as_str() == Some(buyer);
+        assert!(is_taken, "{key} was not free: {}", show(&reply));
     }
 
     /// Tries to hold each seat until one fails, and returns how many holds were granted.

@@ -60,7 +60,7 @@ fn cut_off_the_leader(rig: &mut Rig) -> u32 {
 #[test]
 fn a_node_with_an_old_map_adds_nothing_to_the_count_of_keys() {
     let mut rig = behind_proxies();
-    (0..100).for_each(|seat| drop(rig.say(&format!("SET seat{seat} ada"))));
+    (0..100).for_each(|seat| drop(rig.prepare(&format!("SET seat{seat} ada"))));
     cut_off_the_leader(&mut rig);
     assert_eq!(key_count(&rig), 100);
 }

@@ -193,7 +193,7 @@ fn late_writes_of_an_import_from_valkey_change_nothing() {
     import.join().unwrap().unwrap();
     keys.iter().for_each(|key| assert_copied(&rig, &mut valkey, key.as_bytes()));
 
-    keys.iter().for_each(|key| drop(rig.say(&format!("HSET {key} paid yes"))));
+    keys.iter().for_each(|key| drop(rig.prepare(&format!("HSET {key} paid yes"))));
     line.deliver();
     for key in keys {
         assert_eq!(rig.say(&format!("HGET {key} paid")), "yes");

@@ -85,7 +85,7 @@ fn a_valkey_hash_that_is_left_out_stays_as_it_is_in_the_cluster() {
     valkey.say("SET seat ada");
     let half = vec![b'k'; 4 << 20];
     valkey.call(&[b"HSET", b"bulky", &half, &half]);
-    rig.say("HSET bulky own 1");
+    rig.prepare("HSET bulky own 1");
     run_import(&rig, &format!("{} --skip-unsupported --overwrite", valkey.flags())).unwrap();
     assert_copied(&rig, &mut valkey, b"seat");
     assert_eq!(rig.say("HGET bulky own"), "1");
@@ -117,7 +117,7 @@ fn a_valkey_list_that_is_left_out_for_its_last_element_replaces_nothing() {
         valkey.call(&[b"RPUSH", key.as_bytes(), &large[..1 << 20]]);
     }
     valkey.call(&[b"RPUSH", b"waiting", &large]);
-    rig.say("HSET waiting own 1");
+    rig.prepare("HSET waiting own 1");
     run_import(&rig, &format!("{} --skip-unsupported --overwrite", valkey.flags())).unwrap();
     assert_eq!(rig.say("HGET waiting own"), "1");
     assert_eq!(rig.say("LLEN served"), "12");

@@ -6,7 +6,7 @@ use std::{env, fs};
 
 use braidstream_config::ByteSize;
 use braidstream_local::Process;
-use braidstream_rig::{Rig, Setup, eventually, outcome, until};
+use braidstream_rig::{Rig, Setup, Twice, outcome, resend, until};
 use braidstream_seats::resp::OwnedReply;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -135,8 +135,5 @@ fn tell(valkey: &mut Valkey, request: &Request) -> OwnedReply {
 }
 
 fn ask(rig: &Rig, request: &Request) -> OwnedReply {
-    eventually("the node takes the request", || match rig.call(request) {
-        OwnedReply::Error(error) if error.starts_with(b"TRYAGAIN") => None,
-        reply => Some(reply),
-    })
+    resend(Twice::Harms, || rig.call(request))
 }

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::Knob;
-use braidstream_rig::{Rig, Setup, show, within};
+use braidstream_rig::{Rig, Setup, Twice, resend, show, within};
 use braidstream_seats::resp::OwnedReply;
 
 use crate::limits::{MIB, limited};
@@ -53,15 +53,7 @@ fn on_each_key(rig: &Rig, batch: u64, command: &str) -> OwnedReply {
 }
 
 fn resending(request: impl Fn() -> OwnedReply) -> String {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        let reply = show(&request());
-        if !reply.contains("TRYAGAIN") && !reply.contains("AMBIGUOUS") {
-            return reply;
-        }
-        assert!(Instant::now() < deadline, "it still gets {reply}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    show(&resend(Twice::IsHarmless, request))
 }
 
 /// Sends these batches while checkpoints hang, up to the first that is not taken. Returns that one.

@@ -24,7 +24,7 @@ fn a_library_that_replaces_a_lost_connection_sells_no_seat_twice() {
     let rig = Setup::nodes(3).edit(|it| it.watch = DefaultWatchMode::Unguarded).start();
     let mut ann = watcher(&rig);
     assert_eq!([ann.call("watch seat"), ann.call("get seat")], ["OK", "Null"]);
-    assert_eq!(rig.say("set seat bob nx"), "OK");
+    assert_eq!(rig.prepare("set seat bob nx"), "OK");
     // The library does this by itself, and tells the application nothing.
     ann = watcher(&rig);
     let reply = take_seat(&mut ann);
@@ -42,7 +42,7 @@ fn a_library_that_replaces_a_lost_connection_sells_no_seat_twice() {
 #[test]
 fn the_default_login_may_not_watch_whatever_its_library() {
     let rig = Rig::start(3);
-    assert_eq!(rig.say("set seat bob nx"), "OK");
+    assert_eq!(rig.prepare("set seat bob nx"), "OK");
     let names = ["ioredis", "GlidePy", "redis-rs", "node-redis", "redis-py", "go-redis"];
     let greetings = names.map(|name| format!("client setinfo lib-name {name}"));
     for greeting in greetings.iter().map(String::as_str).chain(["select 0"]) {
@@ -60,7 +60,7 @@ fn the_default_login_may_not_watch_whatever_its_library() {
 #[test]
 fn a_library_that_ignores_the_refusal_is_not_redirected_before_its_exec() {
     let rig = Rig::start(3);
-    assert_eq!(rig.say("set seat bob nx"), "OK");
+    assert_eq!(rig.prepare("set seat bob nx"), "OK");
     let active = rig.active_of("seat");
     let mut ann = rig.wire(active);
     assert_eq!(ann.call("client setinfo lib-name ioredis"), "OK");
@@ -83,7 +83,7 @@ fn a_library_that_follows_a_redirection_away_from_its_watch_sells_no_seat_twice(
     for buyer in [&mut reader, &mut second] {
         assert_eq!(buyer.call("watch seat"), "OK");
     }
-    assert_eq!(rig.say("set seat bob nx"), "OK");
+    assert_eq!(rig.prepare("set seat bob nx"), "OK");
     rig.run(&format!("drain {}", rig.active_of("seat")));
 
     assert_says(&reader.call("get {seat}price"), "-MOVED");
@@ -101,7 +101,7 @@ fn callers_who_share_a_connection_cannot_use_each_others_watches() {
         assert_eq!(shared.call("watch seat"), "OK", "Ann's");
         assert_says(&shared.call("watch seat"), "-ERR a second WATCH is refused");
         bobs_ending.iter().for_each(|line| drop(shared.call(line)));
-        assert_eq!(rig.say("set seat dee"), "OK");
+        assert_eq!(rig.prepare("set seat dee"), "OK");
         // Cy's watch would be newer than Dee's sale, and Ann's transaction would pass on it.
         assert_says(&shared.call("watch seat"), "Use a new connection");
         assert_says(&take_seat(&mut shared), "-EXECABORT");
@@ -120,7 +120,7 @@ fn a_caller_whose_watch_was_ended_cannot_end_a_later_one_in_silence() {
         assert_says(&shared.call("watch second"), "-ERR a second WATCH is refused");
         let cys_watch = shared.call("watch seat");
         anns_ending.iter().for_each(|line| drop(shared.call(line)));
-        assert_eq!(rig.say("set seat dee"), "OK");
+        assert_eq!(rig.prepare("set seat dee"), "OK");
         let eves_watch = shared.call("watch seat");
         assert_says(&transact(&mut shared, "set seat cy"), "-EXECABORT");
         [cys_watch, eves_watch].iter().for_each(|it| assert_says(it, "Use a new connection"));
@@ -135,7 +135,7 @@ fn a_transaction_on_other_keys_than_the_watched_shows_that_callers_share() {
     assert_eq!(shared.call("watch seat"), "OK", "Cy's");
     // Ann's watch was on the connection that this one has replaced.
     assert_says(&transact(&mut shared, "set {seat}b ann"), "-EXECABORT");
-    assert_eq!(rig.say("set seat dee"), "OK");
+    assert_eq!(rig.prepare("set seat dee"), "OK");
     assert_says(&shared.call("watch seat"), "Use a new connection");
     assert_says(&transact(&mut shared, "set seat cy"), "-EXECABORT");
 }
@@ -146,7 +146,7 @@ fn a_transaction_on_other_keys_than_the_watched_shows_that_callers_share() {
 fn a_second_watch_is_refused_even_if_the_connection_was_replaced_before_it() {
     let rig = Rig::start(1);
     assert_eq!(watcher(&rig).call("watch {seat}hold"), "OK");
-    assert_eq!(rig.say("set {seat}hold bob"), "OK");
+    assert_eq!(rig.prepare("set {seat}hold bob"), "OK");
     let mut replaced = watcher(&rig);
     replaced.call("watch seat");
     assert_ne!(take_seat(&mut replaced), "OK", "known bug: it ran without its first watch");

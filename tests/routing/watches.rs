@@ -12,7 +12,7 @@ fn unguarded_nodes() -> Rig {
 fn overtaken_buyer(rig: &mut Rig) -> Wire {
     let mut ann = rig.wire(rig.holders("seat")[0]);
     assert_eq!([ann.call("watch seat"), ann.call("get seat")], ["OK", "Null"]);
-    assert_eq!(rig.say("set seat bob nx"), "OK");
+    assert_eq!(rig.prepare("set seat bob nx"), "OK");
     ann
 }
 
@@ -58,7 +58,7 @@ fn a_transaction_whose_watch_was_refused_fails() {
     let holders = rig.holders("seat");
     let mut buyers = Vec::from_iter(holders[1..].iter().map(|&node| (node, rig.wire(node))));
     buyers.iter_mut().for_each(|(_, it)| assert!(it.call("watch seat").starts_with("-MOVED")));
-    assert_eq!(rig.say("set seat bob nx"), "OK");
+    assert_eq!(rig.prepare("set seat bob nx"), "OK");
     rig.run(&format!("drain {}", holders[0]));
     let active = rig.holders("seat")[0];
     let (_, ann) = buyers.iter_mut().find(|(node, _)| *node == active).unwrap();
@@ -72,7 +72,7 @@ fn a_plain_transaction_runs_long_after_a_redirected_watch() {
     let rig = unguarded_nodes();
     let mut pooled = rig.wire(rig.holders("seat")[1]);
     assert!(pooled.call("watch seat").starts_with("-MOVED"));
-    assert_eq!(rig.say("set seat bob nx"), "OK");
+    assert_eq!(rig.prepare("set seat bob nx"), "OK");
     // Its next user never watched, and should be redirected in turn.
     let reply = take_seat(&mut pooled);
     assert!(!reply.starts_with("-EXECABORT"), "known bug: it got {reply}");

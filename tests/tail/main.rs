@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_config::NodeTls;
 use braidstream_local::{Process, Signal};
-use braidstream_rig::{PATIENCE, Rig, Setup, attempt_in, command_in, eventually};
+use braidstream_rig::{PATIENCE, Rig, Setup, Twice, attempt_in, command_in, eventually, resend};
 use braidstream_tail::{Consumer, Event};
 use serde_json::{Value, json};
 
@@ -104,7 +104,8 @@ fn a_consumer_that_is_behind_when_a_node_is_killed_misses_no_change() {
     let seed = rig.address(0);
     let mut client = braidstream_bench::client::Client::new(None, PATIENCE);
     let mut set = |value: &str| {
-        let reply = client.call_via(&seed, &["SET", "seat", value]).unwrap();
+        let reply =
+            resend(Twice::Harms, || client.call_via(&seed, &["SET", "seat", value]).unwrap());
         assert_eq!(reply.as_str(), Some("OK"));
     };
     set("first");

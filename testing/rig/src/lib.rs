@@ -19,6 +19,7 @@ mod commands;
 mod observing;
 mod placement;
 mod requests;
+mod resending;
 mod setup;
 
 use std::ops::{Deref, DerefMut};
@@ -43,6 +44,7 @@ pub use crate::commands::{
 pub use crate::observing::Series;
 pub use crate::placement::actives_on;
 pub use crate::requests::{Wire, assert_ok, call, connect, show, was_closed};
+pub use crate::resending::{Twice, resend};
 pub use crate::setup::Setup;
 
 const LOG_LINES_SHOWN: usize = 20;
