@@ -195,7 +195,7 @@ impl<'a> Reader<'a> {
             let mut copy = OpenCollection::new(key, kind, time);
             let mut is_lasting = time.is_none();
             let add = |reader: &mut Self, part: &Collection| {
-                let deadlines = reader.field_deadlines(part, |_| true)?;
+                let deadlines = reader.deadlines(part, |_| kind == Kind::Hash)?;
                 is_lasting &= deadlines.is_empty();
                 writer.add_elements(&mut copy, part.elements())?;
                 writer.add_deadlines(&mut copy, deadlines)
@@ -246,8 +246,15 @@ impl<'a> Reader<'a> {
                 self.refuse_size(key, part, collection.kind.max_element_bytes());
                 return Ok(false);
             }
-            if !self.field_deadlines(&collection, |name| name.len() > MAX_KEY_BYTES)?.is_empty() {
-                self.refuse_size(key, "field that expires and has a name", MAX_KEY_BYTES);
+            let is_set = collection.kind == Kind::Set;
+            let cannot_expire = |name: &&[u8]| is_set || name.len() > MAX_KEY_BYTES;
+            if !self.deadlines(&collection, cannot_expire)?.is_empty() {
+                if !is_set {
+                    self.refuse_size(key, "field that expires and has a name", MAX_KEY_BYTES);
+                // The members of a set that has expired whole are reported as expired too.
+                } else if self.server.call(&[b"EXISTS", key])?.as_integer() != Some(0) {
+                    self.tally.refuse(key, "of type set, with a member that expires".into());
+                }
                 return Ok(false);
             }
             take(self, &collection)?;
@@ -259,20 +266,20 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// In Unix time, for those that expire among the fields that have been read of a hash.
-    fn field_deadlines<'c>(
+    /// In Unix time, for those that expire among the fields or members that have been read.
+    fn deadlines<'c>(
         &mut self,
         part: &'c Collection,
         is_wanted: impl Fn(&&[u8]) -> bool,
     ) -> Result<Vec<(&'c [u8], UnixMillis)>> {
         let mut deadlines = Vec::new();
-        if part.kind != Kind::Hash || !self.primary.has_expiring_fields() {
+        let Some([command, word]) = self.primary.deadline_question(part.kind) else {
             return Ok(deadlines);
-        }
+        };
         let names = Vec::from_iter(part.elements().map(|(name, _)| name).filter(is_wanted));
         for names in names.chunks(FIELDS_PER_QUESTION) {
             let count = names.len().to_string();
-            let words = [&[b"HPEXPIRETIME", part.key, b"FIELDS", count.as_bytes()], names].concat();
+            let words = [&[command, part.key, word, count.as_bytes()], names].concat();
             let reply = self.server.call(&words)?;
             let times = reply.as_array().filter(|times| times.len() == names.len());
             for (&name, time) in names.iter().zip(times.ok_or_else(|| self.server.malformed())?) {

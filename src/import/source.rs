@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result, ensure};
 use braidstream_config::Address;
 use braidstream_seats::resp::{SLOT_COUNT, slot_ranges};
+use braidstream_seats::table::Kind;
 
 use super::info::Info;
 use super::login::Login;
@@ -26,6 +27,8 @@ pub struct Primary {
     pub is_in_cluster: bool,
     /// `PEXPIRETIME` came with Redis 7.
     pub tells_expiry_times: bool,
+    /// `SPEXPIRETIME` came with Redis 8.12.
+    can_expire_members: bool,
     pub info: Info,
 }
 
@@ -76,11 +79,10 @@ impl Primary {
         if is_in_cluster {
             // Only a server's own line shows a slot that is on its way, in brackets.
             let nodes = server.text(&[b"CLUSTER", b"NODES"])?;
-            // `CLUSTER MIGRATESLOTS` shows no brackets, but its connection takes memory.
-            let streams = ["mem_cluster_slot_export", "mem_cluster_slot_import"];
-            let is_streaming = streams.iter().any(|it| info.get(it).is_some_and(|it| it != "0"));
             ensure!(
-                !(is_streaming || nodes.contains("->-") || nodes.contains("-<-")),
+                !(is_streaming_slots(&mut server, &info)?
+                    || nodes.contains("->-")
+                    || nodes.contains("-<-")),
                 "{address} is moving slots; let the source's resharding finish"
             );
             ensure!(
@@ -90,9 +92,12 @@ impl Primary {
             );
         }
         // Without a key it fails either way, and says whether the command exists.
-        let tells_expiry_times =
-            server.error_of(&[b"PEXPIRETIME"])?.starts_with(b"ERR wrong number");
-        Ok(Self { address, is_in_cluster, tells_expiry_times, info })
+        let mut knows = |command: &[u8]| {
+            server.error_of(&[command]).map(|it| it.starts_with(b"ERR wrong number"))
+        };
+        let (tells_expiry_times, can_expire_members) =
+            (knows(b"PEXPIRETIME")?, knows(b"SPEXPIRETIME")?);
+        Ok(Self { address, is_in_cluster, tells_expiry_times, can_expire_members, info })
     }
 
     /// A cursor means nothing to another process, even one with the same keys.
@@ -118,8 +123,16 @@ impl Primary {
         others.filter(|&(_, keys)| keys > 0)
     }
 
-    pub fn has_expiring_fields(&self) -> bool {
-        ["keys_with_volatile_items", "subexpiry"].iter().any(|it| self.info.count("db0", it) > 0)
+    /// The command that gives the deadlines of a collection's elements, and the word before their
+    /// names, if any such element may have one.
+    pub fn deadline_question(&self, kind: Kind) -> Option<[&'static [u8]; 2]> {
+        let counts = ["keys_with_volatile_items", "subexpiry"];
+        match kind {
+            _ if counts.iter().all(|it| self.info.count("db0", it) == 0) => None,
+            Kind::Hash => Some([b"HPEXPIRETIME", b"FIELDS"]),
+            Kind::Set if self.can_expire_members => Some([b"SPEXPIRETIME", b"MEMBERS"]),
+            _ => None,
+        }
     }
 
     fn compare(&self, after: &Self, listed: Option<u64>) -> Result<()> {
@@ -141,6 +154,20 @@ impl Primary {
         );
         Ok(())
     }
+}
+
+/// Whether it takes part in a move of whole slots, which `CLUSTER NODES` does not show.
+fn is_streaming_slots(server: &mut Server, info: &Info) -> Result<bool> {
+    // Valkey's connection for that takes memory. Redis's may take none, but Redis counts its moves.
+    if info.get("mem_cluster_slot_migration_output_buffer").is_none() {
+        let streams = ["mem_cluster_slot_export", "mem_cluster_slot_import"];
+        return Ok(streams.iter().any(|it| info.get(it).is_some_and(|it| it != "0")));
+    }
+    let cluster = Info::parse(&server.text(&[b"CLUSTER", b"INFO"])?);
+    // After a move, its source still has the keys until it has trimmed them.
+    let trims =
+        cluster.get("cluster_slot_migration_active_trim_running").is_some_and(|it| it != "0");
+    Ok(cluster.number("cluster_slot_migration_active_tasks")? > 0 || trims)
 }
 
 /// From the server's own line of `CLUSTER NODES`, in order.

@@ -10,25 +10,28 @@ use super::info::Info;
 const HARMLESS: &str = "acl auth bgrewriteaof bgsave client cluster command commandlog config|get \
     config|rewrite config|set dbsize discard echo exec hello hpttl info keys lastsave latency memory \
     multi object ping psubscribe psync publish pubsub punsubscribe quit readonly readwrite replconf \
-    role save scan script select slowlog spublish ssubscribe subscribe sunsubscribe sync time \
-    unsubscribe unwatch wait watch xinfo";
+    role save scan script select slowlog spexpiretime spublish ssubscribe subscribe sunsubscribe sync \
+    time unsubscribe unwatch wait watch xinfo";
 
 pub fn ensure_none(before: &Info, after: &Info) -> Result<()> {
     const CHANGES: &str = "rdb_changes_since_last_save";
     const WROTE: &str = "it took writes meanwhile; stop them first";
     let (old, new) = (before.number(CHANGES)?, after.number(CHANGES)?);
-    ensure!(new <= old, WROTE);
+    // From Valkey 9.2 on, that count includes the keys and fields that expire.
+    let expiries = ["expired_keys", "expired_fields", "expired_subkeys"];
+    ensure!(new <= old || expiries.iter().any(|it| before.get(it) != after.get(it)), WROTE);
     let has_saved = before.get("rdb_bgsave_in_progress") != Some("0")
         || before.text("rdb_last_save_time")? != after.text("rdb_last_save_time")?
         || before.get("rdb_saves") != after.get("rdb_saves");
     if new == old && !has_saved {
         return Ok(());
     }
-    // A save has set that count back, so go by the commands that have run. `INFO` was one.
+    // A save or an expiry has changed that count, so go by the commands that have run. `INFO` was one.
     let calls = |info: &Info, name: &str| info.count(&format!("cmdstat_{name}"), "calls");
     ensure!(calls(after, "info") > calls(before, "info"), "it has not counted its commands");
     let mut names = before.names_after("cmdstat_").chain(after.names_after("cmdstat_"));
     match names.find(|name| calls(before, name) != calls(after, name) && !is_harmless(name)) {
+        Some(_) if new > old => bail!(WROTE),
         Some(name) => {
             bail!("it ran {} meanwhile, so it may have taken writes", name.to_uppercase())
         }

@@ -6,6 +6,7 @@ mod doubts;
 mod every_type;
 #[path = "../support/line.rs"]
 mod line;
+mod newer_servers;
 mod refusals;
 mod round_trip;
 #[path = "../support/samples.rs"]
