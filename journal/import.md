@@ -36,3 +36,15 @@ Six million strings, three nodes, and everything on one 32-core machine that was
 
 The load decides more than the choice of command does, so the gain of `MGET` is not proven. The aim of 500,000 keys/s was met in
 some of these runs only. On an idle machine the same code meets it [with room to spare](earlier-figures.md#import). The importer itself takes about 1.4 µs a key, over all its threads.
+
+## The newest servers
+
+| Server | What 0.7.0 did | Now |
+|---|---|---|
+| Redis 8.12 lets set members expire | It imported them to last for ever, with no warning. | It asks `SPEXPIRETIME` where that exists, and refuses such sets. |
+| Valkey 9.2 counts expiries as changes | Four of five imports of a source that stood still failed. | If keys expired too, it goes by the commands that ran. |
+| Redis 8.8 moves whole slots, and shows no brackets | The rehearsal passed, and the import failed with a wrong cause. | It reads `CLUSTER INFO`, but only from such a server, so older ACL users still do for others. |
+
+We wanted one rule for any type that may gain deadlines: refuse if the server counts more keys with them than the scan met. But it also counts keys whose overdue fields a scan no longer shows, so that would refuse sound sources, with no remedy.
+
+The tests have Valkey 9.0 play each server behind a translator, and all three fail on the old code. Only the third was also run against the real server. The first follows Redis's manual.
