@@ -92,8 +92,11 @@ impl World {
             // A blank node at a new address may know no peer that could tell it so.
             let has_moved = self.recorded_machine(site, self.node(it)).is_some_and(|at| at != it);
             reason.is_some_and(|reason| {
+                // A node that is put back at an address which its cluster has left may be an old
+                // snapshot, so it advises no recovery. The manual does, since its voter is gone.
+                let is_put_back = reason.contains("If the cluster has left this address");
                 reason.contains("recover --replace")
-                    || has_moved && !reason.contains("braidstream move")
+                    || has_moved && (is_put_back || !reason.contains("braidstream move"))
             })
         };
         if self.at(site).into_iter().any(asks) && self.twins(site).is_none() {
