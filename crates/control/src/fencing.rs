@@ -33,15 +33,15 @@ pub async fn announce(node: Arc<Node>) {
         node.admission.visit(id, &address).await;
         (id, address)
     };
-    let mut next_round = Instant::now();
+    let (mut round, mut next_round) = (0, Instant::now());
     loop {
         tokio::select! {
             Some(done) = calls.next() => {
                 being_called.remove(&done);
             }
             () = sleep_until(next_round) => {
-                next_round = Instant::now() + CALL_INTERVAL;
-                let due = addresses_to_call(&node).into_iter();
+                (round, next_round) = (round + 1, Instant::now() + CALL_INTERVAL);
+                let due = addresses_to_call(&node, round).into_iter();
                 calls.extend(due.filter(|it| being_called.insert(it.clone())).map(&call));
             }
         }
@@ -76,12 +76,14 @@ pub async fn listen(node: &Node) {
 
 /// Every member calls the addresses that its lineage has left, since the old nodes sell until the
 /// first call. A fenced node also calls its peers.
-fn addresses_to_call(node: &Node) -> Vec<(NodeId, String)> {
-    let abandoned = node.admission.abandoned_addresses().into_iter();
+fn addresses_to_call(node: &Node, round: usize) -> Vec<(NodeId, String)> {
+    let roster = node.admission.directory.roster();
+    let mut older = node.identity.newest_map().older_addresses(node.id, round);
+    older.retain(|(id, address)| !roster.has_control_address(*id, address));
+    let abandoned = node.admission.abandoned_addresses().into_iter().chain(older);
     match node.identity.standing() {
         Standing::Member(_) if node.admission.is_in_place() => abandoned.collect(),
         Standing::Fenced { by: Some(_), .. } => {
-            let roster = node.admission.directory.roster();
             let peers = roster.members.values().filter(|peer| peer.id != node.id);
             abandoned.chain(peers.map(|peer| (peer.id, peer.control_address.clone()))).collect()
         }

@@ -1,6 +1,6 @@
 //! Members that change their addresses (N2).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use braidstream_replication::{Incarnation, NodeId};
@@ -9,15 +9,15 @@ use serde::{Deserialize, Serialize};
 use super::Map;
 use crate::{CommandError, Member, NodeInfo};
 
-/// Every member calls each of them twice a second.
-const MAX_VACATED_ADDRESSES: usize = 64;
+/// The vacated addresses are called in groups of this many. Cluster version 2 keeps only one group.
+const GROUP: usize = 64;
 
 /// The moves and removals of members. Snapshots from before them may start at the old addresses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Departures {
     count: u64,
-    /// The control addresses that the latest ones left.
-    pub vacated: VecDeque<(NodeId, String)>,
+    /// The control addresses that they left, the latest first.
+    vacated: VecDeque<(NodeId, String)>,
 }
 
 impl Map {
@@ -32,9 +32,37 @@ impl Map {
         if self.cluster_version >= 2 && !self.was_given_up(node) {
             let Departures { count, vacated } = Arc::make_mut(&mut self.departures);
             *count += 1;
-            vacated.push_front((node, member.info.control_address.clone()));
-            vacated.truncate(MAX_VACATED_ADDRESSES);
+            let left = (node, member.info.control_address.clone());
+            if self.cluster_version >= 3 {
+                vacated.retain(|it| *it != left);
+            } else {
+                vacated.truncate(GROUP - 1);
+            }
+            vacated.push_front(left);
         }
+    }
+
+    /// The control addresses that every member keeps calling, since old nodes may run there: those
+    /// that recoveries left, and the latest that moves and removals did.
+    pub fn abandoned_addresses(&self) -> BTreeSet<(NodeId, String)> {
+        let latest = self.departures.vacated.iter().take(GROUP);
+        self.abandoned_addresses.iter().chain(latest).cloned().collect()
+    }
+
+    /// The older ones that `caller` calls in this round: a group of its own, so that the members
+    /// share the work, and each other group in turn, so that one member is enough.
+    pub fn older_addresses(&self, caller: NodeId, round: usize) -> Vec<(NodeId, String)> {
+        let older = self.departures.vacated.iter().skip(GROUP).enumerate();
+        let groups = older.len().div_ceil(GROUP);
+        let rank = self.members.range(..caller).count();
+        let is_due = |at: usize| [rank % groups, round % groups].contains(&(at / GROUP));
+        older.filter(|&(at, _)| is_due(at)).map(|(_, address)| address.clone()).collect()
+    }
+
+    /// A new lineage counts its departures anew. Nothing may lead from a copy to its original.
+    pub(super) fn restart_departures(&mut self, is_copy: bool) {
+        let vacated = if is_copy { VecDeque::new() } else { self.departures.vacated.clone() };
+        self.departures = Arc::new(Departures { count: 0, vacated });
     }
 
     pub(super) fn move_member(&mut self, to: &NodeInfo) -> Result<(), CommandError> {

@@ -18,11 +18,6 @@ impl Map {
         &self.removed
     }
 
-    /// The control addresses that the cluster has left, where old nodes may still run.
-    pub fn abandoned_addresses(&self) -> BTreeSet<(NodeId, String)> {
-        self.abandoned_addresses.iter().chain(&self.departures.vacated).cloned().collect()
-    }
-
     /// Gives up all members but `survivors`, records where those run now, and calls an election
     /// in every partition.
     ///
@@ -30,8 +25,8 @@ impl Map {
     /// incarnations and the epochs all jump to `start`, which must be beyond their reach.
     pub fn recover(&mut self, lineage: Lineage, survivors: &[NodeInfo], start: u64) {
         let is_copy = lineage.replaces.is_empty();
-        let former = &self.control_addresses() | &self.abandoned_addresses();
-        self.departures = Arc::default();
+        let former = &self.control_addresses() | &self.abandoned_addresses;
+        self.restart_departures(is_copy);
         let given_up_before = self.given_up.len();
         self.set_lineage(lineage);
         self.drop_moves();
