@@ -30,6 +30,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [identity](identity.md) | Founding by command, and telling a node from its copy |
 | | [founding-token](founding-token.md) | `found` uses up a file, so that losing it is safe |
 | | [lineages](lineages.md) | The operator states a cluster's identity: moves, recoveries and fences |
+| | [provenance](provenance.md) | Registrations tell an old disk from one that has run with snapshots |
 | | [recover-command](recover-command.md) | What `move` and `recover` confirm, and how backups follow a lineage |
 | | [upgrade-command](upgrade-command.md) | Why folders of earlier releases serve only after a command |
 | | [restarts-on-the-same-boot](restarts-on-the-same-boot.md) | A restart with no reboot is like a pause |

@@ -42,14 +42,33 @@ A `move` of one node at a time leaves no such pair. The second node's old folder
 | Clients carry the lineage | Redis clients carry nothing, and those that reach only the old side never learn it. |
 | An arbiter outside the cluster | It is a fourth voter, and can be out of reach too. A voter at a third site already makes `recover` needless. |
 
+## Calling every address that was left
+
+The map kept the last 64 vacated addresses, since every member calls each twice a second. From cluster version 3 it keeps them all, at about 30 bytes each.
+To call older ones less often would let snapshots there sell until the call, since a new process listens for only 1 s.
+So the older ones form groups of 64, and the members share them: each calls the latest group, a group of its own, and one more in turn.
+
+| Addresses, with N members up | Each is called | Calls by one member, each half second |
+|---|---|---|
+| Up to 64 (N + 1) | Twice a second | At most 192 |
+| More, or fewer members | At least every half second times the number of groups | The same |
+
+## A new password at each recovery
+
+Clients carry no lineage, but they do carry their login. So `recover --replace` could demand a new client password, which the old machines would refuse. It was weighed, and not built:
+
+- It stops only the clients that have been given the new password. One that reaches only the old site is the likeliest to miss that change too, and it is the one that sells twice.
+- The recovered cluster could sell nothing until every application had been given it. That lengthens every lost site's outage, to guard against an operator who has skipped step 1.
+- Named users have passwords of their own, and snapshots at addresses that `move` left involve no `recover`.
+
+An operator who cannot be sure of the old machines can already change the passwords, and the runbook now says so.
+
 ## What is left
 
 Old nodes sell only if they are most of the members in their own map, their folders have no seal, and no call from the cluster reaches them, from a second after their start until one does.
 To them that is a plain restart, as the two runs above show. `hosts_that_were_never_sealed_serve_nothing_where_no_new_node_reaches_them` is expected to fail.
 
 A member whose old disk has served with such snapshots is [fenced or refused](bugs/new-snapshots-sell-without-a-leader.md) once the cluster reaches it.
-But if it has restarted by then, and its Raft log is the earlier, it passes for a plain old disk. Its copies may have that side's writes, in higher epochs than the real ones.
-Log ids cannot tell the two apart, since both sides can draw the same ballot. That would take a history of every registration, which the map does not keep.
-`a_node_that_served_with_snapshots_is_refused_after_a_restart_even_if_its_log_is_the_earlier` is expected to fail.
+That holds after a restart too, by its folder's [provenance](provenance.md).
 
 Snapshots that the cluster holds back [cannot replace it](bugs/new-snapshots-replace-a-live-cluster.md). Those that no call has reached since their start can, since to them it is a lost site.

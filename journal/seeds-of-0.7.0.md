@@ -44,7 +44,7 @@ There was time for 55,000 of the 100,000 seeds. All ran on `057679c3`.
 | 6779, 11467, 13073, 19443, 32610, 36191, 1000000145 | No leader is elected again. | [An old, blank disk takes the votes of a recovered cluster.](bugs/new-runs-of-another-lineage.md) Each trace has a recovery, then such a disk, then a claimed vote. No fix was run against them. |
 | 38866 | Two maps have one version. | Two of five voters get old disks, in a cluster with three copies. |
 
-A run from seed 55000 on `02238e62` was stopped after about 35,000 seeds. Six ended without a healthy cluster, and are not traced: 57605, 61318, 77234, 77788, 79992 and 89601.
+A run from seed 55000 on `02238e62` was stopped after about 35,000 seeds. Six ended without a healthy cluster, and were [traced later](bugs/new-runs-of-another-lineage.md): 57605, 61318, 77234, 77788, 79992 and 89601.
 
 ### Seed 38866
 

@@ -111,7 +111,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [Merges, checkpoints and scrubbers kept large buffers that nothing counted](new-storage-keeps-large-buffers.md) |
 | 3 | Open | [Small changes to large values on disk take a lagging replica past its memory bound](new-small-changes-load-large-values.md) |
 | 3 | Partly fixed | [Identity tests failed on slow starts in CI](new-slow-starts-in-ci.md) |
-| 3 | Open | [An old, blank disk took the votes of a recovered cluster](new-runs-of-another-lineage.md) |
+| 3 | Fixed | [An old, blank disk took the votes of a recovered cluster](new-runs-of-another-lineage.md) |
 | 3 | Fixed | [The recorder gives up a scan that is getting on](new-recorder-gives-up-its-scan.md) |
 | 3 | Fixed | [A former disk's mark stopped partitions if it came during the load](new-mark-during-the-load.md) |
 | 3 | Fixed | [Two checks of phpredis failed on a crowded machine](new-library-checks-on-a-crowded-machine.md) |

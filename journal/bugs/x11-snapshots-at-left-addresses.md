@@ -9,6 +9,6 @@ Snapshots that run alone raise their terms and versions, but not that count, so 
 A registered process that such a roster lacks exits, and no process registers in a map with a lower count than it has heard of.
 Nothing is written to the folder, since a node may be moved back to its address.
 
-**Cost.** Each member calls up to 64 more addresses, twice a second. Older addresses, and those left before cluster version 2, are not called.
+**Cost.** Each member calls up to 64 more addresses, twice a second. Those left before cluster version 2 are not called. From version 3 the map [keeps the older ones too](../old-machines.md#calling-every-address-that-was-left).
 
 **Test.** `snapshots_do_not_serve_at_the_addresses_that_their_nodes_left_one_by_one`.

@@ -125,6 +125,32 @@ fn a_member_whose_old_disk_has_served_with_snapshots_is_fenced() {
 }
 
 #[test]
+fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_has_restarted_since() {
+    let (mut live, mut old) = move_in_turn(2);
+    // Each of these raises the real cluster's term, so that its log is the later.
+    for _ in 0..2 {
+        live.start_all().unwrap();
+        live.settle();
+        live.kill_all().unwrap();
+    }
+    live.take_data_from(&old, 2);
+    live.start(2).unwrap();
+    old.start_each(0..2);
+    until("they serve", || has_registered(&live, 2) && (0..2).all(|id| has_registered(&old, id)));
+    old.sell(0, "apart");
+    old.kill_all().unwrap();
+    live.kill(2).unwrap();
+
+    live.start_all().unwrap();
+    until("it serves or is fenced", || live.status_of(2).fenced || has_registered(&live, 2));
+    assert!(live.status_of(2).fenced, "it passes for a plain old disk");
+    live.wipe(2);
+    live.start(2).unwrap();
+    live.settle();
+    live.assert_is_sold(0, "sold");
+}
+
+#[test]
 fn snapshots_that_the_cluster_holds_back_do_not_advise_replacing_it() {
     let (mut live, mut old) = move_in_turn(1);
     live.start_all().unwrap();

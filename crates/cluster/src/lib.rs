@@ -40,7 +40,7 @@ pub use load::{
 };
 pub use map::{
     CLUSTER_VERSION, MAX_PARTITIONS, MAX_USERS_BYTES, Map, MoveCounts, OLDEST_PEER_VERSION,
-    UserChanges, UserRecord, Users,
+    Provenance, Registrations, UserChanges, UserRecord, Users,
 };
 pub use member::{Member, MemberState, NodeInfo};
 pub use partition::{Move, Partition, Placement, Step, is_majority};

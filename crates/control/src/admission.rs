@@ -155,6 +155,8 @@ impl Admission {
             incarnation: self.feed.latest().map.incarnation_of(self.info.id, self.run).unwrap_or(0),
             standing: self.identity.standing(),
             roster: self.directory.roster(),
+            provenance: self.identity.provenance(),
+            has_unaccounted_runs: self.identity.has_unaccounted_runs(),
             heard_departures: self.heard_departures(),
             abandoned: self.abandoned_addresses(),
             has_run_elsewhere: self.identity.has_run_elsewhere,

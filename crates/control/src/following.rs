@@ -13,6 +13,7 @@ use crate::node::Node;
 use crate::peers::CallError;
 use crate::storage::{Change, FOUNDING};
 use crate::types::Applied;
+use crate::verdict::Consequence;
 use crate::wire::{HELD_CALL_PATIENCE, Reply, Request};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -67,6 +68,25 @@ pub async fn label_data(node: &Node, map: &Map) -> Result<(), Error> {
     let new = map.lineage().filter(|&it| node.store.state().data_lineage.as_ref() != Some(it));
     let Some(lineage) = new else { return Ok(()) };
     node.store.change_and_sync(Change::DataLineage(lineage.clone())).await.map_err(Error::raft)
+}
+
+/// Notes under which registrations the folder serves, or fences it if it has served under foreign
+/// ones (N3). A peer that was behind may have admitted it.
+///
+/// Only the first map waits for the disk, since a slow one must not hold up a failover (H2).
+pub async fn note_provenance(node: &Node, map: &Map) -> Result<(), Error> {
+    let noted = node.identity.provenance();
+    let Some(new) = map.provenance(node.id).filter(|&it| Some(it) != noted) else { return Ok(()) };
+    if noted.is_some_and(|it| map.registrations().disown(&it, map.departures())) {
+        node.admission.consequence.set(Consequence::Forked).ok();
+        return std::future::pending().await;
+    }
+    let change = Change::Provenance(new);
+    let is_first = *node.process.incarnation.borrow() == 0;
+    match is_first {
+        true => node.store.change_and_sync(change).await.map_err(Error::raft),
+        false => node.store.change(change, None).await.map_err(Error::raft),
+    }
 }
 
 /// Stores a map in which this node has gained a copy, before the copy can acknowledge a write. A

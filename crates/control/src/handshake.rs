@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use braidstream_cluster::NodeInfo;
+use braidstream_cluster::{NodeInfo, Provenance};
 use braidstream_config::ClusterId;
 use braidstream_replication::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,12 @@ pub struct Introduction {
     pub incarnation: Incarnation,
     pub standing: Standing,
     pub roster: Arc<Roster>,
+    /// That of its data folder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provenance: Option<Provenance>,
+    /// Its Raft file has heard of runs that the provenance does not account for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unaccounted_runs: bool,
     /// The most committed moves and removals that a peer has shown it. Its roster may lack them.
     #[serde(default)]
     pub heard_departures: u64,
@@ -105,6 +111,8 @@ pub enum Denial {
     BothBehind,
     #[error("node {0} runs a version from before the cluster's upgrade")]
     EarlierVersion(NodeId),
+    #[error("node {0} has missed a move or removal, and first drops the end of its Raft log")]
+    Rewinding(NodeId),
 }
 
 impl From<Denial> for io::Error {

@@ -4,7 +4,7 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use braidstream_cluster::{Lineage, LineageId, Map, NodeInfo};
+use braidstream_cluster::{Lineage, LineageId, Map, NodeInfo, Provenance};
 use tokio::sync::Mutex;
 
 use crate::feed::Feed;
@@ -133,6 +133,14 @@ impl Identity {
     pub fn newest_map(&self) -> Map {
         let heard = self.feed.latest();
         if heard.log_id >= self.at_start.log_id { heard.map } else { self.at_start.map.clone() }
+    }
+
+    pub fn provenance(&self) -> Option<Provenance> {
+        self.store.state().provenance
+    }
+
+    pub fn has_unaccounted_runs(&self) -> bool {
+        self.store.state().unaccounted_from.is_some()
     }
 
     pub fn committed_departures(&self) -> u64 {

@@ -90,6 +90,7 @@ impl Supervisor {
                 consequence = node.admission.consequence.wait() => match consequence.clone() {
                     Consequence::Fence(by) => self.restart(|stored| stored.fence(by)).await?,
                     Consequence::Forked => self.restart(Stored::fence_as_forked).await?,
+                    Consequence::Rewind => self.rewind().await?,
                     Consequence::Begin(lineage) => self.begin(lineage).await?,
                     Consequence::Outbid => self.rejoin().await?,
                     Consequence::Removed => return Err(Error::Removed),
@@ -156,6 +157,19 @@ impl Supervisor {
                 edit(stored);
             })
         };
+        self.nodes.send_replace(start_node(&self.process, Feed::default(), reopen).await?);
+        Ok(())
+    }
+
+    /// Its feed may be that of old snapshots too, so nothing of it is kept.
+    async fn rewind(&self) -> Result<(), Error> {
+        // The data path of a process that has just registered needs its feed.
+        if *self.process.incarnation.borrow() != 0 {
+            return self.rejoin().await;
+        }
+        let old = self.nodes.borrow().clone();
+        old.stopped.cancel();
+        let reopen = move || old.store.reopen(Stored::rewind);
         self.nodes.send_replace(start_node(&self.process, Feed::default(), reopen).await?);
         Ok(())
     }

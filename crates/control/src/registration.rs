@@ -51,6 +51,7 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
             it.incarnation = incarnation;
         });
         following::label_data(&node, map).await?;
+        following::note_provenance(&node, map).await?;
         following::keep_new_copies(&node, &kept, &applied).await?;
         publish(&node, map);
         if *process.incarnation.borrow() == 0 {

@@ -1,8 +1,9 @@
 //! The part of the map that says who belongs to the cluster, and where.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use braidstream_cluster::NodeInfo;
+use braidstream_cluster::{NodeInfo, Registrations};
 use braidstream_config::{Config, Member};
 use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,8 @@ pub struct Roster {
     /// The process that last registered as each member.
     #[serde(default)]
     pub registered: BTreeMap<NodeId, RunId>,
+    #[serde(default, skip_serializing_if = "Registrations::is_empty")]
+    pub registrations: Arc<Registrations>,
 }
 
 impl Roster {
@@ -48,6 +51,7 @@ impl Roster {
             departures: map.departures(),
             committed_departures: if is_committed { map.departures() } else { 0 },
             registered: registered.map(|it| (it.info.id, it.token)).collect(),
+            registrations: map.registrations().clone(),
         })
     }
 

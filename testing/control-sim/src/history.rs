@@ -59,6 +59,8 @@ struct Order {
     /// Where an operator has put nodes of this lineage, at any time.
     machines: BTreeSet<MachineId>,
     has_begun: bool,
+    /// A machine of it that has run with old snapshots.
+    forked: Option<MachineId>,
     maps: Maps,
     incarnations: BTreeSet<Incarnation>,
 }
@@ -72,6 +74,7 @@ impl Order {
             survivors: BTreeMap::new(),
             machines,
             has_begun: false,
+            forked: None,
             maps: Maps::default(),
             incarnations: BTreeSet::new(),
         }
@@ -153,6 +156,11 @@ impl History {
         let mut orders = self.0.lock();
         let order = orders.0.iter_mut().rfind(|order| order.site == site && order.has_begun);
         order.expect("the site has a cluster").machines.insert(machine);
+    }
+
+    /// The folder of `machine` has run with old snapshots of the only lineage.
+    pub fn allow_fencing(&self, machine: MachineId) {
+        self.0.lock().0[0].forked = Some(machine);
     }
 
     /// The site's newest lineage that any node has begun.
@@ -255,7 +263,8 @@ impl History {
         };
         // A founding counts only from its first map, since an emptied disk can undo it until then.
         let index = orders.position(lineage.id).inspect(|&index| orders.begin(index, lineage));
-        if matches!(standing, Standing::Fenced { .. }) {
+        let has_forked = index.is_some_and(|own| orders.0[own].forked == Some(process.machine));
+        if matches!(standing, Standing::Fenced { .. }) && !has_forked {
             assert!(
                 index.is_some_and(|own| orders.0.iter().any(|it| it.fences(&orders.0[own]))),
                 "machine {} was fenced, though no command replaced its lineage: {standing:?}",

@@ -19,6 +19,7 @@ mod recover;
 mod regions;
 mod restarts;
 mod settle;
+mod snapshots;
 mod story;
 mod tally;
 mod wiretap;
@@ -27,5 +28,6 @@ mod world;
 
 pub use five_copies::{FIRST_FIVE_COPY_SEED, FIRST_SLOW_DISK_SEED};
 pub use regions::FIRST_REGION_SEED;
+pub use snapshots::FIRST_SNAPSHOT_SEED;
 pub use story::run;
 pub use tally::{Event, Tally};

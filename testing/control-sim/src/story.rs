@@ -9,9 +9,13 @@ use crate::five_copies::{FIRST_FIVE_COPY_SEED, change_copy_count, outlast_failur
 use crate::history::Site::Main;
 use crate::tally::{self, Tally};
 use crate::world::{CHECK_INTERVAL, World};
-use crate::{disasters, five_copies, names, regions, restarts};
+use crate::{disasters, five_copies, names, regions, restarts, snapshots};
 
 pub async fn run(seed: u64) -> Tally {
+    if seed >= snapshots::FIRST_SNAPSHOT_SEED {
+        snapshots::run_with_snapshots(found(3, 3).await).await;
+        return tally::take();
+    }
     if seed >= five_copies::FIRST_SLOW_DISK_SEED {
         five_copies::wait_for_a_slow_disk(found(5, 5).await).await;
         return tally::take();

@@ -45,6 +45,8 @@ pub enum Event {
     StoppedAsMoved,
     StoppedAsSuperseded,
     StoppedAsRemoved,
+    FencedAfterSnapshots,
+    CaughtUpAfterSnapshots,
 }
 
 #[derive(Default)]
@@ -64,6 +66,8 @@ impl Tally {
         let rare = ["AbandonedRecoveryNamed", "Burst", "DemotedVoterRestarted"];
         let events = Event::iter().map(|it| format!("{it:?}"));
         let kinds = events.chain(Fault::iter().map(|it| format!("{it:?}")));
+        // That story has seeds of its own.
+        let kinds = kinds.filter(|kind| !kind.ends_with("AfterSnapshots"));
         kinds.filter(|kind| seeds >= 100_000 || !rare.contains(&kind.as_str())).collect()
     }
 

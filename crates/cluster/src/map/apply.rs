@@ -56,7 +56,8 @@ impl Map {
                 self.register_at(info, (*token, *replaces), *other)?
             }
             Command::RaiseClusterVersion(to) => {
-                self.cluster_version = self.cluster_version.max(*to)
+                self.cluster_version = self.cluster_version.max(*to);
+                self.members.clone().keys().for_each(|&node| self.note_registration(node));
             }
             Command::Move(to) => self.move_member(to)?,
             Command::SetLineage(_) if self.lineage.is_some() => return Err(CommandError::Stale),
@@ -166,6 +167,7 @@ impl Map {
         member.token = token;
         member.info.rack.clone_from(&info.rack);
         member.slow = None;
+        self.note_registration(info.id);
         Ok(())
     }
 
@@ -250,6 +252,7 @@ impl Map {
             return Err(CommandError::Stale);
         }
         self.note_departure(node);
+        self.forget_registrations(node);
         Arc::make_mut(&mut self.members).remove(&node);
         Arc::make_mut(&mut self.absences).remove(&node);
         Arc::make_mut(&mut self.sizes).capacities.remove(&node);

@@ -3,6 +3,7 @@
 mod addresses;
 mod apply;
 mod recover;
+mod registrations;
 mod sizes;
 mod users;
 
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use braidstream_replication::{Assignment, Incarnation, Millis, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
+pub use self::registrations::{Provenance, Registrations};
 pub use self::users::{MAX_USERS_BYTES, UserChanges, UserRecord, Users};
 use crate::{
     ClockLeads, FULL_WEIGHT, Lineage, LowWeight, Member, MemberState, Partition, Policy, Slowness,
@@ -55,6 +57,8 @@ pub struct Map {
     given_up: Arc<BTreeSet<NodeId>>,
     abandoned_addresses: Arc<BTreeSet<(NodeId, String)>>,
     departures: Arc<addresses::Departures>,
+    #[serde(skip_serializing_if = "Registrations::is_empty")]
+    registrations: Arc<Registrations>,
     absences: Arc<BTreeMap<NodeId, Millis>>,
     /// Unix time minus cluster time, in milliseconds.
     clock_lag: i64,

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use braidstream_cluster::{
-    Command, CommandError, Map, MemberState, NodeInfo, PartitionStep, Rebalance, Step, voters,
+    Command, CommandError, Lineage, LineageId, Map, MemberState, NodeInfo, PartitionStep,
+    Rebalance, Step, voters,
 };
 use braidstream_replication::{Appointment, NodeId};
 
@@ -208,19 +209,101 @@ fn a_heartbeat_from_before_a_move_does_not_bring_the_node_back() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug:")]
-fn an_address_that_a_node_left_is_watched_however_many_moves_follow() {
+/// Three members, of which nodes 0 and 1 are dead, and so can be moved.
+fn with_movable_members(version: u32) -> Map {
     let mut map = World::running(3, 1).map;
-    map.apply(&Command::RaiseClusterVersion(2)).unwrap();
+    map.apply(&Command::RaiseClusterVersion(version)).unwrap();
     (0..2).for_each(|node| set_state(&mut map, node, MemberState::Down));
-    let is_watched = |map: &Map| map.abandoned_addresses().contains(&(0, info(0).control_address));
-    map.apply(&Command::Move(NodeInfo { id: 0, ..info(7) })).unwrap();
-    assert!(is_watched(&map));
-    for host in 10..74 {
-        map.apply(&Command::Move(NodeInfo { id: 1, ..info(host) })).unwrap();
+    map
+}
+
+fn move_in_turn(map: &mut Map, id: NodeId, hosts: std::ops::Range<NodeId>) {
+    hosts.for_each(|host| map.apply(&Command::Move(NodeInfo { id, ..info(host) })).unwrap());
+}
+
+/// What these members call in these rounds.
+fn called(map: &Map, callers: &[NodeId], rounds: std::ops::Range<usize>) -> usize {
+    let calls = rounds.flat_map(|round| callers.iter().map(move |&caller| (caller, round)));
+    let mut addresses = map.abandoned_addresses();
+    addresses.extend(calls.flat_map(|(caller, round)| map.older_addresses(caller, round)));
+    addresses.len()
+}
+
+#[test]
+fn an_address_that_a_node_left_is_watched_however_many_moves_follow() {
+    let mut map = with_movable_members(3);
+    move_in_turn(&mut map, 1, 10..266);
+    for round in 0..3 {
+        assert_eq!(called(&map, &[0, 1, 2], round..round + 1), 256);
     }
-    assert!(is_watched(&map), "known bug: nobody would fence an old machine there");
+    move_in_turn(&mut map, 1, 266..650);
+    assert_eq!(called(&map, &[2], 0..1), 3 * 64);
+    assert_eq!(called(&map, &[2], 5..14), 640);
+
+    let survivors = Vec::from_iter(map.members().map(|it| it.info.clone()));
+    let recovered = |replaces: &[u64]| {
+        let replaces = replaces.iter().copied().map(LineageId).collect();
+        let mut map = map.clone();
+        map.recover(Lineage { replaces, ..Lineage::new(LineageId(2)) }, &survivors, 1 << 40);
+        called(&map, &[2], 0..9)
+    };
+    assert_eq!((recovered(&[1]), recovered(&[])), (640, 0));
+}
+
+#[test]
+fn a_map_that_nodes_of_0_7_0_share_keeps_what_theirs_does() {
+    let mut map = with_movable_members(2);
+    move_in_turn(&mut map, 1, 10..80);
+    restart(&mut map, 2, 1..3);
+    assert_eq!(called(&map, &[2], 0..9), 64);
+    assert!(map.registrations().is_empty() && map.provenance(2).is_none());
+}
+
+fn restart(map: &mut Map, node: NodeId, tokens: std::ops::Range<u64>) {
+    for token in tokens {
+        let member = map.member(node).unwrap();
+        let (info, replaces) = (member.info.clone(), member.incarnation);
+        map.apply(&Command::Register { info, token: 1000 + token, replaces }).unwrap();
+    }
+}
+
+/// Whether `cluster` disowns the folder of node 2, which last served in `served`.
+fn disowns(cluster: &Map, served: &Map) -> bool {
+    cluster.registrations().disown(&served.provenance(2).unwrap(), cluster.departures())
+}
+
+#[test]
+fn a_folder_is_disowned_if_it_or_a_peer_registered_apart_from_the_cluster() {
+    let snapshot = with_movable_members(3);
+    let mut real = snapshot.clone();
+    move_in_turn(&mut real, 1, 10..11);
+    for restarts in [0, 1, 3] {
+        let mut real = real.clone();
+        [0, 2].into_iter().for_each(|node| restart(&mut real, node, 0..restarts));
+        assert!(!disowns(&real, &snapshot));
+        for node in [0, 2] {
+            let mut fork = snapshot.clone();
+            restart(&mut fork, node, 50..51);
+            assert!(disowns(&real, &fork) && !disowns(&fork, &real));
+        }
+    }
+}
+
+#[test]
+fn only_its_own_nodes_restarts_make_a_folder_too_old_to_be_known() {
+    let mut old = with_movable_members(3);
+    restart(&mut old, 0, 0..1);
+    let mut real = old.clone();
+    restart(&mut real, 0, 1..100);
+    restart(&mut real, 2, 0..15);
+    let moved = |map: &Map| {
+        let mut map = map.clone();
+        move_in_turn(&mut map, 1, 10..11);
+        map
+    };
+    assert!(!disowns(&moved(&real), &old));
+    restart(&mut real, 2, 15..16);
+    assert!(disowns(&moved(&real), &old) && !disowns(&real, &old));
 }
 
 #[test]

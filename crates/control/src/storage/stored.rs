@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use braidstream_cluster::{Lineage, LineageId, MAX_VOTERS};
+use braidstream_cluster::{Lineage, LineageId, MAX_VOTERS, Provenance};
 use braidstream_config::{ClusterId, Config, Member};
 use braidstream_replication::NodeId;
-use openraft::{BasicNode, EntryPayload, Membership};
+use openraft::{BasicNode, EntryPayload, LogIdOptionExt, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::guard::{Run, Runs};
@@ -43,6 +43,13 @@ pub struct Stored {
     pub runs: Runs,
     /// The last run that voted, or was about to, with this disk.
     pub own_run: Option<Run>,
+    /// Set once it has served in this lineage, at cluster version 3 or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provenance: Option<Provenance>,
+    /// Set if a voter has begun a run since that provenance: the index at which the log then ended.
+    /// The run may be that of an old snapshot, and no registration would show it yet (N3).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unaccounted_from: Option<u64>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -73,6 +80,7 @@ pub enum Change {
     Runs(Runs),
     OwnRun(Run),
     DataLineage(Lineage),
+    Provenance(Provenance),
 }
 
 /// The founders that vote in a new cluster, by id.
@@ -104,10 +112,21 @@ impl Stored {
             heard: Applied::default(),
             runs: Runs::default(),
             own_run: None,
+            provenance: None,
+            unaccounted_from: None,
         }
     }
 
     pub fn apply(&mut self, change: Change) {
+        self.unaccounted_from = match (&change, self.unaccounted_from) {
+            (Change::Provenance(_), _) => None,
+            (Change::Truncate(from), Some(index)) => Some(index.min(*from)),
+            (Change::Runs(runs), None) if self.runs.covers(runs) => None,
+            (Change::Runs(_) | Change::OwnRun(_), None) if self.provenance.is_some() => {
+                Some(self.last_log().next_index())
+            }
+            (_, unchanged) => unchanged,
+        };
         match change {
             Change::Vote(vote) => self.vote = vote,
             Change::Append(entries) => self.entries.extend(entries),
@@ -124,6 +143,7 @@ impl Stored {
             Change::Heard(_) => {}
             Change::Runs(runs) => self.runs.merge(&runs),
             Change::OwnRun(run) => self.own_run = Some(run),
+            Change::Provenance(provenance) => self.provenance = Some(provenance),
         }
     }
 
@@ -144,6 +164,16 @@ impl Stored {
         if !self.has_history() {
             (self.runs, self.own_run) = Default::default();
         }
+    }
+
+    /// Drops the entries and runs that may come from old snapshots, and counts as an old disk.
+    ///
+    /// Snapshots can draw a ballot of the real cluster, and Raft would then take their entries for
+    /// its own. The disk has missed a committed entry, whose holders have all that came before it.
+    pub fn rewind(&mut self) {
+        let Some(from) = self.unaccounted_from.take() else { return };
+        self.apply(Change::Truncate(from.max(self.snapshot.next_index())));
+        (self.runs, self.own_run) = (Runs::default(), Some(Run::ZERO));
     }
 
     /// Whether this Raft file can be the one that belongs with data of that lineage.
@@ -191,6 +221,8 @@ impl Stored {
             prepared_earlier: Vec::new(),
             runs: Runs::default(),
             own_run: None,
+            provenance: None,
+            unaccounted_from: None,
             snapshot: start,
         };
     }

@@ -5,8 +5,9 @@ use std::thread::sleep;
 use braidstream_cluster::{Command, CommandError, MemberState, NodeInfo};
 use braidstream_replication::NodeId;
 
-use super::cluster::{A_WHILE, Cluster, eventually};
+use super::cluster::{A_WHILE, Cluster, eventually, reserve_port};
 use crate::handshake::Introduction;
+use crate::storage::Change;
 use crate::{Control, Error, node_info};
 
 fn move_to(cluster: &Cluster, spare: NodeId) {
@@ -156,4 +157,54 @@ fn a_move_back_is_not_done_while_the_move_away_is_still_in_the_log() {
         cluster.on(leader, log).unwrap();
         assert_ne!(try_move(&home, ticket), Ok(Ok(())));
     });
+}
+
+fn await_the_latest_version(cluster: &Cluster) {
+    let is_raised = |id| cluster.map(id).cluster_version() == braidstream_cluster::CLUSTER_VERSION;
+    eventually("it is raised", || cluster.all_but(&[]).into_iter().all(is_raised).then_some(()));
+}
+
+#[test]
+fn an_address_is_still_called_a_hundred_moves_later() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.start_all(0..3);
+    await_the_latest_version(&cluster);
+    cluster.kill(2);
+    // Sockets that are bound, and do not listen, keep these addresses from other tests.
+    let places = Vec::from_iter((0..100).map(|_| reserve_port()));
+    for place in &places {
+        let control_address = place.local_addr().unwrap().to_string();
+        let to = NodeInfo { control_address, ..node_info(cluster.configs[2].me()) };
+        eventually("it moves", || cluster.on(0, async |it| it.move_node(to.clone()).await).ok());
+    }
+    // Nobody's config has this one.
+    let old_machine = std::net::TcpListener::bind(places[0].local_addr().unwrap()).unwrap();
+    old_machine.set_nonblocking(true).unwrap();
+    eventually("it is called", || old_machine.accept().ok());
+}
+
+/// Its Raft file is current but for the provenance, as if a peer that was behind had filled it.
+#[test]
+fn a_folder_with_a_foreign_provenance_is_fenced_before_it_serves_although_it_was_admitted() {
+    let mut cluster = Cluster::new(4, 0);
+    cluster.start_all(0..4);
+    await_the_latest_version(&cluster);
+    let mut fork = cluster.map(2);
+    let (info, replaces) = (fork.member(2).unwrap().info.clone(), cluster.incarnation_seen(2, 2));
+    fork.apply(&Command::Register { info, token: 7, replaces }).unwrap();
+    cluster.kill(3);
+    let spare = reserve_port();
+    let control_address = spare.local_addr().unwrap().to_string();
+    let to = NodeInfo { control_address, ..node_info(cluster.configs[3].me()) };
+    eventually("it moves", || cluster.on(0, async |it| it.move_node(to.clone()).await).ok());
+    let noted = || cluster.control(2).node().identity.provenance();
+    let has_noted = || cluster.map(2).departures() == 1 && noted() == cluster.map(2).provenance(2);
+    eventually("it has noted the move", || has_noted().then_some(()));
+    let foreign = Change::Provenance(fork.provenance(2).unwrap());
+    cluster.on(2, async |it| it.node().store.change_and_sync(foreign).await).unwrap();
+
+    cluster.kill(2);
+    cluster.start(2);
+    cluster.await_reason(2, "is fenced");
+    assert!(!cluster.map(2).is_bootstrapped());
 }

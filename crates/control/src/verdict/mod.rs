@@ -10,6 +10,7 @@ use braidstream_cluster::{Lineage, LineageId};
 use braidstream_replication::NodeId;
 
 use crate::handshake::{Denial, Introduction};
+use crate::roster::Roster;
 use crate::standing::Standing::{Blank, Fenced, Founding, Member, Prepared};
 use crate::types::era_of;
 
@@ -24,6 +25,8 @@ pub enum Consequence {
     Fence(Option<Lineage>),
     /// It is fenced because it has served with old snapshots.
     Forked,
+    /// It has not served with old snapshots, but may have voted with them.
+    Rewind,
     /// The lineage that it has prepared has begun on the peer, so every survivor has synced it.
     Begin(LineageId),
     Removed,
@@ -48,6 +51,9 @@ pub fn admission(own: &Introduction, peer: &Introduction) -> Result<(), Denial> 
         return Err(Denial::OtherLineage);
     }
     for (end, other) in [(own, peer), (peer, own)] {
+        if must_rewind(end, other) {
+            return Err(Denial::Rewinding(end.id()));
+        }
         // A later log that lacks a committed entry could win an election, and erase that entry.
         let could_win =
             knows_more_departures(other, end) && end.roster.log_id >= other.roster.log_id;
@@ -116,7 +122,19 @@ fn has_forked(end: &Introduction, other: &Introduction) -> bool {
     let is_later = end.roster.is_committed && end.roster.log_id >= other.roster.log_id;
     let registered = other.roster.registered.get(&end.id());
     let is_unknown = end.incarnation != 0 && registered.is_some_and(|&run| run != end.run);
-    knows_more_departures(other, end) && (is_later || is_unknown)
+    let Roster { registrations, committed_departures, .. } = &*other.roster;
+    let is_disowned =
+        end.provenance.is_some_and(|it| registrations.disown(&it, *committed_departures));
+    knows_more_departures(other, end) && (is_later || is_unknown || is_disowned)
+}
+
+/// A voter takes entries and runs before any process registers, so those leave no provenance.
+fn must_rewind(end: &Introduction, other: &Introduction) -> bool {
+    end.has_unaccounted_runs
+        && end.incarnation == 0
+        && knows_more_departures(other, end)
+        && other.roster.has(&end.info)
+        && !has_forked(end, other)
 }
 
 pub fn consequence(own: &Introduction, peer: &Introduction) -> Option<Consequence> {
@@ -134,6 +152,7 @@ pub fn consequence(own: &Introduction, peer: &Introduction) -> Option<Consequenc
         }
         (Member(lineage), _) => match fencer(own.id(), lineage, peer) {
             Some(by) => Some(Consequence::Fence(Some(by.clone()))),
+            None if must_rewind(own, peer) => Some(Consequence::Rewind),
             None => abandonment(lineage, own, peer).or_else(|| dismissal(lineage, own, peer)),
         },
         // From then on `recover` knows that another lineage may be serving.

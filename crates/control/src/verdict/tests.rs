@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use braidstream_cluster::NodeInfo;
+use braidstream_cluster::{CLUSTER_VERSION, Command, Map, NodeInfo};
 use braidstream_replication::NodeId;
 
 use super::*;
-use crate::roster::Roster;
 use crate::standing::Standing;
 use crate::types::{Ballot, LogId};
 
@@ -96,6 +95,8 @@ impl Process {
             incarnation: self.is_registered.into(),
             standing,
             roster: Arc::new(roster(self.knows)),
+            provenance: None,
+            has_unaccounted_runs: false,
             heard_departures: 0,
             abandoned: BTreeSet::new(),
             has_run_elsewhere: false,
@@ -120,6 +121,7 @@ fn roster(knows: Knows) -> Roster {
     let member = |id| (id, info(id, id == 1 && knows >= Knows::MoveOfNode1));
     let departures = (knows as u64).saturating_sub(Knows::Founding as u64);
     Roster {
+        registrations: Arc::default(),
         log_id: has_map.then_some(log_id),
         is_committed: has_map,
         members: (0..3).filter(|id| !removed.contains(id)).map(member).collect(),
@@ -308,14 +310,31 @@ fn a_notice_that_comes_back_does_not_fence_the_cluster() {
     assert_eq!(consequence(&moved(), &Introduction { standing, ..member(1, FIRST) }), None);
 }
 
-/// See journal/old-machines.md.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_that_served_with_snapshots_is_refused_after_a_restart_even_if_its_log_is_the_earlier() {
-    let (mut forked, mut real) = (member(0, FIRST), moved());
-    Arc::make_mut(&mut real.roster).registered.insert(0, !forked.run);
-    Arc::make_mut(&mut forked.roster).registered.insert(0, forked.run);
+    let only = NodeInfo { client_address: "h:1".into(), ..NodeInfo::default() };
+    let registered = |map: &Map, token| {
+        let (mut map, replaces) = (map.clone(), map.member(0).unwrap().incarnation);
+        map.apply(&Command::Register { info: only.clone(), token, replaces }).unwrap();
+        map
+    };
+    let mut founded = Map::default();
+    founded.apply(&Command::found(vec![only.clone()], 1)).unwrap();
+    founded.apply(&Command::RaiseClusterVersion(CLUSTER_VERSION)).unwrap();
+    let snapshot = registered(&founded, 1);
+    let mut real = moved();
+    let history = registered(&registered(&snapshot, 2), 3);
+    Arc::make_mut(&mut real.roster).registrations = history.registrations().clone();
+
+    let restarted_after = |map: &Map| Introduction {
+        run: 9,
+        incarnation: 0,
+        provenance: map.provenance(0),
+        ..member(0, FIRST)
+    };
+    let (old_disk, forked) =
+        (restarted_after(&snapshot), restarted_after(&registered(&snapshot, 4)));
+    assert_eq!((admission(&real, &old_disk), consequence(&old_disk, &real)), (Ok(()), None));
     assert_eq!(admission(&real, &forked), Err(Denial::Forked(0)));
-    let restarted = Introduction { run: 1, incarnation: 0, ..forked };
-    assert!(admission(&real, &restarted).is_err(), "known bug: it passes for a plain old disk");
+    assert_eq!(consequence(&forked, &real), Some(Consequence::Forked));
 }

@@ -3,7 +3,9 @@
 mod child;
 mod search;
 
-use braidstream_control_sim::{FIRST_FIVE_COPY_SEED, FIRST_REGION_SEED, FIRST_SLOW_DISK_SEED};
+use braidstream_control_sim::{
+    FIRST_FIVE_COPY_SEED, FIRST_REGION_SEED, FIRST_SLOW_DISK_SEED, FIRST_SNAPSHOT_SEED,
+};
 use search::{run_seed, search};
 
 #[test]
@@ -33,6 +35,13 @@ fn four_rebooted_copies_wait_for_a_fifth_whose_disk_is_slow() {
 fn far_regions_keep_their_leader_and_replace_a_lost_one_in_time() {
     let summary = search(FIRST_REGION_SEED..FIRST_REGION_SEED + 80);
     assert!(summary.has_passed_through(&[]), "{summary}");
+}
+
+#[test]
+fn a_member_that_has_run_with_snapshots_is_fenced_or_catches_up() {
+    let summary = search(FIRST_SNAPSHOT_SEED..FIRST_SNAPSHOT_SEED + 80);
+    let kinds = ["FencedAfterSnapshots", "CaughtUpAfterSnapshots"];
+    assert!(summary.has_passed_through(&kinds), "{summary}");
 }
 
 #[test]
