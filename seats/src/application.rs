@@ -9,7 +9,7 @@ use braidstream_replication::{PartitionId, Seqno, State};
 
 use crate::commands::{Executor, for_each_key};
 use crate::pubsub::key_events::{Event, KeyEvents};
-use crate::pubsub::{board, courier, messages};
+use crate::pubsub::{board, courier, messages, unanswered};
 use crate::resp::Protocol;
 use crate::stats;
 use crate::table::{
@@ -95,6 +95,9 @@ impl braidstream_node::Table for Table {
         let (events, lookups) = (txn.events.take(), txn.read_lookups);
         let change = txn.finish().expect("the executor undoes a change that is too large");
         self.events.note_evaluated(change, events);
+        if !published.is_empty() && !change.is_empty() {
+            unanswered::add(call.request.ticket);
+        }
         self.wait_queues.note_evaluated(change);
         // A script may stop at the first key that it lacks. Its others can be read at the same time.
         if self.items.residency.cold().is_some_and(|disk| disk.reads.is_incomplete()) {

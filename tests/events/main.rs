@@ -8,6 +8,7 @@ mod events;
 mod generator;
 mod key_events;
 mod locks;
+mod losses;
 mod messages;
 mod scans;
 mod support;

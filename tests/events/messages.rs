@@ -1,4 +1,4 @@
-use braidstream_rig::{PATIENCE, Rig, show, until};
+use braidstream_rig::{PATIENCE, Rig, show, until, was_closed};
 
 use crate::support::on_each_node;
 
@@ -14,8 +14,11 @@ fn a_pipeline_of_messages_reaches_every_node_in_order_and_one_that_restarts() {
     }
 
     rig.cluster.kill(2).unwrap();
-    until("node 0 publishes", || rig.say("PUBLISH news without") == "1");
-    assert_eq!(subscribers[1].receive(), "message news without");
+    assert!(subscribers.iter_mut().all(|it| was_closed(&it.0.receive())));
+    let mut again = rig.wire(1);
+    again.call("SUBSCRIBE news");
+    until("node 0 publishes", || !rig.say("PUBLISH news without").starts_with('-'));
+    assert_eq!(again.receive(), "message news without");
     rig.cluster.start(2).unwrap();
     rig.cluster.wait_healthy(PATIENCE).unwrap();
     let mut returned = rig.wire(2);
@@ -47,7 +50,7 @@ fn nothing_is_heard_of_a_request_that_is_undone_or_that_no_majority_confirms() {
     (1..3).for_each(|node| rig.cluster.pause(node).unwrap());
     writer.0.send(&["EVAL", hold, "1", &key, "unconfirmed"]).unwrap();
     assert!(writer.receive().starts_with('-'));
-    assert_eq!(subscriber.call("PING"), "pong ");
+    assert!(was_closed(&subscriber.0.receive()), "the change may commit with no message");
 }
 
 #[test]

@@ -142,6 +142,11 @@ impl Control {
         self.lifecycle.node()
     }
 
+    /// Runs a task until the process stops, through every change of its lineage.
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.process.host.spawn_until(&self.process.stopped, task);
+    }
+
     /// Waits until Raft has given this process its incarnation (F2), and the map shows it. A node
     /// that is joining waits here until it has been added.
     pub async fn registered(&self) -> Result<Incarnation, Error> {
@@ -242,16 +247,33 @@ impl Control {
         self.process.outbox.set_vitals(vitals);
     }
 
-    /// Sends an application's note to the other live members, in order and at most once. Never
-    /// waits for the network.
+    /// Sends an application's note to the other live members, in order and at most once. One that
+    /// does not get it [is told](Self::on_missed_broadcast). Never waits for the network.
     pub fn broadcast(&self, note: Vec<u8>) {
-        let map = self.process.map.borrow().clone();
-        self.node().broadcasts.send(&map, &note.into());
+        self.process.outgoing.send(&note.into());
     }
 
-    /// Names the one function that takes the other members' notes. It must not wait.
+    /// Whether notes come faster than some member takes them. If that lasts, they are dropped.
+    pub fn are_broadcasts_behind(&self) -> bool {
+        self.process.outgoing.is_behind()
+    }
+
+    /// Lets the other members know that they have all of this process's notes. Send no more.
+    pub async fn end_broadcasts(&self) {
+        self.process.outgoing.end().await;
+    }
+
+    /// Names the one function that takes the other members' notes. It must not wait. No note leaves
+    /// before this is called.
     pub fn on_broadcast(&self, listener: impl Fn(&[u8]) + Send + Sync + 'static) {
-        self.process.listener.get_or_init(|| Box::new(listener));
+        if self.process.incoming.listener.set(Box::new(listener)).is_ok() {
+            self.spawn(broadcasts::follow_members(self.clone()));
+        }
+    }
+
+    /// Names the one function that hears which member's notes may have been lost. It must not wait.
+    pub fn on_missed_broadcast(&self, listener: impl Fn(NodeId) + Send + Sync + 'static) {
+        self.process.incoming.gap_listener.get_or_init(|| Box::new(listener));
     }
 
     /// The delay that has lasted in this node's vitals, if any.

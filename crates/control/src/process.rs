@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::broadcasts::{Incoming, Outgoing};
 use crate::error::Error;
 use crate::guard::RunId;
 use crate::host::{BootRecord, Host};
@@ -20,8 +21,6 @@ use crate::log_marks::LogMarks;
 use crate::outbox::Outbox;
 use crate::standing::Service;
 use crate::tickets::Tickets;
-
-type Listener = Box<dyn Fn(&[u8]) + Send + Sync>;
 
 pub struct Process {
     pub run: RunId,
@@ -35,8 +34,9 @@ pub struct Process {
     pub outbox: Outbox,
     /// Numbers its requests. Peers refuse a number that falls.
     pub calls: Arc<AtomicU64>,
-    /// Takes the other members' broadcasts.
-    pub listener: OnceLock<Listener>,
+    /// The application's broadcasts.
+    pub outgoing: Outgoing,
+    pub incoming: Incoming,
     /// 0 until this process has registered.
     pub incarnation: watch::Sender<Incarnation>,
     /// The incarnation that it replaced.
@@ -71,7 +71,8 @@ impl Process {
             marks: Mutex::new(marks),
             outbox: Outbox::default(),
             calls: Arc::default(),
-            listener: OnceLock::new(),
+            outgoing: Outgoing::default(),
+            incoming: Incoming::default(),
             incarnation: watch::Sender::new(0),
             predecessor: AtomicU64::new(0),
             was_outbid: AtomicBool::new(false),

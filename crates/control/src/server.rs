@@ -19,7 +19,7 @@ use crate::host::{Caller, Callers, Connection};
 use crate::node::Node;
 use crate::route::Path;
 use crate::wire::{HOLD, Reply, Request};
-use crate::{founding, voter};
+use crate::{broadcasts, founding, voter};
 
 /// From processes that have shown themselves to be of this cluster.
 const MAX_CONNECTIONS: usize = 4096;
@@ -132,11 +132,10 @@ async fn handle(node: &Node, caller: NodeId, request: Request) -> Reply {
         Request::Open => founding::open(node).await,
         Request::SilentFounders => Reply::SilentFounders(founding::silent_founders(node).await),
         Request::Broadcast(notes) => {
-            if let Some(listener) = node.process.listener.get() {
-                notes.iter().for_each(|note| listener(note));
-            }
+            node.process.incoming.deliver(&notes);
             Reply::Nothing
         }
+        Request::Notes(batch) => broadcasts::answer(node, batch).await,
         Request::Upgrade => {
             node.identity.allow_upgrade();
             Reply::Nothing

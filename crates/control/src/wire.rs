@@ -25,6 +25,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::broadcasts::Batch;
 use crate::error::RequestError;
 use crate::guard::Runs;
 use crate::roster::Roster;
@@ -64,8 +65,10 @@ pub enum Request {
     /// Asks the opener to found the cluster (N1).
     Open,
     Ping,
-    /// Notes for the application.
+    /// Notes for the application, before cluster version 3.
     Broadcast(Vec<bytes::Bytes>),
+    /// Numbered notes for the application.
+    Notes(Batch),
     /// Asks which founders do not answer this node.
     SilentFounders,
     /// An operator has run `upgrade` on the caller (N3).

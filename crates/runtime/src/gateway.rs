@@ -68,6 +68,10 @@ impl<T: Table> Gateway for NodeGateway<T> {
         self.control.broadcast(note);
     }
 
+    fn are_broadcasts_behind(&self) -> bool {
+        self.control.are_broadcasts_behind()
+    }
+
     fn note_scan(&self) {
         self.timing.note_scan(Instant::now());
     }

@@ -140,7 +140,8 @@ async fn serve<A: Application, P: ClientPort>(
     let listener = braidstream_net::bind(config.client_listen())?;
     let port: Arc<dyn ClientPort> =
         Arc::new(open_port(PortContext { config: &config, listener, access, gateway })?);
-    let hearer = port.clone();
+    let (hearer, misser) = (port.clone(), port.clone());
+    control.on_missed_broadcast(move |sender| misser.note_missed(sender));
     control.on_broadcast(move |note| hearer.hear(note));
     let budgets = Budgets::new(&settings);
     let readers = read_threads::ReadThreads::new();
@@ -214,6 +215,7 @@ async fn serve<A: Application, P: ClientPort>(
         Some(failed) = tasks.join_next() => return failed?,
     }
     tokio::task::spawn_blocking(move || port.stop()).await?;
+    control.end_broadcasts().await;
     control.stop().await;
     outbox.send(Message::Exit);
     tracing::info!("stopped");

@@ -40,6 +40,8 @@ pub trait ClientPort: Send + Sync + 'static {
     fn note_slow(&self, _request: Request, _body: &[u8], _time: Duration) {}
     /// Takes what another node gave to [`Gateway::broadcast`].
     fn hear(&self, _note: &[u8]) {}
+    /// Some of that node's notes may never arrive. Its later ones come only after this call.
+    fn note_missed(&self, _sender: NodeId) {}
     /// Stops reading, and sends the replies that are owed. The node goes on answering meanwhile.
     fn stop(&self);
 }
@@ -61,7 +63,12 @@ pub trait Gateway: Send + Sync + 'static {
         NodeUsage::default()
     }
     /// Sends a note of up to about 1 MiB to the other live nodes' ports, in order and at most once.
+    /// A port that does not get it [is told](ClientPort::note_missed).
     fn broadcast(&self, _note: Vec<u8>) {}
+    /// Whether notes come faster than some node takes them. Send fewer, or they are dropped.
+    fn are_broadcasts_behind(&self) -> bool {
+        false
+    }
     /// Call it at each step of a scan that fails if actives move. Moves that can wait then do.
     fn note_scan(&self) {}
     /// The reading to date a batch with.

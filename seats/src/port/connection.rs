@@ -221,6 +221,16 @@ impl Connection {
         }
     }
 
+    pub fn is_throttled(&self) -> bool {
+        self.publications.is_throttled()
+    }
+
+    /// The time limit of the requests that it has sent meanwhile starts now.
+    pub fn end_throttle(&mut self, now: Instant) {
+        self.publications.note_caught_up();
+        self.arrivals.note_unblocked(now);
+    }
+
     /// Whether a turn would get anything done.
     pub fn wants_turn(&self) -> bool {
         let Some(socket) = &self.socket else { return false };
@@ -489,6 +499,7 @@ impl Connection {
             && open * self.reply_estimate + self.output.awaited_bytes() < CONNECTION_FLIGHT_BYTES
             && !self.is_output_full()
             && !self.session.is_waiting()
+            && !self.is_throttled()
     }
 
     fn is_output_full(&self) -> bool {

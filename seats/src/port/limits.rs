@@ -63,6 +63,11 @@ pub const LISTED_KEYS: i64 = 100_000;
 /// What one connection's subscriptions may take, with this much for each beside its name.
 pub const SUBSCRIPTION_BYTES: usize = 4 << 20;
 pub const SUBSCRIPTION_OVERHEAD_BYTES: usize = 256;
+/// What a connection may still publish while the other nodes are behind, so that a light publisher
+/// does not wait for another's flood.
+pub const EXCESS_PUBLISHED_BYTES: usize = 16 << 10;
+/// How often a thread asks whether they have caught up.
+pub const THROTTLE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// Admin requests of one thread that may be unanswered.
 pub const THREAD_ADMIN_REQUESTS: usize = 256;
 /// The script cache forgets its oldest scripts past either of these.

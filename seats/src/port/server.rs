@@ -17,9 +17,13 @@ use crate::commands::summarise;
 use crate::port::shared::{Shared, ThreadShare};
 use crate::port::worker::{Message, Worker};
 use crate::port::{Counters, Topology, acceptor};
+use crate::pubsub::courier::{self, Audience, drop_subscribers};
+use crate::pubsub::unanswered;
 
 /// The most that tickets can tell apart.
 const MAX_THREADS: usize = 1 << u8::BITS;
+/// A broadcast with no messages says that its sender has lost some.
+const LOST_MESSAGES: &[u8] = &[];
 
 #[derive(Clone)]
 pub struct Config {
@@ -96,6 +100,10 @@ impl Port {
 
 impl ClientPort for Port {
     fn deliver(&self, thread: usize, answers: Vec<Answer>) {
+        if unanswered::settle(&answers) {
+            drop_subscribers(Audience::Messages, "a write that published was answered AMBIGUOUS");
+            self.shared.gateway.broadcast(LOST_MESSAGES.into());
+        }
         self.shared.threads[thread].outbox.send(Message::Answers(answers));
     }
 
@@ -106,19 +114,19 @@ impl ClientPort for Port {
     fn set_cut_off_from(&self, members: &[u32]) {
         *self.shared.cut_off_from() = members.to_vec();
         if !members.is_empty() {
-            crate::pubsub::courier::drop_subscribers();
+            drop_subscribers(Audience::All, "this node is cut off");
         }
     }
 
     fn note_removed(&self) {
         self.shared.note_removed();
-        crate::pubsub::courier::drop_subscribers();
+        drop_subscribers(Audience::All, "this node has been removed");
     }
 
     fn set_fenced(&self, is_fenced: bool) {
         self.shared.set_fenced(is_fenced);
         if is_fenced {
-            crate::pubsub::courier::drop_subscribers();
+            drop_subscribers(Audience::All, "this node is fenced");
         }
     }
 
@@ -139,7 +147,15 @@ impl ClientPort for Port {
     }
 
     fn hear(&self, messages: &[u8]) {
-        crate::pubsub::courier::send_messages(messages);
+        match messages {
+            LOST_MESSAGES => drop_subscribers(Audience::Broadcasts, "another node lost messages"),
+            _ => courier::send_messages(messages),
+        }
+    }
+
+    fn note_missed(&self, sender: u32) {
+        let reason = format_args!("not all broadcasts of node {sender} are known to have arrived");
+        drop_subscribers(Audience::Broadcasts, reason);
     }
 
     /// Waits at most 3 s.

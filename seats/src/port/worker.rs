@@ -108,6 +108,8 @@ pub(crate) struct Worker {
     /// Connections that were stalled on a large reply when last reviewed.
     stalled: BTreeSet<usize>,
     next_stall_check: Instant,
+    /// Connections that wait for the other nodes to take their messages.
+    throttled: BTreeSet<usize>,
     buffer_bytes: usize,
     scratch: Box<[u8]>,
     next_sweep: Instant,
@@ -132,7 +134,9 @@ impl EventLoop for Worker {
         };
         let has_plenty = self.dispatch.shared.budget.has_plenty();
         let long_turn = self.long_requests.next_turn(has_plenty, self.dispatch.now);
-        let deadline = [long_turn, self.dispatch.next_timeout()]
+        let throttle_check =
+            self.throttled.first().map(|_| self.dispatch.now + THROTTLE_CHECK_INTERVAL);
+        let deadline = [long_turn, throttle_check, self.dispatch.next_timeout()]
             .into_iter()
             .flatten()
             .fold(deadline, Ord::min);
@@ -146,6 +150,7 @@ impl EventLoop for Worker {
         self.give_turns();
         self.give_long_requests_turns();
         self.release_held();
+        self.release_throttled();
         self.dispatch.time_out_waiters();
         self.dispatch.send_batches_if_due();
         if self.dispatch.now >= self.next_sweep {
@@ -182,6 +187,7 @@ impl Worker {
             touched: Vec::new(),
             stalled: BTreeSet::new(),
             next_stall_check: Instant::now(),
+            throttled: BTreeSet::new(),
             buffer_bytes: 0,
             scratch: vec![0; READ_BYTES].into(),
             next_sweep: Instant::now(),
@@ -404,6 +410,20 @@ impl Worker {
         }
     }
 
+    fn release_throttled(&mut self) {
+        if self.throttled.is_empty() || self.dispatch.shared.gateway.are_broadcasts_behind() {
+            return;
+        }
+        for index in std::mem::take(&mut self.throttled) {
+            if let Some(entry) =
+                self.entries.get_mut(index).filter(|it| it.connection.is_throttled())
+            {
+                entry.connection.end_throttle(self.dispatch.now);
+                entry.touch(index, &mut self.touched);
+            }
+        }
+    }
+
     fn settle_touched(&mut self) {
         let mut touched = std::mem::take(&mut self.touched);
         for index in touched.drain(..) {
@@ -463,6 +483,9 @@ impl Worker {
         }
         if entry.connection.is_stalled_on_large_reply() {
             self.stalled.insert(index);
+        }
+        if entry.connection.is_throttled() {
+            self.throttled.insert(index);
         }
         entry.queue_if_ready(index, &mut self.ready, &mut self.overspent);
     }

@@ -29,6 +29,12 @@ pub struct Topic {
     pub subscribers: Vec<Arc<Subscriber>>,
 }
 
+impl Topic {
+    pub fn can_hear_events(&self) -> bool {
+        can_hear_events(self.kind, fixed_start(self.kind, &self.name))
+    }
+}
+
 #[derive(Default)]
 struct Board {
     /// For each kind, by [`fixed_start`]. So a message meets only the patterns that begin as it does.
@@ -136,9 +142,12 @@ fn fixed_start(kind: Kind, name: &[u8]) -> &[u8] {
     &name[..name.iter().position(is_special).unwrap_or(name.len())]
 }
 
+fn can_hear_events(kind: Kind, start: &[u8]) -> bool {
+    kind != Kind::Shard && key_events::may_start_with(start)
+}
+
 fn counters(kind: Kind, start: &[u8]) -> impl Iterator<Item = &'static AtomicUsize> {
-    let is_about_keys = kind != Kind::Shard && key_events::may_start_with(start);
-    [&TOPICS].into_iter().chain(is_about_keys.then_some(&KEY_TOPICS))
+    [&TOPICS].into_iter().chain(can_hear_events(kind, start).then_some(&KEY_TOPICS))
 }
 
 #[cfg(test)]

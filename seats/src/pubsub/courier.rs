@@ -1,5 +1,6 @@
 //! The thread that takes messages and changes to their subscribers. Nobody waits for it.
 
+use std::fmt::Display;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, mpsc};
 use std::thread;
@@ -7,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use braidstream_node::panics::contain;
 
+use super::Kind;
 use super::board::{self, Topic};
-use super::key_events::KeyEvents;
+use super::key_events::{self, KeyEvents};
 use super::mailbox::{Mailbox, waiting_bytes};
 use super::messages::{self, Message};
 use crate::commands::glob;
@@ -88,7 +90,7 @@ fn run(parcels: &mpsc::Receiver<Parcel>) {
             }
             if contain(|| parcel.for_each(&mut channel, |message| round.deliver(message))).is_err()
             {
-                drop_subscribers();
+                drop_subscribers(Audience::All, "delivering a message caused a panic");
             }
             QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed);
             if started.elapsed() > LONGEST_ROUND {
@@ -103,17 +105,45 @@ fn run(parcels: &mpsc::Receiver<Parcel>) {
 }
 
 fn give_up(parcels: &mpsc::Receiver<Parcel>) {
-    tracing::warn!("messages come faster than they can be delivered; dropping all subscribers");
     parcels.try_iter().for_each(|parcel| _ = QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed));
     HAS_OVERFLOWED.store(false, Relaxed);
-    drop_subscribers();
+    drop_subscribers(Audience::All, "messages come faster than they can be delivered");
 }
 
-/// A closed connection tells a subscriber that it has missed something.
-pub fn drop_subscribers() {
-    for subscriber in board::all_topics().iter().flat_map(|topic| &topic.subscribers) {
-        subscriber.mailbox.close();
-        subscriber.mailbox.wake();
+/// Those who could have heard what was lost.
+#[derive(Clone, Copy)]
+pub enum Audience {
+    All,
+    /// Of another node's `PUBLISH`.
+    Broadcasts,
+    /// Of this node's `PUBLISH` or `SPUBLISH`.
+    Messages,
+    Events,
+}
+
+impl Audience {
+    fn includes(self, topic: &Topic) -> bool {
+        let is_sharded = topic.kind == Kind::Shard;
+        match self {
+            Self::All => true,
+            Self::Broadcasts => !is_sharded && !key_events::is_only_for_events(&topic.name),
+            Self::Messages => is_sharded || Self::Broadcasts.includes(topic),
+            Self::Events => topic.can_hear_events(),
+        }
+    }
+}
+
+/// A closed connection tells a subscriber that it may have missed something.
+pub fn drop_subscribers(audience: Audience, reason: impl Display) {
+    let mut closed = 0;
+    for topic in board::all_topics().iter().filter(|topic| audience.includes(topic)) {
+        for subscriber in topic.subscribers.iter().filter(|it| it.mailbox.close()) {
+            subscriber.mailbox.wake();
+            closed += 1;
+        }
+    }
+    if closed > 0 {
+        tracing::warn!(closed, %reason, "closing subscribers, who may have missed messages");
     }
 }
 

@@ -10,6 +10,7 @@ use braidstream_replication::Seqno;
 use braidstream_replication::codec::{Reader, put_bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::courier::{self, Audience};
 use super::messages::Message;
 
 const KEYSPACE: &[u8] = b"__keyspace@0__:";
@@ -204,6 +205,22 @@ impl StagedEvents {
     pub fn memory_bytes(&self) -> usize {
         self.staged_bytes
     }
+}
+
+impl Drop for StagedEvents {
+    /// A snapshot has replaced the table, or its copy has left. The changes may have committed.
+    fn drop(&mut self) {
+        if self.staged.iter().any(|(_, it)| !it.events.bytes.is_empty() || it.events.has_overflowed)
+        {
+            let reason = "a copy was replaced before it had applied its own changes";
+            courier::drop_subscribers(Audience::Events, reason);
+        }
+    }
+}
+
+/// Whether a channel or a pattern is meant for events, and not for `PUBLISH`.
+pub fn is_only_for_events(name: &[u8]) -> bool {
+    [&b"__keyspace@"[..], b"__keyevent@", b"__key*__:"].iter().any(|it| name.starts_with(it))
 }
 
 /// Whether a channel that starts with `start` can be one of these.

@@ -61,8 +61,9 @@ impl Mailbox {
         Some(std::mem::take(&mut mail.bytes))
     }
 
-    pub fn close(&self) {
-        *self.mail.lock() = None;
+    /// Returns whether it was open.
+    pub fn close(&self) -> bool {
+        self.mail.lock().take().is_some()
     }
 }
 

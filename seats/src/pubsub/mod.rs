@@ -4,6 +4,8 @@
 //! has committed. [`key_events`] wait beside its change, until this node has applied that. Both
 //! go to the [`courier`], which finds their subscribers on the [`board`] and fills each one's
 //! [`mailbox`]. Until somebody subscribes, there is no courier and nothing is copied.
+//!
+//! Wherever a message or an event may be lost, those who could have heard it are disconnected.
 
 pub(crate) mod board;
 pub(crate) mod courier;
@@ -11,6 +13,7 @@ pub(crate) mod key_events;
 pub(crate) mod lister;
 pub(crate) mod mailbox;
 pub(crate) mod messages;
+pub(crate) mod unanswered;
 
 /// What a subscription names.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -18,7 +18,6 @@ pub use self::leader::Leader;
 pub use self::run_record::RunRecord;
 pub use self::voter::{ReplyFilter, Voter};
 use crate::admission::Admission;
-use crate::broadcasts::Broadcasts;
 use crate::error::Error;
 use crate::feed::Feed;
 use crate::guard::RunId;
@@ -46,7 +45,6 @@ pub struct Node {
     pub admission: Arc<Admission>,
     pub route: Route,
     pub feed: Feed,
-    pub broadcasts: Arc<Broadcasts>,
     pub voter: Voter,
     /// Set while this node acts as the leader.
     pub leader: Mutex<Option<Arc<Leader>>>,
@@ -77,7 +75,6 @@ impl Node {
                 ..Settings::default()
             },
             route: Route::default(),
-            broadcasts: Arc::new(Broadcasts::new(id, peers.clone())),
             voter: Voter::new(founders),
             runs: Arc::new(RunRecord::new(store.clone())),
             leader: Mutex::new(None),

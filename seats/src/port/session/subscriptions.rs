@@ -22,7 +22,7 @@ pub(super) struct Subscriptions {
     names: [BTreeSet<Vec<u8>>; 3],
     pub bytes: usize,
     /// The view's count when the sharded channels were last checked.
-    reshuffles: Option<u64>,
+    reshuffles: u64,
 }
 
 impl Subscriptions {
@@ -68,7 +68,8 @@ fn kind_of(command: &[u8], verb: &str) -> Kind {
 }
 
 pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    let kind = kind_of(&args[0], "subscribe");
+    let (kind, reshuffles) =
+        (kind_of(&args[0], "subscribe"), sink.dispatch.shared.view().reshuffles);
     if kind == Kind::Shard {
         check_slot(args.skip(1), &sink.dispatch.shared)?;
     } else if sink.dispatch.shared.is_removed() {
@@ -80,7 +81,7 @@ pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> R
     let outcome = args.skip(1).iter().try_for_each(|name| {
         let subscriptions = session.subscriptions.get_or_insert_with(|| {
             let mailbox = Arc::new(Mailbox::new(session.protocol, account.clone(), sink.waker()));
-            Box::new(Subscriptions { mailbox, names: <_>::default(), bytes: 0, reshuffles: None })
+            Box::new(Subscriptions { mailbox, names: <_>::default(), bytes: 0, reshuffles })
         });
         subscriptions.add(kind, name)?;
         session.confirm(kind, "subscribe", Some(name), sink.output);
@@ -191,11 +192,15 @@ impl Session {
     pub fn leave_moved_channels(&mut self, shared: &Shared, output: &mut Output) {
         let Some(subscriptions) = &mut self.subscriptions else { return };
         let view = shared.view();
-        if subscriptions.reshuffles.replace(view.reshuffles) == Some(view.reshuffles) {
+        let checked = std::mem::replace(&mut subscriptions.reshuffles, view.reshuffles);
+        if checked == view.reshuffles {
             return;
         }
         let channels = subscriptions.names[Kind::Shard as usize].iter();
-        let moved = channels.filter(|name| view.myself_if_serving(key_slot(name)).is_none());
+        // One that has left and come back has missed what was published meanwhile.
+        let has_left =
+            |slot| view.myself_if_serving(slot).is_none() || view.has_left_since(slot, checked);
+        let moved = channels.filter(|name| has_left(key_slot(name)));
         let moved = Vec::from_iter(moved.cloned());
         // These do nothing about a `sunsubscribe`, but notice if their connection ends.
         let is_named = |name| self.identity.library.starts_with(name);

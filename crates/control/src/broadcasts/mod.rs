@@ -1,0 +1,85 @@
+//! An application's notes to all the other nodes. Each arrives once and in order, or else the
+//! application there is told that it may have missed some.
+//!
+//! A process numbers its notes, so a call can be repeated and a gap is seen. Only a process that
+//! stops cleanly says which note was its last. So any other end of a member counts as a gap.
+
+mod incoming;
+mod outgoing;
+
+use std::time::Duration;
+
+use braidstream_cluster::{Map, MemberState};
+use braidstream_replication::NodeId;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::incoming::Incoming;
+pub use self::outgoing::Outgoing;
+use crate::Control;
+use crate::guard::RunId;
+use crate::node::Node;
+use crate::wire::{Reply, Request};
+
+/// Shorter than the sender's own wait.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The map shows a node as stopped before its port has closed, which can take 3 s.
+const LAST_NOTE_TIME: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Batch {
+    pub sender: NodeId,
+    pub run: RunId,
+    /// Any other node passes it on.
+    pub receiver: NodeId,
+    /// How many notes that process had sent before these.
+    pub first: u64,
+    pub notes: Vec<Bytes>,
+    /// The process is stopping, and sends no more.
+    pub is_last: bool,
+}
+
+pub async fn answer(node: &Node, batch: Batch) -> Reply {
+    if batch.receiver == node.id {
+        node.process.incoming.take(&batch);
+        return Reply::Nothing;
+    }
+    let passed_on = node.peers.call(batch.receiver, Request::Notes(batch), RELAY_TIMEOUT).await;
+    passed_on.unwrap_or(Reply::RelayFailed)
+}
+
+/// Keeps a queue for each live peer, and notices the end of each peer's process.
+pub async fn follow_members(control: Control) {
+    let (mut maps, mut last) = (control.maps(), Map::default());
+    let me = control.process.config.node_id;
+    loop {
+        let map = maps.borrow_and_update().clone();
+        if map.cluster_version() != last.cluster_version() {
+            // New queues report what an older format may have lost now, and not at the next note.
+            control.process.outgoing.follow(&control, Vec::new());
+        }
+        control.process.outgoing.follow(&control, live_peers(&map, me).collect());
+        for (peer, run) in live_peers(&last, me) {
+            match map.member(peer).filter(|it| it.token == run).map(|it| it.state) {
+                Some(state) if state.is_alive() => {}
+                Some(MemberState::Stopped) => {
+                    let process = control.process.clone();
+                    control.spawn(async move {
+                        tokio::time::sleep(LAST_NOTE_TIME).await;
+                        process.incoming.note_end(peer, run);
+                    });
+                }
+                _ => control.process.incoming.note_end(peer, run),
+            }
+        }
+        last = map;
+        if maps.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+fn live_peers(map: &Map, me: NodeId) -> impl Iterator<Item = (NodeId, RunId)> {
+    let peers = map.members().filter(move |it| it.state.is_alive() && it.info.id != me);
+    peers.map(|it| (it.info.id, it.token))
+}

@@ -1,0 +1,83 @@
+//! A subscriber hears every message, or is disconnected.
+
+use std::time::Duration;
+
+use braidstream_chaos::lab::network::{Path, Plane, Trouble};
+use braidstream_rig::{PATIENCE, Rig, Setup, until, was_closed};
+
+fn is_control_between(path: &Path, a: u32, b: u32) -> bool {
+    path.plane == Plane::Control && path.touches(a) && path.touches(b)
+}
+
+#[test]
+fn a_flood_slows_its_publisher_and_loses_nothing() {
+    const MESSAGES: usize = 100;
+    let lab = Setup::nodes(3).shim_and_proxies().start();
+    let [mut publisher, mut listener] = [1, 2].map(|it| lab.wire(it));
+    listener.call("SUBSCRIBE flood");
+    let delay = Trouble::Delay(Duration::from_millis(20));
+    lab.network.trouble(delay, |path| is_control_between(path, 1, 2));
+    let payload = |n| format!("{n:03}").repeat(300_000);
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            for n in 0..MESSAGES {
+                let reply = publisher.0.call(&["PUBLISH", "flood", &payload(n)]).unwrap();
+                assert_eq!(reply.as_integer(), Some(0));
+            }
+        });
+        for n in 0..MESSAGES {
+            assert!(listener.receive() == format!("message flood {}", payload(n)), "{n} is lost");
+        }
+    });
+}
+
+#[test]
+fn messages_pass_a_lasting_cut_between_two_nodes_once_and_in_order() {
+    let lab = Setup::nodes(3).shim_and_proxies().start();
+    let [mut publisher, mut listener] = [1, 2].map(|it| lab.wire(it));
+    listener.call("SUBSCRIBE news");
+    let mut publish_and_hear = |numbers: std::ops::Range<u32>| {
+        numbers.clone().for_each(|n| assert_eq!(publisher.call(&format!("PUBLISH news {n}")), "0"));
+        numbers.for_each(|n| assert_eq!(listener.receive(), format!("message news {n}")));
+    };
+    publish_and_hear(0..10);
+    // The calls arrive, but their answers do not.
+    lab.network.trouble(Trouble::Cut, |path| is_control_between(path, 1, 2) && path.from == 2);
+    publish_and_hear(10..20);
+    lab.network.trouble(Trouble::Severed, |path| is_control_between(path, 1, 2));
+    publish_and_hear(20..30);
+    lab.network.heal();
+    publish_and_hear(30..40);
+}
+
+#[test]
+fn a_crash_of_another_node_closes_those_who_could_have_heard_its_messages() {
+    let mut rig = Rig::start(3);
+    let owner = rig.active_of("show");
+    let lines =
+        ["SUBSCRIBE news", "PSUBSCRIBE *", "PSUBSCRIBE __keyspace@0__:*", "SSUBSCRIBE show"];
+    let [mut plain, mut pattern, mut of_events, mut sharded] = lines.map(|line| {
+        let mut wire = rig.wire(owner);
+        assert!(!wire.call(line).starts_with('-'));
+        wire
+    });
+    rig.cluster.kill((owner + 1) % 3).unwrap();
+    assert!(was_closed(&plain.0.receive()) && was_closed(&pattern.0.receive()));
+    assert_eq!([of_events.call("PING"), sharded.call("PING")], ["pong "; 2]);
+    rig.wait_for_log(owner, "may have missed messages");
+}
+
+#[test]
+fn a_clean_stop_of_another_node_delivers_its_messages_and_closes_nobody() {
+    let mut rig = Rig::start(3);
+    let (mut publisher, mut listener) = (rig.wire(0), rig.wire(1));
+    listener.call("SUBSCRIBE news");
+    let payload = "x".repeat(100_000);
+    (0..100).for_each(|_| _ = publisher.0.call(&["PUBLISH", "news", &payload]).unwrap());
+    assert!(rig.cluster.stop(0, PATIENCE).unwrap().success());
+    (0..100).for_each(|_| assert_eq!(listener.receive().len(), "message news ".len() + 100_000));
+    // Past the time that the node waits for a stopped peer's last message.
+    std::thread::sleep(Duration::from_secs(6));
+    until("node 2 publishes", || rig.wire(2).call("PUBLISH news later") == "0");
+    assert_eq!(listener.receive(), "message news later");
+}
