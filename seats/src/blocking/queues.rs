@@ -115,7 +115,9 @@ fn wake_for_writes(lines: &SharedLines, txn: &mut Txn) {
         needs.extend(lines.lock().needs_for(&key, last_id));
     }
     for (need, supply) in needs.iter().zip(supplies(&needs, txn).unwrap_or_default()) {
-        lines.lock().wake(need, supply);
+        // A group that has been made anew lacks the consumers that wait. Each joins it by its attempt.
+        let must_rejoin = txn.has_created_group && matches!(need.want, Want::Undelivered(_));
+        lines.lock().wake(need, if must_rejoin { usize::MAX } else { supply });
     }
 }
 

@@ -110,6 +110,8 @@ fn serve(
         Purpose::Start => {}
         _ if has_rival => return Ok(false),
         _ if has_supply() => {}
+        // A group that has been made anew learns of its consumer only by running the command.
+        Purpose::TakeOrWait if needs.iter().any(|it| matches!(it.want, Want::Undelivered(_))) => {}
         Purpose::TakeOrWait => return Ok(false),
         Purpose::TakeOrGiveUp => return call.reply_null_array().map(|()| true),
     }

@@ -51,8 +51,14 @@ pub fn parse_integer(text: &[u8]) -> Option<i64> {
     if negative { 0i64.checked_sub_unsigned(magnitude) } else { i64::try_from(magnitude).ok() }
 }
 
+/// Valkey reads cursors and streams' ids as C strings.
+pub fn before_nul(word: &[u8]) -> &[u8] {
+    word.split(|&byte| byte == 0).next().unwrap_or(word)
+}
+
 /// A cursor, or a part of a stream's id. Valkey takes what `strtoull` does, but for plain negatives.
 pub fn parse_unsigned(word: &[u8]) -> Option<u64> {
+    let word = before_nul(word);
     let text = str::from_utf8(word).ok()?.trim_start_matches(|it| matches!(it, ' ' | '\t'..='\r'));
     match text.strip_prefix('-') {
         None => text.parse().ok(),

@@ -41,6 +41,9 @@ pub enum WriteError {
     WrongType,
 }
 
+/// The expiry of [`Txn::set_overdue`]. No other write of a transaction has one in the past.
+const LONG_AGO: UnixMillis = 1;
+
 /// Which of a collection's parts [`Txn::set_part`] is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
@@ -60,6 +63,8 @@ pub struct Txn<'table, 'scratch> {
     /// Set it to have the keyspace events recorded.
     pub events: Option<KeyEvents>,
     pub(crate) may_write_reserved_keys: bool,
+    /// A stream's consumer group.
+    pub(crate) has_created_group: bool,
     pub(crate) lookups: Lookups,
     /// Those of its lookups that `INFO` counts.
     pub(crate) read_lookups: Lookups,
@@ -145,6 +150,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
             depends_on: 0,
             events: None,
             may_write_reserved_keys: false,
+            has_created_group: false,
             lookups: Lookups::default(),
             read_lookups: Lookups::default(),
         }
@@ -199,6 +205,14 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         } else {
             self.scratch.edit(key, expires_at, |draft| draft.replace(Content::String, value));
         }
+        Ok(())
+    }
+
+    /// Stores a string that is overdue from the start. Whatever finds it next deletes it.
+    pub fn set_overdue(&mut self, key: &[u8], value: &[u8]) -> Result<(), WriteError> {
+        let key = self.key(key);
+        self.check_room(key, value.len(), value.len())?;
+        self.scratch.edit(key, Some(LONG_AGO), |draft| draft.replace(Content::String, value));
         Ok(())
     }
 
@@ -297,9 +311,11 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     pub fn expire_before_overwrite(&mut self, key: &[u8]) {
         let key = self.key(key);
         let deadline = self.base.entry(key).and_then(|entry| entry.expires_at);
-        if deadline.is_some_and(|last| last < self.time.passed())
-            && self.scratch.position(key).is_none()
-        {
+        let is_overdue = match self.scratch.position(key) {
+            Some(at) => self.scratch.writes()[at].expires_at == Some(LONG_AGO),
+            None => deadline.is_some_and(|last| last < self.time.passed()),
+        };
+        if is_overdue {
             self.expire(key);
         }
     }
@@ -479,6 +495,8 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
             if self.is_overdue(self.scratch.writes()[at].draft.last_inherited_deadline()) {
                 self.bury(key);
                 self.notify(Event::HExpired, key.bytes);
+            } else if self.scratch.writes()[at].expires_at == Some(LONG_AGO) {
+                self.expire(key);
             }
             return self.lookups.note(self.scratch.writes()[at].entry(|| base.entry(key)));
         }

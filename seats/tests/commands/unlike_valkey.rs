@@ -100,49 +100,44 @@ fn nogroup_quotes_a_long_key_whole() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn an_id_ends_at_a_nul() {
     let reply = Session::default().say("XADD s 1-1\0x a b");
-    assert_eq!(reply, "1-1", "known bug: the rest is parsed too");
+    assert_eq!(reply, "1-1");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_cursor_ends_at_a_nul() {
     let reply = Session::default().say("HSCAN h 0\0x");
-    assert_eq!(reply, "[0 []]", "known bug: the rest is parsed too");
+    assert_eq!(reply, "[0 []]");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn log_checks_its_arguments() {
     for script in ["redis.log()", "redis.log(99, 'a')"] {
         let reply = Session::default().eval(script, "0");
-        assert!(reply.starts_with('-'), "known bug: {script} is taken");
+        assert!(reply.starts_with('-'), "{script} is taken");
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_seed_past_63_bits_gives_the_same_random_numbers() {
     let script = "math.randomseed(2^63) return math.random(1e6)";
-    assert_eq!(Session::default().eval(script, "0"), "170829", "known bug: the seed saturates");
+    assert_eq!(Session::default().eval(script, "0"), "170829");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_random_numbers_bound_is_cut_to_32_bits() {
     let script = "math.randomseed(5) return math.random(2^32 + 100)";
-    assert_eq!(Session::default().eval(script, "0"), "53", "known bug: the whole bound is used");
+    assert_eq!(Session::default().eval(script, "0"), "53");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn msetex_with_a_past_time_leaves_the_expiry_for_later() {
     let mut session = Session::default();
     (session.now, session.events) = (1_000, Some(Vec::new()));
     session.expect("MSETEX 1 k v PXAT 1 => 1");
-    let names = Vec::from_iter(session.events.unwrap().into_iter().map(|(_, name)| name));
-    assert_eq!(names[..2], ["set", "expire"]);
-    assert!(names[2..] != ["expired"], "known bug: the command itself sends `expired`");
+    let names = |it: &Session| Vec::from_iter(it.events.iter().flatten().map(|it| it.1.clone()));
+    assert_eq!(names(&session), ["set", "expire"]);
+    session.expect("EXISTS k => 0");
+    assert_eq!(names(&session), ["set", "expire", "expired"]);
 }

@@ -92,6 +92,7 @@ fn blocking_reads_in_transactions_and_scripts_behave_as_in_valkey() {
 #[ignore = "needs valkey-server"]
 fn blocked_clients_are_woken_as_in_valkey() {
     (0..seeds()).for_each(|seed| waiting::compare(seed, PROTOCOLS[seed as usize % 2]));
+    waiting::compare_changes_of_groups();
 }
 
 fn seeds() -> u64 {

@@ -7,7 +7,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use braidstream_local::{PortBlock, until};
-use braidstream_seats::resp::{Connection, Protocol, parse_reply, write};
+use braidstream_seats::commands::{encode, lookup};
+use braidstream_seats::resp::{ArgsBuf, Connection, Protocol, parse_reply, write};
 
 use crate::generator::{KEYS, Request};
 use crate::support::Session;
@@ -32,6 +33,10 @@ impl Server for Session {
     }
 
     fn take_events(&mut self) -> Option<Vec<(String, String)>> {
+        // As on Valkey, another client finds the keys that have expired.
+        let (words, mut program) = (ArgsBuf::from_iter(["EXISTS"].iter().chain(&KEYS)), Vec::new());
+        encode::command(lookup(b"exists").unwrap(), words.args(), None, &mut program).unwrap();
+        self.execute(&program);
         self.events.replace(Vec::new())
     }
 }

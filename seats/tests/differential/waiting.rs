@@ -113,3 +113,40 @@ pub fn compare(seed: u64, protocol: Protocol) {
     }
     assert!(woken > 30, "only {woken} clients were woken");
 }
+
+/// Has a consumer wait on each server while `writes` run, and gives what `look` finds after that.
+fn beside_a_waiting_consumer(
+    writes: &str,
+    look: fn(&mut [(TcpStream, String)]) -> bool,
+) -> [bool; 2] {
+    let (valkey, node) = (Valkey::start(), Node::start());
+    [valkey.address.clone(), node.address.to_string()].map(|address| {
+        let mut all = clients(&address, Protocol::Resp2);
+        all[CLIENTS].0.call(&words("XADD jobs 1 job pay"));
+        all[CLIENTS].0.call(&words("XGROUP CREATE jobs g $"));
+        send(&mut all[0].0, &words("XREADGROUP GROUP g ada BLOCK 0 STREAMS jobs >"));
+        assert!(soon(|| has_consumer(&mut all)));
+        writes.lines().for_each(|line| _ = all[CLIENTS].0.call(&words(line)));
+        soon(|| look(&mut all))
+    })
+}
+
+fn soon(mut is_true: impl FnMut() -> bool) -> bool {
+    let pause = || std::thread::sleep(std::time::Duration::from_millis(10));
+    (0..300).inspect(|_| pause()).any(|_| is_true())
+}
+
+fn has_consumer(all: &mut [(TcpStream, String)]) -> bool {
+    let consumers = all[CLIENTS].0.call(&words("XINFO CONSUMERS jobs g"));
+    String::from_utf8(consumers).unwrap().contains("ada")
+}
+
+pub fn compare_changes_of_groups() {
+    let again = "MULTI\nXGROUP DESTROY jobs g\nXGROUP CREATE jobs g $\nEXEC";
+    assert_eq!(beside_a_waiting_consumer(again, has_consumer), [true, true]);
+    // The manual lists this one: no waiter here sleeps beside an entry that it could take.
+    let is_served = |all: &mut [(TcpStream, String)]| {
+        all[CLIENTS].0.call(&words("XPENDING jobs g")).starts_with(b"*4\r\n:1")
+    };
+    assert_eq!(beside_a_waiting_consumer("XGROUP SETID jobs g 0", is_served), [false, true]);
+}

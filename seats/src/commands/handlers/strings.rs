@@ -146,10 +146,9 @@ fn set_all<'a>(
         }
         if stated == Some(ENDED) {
             // Unlike its SET, Valkey's MSETEX sets the key even then, and lets it expire.
-            txn.set(key, value, None)?;
+            txn.set_overdue(key, value)?;
             txn.notify(Event::Set, key);
             txn.notify(Event::Expire, key);
-            txn.set_expiry(key, stated);
         } else {
             txn.set(key, value, expires_at)?;
             notify_replaced(txn, Event::Set, key, stated);

@@ -208,11 +208,11 @@ function maths.random(...)
   elseif count == 1 then
     low, high = 1, low
   end
-  low, high = math.modf(low), (math.modf(high))
+  low, high = native.c_int(low), native.c_int(high)
   if low > high then
     error("bad argument to 'random' (interval is empty)", 2)
   end
-  return math.floor(native.random() * (high - low + 1)) + low
+  return math.floor(native.random() * native.c_int(high - low + 1)) + low
 end
 
 -- Arguments go to Rust in a table, since it can hold only some thousands of Lua's values at once.
@@ -265,8 +265,17 @@ function server.replicate_commands()
   return true
 end
 
--- A script must not be able to flood the node's log.
-function server.log() end
+-- It writes nothing: a script must not be able to flood the node's log.
+function server.log(...)
+  local level = tonumber((... or false))
+  if select("#", ...) < 2 then
+    error("server.log() requires two arguments or more.", 0)
+  elseif not level then
+    error("First argument must be a number (log level).", 0)
+  elseif level <= server.LOG_DEBUG - 1 or level >= server.LOG_WARNING + 1 then
+    error("Invalid log level.", 0)
+  end
+end
 
 globals.string = read_only(strings)
 globals.table = read_only(tables)

@@ -41,6 +41,7 @@ pub(super) fn native_functions(lua: &Lua, shared: &Rc<Shared>) -> Result<Table> 
         Ok(digest.digest().to_string())
     })?;
     native.add("random", |_, shared, ()| Ok(shared.random.fraction()))?;
+    native.add("c_int", |_, _, number: f64| Ok(super::random::c_int(number)))?;
     native.add("randomseed", |_, shared, seed: f64| {
         shared.random.seed(seed);
         Ok(())

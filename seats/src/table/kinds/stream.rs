@@ -17,7 +17,7 @@ use std::ops::RangeInclusive;
 use braidstream_replication::codec::{Reader, put_varint};
 
 use super::{Stretch, Subkey, subkey};
-use crate::resp::parse_unsigned;
+use crate::resp::{before_nul, parse_unsigned};
 use crate::table::collection::Element;
 use crate::table::fields::{Edit, Field, put_field};
 use crate::table::{Collection, CollectionMut, Fields, UnixMillis};
@@ -43,7 +43,7 @@ impl Id {
 
     /// Parses `millis-sequence`, or `millis` alone.
     pub fn parse(word: &[u8], missing_sequence: u64) -> Option<Self> {
-        let mut numbers = word.splitn(2, |&byte| byte == b'-').map(parse_unsigned);
+        let mut numbers = before_nul(word).splitn(2, |&byte| byte == b'-').map(parse_unsigned);
         Some(Self::new(numbers.next()??, numbers.next().unwrap_or(Some(missing_sequence))?))
     }
 

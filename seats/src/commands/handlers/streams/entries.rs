@@ -7,7 +7,7 @@ use crate::commands::call::{Call, Failure, Outcome, integer, is_option};
 use crate::commands::handlers::collections::{LOOKUP_WORK, or_all};
 use crate::commands::handlers::keys::NO_SUCH_KEY;
 use crate::commands::handlers::{SYNTAX, ensure, pairs};
-use crate::resp::Args;
+use crate::resp::{Args, before_nul};
 use crate::table::stream::{Id, Name, State, encode_entry};
 
 /// How many entries a trim with `~` removes at most, unless it has a `LIMIT`.
@@ -121,6 +121,7 @@ enum NewId {
 
 impl NewId {
     fn parse(word: &[u8]) -> Outcome<Self> {
+        let word = before_nul(word);
         Ok(match word.strip_suffix(b"-*") {
             _ if word == b"*" => Self::Now,
             Some(time) if !time.contains(&b'-') => Self::InMillisecond(exact_id(time)?.millis()),

@@ -5,7 +5,7 @@ use crate::Event;
 use crate::commands::call::{Call, Failure, Outcome, integer, is_option, quoted};
 use crate::commands::handlers::collections::copied;
 use crate::commands::handlers::ensure;
-use crate::resp::Args;
+use crate::resp::{Args, before_nul};
 use crate::table::stream::{Consumer, Group, Id, Name};
 
 /// A consumer that polls in vain writes the time no more often than this.
@@ -70,7 +70,8 @@ pub fn xgroup(call: &mut Call, args: Args) -> Outcome {
     ensure(state.is_some() || may_create_stream, NO_STREAM)?;
     let state = state.unwrap_or_default();
     let group_at = |parse: fn(&[u8]) -> Outcome<Id>| {
-        let last_delivered_id = if &args[3] == b"$" { state.last_id } else { parse(&args[3])? };
+        let last_delivered_id =
+            if before_nul(&args[3]) == b"$" { state.last_id } else { parse(&args[3])? };
         Outcome::Ok(Group { last_delivered_id, entries_read }.encode())
     };
     let member = || Member { key, group: name, consumer: &args[3] };
@@ -80,6 +81,7 @@ pub fn xgroup(call: &mut Call, args: Args) -> Outcome {
             let group = group_at(exact_id)?;
             ensure(!exists, "BUSYGROUP Consumer Group name already exists")?;
             put(call, key, Name::State, state.encode())?;
+            call.txn.has_created_group = true;
             (group, Event::XGroupCreate)
         }
         "destroy" if exists => return destroy(call, key, name),

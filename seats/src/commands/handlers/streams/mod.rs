@@ -10,7 +10,7 @@ pub mod reads;
 use super::collections::{self, LOOKUP_WORK};
 use crate::commands::call::{Call, Failure, Outcome, integer, is_option, quoted};
 use crate::commands::listing::Listing;
-use crate::resp::{Args, write};
+use crate::resp::{Args, before_nul, write};
 use crate::table::stream::{Id, Name, Stream, decode_entry};
 use crate::table::{Kind, Stretch, Txn};
 
@@ -48,7 +48,7 @@ fn exact_id(word: &[u8]) -> Outcome<Id> {
 
 /// Also takes `-` and `+`.
 fn id_or_end(word: &[u8], missing_sequence: u64) -> Outcome<Id> {
-    match word {
+    match before_nul(word) {
         b"-" => Ok(Id::ZERO),
         b"+" => Ok(Id::MAX),
         _ => Id::parse(word, missing_sequence).ok_or(BAD_ID),

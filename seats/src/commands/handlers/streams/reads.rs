@@ -12,7 +12,7 @@ use crate::commands::blocking;
 use crate::commands::call::{Call, Failure, Outcome, is_option, quoted};
 use crate::commands::handlers::collections::{LOOKUP_WORK, or_all};
 use crate::commands::handlers::{SYNTAX, ensure};
-use crate::resp::{Args, ArgsBuf, Protocol, write};
+use crate::resp::{Args, ArgsBuf, Protocol, before_nul, write};
 use crate::table::stream::{Delivery, Group, Id, Name, Stream};
 
 struct Request<'a> {
@@ -45,7 +45,7 @@ pub fn xreadgroup(call: &mut Call, args: Args) -> Outcome {
 /// How long either command may wait. One that asks for a consumer's history never does.
 pub fn timeout(args: Args) -> Option<Duration> {
     let Request { reader, ids, timeout, .. } = Request::parse(args, true).ok()?;
-    timeout.filter(|_| reader.is_none() || ids.iter().all(|id| id == b">"))
+    timeout.filter(|_| reader.is_none() || ids.iter().all(|id| before_nul(id) == b">"))
 }
 
 pub fn group(args: Args<'_>) -> Option<&[u8]> {
@@ -71,7 +71,7 @@ pub fn needs(call: &mut Call, args: Args) -> Outcome<Vec<Need>> {
 pub fn with_fixed_ids(args: Args, needs: &[Need]) -> Option<ArgsBuf> {
     let first_id = args.len() - needs.len();
     let fix = |(word, need): (&[u8], &Need)| match need.want {
-        Want::EntryAfter(id) if word == b"$" => Some(id.to_string()),
+        Want::EntryAfter(id) if before_nul(word) == b"$" => Some(id.to_string()),
         _ => None,
     };
     let ids = args.skip(first_id).iter().zip(needs);
@@ -84,7 +84,7 @@ pub fn with_fixed_ids(args: Args, needs: &[Need]) -> Option<ArgsBuf> {
 /// The id after which `XREAD` starts.
 fn last_seen(stream: Option<Stream>, word: &[u8]) -> Outcome<Id> {
     let last_id = || stream.and_then(Stream::state).unwrap_or_default().last_id;
-    match word {
+    match before_nul(word) {
         b"$" => Ok(last_id()),
         b"+" => Ok(last_id().previous().unwrap_or_default()),
         _ => exact_id(word),
@@ -133,6 +133,7 @@ impl<'a> Request<'a> {
     }
 
     fn wanted(&self, stream: Stream, key: &[u8], word: &[u8]) -> Outcome<Wanted> {
+        let word = before_nul(word);
         let seen = match (word, self.reader) {
             (_, Some((group, _))) if stream.group(group).is_none() => {
                 return Err(no_key_or_group(key, group, " in XREADGROUP with GROUP option"));
