@@ -26,6 +26,7 @@ CHECKS = [
     bullmq_jobs.check_backlog,
     bullmq_jobs.check_pause,
     bullmq_jobs.check_stalled,
+    bullmq_jobs.check_backlogs_with_more_time,
     bullmq_jobs.check_outage,
     bullmq_jobs.expect_failures_without_settings,
     celery_jobs.check_late_return_of_jobs,

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from driver import connect
 from nodes import HOST, NODES, Nodes
 from processes import require, run
 
@@ -19,6 +20,13 @@ def check_pause(nodes: Nodes) -> None:
 
 def check_stalled(nodes: Nodes) -> None:
     run("node", PROGRAMS / "bullmq-stalled.js", HOST, nodes.port)
+
+
+def check_backlogs_with_more_time(nodes: Nodes) -> None:
+    rules = "on >secret ~* &* +@all -@dangerous +info script-time=1000"
+    connect(nodes.port).execute_command("ACL SETUSER", "bullmq", *rules.split(), target_nodes="all")
+    for program in ("bullmq-backlog.js", "bullmq-stalled.js"):
+        run("node", PROGRAMS / program, "user", HOST, nodes.port)
 
 
 def check_outage(nodes: Nodes) -> None:

@@ -101,7 +101,7 @@ impl Account {
 
 impl Grant {
     pub fn new(name: &str, user: User) -> Self {
-        let permissions = Permissions::encode([&user.root].into_iter().chain(&user.selectors));
+        let permissions = Permissions::encode(&user);
         Self { name: name.into(), user, permissions, is_outdated: AtomicBool::new(false) }
     }
 

@@ -3,20 +3,21 @@
 //! Permissions are flat bytes, so that a script can take them to its table thread in its program.
 //!
 //! ```text
-//! permissions := selector+
+//! permissions := varint(milliseconds for scripts) selector+
 //! selector    := bytes(a bit for each entry of the catalog) bytes(keys) bytes(channels)
 //! keys        := (rights bytes(pattern))*
 //! channels    := bytes(pattern)*
 //! ```
 
 use std::iter::from_fn;
+use std::time::Duration;
 
-use braidstream_replication::codec::{Reader, put_bytes};
+use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 
-use super::Selector;
+use super::User;
 use super::catalog::{self, Entry, Needs, READ, Rights};
-use crate::commands::CommandInfo;
 use crate::commands::glob::Matcher;
+use crate::commands::{CommandInfo, DEFAULT_SCRIPT_TIME};
 use crate::pubsub::Kind;
 use crate::resp::Args;
 
@@ -58,9 +59,10 @@ impl Denial<'_> {
 }
 
 impl<'a> Permissions<'a> {
-    pub(super) fn encode<'s>(selectors: impl Iterator<Item = &'s Selector>) -> Vec<u8> {
+    pub(super) fn encode(user: &User) -> Vec<u8> {
         let mut out = Vec::new();
-        for selector in selectors {
+        put_varint(&mut out, user.script_time.unwrap_or(DEFAULT_SCRIPT_TIME).as_millis() as u64);
+        for selector in [&user.root].into_iter().chain(&user.selectors) {
             let mut commands = vec![0; catalog::entries().len().div_ceil(8)];
             for entry in catalog::entries().iter().filter(|entry| selector.allows(entry)) {
                 commands[entry.index / 8] |= 1 << (entry.index % 8);
@@ -103,8 +105,14 @@ impl<'a> Permissions<'a> {
         NameChecks { permissions: self, matcher: Matcher::new(MAX_CHECK_WORK) }
     }
 
+    /// The CPU time of one request's scripts.
+    pub fn script_time(self) -> Duration {
+        Reader(self.0).varint().map_or(DEFAULT_SCRIPT_TIME, Duration::from_millis)
+    }
+
     fn selectors(self) -> impl Iterator<Item = FlatSelector<'a>> {
         let mut reader = Reader(self.0);
+        reader.varint().ok();
         let mut part = move || reader.bytes().ok();
         from_fn(move || Some(FlatSelector { commands: part()?, keys: part()?, channels: part()? }))
     }

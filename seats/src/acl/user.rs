@@ -1,13 +1,20 @@
 //! A user, and the rules of `ACL SETUSER` that edit it.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 use braidstream_config::DefaultWatchMode;
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
 use super::selector::{RuleError, SYNTAX, Selector};
+use crate::commands::DEFAULT_SCRIPT_TIME;
 
 /// One user's rules. Each of its requests is matched against them, and each script carries them.
 const MAX_RULES_BYTES: usize = 16 << 10;
+/// With more, the script's own request could not be answered in time.
+const SCRIPT_TIMES: RangeInclusive<Duration> = DEFAULT_SCRIPT_TIME..=Duration::from_secs(1);
+const BAD_SCRIPT_TIME: RuleError = "The time is from 50 to 1000 milliseconds";
 const BAD_HASH: RuleError = "A password's hash must be 64 hexadecimal digits, in lower case";
 const NO_SUCH_PASSWORD: RuleError = "The user has no such password";
 
@@ -40,6 +47,8 @@ pub struct User {
     /// SHA-256, in hexadecimal.
     pub password_hashes: Vec<String>,
     pub watch_mode: WatchMode,
+    /// The CPU time of one request's scripts, if it is not the default.
+    pub script_time: Option<Duration>,
     pub root: Selector,
     /// Those that were given in parentheses.
     pub selectors: Vec<Selector>,
@@ -71,6 +80,12 @@ impl User {
         let lower = rule.to_ascii_lowercase();
         if let Some(mode) = lower.strip_prefix("watch=") {
             self.watch_mode = mode.parse().or(Err("The mode is refused, required or unguarded"))?;
+            return Ok(());
+        }
+        if let Some(millis) = lower.strip_prefix("script-time=") {
+            let time = millis.parse().map(Duration::from_millis).ok();
+            let time = time.filter(|it| SCRIPT_TIMES.contains(it)).ok_or(BAD_SCRIPT_TIME)?;
+            self.script_time = Some(time).filter(|it| *it != DEFAULT_SCRIPT_TIME);
             return Ok(());
         }
         match lower.as_str() {
@@ -125,6 +140,7 @@ impl User {
         if self.watch_mode != WatchMode::default() {
             flags.push(format!("watch={}", self.watch_mode));
         }
+        flags.extend(self.script_time.map(|it| format!("script-time={}", it.as_millis())));
         flags
     }
 

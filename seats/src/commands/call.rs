@@ -75,6 +75,7 @@ impl From<Malformed> for Failure {
 /// The limits that all the commands of a program share.
 pub(crate) struct Limits {
     work_left: usize,
+    work_limit: usize,
     memory_full: bool,
     /// Set by the first script.
     pub script_budget: Option<Rc<Budget>>,
@@ -90,6 +91,7 @@ impl Limits {
     pub fn new(memory_full: bool) -> Self {
         Self {
             work_left: MAX_WORK_BYTES,
+            work_limit: MAX_WORK_BYTES,
             memory_full,
             script_budget: None,
             writable_keys: None,
@@ -102,11 +104,17 @@ impl Limits {
         Self { work_left, ..Self::new(false) }
     }
 
+    /// A script that may take longer may also do more.
+    pub fn multiply_work(&mut self, factor: usize) {
+        let more = self.work_limit * factor.saturating_sub(1);
+        (self.work_left, self.work_limit) = (self.work_left + more, self.work_limit + more);
+    }
+
     #[inline]
     pub fn charge(&mut self, bytes: usize) -> Outcome {
         self.work_left = self.work_left.checked_sub(bytes).ok_or_else(|| {
             let what = "bytes of collections and patterns; ask for fewer elements at a time";
-            Failure::Program(format!("ERR a request may search {MAX_WORK_BYTES} {what}").into())
+            Failure::Program(format!("ERR a request may search {} {what}", self.work_limit).into())
         })?;
         let in_time = self.script_budget.as_deref().map_or(Ok(()), Budget::check);
         in_time.map_err(|exhausted| Failure::Program(exhausted.into()))

@@ -11,7 +11,7 @@ use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 use crate::commands::blocking;
 use crate::commands::call::{Call, Failure, Limits, Outcome, check_reply_size};
 use crate::commands::handlers::keys;
-use crate::commands::lua::{Invocation, ScriptRunner};
+use crate::commands::lua::{DEFAULT_SCRIPT_TIME, Invocation, ScriptRunner};
 use crate::commands::program::{Command, Step, Steps};
 use crate::commands::script_host::ScriptHost;
 
@@ -142,7 +142,11 @@ impl Executor {
             protocol: call.protocol,
             seed: call.limits.random.u64(..),
         };
-        call.limits.script_budget.get_or_insert_with(|| self.scripts.start_budget());
+        if call.limits.script_budget.is_none() {
+            let time = script.caller.map_or(DEFAULT_SCRIPT_TIME, |(_, it)| it.script_time());
+            call.limits.script_budget = Some(self.scripts.start_budget(time));
+            call.limits.multiply_work(time.div_duration_f32(DEFAULT_SCRIPT_TIME) as usize);
+        }
         let mut host = ScriptHost::new(call.txn, call.limits, &script);
         let outcome = self.scripts.run(&invocation, &mut host, call.out);
         host.finish()?;

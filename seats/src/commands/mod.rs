@@ -27,6 +27,7 @@ pub use call::MAX_REPLY_BYTES;
 pub use encode::Route;
 pub use executor::Executor;
 pub use info::{CommandInfo, Keys};
+pub(crate) use lua::DEFAULT_SCRIPT_TIME;
 pub use program::for_each_key;
 pub use refusal::Refusal;
 pub use script::{MAX_SCRIPT_BYTES, Script, Sha};

@@ -25,6 +25,8 @@ pub struct Topology {
     pub myself: u32,
     /// The map's version, which clients see as the configuration epoch.
     pub version: u64,
+    /// Says which rules of users every node knows.
+    pub cluster_version: u32,
     pub members: Vec<Member>,
     /// One for each partition, in order. Empty until the node has a map.
     pub placements: Vec<Placement>,
@@ -73,6 +75,7 @@ impl Topology {
         Self {
             myself,
             version: map.version(),
+            cluster_version: map.cluster_version(),
             members,
             placements,
             prefers_racks,

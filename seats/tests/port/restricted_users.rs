@@ -119,3 +119,26 @@ fn a_node_that_is_cut_off_honours_no_rules_that_may_be_old() {
     node.port.set_cut_off_from(&[]);
     assert_eq!(user.call("blpop jobs 0"), "[jobs secret]");
 }
+
+#[test]
+fn a_users_rules_give_its_scripts_more_time_and_more_work() {
+    let node = Node::start();
+    let eval = |mut client: Client, script: &str| {
+        client.0.send(&["EVAL", script, "1", "jobs"]).unwrap();
+        client.receive()
+    };
+    let (endless, searches) = (
+        "while true do end",
+        "redis.call('RPUSH', KEYS[1], string.rep('x', 2^20)) \
+         for i = 1, 80 do redis.call('LPOS', KEYS[1], 'y') end return 1",
+    );
+    allow_keys(&node, 1, "~jobs");
+    assert!(eval(worker(&node), endless).contains("limit of 50ms"));
+    assert!(eval(worker(&node), searches).starts_with("-ERR"));
+    allow_keys(&node, 2, "~jobs script-time=400");
+    let started = std::time::Instant::now();
+    assert!(eval(worker(&node), endless).contains("limit of 400ms"));
+    assert!(started.elapsed().as_millis() >= 400);
+    assert_eq!(eval(worker(&node), searches), "1");
+    assert!(eval(node.connect(), endless).contains("limit of 50ms"), "it is that user's alone");
+}

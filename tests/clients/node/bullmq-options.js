@@ -8,6 +8,8 @@ import { seed } from "./flow.js";
 
 export const ignore = () => {};
 export const isStock = process.argv.includes("stock");
+/** It logs in as a user whose scripts may take longer, and needs no recipe for backlogs. */
+export const hasUser = process.argv.includes("user");
 
 /**
  * Runs a block of the manual's code.
@@ -27,7 +29,8 @@ if (!isStock) {
 
 export function options() {
   const seeds = [0, 1, 2].map((node) => ({ ...seed, port: seed.port + node }));
-  const settings = { enableReadyCheck: false, redisOptions: { socketTimeout: 1500 } };
+  const login = hasUser ? { username: "bullmq", password: "secret" } : {};
+  const settings = { enableReadyCheck: false, redisOptions: { socketTimeout: 1500, ...login } };
   const keep = { age: 3600, limit: 100 };
   return {
     connection: new Cluster(seeds, settings).on("error", ignore),

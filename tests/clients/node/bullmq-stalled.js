@@ -1,14 +1,15 @@
 // Takes back thousands of jobs whose workers have died, with the recipe of docs/job-queues.md.
 // With the argument "stock" it has none, and prints BullMQ's first error.
+// With "user" it has none either, and must succeed.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Queue, Worker } from "bullmq";
-import { isStock, options, runRecipe } from "./bullmq-options.js";
+import { hasUser, isStock, options, runRecipe } from "./bullmq-options.js";
 
-const [JOBS, BATCH] = [4_000, 100];
-const [name, settings] = [isStock ? "stranded" : "stalled", options()];
+const [JOBS, BATCH] = [hasUser ? 2_000 : 4_000, 100];
+const [name, settings] = [isStock ? "stranded" : `stalled-${hasUser}`, options()];
 const queue = new Queue(name, settings);
 const dead = new Worker(name, null, { ...settings, lockDuration: 100 });
 for (let taken = 0; taken < JOBS; taken += BATCH) {
@@ -25,7 +26,9 @@ if (isStock) {
   console.log(String(await once(worker, "error")));
   process.exit();
 }
-runRecipe("worker.on", { worker, connection: settings.connection });
+if (!hasUser) {
+  runRecipe("worker.on", { worker, connection: settings.connection });
+}
 while (await queue.getJobCountByTypes("waiting", "active")) {
   await sleep(100);
 }

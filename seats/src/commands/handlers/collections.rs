@@ -247,7 +247,7 @@ mod tests {
         let seen = std::cell::Cell::new(0);
         let edits = (0..COUNT).map(|it| (it.to_be_bytes(), Some(b""))).inspect(|_| {
             if seen.replace(seen.get() + 1) == COUNT + 10 {
-                budget.exhaust(Exhausted::Time);
+                budget.exhaust(Exhausted::Time(std::time::Duration::ZERO));
             }
         });
         assert!(matches!(edit(&mut call, (b"k", Kind::Set), edits), Err(Failure::Program(_))));

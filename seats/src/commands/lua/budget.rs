@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use crate::cpu_timer::CpuTimer;
 
-const MAX_CPU_TIME: Duration = Duration::from_millis(50);
+/// Unless a user's rules give more.
+pub(crate) const DEFAULT_SCRIPT_TIME: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(crate) enum Exhausted {
-    #[error("ERR Script exceeded its limit of {MAX_CPU_TIME:?}, and had no effect")]
-    Time,
+    #[error("ERR Script exceeded its limit of {0:?}, and had no effect")]
+    Time(Duration),
     #[error("ERR Script exceeded its limit on memory, and had no effect")]
     Memory,
     /// No client sees this: the script's result is dropped.
@@ -43,12 +44,14 @@ pub(crate) struct Budget {
     pub(super) is_check_due: Arc<AtomicBool>,
     /// Starts at the first reading of the clock, which is at most a tick late.
     timer: Cell<Option<CpuTimer>>,
+    limit: Cell<Duration>,
     exhausted: Cell<Option<Exhausted>>,
     pub(super) is_untimed: Cell<bool>,
 }
 
 impl Budget {
-    pub(super) fn reset(&self) {
+    pub(super) fn reset(&self, limit: Duration) {
+        self.limit.set(limit);
         self.timer.set(None);
         self.exhausted.set(None);
     }
@@ -61,10 +64,11 @@ impl Budget {
 
     #[cold]
     pub(super) fn read_clock(&self) -> Result<(), Exhausted> {
+        let limit = self.limit.get();
         match self.timer.get() {
             None => self.timer.set(Some(CpuTimer::start())),
             Some(_) if self.is_untimed.get() => {}
-            Some(timer) if timer.elapsed() > MAX_CPU_TIME => self.exhaust(Exhausted::Time),
+            Some(timer) if timer.elapsed() > limit => self.exhaust(Exhausted::Time(limit)),
             Some(_) => {}
         }
         self.is_check_due.store(self.exhausted().is_some(), Ordering::Relaxed);

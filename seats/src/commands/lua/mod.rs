@@ -20,13 +20,14 @@ use std::any::Any;
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
+use std::time::Duration;
 
 use crate::resp::{Args, Protocol};
 use foldhash::HashMap;
 use mlua::{Lua, LuaOptions, RegistryKey, StdLib, Table, Value, ffi};
 
 use self::bridge::{Bridge, Buffers, CurrentRun, Run};
-pub(crate) use self::budget::{Budget, Exhausted};
+pub(crate) use self::budget::{Budget, DEFAULT_SCRIPT_TIME, Exhausted};
 use self::result::ReplyWriter;
 use self::sandbox::root_cause;
 use self::source::Compiled;
@@ -106,8 +107,8 @@ impl ScriptRunner {
     }
 
     /// Starts the time limit that all the scripts of one request share.
-    pub fn start_budget(&self) -> Rc<Budget> {
-        self.shared.budget.reset();
+    pub fn start_budget(&self, limit: Duration) -> Rc<Budget> {
+        self.shared.budget.reset(limit);
         self.shared.budget.clone()
     }
 

@@ -11,7 +11,7 @@ fn run(runner: &mut ScriptRunner, body: &str, mut host: impl FnMut(&mut Vec<u8>)
     let (sha, protocol) = (Sha::of(body), Protocol::Resp2);
     let invocation =
         Invocation { sha, body, keys: none, args: none, may_write: true, protocol, seed: 0 };
-    runner.start_budget();
+    runner.start_budget(DEFAULT_SCRIPT_TIME);
     let outcome = runner.run(&invocation, &mut host, &mut reply);
     String::from_utf8(outcome.err().unwrap_or(reply)).unwrap()
 }

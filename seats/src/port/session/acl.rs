@@ -235,6 +235,10 @@ impl UserEdit for Edit {
             Change::Set(name, rules) => {
                 let old = users.by_name.get(name).map_or(&[][..], |old| &old.rules);
                 let user = User::default().with_rules(old)?.with_rules(rules)?;
+                // A node that cannot read a user's rules lets it do nothing.
+                if user.script_time.is_some() && self.shared.view().topology.cluster_version < 3 {
+                    return Err("script-time needs every node to run 0.8.0 or later".into());
+                }
                 BTreeMap::from([(name.clone(), Some(user.rules()))])
             }
             Change::Delete(names) => {
