@@ -81,6 +81,16 @@ class Channel(stock.Channel):
     # A worker leaves a frozen node once its `BRPOP` is this many seconds late.
     health_check_interval = 3
 
+    def basic_consume(self, *args: Any, **options: Any) -> object:  # noqa: ANN401
+        """A worker needs `WATCH` only to put jobs back, when a refusal would strand them."""
+        with self.conn_or_acquire() as client, client.pipeline() as pipeline:
+            try:
+                pipeline.watch(self.unacked_key)
+            except redis.ResponseError as error:
+                cure = "Celery needs a user with the rule watch=unguarded"
+                raise SystemExit(f"{cure}: {error}") from error
+        return super().basic_consume(*args, **options)
+
     def _connparams(self, asynchronous: bool = False) -> dict[str, object]:
         return dict(self._kept_params[asynchronous])
 

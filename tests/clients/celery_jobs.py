@@ -113,26 +113,21 @@ def check_full_cluster(nodes: Nodes) -> None:
         require(["the worker would have lost its job"] if child.wait(PATIENCE_S) else [])
 
 
-def expect_stranded_jobs(nodes: Nodes) -> None:
-    """Known bug: the default login is refused the `WATCH` with which Celery puts jobs back."""
+def check_logins(nodes: Nodes) -> None:
+    """A worker that could not put its jobs back takes none. One that can puts them back."""
     add_user(nodes)
-    put_back = [
-        jobs_put_back(nodes, "named", "redis://celery:secret@cluster"),
-        jobs_put_back(nodes, "default", "redis://cluster"),
-    ]
-    require([] if put_back == [1, 0] else [f"the two logins put back {put_back} jobs"])
-    print("known bug: Celery stranded a job, without the manual's user")
-
-
-def jobs_put_back(nodes: Nodes, tag: str, broker: str) -> object:
-    """By a worker that stops with one job."""
-    client, settings = connect(nodes.port), f"{nodes.port} {tag} {nodes.folder / 'never'}"
-    python = ["env", f"CELERY_BROKER_URL={broker}", *PYTHON]
+    client, settings = connect(nodes.port), f"{nodes.port} logins {nodes.folder / 'never'}"
     add_job = "from celery_app import task\ntask.apply_async([1], countdown=600)"
-    with process([*python, "-c", add_job], settings) as child:
+    default = ["env", "CELERY_BROKER_URL=redis://cluster", *PYTHON]
+    with process([*default, "-c", add_job], settings) as child:
         require(["the job was refused"] if child.wait(PATIENCE_S) else [])
-    with process([*python, *WORKER.split()], settings) as worker:
-        wait_until("a prefetched job", lambda: client.hlen(f"{{{tag}}}unacked") == 1)
+    log = nodes.folder / "celery.log"
+    with log.open("w") as file, process([*default, *WORKER.split()], settings, file.fileno()) as it:
+        require([] if it.wait(PATIENCE_S) else ["the worker reported no failure"])
+    require([] if "watch=unguarded" in log.read_text() else [log.read_text()])
+    require([] if client.llen("{logins}celery") == 1 else ["the default login took a job"])
+    with process([*PYTHON, *WORKER.split()], settings) as worker:
+        wait_until("a prefetched job", lambda: client.hlen("{logins}unacked") == 1)
         worker.terminate()
         worker.wait(PATIENCE_S)
-    return client.llen(f"{{{tag}}}celery")
+    require([] if client.llen("{logins}celery") == 1 else ["the job is stranded"])
