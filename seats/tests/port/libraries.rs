@@ -50,13 +50,25 @@ fn a_library_is_told_once_of_a_move_that_came_just_before_this_nodes_turn() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_nameless_client_that_may_not_know_a_node_cannot_list() {
     let node = Node::start();
-    let mut client = node.connect();
+    let (mut client, mut tool) = (node.connect(), node.connect());
     client.call("cluster slots");
     give_away(&node, 1);
-    assert!(client.call("keys *").starts_with('-'), "known bug: it is not told of node 1");
+    for command in ON_ALL_KEYS {
+        assert!(client.call(command).contains("use a new client"), "{command}");
+        assert!(!tool.call(command).starts_with('-'), "{command}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_library_with_an_old_map_and_a_new_connection_cannot_list() {
+    let node = Node::start();
+    library(&node, "ioredis").call("cluster slots");
+    give_away(&node, 1);
+    let replies = library(&node, "ioredis").call("keys *\nkeys *");
+    assert!(replies.contains("| -ERR"), "known bug: its second try passes for a new client's");
 }
 
 #[test]

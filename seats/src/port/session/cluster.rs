@@ -52,7 +52,7 @@ pub(super) fn cluster(
         _ => return Err(subcommand.unknown()),
     }
     if matches!(subcommand.name(), "slots" | "shards") {
-        session.coverage.mapped_at = dispatch.now;
+        session.coverage.note_map_fetched(dispatch.now);
     }
     Ok(())
 }

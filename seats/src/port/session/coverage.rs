@@ -19,14 +19,19 @@ const EARLIER_TURNS: Duration = Duration::from_secs(10);
 pub(super) struct Coverage {
     opened: Instant,
     /// When the connection opened, or last fetched the slot map.
-    pub mapped_at: Instant,
+    mapped_at: Instant,
+    has_fetched_map: bool,
     /// The last of this node's moves that it has been told of.
     told_of: Option<Instant>,
 }
 
 impl Coverage {
     pub fn new(opened: Instant) -> Self {
-        Self { opened, mapped_at: opened, told_of: None }
+        Self { opened, mapped_at: opened, has_fetched_map: false, told_of: None }
+    }
+
+    pub fn note_map_fetched(&mut self, now: Instant) {
+        (self.mapped_at, self.has_fetched_map) = (now, true);
     }
 }
 
@@ -35,16 +40,14 @@ impl Session {
         if !view.has_map() {
             return Err(NO_MAP.into());
         }
-        // A tool such as valkey-cli asks about one node.
-        if self.identity.library.is_empty() {
-            return Ok(());
-        }
-        let Coverage { opened, mapped_at, told_of } = &mut self.coverage;
-        if view.newcomer_at.is_some_and(|at| at > *mapped_at) {
+        // A tool such as valkey-cli asks about one node. It names no library, and fetches no map.
+        let is_named = !self.identity.library.is_empty();
+        let Coverage { opened, mapped_at, has_fetched_map, told_of } = &mut self.coverage;
+        if (is_named || *has_fetched_map) && view.newcomer_at.is_some_and(|at| at > *mapped_at) {
             return Err(OLD_MAP.into());
         }
         let is_news = std::mem::replace(told_of, view.moved_at) != view.moved_at;
-        if is_news && view.moved_at.is_some_and(|at| at + EARLIER_TURNS > *opened) {
+        if is_named && is_news && view.moved_at.is_some_and(|at| at + EARLIER_TURNS > *opened) {
             return Err(MOVED_MEANWHILE.into());
         }
         Ok(())
