@@ -17,7 +17,39 @@ const WAKE_WINDOW: usize = 128;
 pub struct Lines {
     /// By number, from arrival to end. Nothing happens to a waiter that is not here.
     waiters: BTreeMap<u64, (Attempts, Arc<[Need]>)>,
-    by_key: HashMap<Arc<[u8]>, BTreeMap<Want, BTreeSet<u64>>>,
+    by_key: HashMap<Arc<[u8]>, KeyLines>,
+    /// The waiters that need another attempt.
+    due: BTreeSet<u64>,
+}
+
+/// One key's lines, in order. Most keys have one, for which a tree would take ten times the memory.
+#[derive(Default)]
+struct KeyLines(Vec<(Want, BTreeSet<u64>)>);
+
+impl KeyLines {
+    fn find(&self, want: &Want) -> Result<usize, usize> {
+        self.0.binary_search_by(|(other, _)| other.cmp(want))
+    }
+
+    fn get(&self, want: &Want) -> Option<&BTreeSet<u64>> {
+        self.find(want).ok().map(|at| &self.0[at].1)
+    }
+
+    fn join(&mut self, want: &Want, number: u64) {
+        match self.find(want) {
+            Ok(at) => _ = self.0[at].1.insert(number),
+            Err(_) if self.0.is_empty() => self.0 = vec![(want.clone(), [number].into())],
+            Err(at) => self.0.insert(at, (want.clone(), [number].into())),
+        }
+    }
+
+    fn leave(&mut self, want: &Want, number: u64) {
+        let Ok(at) = self.find(want) else { return };
+        self.0[at].1.remove(&number);
+        if self.0[at].1.is_empty() {
+            self.0.remove(at);
+        }
+    }
 }
 
 impl Lines {
@@ -37,8 +69,8 @@ impl Lines {
     /// What is wanted of a key, apart from the entries after `last_id`, which do not exist yet.
     pub(super) fn needs_for(&self, key: &[u8], last_id: Id) -> Vec<Need> {
         let Some((key, lines)) = self.by_key.get_key_value(key) else { return Vec::new() };
-        let wants = lines.range(..Want::EntryAfter(last_id)).map(|(want, _)| want.clone());
-        wants.map(|want| Need { key: key.clone(), want }).collect()
+        let reached = lines.0.iter().take_while(|(want, _)| *want < Want::EntryAfter(last_id));
+        reached.map(|(want, _)| Need { key: key.clone(), want: want.clone() }).collect()
     }
 
     pub(super) fn arrive(&mut self, number: u64, attempts: Attempts, needs: Arc<[Need]>) {
@@ -50,6 +82,7 @@ impl Lines {
     pub(super) fn note_evaluated(&mut self, number: u64, needs: &Arc<[Need]>) {
         let Some((attempts, known)) = self.waiters.get_mut(&number) else { return };
         (attempts.stage, attempts.is_due) = (Stage::Evaluated, false);
+        self.due.remove(&number);
         // An id such as `+` means another entry each time.
         let old = std::mem::replace(known, needs.clone());
         for need in old.iter().filter(|need| needs.binary_search(need).is_err()) {
@@ -77,6 +110,7 @@ impl Lines {
     /// Unless it left with its reply, what it was woken for may still be there.
     pub(super) fn end(&mut self, number: u64, is_error: bool) {
         let Some((attempts, needs)) = self.waiters.remove(&number) else { return };
+        self.due.remove(&number);
         if is_error || attempts.stage != Stage::Leaving {
             needs.iter().for_each(|need| self.pass_turn(need, number));
         }
@@ -104,18 +138,13 @@ impl Lines {
     }
 
     fn join(&mut self, need: &Need, number: u64) {
-        let lines = self.by_key.entry(need.key.clone()).or_default();
-        lines.entry(need.want.clone()).or_default().insert(number);
+        self.by_key.entry(need.key.clone()).or_default().join(&need.want, number);
     }
 
     fn leave(&mut self, need: &Need, number: u64) {
         let Some(lines) = self.by_key.get_mut(&need.key) else { return };
-        let Some(line) = lines.get_mut(&need.want) else { return };
-        line.remove(&number);
-        if line.is_empty() {
-            lines.remove(&need.want);
-        }
-        if lines.is_empty() {
+        lines.leave(&need.want, number);
+        if lines.0.is_empty() {
             self.by_key.remove(&need.key);
         }
     }
@@ -129,13 +158,22 @@ impl Lines {
 
     /// They are sent in order, since one that is evaluated before its turn has to try again.
     fn send_due(&mut self, need: &Need) {
-        self.visit(need, WAKE_WINDOW, Attempts::send_if_due);
+        // Every attempt comes here for each of its keys, mostly with nobody to send.
+        let can_be_sent = |it| self.waiters.get(it).is_some_and(|it| it.0.stage == Stage::Waiting);
+        if self.due.len() > WAKE_WINDOW || self.due.iter().any(can_be_sent) {
+            self.visit(need, WAKE_WINDOW, Attempts::send_if_due);
+        }
     }
 
     /// Goes through a line's first waiters, for as long as `goes_on` says.
     fn visit(&mut self, need: &Need, most: usize, mut goes_on: impl FnMut(&mut Attempts) -> bool) {
         let line = self.by_key.get(&need.key).and_then(|lines| lines.get(&need.want));
         let mut first = line.into_iter().flatten().take(most.min(WAKE_WINDOW));
-        first.all(|number| self.waiters.get_mut(number).is_none_or(|(it, _)| goes_on(it)));
+        first.all(|number| {
+            let Some((attempts, _)) = self.waiters.get_mut(number) else { return true };
+            let (was_due, goes_on) = (attempts.is_due, goes_on(attempts));
+            self.due.extend((attempts.is_due && !was_due).then_some(number));
+            goes_on
+        });
     }
 }

@@ -33,3 +33,24 @@ fn a_write_pays_nothing_for_the_ids_that_it_does_not_reach() {
     let [one, many] = [1, 30_000].map(cost_of_a_write);
     assert!(many < 20 * one, "a write takes {many:?} instead of {one:?}");
 }
+
+/// The least CPU time of an attempt that finds nothing, behind this many waiters for its 100 keys.
+fn cost_of_an_attempt(waiters: usize) -> Duration {
+    let mut world = World::default();
+    let line = format!("BRPOP{} 0", String::from_iter((0..100).map(|it| format!(" {{q}}{it}"))));
+    let costs = (0..waiters + 10).map(|_| {
+        world.block_in(&line, &[]);
+        let start = cpu_time();
+        world.run_attempt(0, None);
+        let cost = cpu_time() - start;
+        world.answer(0);
+        cost
+    });
+    Vec::from_iter(costs)[waiters..].iter().copied().min().unwrap()
+}
+
+#[test]
+fn an_attempt_pays_little_for_the_waiters_ahead_of_it() {
+    let [few, many] = [0, 200].map(cost_of_an_attempt);
+    assert!(many < 3 * few, "an attempt takes {many:?} instead of {few:?}");
+}

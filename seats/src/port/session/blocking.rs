@@ -13,7 +13,7 @@ use crate::port::shared::Shared;
 use crate::resp::{Args, ArgsBuf};
 
 /// About what a place in one key's queue takes, if nobody else waits there.
-const BYTES_PER_KEY: usize = 1024;
+const BYTES_PER_KEY: usize = 384;
 const CLOSING: &str = "TRYAGAIN the connection is closing; nothing was applied";
 const TOO_MUCH_BEHIND: &str =
     "TRYAGAIN too many requests wait behind this blocking command; nothing was applied";
