@@ -425,6 +425,7 @@ impl Connection {
         let is_unused = self.is_idle()
             && !self.session.is_subscriber()
             && dispatch.now - self.session.usage.last_request > IDLE_WHEN_FULL;
+        let is_quiet = dispatch.now - self.session.usage.last_request > SWEEP_INTERVAL;
         match self.phase {
             Phase::Lingering(since) if dispatch.now - since >= linger => self.close(),
             _ if self.session.has_lost_access() => self.close(),
@@ -438,6 +439,8 @@ impl Connection {
             _ if is_unused && socket.admission.place.is_wanted() => {
                 self.evict("it is idle, and other clients are being refused", dispatch);
             }
+            // Spare room counts against the budget, and would have other clients refused.
+            _ if is_quiet || !dispatch.shared.budget.has_plenty() => self.shrink(0),
             _ => self.shrink(KEPT_BUFFER_BYTES),
         }
     }

@@ -51,7 +51,8 @@ pub const THREAD_REQUEST_BYTES: usize = 64 << 20;
 pub const RESERVE_SHARES: usize = 128;
 /// The longest reply for which the node reserves no memory.
 pub const UNRESERVED_REPLY_BYTES: usize = 4 << 10;
-/// Buffers shrink back to this when they are no longer needed, unless memory is short.
+/// Buffers shrink back to this when they are no longer needed. If memory is short, or the connection
+/// has gone quiet, they are freed.
 pub const KEPT_BUFFER_BYTES: usize = 16 << 10;
 
 /// The longest request, and the most unsent replies, before a connection has given the password.

@@ -23,3 +23,26 @@ fn thousands_of_pipelines_do_not_shut_a_buyer_out() {
     assert_eq!(buyer.receive(), "OK");
     assert!(after > before, "one write waits in the port behind a whole crowd");
 }
+
+#[test]
+fn a_connection_that_has_gone_quiet_gives_its_buffers_back() {
+    let node = Node::start();
+    let (mut quiet, mut asker) = (node.connect(), node.connect());
+    let question = format!("client list id {}", quiet.call("client id"));
+    let mut held_bytes = || {
+        let line = asker.call(&question);
+        line.split("tot-mem=").nth(1).unwrap().split(' ').next().unwrap().parse::<usize>().unwrap()
+    };
+    let echo = format!("echo {}", "x".repeat(12_000));
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(20);
+    let check_time =
+        || assert!(std::time::Instant::now() < deadline, "its buffers stay as they are");
+    while held_bytes() < 12_000 {
+        quiet.call(&echo);
+        check_time();
+    }
+    while held_bytes() > 1_000 {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        check_time();
+    }
+}
