@@ -1,0 +1,34 @@
+# Job queues with no settings
+
+## The problem
+
+Celery stranded jobs under the default login, and BullMQ repeated or stranded them beside a backlog. Both seemed to work until then. We tried each on 0.7.0, with one node and with three:
+
+| Set-up | What happens |
+|---|---|
+| Celery with only a broker's address | The first `delay()` raises `CROSSSLOT`. The worker exits at its start, with that or `MOVED`. |
+| BullMQ with only a connection, plain or for a cluster | The first `add()` raises `CROSSSLOT`, the worker reports it, and no job runs. |
+| BullMQ with a `{tag}` in the queue's name | It works, until one script has over 50 ms of work. |
+
+So with no settings at all, both already failed at their start. The danger is in half of the settings.
+
+## Celery
+
+The example's transport now tries `WATCH` before it consumes, and exits if that is refused. Producers are not checked, since they never put a job back.
+Celery's own transport, given a prefix with a tag and that tag's node, still strands jobs under the default login. Its first `WATCH` comes only then, and nothing earlier tells it from any other client.
+
+## BullMQ
+
+| Way | Against it |
+|---|---|
+| A higher limit for all | Any client could hold a table thread for that long. |
+| More time for a script that has just been stopped | The same, from its second try. |
+| Recognise BullMQ's scripts | They change with each release. |
+| The rule `script-time=` for a user | The operator must make the user. |
+
+We built the last. It also raises the limit on a request's work by the same factor, which the search for stalled jobs meets first on a fast machine.
+The most is 1 s, since a request must be answered in 2. So the threshold moves, and does not vanish: the manual keeps its recipes for larger backlogs.
+`check_backlogs_with_more_time` trims 40,000 jobs by count, and takes back 2,000 stalled ones, with no recipe for either.
+
+We expected twenty times the time to take back twenty times the jobs. But each is searched for in the list of active jobs, so the cost is quadratic.
+In a development build on a crowded machine, 2,000 took 334 ms, 3,000 passed, and 4,000 did not fit in 1 s.
