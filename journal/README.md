@@ -85,6 +85,9 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node, since undone |
 | | [events](events.md) | Messages ride on replies, and the copy that staged a change tells of it |
+| | [lost-messages](lost-messages.md) | A subscriber that may have missed a message is disconnected |
+| | [listings](listings.md) | Why a node cannot make a library's listing complete |
+| | [script-time](script-time.md) | Celery and BullMQ with no settings, and more time for a user's scripts |
 | | [lua](lua.md) | Sandboxed, bounded scripts |
 | | [watch-modes](watch-modes.md) | The login says whether a transaction needs its watch |
 | | [noisy-clients](noisy-clients.md) | What costly clients do to the others, before and after the rebuilt node |

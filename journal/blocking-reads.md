@@ -68,3 +68,11 @@ Now only the first attempt runs the command regardless. The others first look wh
 
 One change that empties a table would be atomic and quick. It would also be a new effect for replicas, partial snapshots, runs, `tail` and backups.
 So a flush deletes a page of a scan at a time, with the effects that exist. `KEYS` counts first, so that its refusal is quick.
+
+## Many workers on many queues
+
+A tester (a model) had 1,000 workers wait on the same 100 queues with a timeout of 2 s, which overloaded their partition. Each attempt looked through 128 waiters for each key, for one that was due.
+The lines now keep the set of those that are due, and look only if one of them can be sent. In one run each, on three shared cores, the node went from 67% of a core (0.7.0) to 39% (a development build). Neither run had errors.
+
+Of 2,500 workers that only waited, 711 were closed, since each key of each was charged 1 KiB. That was right for a key that nobody else waits on, whose lines were a tree with one entry.
+Charging only the first waiter would let the rest hold that memory uncounted once it has left. So the tree became a sorted vector, and the charge is 384 bytes: none are closed, and the node counts 97 MiB where it grew by 42.

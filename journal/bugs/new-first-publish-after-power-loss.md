@@ -13,4 +13,6 @@ not a firewall that forgets an idle connection.
 
 **Cost.** One more round trip for the first message after a quiet second.
 
+Notes have since got [numbers](../lost-messages.md), so the call itself is repeated, and the ping is gone.
+
 **Test.** `a_message_is_not_lost_on_a_connection_that_died_while_it_was_idle` in `tests/routing/messages.rs`.

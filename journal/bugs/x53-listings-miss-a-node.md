@@ -15,10 +15,10 @@ Rank 1. Fixed for libraries that name themselves. Some cases remain.
 | Spare a connection whose slot map is newer than the move | Libraries refresh the map in the middle of a listing. And they fetch it from one node, so the others would still refuse |
 | Refuse an old client only once | Its second try misses the same keys |
 
-**What remains.** A client that names no library looks like a tool that asks one node. redis-rb names itself by its `id`, and Predis cannot. One with an old map and only new connections looks like a new client. And a node that is first dialled over 10 s after a move does not report it.
+**What remains.** A client that names no library is recognised only on a connection that has fetched the slot map. One with an old map and only new connections looks like a new client. And a node that is first dialled over 10 s after a move does not report it. [Why we stopped there](../listings.md).
 
 **Cost.** After a node's return, listing or flushing takes a new client. After a move, each connection gets one error.
 
-**Tests.** The first three in `seats/tests/port/libraries.rs`. The third is an expected failure.
+**Tests.** The first four in `seats/tests/port/libraries.rs`. The fourth is an expected failure.
 
 The fix made [phpredis's `keys()` fatal](new-phpredis-keys-is-fatal.md) after a move, which is fixed too.
