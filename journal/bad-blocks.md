@@ -39,4 +39,4 @@ A copy without runs gives an excerpt of its memory.
   `a_copy_supplies_a_hash_of_25_mib` is expected to fail.
 - A collection is fetched only whole, so two copies with bad blocks in the same one do not mend each other. `two_copies_mend_each_other_within_one_hash` is expected to fail.
 - A start builds a bad index block again from the run's data. The footer and the entries around the run have a duplicate, unless 0.6.0 wrote them.
-  One sector that holds both keys and their index is [worked out from the run's parity](bugs/new-sector-with-keys-and-index.md). With a second bad sector in that run, a restart still costs the copy.
+  One sector that holds both keys and their index is [worked out from the run's parity](bugs/new-sector-with-keys-and-index.md). More bad sectors leave [gaps](gaps-in-runs.md).

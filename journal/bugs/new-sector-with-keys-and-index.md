@@ -1,6 +1,6 @@
 # One bad sector with keys and their index cost a whole copy
 
-Rank 1. Fixed for one bad sector in a run. Found by a model, in reading the fix of [X7](x07-bad-block-costs-the-partition.md).
+Rank 1, fixed. Found by a model, in reading the fix of [X7](x07-bad-block-costs-the-partition.md).
 
 **How it showed.** A start could not open the run, so the copy waited. If it was the only current one, forcing the election lost all of it.
 
@@ -11,12 +11,12 @@ The scrubber still finds the damage, and the copy is rebuilt or mended with no l
 
 | Option | Verdict, on paper |
 |---|---|
-| One index line for the unread stretch | With no filter and no bounds, `mend` would give up every older key of a small run's partition. |
+| One index line for the unread stretch | With no filter and no bounds, `mend` would give up every older key of a small run's partition. It is now [what follows](../gaps-in-runs.md) when the parity fails. |
 | A duplicate of the index in its own sector | It costs as much space, doubles the index in memory while it is written, and still loses the sector's keys. |
 | Write the restored sector back | A bad sector may take no write. |
 | **Parity, used at a start** | Kept. |
 
-**What is left.** A second bad sector in the same run defeats it: `a_second_bad_sector_beside_one_with_keys_and_their_index_does_not_cost_the_copy` is expected to fail. A run of 0.6.0 has no parity until it is written again.
+**What is left.** A second bad sector in the same run defeats the parity, and leaves a [gap](../gaps-in-runs.md).
 The scrubber reads only runs, so a restored sector in another layer is not reported. `mend` does not use the parity for a block that holds only keys. Nobody has tried that.
 
 **Cost.** 4 KiB for each layer, which doubles the smallest, and one more checksum of all that checkpoints write. An upgrade from 0.6.0 writes the data once more. None of this was timed.

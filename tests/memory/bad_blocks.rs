@@ -279,20 +279,69 @@ fn a_bad_index_costs_no_key() {
     assert_no_key_is_lost_with("BSR\x03", 1);
 }
 
+/// In each file that has `text`, spoils the sector in which the next index begins, and so many before it.
+fn spoil_index_after(text: &str, rig: &Rig, node: u32, sectors_before: usize) {
+    for file in fs::read_dir(rig.cluster.data_dir(node)).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("checkpoint") {
+            let mut bytes = fs::read(file.path()).unwrap();
+            let index = memchr::memmem::find(&bytes, text.as_bytes())
+                .and_then(|from| Some(from + memchr::memmem::find(&bytes[from..], b"BSR\x03")?));
+            if let Some(sector) = index.map(|at| at / 4096) {
+                bytes[sector.saturating_sub(sectors_before) * 4096..(sector + 1) * 4096].fill(b'!');
+            }
+            fs::write(file.path(), bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn two_bad_sectors_with_keys_and_their_index_cost_only_the_keys_near_them() {
+    let mut rig = start(1);
+    sell(&rig, &[0]);
+    stop_all(&mut rig, &[0]);
+    spoil_index_after("", &rig, 0, 1);
+    start_until_failed(&mut rig, &[0], 1);
+    assert_says(&rig.attempt("mend").unwrap_err(), "add --accept-data-loss");
+    rig.run("mend --accept-data-loss");
+    let (seats, _) = lost(&rig);
+    assert!(seats.len() < SEATS as usize / 10, "{seats:?}");
+}
+
+/// The seats' run has no outline, as in a folder of 0.7.0, so the start leaves a gap in it.
+#[test]
+fn a_gap_costs_only_the_keys_between_its_neighbours() {
+    let mut rig = start(1);
+    sell_seats(&rig);
+    push_into_runs(&rig, &[0]);
+    stop_all(&mut rig, &[0]);
+    let manifest = rig.cluster.data_dir(0).join("manifest");
+    let bytes = fs::read(&manifest).unwrap();
+    let outlines = memchr::memmem::find(&bytes, b"outlines").unwrap();
+    fs::write(manifest, &bytes[..outlines - outlines % 4096]).unwrap();
+    spoil_index_after(&value(&key(SEATS - 1)), &rig, 0, 1);
+    start_until_failed(&mut rig, &[0], 1);
+    assert_unserved(&rig, &key(SEATS - 1));
+    rig.run("mend --accept-data-loss");
+    let (seats, _) = lost(&rig);
+    assert!((1..=3 * SEATS_IN_A_BLOCK).contains(&seats.len()), "{seats:?}");
+}
+
+#[test]
+fn another_copy_supplies_the_keys_whose_index_is_gone_too() {
+    let mut rig = sold_without_node_2(&[]);
+    spoil_index_after("", &rig, 0, 1);
+    spoil(&rig, 1, "block:a/10");
+    start_until_failed(&mut rig, &[0, 1], 2);
+    assert_says(&rig.run("mend"), "nothing was lost");
+    assert_eq!(lost(&rig), (vec![], vec![]));
+}
+
 #[test]
 fn a_bad_sector_with_keys_and_their_index_costs_no_key() {
     let mut rig = start(1);
     sell(&rig, &[0]);
     stop_all(&mut rig, &[0]);
-    for file in fs::read_dir(rig.cluster.data_dir(0)).unwrap().map(Result::unwrap) {
-        if file.file_name().to_string_lossy().starts_with("checkpoint") {
-            let mut bytes = fs::read(file.path()).unwrap();
-            if let Some(at) = memchr::memmem::find(&bytes, b"BSR\x03") {
-                bytes[at - at % 4096..][..4096].fill(b'!');
-            }
-            fs::write(file.path(), bytes).unwrap();
-        }
-    }
+    spoil_index_after("", &rig, 0, 0);
     start_until_failed(&mut rig, &[0], 1);
     rig.run("mend");
     assert_eq!(lost(&rig), (vec![], vec![]));
@@ -302,6 +351,11 @@ fn a_bad_sector_with_keys_and_their_index_costs_no_key() {
 #[test]
 fn a_bad_footer_costs_no_key() {
     assert_no_key_is_lost_with("BSR\x04", 2);
+}
+
+#[test]
+fn a_bad_footer_with_a_bad_duplicate_costs_no_key() {
+    assert_no_key_is_lost_with("BSR\x04", 1);
 }
 
 #[test]

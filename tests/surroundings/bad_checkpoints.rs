@@ -48,16 +48,65 @@ fn start_with_two_unreadable_sectors(rig: &mut Rig, file: PathBuf) {
     start_with_unreadable(rig, file);
 }
 
+/// What a start knows of a run that it cannot read at all.
+#[derive(Clone, Copy)]
+enum Known {
+    /// The copy opens with a gap, and waits for `mend`.
+    Outline,
+    /// As at the first start on an earlier release's folder. The copy counts as empty.
+    Nothing,
+}
+
+impl Known {
+    fn stop_node(self, rig: &mut Rig) {
+        rig.cluster.kill(NODE).unwrap();
+        if let Self::Nothing = self {
+            let path = rig.cluster.data_dir(NODE).join("manifest");
+            let bytes = std::fs::read(&path).unwrap();
+            let outlines = memchr::memmem::find(&bytes, b"outlines").unwrap();
+            std::fs::write(path, &bytes[..outlines - outlines % 4096]).unwrap();
+        }
+    }
+
+    fn await_operator(self, rig: &mut Rig) {
+        match self {
+            Self::Outline => {
+                rig.wait_until(|status| status.problems.concat().contains("braidstream mend"));
+            }
+            Self::Nothing => await_operator(rig),
+        }
+    }
+
+    fn accept_loss(self, rig: &mut Rig) {
+        let Self::Outline = self else { return accept_loss(rig) };
+        self.await_operator(rig);
+        eventually("every copy mended", || {
+            _ = rig.attempt("mend --accept-data-loss");
+            rig.status().problems.is_empty().then_some(())
+        });
+    }
+}
+
 #[test]
 fn the_only_copy_outlasts_starts_that_cannot_read_it() {
+    assert_outlasts_starts(Known::Nothing);
+}
+
+#[test]
+fn the_only_copy_outlasts_starts_that_find_gaps_in_it() {
+    assert_outlasts_starts(Known::Outline);
+}
+
+fn assert_outlasts_starts(known: Known) {
     let mut rig = running(1);
     let file = fill_checkpoint(&mut rig);
     let later = Vec::from_iter((0..16).map(|partition| rig.key(partition, "later")));
     later.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "bo"])));
+    known.stop_node(&mut rig);
     // Enough starts for another round, which must carry the later sales out of the log.
     for _ in 0..5 {
         start_with_two_unreadable_sectors(&mut rig, file.clone());
-        await_operator(&rig);
+        known.await_operator(&mut rig);
     }
     rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();
     assert!(!restart(&mut rig));
@@ -86,12 +135,22 @@ fn asks_for_operator(rig: &Rig) -> bool {
 
 #[test]
 fn a_copy_that_was_given_up_does_not_come_back() {
+    assert_what_was_given_up_stays_gone(Known::Nothing);
+}
+
+#[test]
+fn a_gap_that_was_given_up_does_not_come_back() {
+    assert_what_was_given_up_stays_gone(Known::Outline);
+}
+
+fn assert_what_was_given_up_stays_gone(known: Known) {
     let mut rig = running(1);
     let keys = Vec::from_iter((0..16).map(|partition| rig.key(partition, "seat")));
     keys.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "ada"])));
     let file = fill_checkpoint(&mut rig);
+    known.stop_node(&mut rig);
     start_with_two_unreadable_sectors(&mut rig, file);
-    accept_loss(&rig);
+    known.accept_loss(&mut rig);
     keys.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "bo"])));
     rig.turn(NODE, Knob::UnreadableInode, 0).unwrap();
     assert!(!restart(&mut rig));
@@ -110,11 +169,21 @@ pub fn break_inode(rig: &mut Rig, file: &Path) -> TempDir {
 
 #[test]
 fn a_checkpoint_that_cannot_be_opened_stops_no_node() {
+    assert_a_bad_inode_stops_no_node(Known::Nothing);
+}
+
+#[test]
+fn a_checkpoint_that_cannot_be_opened_is_mended() {
+    assert_a_bad_inode_stops_no_node(Known::Outline);
+}
+
+fn assert_a_bad_inode_stops_no_node(known: Known) {
     let mut rig = running(1);
     let file = fill_checkpoint(&mut rig);
+    known.stop_node(&mut rig);
     let _fault = break_inode(&mut rig, &file);
     assert!(restart(&mut rig));
-    accept_loss(&rig);
+    known.accept_loss(&mut rig);
     start_and_wait(&mut rig);
     fill(&rig);
     // Enough starts for a round that frees the file, and for another that would reuse it.

@@ -33,7 +33,7 @@ struct State {
     capacity: Option<usize>,
     fail_next_sync: bool,
     changes_left: Option<u64>,
-    unreadable: Option<(Inode, Range<u64>)>,
+    unreadable: Vec<(Inode, Range<u64>)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -127,8 +127,14 @@ impl FakeDisk {
 
     /// Likewise, but only the reads that touch this part of it.
     pub fn set_unreadable_part(&self, name: Option<FileName>, part: Range<u64>) {
-        let mut state = self.0.lock();
-        state.unreadable = name.and_then(|name| Some((*state.names.get(&name)?, part)));
+        self.0.lock().unreadable.clear();
+        name.into_iter().for_each(|name| self.add_unreadable_part(name, part.clone()));
+    }
+
+    /// Likewise, and the parts that were unreadable stay so.
+    pub fn add_unreadable_part(&self, name: FileName, part: Range<u64>) {
+        let state = &mut *self.0.lock();
+        state.unreadable.extend(state.names.get(&name).map(|&inode| (inode, part)));
     }
 
     /// Refuses writes that would take the files past this many bytes in all.
@@ -286,11 +292,9 @@ impl File for FakeFile {
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut state = self.disk.0.lock();
-        if let Some((inode, part)) = &state.unreadable
-            && *inode == self.inode
-            && offset < part.end
-            && part.start < offset + buffer.len() as u64
-        {
+        let end = offset + buffer.len() as u64;
+        let mut unreadable = state.unreadable.iter().filter(|(inode, _)| *inode == self.inode);
+        if unreadable.any(|(_, part)| offset < part.end && part.start < end) {
             return Err(Errno::IO.into());
         }
         let bytes = &state.content(self.inode)?.bytes;

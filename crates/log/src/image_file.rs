@@ -13,6 +13,7 @@ use crate::duplicate::Duplicate;
 use crate::files::Files;
 use crate::frame::Blocks;
 use crate::layer::{Kind, Layer, Records, put_record};
+use crate::outline::MAX_ENTRIES_BYTES;
 use crate::parity::Parity;
 use crate::run::{Run, RunOpener};
 use crate::{File, FileName, Options, run};
@@ -36,6 +37,8 @@ pub(crate) struct ImageWriter {
     /// For the run of the layer being written.
     opener: RunOpener,
     duplicate: Duplicate,
+    /// That layer's entries, but only until they are too large for an outline.
+    entries: Vec<u8>,
     /// Of what has been written of that layer. The rest is in `unwritten`, from `layer_at` on.
     parity: Parity,
     layer_at: usize,
@@ -59,6 +62,7 @@ impl ImageWriter {
             record,
             opener,
             duplicate: Duplicate::default(),
+            entries: Vec::new(),
             parity: Parity::new(&options),
             layer_at: 0,
         }
@@ -111,6 +115,7 @@ impl ImageWriter {
     /// Buffers journal entries as the layer's next record.
     pub fn put_batch(&mut self, layer: &mut Layer, batch: &[u8], compress: bool) -> io::Result<()> {
         layer.raw_bytes += batch.len() as u64;
+        self.entries.extend(batch.iter().take(MAX_ENTRIES_BYTES + 1 - self.entries.len()));
         let is_worth_trying = compress && batch.len() > self.options.block_bytes;
         let compressed = if is_worth_trying { self.compressor.compress(&[batch])? } else { None };
         let (kind, payload) =
@@ -160,7 +165,10 @@ impl ImageWriter {
             layer.raw_bytes += layer.length - own_bytes;
         }
         layer.raw_bytes = layer.raw_bytes.next_multiple_of(block_bytes as u64);
-        take(&mut self.opener).finish(&self.files, *layer)
+        let entries = take(&mut self.entries);
+        take(&mut self.opener)
+            .finish(&self.files, *layer)
+            .inspect(|it| it.note_entries_around(entries))
     }
 
     pub fn unwritten_bytes(&self) -> usize {

@@ -45,6 +45,11 @@ pub(crate) struct Records {
 }
 
 impl Layer {
+    /// Where its run starts in the file.
+    pub fn run_offset(&self) -> u64 {
+        self.offset + self.records.unwrap_or_default().run_start
+    }
+
     pub fn has_run(&self) -> bool {
         self.records.is_some_and(|records| records.run_start < records.run_end)
     }
@@ -75,6 +80,11 @@ fn header(kind: Kind, payload: &[u8], (file, offset): (u64, u64)) -> [u8; HEADER
     (word | u64::from(crc32c(covered.as_flattened())) << 32).to_le_bytes()
 }
 
+/// How long the record is that starts with these bytes, if they are right.
+pub(crate) fn record_bytes(start: &[u8]) -> Option<usize> {
+    Some(HEADER_BYTES + (u32::from_le_bytes(*start.first_chunk()?) >> KIND_BITS) as usize)
+}
+
 /// Whether this is a whole record with a block of a run, as it was written at this place.
 pub(crate) fn is_intact_run_block(record: &[u8], place: (u64, u64)) -> bool {
     record.len() > RUN_BLOCK_OVERHEAD_BYTES
@@ -103,12 +113,6 @@ impl LayerReader {
             layer,
             unread: layer.offset + from..layer.offset + to,
         })
-    }
-
-    /// A reader of some blocks of a layer's run. `part` counts from the start of that.
-    pub fn within_run(layer: Layer, part: Range<u64>) -> Self {
-        let start = layer.offset + layer.records.unwrap_or_default().run_start;
-        Self { partition: 0, layer, unread: start + part.start..start + part.end }
     }
 
     pub fn is_done(&self) -> bool {
@@ -173,7 +177,7 @@ impl LayerReader {
 }
 
 /// Returns whether the copy took all of the entries.
-fn replay_batch(copy: &mut impl Replay, partition: PartitionId, batch: &[u8]) -> bool {
+pub(crate) fn replay_batch(copy: &mut impl Replay, partition: PartitionId, batch: &[u8]) -> bool {
     // Carried entries have an empty batch where the log had lost some.
     if batch.is_empty() {
         copy.mark_damaged();

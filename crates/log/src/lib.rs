@@ -32,6 +32,7 @@ mod log_scrubber;
 mod manifest;
 mod merges;
 mod options;
+mod outline;
 mod pacer;
 mod parity;
 mod pending_reads;

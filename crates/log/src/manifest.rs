@@ -10,9 +10,12 @@ use braidstream_replication::codec::{Reader, put_varint};
 use crate::fallback::{Fallback, Fallbacks, Generation};
 use crate::frame::{Blocks, Scanner};
 use crate::layer::{Layer, Records};
+use crate::outline::Outlines;
 use crate::{Disk, FileName, Options, Position, run};
 
 const TAG: u64 = u64::from_le_bytes(*b"manifest");
+/// Of the frame that follows the copies. The manifest is whole without it.
+const OUTLINES_TAG: u64 = u64::from_le_bytes(*b"outlines");
 /// Losing the manifest loses every partition, so the file holds it more than once.
 const COPIES: usize = 2;
 /// A folder that has had more starts since a boot record last saw it counts as gone back there.
@@ -101,16 +104,23 @@ pub(crate) struct Manifest {
     pub past_runs: Vec<(u64, Position)>,
     pub slots: Vec<Slot>,
     pub fallbacks: Fallbacks,
+    /// As it was read. Runs that are open have their own.
+    pub outlines: Arc<Outlines>,
 }
 
 impl Manifest {
     /// Returns `None` if no copy is intact.
     pub fn read(name: FileName, disk: &dyn Disk, options: &Options) -> io::Result<Option<Self>> {
         let file = disk.open_to_read(name)?;
-        let mut found = None;
-        Scanner::new(options).scan(&*file, 0..file.length()?, TAG, |frame, _| {
+        let (mut found, mut scanner) = (None, Scanner::new(options));
+        scanner.scan(&*file, 0..file.length()?, TAG, |frame, _| {
             found = found.take().or_else(|| Self::decode(frame.payload).ok());
         })?;
+        if let Some(manifest) = &mut found {
+            scanner.scan(&*file, 0..file.length()?, OUTLINES_TAG, |frame, _| {
+                manifest.outlines = Arc::new(Outlines::read(frame.payload).unwrap_or_default());
+            })?;
+        }
         if found.as_ref().is_some_and(|manifest| manifest.slots.len() != options.partitions) {
             return Err(io::Error::other("the manifest is for another number of partitions"));
         }
@@ -126,8 +136,20 @@ impl Manifest {
         let payload = [self.encode()];
         let mut blocks = Blocks::new(options.block_bytes);
         (0..COPIES).for_each(|_| blocks.put_frame(TAG, 0, &payload));
+        let copies_bytes = blocks.bytes().len();
+        let outlines = self.outlines.encode(&self.slots, options.transfer_bytes);
+        if !outlines.is_empty() {
+            blocks.put_frame(OUTLINES_TAG, 0, &[outlines]);
+        }
         let draft = disk.create(FileName::ManifestDraft)?;
-        draft.write_at(blocks.bytes(), 0)?;
+        match draft.write_at(blocks.bytes(), 0) {
+            // Only a new manifest frees space, so it must not wait for room for its outlines.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                draft.truncate(0)?;
+                draft.write_at(&blocks.bytes()[..copies_bytes], 0)?;
+            }
+            result => result?,
+        }
         draft.sync()?;
         // The files that it names must be in the folder before it is.
         disk.sync_folder()?;
@@ -231,6 +253,7 @@ impl Manifest {
             past_runs: Vec::new(),
             slots: list(&mut reader, slot)?,
             fallbacks: Fallbacks::default(),
+            outlines: Arc::default(),
         };
         // Format 1 ends here. Each of its partitions has at most one image, which is whole.
         if !reader.is_empty() {

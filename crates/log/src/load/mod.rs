@@ -64,8 +64,8 @@ pub struct Damage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {
     /// The file is missing or corrupt. For a segment, this is the last one that was read intact
-    /// or the first one after it. Copies keep what came before a bad segment, and are otherwise
-    /// reset.
+    /// or the first one after it. Copies keep what came before a bad segment, or what is sound
+    /// of a run, and are otherwise reset.
     File(FileName),
     /// [`Replay::replay`] refused an entry of the log. The copy is reset.
     Refused,
@@ -191,6 +191,10 @@ pub fn load_with<R: Restore, D: Disk>(
         last_entry.push(AtomicU64::new(rebuild.last_entry));
         let (partition, position) = (index as PartitionId, Some(end));
         let finished = rebuild.finish(slot, end, || open(&files, partition));
+        for run in slot.runs.iter().filter(|run| run.is_damaged()).take(1) {
+            let cause = Cause::File(FileName::Checkpoint(run.layer.file));
+            damage.entry(cause).or_default().push(partition);
+        }
         arrived.extend(finished.arrived.into_iter().map(|run| Arrived {
             partition,
             run,

@@ -4,14 +4,14 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use braidstream_replication::journal::{Entry, Replay, Standing};
+use braidstream_replication::journal::{Entry, Replay, Standing, put_entry};
 use braidstream_replication::wire::Data;
 use braidstream_replication::{Malformed, PartitionId};
 
 use super::{Cause, Open, Restore, Source};
 use crate::files::is_damage;
 use crate::frame::Scanner;
-use crate::layer::{Layer, LayerReader};
+use crate::layer::{Layer, LayerReader, replay_batch};
 use crate::manifest::Slot;
 use crate::run::Run;
 use crate::{FileName, Position};
@@ -190,6 +190,8 @@ impl<R: Replay> Rebuild<R> {
         slot.is_unread = self.unread.is_some() || self.copy.is_stand_in();
         if !slot.is_unread {
             slot.runs = std::mem::take(&mut self.runs);
+            // Only now, or every change that was replayed would count as applied without its block.
+            slot.runs.iter().for_each(|run| run.report_lost_index());
         }
         let lost_from = match self.health {
             Health::Intact => return self.copy,
@@ -225,41 +227,49 @@ fn from_runs<R: Restore>(
         Err(name) => return Ok(Err(name)),
     };
     let Some(stack) = opened.stack() else { return Ok(Ok((open(partition), Vec::new()))) };
-    let top = stack.runs()[0].layer;
-    let name = FileName::Checkpoint(top.file);
+    let top = &*stack.runs()[0];
+    let name = FileName::Checkpoint(top.layer.file);
     let mut copy = from_entries_around(source, scanner, (partition, top), open)?;
-    if copy.is_none() && source.files.restore_sector(top)? {
+    if copy.is_none() && source.files.restore_sector(top.layer)? {
         copy = from_entries_around(source, scanner, (partition, top), open)?;
     }
     let Some(mut copy) = copy else { return Ok(Err(name)) };
     Ok(copy.open_stack(stack).map(|()| (copy, opened.runs)).or(Err(name)))
 }
 
-/// `None` if they are damaged, and so is their duplicate.
+/// `None` if they are damaged, and so are their duplicate and any outline.
 fn from_entries_around<R: Restore>(
     source: &Source,
     scanner: &mut Scanner,
-    (partition, top): (PartitionId, Layer),
+    (partition, top): (PartitionId, &Run),
     open: Open<R>,
 ) -> io::Result<Option<R>> {
-    let file = source.files.open(top.file)?;
-    'layers: for layer in [top].into_iter().chain(top.duplicate()) {
-        let mut whole = AsWhole(open(partition));
+    let file = source.files.open(top.layer.file)?;
+    let begin = || AsWhole { copy: open(partition), partition, batch: Vec::new() };
+    let end = |AsWhole { copy, batch, .. }| {
+        top.note_entries_around(batch);
+        copy
+    };
+    'layers: for layer in [top.layer].into_iter().chain(top.layer.duplicate()) {
+        let mut whole = begin();
         for mut reader in LayerReader::around_run(partition, layer) {
             if !reader.replay(&mut whole, (&*file, scanner), |_| true)? {
                 continue 'layers;
             }
         }
-        return Ok(Some(whole.0));
+        return Ok(Some(end(whole)));
     }
-    Ok(None)
+    let outline = source.manifest.outlines.get(&top.layer);
+    let Some(batch) = outline.and_then(|it| it.entries) else { return Ok(None) };
+    let mut whole = begin();
+    Ok(replay_batch(&mut whole, partition, batch).then(|| end(whole)))
 }
 
 /// The slot's runs that stay on disk.
 fn open_runs(source: &Source, slot: &Slot) -> Read<Vec<Arc<Run>>> {
     let mut runs = Vec::new();
     for &layer in slot.layers.iter().take_while(|layer| layer.has_run()) {
-        match Run::open(&source.files, layer) {
+        match Run::open(&source.files, layer, source.manifest.outlines.get(&layer)) {
             Ok(run) if run.footer().stays_on_disk() => runs.push(run),
             Ok(_) => break,
             Err(error) if !is_damage(&error) => return Err(error),
@@ -273,19 +283,25 @@ fn open_runs(source: &Source, slot: &Slot) -> Read<Vec<Arc<Run>>> {
 /// Takes the entries around a stack's newest run. The older runs' entries are not replayed, so a
 /// delta's must stand for a whole image.
 #[derive(Default)]
-struct AsWhole<R>(R);
+struct AsWhole<R> {
+    copy: R,
+    partition: PartitionId,
+    /// All that it has taken.
+    batch: Vec<u8>,
+}
 
 impl<R: Replay> Replay for AsWhole<R> {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        put_entry(&mut self.batch, self.partition, entry);
         let Ok(Entry::Delta { to, history, .. }) = Entry::read(entry) else {
-            return self.0.replay(entry);
+            return self.copy.replay(entry);
         };
         let mut start = Vec::new();
         Entry::Data(Data::SnapshotStart { since: 0, to, history }).put(&mut start);
-        self.0.replay(&start)
+        self.copy.replay(&start)
     }
 
     fn mark_damaged(&mut self) {
-        self.0.mark_damaged();
+        self.copy.mark_damaged();
     }
 }

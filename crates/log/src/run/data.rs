@@ -96,17 +96,9 @@ impl Encoder {
         (self.previous.seqno, self.previous.deadline, self.value) = (0, 0, 0..0);
     }
 
-    /// A name that is after the previous entry's and not after this one's. It is this one's own,
-    /// unless that is long.
+    /// That of a block which starts with this entry.
     pub fn separator<'a>(&self, entry: &Entry<'a>) -> (&'a [u8], Option<&'a [u8]>) {
-        let cut = |previous: &[u8], name: &'a [u8]| match name.len() > MAX_WHOLE_NAME_BYTES {
-            true => name.get(..=shared_bytes(previous, name)).unwrap_or(name),
-            false => name,
-        };
-        match entry.subkey {
-            None => (cut(&self.previous.key, entry.key), None),
-            Some(subkey) => (entry.key, Some(cut(&self.previous.subkey, subkey))),
-        }
+        separator((&self.previous.key, &self.previous.subkey), entry)
     }
 
     #[inline]
@@ -134,6 +126,22 @@ impl Encoder {
             *value = bytes.len() - entry.value.len()..bytes.len();
         }
         bytes[flags_at] = flags;
+    }
+}
+
+/// A name that is after the previous key and subkey, and not after this entry's. It is the entry's
+/// own, unless that is long.
+pub(super) fn separator<'a>(
+    (previous_key, previous_subkey): (&[u8], &[u8]),
+    entry: &Entry<'a>,
+) -> (&'a [u8], Option<&'a [u8]>) {
+    let cut = |previous: &[u8], name: &'a [u8]| match name.len() > MAX_WHOLE_NAME_BYTES {
+        true => name.get(..=shared_bytes(previous, name)).unwrap_or(name),
+        false => name,
+    };
+    match entry.subkey {
+        None => (cut(previous_key, entry.key), None),
+        Some(subkey) => (entry.key, Some(cut(previous_subkey, subkey))),
     }
 }
 

@@ -42,6 +42,15 @@ impl Filter {
         out.extend(fingerprints.iter().flat_map(|fingerprint| fingerprint.to_le_bytes()));
     }
 
+    /// Appends what it was read from.
+    pub fn put_again(&self, out: &mut Vec<u8>) {
+        if !self.fingerprints.is_empty() {
+            let numbers = [self.seed, self.segment_length.into(), self.first_slots.into()];
+            numbers.into_iter().for_each(|number| put_varint(out, number));
+            out.extend_from_slice(self.fingerprints.as_flattened());
+        }
+    }
+
     pub fn read(mut reader: Reader) -> Result<Self, Malformed> {
         if reader.is_empty() {
             return Ok(Self::default());

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use braidstream_replication::codec::Reader;
+use braidstream_replication::codec::{Reader, put_bytes};
 use braidstream_replication::{Malformed, Seqno};
 
 use super::filter::Filter;
+use super::writer::block;
 use super::{INDEX, split_header};
 
 /// Added to the length in a line, if its block [is a lone row](Line::is_lone_row).
@@ -46,6 +47,8 @@ pub(super) struct Index {
     blocks: Vec<Located>,
     /// Each with the first block that it covers.
     filters: Vec<(usize, Filter)>,
+    /// The blocks that are [gaps](super::salvage).
+    gaps: Vec<usize>,
     net_rows: i64,
     counting_blocks: u32,
 }
@@ -77,13 +80,24 @@ impl Index {
                 rows_before: self.net_rows,
             });
             read_name(&mut reader)?;
-            offset += u64::from(reader.narrow::<u32>()?) % LONE_ROW;
+            let length = u64::from(reader.narrow::<u32>()?) % LONE_ROW;
+            self.gaps.extend((length == 0).then_some(self.blocks.len() - 1));
+            offset += length;
             let (_newest, _deadline) = (reader.varint()?, reader.varint()?);
             let (created, removed) = (reader.narrow::<u32>()?, reader.narrow::<u32>()?);
             self.net_rows += i64::from(created) - i64::from(removed);
             self.counting_blocks += u32::from(self.line(self.blocks.len() - 1).0.counts());
         }
         if offset == part.end && !lines.is_empty() { Ok(()) } else { Err(Malformed) }
+    }
+
+    /// Its index block, if it has only one and no gap.
+    pub fn only_block(&self) -> Option<Vec<u8>> {
+        let ([(_, filter)], []) = (&self.filters[..], &self.gaps[..]) else { return None };
+        let mut body = Vec::new();
+        put_bytes(&mut body, &self.lines);
+        filter.put_again(&mut body);
+        Some(block(INDEX, 0, &body))
     }
 
     pub fn shrink_to_fit(&mut self) {
@@ -102,6 +116,28 @@ impl Index {
         let Some(later) = self.filters.get(1..) else { return false };
         let at = later.partition_point(|&(first, _)| self.name(&self.blocks[first]).0 <= name);
         self.filters[at].1.admits(hash)
+    }
+
+    pub fn has_gaps(&self) -> bool {
+        !self.gaps.is_empty()
+    }
+
+    pub fn ends_with_gap(&self) -> bool {
+        self.gaps.last().is_some_and(|last| last + 1 == self.blocks.len())
+    }
+
+    /// A gap that may hold the key, or any of its rows.
+    #[inline]
+    pub fn gap_of(&self, key: &[u8]) -> Option<usize> {
+        let begun = self.gaps.partition_point(|&gap| self.name(&self.blocks[gap]).0.0 <= key);
+        let gap = *self.gaps[..begun].last()?;
+        let next = self.blocks.get(gap + 1);
+        next.is_none_or(|next| (key, None) < self.name(next).0).then_some(gap)
+    }
+
+    /// What its data blocks take in the file, without the gaps.
+    pub fn data_bytes(&self) -> u64 {
+        (0..self.blocks.len()).map(|block| self.line(block).0.stored_bytes).sum()
     }
 
     pub fn seek(&self, name: Name) -> usize {

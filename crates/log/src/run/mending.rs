@@ -35,7 +35,7 @@ impl Stack {
         let mut holes = Vec::new();
         for (depth, run) in self.runs().iter().enumerate() {
             let bad = run.find_bad_blocks()?;
-            if !run.failed_lookups().iter().all(|block| bad.contains(block)) {
+            if !run.failed_lookups().is_subset(&bad) || run.have_gaps_shrunk()? {
                 return Ok(None);
             }
             holes.extend(bad.into_iter().map(|block| Hole { run: Arc::clone(run), block, depth }));

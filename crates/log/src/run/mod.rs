@@ -16,7 +16,7 @@ mod index;
 mod mending;
 mod merge;
 mod reader;
-mod reindex;
+mod salvage;
 mod stack;
 #[cfg(test)]
 mod tests;

@@ -2,19 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 use braidstream_replication::{Malformed, Seqno};
 use parking_lot::Mutex;
 
 use super::index::Index;
-use super::reindex::reindex;
+use super::salvage::salvage;
 use super::{DataBlock, Footer, Line, SizeOf};
 use crate::files::{Files, is_damage};
 use crate::layer::{Layer, RUN_BLOCK_OVERHEAD_BYTES, Records, is_intact_run_block};
+use crate::outline::{MAX_ENTRIES_BYTES, Outline};
 
 /// A block could not be read. Its run [is damaged](Run::is_damaged) from then on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,79 +28,87 @@ pub struct Run {
     id: u64,
     footer: Footer,
     tombstone_bytes: u64,
+    /// These two are for its [`Outline`].
+    footer_block: Vec<u8>,
+    entries_around: OnceLock<Vec<u8>>,
     pub(crate) layer: Layer,
     /// Where it starts in its file.
     start: u64,
     pub(super) files: Arc<Files>,
     /// Of the stack that ends with it.
     pub(crate) count_request: Mutex<Option<SizeOf>>,
+    has_lost_index: bool,
     is_damaged: AtomicBool,
     failed_lookups: Mutex<BTreeSet<usize>>,
 }
 
 impl Run {
     /// Reads the footer and the index blocks of a layer's run.
-    pub(crate) fn open(files: &Arc<Files>, layer: Layer) -> io::Result<Arc<Self>> {
-        match Self::read_index(files, layer) {
-            Err(error) if is_damage(&error) && files.restore_sector(layer)? => {
-                Self::read_index(files, layer)
+    pub(crate) fn open(
+        files: &Arc<Files>,
+        layer: Layer,
+        outline: Option<Outline>,
+    ) -> io::Result<Arc<Self>> {
+        match Self::read_index(files, layer, outline, false) {
+            Err(error) if is_damage(&error) => {
+                // The parity gives back one bad sector with its keys, which salvaging would give up.
+                files.restore_sector(layer)?;
+                Self::read_index(files, layer, outline, true)
             }
             result => result,
         }
     }
 
-    fn read_index(files: &Arc<Files>, layer: Layer) -> io::Result<Arc<Self>> {
-        let start = layer.offset + layer.records.unwrap_or_default().run_start;
-        let mut buffer = Vec::new();
-        let mut read_footer = |layer: Layer| {
-            let Records { run_footer, run_end, .. } = layer.records.unwrap_or_default();
-            let last = layer.offset + run_footer..layer.offset + run_end;
-            Footer::read(read_block(files, layer.file, last, &mut buffer)?).map_err(invalid)
-        };
-        let (footer, index_blocks, tombstone_bytes) = match (read_footer(layer), layer.duplicate())
-        {
-            (Err(error), Some(duplicate)) if is_damage(&error) => read_footer(duplicate)?,
-            (result, _) => result?,
-        };
-        let (mut index, mut data_at) = (Index::default(), 0);
-        for &[offset, length] in &index_blocks {
-            let part = start + offset..start + offset + length;
-            let block = match read_block(files, layer.file, part, &mut buffer) {
-                Err(error) if is_damage(&error) => {
-                    let opener = reindex(files, layer, footer, &index_blocks)?;
-                    return opener.and_then(|it| it.finish(files, layer)).ok_or(error);
-                }
-                block => block?,
-            };
-            index.push(block, data_at..offset).map_err(invalid)?;
-            data_at = offset + length;
-        }
-        Ok(Self::new(files, layer, (footer, tombstone_bytes), index))
-    }
-
-    fn new(
+    fn read_index(
         files: &Arc<Files>,
         layer: Layer,
-        (footer, tombstone_bytes): (Footer, u64),
-        mut index: Index,
-    ) -> Arc<Self> {
+        outline: Option<Outline>,
+        salvages: bool,
+    ) -> io::Result<Arc<Self>> {
+        let footer_block = read_footer(files, layer, outline.map(|it| it.footer))?;
+        let (footer, index_blocks, _) = Footer::read(&footer_block).map_err(invalid)?;
+        let (start, mut buffer) = (layer.run_offset(), Vec::new());
+        let (mut index, mut data_at, mut has_lost_index) = (Index::default(), 0, false);
+        for [offset, length] in index_blocks {
+            let part = start + offset..start + offset + length;
+            match read_block(files, layer.file, part, &mut buffer) {
+                Err(error) if salvages && is_damage(&error) => {
+                    match outline.and_then(|it| it.index) {
+                        Some(block) => index.push(block, data_at..offset).map_err(invalid)?,
+                        None => salvage((files, layer), footer, data_at..offset, &mut index)?,
+                    }
+                    has_lost_index = true;
+                }
+                block => index.push(block?, data_at..offset).map_err(invalid)?,
+            }
+            data_at = offset + length;
+        }
+        let mut run = Self::new(files, layer, footer_block, index);
+        run.has_lost_index = has_lost_index;
+        Ok(Arc::new(run))
+    }
+
+    fn new(files: &Arc<Files>, layer: Layer, footer_block: Vec<u8>, mut index: Index) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         files.pin(layer.file);
         index.shrink_to_fit();
-        let start = layer.offset + layer.records.unwrap_or_default().run_start;
-        let id = NEXT_ID.fetch_add(1, Relaxed);
-        Arc::new(Self {
+        let (footer, _, tombstone_bytes) = Footer::read(&footer_block).expect("it was checked");
+        let (start, id) = (layer.run_offset(), NEXT_ID.fetch_add(1, Relaxed));
+        Self {
             index,
             id,
             footer,
             tombstone_bytes,
+            footer_block,
+            entries_around: OnceLock::new(),
             layer,
             start,
             files: Arc::clone(files),
             count_request: Mutex::default(),
             is_damaged: false.into(),
             failed_lookups: Mutex::default(),
-        })
+            has_lost_index: false,
+        }
     }
 
     /// No other run in this process has it.
@@ -111,6 +120,24 @@ impl Run {
     #[inline]
     pub fn footer(&self) -> Footer {
         self.footer
+    }
+
+    /// Without its index.
+    pub(crate) fn outline(&self) -> Outline<'_> {
+        let entries = self.entries_around.get().map(Vec::as_slice);
+        Outline { footer: &self.footer_block, entries, index: None }
+    }
+
+    /// If it has only one.
+    pub(crate) fn index_block(&self) -> Option<Vec<u8>> {
+        self.index.only_block()
+    }
+
+    /// Takes all the entries before and after it in its layer, as one batch.
+    pub(crate) fn note_entries_around(&self, batch: Vec<u8>) {
+        if batch.len() <= MAX_ENTRIES_BYTES {
+            _ = self.entries_around.set(batch);
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -167,9 +194,13 @@ impl Run {
 
     /// The one block that may have the entry. `hash` is its [`key_hash`](super::key_hash), or for a
     /// row its [`row_hash`](super::row_hash).
+    ///
+    /// A [gap](super::salvage) stands for all of a collection that reaches into it, since its rows
+    /// can then be neither counted nor ranked.
     #[inline]
     pub fn find(&self, key: &[u8], subkey: Option<&[u8]>, hash: u64) -> Option<usize> {
-        self.index.admits((key, subkey), hash).then(|| self.seek(key, subkey))
+        let sound = || self.index.admits((key, subkey), hash).then(|| self.seek(key, subkey));
+        self.index.gap_of(key).or_else(sound)
     }
 
     /// The last block whose separator is not after this name, or else 0.
@@ -218,6 +249,20 @@ impl Run {
         self.failed_lookups.lock().clone()
     }
 
+    /// Marks it as damaged if the start could not read all of its index.
+    pub(crate) fn report_lost_index(&self) {
+        if self.has_lost_index {
+            self.fail(invalid(Malformed));
+        }
+    }
+
+    /// Whether a start would now read some of what this one has taken for a gap.
+    pub(super) fn have_gaps_shrunk(&self) -> io::Result<bool> {
+        Ok(self.index.has_gaps()
+            && Self::open(&self.files, self.layer, Some(self.outline()))?.index.data_bytes()
+                > self.index.data_bytes())
+    }
+
     /// Reads all of its data.
     pub(super) fn find_bad_blocks(self: &Arc<Self>) -> io::Result<BTreeSet<usize>> {
         let (mut blocks, mut bad) = (Sequential::new(self, 0), BTreeSet::new());
@@ -255,7 +300,20 @@ impl fmt::Debug for Run {
     }
 }
 
-fn read_block<'b>(
+/// From the run, its duplicate, or else the manifest.
+fn read_footer(files: &Files, layer: Layer, spare: Option<&[u8]>) -> io::Result<Vec<u8>> {
+    for layer in [layer].into_iter().chain(layer.duplicate()) {
+        let Records { run_footer, run_end, .. } = layer.records.unwrap_or_default();
+        let last = layer.offset + run_footer..layer.offset + run_end;
+        match read_block(files, layer.file, last, &mut Vec::new()) {
+            Err(error) if is_damage(&error) => {}
+            block => return block.map(<[u8]>::to_vec),
+        }
+    }
+    spare.map(<[u8]>::to_vec).ok_or(invalid(Malformed))
+}
+
+pub(super) fn read_block<'b>(
     files: &Files,
     file: u64,
     part: Range<u64>,
@@ -274,7 +332,7 @@ fn check_block(bytes: &[u8], file: u64, part: Range<u64>) -> io::Result<&[u8]> {
     }
 }
 
-fn invalid(_: Malformed) -> io::Error {
+pub(super) fn invalid(_: Malformed) -> io::Error {
     io::ErrorKind::InvalidData.into()
 }
 
@@ -282,8 +340,7 @@ fn invalid(_: Malformed) -> io::Error {
 #[derive(Default)]
 pub(crate) struct RunOpener {
     index: Index,
-    /// With what the tombstones take.
-    footer: Option<(Footer, u64)>,
+    footer: Option<Vec<u8>>,
     /// The data blocks since the last index block.
     unindexed: Range<u64>,
     is_malformed: bool,
@@ -300,10 +357,7 @@ impl RunOpener {
             super::INDEX => {
                 self.index.push(block, std::mem::replace(&mut self.unindexed, end..end))?
             }
-            super::FOOTER => {
-                let (footer, _, tombstone_bytes) = Footer::read(block)?;
-                self.footer = Some((footer, tombstone_bytes));
-            }
+            super::FOOTER => self.footer = Footer::read(block).map(|_| Some(block.to_vec()))?,
             _ => self.unindexed.end = end,
         }
         Ok(())
@@ -315,7 +369,8 @@ impl RunOpener {
 
     /// `None` unless the run is complete. It cannot be read until its layer is on disk.
     pub fn finish(self, files: &Arc<Files>, layer: Layer) -> Option<Arc<Run>> {
-        Some(Run::new(files, layer, self.footer.filter(|_| self.is_complete())?, self.index))
+        let is_complete = self.is_complete();
+        Some(Run::new(files, layer, self.footer.filter(|_| is_complete)?, self.index).into())
     }
 }
 

@@ -65,5 +65,5 @@ fn on_fake_disk(blocks: Vec<Vec<u8>>) -> Arc<Run> {
     let mut layer = writer.end();
     blocks.iter().for_each(|block| writer.put_run_block(&mut layer, block));
     writer.end_layer(&mut layer);
-    writer.write().and_then(|_| Run::open(&files, layer)).expect("the blocks are a whole run")
+    writer.write().and_then(|_| Run::open(&files, layer, None)).expect("the blocks are a whole run")
 }

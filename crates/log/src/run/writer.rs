@@ -30,25 +30,28 @@ const FILTER_BYTES_PER_ENTRY: usize = 2;
 pub struct RunWriter {
     footer: Footer,
     encoder: Encoder,
-    /// `None` between blocks.
-    summary: Option<Summary>,
-    /// Of the blocks since the last index block.
-    index: Vec<u8>,
-    hashes: Vec<u64>,
-    /// The last key's hash, which seeds those of its rows.
-    key_hash: u64,
+    /// What the current data block takes once loaded. `None` between blocks.
+    loaded_bytes: Option<usize>,
+    index: IndexWriter,
     /// The offset and length of each index block.
     index_blocks: Vec<[u64; 2]>,
     tombstone_bytes: usize,
-    /// It is off only to build the index of a run from before format 5 again.
-    pub(super) marks_lone_rows: bool,
     output: Output,
+}
+
+/// Gathers one index block after another.
+pub(super) struct IndexWriter {
+    seed: u64,
+    lines: Vec<u8>,
+    hashes: Vec<u64>,
+    /// The last key's hash, which seeds those of its rows.
+    key_hash: u64,
+    summary: Summary,
 }
 
 /// What the index says about a data block, beside its first key and its length.
 #[derive(Default)]
 struct Summary {
-    loaded_bytes: usize,
     newest: Seqno,
     earliest_deadline: Option<u64>,
     created_rows: u64,
@@ -65,20 +68,9 @@ struct Output {
 
 impl RunWriter {
     pub fn new(footer: Footer) -> Self {
-        let (encoder, summary, index, hashes, key_hash, index_blocks, output) = Default::default();
-        let tombstone_bytes = 0;
-        Self {
-            footer,
-            encoder,
-            summary,
-            index,
-            hashes,
-            key_hash,
-            index_blocks,
-            tombstone_bytes,
-            marks_lone_rows: true,
-            output,
-        }
+        let (encoder, loaded_bytes, index_blocks, tombstone_bytes, output) = Default::default();
+        let index = IndexWriter::new(footer.seed);
+        Self { footer, encoder, loaded_bytes, index, index_blocks, tombstone_bytes, output }
     }
 
     /// Entries must come in order, and a row only after its key's own entry.
@@ -86,45 +78,31 @@ impl RunWriter {
     pub fn push(&mut self, entry: &Entry) {
         if self.ends_block_before(entry) {
             self.end_block();
-            if self.hashes.len() >= ENTRIES_PER_INDEX || self.index.len() >= INDEX_BYTES {
+            if self.index.is_full() {
                 self.put_index();
             }
         }
         let is_lone_row = entry.value.len() >= BLOCK_BYTES
             && entry.subkey.is_some()
-            && self.summary.is_none()
+            && self.loaded_bytes.is_none()
             && self.encoder.separator(entry) == entry.name();
-        let summary = self.summary.get_or_insert_with(|| {
-            let (key, subkey) = self.encoder.separator(entry);
+        let loaded_bytes = self.loaded_bytes.get_or_insert_with(|| {
+            self.index.start_block(self.encoder.separator(entry));
             self.encoder.start(entry.key);
-            put_bytes(&mut self.index, key);
-            put_varint(&mut self.index, subkey.map_or(0, |subkey| subkey.len() as u64 + 1));
-            self.index.extend_from_slice(subkey.unwrap_or_default());
-            Summary::default()
+            0
         });
+        *loaded_bytes += entry.loaded_bytes();
         let start = self.encoder.bytes.len();
         self.encoder.push(entry);
         if entry.kind == 0 {
             self.tombstone_bytes += self.encoder.bytes.len() - start + FILTER_BYTES_PER_ENTRY;
         }
-        summary.is_lone_row = is_lone_row && self.marks_lone_rows;
-        summary.loaded_bytes += entry.loaded_bytes();
-        summary.newest = summary.newest.max(entry.seqno);
-        summary.earliest_deadline =
-            summary.earliest_deadline.into_iter().chain(entry.deadline).min();
-        if let Some(subkey) = entry.subkey {
-            summary.created_rows += u64::from(entry.kind != 0 && !entry.existed);
-            summary.removed_rows += u64::from(entry.kind == 0 && entry.existed);
-            self.hashes.push(row_hash(subkey, self.key_hash));
-        } else {
-            self.key_hash = key_hash(entry.key, self.footer.seed);
-            self.hashes.push(self.key_hash);
-        }
+        self.index.add(entry, is_lone_row);
     }
 
     #[inline]
     fn ends_block_before(&self, next: &Entry) -> bool {
-        let Some(Summary { loaded_bytes, .. }) = self.summary else { return false };
+        let Some(loaded_bytes) = self.loaded_bytes else { return false };
         let is_full = self.encoder.bytes.len() >= BLOCK_BYTES || loaded_bytes >= LOADED_BLOCK_BYTES;
         // A large value gets a block of its own, so that reading a neighbour does not read it too.
         if !is_full && next.value.len() < BLOCK_BYTES {
@@ -136,11 +114,6 @@ impl RunWriter {
             || loaded_bytes + next.loaded_bytes() > MAX_LOADED_BLOCK_BYTES
     }
 
-    /// Each one's offset and length.
-    pub(super) fn index_blocks(&self) -> &[[u64; 2]] {
-        &self.index_blocks
-    }
-
     pub(super) fn set_key_count(&mut self, count: u64) {
         self.footer.key_count = count;
     }
@@ -148,7 +121,7 @@ impl RunWriter {
     /// Adds the last blocks. No entry may follow.
     pub fn finish(&mut self) {
         self.end_block();
-        if !self.index.is_empty() {
+        if !self.index.lines.is_empty() {
             self.put_index();
         }
         let (Footer { since, seqno, purged, key_count, seed, table_id }, mut body) =
@@ -160,7 +133,7 @@ impl RunWriter {
             put_varint(&mut body, number);
         }
         put_varint(&mut body, table_id);
-        self.output.put(FOOTER, 0, &body);
+        self.output.put(block(FOOTER, 0, &body));
     }
 
     /// The next block that is complete.
@@ -175,32 +148,94 @@ impl RunWriter {
     }
 
     fn end_block(&mut self) {
-        let Some(summary) = self.summary.take() else { return };
-        let Summary { loaded_bytes, newest, earliest_deadline, created_rows, removed_rows, .. } =
-            summary;
-        let length = self.output.put(DATA, loaded_bytes, &self.encoder.bytes);
-        let length = length + if summary.is_lone_row { LONE_ROW } else { 0 };
-        let deadline = earliest_deadline.map_or(0, |deadline| deadline.saturating_add(1));
-        for number in [length, newest, deadline, created_rows, removed_rows] {
-            put_varint(&mut self.index, number);
-        }
+        let Some(loaded_bytes) = self.loaded_bytes.take() else { return };
+        self.index.end_block(self.output.put(block(DATA, loaded_bytes, &self.encoder.bytes)));
     }
 
     fn put_index(&mut self) {
-        let mut body = Vec::new();
-        put_bytes(&mut body, &take(&mut self.index));
-        Filter::put(&mut body, take(&mut self.hashes));
-        self.index_blocks.push([self.output.length, self.output.put(INDEX, 0, &body)]);
+        self.index_blocks.push([self.output.length, self.output.put(self.index.take_block())]);
     }
+}
+
+impl IndexWriter {
+    pub fn new(seed: u64) -> Self {
+        let (lines, hashes, key_hash, summary) = Default::default();
+        Self { seed, lines, hashes, key_hash, summary }
+    }
+
+    /// Begins the line of a data block with this separator.
+    pub fn start_block(&mut self, (key, subkey): (&[u8], Option<&[u8]>)) {
+        put_bytes(&mut self.lines, key);
+        put_varint(&mut self.lines, subkey.map_or(0, |subkey| subkey.len() as u64 + 1));
+        self.lines.extend_from_slice(subkey.unwrap_or_default());
+    }
+
+    /// Lets rows of this key come without its own entry.
+    pub fn resume_key(&mut self, key: &[u8]) {
+        self.key_hash = key_hash(key, self.seed);
+    }
+
+    #[inline]
+    pub fn add(&mut self, entry: &Entry, is_lone_row: bool) {
+        let summary = &mut self.summary;
+        summary.is_lone_row = is_lone_row;
+        summary.newest = summary.newest.max(entry.seqno);
+        summary.earliest_deadline =
+            summary.earliest_deadline.into_iter().chain(entry.deadline).min();
+        if let Some(subkey) = entry.subkey {
+            summary.created_rows += u64::from(entry.kind != 0 && !entry.existed);
+            summary.removed_rows += u64::from(entry.kind == 0 && entry.existed);
+            self.hashes.push(row_hash(subkey, self.key_hash));
+        } else {
+            self.key_hash = key_hash(entry.key, self.seed);
+            self.hashes.push(self.key_hash);
+        }
+    }
+
+    /// `length` is what the data block takes in a file.
+    pub fn end_block(&mut self, length: u64) {
+        let Summary { newest, earliest_deadline, created_rows, removed_rows, is_lone_row } =
+            take(&mut self.summary);
+        let length = length + if is_lone_row { LONE_ROW } else { 0 };
+        let deadline = earliest_deadline.map_or(0, |deadline| deadline.saturating_add(1));
+        for number in [length, newest, deadline, created_rows, removed_rows] {
+            put_varint(&mut self.lines, number);
+        }
+    }
+
+    /// The line of a [gap](super::salvage), which has no length, and may have had any change up to `newest`.
+    pub fn put_gap(&mut self, separator: (&[u8], Option<&[u8]>), newest: Seqno) {
+        self.start_block(separator);
+        self.summary.newest = newest;
+        self.end_block(0);
+    }
+
+    fn is_full(&self) -> bool {
+        self.hashes.len() >= ENTRIES_PER_INDEX || self.lines.len() >= INDEX_BYTES
+    }
+
+    /// The index block of the data blocks since the last one.
+    pub fn take_block(&mut self) -> Vec<u8> {
+        let mut body = Vec::new();
+        put_bytes(&mut body, &take(&mut self.lines));
+        if !self.hashes.is_empty() {
+            Filter::put(&mut body, take(&mut self.hashes));
+        }
+        block(INDEX, 0, &body)
+    }
+}
+
+pub(super) fn block(kind: u8, loaded_bytes: usize, body: &[u8]) -> Vec<u8> {
+    let mut header = [MAGIC, &[kind]].concat();
+    put_varint(&mut header, loaded_bytes as u64);
+    [&header, body].concat()
 }
 
 impl Output {
     /// Returns what the block takes in a file.
-    fn put(&mut self, kind: u8, loaded_bytes: usize, body: &[u8]) -> u64 {
-        let mut header = [MAGIC, &[kind]].concat();
-        put_varint(&mut header, loaded_bytes as u64);
-        let length = (RUN_BLOCK_OVERHEAD_BYTES + header.len() + body.len()) as u64;
-        self.blocks.push_back([&header, body].concat());
+    fn put(&mut self, block: Vec<u8>) -> u64 {
+        let length = (RUN_BLOCK_OVERHEAD_BYTES + block.len()) as u64;
+        self.blocks.push_back(block);
         self.length += length;
         length
     }

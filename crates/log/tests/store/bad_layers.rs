@@ -11,15 +11,15 @@ use braidstream_replication::wire::Data;
 
 const FILE: FileName = FileName::Checkpoint(0);
 const FILE_BYTES: usize = 4 << 20;
-const SECTOR_BYTES: usize = 4096;
+pub const SECTOR_BYTES: usize = 4096;
 const FOOTER: Footer = Footer { since: 0, seqno: 9, purged: 2, key_count: 7, seed: 5, table_id: 3 };
-const AROUND: [&[u8]; 2] = [b"before the run", b"after the run"];
+pub const AROUND: [&[u8]; 2] = [b"before the run", b"after the run"];
 const LOGGED: &[u8] = &[b'x'; 15_000];
 
 #[derive(Default)]
-struct Opened {
-    entries: Vec<Vec<u8>>,
-    run: Option<Arc<Run>>,
+pub struct Opened {
+    pub entries: Vec<Vec<u8>>,
+    pub stack: Stack,
 }
 
 impl Replay for Opened {
@@ -33,12 +33,12 @@ impl Replay for Opened {
 
 impl Restore for Opened {
     fn open_stack(&mut self, stack: Stack) -> Result<(), Malformed> {
-        self.run = stack.runs().first().cloned();
+        self.stack = stack;
         Ok(())
     }
 }
 
-struct Entries(VecDeque<Vec<u8>>);
+pub struct Entries(VecDeque<Vec<u8>>);
 
 impl Image for Entries {
     fn next_entry(&mut self, out: &mut Vec<u8>) -> bool {
@@ -47,14 +47,17 @@ impl Image for Entries {
     }
 }
 
-fn start(disk: &FakeDisk) -> Loaded<Opened> {
-    let options = Options {
+pub fn options() -> Options {
+    Options {
         segment_bytes: 8192,
         log_floor_bytes: 8192,
         checkpoint_file_bytes: FILE_BYTES as u64,
         ..Options::new(1, 1)
-    };
-    load(disk.clone(), options, 1, &LoadProgress::default()).unwrap()
+    }
+}
+
+fn start(disk: &FakeDisk) -> Loaded<Opened> {
+    load(disk.clone(), options(), 1, &LoadProgress::default()).unwrap()
 }
 
 fn image(keys: u32) -> Entries {
@@ -71,6 +74,10 @@ fn image(keys: u32) -> Entries {
             existed: false,
         });
     }
+    image_of(run)
+}
+
+pub fn image_of(mut run: RunWriter) -> Entries {
     run.finish();
     let mut entries = vec![AROUND[0].to_vec()];
     while let Some(block) = run.take_block() {
@@ -96,9 +103,7 @@ fn log_an_entry(open: &mut Loaded<Opened>, token: u64) {
     while open.checkpointer.step().unwrap() {}
 }
 
-fn with_image(image: Entries) -> (FakeDisk, Vec<u8>) {
-    let (disk, mut layer) = (FakeDisk::new(), Vec::new());
-    let mut open = start(&disk);
+pub fn add_image(mut open: Loaded<Opened>, image: Entries) {
     let is_wanted = (1..10).any(|token| {
         log_an_entry(&mut open, token);
         open.store.wanted_image().is_some()
@@ -106,6 +111,11 @@ fn with_image(image: Entries) -> (FakeDisk, Vec<u8>) {
     assert!(is_wanted);
     open.store.supply_image(0, Offer::Image(Box::new(image)));
     while open.checkpointer.step().unwrap() {}
+}
+
+fn with_image(image: Entries) -> (FakeDisk, Vec<u8>) {
+    let (disk, mut layer) = (FakeDisk::new(), Vec::new());
+    add_image(start(&disk), image);
     disk.edit(FILE, |bytes| layer.clone_from(bytes));
     assert!(!layer.is_empty());
     (disk, layer)
@@ -118,8 +128,8 @@ fn opens_after(disk: &FakeDisk, damage: impl FnOnce(&mut Vec<u8>)) -> bool {
 }
 
 fn opened_run(disk: &FakeDisk) -> Option<Arc<Run>> {
-    let Opened { entries, run } = start(disk).copies.remove(0);
-    run.filter(|run| entries == AROUND && run.footer() == FOOTER)
+    let Opened { entries, stack } = start(disk).copies.remove(0);
+    stack.runs().first().cloned().filter(|run| entries == AROUND && run.footer() == FOOTER)
 }
 
 /// Whether it opens without the sector in which `text` first comes.
@@ -224,12 +234,11 @@ fn a_run_that_is_merged_has_its_restored_sector() {
     assert_eq!(keys_after(&disk, |it| it.set_unreadable_part(Some(FILE), 0..u64::MAX)), Some(20));
 }
 
-/// One is enough in a run that 0.6.0 wrote, until a merge gives it parity.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_second_bad_sector_beside_one_with_keys_and_their_index_does_not_cost_the_copy() {
     let (disk, layer) = with_layer(20_000);
     let index = layer.windows(4).position(|it| it == b"BSR\x03").unwrap() / SECTOR_BYTES;
     let keys = keys_after(&disk, |disk| (index - 1..=index).for_each(|it| overwrite(disk, it)));
-    assert!(keys.is_some(), "known bug: the parity gives back only one sector");
+    // Two sectors touch at most three blocks, of under 200 keys each.
+    assert!(keys.is_some_and(|keys| keys > 20_000 - 3 * 200), "{keys:?}");
 }

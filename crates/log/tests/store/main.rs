@@ -1,6 +1,7 @@
 //! The store's tests, in one binary because they share a model.
 
 mod bad_layers;
+mod bad_sectors;
 mod damage;
 mod fallbacks;
 mod folder;

@@ -1,0 +1,59 @@
+# Any number of bad sectors in a run
+
+Two adjacent bad sectors, one with a run's index and one with keys, cost a whole copy: 0 of 600 seats were left on a real node.
+The parity gives back one sector, and an index was built again only from sound keys. A run of 0.6.0 has no parity, so there one sector was enough.
+The same was true of the two sectors at a run's end, which hold its footer and the duplicate of that.
+
+## Lost index
+
+| Option | Verdict |
+|---|---|
+| More parity | It moves the case to three sectors. |
+| Index the sound blocks, and leave the rest out | An older run would answer for the lost keys, with an old value or one that was deleted. It is now a mutation. |
+| A copy of every run's index in the manifest | On paper: 10 runs of 1,024 partitions at 2 KiB are 20 MB in every manifest. |
+| **Index the sound blocks, and make each stretch between them one bad block, a gap** | Kept. |
+
+A record's checksum covers its file and offset, so a scan finds the next sound block byte by byte. Only the stretch of the lost index block is read. The old way wrote the whole run again in memory, once for each of two formats, and is deleted.
+
+A gap is an index line of no length and with no filter. It begins just after the last sound entry, and ends at the next. Nothing can read it, so lookups, scans, merges and `mend` treat it as the bad block that they already knew. Four things needed care:
+
+- **Ranks.** A rank is a difference of two sums over the index. With the head and the row in sound blocks, it would have silently left out the gap's rows. So a lookup of any part of a collection that reaches into a gap meets the gap.
+- **Separators.** Our first version cut a separator short against the line before it, when that block was bad. Keys of the bad block would then have been sought in the sound one, and taken for absent. We saw that in reading, before a test did.
+- **When the run counts as damaged.** Only after the log has been replayed. Before that, every change would count as applied without its block, and `mend` would drop keys that the log has replaced whole.
+- **A fault that passes.** `mend` opens the run again first, and asks for a restart if it now reads more.
+
+## Lost footer and entries
+
+The entries around the newest run say where the copy stands: its promise, history and uncommitted changes. They cannot be worked out from the keys.
+
+| Option, weighed on paper | Verdict |
+|---|---|
+| Guess the footer from its neighbours, and make up a history | The copy would count as damaged and lose its whole log. A later start that can read the real entries would not fit what was logged after the guess. |
+| Drop the newest run | Older values show through, and the only run is the whole copy. |
+| Add them to the manifest's own frame | 0.7.0 would take that manifest for lost. And a larger frame is a larger target, whose loss costs every partition. |
+| **An outline of each run, in a frame of its own in the manifest's file** | Kept. 0.7.0 skips the frame, so the folder's format stays. The first start gives old runs theirs. |
+
+A store of 60 KB then ran out of space in `a_full_disk_whose_files_are_shared_gets_its_space_back`. A manifest that has no room for its outlines now goes without.
+
+## Gaps alone were not enough
+
+With its filter gone, a gap must be taken to hold **every** key in its range, older runs' keys included: nothing says which of them it replaced.
+We thought that acceptable until a real node had two sectors spoilt in each of its files. One small run became one gap, from the first key to the last, and `mend` gave up 600 of 600 seats, none of which was in that run.
+
+The smaller a run is, the wider are its gaps, and the smaller is its index. So the outlines also hold the indexes of the smallest runs, up to 512 KiB in all, which is about 200,000 keys. Such a run gets no gap, and loses only its own keys.
+
+We had expected to delete the parity and the duplicate. Both stay. The parity makes one bad sector beside an index cost no key at all, and is all that a layer without a run has. The duplicate serves where there is no outline.
+
+## What is left
+
+- A gap costs the older keys in its range too, unless another copy supplies them, and `mend` fetches at most 24 MiB. That is about the share of the partition that the gap has of its run.
+  On a node with many partitions, some small runs' indexes do not fit in the manifest. No rule can do better without another copy of the index.
+- Without an outline, a bad footer or entry with a bad duplicate still costs the copy. There is none at the first start on an older folder, for a run that has just arrived from a peer, on a disk with no room for it, or for entries of over 2 KiB.
+- Two bad sectors in a layer without a run cost the copy too. That is carried log, and has no keys to salvage.
+
+## Tests
+
+`bad_sectors_cost_only_the_keys_between_their_neighbours` spoils up to seven stretches in each of three runs, with zeros, noise or `EIO`, and half of them at an index, a footer or a run's start.
+Each key must be right, or be refused and lie between the sound neighbours of a bad block. After `mend` it must be right or gone, and right if a sound copy is there. CI runs 200 seeds, and 3,000 passed once.
+
+Three tests of copies that count as empty now remove the outlines first, since such a copy otherwise opens. Each has a twin with outlines.
