@@ -1,24 +1,26 @@
 # A draw that was seeded from `TIME` favoured the keys in memory
 
-Rank 1. Fixed for requests that wait up to 40 ms for the disk.
+Rank 1, fixed.
 
-Half of the tickets won 90% of the draws.
+Half of the tickets won 90% of the draws. After the first fix, reads of 60 ms still did that: the keys on disk won 30 of 400.
 
 **Found by** a tester of repeated attempts, a model.
 
-**Cause.** Each attempt got a later time, so the script drew again until it met a key in memory.
+**Cause.** Each attempt got a later time, so the script drew again until it met a key in memory. The first fix kept the time for only 40 ms, since [time.md](../../docs/time.md) promises that `TIME` is within 40 ms of the requests that ran before it on the partition.
 
-**Fix.** A request that is put off keeps the time that it was told. It gets a new one in another tenure, after a step of the clocks, when a hold's end is in doubt, or once the old one is over 40 ms behind.
+**Fix.** A request that has read `TIME` keeps that time while its blocks are read. The partition's requests that are over 40 ms later wait for it, so the promise holds.
+Expiry does not wait: it goes by that limit, or a stream of such scripts would starve it. The request gets a new time in another tenure, after a step of the clocks, or when a hold's end is in doubt.
 
-**What is left.** [time.md](../../docs/time.md) promises that `TIME` is within 40 ms of the requests that ran before it on the partition. So after a longer wait the draw is made again.
-
-| Option, weighed on paper | Verdict |
+| Option | Verdict |
 |---|---|
-| Keep the time for as long as it takes | A script would find a hold gone at a time at which it had not ended. |
+| Keep the time, and let others pass | A script would find a hold gone at a time at which it had not ended. |
 | Refuse the request | Its resend is the same second draw. |
-| Keep later requests behind it | That waits for the disk while holding the table, which [has failed](../reads-from-disk.md#a-missing-block). |
-| Keep the time while no other request has run | It helps only on idle partitions. Not tried. |
+| Keep the time while no other request has run | It helps only on idle partitions. |
+| Make others wait for any request that tells a time | `PTTL` and `XADD` pick no keys by it, and would stall their partitions for nothing. |
+| **Make others wait only for `TIME`, and only after 40 ms** | Kept. We had rejected waiting because it [holds the table](../reads-from-disk.md#a-missing-block). This does not: commits, stale reads and other partitions go on. |
 
-**Cost.** A script that reads from disk can see a `TIME` up to 40 ms before that of a script which overtook it. Each queued request takes 8 bytes more.
+We feared that a stream of such scripts would fall ever further behind, as each 60 ms of reading admits only 40 ms of arrivals. But a request that has waited starts at the present time, not at that of its arrival, so all that waited run together.
 
-**Tests.** `a_request_keeps_its_time_while_its_blocks_are_read`. `a_request_keeps_its_time_through_a_slow_read` is expected to fail.
+**Cost.** While a disk takes over 40 ms, a script that reads `TIME` and a cold key stalls its partition for the rest of the read, and at most 1.5 s. A script that waits for memory, and not for the disk, stalls nobody, and may get a new time.
+
+**Tests.** `a_request_keeps_its_time_through_a_slow_read`, and those in `crates/node/src/shard/job/tests/kept_times.rs`.

@@ -134,6 +134,11 @@ impl Flows {
         flow
     }
 
+    /// The flow of this connection's requests to the partition that were set aside.
+    pub fn aside_of(&self, partition: PartitionId, client: ClientId) -> Option<FlowId> {
+        self.aside.get(&(partition, client)).copied()
+    }
+
     /// Whether earlier requests of this flow's connection to the partition wait in another flow.
     #[inline]
     pub fn is_behind_others(&self, id: FlowId, partition: PartitionId) -> bool {

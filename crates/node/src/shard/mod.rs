@@ -14,6 +14,7 @@ mod finish;
 mod flows;
 mod intake;
 mod job;
+mod kept_times;
 mod lanes;
 mod load;
 mod schedule;

@@ -170,6 +170,7 @@ impl<T: Table> Shard<T> {
             if let Verdict::Run { is_stale_read } = verdict
                 && !self.flows.is_behind_others(id, partition)
                 && self.has_what_it_awaits(id)
+                && (is_stale_read || !self.is_past_kept_time(partition, id))
             {
                 let flow = &mut self.flows[id];
                 let pins = match flow.awaits.take() {
@@ -177,6 +178,10 @@ impl<T: Table> Shard<T> {
                     _ => None,
                 };
                 let queued = flow.requests.pop_front()?;
+                // Others may have waited for it to use its time.
+                if queued.earlier_time.is_some() {
+                    self.unblock(self.slot_of(partition));
+                }
                 let is_latest = self.lanes.is_latest(queued.request().ticket);
                 let work = Work::Request { queued, is_stale_read, is_latest };
                 self.turns[0].requests -= 1;
@@ -259,11 +264,17 @@ impl<T: Table> Shard<T> {
         let (started, was_overtaken) = (self.now, false);
         self.running.push(Running { partition, lane, ticket, unanswered, started, was_overtaken });
         let conditions = slot.conditions(self.pressure, taken_at);
-        let time = match round {
+        let mut time = match round {
             Some(round) => (self.time.timeline.moment_following(round, latest))
                 .expect("the round has been answered"),
             None => self.time.unvouched(),
         };
+        // Expiry need not wait for a script that keeps its time, since it can go by an earlier one.
+        if let Work::Expire = work
+            && let Some(limit) = self.time_limit(partition)
+        {
+            time = time.no_later_than(limit);
+        }
         Job { partition, tables, work, position, time, conditions, pins }
     }
 }

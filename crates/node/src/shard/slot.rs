@@ -1,12 +1,13 @@
 //! What a shard keeps for one partition.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use braidstream_replication::{Changes, Fullness, Millis, Seqno};
 
 use super::expiry::Readiness;
+use super::flows::FlowId;
 use super::job::TaskWithBytes;
 use super::load::{Cost, Load};
 use super::tables::Tables;
@@ -37,6 +38,8 @@ pub(super) struct Slot<T: Table> {
     /// The latest time that a result on this table has gone by. A request that has waited takes
     /// effect after that result, so it must find no hold that was over by then (rule T2).
     pub latest_time: UnixMillis,
+    /// How far that may go for each flow that [keeps its time](super::kept_times). Some may be over.
+    pub kept_times: BTreeSet<(UnixMillis, FlowId)>,
     pub fullest_peer: Fullness,
     pub is_throttled: bool,
     /// The last change that was staged in this tenure, and the last that was applied.
@@ -105,6 +108,7 @@ impl<T: Table> Slot<T> {
             gate: Gate::closed(settings.hold_limit),
             opened_before: 0,
             latest_time: 0,
+            kept_times: BTreeSet::new(),
             fullest_peer: Fullness::HasRoom,
             is_throttled: false,
             staged: 0,

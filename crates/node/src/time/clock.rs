@@ -64,9 +64,17 @@ impl ClusterClock {
     #[cfg(test)]
     pub(crate) fn answered() -> Self {
         let clock = Self::new(Clocks { monotonic: 0, wall: 0 });
-        let bounds = Bounds { round: 1, ..Bounds::default() };
-        clock.publish(&Estimate { version: 1, bounds: [bounds][..].into(), ..Estimate::default() });
+        clock.answer(1, 0);
         clock
+    }
+
+    /// Has this round answered by clocks that all say `time`.
+    #[cfg(test)]
+    pub(crate) fn answer(&self, round: Round, time: Time) {
+        let bounds =
+            Bounds { round, upper: time, reached: time, passed: time, ..Bounds::default() };
+        let bounds = [bounds][..].into();
+        self.publish(&Estimate { version: round, bounds, ..Estimate::default() });
     }
 
     /// Goes on with an earlier process's steady clock instead. Call it before the node is made.

@@ -25,6 +25,8 @@ pub struct Moment {
     pub(super) now: UnixMillis,
     /// The same for every request that has run before it on its partition, even one that came later.
     pub(super) latest: UnixMillis,
+    /// The same for those requests alone.
+    pub(super) preceding: UnixMillis,
     pub(super) lag: i64,
     pub(super) is_lag_in_doubt: bool,
     /// The steady clocks are known to disagree, so no stamp is worth waiting for.
@@ -35,6 +37,8 @@ pub struct Moment {
     pub(super) shortfall: Cell<u64>,
     /// The result says that some time has come, which may be after another active took over (rule W6).
     pub(super) tells_time: Cell<bool>,
+    /// The request has been told the time itself, and so may have picked its keys by it.
+    pub(super) has_told_clock: Cell<bool>,
 }
 
 /// A time that is not in doubt, as in a test.
@@ -47,12 +51,14 @@ impl From<UnixMillis> for Moment {
             earliest_stamp: now,
             now,
             latest: now,
+            preceding: 0,
             lag,
             is_lag_in_doubt,
             is_split,
             most_walls: None,
             shortfall,
             tells_time,
+            has_told_clock: false.into(),
         }
     }
 }
@@ -68,7 +74,7 @@ impl Moment {
     /// `now` follows only as far as is not in doubt, or a busy partition would start no hold.
     #[inline]
     pub(super) fn following(mut self, latest: UnixMillis) -> Self {
-        self.latest = self.latest.max(latest);
+        (self.latest, self.preceding) = (self.latest.max(latest), latest);
         self.now = self.now.max(self.turn().min(self.passed + TOLERANCE));
         self
     }
@@ -77,12 +83,26 @@ impl Moment {
     /// keys by the time would pick again until it met one in memory. But it must still fit the data.
     #[cold]
     pub(crate) fn repeating(self, mut earlier: Self) -> Self {
-        earlier.latest = self.latest;
-        (earlier.shortfall, earlier.tells_time) = Default::default();
+        earlier.latest = match earlier.has_told_clock() {
+            true => earlier.latest.max(self.preceding),
+            false => self.latest,
+        };
+        (earlier.shortfall, earlier.tells_time, earlier.has_told_clock) = Default::default();
         let has_same_lag =
             !self.is_lag_in_doubt && !earlier.is_lag_in_doubt && earlier.lag == self.lag;
         let is_recent = earlier.turn() == earlier.now && earlier.now <= self.now;
         if has_same_lag && is_recent { earlier } else { self }
+    }
+
+    /// The latest time of a request that may take effect before this one is [repeated](Self::repeating).
+    pub(crate) fn latest_overtaker(&self) -> UnixMillis {
+        self.now + LEEWAY
+    }
+
+    /// For an expiry, which goes only by what has [passed](Self::passed).
+    pub(crate) fn no_later_than(self, limit: UnixMillis) -> Self {
+        let latest = self.latest.min(limit).max(self.preceding);
+        Self { passed: self.passed.min(limit), latest, ..self }
     }
 
     /// What the partition's next request must follow.
@@ -131,6 +151,7 @@ impl Moment {
 
     /// The Unix time, for a request that may both start and end holds by it.
     pub fn unix_time(&self) -> UnixMillis {
+        self.has_told_clock.set(true);
         self.present().saturating_add_signed(self.lag())
     }
 
@@ -178,6 +199,12 @@ impl Moment {
     pub fn merge(&self, clone: &Self) {
         self.doubt(clone.shortfall());
         self.tells_time.update(|it| it || clone.tells_time());
+        self.has_told_clock.update(|it| it || clone.has_told_clock());
+    }
+
+    #[inline]
+    pub(crate) fn has_told_clock(&self) -> bool {
+        self.has_told_clock.get()
     }
 
     #[inline]

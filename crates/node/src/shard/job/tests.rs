@@ -3,6 +3,7 @@
 mod backlogs;
 mod deferring;
 mod images;
+mod kept_times;
 mod waiting;
 
 use braidstream_log::run::{Entry, Footer, RunWriter, Stack};
@@ -10,7 +11,7 @@ use braidstream_log::run::{Entry, Footer, RunWriter, Stack};
 use super::*;
 use crate::{Reads, RequestBatch, TableSnapshot, Ticket};
 
-/// Replies with the time, and needs one block from the disk.
+/// Replies with the time, and needs one block from the disk for an empty request.
 struct ColdClock {
     stack: Stack,
     reads: Reads,
@@ -35,7 +36,9 @@ impl Table for ColdClock {
 
     fn evaluate<'w>(&self, call: Call, _: &'w mut (), reply: &mut Vec<u8>) -> io::Result<&'w [u8]> {
         reply.extend(call.time.unix_time().to_le_bytes());
-        self.reads.block(&self.stack.runs()[0], 0);
+        if call.body.is_empty() {
+            self.reads.block(&self.stack.runs()[0], 0);
+        }
         Ok(&[])
     }
 
@@ -78,13 +81,17 @@ impl Table for ColdClock {
     }
 }
 
-/// The time in the reply, if the block is first missed at 1,000 in tenure 1.
-fn time_told_after_a_read(tenure: Tenure, time: Moment) -> UnixMillis {
+fn stack_with_one_block() -> Stack {
     let mut run = RunWriter::new(Footer { seqno: 1, ..Footer::default() });
     let (subkey, deadline, value, existed) = Default::default();
     run.push(&Entry { key: b"k", seqno: 1, kind: 1, subkey, deadline, value, existed });
     run.finish();
-    let stack = Stack::default().with_run(std::iter::from_fn(|| run.take_block()).collect());
+    Stack::default().with_run(std::iter::from_fn(|| run.take_block()).collect())
+}
+
+/// The time in the reply, if the block is first missed at 1,000 in tenure 1.
+fn time_told_after_a_read(tenure: Tenure, time: Moment) -> UnixMillis {
+    let stack = stack_with_one_block();
     let (settings, mut batch) = (Settings::default(), RequestBatch::default());
     let budgets = Budgets::new(&settings);
     let pins = Pins::new(&budgets.pins);
@@ -128,9 +135,6 @@ fn it_gets_a_new_time_in_another_tenure_or_after_a_step_of_the_clocks() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_request_keeps_its_time_through_a_slow_read() {
-    let told = time_told_after_a_read(1, 1_100.into());
-    assert!([1_000, 1_100].contains(&told));
-    assert_eq!(told, 1_000, "known bug: a script that picks keys by the time picks again");
+    assert_eq!(time_told_after_a_read(1, 1_100.into()), 1_000);
 }

@@ -1,0 +1,120 @@
+//! What runs while a script that has read the clock waits for the disk.
+
+use super::waiting::Host;
+use super::*;
+use crate::messages::{Admission, Order};
+use crate::shard::NANOS_PER_MILLI;
+use crate::{ClusterClock, Shard, ShardInput, Tasks};
+
+const COLD: &[u8] = b"";
+const HOT: &[u8] = b"hot";
+
+/// One active partition, whose expiry is always due. Time begins at 1,000.
+struct Scene {
+    shard: Shard<ColdClock>,
+    host: Host,
+    clock: ClusterClock,
+    round: u64,
+    now: UnixMillis,
+    /// Each reply's connection and time, in the order in which they took effect.
+    told: Vec<(u32, UnixMillis)>,
+    expiries: usize,
+}
+
+impl Scene {
+    /// Connection 0 has been told 1,000, and waits for its block.
+    fn with_a_waiting_script() -> Self {
+        let settings = Settings { shards: 1, expiry_interval: 1, ..Settings::default() };
+        let (clock, mut tasks) = (ClusterClock::answered(), Tasks::default());
+        let mut shard = Shard::new(0, 1, settings, Budgets::new(&settings), clock.clone());
+        let table = ColdClock { stack: stack_with_one_block(), reads: Reads::default() };
+        tasks.orders.push((0, Order::Load { table, has_failed: false }, 0..0));
+        shard.slots[0].gate.admission = Admission::Open { tenure: 1, after: 0 };
+        let host = Host { input: Some(ShardInput::Tasks(tasks)), ..Host::default() };
+        let mut scene = Self { shard, host, clock, round: 1, now: 0, told: vec![], expiries: 0 };
+        scene.run_at(1_000);
+        scene.send(0, COLD);
+        assert!(scene.told.is_empty() && scene.host.reads.len() == 1);
+        scene
+    }
+
+    fn run_at(&mut self, now: UnixMillis) {
+        (self.round, self.now) = (self.round + 1, now);
+        self.clock.answer(self.round, now as i64);
+        let settings = Settings::default();
+        let mut space = Workspace::new(Budgets::new(&settings), Spools::in_memory(0), &settings);
+        while let Some(job) = self.shard.next_job(now * NANOS_PER_MILLI, &mut self.host) {
+            let finished = job.run(&mut space);
+            match &finished.outcome {
+                Ok(Outcome::Evaluated { queued, reply, .. }) => {
+                    let time = UnixMillis::from_le_bytes(reply.bytes[..].try_into().unwrap());
+                    self.told.push((queued.request().ticket.connection, time));
+                }
+                outcome => {
+                    self.expiries += usize::from(matches!(outcome, Ok(Outcome::Expired { .. })))
+                }
+            }
+            self.shard.finish(finished, now * NANOS_PER_MILLI, None);
+        }
+    }
+
+    fn send(&mut self, connection: u32, body: &[u8]) {
+        let ticket = Ticket { thread: 0, connection, sequence: 0 };
+        let (partition, may_write, allows_stale, is_keyless, tag) = Default::default();
+        let mut batch = RequestBatch::default();
+        batch.push(Request { ticket, partition, may_write, allows_stale, is_keyless, tag }, body);
+        (batch.arrived_at, batch.round) = (self.now, self.round);
+        self.host.input = Some(ShardInput::Requests(batch));
+        self.run_at(self.now);
+    }
+
+    fn end_the_read(&mut self) {
+        self.host.input = Some(ShardInput::ReadDone(self.host.reads.remove(0).run()));
+        self.run_at(self.now);
+    }
+}
+
+#[test]
+fn only_requests_that_are_soon_after_it_overtake_a_script_that_has_read_the_clock() {
+    let mut scene = Scene::with_a_waiting_script();
+    for (connection, now) in [(1, 1_040), (2, 1_041), (3, 1_300)] {
+        scene.run_at(now);
+        scene.send(connection, HOT);
+    }
+    assert_eq!(scene.told, [(1, 1_040)]);
+    scene.end_the_read();
+    scene.told[2..].sort_unstable();
+    assert_eq!(scene.told, [(1, 1_040), (0, 1_000), (2, 1_300), (3, 1_300)]);
+}
+
+#[test]
+fn expiry_goes_on_meanwhile_and_does_not_cost_the_script_its_time() {
+    let mut scene = Scene::with_a_waiting_script();
+    scene.expiries = 0;
+    scene.run_at(1_300);
+    assert!(scene.expiries > 0);
+    scene.end_the_read();
+    assert_eq!(scene.told, [(0, 1_000)]);
+}
+
+/// That can happen while it waits for something other than blocks.
+#[test]
+fn it_gets_a_new_time_once_a_much_later_request_has_overtaken_it() {
+    let mut scene = Scene::with_a_waiting_script();
+    scene.shard.slots[0].kept_times.clear();
+    scene.run_at(1_300);
+    scene.send(1, HOT);
+    scene.end_the_read();
+    assert_eq!(scene.told, [(1, 1_300), (0, 1_300)]);
+}
+
+#[test]
+fn a_read_that_hangs_holds_the_partition_only_until_its_script_is_refused() {
+    let mut scene = Scene::with_a_waiting_script();
+    scene.run_at(2_000);
+    scene.send(1, HOT);
+    assert_eq!(scene.told, []);
+    let refused_at = 1_000 + Settings::default().hold_limit;
+    scene.run_at(refused_at);
+    assert_eq!(scene.told, [(1, refused_at)]);
+}
