@@ -54,6 +54,6 @@ We had expected to delete the parity and the duplicate. Both stay. The parity ma
 ## Tests
 
 `bad_sectors_cost_only_the_keys_between_their_neighbours` spoils up to seven stretches in each of three runs, with zeros, noise or `EIO`, and half of them at an index, a footer or a run's start.
-Each key must be right, or be refused and lie between the sound neighbours of a bad block. After `mend` it must be right or gone, and right if a sound copy is there. CI runs 200 seeds, and 3,000 passed once.
+Each key must be right, or be refused and lie between the sound neighbours of a bad block. After `mend` it must be right or gone, and right if a sound copy is there. CI runs 200 seeds, and 3,000 passed once, before outlines had indexes.
 
 Three tests of copies that count as empty now remove the outlines first, since such a copy otherwise opens. Each has a twin with outlines.

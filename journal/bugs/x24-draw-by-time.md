@@ -21,6 +21,8 @@ Expiry does not wait: it goes by that limit, or a stream of such scripts would s
 
 We feared that a stream of such scripts would fall ever further behind, as each 60 ms of reading admits only 40 ms of arrivals. But a request that has waited starts at the present time, not at that of its arrival, so all that waited run together.
 
+With reads of 60 ms, the keys on disk now won 176 of 400 draws, in one run.
+
 **Cost.** While a disk takes over 40 ms, a script that reads `TIME` and a cold key stalls its partition for the rest of the read, and at most 1.5 s. A script that waits for memory, and not for the disk, stalls nobody, and may get a new time.
 
 **Tests.** `a_request_keeps_its_time_through_a_slow_read`, and those in `crates/node/src/shard/job/tests/kept_times.rs`.
