@@ -37,6 +37,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [forced-leases](forced-leases.md) | A forced election outwaits the old active |
 | | [old-machines](old-machines.md), [two-old-disks](two-old-disks.md), [heard-marks](heard-marks.md) | What no node can tell apart, and what it can |
 | | [bad-blocks](bad-blocks.md) | A bad block costs at most its own keys |
+| | [gaps-in-runs](gaps-in-runs.md) | A run opens with any number of bad sectors |
 | | [sizes-in-the-map](sizes-in-the-map.md) | One rule for what fits |
 | | [five-copies](five-copies.md), [preferred-racks](preferred-racks.md), [three-regions](three-regions.md) | Surviving two nodes or a region, and what it costs |
 | | [stopped-partitions](stopped-partitions.md), [cut-off-nodes](cut-off-nodes.md) | Who tells a node that waiting is useless |
