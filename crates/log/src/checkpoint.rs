@@ -103,7 +103,7 @@ impl Checkpointer {
                 catalog.announce(partition);
                 let mut state = self.shared.state.lock();
                 state.stats.damaged_runs += 1;
-                let cause = Cause::File(FileName::Checkpoint(run.layer.file));
+                let cause = Cause::Run(FileName::Checkpoint(run.layer.file));
                 state.damage.push(Damage { cause, partitions: vec![partition] });
                 is_new = true;
             }

@@ -34,6 +34,9 @@ struct State {
     fail_next_sync: bool,
     changes_left: Option<u64>,
     unreadable: Vec<(Inode, Range<u64>)>,
+    /// What [`FakeDisk::corrupt`] has harmed. A file that is reused gets another name.
+    corrupted: Vec<(FileName, Range<u64>)>,
+    has_read_corruption: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -96,12 +99,39 @@ impl FakeDisk {
         let files = self.list().ok()?.into_iter();
         let (name, length) = files.filter(|(_, length)| *length > 0).choose(&mut random)?;
         let offset = random.random_range(0..length) as usize;
-        match random.random_range(0..8) {
-            0 => self.lose(name),
-            1 => self.edit(name, |bytes| bytes.truncate(offset)),
-            _ => self.edit(name, |bytes| bytes[offset] ^= 1 << random.random_range(0..8)),
+        let end = match random.random_range(0..8) {
+            0 => {
+                self.lose(name);
+                return Some(name);
+            }
+            1 => {
+                self.edit(name, |bytes| bytes.truncate(offset));
+                length
+            }
+            _ => {
+                self.edit(name, |bytes| bytes[offset] ^= 1 << random.random_range(0..8));
+                offset as u64 + 1
+            }
+        };
+        if let FileName::Checkpoint(_) = name {
+            self.0.lock().corrupted.push((name, offset as u64..end));
         }
         Some(name)
+    }
+
+    /// Whether it still has a checkpoint file that was [corrupted](Self::corrupt).
+    pub fn has_corruption(&self) -> bool {
+        let state = self.0.lock();
+        state.corrupted.iter().any(|(name, _)| state.names.contains_key(name))
+    }
+
+    /// Whether the very bytes that were corrupted there have been read since [`Self::forget_reads`].
+    pub fn has_read_corruption(&self) -> bool {
+        self.0.lock().has_read_corruption
+    }
+
+    pub fn forget_reads(&self) {
+        self.0.lock().has_read_corruption = false;
     }
 
     /// Changes a file, if it exists, behind the store's back and durably.
@@ -293,8 +323,12 @@ impl File for FakeFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut state = self.disk.0.lock();
         let end = offset + buffer.len() as u64;
+        let is_read = |part: &Range<u64>| offset < part.end && part.start < end;
+        let is_this = |name| state.names.get(name) == Some(&self.inode);
+        state.has_read_corruption |=
+            state.corrupted.iter().any(|it| is_this(&it.0) && is_read(&it.1));
         let mut unreadable = state.unreadable.iter().filter(|(inode, _)| *inode == self.inode);
-        if unreadable.any(|(_, part)| offset < part.end && part.start < end) {
+        if unreadable.any(|(_, part)| is_read(part)) {
             return Err(Errno::IO.into());
         }
         let bytes = &state.content(self.inode)?.bytes;

@@ -237,7 +237,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             if reply == Err(Refusal::CopyFailed) {
                 let node = self.history.operation(ticket).node;
-                ensure!(self.machine(node).was_corrupted, "an intact copy refuses as failed");
+                ensure!(
+                    self.machine(node).disk.has_read_corruption(),
+                    "an intact copy refuses as failed"
+                );
             }
             self.history.end(ticket, reply, self.now, &mut self.ledgers, &mut self.coverage)?;
             let Ok(reply) = outcome else { continue };

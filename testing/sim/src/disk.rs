@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use anyhow::{Result, ensure};
 use braidstream_log::{
-    Checkpointer, Disk, Error, FakeDisk, File, FileName, Intake, LoadProgress, Log, Monitor,
+    Cause, Checkpointer, Disk, Error, FakeDisk, File, FileName, Intake, LoadProgress, Log, Monitor,
     Restore, load_with,
 };
 use braidstream_node::{Input, Restored, copies_gone_back};
@@ -73,6 +73,8 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     pub fn load(&mut self, id: ProcessId) -> Result<()> {
         let (tap, taps) = channel();
+        // Only what this process reads excuses a failure of its copies.
+        self.machine(id.node).disk.forget_reads();
         let disk = TappedDisk { disk: self.machine(id.node).disk.clone(), tap };
         let options = (self.shape.store_options)(self.shape.partitions, self.dice.bits());
         let spools = self.shape.spools();
@@ -105,14 +107,22 @@ impl<const DURABLE: bool> World<DURABLE> {
         copies[0].1.ballast_bytes = self.shape.ballast_bytes.filter(|_| !DURABLE).unwrap_or(0);
         for (partition, (_, table)) in self.partition_ids().zip(&copies) {
             self.note_table_size(id.node, partition, table.held_bytes())?;
-            let was_corrupted = self.machine(id.node).was_corrupted;
             let ledger = &self.ledgers[usize::from(partition)];
-            ledger.check_keys(&table.seats, table.applied, was_corrupted)?;
+            ledger.check_keys(
+                &table.seats,
+                table.applied,
+                &self.machines[id.node as usize].disk,
+            )?;
             self.coverage.count_if(DURABLE && table.applied > 0, Reached::DurableTablesLoaded);
         }
         trace!(self, "node {} loaded {outlines:?} with damage {:?}", id.node, loaded.damage);
         let node = &mut self.machines[id.node as usize];
-        let is_damaged = !loaded.damage.is_empty();
+        // A bad block of a run costs no entry.
+        let is_damaged = loaded.damage.iter().any(|it| !matches!(it.cause, Cause::Run(_)));
+        ensure!(
+            is_damaged || loaded.damage.is_empty() || node.disk.has_read_corruption(),
+            "a load found a bad block in an intact run"
+        );
         self.coverage.count_if(is_damaged, Reached::DamagedLoads);
         node.disk_watch.check_load(outlines, is_damaged, &mut self.coverage)?;
         node.disk_watch.credit_synced(id.node, &mut self.ledgers);
@@ -202,7 +212,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     /// A real scrubber takes hours, so here it runs only once the faults have ended.
     pub fn scrub(&mut self, node: NodeId) {
         let machine = self.machine(node);
-        let process = machine.process.as_deref_mut().filter(|_| machine.was_corrupted);
+        let process = machine.process.as_deref_mut().filter(|_| machine.disk.has_corruption());
         let Some(&mut Process { id, storage: Some(ref mut storage), .. }) = process else { return };
         storage.checkpointer.scrub();
         if !std::mem::replace(&mut storage.is_checkpointer_busy, true) {

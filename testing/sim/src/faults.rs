@@ -381,7 +381,7 @@ impl<const DURABLE: bool> World<DURABLE> {
                     machine.tables = TableDisk::new(self.shape.partitions);
                 }
             }
-            _ => machine.was_corrupted = machine.disk.corrupt(seed).map(|_| true)?,
+            _ => _ = machine.disk.corrupt(seed)?,
         }
         Some(())
     }

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use braidstream_cluster::{MemberState, is_majority};
+use braidstream_log::FakeDisk;
 use braidstream_node::{Table, shard_of};
 use braidstream_replication::{Millis, PartitionId, State};
 
@@ -132,7 +133,6 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             ensure!(stuck.is_empty(), NeedsMending);
             self.ledgers.iter_mut().for_each(|it| it.spoilt.clear());
-            self.machines.iter_mut().for_each(|it| it.was_corrupted = false);
             return Ok(());
         }
     }
@@ -219,7 +219,8 @@ impl<const DURABLE: bool> World<DURABLE> {
             let shards = &machine.process.as_ref().context("every member runs")?.shards;
             let table = shards[shard_of(partition, shards.len())].shard.table(partition);
             let seats = &table.context("a job is under way")?.seats;
-            self.ledgers[usize::from(partition)].check_keys(seats, expected, false)?;
+            // At rest, every bad block must have been replaced.
+            self.ledgers[usize::from(partition)].check_keys(seats, expected, &FakeDisk::new())?;
             if is_held {
                 digests.push(Table::snapshot(seats, 0)?.digest().context("a block is bad")?);
             }

@@ -33,8 +33,6 @@ pub struct Machine<const DURABLE: bool> {
     pub disk: FakeDisk,
     pub tables: TableDisk<DURABLE>,
     pub disk_watch: DiskWatch,
-    /// A start does not read the runs, so it may go unnoticed for any time.
-    pub was_corrupted: bool,
     /// The disk as it was at some earlier time.
     pub backup: (FakeDisk, TableDisk<DURABLE>),
     /// If that disk is in a machine that the node has left, that machine's record.
@@ -70,7 +68,6 @@ impl<const DURABLE: bool> Machine<DURABLE> {
             disk: FakeDisk::new(),
             tables: TableDisk::new(partitions),
             disk_watch: DiskWatch::new(partitions),
-            was_corrupted: false,
             backup: (FakeDisk::new(), TableDisk::new(partitions)),
             record_of_backup: None,
             boot_record: BootRecord::default(),

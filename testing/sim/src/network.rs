@@ -234,7 +234,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             &mut self.coverage,
         )?;
         ensure!(
-            !contents.asks_for_rebuild || self.machines[from as usize].was_corrupted,
+            !contents.asks_for_rebuild || self.machines[from as usize].disk.has_read_corruption(),
             "an intact copy asks for a rebuild"
         );
         if self.network.violations_wanted > 0

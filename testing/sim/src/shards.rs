@@ -231,9 +231,9 @@ impl<const DURABLE: bool> World<DURABLE> {
     ) -> Result<()> {
         let partition = job.partition();
         threads.shard.finish(job.run(&mut threads.workspace), threads.clock, None);
-        let was_corrupted = self.machine(node).was_corrupted;
+        let disk = self.machine(node).disk.clone();
         let Some(table) = threads.shard.table(partition) else {
-            ensure!(was_corrupted, "a table has failed, or a job kept it");
+            ensure!(disk.has_read_corruption(), "a table has failed, or a job kept it");
             return Ok(());
         };
         self.coverage.count_if(table.seats.is_cold(), Reached::JobsOnAColdTable);
@@ -241,7 +241,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.note_table_size(node, partition, table.held_bytes())?;
         let ledger = &self.ledgers[usize::from(partition)];
         (table.visited_at.take().into_iter().chain([table.readable()]))
-            .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno, was_corrupted))
+            .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno, &disk))
             .with_context(|| format!("partition {partition}"))
     }
 }

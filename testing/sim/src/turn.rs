@@ -277,7 +277,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         match happening {
             Happening::StateFailed { partition } => {
                 trace!(self, "node {node} p{partition} has failed");
-                ensure!(self.machine(node).was_corrupted, "a copy has failed on an intact disk");
+                ensure!(
+                    self.machine(node).disk.has_read_corruption(),
+                    "a copy has failed on an intact disk"
+                );
             }
             Happening::StateRebuilt { .. } => {
                 self.coverage.count(Reached::CopiesRebuiltAfterABadBlock)

@@ -64,9 +64,11 @@ pub struct Damage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {
     /// The file is missing or corrupt. For a segment, this is the last one that was read intact
-    /// or the first one after it. Copies keep what came before a bad segment, or what is sound
-    /// of a run, and are otherwise reset.
+    /// or the first one after it. Copies keep what came before a bad segment, and are otherwise
+    /// reset.
     File(FileName),
+    /// The file has a bad block of a run. The copy has lost no entry, and fails until it is rebuilt.
+    Run(FileName),
     /// [`Replay::replay`] refused an entry of the log. The copy is reset.
     Refused,
     /// The copy was not [consistent](Replay::is_consistent), and has a stand-in or is reset.
@@ -80,7 +82,7 @@ impl fmt::Display for Damage {
             Cause::File(name @ FileName::Segment(_)) => {
                 write!(f, "the log is missing or corrupt in or just after {name}")
             }
-            Cause::File(name) => write!(f, "{name} is missing or corrupt"),
+            Cause::File(name) | Cause::Run(name) => write!(f, "{name} is missing or corrupt"),
             Cause::Refused => write!(
                 f,
                 "the log holds entries that cannot be replayed, or names a file that is missing or corrupt"
@@ -192,7 +194,7 @@ pub fn load_with<R: Restore, D: Disk>(
         let (partition, position) = (index as PartitionId, Some(end));
         let finished = rebuild.finish(slot, end, || open(&files, partition));
         for run in slot.runs.iter().filter(|run| run.is_damaged()).take(1) {
-            let cause = Cause::File(FileName::Checkpoint(run.layer.file));
+            let cause = Cause::Run(FileName::Checkpoint(run.layer.file));
             damage.entry(cause).or_default().push(partition);
         }
         arrived.extend(finished.arrived.into_iter().map(|run| Arrived {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
+use braidstream_log::FakeDisk;
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::Record;
 use braidstream_replication::{
@@ -228,12 +229,12 @@ impl Ledger {
         Ok(())
     }
 
-    /// A table that stands at `seqno` must have the true state there. Only a corrupted disk
+    /// A table that stands at `seqno` must have the true state there. Only corrupted bytes
     /// may keep it from being read.
-    pub fn check_keys(&self, table: &Table, seqno: Seqno, was_corrupted: bool) -> Result<()> {
+    pub fn check_keys(&self, table: &Table, seqno: Seqno, disk: &FakeDisk) -> Result<()> {
         let committed = self.committed.get(seqno as usize).filter(|it| !it.is_aborted);
         let committed = committed.with_context(|| format!("a table is at {seqno}, uncommitted"))?;
-        model::check_table(table, &committed.state, was_corrupted)
+        model::check_table(table, &committed.state, disk)
             .with_context(|| format!("a table at {seqno} is not in its committed state"))
     }
 

@@ -4,6 +4,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use anyhow::{Result, ensure};
+use braidstream_log::FakeDisk;
 use braidstream_seats::table::{Effect, Entry, Scratch, Table, UnixMillis, decode_change};
 
 /// Every partition has these keys: three seats and a counter.
@@ -224,7 +225,7 @@ pub fn apply_change(state: &mut State, change: &[u8]) -> Result<()> {
     Ok(())
 }
 
-pub fn check_table(table: &Table, expected: &State, was_corrupted: bool) -> Result<()> {
+pub fn check_table(table: &Table, expected: &State, disk: &FakeDisk) -> Result<()> {
     if !table.is_cold() {
         return check_keys(table, expected);
     }
@@ -232,7 +233,7 @@ pub fn check_table(table: &Table, expected: &State, was_corrupted: bool) -> Resu
     let mut copy = braidstream_replication::State::fork(table);
     let verdict = check_keys(&copy, expected);
     let has_failed = copy.reads().is_some_and(|reads| reads.has_failed());
-    ensure!(!has_failed || was_corrupted, "a block is unreadable on an intact disk");
+    ensure!(!has_failed || disk.has_read_corruption(), "an intact block is unreadable");
     if has_failed { Ok(()) } else { verdict }
 }
 
