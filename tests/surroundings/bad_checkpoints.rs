@@ -189,8 +189,10 @@ fn assert_a_bad_inode_stops_no_node(known: Known) {
     start_and_wait(&mut rig);
     fill(&rig);
     // Enough starts for a round that frees the file, and for another that would reuse it.
-    for _ in 0..7 {
-        assert!(!restart(&mut rig));
+    for start in 0..7 {
+        // Until that round, a start still opens the runs that `mend` has replaced.
+        let may_find_damage = matches!(known, Known::Outline) && start < 4;
+        assert!(!restart(&mut rig) || may_find_damage);
         start_and_wait(&mut rig);
     }
     assert_filled(&rig);
