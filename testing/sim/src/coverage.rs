@@ -65,6 +65,7 @@ pub enum Reached {
     ReturnsToAnOldMachine,
     TwoOldDisks,
     DurableTablesLoaded,
+    DeltasLoaded,
     ReadsFromDisk,
     Merges,
     ChunksOfRuns,

@@ -10,7 +10,7 @@ use braidstream_log::{
     Restore, load_with,
 };
 use braidstream_node::{Input, Restored, copies_gone_back};
-use braidstream_replication::journal::Replay;
+use braidstream_replication::journal::{Entry, Replay};
 use braidstream_replication::{Malformed, Millis, NodeId};
 
 use crate::check::Outline;
@@ -40,9 +40,9 @@ impl Storage {
     }
 }
 
-/// A copy as the node loads it, and as the checks read the same entries.
+/// A copy as the node loads it, and as the checks read the same entries. The number counts its deltas.
 #[derive(Default)]
-struct WatchedCopy<const DURABLE: bool>(Restored<WatchedTable<DURABLE>>, Outline);
+struct WatchedCopy<const DURABLE: bool>(Restored<WatchedTable<DURABLE>>, Outline, u64);
 
 impl<const DURABLE: bool> Restore for WatchedCopy<DURABLE> {
     fn open_stack(&mut self, stack: braidstream_log::run::Stack) -> Result<(), Malformed> {
@@ -53,6 +53,7 @@ impl<const DURABLE: bool> Restore for WatchedCopy<DURABLE> {
 impl<const DURABLE: bool> Replay for WatchedCopy<DURABLE> {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         self.0.replay(entry)?;
+        self.2 += u64::from(matches!(Entry::read(entry), Ok(Entry::Delta { .. })));
         self.1.take_entry(entry, |_, _, _| Ok(())).or(Err(Malformed))
     }
 
@@ -78,10 +79,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         let disk = TappedDisk { disk: self.machine(id.node).disk.clone(), tap };
         let options = (self.shape.store_options)(self.shape.partitions, self.dice.bits());
         let spools = self.shape.spools();
-        let tables =
-            &Tables::on(&self.machines[id.node as usize].tables, self.shape.has_memory_limits());
-        let open =
-            |partition| WatchedCopy(Restored::open(tables, partition, &spools), Outline::default());
+        let tables = &Tables::on(&self.machines[id.node as usize].tables, &self.shape);
+        let open = |partition| {
+            WatchedCopy(Restored::open(tables, partition, &spools), Outline::default(), 0)
+        };
         let mut loaded = match load_with(disk, options, 1, &LoadProgress::default(), &open) {
             Ok(loaded) => loaded,
             Err(error) => return self.stop_for(id, &error),
@@ -99,6 +100,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             machine.is_disk_spoilt || gone_back.is_empty(),
             "a sound disk is taken for old (F9)"
         );
+        self.coverage.add(Reached::DeltasLoaded, loaded.copies.iter().map(|copy| copy.2).sum());
         let (copies, outlines): (Vec<_>, Vec<_>) =
             loaded.copies.into_iter().map(|copy| (copy.0, copy.1)).unzip();
         let mut copies =

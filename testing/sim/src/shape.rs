@@ -61,6 +61,8 @@ pub struct Shape {
     pub slow_job_time: Millis,
     pub spool_floor_bytes: u64,
     pub has_durable_tables: bool,
+    /// See [`Self::has_runs`].
+    pub prefers_deltas: bool,
     pub control_delay: Millis,
     /// The chance that a control message is late, lost or repeated.
     pub control_trouble_percent: u64,
@@ -114,6 +116,12 @@ impl Shape {
         self.memory_limits.iter().any(|&limit| limit < MEMORY_LIMIT_BYTES)
     }
 
+    /// If not, images are plain snapshots and deltas, as an embedded application's are. Such a table
+    /// cannot evict, so it needs room for all its keys.
+    pub fn has_runs(&self) -> bool {
+        !self.prefers_deltas || self.has_memory_limits() || self.ballast_bytes.is_some()
+    }
+
     pub fn is_mild(&self) -> bool {
         self.is_gentle || self.is_filling || self.sickness.is_some()
     }
@@ -142,6 +150,7 @@ impl Shape {
             slow_job_time: 0,
             spool_floor_bytes: 8 << 20,
             has_durable_tables: false,
+            prefers_deltas: false,
             control_delay: 4,
             control_trouble_percent: 0,
             is_gentle: false,
@@ -244,6 +253,7 @@ impl Shape {
             slow_job_time: dice.pick(&[5, 20, if is_mild { 20 } else { 150 / pace }]),
             spool_floor_bytes: dice.pick(&[0, 0, 100, 1 << 20]),
             has_durable_tables: dice.percent(25),
+            prefers_deltas: !is_mild && seed % 4 == 3,
             control_delay: dice.pick(&[1, 4, 15]),
             control_trouble_percent: if is_mild { 0 } else { dice.pick(&[0, 2, 10, 25]) },
             is_gentle,

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::coverage::Reached;
 use crate::dice::Dice;
+use crate::shape::Shape;
 use crate::split::SplitSnapshot;
 
 pub struct WatchedTable<const DURABLE: bool> {
@@ -24,6 +25,7 @@ pub struct WatchedTable<const DURABLE: bool> {
     pub visited_at: Cell<Option<Seqno>>,
     /// See [`Shape::ballast_bytes`](crate::shape::Shape::ballast_bytes).
     pub ballast_bytes: u64,
+    has_runs: bool,
     file: TableFile,
     /// Its size after the last chunk that it absorbed, and the same of its successor, while that lives.
     absorbed_bytes: Arc<Mutex<u64>>,
@@ -62,11 +64,13 @@ impl<const DURABLE: bool> TableDisk<DURABLE> {
 pub struct Tables<const DURABLE: bool> {
     files: Vec<TableFile>,
     has_exact_sizes: bool,
+    has_runs: bool,
 }
 
 impl<const DURABLE: bool> Tables<DURABLE> {
-    pub fn on(disk: &TableDisk<DURABLE>, has_exact_sizes: bool) -> Self {
-        Self { files: disk.0.clone(), has_exact_sizes }
+    pub fn on(disk: &TableDisk<DURABLE>, shape: &Shape) -> Self {
+        let (has_exact_sizes, has_runs) = (shape.has_memory_limits(), shape.has_runs());
+        Self { files: disk.0.clone(), has_exact_sizes, has_runs }
     }
 }
 
@@ -80,7 +84,7 @@ impl<const DURABLE: bool> Application for Tables<DURABLE> {
         let (seqno, state) = states.last().expect("a file has a state");
         let mut seats = copy_of(state);
         seats.set_exact_size(self.has_exact_sizes);
-        Ok(WatchedTable::new(seats, *seqno, file))
+        Ok(WatchedTable { has_runs: self.has_runs, ..WatchedTable::new(seats, *seqno, file) })
     }
 }
 
@@ -93,6 +97,7 @@ impl<const DURABLE: bool> WatchedTable<DURABLE> {
             reached,
             visited_at,
             ballast_bytes: 0,
+            has_runs: true,
             file: Arc::clone(file),
             absorbed_bytes,
             successor_bytes,
@@ -192,7 +197,8 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
 
     fn defer(&mut self, seqno: Seqno, change: &[u8]) -> bool {
         // Applying one that is out of order reports that.
-        let is_deferred = !DURABLE && seqno > self.applied && self.seats.defer(seqno, change);
+        let is_deferred =
+            !DURABLE && self.has_runs && seqno > self.applied && self.seats.defer(seqno, change);
         if is_deferred {
             self.applied = seqno;
         }
@@ -218,6 +224,9 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         since: Seqno,
         seed: u64,
     ) -> io::Result<Box<dyn braidstream_node::TableSnapshot>> {
+        if !self.has_runs {
+            return Ok(Box::new(self.snapshot(since)?));
+        }
         self.reached.set((self.deferred_bytes() > 0).then_some(Reached::FoldsBegun));
         Table::image(&mut self.seats, since, seed)
     }
@@ -227,7 +236,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     }
 
     fn as_runs(&self) -> Option<(Stack, braidstream_log::run::Outgoing)> {
-        Table::as_runs(&self.seats)
+        Table::as_runs(&self.seats).filter(|_| self.has_runs)
     }
 
     fn is_valid_entry(entry: braidstream_log::run::Entry) -> bool {
@@ -259,7 +268,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     fn successor(&self, is_partial: bool) -> io::Result<Self> {
         let successor = Self::new(self.seats.successor(is_partial)?, 0, &self.file);
         self.successor_bytes.replace(Arc::downgrade(&successor.absorbed_bytes));
-        Ok(Self { ballast_bytes: self.ballast_bytes, ..successor })
+        Ok(Self { ballast_bytes: self.ballast_bytes, has_runs: self.has_runs, ..successor })
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<()> {
@@ -304,7 +313,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     }
 
     fn unwritten_bytes(&self) -> u64 {
-        Table::unwritten_bytes(&self.seats)
+        if self.has_runs { Table::unwritten_bytes(&self.seats) } else { 0 }
     }
 
     fn data_bytes(&self) -> u64 {
