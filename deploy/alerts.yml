@@ -150,7 +150,7 @@ groups:
 
       - alert: BraidstreamRequestsRefused
         expr: >
-          rate(braidstream_error_replies_total{kind=~"TRYAGAIN|LOADING|OOM"}[2m])
+          rate(braidstream_error_replies_total{kind=~"TRYAGAIN|UNAVAILABLE|LOADING|OOM"}[2m])
           / ignoring (kind) group_left rate(braidstream_request_duration_seconds_count[2m]) > 0.01
         for: 3m
         labels: {severity: page}

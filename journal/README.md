@@ -84,6 +84,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [blocking-reads](blocking-reads.md) | A blocking read is a series of ordinary requests |
 | | [field-expiry](field-expiry.md) | The expiry of a hash's fields |
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
+| | [pipeline-order](pipeline-order.md) | A refusal stops what is behind it, and a pipeline is never told to try again |
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node, since undone |
 | | [events](events.md) | Messages ride on replies, and the copy that staged a change tells of it |
 | | [lost-messages](lost-messages.md) | A subscriber that may have missed a message is disconnected |

@@ -37,7 +37,7 @@ fn run_away(table_threads: usize) {
             rig.status();
         }
         match client.receive().unwrap() {
-            Value::Error(text) if text.starts_with(b"TRYAGAIN") => {}
+            Value::Error(text) if text.starts_with(b"UNAVAILABLE") => {}
             Value::Error(text) if text.starts_with(b"AMBIGUOUS") => last_applied = None,
             Value::Error(text) => panic!("{}", String::from_utf8_lossy(&text)),
             previous => {

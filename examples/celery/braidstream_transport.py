@@ -22,6 +22,8 @@ from redis.retry import Retry
 TIMEOUT_S = 2.5
 RETRY_DELAY_S = 0.2
 RETRY = Retry(ConstantBackoff(RETRY_DELAY_S), 100)
+# redis-py has no exceptions for these.
+PASSING_CODES = ("AMBIGUOUS", "UNAVAILABLE")
 NO_RETRY = Retry(NoBackoff(), 0)
 
 
@@ -59,7 +61,7 @@ class Connection(redis.Connection):
             return super().read_response(*args, **options)
         except redis.ResponseError as error:
             is_refusal = isinstance(error, MovedError | TryAgainError | ClusterDownError)
-            if is_refusal or str(error).startswith("AMBIGUOUS") or "'maxmemory'" in str(error):
+            if is_refusal or str(error).startswith(PASSING_CODES) or "'maxmemory'" in str(error):
                 self.disconnect()
                 raise redis.ConnectionError(repr(error)) from error
             raise

@@ -111,4 +111,4 @@ def is_passing(error: Exception) -> bool:
         exceptions.RedisClusterException,  # no node could be reached
         exceptions.TimeoutError,
     )
-    return isinstance(error, passing) or str(error).startswith("AMBIGUOUS")
+    return isinstance(error, passing) or str(error).startswith(("AMBIGUOUS", "UNAVAILABLE"))

@@ -49,7 +49,15 @@ def check_refusals(nodes: Nodes) -> None:
 def check_error_codes(nodes: Nodes) -> None:
     with phpredis(nodes) as expect:
         expect("set('seat', 'ann')", "true")
-        for code in ("TRYAGAIN", "AMBIGUOUS", "CLUSTERDOWN", "LOADING", "OOM", "NOPERM"):
+        for code in (
+            "TRYAGAIN",
+            "UNAVAILABLE",
+            "AMBIGUOUS",
+            "CLUSTERDOWN",
+            "LOADING",
+            "OOM",
+            "NOPERM",
+        ):
             script = f"'return redis.error_reply([[{code} as the node would say]])'"
             expect(f"eval({script}, ['seat'], 1)", "threw")
             expect(f"rawCommand('seat', 'EVAL', {script}, 1, 'seat')", "threw")

@@ -30,7 +30,7 @@ def expect_errors_in_a_drain(nodes: Nodes) -> None:
         expect(f"eval('return redis.call([[GET]], KEYS[1])', ['{key}'], 1)", '"1"')
         last, _ = ioredis.communicate(timeout=PATIENCE_S)
         # A slow handover gives the other error.
-        is_raised = "MOVED" in last or "TRYAGAIN" in last
+        is_raised = "MOVED" in last or "UNAVAILABLE" in last
         require([] if is_raised else [f"ioredis said {last!r}, and raised no MOVED"])
     nodes.admin("drain", "--undo", NODE)
     nodes.wait_healthy()

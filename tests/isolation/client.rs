@@ -114,7 +114,14 @@ impl NoisyClient {
         if self.loans == Loans::Allowed && text.starts_with("ERR partitions have moved") {
             return Ok(());
         }
-        let expected = ["TRYAGAIN", "AMBIGUOUS", "CLUSTERDOWN", "exceeded its limit", "may search"];
+        let expected = [
+            "TRYAGAIN",
+            "UNAVAILABLE",
+            "AMBIGUOUS",
+            "CLUSTERDOWN",
+            "exceeded its limit",
+            "may search",
+        ];
         assert!(expected.iter().any(|part| text.contains(part)), "a noisy client got: {text}");
         Ok(())
     }

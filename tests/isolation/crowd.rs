@@ -193,7 +193,7 @@ impl Sockets {
                     return free.push_back(index);
                 };
                 let text = String::from_utf8_lossy(text);
-                let expected = ["TRYAGAIN", "AMBIGUOUS", "MOVED"];
+                let expected = ["TRYAGAIN", "UNAVAILABLE", "AMBIGUOUS", "MOVED"];
                 assert!(expected.iter().any(|it| text.starts_with(it)), "the crowd got: {text}");
                 errors += 1;
                 to_send.push((index, due_at));

@@ -76,8 +76,12 @@ fn check_that_clients_are_sent_away(planes: &[Plane]) {
     let mut writes = (0..).map(|n| format!("set seat{n} ann"));
     let write = writes.find(|write| cut_off.call(write) == "OK").unwrap();
     let old_route = other.call(&write);
-    let mut library = Wire(Connection::connect(lab.cluster.client_address(0), PATIENCE).unwrap());
-    assert_eq!(library.call("client setinfo lib-name node-redis"), "OK");
+    let connect_library = || {
+        let mut wire = Wire(Connection::connect(lab.cluster.client_address(0), PATIENCE).unwrap());
+        assert_eq!(wire.call("client setinfo lib-name ioredis"), "OK");
+        wire
+    };
+    let mut library = connect_library();
 
     lab.network.trouble(Trouble::Cut, |path| path.touches(0) && planes.contains(&path.plane));
     let cut_at = Instant::now();
@@ -92,15 +96,13 @@ fn check_that_clients_are_sent_away(planes: &[Plane]) {
         assert!(reply.starts_with("-CLUSTERDOWN"), "{request} got {reply}");
     }
     assert!(cut_off.call("cluster info").contains("cluster_state:fail"));
-    let redirections = [library.call(&write), library.call(&write)];
-    for address in [1, 2].map(|node| lab.cluster.client_address(node)) {
-        let names_it = |reply: &String| reply.starts_with("-MOVED") && reply.ends_with(&address);
-        assert!(redirections.iter().any(names_it), "{redirections:?}");
-    }
     assert!(library.call("dbsize").starts_with("-CLUSTERDOWN"), "0 would be a wrong answer");
+    assert_is_closed_without_a_reply(&mut library, &Vec::from_iter(write.split(' ')));
+    assert_is_closed_without_a_reply(&mut connect_library(), &Vec::from_iter(write.split(' ')));
 
     lab.network.heal();
-    until("it serves again", || library.call(&write) == "OK");
+    until("it serves again", || cut_off.call(&write) == "OK");
+    assert_eq!(connect_library().call(&write), "OK");
     until("it gives out the map", || cut_off.call("cluster slots") == other.call("cluster slots"));
 }
 

@@ -1,6 +1,6 @@
-//! A node cannot know what a client has sent behind a request, so a needless refusal reorders them.
+//! Libraries reorder a pipeline after a needless refusal, or a redirection to a dead node.
 
-use braidstream_rig::{PATIENCE, Rig};
+use braidstream_rig::{PATIENCE, Rig, until};
 
 #[test]
 fn a_failover_elsewhere_refuses_nothing_whatever_the_library() {
@@ -23,4 +23,18 @@ fn a_failover_elsewhere_refuses_nothing_whatever_the_library() {
         assert_eq!(client.call(&format!("incr {key}")), (n + 1).to_string());
         assert_eq!(client.call(&format!("get {key}")), (n + 1).to_string());
     }
+}
+
+#[test]
+fn nobody_is_sent_to_an_active_that_is_out_of_reach() {
+    let mut rig = Rig::start(3);
+    let [active, survivor, third] = rig.holders("jobs")[..] else { panic!("it has three copies") };
+    let mut client = rig.wire(survivor);
+    assert!(client.call("llen jobs").starts_with("-MOVED"));
+    // With no majority there is no election, so the map goes on naming the dead node.
+    rig.cluster.pause(third).unwrap();
+    rig.cluster.kill(active).unwrap();
+    until("it redirects no more", || !client.call("llen jobs").starts_with("-MOVED"));
+    let reply = client.call("llen jobs");
+    assert!(reply.starts_with("-TRYAGAIN") || reply.starts_with("-CLUSTERDOWN"), "{reply}");
 }

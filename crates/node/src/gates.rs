@@ -31,6 +31,8 @@ pub(crate) struct Gates {
     gone: BTreeSet<NodeId>,
     /// So many members are gone that no question about the time is on its way to an answer (rule H3).
     lacks_members: bool,
+    /// Its peers have ended their links, and it only sends its last clients on.
+    is_removed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -73,6 +75,7 @@ impl Gates {
             stalls: Stalls::default(),
             gone: BTreeSet::new(),
             lacks_members: false,
+            is_removed: false,
         }
     }
 
@@ -127,9 +130,18 @@ impl Gates {
         let lacks_members = !map.most_members(|id| !gone.contains(&id));
         // These still answer questions.
         gone.extend(self.stalls.review(reachable, self.settings.stuck_after, now));
-        let has_changed = (&gone, lacks_members) != (&self.gone, self.lacks_members);
-        (self.gone, self.lacks_members) = (gone, lacks_members);
+        let is_removed = map.member(self.node).is_none();
+        let has_changed = (&gone, lacks_members, is_removed)
+            != (&self.gone, self.lacks_members, self.is_removed)
+            || !before.keys().eq(self.unreachable.keys());
+        (self.gone, self.lacks_members, self.is_removed) = (gone, lacks_members, is_removed);
         has_changed
+    }
+
+    /// A library that cannot connect to the node that it is sent to tries others, a request at a
+    /// time. So requests wait for an active that is out of reach to be replaced (rule W9).
+    pub fn may_redirect_to(&self, node: NodeId) -> bool {
+        self.is_removed || !self.unreachable.contains_key(&node)
     }
 
     /// Whether the node is out of reach, or has stopped syncing.
@@ -153,6 +165,10 @@ impl Gates {
             || (is_cut_off && !replicator.streams_to_majority(partition))
             || self.lacks_majority(&assignment.copies)
             || self.lacks_majority(&assignment.next_copies);
+        let redirection = match replicator.admission(partition) {
+            replication::Admission::Elsewhere(node) => self.may_redirect_to(node).then_some(node),
+            _ => None,
+        };
         let entry = &mut self.entries[usize::from(partition)];
         let is_new = map.partition(partition).is_some_and(|it| it.is_new());
         let is_open = !is_new && !is_stuck && replicator.takes_prepares(partition);
@@ -162,8 +178,8 @@ impl Gates {
         }
         entry.awaits_close |= was_open;
         let has_redos = entry.awaits_close;
-        let admission = match replicator.admission(partition) {
-            replication::Admission::Elsewhere(node) => Admission::Moved(node),
+        let admission = match redirection {
+            Some(node) => Admission::Moved(node),
             _ if is_open && !has_redos && replicator.commit(partition) == last => {
                 entry.last_tenure = entry.last_tenure.wrapping_add(1);
                 Admission::Open { tenure: entry.last_tenure, after: last }

@@ -13,6 +13,7 @@
 
 mod application;
 mod arrival;
+mod chains;
 mod disk_queue;
 mod frozen;
 mod gates;
@@ -44,6 +45,7 @@ mod write_budget;
 pub use application::{
     Application, Call, Digest, Eviction, Expired, Table, TableSnapshot, Upcoming,
 };
+pub use chains::{Chain, Chains};
 pub use memory::resident_ceiling;
 pub use messages::{Results, Tasks, Usage};
 pub use node::{Counters, Host, Input, Node};

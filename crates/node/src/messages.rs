@@ -11,7 +11,7 @@ use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
 use crate::run_snapshot::{Mend, RunPolicy};
 use crate::time::Wanted;
-use crate::{Eviction, Moment, Nanos, Reply, Request, RequestBatch, Table};
+use crate::{Eviction, Moment, Nanos, Refusal, Reply, Request, RequestBatch, Table};
 
 /// What applying a change is taken to cost beside its bytes, so that a backlog of small ones counts.
 const TASK_WEIGHT: u64 = 256;
@@ -107,6 +107,8 @@ pub(crate) enum Order<T: Table> {
     Throttle(bool),
     /// Its result named a tenure that has ended.
     Redo(Queued),
+    /// The node has refused this request, so the rest of its chain must not run.
+    Break(Request, Refusal),
     /// Of the other nodes that hold a copy.
     FullestPeer(Fullness),
     Work(Task<T>),

@@ -167,6 +167,7 @@ mod tests {
                 may_write: true,
                 allows_stale: false,
                 is_keyless: false,
+                chain: None,
                 tag: 0,
             };
             queueing.note(request, wait);

@@ -6,9 +6,9 @@ use braidstream_replication::prefetch::{prefetch_all, prefetch_slice};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use smallvec::SmallVec;
 
-use crate::Reservation;
 use crate::messages::of_like_size;
 use crate::time::Round;
+use crate::{Chain, Reservation};
 
 /// Names a request until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,6 +47,9 @@ pub struct Request {
     /// for the time. `partition` only lends it a table, and the two flags above must be false. If
     /// that copy has failed, the shard changes `partition` to another of its own.
     pub is_keyless: bool,
+    /// If an earlier request of its chain is refused, so is this one. A port whose clients await
+    /// each reply needs none.
+    pub chain: Option<Chain>,
     /// For the application. It comes back with the answer.
     pub tag: u32,
 }
@@ -154,11 +157,17 @@ pub enum Refusal {
     Panicked,
     /// A panic has left this copy's table unfit for use, and no other copy has taken over.
     CopyFailed,
-    /// No majority confirmed the write in time. It may still apply.
+    /// No majority confirmed the write in time. It may still apply. An unconfirmed read gets this
+    /// too, if such a write of its connection is behind it.
     Ambiguous,
 }
 
 impl Refusal {
+    /// Whether the same request may succeed later or elsewhere, and is known not to have applied.
+    pub fn invites_resend(self) -> bool {
+        !matches!(self, Self::TooLarge | Self::ReadsTooMuch | Self::Panicked | Self::Ambiguous)
+    }
+
     /// A code and a reason, for a client. `Moved` gets this only if the active's address is unknown.
     pub fn message(self) -> &'static str {
         match self {

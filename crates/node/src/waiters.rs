@@ -1,11 +1,13 @@
 //! Replies that are ready, and wait for a commit or a confirmation.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use braidstream_replication::prefetch::{prefetch_all, prefetch_at};
 use braidstream_replication::{Epoch, Millis, PartitionId, ReadTicket, Seqno};
 
-use crate::{Reply, Request};
+use crate::chains::Breaks;
+use crate::request::ClientId;
+use crate::{Reply, Request, Ticket};
 
 /// An empty queue keeps room for this many.
 const KEPT_WAITERS: usize = 64;
@@ -19,6 +21,13 @@ pub(crate) enum Awaited {
 }
 
 impl Awaited {
+    pub fn epoch(self) -> Epoch {
+        match self {
+            Self::Commit { epoch, .. } => epoch,
+            Self::Confirmation(ticket) => ticket.epoch,
+        }
+    }
+
     /// The last record that must commit first.
     #[inline]
     pub fn seqno(self) -> Seqno {
@@ -37,6 +46,17 @@ pub(crate) struct Waiter {
     pub reply: Reply,
 }
 
+impl Waiter {
+    /// A read can log too, but only the expiry of a key that it touched.
+    #[inline]
+    pub fn is_write(&self) -> bool {
+        self.request.may_write && !matches!(self.awaited, Awaited::Confirmation(_))
+    }
+}
+
+/// Each connection's last logged write among one partition's waiters.
+pub(crate) type LastWrites = BTreeMap<ClientId, (Ticket, Awaited)>;
+
 /// A queue for each partition. The port bounds the requests in flight.
 pub(crate) struct Waiters {
     queues: Vec<Queue>,
@@ -45,6 +65,8 @@ pub(crate) struct Waiters {
     oldest: Millis,
     /// Partitions whose first waiter may be released by something other than a commit here.
     watched: Vec<PartitionId>,
+    /// Of the waiters that were refused.
+    pub breaks: Breaks,
 }
 
 #[derive(Default)]
@@ -58,7 +80,13 @@ struct Queue {
 impl Waiters {
     pub fn new(partitions: usize) -> Self {
         let queues = (0..partitions).map(|_| Queue::default()).collect();
-        Self { queues, count: 0, oldest: Millis::MAX, watched: Vec::new() }
+        Self {
+            queues,
+            count: 0,
+            oldest: Millis::MAX,
+            watched: Vec::new(),
+            breaks: Breaks::default(),
+        }
     }
 
     /// No later than the arrival of any waiter. `Millis::MAX` if there is none.
@@ -79,6 +107,14 @@ impl Waiters {
     #[inline]
     pub fn first(&self, partition: PartitionId) -> Option<&Waiter> {
         self.queues[usize::from(partition)].waiters.front()
+    }
+
+    pub fn last_writes(&self, partition: PartitionId) -> LastWrites {
+        let mut last = LastWrites::new();
+        for write in self.queues[usize::from(partition)].waiters.iter().filter(|it| it.is_write()) {
+            last.insert(write.request.ticket.client(), (write.request.ticket, write.awaited));
+        }
+        last
     }
 
     /// The first waiter of each partition that has any.

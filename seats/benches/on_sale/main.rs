@@ -136,6 +136,7 @@ impl Shard {
             may_write: true,
             allows_stale: false,
             is_keyless: false,
+            chain: None,
             tag: 0,
         };
         for group in programs.list.chunks(PREFETCHED_REQUESTS) {

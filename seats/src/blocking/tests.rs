@@ -64,7 +64,15 @@ impl World {
     fn evaluate(&mut self, body: &[u8]) -> (Vec<u8>, Vec<u8>) {
         let ticket = Ticket { thread: 0, connection: 0, sequence: 0 };
         let (may_write, allows_stale, is_keyless) = (true, false, false);
-        let request = Request { ticket, partition: 0, may_write, allows_stale, is_keyless, tag: 0 };
+        let request = Request {
+            ticket,
+            partition: 0,
+            may_write,
+            allows_stale,
+            is_keyless,
+            chain: None,
+            tag: 0,
+        };
         let (time, mut reply) = (&1.into(), Vec::new());
         let call =
             Call { request, body, now: 1, time, is_stale_read: false, is_memory_full: false };

@@ -12,7 +12,8 @@ use super::{RETRY_DELAY, TIMEOUT, connect};
 use crate::resp::{Connection, OwnedReply, SLOT_COUNT, Value, key_slot, slot_ranges, write};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-const PASSING_ERRORS: [&str; 5] = ["MOVED", "TRYAGAIN", "AMBIGUOUS", "CLUSTERDOWN", "LOADING"];
+const PASSING_ERRORS: [&str; 6] =
+    ["MOVED", "TRYAGAIN", "UNAVAILABLE", "AMBIGUOUS", "CLUSTERDOWN", "LOADING"];
 
 /// A command may take effect more than once, and at any later time.
 pub struct Pipeline<'a> {

@@ -47,6 +47,10 @@ impl Arrivals {
         }
     }
 
+    pub fn read_bytes(&self) -> u64 {
+        self.read_bytes
+    }
+
     /// Counts a request that has started, or replies that were sent.
     #[inline]
     pub fn note_moved(&mut self, bytes: usize, now: Instant) {

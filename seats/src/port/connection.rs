@@ -7,7 +7,7 @@ use crate::pubsub::messages;
 use crate::resp::{MAX_REQUEST_BYTES, RequestParser};
 use braidstream_net::{Holdback, LastSend, Stream};
 use braidstream_node::panics::{Panicked, contain};
-use braidstream_node::{Reply, Ticket};
+use braidstream_node::{Refusal, Reply, Request, Ticket};
 use mio::event::Event;
 
 use crate::port::acceptor::Admission;
@@ -15,9 +15,12 @@ use crate::port::arrivals::Arrivals;
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::*;
 use crate::port::long_requests::{LongRequests, QueuePosition};
+use crate::port::order::Parting;
 use crate::port::output::Output;
 use crate::port::publications::Publications;
+use crate::port::refusal::{self, Dismissal};
 use crate::port::session::{Buffers, Flow, Progress, Session};
+use crate::port::shared::Shared;
 use crate::port::socket::Socket;
 use crate::port::stopwatch::Stopwatch;
 
@@ -126,9 +129,33 @@ impl Connection {
         }
     }
 
+    /// Learns what it can from the node's answer, and returns the reply for [`Self::handle_reply`].
+    #[inline]
+    pub fn take_outcome(
+        &mut self,
+        request: Request,
+        outcome: Result<Reply, Refusal>,
+        shared: &Shared,
+    ) -> Reply {
+        self.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
+        let has_input = self.consumed < self.input.len();
+        self.session.order.note_answer(request, outcome.as_ref().err().copied(), has_input);
+        outcome.unwrap_or_else(|refusal| {
+            // A library fetches the map after `CLUSTERDOWN` at best, and never after `UNAVAILABLE`.
+            let hides_fence = refusal == Refusal::Fenced && self.session.order.has_pipelined();
+            let is_unwelcome = hides_fence || refusal::is_for_cut(refusal, shared);
+            let dismissal =
+                self.session.dismissal(request.ticket.sequence).filter(|_| is_unwelcome);
+            if dismissal == Some(Dismissal::Close) {
+                self.session.order.send_away();
+            }
+            refusal::encode(refusal, request, dismissal, shared).into()
+        })
+    }
+
     /// Requests that only wait to be refused would take the places of other connections' requests.
     /// So each one whose turn did not come narrows the window, and any other widens it.
-    pub fn adapt_window(&mut self, was_crowded_out: bool) {
+    fn adapt_window(&mut self, was_crowded_out: bool) {
         let window = match was_crowded_out {
             true => self.window.min(self.output.open_requests()).saturating_sub(1),
             false => self.window + 1,
@@ -177,6 +204,9 @@ impl Connection {
             reply = rest.into();
         }
         if let Some(safer) = self.session.safer_reply(sequence, &reply) {
+            reply = safer.into();
+        }
+        if let Some(safer) = self.session.order.safer_reply(&reply) {
             reply = safer.into();
         }
         let passed_on = if is_open && !is_part { &reply[..] } else { &[] };
@@ -356,6 +386,7 @@ impl Connection {
             self.pass_on(index, sequence, reply, dispatch);
         }
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
+        self.review_order();
         self.send(dispatch);
         let is_idle = self.is_idle();
         let Some(socket) = &mut self.socket else { return };
@@ -369,6 +400,20 @@ impl Connection {
         }
         if socket.ended && matches!(self.phase, Phase::Lingering(_)) {
             self.close();
+        }
+    }
+
+    /// Call it before replies are sent: no input so far can then be the client's answer to them.
+    #[inline]
+    fn review_order(&mut self) {
+        self.session.order.note_arrived(self.arrivals.read_bytes());
+        if self.is_idle() && self.consumed == self.input.len() && !self.is_readable() {
+            let has_old_replies = self.socket.as_ref().is_some_and(|it| it.full_since.is_some());
+            match self.session.order.note_idle() {
+                Some(Parting::Silent) if !has_old_replies => self.close(),
+                Some(_) if self.phase == Phase::Serving => self.phase = Phase::Closing,
+                _ => {}
+            }
         }
     }
 
@@ -525,6 +570,8 @@ impl Connection {
                 return self.phase = Phase::Closing;
             }
         };
+        let position = self.arrivals.read_bytes() - (self.input.len() - self.consumed) as u64;
+        self.session.order.note_request(position, self.output.open_requests() > 0);
         let is_long = request.consumed >= LONG_REQUEST_BYTES;
         self.consumed += request.consumed;
         self.needs_input = self.consumed == self.input.len();

@@ -5,9 +5,10 @@ use std::ops::Add;
 use braidstream_runtime::admin::Histogram;
 
 /// The codes that are counted apart. A script can make up any other.
-const ERROR_KINDS: [&str; 14] = [
+const ERROR_KINDS: [&str; 15] = [
     "MOVED",
     "TRYAGAIN",
+    "UNAVAILABLE",
     "AMBIGUOUS",
     "LOADING",
     "OOM",

@@ -185,7 +185,15 @@ impl Sink<'_> {
         let (may_write, allows_stale) = (route.writes && !is_keyless, allows_stale && !is_keyless);
         let ticket = self.reserve(self.dispatch.program.len());
         let partition = partition_of(tag.slot, self.dispatch.shared.config.partitions);
-        Request { ticket, partition, may_write, allows_stale, is_keyless, tag: tag.into() }
+        Request {
+            ticket,
+            partition,
+            may_write,
+            allows_stale,
+            is_keyless,
+            chain: None,
+            tag: tag.into(),
+        }
     }
 
     pub fn submit_admin(&mut self, json: &[u8], login: &Login) {

@@ -13,6 +13,7 @@ mod dispatch;
 mod hot_keys;
 mod limits;
 mod long_requests;
+mod order;
 mod output;
 mod phpredis;
 mod publications;

@@ -6,8 +6,16 @@
 use crate::resp::write;
 
 /// The codes of the errors that say nothing about the data.
-const REFUSAL_CODES: [&str; 7] =
-    ["TRYAGAIN", "AMBIGUOUS", "CLUSTERDOWN", "LOADING", "OOM", "NOPERM", "EXECABORT"];
+const REFUSAL_CODES: [&str; 8] = [
+    "TRYAGAIN",
+    "UNAVAILABLE",
+    "AMBIGUOUS",
+    "CLUSTERDOWN",
+    "LOADING",
+    "OOM",
+    "NOPERM",
+    "EXECABORT",
+];
 /// The words that tell a refusal from a command's own error, where both have the code `ERR`.
 const REFUSAL_WORDS: [&str; 18] = [
     "limit",

@@ -1,33 +1,74 @@
 //! The errors with which the node's refusals reach a client.
 
 use braidstream_node::{Refusal, Request};
+use braidstream_replication::NodeId;
 
 use crate::Tag;
 use crate::port::shared::Shared;
-use crate::port::topology::Member;
+use crate::port::view::View;
 use crate::resp::write;
 
 pub(crate) const CUT_OFF: &str =
     "CLUSTERDOWN this node does not reach most members, so ask another; nothing was applied";
 
-/// Most libraries leave a node only for a `MOVED`. If `needs_moved`, a node that is cut off guesses
-/// at one.
+const GUESS_TURN_MILLIS: u128 = 250;
+
+/// How a node that is cut off, or fenced, makes a library look for another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Dismissal {
+    /// Most fetch the map after a lost connection.
+    Close,
+    /// node-redis fetches it only after a `MOVED`, and ignores the address.
+    MovedToSelf,
+    /// valkey-glide learns only the address in a `MOVED`. It reorders batches whenever a node is
+    /// dead, so a wrong guess adds no new kind of harm.
+    MovedByGuess,
+}
+
+impl Dismissal {
+    /// `None` for a client that has named no library.
+    pub fn of(library: &str) -> Option<Self> {
+        match library {
+            "" => None,
+            _ if library.starts_with("node-redis") => Some(Self::MovedToSelf),
+            _ if library.starts_with("Glide") => Some(Self::MovedByGuess),
+            _ => Some(Self::Close),
+        }
+    }
+
+    fn target(self, view: &View, shared: &Shared) -> Option<NodeId> {
+        match self {
+            Self::Close => None,
+            Self::MovedToSelf => Some(view.topology.myself),
+            Self::MovedByGuess => {
+                let others = Vec::from_iter(
+                    shared.cut_off_from().iter().copied().filter(|&id| view.is_alive(id)),
+                );
+                // Any of them may be dead. They take turns by time, so that a batch goes to one.
+                let turn = (shared.started.elapsed().as_millis() / GUESS_TURN_MILLIS) as usize;
+                turn.checked_rem(others.len()).map(|turn| others[turn])
+            }
+        }
+    }
+}
+
+/// `dismissal` is for a client that is to be sent away.
 pub(crate) fn encode(
     refusal: Refusal,
     request: Request,
-    needs_moved: bool,
+    dismissal: Option<Dismissal>,
     shared: &Shared,
 ) -> Vec<u8> {
-    let (view, cut_off_from) = (shared.view(), shared.cut_off_from());
+    let view = shared.view();
+    let target = match refusal {
+        Refusal::Moved(node) => Some(node),
+        _ => dismissal.and_then(|it| it.target(&view, shared)),
+    };
     let text = match refusal {
-        Refusal::Moved(node) if let Some(member) = view.member(node) => moved(request, member),
-        Refusal::Unavailable if !cut_off_from.is_empty() => {
-            let others = cut_off_from.iter().filter_map(|&id| view.member(id));
-            let others = Vec::from_iter(others.filter(|it| needs_moved && it.alive));
-            // Any of them may be dead, so each try is sent to the next.
-            let turn = (request.ticket.sequence as usize).checked_rem(others.len());
-            turn.map_or(CUT_OFF.into(), |turn| moved(request, others[turn]))
+        _ if let Some(member) = target.and_then(|node| view.member(node)) => {
+            format!("MOVED {} {}:{}", Tag::from(request.tag).slot, member.host, member.port)
         }
+        _ if is_for_cut(refusal, shared) => CUT_OFF.into(),
         // Libraries take `LOADING` for a replica's error, and iovalkey's pipelines hang on it.
         Refusal::Loading if !request.allows_stale => {
             "TRYAGAIN this node is still loading; nothing was applied".into()
@@ -39,6 +80,7 @@ pub(crate) fn encode(
     reply
 }
 
-fn moved(request: Request, to: &Member) -> String {
-    format!("MOVED {} {}:{}", Tag::from(request.tag).slot, to.host, to.port)
+/// Whether the node refuses because it is cut off, so that another may serve the request.
+pub(crate) fn is_for_cut(refusal: Refusal, shared: &Shared) -> bool {
+    refusal == Refusal::Unavailable && !shared.cut_off_from().is_empty()
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_net::{Poller, Stream};
 use braidstream_node::panics::contain;
-use braidstream_node::{Answer, Refusal, Reply, Ticket};
+use braidstream_node::{Answer, Reply, Ticket};
 use braidstream_runtime::EventLoop;
 use mio::{Interest, Token};
 use slab::Slab;
@@ -20,7 +20,6 @@ use crate::port::connection::Connection;
 use crate::port::dispatch::Dispatch;
 use crate::port::limits::*;
 use crate::port::long_requests::LongRequests;
-use crate::port::refusal;
 use crate::port::session::Session;
 use crate::port::shared::Shared;
 use crate::resp::write;
@@ -220,13 +219,8 @@ impl Worker {
                             );
                             continue;
                         };
-                        connection.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
-                        let reply = outcome.unwrap_or_else(|refusal| {
-                            let needs_moved =
-                                connection.session.needs_moved(request.ticket.sequence);
-                            refusal::encode(refusal, request, needs_moved, &self.dispatch.shared)
-                                .into()
-                        });
+                        let reply =
+                            connection.take_outcome(request, outcome, &self.dispatch.shared);
                         self.handle_reply(request.ticket, reply);
                     }
                 }

@@ -212,11 +212,11 @@ fn scan_and_dbsize_cover_exactly_this_nodes_partitions() {
     assert!(client.call("dbsize").starts_with("-ERR partitions have moved"));
 
     *node.engine.refusing.lock().unwrap() = vec![(0, braidstream_node::Refusal::Loading)];
-    assert_eq!(
-        client.call("dbsize\nscan 0"),
-        ["-TRYAGAIN this node is still loading; nothing was applied"; 2].join(" | ")
-    );
-    assert!(client.call("readonly stale\ndbsize").starts_with("OK | -LOADING"));
+    for listing in ["dbsize", "scan 0"] {
+        let reply = node.connect().call(listing);
+        assert_eq!(reply, "-TRYAGAIN this node is still loading; nothing was applied");
+    }
+    assert!(node.connect().call("readonly stale\ndbsize").starts_with("OK | -LOADING"));
     node.port.set_topology(topology(&[1; PARTITIONS]));
     assert_eq!(client.call("dbsize\nscan 0"), "0 | [0 []]");
 }

@@ -7,6 +7,7 @@ mod flow_control;
 mod late_attempts;
 mod libraries;
 mod node;
+mod order;
 mod restricted_users;
 mod scans;
 mod topology;

@@ -114,7 +114,9 @@ fn a_node_that_is_cut_off_honours_no_rules_that_may_be_old() {
         let reply = user.call(request);
         assert!(reply.starts_with("-CLUSTERDOWN"), "{request}: {reply}");
     }
-    assert!(user.call("client setinfo lib-name ioredis\nllen jobs").starts_with("OK | -MOVED"));
+    let mut library = worker(&node);
+    assert_eq!(library.call("client setinfo lib-name ioredis"), "OK");
+    assert!(library.0.call(&["LLEN", "jobs"]).is_err(), "it is sent away");
     assert_eq!(node.connect().call("llen jobs"), "1");
     node.port.set_cut_off_from(&[]);
     assert_eq!(user.call("blpop jobs 0"), "[jobs secret]");

@@ -11,11 +11,12 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use braidstream_check::replies::Outcome;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"BRAIDHST";
 /// Each version only appends variants to the one before.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 const MAX_BLOCK_BYTES: u32 = 16 << 20;
 /// One bit of a `u128` for each, and one for the final read.
 pub const MAX_OPERATIONS: usize = 127;
@@ -194,6 +195,8 @@ pub enum Reply {
         digest: u32,
         receipts: u64,
     },
+    /// `UNAVAILABLE`
+    Unavailable,
 }
 
 /// FNV-1a.
@@ -248,6 +251,9 @@ pub enum Note {
         witness: u32,
         from: Micros,
     },
+    /// Each section's operations were sent in bursts of this many. A burst's requests to one
+    /// connection left in one write.
+    Bursts(u8),
 }
 
 /// Word of the receipt of one of a chart's operations.
@@ -332,6 +338,16 @@ impl Reply {
 
     pub fn is_unknown(self) -> bool {
         matches!(self, Self::Ambiguous | Self::Unanswered | Self::Unexpected)
+    }
+
+    pub fn outcome(self) -> Outcome {
+        match self {
+            _ if self.is_answer() => Outcome::Answered,
+            Self::Moved | Self::Unavailable => Outcome::Refused,
+            Self::Refused => Outcome::ResentSingly,
+            Self::Ambiguous => Outcome::Ambiguous,
+            _ => Outcome::Lost,
+        }
     }
 }
 

@@ -230,7 +230,7 @@ fn a_write_to_several_keys_is_all_or_nothing() {
 
 #[test]
 fn a_refused_write_is_never_applied() {
-    for refusal in [Moved, Refused] {
+    for refusal in [Moved, Refused, Unavailable] {
         let steps = in_turn(&[(Count, Counted(1)), (HOLD, refusal)]);
         assert_eq!(broken(steps.clone(), seen([0, 0], 1)), PASS);
         assert_eq!(broken(steps, seen([2, 0], 1)), [Promise::Refusals]);
@@ -246,6 +246,41 @@ fn pipelined_requests_take_effect_in_order() {
         steps[1].connection = steps[0].connection;
         assert_eq!(broken(steps, seen([0, 0], 2)), [Promise::ConnectionOrder]);
     }
+}
+
+/// A write, and then two requests in one pipeline.
+fn with_a_pipeline(pipeline: [(Request, Reply); 2], burst: u8, count: u32) -> Vec<Promise> {
+    let mut steps = in_turn(&[(Count, Counted(1)), pipeline[0], pipeline[1]]);
+    (steps[2].connection, steps[2].sent_at) = (steps[1].connection, steps[1].sent_at);
+    broken_with(steps, &[Note::Bursts(burst), final_read(seen([0, 0], count)), end(true)])
+}
+
+#[test]
+fn nothing_runs_behind_a_refused_request_of_its_pipeline() {
+    for refusal in [Moved, Unavailable, Refused] {
+        let pipeline = [(Read, refusal), (Count, Counted(2))];
+        assert_eq!(with_a_pipeline(pipeline, 2, 2), PASS, "they left in two writes");
+        assert_eq!(with_a_pipeline(pipeline, 3, 2), [Promise::Resends]);
+    }
+    for unknown in [Ambiguous, Unanswered] {
+        let pipeline = [(Read, Moved), (Count, unknown)];
+        assert_eq!(with_a_pipeline(pipeline, 3, 1), PASS);
+        assert_eq!(with_a_pipeline(pipeline, 3, 2), [Promise::Refusals]);
+    }
+}
+
+#[test]
+fn a_request_with_another_behind_it_is_not_told_to_try_again() {
+    let judge = |refusal| with_a_pipeline([(Count, refusal), (Count, refusal)], 3, 1);
+    assert_eq!([judge(Moved), judge(Unavailable)], [PASS, PASS]);
+    assert_eq!(judge(Refused), [Promise::Resends]);
+}
+
+#[test]
+fn a_read_is_ambiguous_only_ahead_of_a_write() {
+    let judge = |behind| with_a_pipeline([(Read, Ambiguous), (behind, Unanswered)], 3, 1);
+    assert_eq!(judge(Count), PASS);
+    assert_eq!(judge(Read), [Promise::Sound]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Clients that contend for a few keys, and send to the wrong nodes as well as the right ones.
 
 use anyhow::{Result, ensure};
-use braidstream_node::{Answer, Refusal, Request, RequestBatch, ShardInput, shard_of};
+use braidstream_node::{Answer, Chains, Refusal, Request, RequestBatch, ShardInput, shard_of};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use braidstream_seats::Tag;
 use braidstream_seats::commands::{Transaction, encode, lookup};
@@ -21,6 +21,12 @@ const LARGE_VALUE_BYTES: usize = braidstream_replication::SNAPSHOT_CHUNK_BYTES;
 const REPLY_SLACK: Millis = 250;
 /// All replies together may take this many times what one client's may.
 const CLIENT_SHARES: usize = 4;
+
+impl<const DURABLE: bool> Process<DURABLE> {
+    fn chains_of(&mut self, client: Client) -> &mut Chains {
+        self.chains.entry(client).or_insert_with(|| Chains::new(0))
+    }
+}
 
 impl<const DURABLE: bool> World<DURABLE> {
     pub fn send_random_requests(&mut self) -> Result<()> {
@@ -157,6 +163,7 @@ impl<const DURABLE: bool> World<DURABLE> {
                     may_write,
                     allows_stale: is_stale,
                     is_keyless: false,
+                    chain: Some(process.chains_of(client).current(partition)),
                     tag,
                 };
                 batches[shard_of(partition, process.shards.len())].push(request, &program);
@@ -193,6 +200,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             deadline: limit.max(machine.stopped_until(shard_of(partition, self.shape.node.shards)))
                 + REPLY_SLACK,
             was_evaluated: false,
+            pipeline: 0,
         }
     }
 
@@ -201,7 +209,13 @@ impl<const DURABLE: bool> World<DURABLE> {
         process: &mut Process<DURABLE>,
         answers: Vec<Answer>,
     ) -> Result<()> {
-        for Answer { request: Request { ticket, .. }, outcome } in answers {
+        for Answer { request: request @ Request { ticket, .. }, outcome } in answers {
+            if let Err(refusal) = outcome {
+                // A pipeline is started as it arrives, so the port has none of it left to refuse.
+                let chains = process.chains_of((ticket.thread, ticket.connection));
+                chains.note_refusal(request, refusal);
+                chains.note_arrived(0);
+            }
             let reply = outcome.as_ref().map(|reply| &reply.bytes[..]).map_err(|&refusal| refusal);
             let shown = reply.map(|bytes| bytes[..bytes.len().min(120)].escape_ascii());
             trace!(self, "reply {}: {:?}", ticket.sequence, shown.map(|it| it.to_string()));

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use anyhow::{Context, Result};
 use braidstream_cluster::{HeartbeatReply, Map, Reporter};
 use braidstream_log::FakeDisk;
-use braidstream_node::{Budgets, ClusterClock, Input, Node, RemoteTable, Reservation};
+use braidstream_node::{Budgets, Chains, ClusterClock, Input, Node, RemoteTable, Reservation};
 use braidstream_replication::{HeardMarks, Identity, Incarnation, LinkId, Millis, NodeId, Seqno};
 
-use crate::check::DiskWatch;
+use crate::check::{Client, DiskWatch};
 use crate::clocks::MachineClock;
 use crate::control::ControlEvent;
 use crate::disk::Storage;
@@ -118,6 +118,7 @@ pub struct Process<const DURABLE: bool> {
     pub clock: ClusterClock,
     /// The memory of the large replies that their clients have yet to read, oldest first.
     pub unread: VecDeque<Box<Reservation>>,
+    pub chains: BTreeMap<Client, Chains>,
     /// What waits for the link thread's next turn.
     pub inputs: VecDeque<Input<WatchedTable<DURABLE>>>,
     pub connections: Vec<ConnectionEvent>,
@@ -205,6 +206,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             budgets,
             clock,
             unread: VecDeque::new(),
+            chains: BTreeMap::new(),
             inputs: VecDeque::new(),
             connections: Vec::new(),
             is_stopping: false,

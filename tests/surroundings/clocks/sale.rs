@@ -18,7 +18,8 @@ use crate::support::{PARTITIONS, SEATS};
 const ROUND: Duration = Duration::from_millis(40);
 /// So that each block has a seat in every partition.
 static TAGS: LazyLock<Vec<u32>> = LazyLock::new(|| hash_tags(PARTITIONS as usize));
-const RETRYABLE: [&str; 5] = ["MOVED", "TRYAGAIN", "LOADING", "CLUSTERDOWN", "AMBIGUOUS"];
+const RETRYABLE: [&str; 6] =
+    ["MOVED", "TRYAGAIN", "UNAVAILABLE", "LOADING", "CLUSTERDOWN", "AMBIGUOUS"];
 
 /// How many milliseconds a hold lasts from when it is sent.
 #[derive(Clone, Copy, Debug)]

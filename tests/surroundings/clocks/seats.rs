@@ -91,8 +91,9 @@ pub fn is_error(reply: &OwnedReply) -> bool {
 
 #[track_caller]
 pub fn assert_refused(replies: &[OwnedReply]) {
-    let is_refusal =
-        |it: &_| matches!(it, OwnedReply::Error(text) if text.starts_with(b"TRYAGAIN"));
+    // Which of the two it is depends on whether the connection has had several seats in a pipeline.
+    let codes = ["TRYAGAIN", "UNAVAILABLE"].map(str::as_bytes);
+    let is_refusal = |it: &_| matches!(it, OwnedReply::Error(text) if codes.iter().any(|code| text.starts_with(code)));
     assert!(replies.iter().all(is_refusal), "{replies:?}");
 }
 

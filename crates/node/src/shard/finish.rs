@@ -61,7 +61,7 @@ impl<T: Table> Shard<T> {
             Ok(Outcome::InDoubt { queued, shortfall })
                 if self.time.timeline.is_hopeless(shortfall, self.settings.hold_limit) =>
             {
-                self.replies.push(queued.request(), Err(Refusal::TimeInDoubt));
+                self.refuse(queued.request(), Refusal::TimeInDoubt);
             }
             Ok(Outcome::InDoubt { queued, .. }) => {
                 self.time.ask_all();
@@ -75,7 +75,7 @@ impl<T: Table> Shard<T> {
             }
             Ok(Outcome::LacksBlocks(job)) => self.await_blocks(partition, *job),
             Ok(Outcome::BadBlock(queued)) => drop(self.set_aside(queued)),
-            Ok(Outcome::Refused(request, refusal)) => self.replies.push(request, Err(refusal)),
+            Ok(Outcome::Refused(request, refusal)) => self.refuse(request, refusal),
             Ok(Outcome::Expired { keys, more }) => {
                 self.expiry.note_expired(index, keys, more);
                 if let Some(position) = position.filter(|_| !change.is_empty()) {

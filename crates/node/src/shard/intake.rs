@@ -13,7 +13,7 @@ use super::tables::Tables;
 use super::{NANOS_PER_MILLI, Shard, ShardHost, ShardInput};
 use crate::messages::{Admission, Gate, Order, Queued, Report};
 use crate::time::Round;
-use crate::{Refusal, RequestBatch, Table, Tasks};
+use crate::{Refusal, Request, RequestBatch, Table, Tasks};
 
 /// No further input is taken past this many requests and tasks, until some jobs have run.
 const MAX_ITEMS: usize = 2048;
@@ -52,6 +52,13 @@ impl<T: Table> Shard<T> {
         if self.millis() >= self.sweep_due && self.has_requests() {
             self.sweep();
         }
+        self.breaks.forget_old(self.settings.answer_limit, self.millis());
+    }
+
+    /// Every refusal of the shard passes here, so that it stops the rest of its chain (rule W9).
+    pub(super) fn refuse(&mut self, request: Request, refusal: Refusal) {
+        self.breaks.note_refusal(request, refusal, self.millis());
+        self.replies.push(request, Err(refusal));
     }
 
     /// One that is refused does not wait for its connection's earlier ones (rule H3).
@@ -67,7 +74,7 @@ impl<T: Table> Shard<T> {
                 self.lanes.note_arrival(request.ticket);
             }
             match self.judge(&queued) {
-                Verdict::Refuse(refusal) => self.replies.push(request, Err(refusal)),
+                Verdict::Refuse(refusal) => self.refuse(request, refusal),
                 verdict => {
                     if verdict != (Verdict::Run { is_stale_read: true }) || request.is_keyless {
                         self.time.want(batch.round, request.partition);
@@ -143,6 +150,9 @@ impl<T: Table> Shard<T> {
                 self.unblock(index);
             }
             Order::Redo(queued) => drop(self.set_aside(queued)),
+            Order::Break(request, refusal) => {
+                self.breaks.note_refusal(request, refusal, self.millis());
+            }
         }
     }
 
@@ -188,13 +198,13 @@ impl<T: Table> Shard<T> {
     fn sweep(&mut self) {
         self.swept_at = self.millis();
         self.sweep_due = self.swept_at + MAX_SWEEP_INTERVAL.min(SWEEP_INTERVAL + self.sweep_cost());
-        for job in &mut self.running {
+        for job in 0..self.running.len() {
             let is_overdue =
                 |it: &mut (_, Millis)| self.swept_at >= it.1 + self.settings.hold_limit;
-            if let Some((request, _)) = job.unanswered.take_if(is_overdue) {
+            if let Some((request, _)) = self.running[job].unanswered.take_if(is_overdue) {
                 let refusal =
                     if request.may_write { Refusal::Ambiguous } else { Refusal::Overloaded };
-                self.replies.push(request, Err(refusal));
+                self.refuse(request, refusal);
             }
         }
         let mut has_refused = false;
@@ -214,7 +224,10 @@ impl<T: Table> Shard<T> {
     fn judge(&self, queued: &Queued) -> Verdict {
         let (request, arrived_at) = (queued.request(), queued.batch.arrived_at);
         let slot = &self.slots[self.slot_of(request.partition)];
-        slot.judge(request, arrived_at, self.pressure, &self.settings, self.millis())
+        match slot.judge(request, arrived_at, self.pressure, &self.settings, self.millis()) {
+            own @ Verdict::Refuse(_) => own,
+            own => self.breaks.refusal_of(request).map_or(own, Verdict::Refuse),
+        }
     }
 
     #[inline]
@@ -271,7 +284,7 @@ impl<T: Table> Shard<T> {
                         (Refusal::Overloaded, _) if is_unanswered => Refusal::Unavailable,
                         _ => refusal,
                     };
-                    self.replies.push(first.request(), Err(refusal));
+                    self.refuse(first.request(), refusal);
                 }
                 verdict => return Some(verdict),
             }

@@ -35,6 +35,7 @@ use self::{
     commit_time::CommitTime, compaction::Compaction, deferral::Traffic, disk::EvictionHand,
     expiry::Expiry, flows::Flows, schedule::Turn, slot::Slot, time::ShardTime, upkeep::Upkeep,
 };
+use crate::chains::Breaks;
 use crate::messages::{Pressure, Report};
 use crate::write_budget::Holdings;
 use crate::{
@@ -127,6 +128,7 @@ pub struct Shard<T: Table> {
     time: ShardTime,
 
     flows: Flows,
+    breaks: Breaks,
     lanes: Lanes,
     turns: VecDeque<Turn>,
     swept_at: Millis,
@@ -181,6 +183,7 @@ impl<T: Table> Shard<T> {
             eviction: EvictionHand::default(),
             traffic: Traffic::default(),
             flows: Flows::new(slots.len(), settings.shards),
+            breaks: Breaks::default(),
             slots,
             pressure: Pressure::default(),
             commit_time: CommitTime::new(budgets.commits_forgotten_at.clone(), settings.hold_limit),

@@ -245,6 +245,7 @@ impl Server {
             may_write: matches!(route, Route::Write(_)),
             allows_stale: matches!(route, Route::StaleRead(_)),
             is_keyless: false,
+            chain: None,
             tag: 0,
         };
         let mut batch = RequestBatch::default();

@@ -64,7 +64,10 @@ impl Session {
 
     #[inline]
     pub(super) fn send(&self, request: Request, dispatch: &mut Dispatch) {
-        if self.has_doubtful_rules(&dispatch.shared) {
+        if let Some(refusal) = self.order.inherited_refusal(request) {
+            // With no chain it breaks none, so the requests that arrive later are served.
+            dispatch.refuse(Request { chain: None, ..request }, refusal);
+        } else if self.has_doubtful_rules(&dispatch.shared) {
             dispatch.refuse(request, braidstream_node::Refusal::Unavailable);
         } else {
             dispatch.send(request);

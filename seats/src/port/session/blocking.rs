@@ -56,7 +56,7 @@ impl Session {
         let route = encode::attempt(number, spec, args, &mut sink.dispatch.program)?;
         self.note_pipelined(sink.output.next_sequence(), route, Some(spec));
         // Only the active sees a write as it is evaluated, so this is never a stale read.
-        let request = sink.request(route, self.protocol, false);
+        let request = self.chained(sink.request(route, self.protocol, false));
         let Dispatch { shared, program, .. } = &*sink.dispatch;
         let gateway = shared.gateway.clone();
         let submit = move |program: &[u8], arrival| {

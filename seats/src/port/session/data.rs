@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use braidstream_node::Request;
+
 use crate::acl::WatchMode;
 use crate::commands::{Route, Spec, encode};
 use crate::resp::{Args, key_slot, write};
@@ -53,7 +55,14 @@ impl Session {
         // A replica's versions of watched keys mean nothing to the active that runs `EXEC`.
         let stale_read = self.reads_stale && !route.writes && !self.is_watching;
         self.untimed += 1;
-        self.send(sink.request(route, self.protocol, stale_read), sink.dispatch);
+        self.send(self.chained(sink.request(route, self.protocol, stale_read)), sink.dispatch);
+    }
+
+    /// A request with no key only borrows its partition, and has no place in that partition's order.
+    #[inline]
+    pub(super) fn chained(&self, request: Request) -> Request {
+        let chain = (!request.is_keyless).then(|| self.order.chain(request.partition));
+        Request { chain, ..request }
     }
 
     pub(super) fn queue_reply(&mut self, reply: &[u8], sink: &mut Sink) -> Result<(), Failure> {

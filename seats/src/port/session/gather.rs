@@ -8,6 +8,7 @@ use super::keyspace::Sweep;
 use super::scan::Step;
 use super::{Failure, Session};
 use crate::port::dispatch::Sink;
+use crate::port::refusal::Dismissal;
 use crate::port::topology::slots_of;
 
 pub(super) struct Gather {
@@ -41,9 +42,9 @@ impl Session {
         self.gather.as_deref().is_some_and(is_part)
     }
 
-    /// Whether a node that is cut off must answer this request with `MOVED` to be rid of the client.
-    pub fn needs_moved(&self, sequence: u32) -> bool {
-        !self.identity.library.is_empty() && self.is_routed(sequence)
+    /// How a node that is cut off must meet this request to be rid of the client.
+    pub fn dismissal(&self, sequence: u32) -> Option<Dismissal> {
+        Dismissal::of(&self.identity.library).filter(|_| self.is_routed(sequence))
     }
 
     /// Whether a `MOVED` for this request would reach the client.

@@ -51,6 +51,7 @@ use self::subscriptions::Subscriptions;
 use self::tracking::Tracking;
 use self::watches::{WatchedExecs, Watches};
 use crate::port::dispatch::Sink;
+use crate::port::order::Order;
 use crate::port::phpredis;
 use crate::port::shared::Shared;
 
@@ -98,6 +99,7 @@ pub(crate) struct Session {
     /// `None` once the connection has closed.
     listing: Option<Listing>,
     pub usage: Usage,
+    pub order: Order,
     /// Requests sent to partitions that the connection has yet to start timing.
     pub untimed: u32,
     identity: Arc<Identity>,
@@ -142,6 +144,7 @@ impl Session {
             id,
             listing: Some(shared.clients.add(client)),
             usage: Usage { last_command: "NULL", last_request: now, requests: 0, buffers },
+            order: Order::new(id),
             untimed: 0,
             identity: Arc::default(),
             protocol: Protocol::default(),
@@ -182,6 +185,7 @@ impl Session {
 
     pub fn allocated_bytes(&self) -> usize {
         self.transaction.byte_len()
+            + self.order.allocated_bytes()
             + self.watches.allocated_bytes()
             + self.pipelines.allocated_bytes()
             + self.wait.as_ref().map_or(0, |it| it.bytes)

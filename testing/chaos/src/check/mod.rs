@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
+use braidstream_check::replies::{Exchange, Overtaking, check_pipelines};
 use rayon::prelude::*;
 
 use crate::history::{
@@ -29,6 +30,8 @@ struct Notes {
     final_reads: HashMap<u64, Reply>,
     excuses: Excuses,
     sightings: Sightings,
+    /// See [`Note::Bursts`]. Histories of 0.7.0 and before do not say.
+    burst: Option<u8>,
 }
 
 /// Fails only if the file cannot be read.
@@ -39,13 +42,16 @@ pub fn check(path: &Path) -> Result<Findings> {
 fn check_blocks(path: &Path) -> Result<Findings> {
     let mut findings = Findings::default();
     let notes = read_notes(path, &mut findings)?;
-    let findings = Mutex::new(findings);
+    let (findings, ambiguous_reads) = (Mutex::new(findings), Mutex::new(Vec::new()));
     blocks(path, BlockKind::Section)?.par_bridge().try_for_each(|body| {
         let section: Section = postcard::from_bytes(&body?).context("it is damaged")?;
         ensure!(section.operations.len() <= MAX_OPERATIONS, "a section is too long");
+        let exchanges = exchanges(&section, &notes);
+        let pipelines = check_pipelines(&exchanges);
+        let barred = pipelines.as_deref().unwrap_or_default();
         let broken = match section.is_chart() {
-            true => broken_promise::<Chart>(&section, &notes),
-            false => broken_promise::<Seats>(&section, &notes),
+            true => broken_promise::<Chart>(&section, barred, &notes),
+            false => broken_promise::<Seats>(&section, barred, &notes),
         };
         let mistold = match notes.final_reads.get(&section.id) {
             Some(&Reply::Chart { receipts, .. }) => notes.sightings.judge(&section, receipts),
@@ -53,6 +59,13 @@ fn check_blocks(path: &Path) -> Result<Findings> {
         };
         let mut findings = findings.lock().expect("no holder panics");
         findings.count(&section);
+        let reads = exchanges.into_iter().filter(Exchange::is_ambiguous_read);
+        ambiguous_reads.lock().expect("no holder panics").extend(reads);
+        if let Err(Overtaking { refused, behind }) = pipelines {
+            let (refused, behind) = (refused + 1, behind + 1);
+            let text = || format!("{behind} can pass {refused}, in {}", list(&section, &notes));
+            findings.violate(Promise::Resends, text);
+        }
         if let Some(promise) = broken {
             findings.violate(promise, || list(&section, &notes));
         }
@@ -65,6 +78,10 @@ fn check_blocks(path: &Path) -> Result<Findings> {
         Ok(())
     })?;
     let mut findings = findings.into_inner().expect("no holder panics");
+    let ambiguous_reads = ambiguous_reads.into_inner().expect("no holder panics");
+    for read in without_writes_behind(ambiguous_reads, path, &notes)? {
+        findings.violate(Promise::Sound, || format!("no write was behind {read:?}"));
+    }
     if findings.sections < notes.final_reads.len() as u64 || findings.writes() == 0 {
         findings.violate(Promise::Complete, || "sections are missing, or wrote nothing".into());
     }
@@ -76,6 +93,40 @@ fn check_blocks(path: &Path) -> Result<Findings> {
     }
     findings.conclude();
     Ok(findings)
+}
+
+fn exchanges(section: &Section, notes: &Notes) -> Vec<Exchange> {
+    let burst = u64::from(notes.burst.unwrap_or(1).max(1));
+    let exchange = |(index, it): (u64, &Operation)| Exchange {
+        connection: it.connection.into(),
+        partition: section.partition,
+        pipeline: index / burst,
+        is_write: it.request.is_write(),
+        sent_at: it.sent_at,
+        ended_at: it.ended_at(),
+        outcome: it.reply.outcome(),
+    };
+    (0..).zip(&section.operations).map(exchange).collect()
+}
+
+/// The write may be in any section of the read's partition, so this reads them all again.
+fn without_writes_behind(
+    mut reads: Vec<Exchange>,
+    path: &Path,
+    notes: &Notes,
+) -> Result<Vec<Exchange>> {
+    let mut sections = blocks(path, BlockKind::Section)?;
+    while !reads.is_empty()
+        && let Some(body) = sections.next()
+    {
+        let section: Section = postcard::from_bytes(&body?)?;
+        let others = exchanges(&section, notes);
+        reads.retain(|read| {
+            read.partition != section.partition
+                || !others.iter().any(|other| read.may_share_fate_of(other))
+        });
+    }
+    Ok(reads)
 }
 
 fn check_witnesses(Notes { sightings, final_reads, .. }: &Notes, findings: &mut Findings) {
@@ -104,6 +155,7 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
                 *findings.faults.entry(kind).or_default().entry(during).or_default() += 1;
             }
             Note::Doubt(_) => {}
+            Note::Bursts(size) => notes.burst = Some(size),
             Note::Sightings { witness, sightings } => notes.sightings.add(witness, sightings),
             Note::Scanned { witness, from } => notes.sightings.scans.push((witness, from)),
             Note::Trial(trial) => findings.trials.push(TrialFindings::new(trial)),
@@ -121,12 +173,18 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
     Ok(notes)
 }
 
-fn broken_promise<O: Object>(section: &Section, notes: &Notes) -> Option<Promise> {
+/// The operations at the `barred` indexes were behind a refusal, and count as refused.
+fn broken_promise<O: Object>(
+    section: &Section,
+    barred: &[usize],
+    notes: &Notes,
+) -> Option<Promise> {
     if section.operations.iter().any(|it| it.reply == Reply::Unexpected) {
         return Some(Promise::Sound);
     }
     let final_read = notes.final_reads.get(&section.id).copied().filter(|it| it.is_answer());
     let mut operations = section.operations.clone();
+    barred.iter().for_each(|&index| operations[index].reply = Reply::Unavailable);
     operations.push(Operation {
         request: Request::Read,
         reply: final_read.unwrap_or(Reply::NotSent),
@@ -158,7 +216,9 @@ fn diagnose<O: Object>(operations: &[Operation]) -> Promise {
             }
             (Promise::StaleReads, Request::StaleRead, _) => it.reply = Reply::NotSent,
             (Promise::ConnectionOrder, ..) => it.connection = index as u32,
-            (Promise::Refusals, _, Reply::Moved | Reply::Refused) => it.reply = Reply::Ambiguous,
+            (Promise::Refusals, _, Reply::Moved | Reply::Refused | Reply::Unavailable) => {
+                it.reply = Reply::Ambiguous
+            }
             (Promise::Durability, ..) if it.sent_at == END_OF_TIME => it.reply = Reply::NotSent,
             _ => {}
         }

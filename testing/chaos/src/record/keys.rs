@@ -82,7 +82,7 @@ impl SectionKeys {
         let understood = match (self, request, reply) {
             (.., Value::Error(text)) if let Some(refusal) = refusal(text.as_ref()) => Some(refusal),
             (.., Value::Error(text)) if code(text.as_ref()) == b"AMBIGUOUS" => {
-                request.is_write().then_some(Reply::Ambiguous)
+                Some(Reply::Ambiguous)
             }
             (Self::Seats(_), _, Value::Error(_)) => None,
             (Self::Seats(keys), ..) => keys.understand(request, reply),
@@ -97,6 +97,7 @@ impl SectionKeys {
 pub fn refusal(error: &[u8]) -> Option<Reply> {
     match code(error) {
         b"MOVED" => Some(Reply::Moved),
+        b"UNAVAILABLE" => Some(Reply::Unavailable),
         b"TRYAGAIN" | b"LOADING" | b"CLUSTERDOWN" => Some(Reply::Refused),
         _ => None,
     }

@@ -76,6 +76,7 @@ pub fn record(
     meanwhile: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let run = &Run::new(admin, load.password.clone(), history)?;
+    run.history.note(&Note::Bursts(section::BURST as u8))?;
     run.fill_archive(load.sold_bytes)?;
     let end = std::thread::scope(|scope| {
         let probes = scope.spawn(|| run.keep_probing(admin, scope));

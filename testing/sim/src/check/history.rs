@@ -7,7 +7,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use braidstream_check::replies::{Exchange, Outcome, Overtaking, check_pipelines};
 use braidstream_node::{Refusal, Ticket};
 use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
 
@@ -28,6 +29,8 @@ const REFUSAL_TIME: Millis = 50;
 pub type Client = (u8, u32);
 /// Counts the requests of all connections.
 type Serial = u32;
+/// One connection's requests to one partition.
+type Flow = (NodeId, Client, PartitionId);
 
 #[derive(Debug)]
 pub struct Operation {
@@ -42,9 +45,22 @@ pub struct Operation {
     pub sent_at: Millis,
     pub deadline: Millis,
     pub was_evaluated: bool,
+    /// How many refusals its connection had had from its partition, when it was sent.
+    pub pipeline: u64,
 }
 
 impl Operation {
+    fn flow(&self) -> Flow {
+        (self.node, self.client, self.partition)
+    }
+
+    fn exchange(&self, outcome: Outcome, ended_at: Millis) -> Exchange {
+        let &Self { node, client: (thread, number), partition, pipeline, sent_at, .. } = self;
+        let connection = u64::from(node) << 40 | u64::from(thread) << 32 | u64::from(number);
+        let is_write = self.commands.iter().any(|it| !matches!(it, Command::Get(_)));
+        Exchange { connection, partition, pipeline, is_write, sent_at, ended_at, outcome }
+    }
+
     /// Whether, at some time in `window`, running it on `before` passes `test`.
     fn can(
         &self,
@@ -125,6 +141,8 @@ pub struct History {
     in_flight: BTreeMap<Serial, Operation>,
     /// Requests whose outcome is unknown, each with the times that it may have gone by.
     unknown: BTreeMap<Serial, (Operation, Window)>,
+    ended: BTreeMap<Serial, Exchange>,
+    refusals: BTreeMap<Flow, u64>,
     first_sequence: u32,
     last_serial: Serial,
     writes_answered: BTreeMap<PartitionId, u64>,
@@ -161,7 +179,8 @@ impl History {
         self.in_flight.values().any(|operation| operation.client == client)
     }
 
-    pub fn begin(&mut self, operation: Operation) -> Ticket {
+    pub fn begin(&mut self, mut operation: Operation) -> Ticket {
+        operation.pipeline = self.refusals.get(&operation.flow()).copied().unwrap_or(0);
         let (serial, (thread, connection)) = (self.next_serial(), operation.client);
         self.in_flight.insert(serial, operation);
         Ticket { thread, connection, sequence: serial.wrapping_add(self.first_sequence) }
@@ -227,6 +246,7 @@ impl History {
     pub fn abandon_requests_to(&mut self, node: NodeId, now: Millis) {
         let abandoned = self.in_flight.extract_if(.., |_, operation| operation.node == node);
         for (serial, operation) in abandoned.collect::<Vec<_>>() {
+            self.ended.insert(serial, operation.exchange(Outcome::Lost, now));
             self.give_up(serial, operation, now);
         }
     }
@@ -249,6 +269,15 @@ impl History {
         let operation = self.in_flight.remove(&serial).context("a request got two replies")?;
         ensure!(now <= operation.deadline, "the reply came too late to {operation:?}");
         let ledger = &mut ledgers[usize::from(operation.partition)];
+        let outcome = match reply {
+            Ok(_) => Outcome::Answered,
+            Err(Refusal::Ambiguous) => Outcome::Ambiguous,
+            Err(_) => Outcome::Refused,
+        };
+        self.ended.insert(serial, operation.exchange(outcome, now));
+        if outcome == Outcome::Refused {
+            *self.refusals.entry(operation.flow()).or_default() += 1;
+        }
         match reply {
             Err(Refusal::CopyFailed) => {}
             Err(Refusal::Panicked) => unreachable!("a panic ends the run"),
@@ -318,18 +347,34 @@ impl History {
 
     /// One connection's requests to one partition take effect in order, however they are answered.
     fn keep_order(&mut self, serial: Serial, placed: &Operation, place: &Place) {
-        let flow = |it: &Operation| (it.node, it.client, it.partition);
         for (&other_serial, other) in &mut self.in_flight {
-            if flow(other) == flow(placed) && other_serial > serial {
+            if other.flow() == placed.flow() && other_serial > serial {
                 other.floor = other.floor.max(place.floor);
-            } else if flow(other) == flow(placed) {
+            } else if other.flow() == placed.flow() {
                 other.ceiling = other.ceiling.min(place.ceiling);
             }
         }
     }
 
+    fn check_refusals(&mut self) -> Result<()> {
+        let (serials, exchanges): (Vec<Serial>, Vec<Exchange>) = self.ended.iter().unzip();
+        let show =
+            |index: usize| (serials[index].wrapping_add(self.first_sequence), exchanges[index]);
+        let barred = check_pipelines(&exchanges).map_err(|Overtaking { refused, behind }| {
+            anyhow!("{:?} has passed the refused request {:?} (W9)", show(behind), show(refused))
+        })?;
+        // They may explain no change.
+        barred.into_iter().for_each(|index| drop(self.unknown.remove(&serials[index])));
+        for (index, read) in exchanges.iter().enumerate().filter(|it| it.1.is_ambiguous_read()) {
+            let has_write = exchanges[index..].iter().any(|other| read.may_share_fate_of(other));
+            ensure!(has_write, "no write was behind {:?}", show(index));
+        }
+        Ok(())
+    }
+
     /// A change that nothing explains was refused and applied, or applied twice.
     pub fn finish(&mut self, ledgers: &[Ledger], coverage: &mut Coverage) -> Result<()> {
+        self.check_refusals()?;
         self.holds.finish(ledgers, coverage)?;
         let mut causes = Matching::default();
         for (partition, ledger) in (0..).zip(ledgers) {

@@ -108,7 +108,10 @@ fn time_told_after_a_read(tenure: Tenure, time: Moment) -> UnixMillis {
 
     let ticket = Ticket { thread: 0, connection: 0, sequence: 0 };
     let (may_write, allows_stale, is_keyless) = (false, false, false);
-    batch.push(Request { ticket, partition: 0, may_write, allows_stale, is_keyless, tag: 0 }, &[]);
+    batch.push(
+        Request { ticket, partition: 0, may_write, allows_stale, is_keyless, chain: None, tag: 0 },
+        &[],
+    );
     let queued = Queued::new(Arc::new(batch), 0);
     let work = Work::Request { queued, is_stale_read: false, is_latest: true };
     let tables = Tables::new(ColdClock { stack, reads: Reads::default() });

@@ -80,7 +80,15 @@ fn a_change_is_not_applied_only_after_every_waiting_write_has_been_tried_again()
     for connection in 0..1_000 {
         let ticket = Ticket { thread: 0, connection, sequence: 0 };
         let (partition, allows_stale, is_keyless, tag) = Default::default();
-        let request = Request { ticket, partition, may_write: true, allows_stale, is_keyless, tag };
+        let request = Request {
+            ticket,
+            partition,
+            may_write: true,
+            allows_stale,
+            is_keyless,
+            chain: None,
+            tag,
+        };
         let mut batch = RequestBatch::default();
         batch.push(request, &[]);
         shard.set_aside(Queued::new(Arc::new(batch), 0));

@@ -62,7 +62,10 @@ impl Scene {
         let ticket = Ticket { thread: 0, connection, sequence: 0 };
         let (partition, may_write, allows_stale, is_keyless, tag) = Default::default();
         let mut batch = RequestBatch::default();
-        batch.push(Request { ticket, partition, may_write, allows_stale, is_keyless, tag }, body);
+        batch.push(
+            Request { ticket, partition, may_write, allows_stale, is_keyless, chain: None, tag },
+            body,
+        );
         (batch.arrived_at, batch.round) = (self.now, self.round);
         self.host.input = Some(ShardInput::Requests(batch));
         self.run_at(self.now);

@@ -75,7 +75,10 @@ fn a_small_read_does_not_wait_for_all_the_blocks_of_a_large_one() {
         let ticket = Ticket { thread: 0, connection: partition.into(), sequence: 0 };
         let (may_write, allows_stale, is_keyless, tag) = Default::default();
         let mut batch = RequestBatch::default();
-        batch.push(Request { ticket, partition, may_write, allows_stale, is_keyless, tag }, &[]);
+        batch.push(
+            Request { ticket, partition, may_write, allows_stale, is_keyless, chain: None, tag },
+            &[],
+        );
         let queued = Queued::new(Arc::new(batch), 0);
         let work = Work::Request { queued, is_stale_read: false, is_latest: true };
         shard.await_blocks(partition, (work, None, lack_of(blocks)));
@@ -135,7 +138,10 @@ fn a_second_attempt_of_a_blocking_read_is_not_taken_for_a_new_connection() {
         (0..=sequence).for_each(|_| shard.lanes.note_cost(ticket, 5_000));
         let (partition, may_write, allows_stale, is_keyless, tag) = Default::default();
         let mut batch = RequestBatch::default();
-        batch.push(Request { ticket, partition, may_write, allows_stale, is_keyless, tag }, &[]);
+        batch.push(
+            Request { ticket, partition, may_write, allows_stale, is_keyless, chain: None, tag },
+            &[],
+        );
         batch.repeats_tickets = repeats_tickets;
         let input = Some(ShardInput::Requests(batch));
         shard.take_inputs(&mut Host { input, ..Host::default() });

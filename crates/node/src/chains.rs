@@ -1,0 +1,196 @@
+//! Keeps a connection's requests from passing one that was refused (rule W9).
+//!
+//! A connection's requests to one partition form a *chain*. A refusal that invites a resend breaks
+//! the chain, and the rest of it gets that refusal too. The port starts a new chain with the input
+//! that arrives after it has heard of the break. [`Chains`] is the port's half, and [`Breaks`] the node's.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+
+use braidstream_replication::{Millis, PartitionId};
+use foldhash::HashMap;
+
+use crate::request::ClientId;
+use crate::{Refusal, Request, Ticket};
+
+/// A later chain of a connection is greater, and so is any of a later connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Chain(NonZeroU64);
+
+/// One connection's chains. A *position* is any measure of its input that grows, such as bytes.
+#[derive(Debug)]
+pub struct Chains {
+    /// Of the partitions that are not in `restarts`.
+    usual: Chain,
+    latest: Chain,
+    restarts: BTreeMap<PartitionId, Restart>,
+    /// The partitions whose restart has no position yet.
+    unplaced: Vec<PartitionId>,
+}
+
+#[derive(Debug)]
+struct Restart {
+    chain: Chain,
+    /// Requests before this position get `refusal`.
+    position: u64,
+    refusal: Refusal,
+}
+
+impl Chains {
+    /// `connection` counts the port's connections, since their tickets are reused.
+    pub fn new(connection: u64) -> Self {
+        let first = Chain(NonZeroU64::MIN.saturating_add(connection << 32));
+        Self { usual: first, latest: first, restarts: BTreeMap::new(), unplaced: Vec::new() }
+    }
+
+    /// The chain that the partition's next request joins.
+    #[inline]
+    pub fn current(&self, partition: PartitionId) -> Chain {
+        self.restarts.get(&partition).map_or(self.usual, |restart| restart.chain)
+    }
+
+    /// What the port must answer by itself to the request at this position.
+    #[inline]
+    pub fn refusal_at(&self, partition: PartitionId, position: u64) -> Option<Refusal> {
+        self.restarts.get(&partition).filter(|it| position < it.position).map(|it| it.refusal)
+    }
+
+    /// Until [`Self::note_arrived`], all further requests to its partition are refused.
+    pub fn note_refusal(&mut self, request: Request, refusal: Refusal) {
+        if refusal.invites_resend() && request.chain == Some(self.current(request.partition)) {
+            self.latest = Chain(self.latest.0.saturating_add(1));
+            let restart = Restart { chain: self.latest, position: u64::MAX, refusal };
+            self.restarts.insert(request.partition, restart);
+            self.unplaced.push(request.partition);
+        }
+    }
+
+    /// Takes the end of the input that has arrived. Call it before any reply is sent, so that
+    /// the client's resend is not refused.
+    #[inline]
+    pub fn note_arrived(&mut self, position: u64) {
+        for partition in self.unplaced.drain(..) {
+            self.restarts.entry(partition).and_modify(|restart| restart.position = position);
+        }
+    }
+
+    /// Every request that has arrived has been answered.
+    #[inline]
+    pub fn note_idle(&mut self) {
+        if !self.restarts.is_empty() {
+            self.usual = Chain(self.latest.0.saturating_add(1));
+            (self.latest, self.restarts, self.unplaced) = (self.usual, BTreeMap::new(), Vec::new());
+        }
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        2 * self.restarts.len() * size_of::<Restart>()
+    }
+}
+
+/// The chains that have lately been broken.
+#[derive(Default)]
+pub(crate) struct Breaks {
+    latest: HashMap<(ClientId, PartitionId), Break>,
+    next_cleaning: Millis,
+}
+
+struct Break {
+    chain: Chain,
+    /// The chain's first refused request.
+    ticket: Ticket,
+    refusal: Refusal,
+    /// When the chain last had a request refused.
+    at: Millis,
+}
+
+impl Breaks {
+    pub fn note_refusal(&mut self, request: Request, refusal: Refusal, now: Millis) {
+        let Some(chain) = request.chain.filter(|_| refusal.invites_resend()) else { return };
+        let new = || Break { chain, ticket: request.ticket, refusal, at: now };
+        let key = (request.ticket.client(), request.partition);
+        let known = self.latest.entry(key).or_insert_with(new);
+        if chain > known.chain || (chain == known.chain && request.ticket.precedes(known.ticket)) {
+            *known = new();
+        }
+        known.at = now;
+    }
+
+    /// What the request gets in place of its turn. An older chain is refused whole, since its own
+    /// break is no longer known.
+    #[inline]
+    pub fn refusal_of(&self, request: Request) -> Option<Refusal> {
+        let chain = request.chain.filter(|_| !self.latest.is_empty())?;
+        let known = self.latest.get(&(request.ticket.client(), request.partition))?;
+        let is_behind = chain == known.chain && known.ticket.precedes(request.ticket);
+        (is_behind || chain < known.chain).then_some(known.refusal)
+    }
+
+    /// A request that had arrived before a break is refused as overdue by `answer_limit` after it.
+    #[inline]
+    pub fn forget_old(&mut self, answer_limit: Millis, now: Millis) {
+        if !self.latest.is_empty() && now >= self.next_cleaning {
+            self.next_cleaning = now + answer_limit;
+            self.latest.retain(|_, known| now < known.at + answer_limit);
+            self.latest.shrink_to_fit();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MOVED: Refusal = Refusal::Moved(1);
+
+    fn request(chains: &Chains, partition: PartitionId, sequence: u32) -> Request {
+        Request {
+            ticket: Ticket { thread: 0, connection: 0, sequence },
+            partition,
+            may_write: true,
+            allows_stale: false,
+            is_keyless: false,
+            chain: Some(chains.current(partition)),
+            tag: 0,
+        }
+    }
+
+    #[test]
+    fn a_refusal_stops_only_what_is_behind_it_in_its_partition() {
+        let (chains, mut breaks) = (Chains::new(1), Breaks::default());
+        let requests = [(0, u32::MAX - 1), (0, u32::MAX), (1, 0), (0, 1)];
+        let requests = requests.map(|(partition, sequence)| request(&chains, partition, sequence));
+        breaks.note_refusal(requests[0], Refusal::TooLarge, 0);
+        breaks.note_refusal(requests[1], MOVED, 0);
+        assert_eq!(requests.map(|it| breaks.refusal_of(it)), [None, None, None, Some(MOVED)]);
+    }
+
+    #[test]
+    fn the_port_refuses_what_had_arrived_and_the_node_serves_what_comes_later() {
+        let (mut chains, mut breaks) = (Chains::new(1), Breaks::default());
+        let [first, second] = [0, 1].map(|sequence| request(&chains, 0, sequence));
+        breaks.note_refusal(first, MOVED, 0);
+        chains.note_refusal(first, MOVED);
+        chains.note_arrived(10);
+        // The rest of a broken chain does not break the next, or a busy connection would never recover.
+        chains.note_refusal(second, MOVED);
+        assert_eq!([9, 10].map(|position| chains.refusal_at(0, position)), [Some(MOVED), None]);
+        assert_eq!(chains.refusal_at(1, 9), None);
+        assert_eq!(breaks.refusal_of(request(&chains, 0, 2)), None);
+        chains.note_idle();
+        assert_eq!(breaks.refusal_of(request(&chains, 0, 2)), None);
+    }
+
+    #[test]
+    fn a_break_outlives_a_newer_one_and_spares_the_next_connection() {
+        let (mut chains, mut breaks) = (Chains::new(1), Breaks::default());
+        let [first, second] = [0, 1].map(|sequence| request(&chains, 0, sequence));
+        breaks.note_refusal(first, MOVED, 0);
+        chains.note_refusal(first, MOVED);
+        breaks.note_refusal(request(&chains, 0, 2), MOVED, 0);
+        assert_eq!(breaks.refusal_of(second), Some(MOVED));
+        assert_eq!(breaks.refusal_of(request(&Chains::new(2), 0, 3)), None);
+        breaks.forget_old(1_000, 1_000);
+        assert!(breaks.latest.is_empty());
+    }
+}

@@ -1,0 +1,73 @@
+# No reply makes a library reorder a pipeline
+
+**The problem.** The node ran a connection's requests in order, and refused each by itself. Libraries resend a refused request, so it landed behind those that had run. Kills or pauses were enough, and no program saw an error:
+
+| On 0.7.0 | Seen |
+|---|---|
+| A deposed active gave a read `MOVED`, and committed the write behind it | redis-py deleted 14 jobs unread in 6 pauses |
+| A write got `TRYAGAIN`, and the next one ran. ioredis also resends each `TRYAGAIN` to a random node. | 48 and 77 ioredis pipelines reordered, in two runs that paused the replicas |
+| Before the election, survivors sent clients to the dead active. ioredis failed to connect, and dealt the commands out to random nodes. | 33 pipelines in 72 kills |
+
+No check had seen any of it. Both checkers left a refused request out of the order, and no test client resent as libraries do.
+
+## The rule (W9)
+
+1. **A refusal stops what is behind it.** A connection's requests to a partition form a *chain*. A refusal breaks it, and all of it that has arrived gets the same refusal. A whole refused tail is resent in order, so `MOVED` stays `MOVED`, and a rebalance gives no error.
+2. **A read that cannot be stopped in time shares the fate of its write** (`ec323120`, restored). It is answered if that write commits in its epoch, and otherwise gets `AMBIGUOUS`.
+3. **A connection that has pipelined gets `UNAVAILABLE`** in place of `TRYAGAIN`, `LOADING` and `CLUSTERDOWN`. Libraries do not know the word, and raise it.
+4. **`MOVED` names only a node with a link.** Otherwise the request waits for the election, for 1.5 s at most.
+
+The rest of a chain can be in five places: the port's buffer, a batch on its way to the shard, the shard's queues, a result on its way to the link thread, and that thread's waiters.
+So a request carries its chain's number, and the shard and the link thread remember broken ones for 1.75 s. When the link thread refuses, it also ends the tenure, which sends results in transit back to the shard.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Only the port: hold a refusal until all behind it is answered, and turn it into an error if something ran | No library reorders, but `LRANGE` fails while the `DEL` behind it deletes the job. It also needs a record for each request in flight. |
+| Refuse by time of arrival | Dates are in milliseconds, and runs of input within 25 ms share one. A client's own resend could be refused. |
+| Refuse until the connection is idle | A connection that many callers share is never idle. |
+| Let each inherited refusal break the chain anew | The same: a steady sender always has a request behind the last refused one. Only a refusal of the current chain starts a new one. |
+| `TRYAGAIN` whenever nothing behind it ran | ioredis resends each one to a random node, so even a wholly refused pipeline is shuffled. |
+| Hold a pipeline for 1.5 s at a partition that is known to be stuck | Replies leave in order, so it would hold up that connection's other partitions (H3). |
+
+These were judged on paper. What remains is input that reaches the node after the refusal: nothing in the protocol marks the end of a pipeline.
+
+## A node that is cut off
+
+It used to answer named libraries with `MOVED`, to members that it could not reach, a different one for each request. That shuffled pipelines by design.
+
+**Wrong guess:** that closing the connection would do for every library. These are seconds until writes resumed after a cut of one node of four, in one to four runs each:
+
+| Answer | redis-py | ioredis | phpredis | redis-rs | node-redis | valkey-glide |
+|---|---|---|---|---|---|---|
+| Close | 3.3 | 2.9 | 1.4 | 2.4 to 2.8 | **over 60** | **45** |
+| `MOVED` to itself | | | | | 2.5 to 2.7 | **over 60** |
+| `MOVED` to a member out of reach | | | | | | 2.4 to 2.7 |
+
+The last two reconnect at once, and so never fetch the map. node-redis does after any `MOVED`, and ignores the address, so it is sent to the node itself.
+valkey-glide learns only the address. It keeps the guess, which now changes every 250 ms, and not with each request. This is the one exception to point 4. That library reorders batches whenever a node is dead, on Valkey too.
+
+A close is silent only if no write has applied since the connection was last idle, since some libraries resend a whole pipeline after a lost connection.
+
+## The checks
+
+`testing/check` fails any answer behind a refusal of its pipeline and partition, any `TRYAGAIN` with a request behind it, and an `AMBIGUOUS` read with no write behind it.
+
+**Wrong guess:** that nothing behind a refusal gets `AMBIGUOUS`. In seeds 166 and 179 a shard gave up a slow write just as the link thread refused the read ahead of it.
+The write could no longer apply, but the shard cannot know that. So the check allows the reply, and demands that the write has not applied.
+
+**Wrong guess:** the first version of `tests/clients/pipeline_order.py` passed on 0.7.0. It paused nodes for 1.2 s, and a node takes 1.3 s to give up on its peers.
+
+| One run each | 0.7.0's nodes | Now |
+|---|---|---|
+| `chaos record` for 22 s at 10,000 requests/s, through five pauses of 1.4 s | 128 violations | 0 |
+| `tests/clients/pipeline_order.py` | Fails, with 3 ioredis pipelines shuffled | 0 of 68,716 pipelines |
+| `RPUSH`, `LRANGE` and `DEL`, resent as redis-py does, through 6 pauses | As above | 0 of 103,333 |
+| ioredis through kills | As above | 0 of 63,020 in 24 kills, and none raised an error |
+
+## Cost
+
+- In an outage, programs that pipeline or share a connection see errors which their library used to retry for them.
+- Under overload, one overdue request takes its connection's later ones for that partition with it.
+- A request is 8 bytes larger. The shard looks for a break only in the 3.5 s after a refusal. Speed was not measured.

@@ -1,0 +1,98 @@
+//! Keeps a library from reordering a connection's requests by sending one of them again (rule W9).
+
+use braidstream_node::{Chain, Chains, Refusal, Request};
+use braidstream_replication::PartitionId;
+
+/// Libraries resend each request that gets one of these by itself, and some to a random node.
+/// `MOVED` is not among them: they resend those in order, to the one node that it names.
+const RESENT_SINGLY: [&[u8]; 3] = [b"-TRYAGAIN ", b"-LOADING ", b"-CLUSTERDOWN "];
+
+pub(crate) struct Order {
+    chains: Chains,
+    /// Where the request that is being started begins in the connection's input.
+    position: u64,
+    /// It has sent a request before it had the reply to the one before.
+    has_pipelined: bool,
+    /// A write may have applied since it last had all its replies.
+    has_written: bool,
+    is_sent_away: bool,
+}
+
+/// How a connection that is sent away ends.
+pub(crate) enum Parting {
+    /// As if the node had died, which is what makes libraries look for another.
+    Silent,
+    /// After its replies, since a library would resend the writes among them.
+    AfterReplies,
+}
+
+impl Order {
+    pub fn new(connection: u64) -> Self {
+        let (position, has_pipelined, has_written, is_sent_away) = Default::default();
+        Self { chains: Chains::new(connection), position, has_pipelined, has_written, is_sent_away }
+    }
+
+    #[inline]
+    pub fn note_request(&mut self, position: u64, follows_unanswered: bool) {
+        self.position = position;
+        self.has_pipelined |= follows_unanswered;
+    }
+
+    #[inline]
+    pub fn chain(&self, partition: PartitionId) -> Chain {
+        self.chains.current(partition)
+    }
+
+    /// What the request that is being started gets, if it arrived behind one that was refused.
+    #[inline]
+    pub fn inherited_refusal(&self, request: Request) -> Option<Refusal> {
+        request.chain.and(self.chains.refusal_at(request.partition, self.position))
+    }
+
+    #[inline]
+    pub fn note_answer(&mut self, request: Request, refusal: Option<Refusal>, has_input: bool) {
+        self.has_pipelined |= has_input;
+        self.has_written |= request.may_write && refusal.is_none_or(|it| it == Refusal::Ambiguous);
+        if let Some(refusal) = refusal {
+            self.chains.note_refusal(request, refusal);
+        }
+    }
+
+    /// See [`Chains::note_arrived`].
+    #[inline]
+    pub fn note_arrived(&mut self, position: u64) {
+        self.chains.note_arrived(position);
+    }
+
+    pub fn has_pipelined(&self) -> bool {
+        self.has_pipelined
+    }
+
+    /// It ends once all that has arrived is answered.
+    pub fn send_away(&mut self) {
+        self.is_sent_away = true;
+    }
+
+    /// All that has arrived is answered. Returns whether the connection must now end.
+    #[inline]
+    pub fn note_idle(&mut self) -> Option<Parting> {
+        self.chains.note_idle();
+        let has_written = std::mem::take(&mut self.has_written);
+        let parting = if has_written { Parting::AfterReplies } else { Parting::Silent };
+        std::mem::take(&mut self.is_sent_away).then_some(parting)
+    }
+
+    /// What to send in place of `reply`. Libraries raise `UNAVAILABLE`, which they do not know.
+    #[inline]
+    pub fn safer_reply(&self, reply: &[u8]) -> Option<Vec<u8>> {
+        if !self.has_pipelined || !reply.starts_with(b"-") {
+            return None;
+        }
+        let reason = RESENT_SINGLY.iter().find_map(|code| reply.strip_prefix(*code))?;
+        Some([b"-UNAVAILABLE ", reason].concat())
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        self.chains.allocated_bytes()
+    }
+}

@@ -1,0 +1,94 @@
+//! No reply makes a library reorder a pipeline (rule W9).
+
+use braidstream_node::Refusal;
+use braidstream_runtime::ClientPort;
+use braidstream_seats::port::partition_of;
+use braidstream_seats::resp::key_slot;
+
+use crate::node::{Client, Node, PARTITIONS};
+
+fn refuse_jobs(node: &Node, refusal: Option<Refusal>) {
+    let partition = partition_of(key_slot(b"jobs"), PARTITIONS);
+    *node.engine.refusing.lock().unwrap() = Vec::from_iter(Some(partition).zip(refusal));
+}
+
+fn codes(replies: &str) -> Vec<&str> {
+    replies.split(" | ").filter_map(|reply| reply.split(' ').next()).collect()
+}
+
+fn library(node: &Node) -> Client {
+    let mut client = node.connect();
+    assert_eq!(client.call("client setinfo lib-name ioredis\nping"), "OK | PONG");
+    client
+}
+
+#[test]
+fn only_a_connection_that_awaits_each_reply_is_told_to_try_again() {
+    use Refusal::*;
+    let node = Node::start();
+    for refusal in [Unavailable, TimeInDoubt, Overloaded, Loading, CopyFailed] {
+        refuse_jobs(&node, Some(refusal));
+        let mut client = library(&node);
+        assert_eq!(codes(&client.call("del jobs")), ["-TRYAGAIN"]);
+        assert_eq!(codes(&client.call("multi\ndel jobs\nexec")), ["OK", "QUEUED", "-TRYAGAIN"]);
+        assert_eq!(codes(&client.call("lrange jobs 0 -1\ndel jobs")), ["-UNAVAILABLE"; 2]);
+        // This may be the start of a pipeline whose rest is on its way.
+        assert_eq!(codes(&client.call("del jobs")), ["-UNAVAILABLE"]);
+    }
+}
+
+#[test]
+fn a_pipeline_is_still_redirected() {
+    let node = Node::start();
+    refuse_jobs(&node, Some(Refusal::Moved(1)));
+    let replies = node.connect().call("lrange jobs 0 -1\nincr other\ndel jobs");
+    assert_eq!(codes(&replies), ["-MOVED", "1", "-MOVED"]);
+}
+
+#[test]
+fn what_waits_in_the_port_is_refused_with_the_request_ahead_of_it() {
+    for (refusal, code) in [(Refusal::Moved(1), "-MOVED"), (Refusal::Overloaded, "-UNAVAILABLE")] {
+        let node = Node::start();
+        let mut client = node.connect();
+        assert_eq!(client.call("rpush jobs 1"), "1");
+        let withheld = || node.engine.withheld.lock().unwrap();
+        *withheld() = Some(Vec::new());
+        refuse_jobs(&node, Some(refusal));
+        // Nothing behind a blocking read starts before its answer.
+        client.send("blpop jobs 0\ndel jobs\nincr other");
+        node.wait_for(|_| withheld().iter().flatten().count() == 1);
+        refuse_jobs(&node, None);
+        let answers = withheld().take().unwrap();
+        node.port.deliver(0, answers);
+        let replies = [(); 3].map(|()| client.receive()).join(" | ");
+        assert_eq!(codes(&replies), [code, code, "1"]);
+        assert_eq!(client.call("lrange jobs 0 -1\ndel jobs"), "[1] | 1");
+    }
+}
+
+#[test]
+fn a_library_that_leaves_only_for_a_redirection_gets_one_for_its_whole_pipeline() {
+    let node = Node::start();
+    refuse_jobs(&node, Some(Refusal::Unavailable));
+    node.port.set_cut_off_from(&[2]);
+    for (name, port) in [("node-redis", 7000), ("GlidePy", 7002)] {
+        let replies =
+            node.connect().call(&format!("client setinfo lib-name {name}\ndel jobs\ndel jobs"));
+        let moved = format!("-MOVED {} 127.0.0.1:{port}", key_slot(b"jobs"));
+        assert_eq!(replies, ["OK", &moved, &moved].join(" | "));
+    }
+}
+
+#[test]
+fn a_library_is_sent_away_in_silence_only_if_it_would_resend_no_write() {
+    for (refusal, cut_off_from) in [(Refusal::Unavailable, &[1, 2][..]), (Refusal::Fenced, &[])] {
+        let node = Node::start();
+        refuse_jobs(&node, Some(refusal));
+        node.port.set_cut_off_from(cut_off_from);
+        let [mut refused, mut half_served] = [(); 2].map(|()| library(&node));
+        refused.send("lrange jobs 0 -1\ndel jobs");
+        assert!(refused.0.receive().is_err());
+        assert_eq!(codes(&half_served.call("incr other\ndel jobs")), ["1", "-UNAVAILABLE"]);
+        assert!(half_served.0.receive().is_err());
+    }
+}

@@ -1,0 +1,3 @@
+//! Judges what clients sent and got back, for chaos runs and for the simulator.
+
+pub mod replies;
