@@ -32,6 +32,7 @@ mod top;
 mod tuning;
 mod upgrade;
 mod verify;
+mod wait_for_clock;
 mod waiting;
 
 use std::process::ExitCode;
@@ -52,6 +53,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one node
     Node(braidstream_runtime::NodeArgs),
+    /// Wait until NTP has brought this machine's clock within 20 ms of its time servers
+    WaitForClock,
     /// Write the configs, certificates and passwords of a cluster, or add a node to them
     Init(init::Args),
     /// Reissue certificates, or replace the CA
@@ -109,6 +112,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Demo(args) => time_load(|| demo::run(args)),
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
+        Command::WaitForClock => wait_for_clock::run(),
         Command::Init(args) => init::run(args),
         Command::Found(args) => found::run(args),
         Command::Upgrade(args) => upgrade::run(args),

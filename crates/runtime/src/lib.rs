@@ -24,6 +24,7 @@ mod link_thread;
 pub mod logging;
 pub mod memory;
 mod mending;
+pub mod ntp;
 mod one_loop;
 mod owner;
 mod port;

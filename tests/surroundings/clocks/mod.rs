@@ -5,6 +5,7 @@ mod freezes;
 mod leaps;
 mod links;
 mod mending;
+mod ntp;
 mod restarts;
 mod sale;
 mod seats;
