@@ -224,11 +224,29 @@ impl<const DURABLE: bool> World<DURABLE> {
         if self.control.map.most_members(guesses) {
             let survivors = self.wrong_clocks.frozen.extract_if(.., |&node, _| !guesses(node));
             if let Some(loss) = survivors.map(|(_, frozen_for)| frozen_for).max() {
-                trace!(self, "cluster time may lose {loss}");
-                self.history.times.allow_loss(loss);
-                self.history.holds.allow_loss(loss, self.now);
+                self.allow_loss(loss);
             }
+        } else if let Some(loss) = self.loss_within_margins() {
+            self.wrong_clocks.frozen.values_mut().for_each(|it| *it = it.saturating_sub(loss));
+            self.allow_loss(loss);
         }
+    }
+
+    /// A guess that most members have agreed with shows up only a freeze that is beyond its margin.
+    fn loss_within_margins(&self) -> Option<Millis> {
+        let clock = |node: NodeId| &self.machines[node as usize].clock;
+        let margin = |node: NodeId| clock(node).margin_of_guess(self.read_clocks(node));
+        let is_guess = |node: NodeId| !clock(node).knows_the_time() || margin(node).is_some();
+        self.control.map.most_members(is_guess).then_some(())?;
+        let survivors = self.wrong_clocks.frozen.iter().filter(|&(&node, _)| !is_guess(node));
+        let frozen_for = survivors.map(|(_, &frozen_for)| frozen_for).max()?;
+        self.node_ids().filter_map(margin).chain([frozen_for]).min()
+    }
+
+    fn allow_loss(&mut self, loss: Millis) {
+        trace!(self, "cluster time may lose {loss}");
+        self.history.times.allow_loss(loss);
+        self.history.holds.allow_loss(loss, self.now);
     }
 
     /// Whether the processes whose clocks are right tell the time on most wall clocks.

@@ -68,6 +68,13 @@ impl MachineClock {
         self.must_remember || self.saved.is_some()
     }
 
+    /// How far the saved clock may be ahead of the time that most agreed on, while it is still a guess.
+    pub fn margin_of_guess(&self, now: Clocks) -> Option<Millis> {
+        let saved = self.saved.filter(|it| it.guess_ends_at > Some(now.monotonic))?;
+        let [least, _] = saved.agreed_offsets?;
+        Some((saved.offset - least).max(0) as Millis)
+    }
+
     pub fn reboot(&mut self) {
         (self.must_remember, self.saved) = (false, None);
     }

@@ -69,8 +69,9 @@ impl Timekeeper {
 
     /// The least and the greatest offset of the latest clock that has such `offsets`.
     fn latest(&self, offsets: fn(&Reading) -> Option<[Time; 2]>) -> Option<[Time; 2]> {
-        let all = self.readings.those(|_| true);
-        let ranges = all.values(offsets(&self.own_reading()), offsets).flatten();
+        // A node that does not count yet has no vote, but its own clock has still kept running.
+        let own = self.own_reading();
+        let ranges = self.readings.latest.values().chain([&own]).filter_map(offsets);
         ranges.reduce(|a, b| [a[0].max(b[0]), a[1].max(b[1])])
     }
 

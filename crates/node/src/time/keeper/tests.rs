@@ -5,6 +5,7 @@ mod freezes;
 mod limits;
 mod refusals;
 mod relay;
+mod small_errors;
 
 use braidstream_cluster::{ClockLeads, Command, NodeInfo};
 

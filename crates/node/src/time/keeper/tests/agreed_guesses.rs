@@ -120,3 +120,18 @@ fn a_step_within_the_margin_of_a_guess_ends_no_hold() {
     [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, 550));
     assert_ne!(asker.is_after(2, 500), Some(true), "known bug: it passes for the answers' delay");
 }
+
+/// Of four members, only node 2 has kept running, and it was frozen before any guess heard another.
+#[test]
+fn an_agreed_guess_follows_a_frozen_survivor_no_further_than_its_margin() {
+    for later_freeze in [0, MINUTE] {
+        let mut asker = Asker::one_of(4);
+        asker.hear_guess(1, 0);
+        asker.hear(2, -100, -100);
+        assert_eq!((asker.steady(), asker.0.margins()), (0, Some([100, 0])));
+        asker.ask();
+        asker.hear(2, -100 - later_freeze, -100 - later_freeze);
+        [1, 3].into_iter().for_each(|peer| asker.hear_guess(peer, 0));
+        assert!((-100..0).contains(&asker.steady()), "{}", asker.steady());
+    }
+}

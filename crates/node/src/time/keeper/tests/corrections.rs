@@ -57,6 +57,18 @@ fn a_guess_yields_to_one_running_clock_only_if_most_clocks_are_guesses() {
     }
 }
 
+/// Once it counted, it would be a second wrong clock, and half of the cluster.
+#[test]
+fn an_added_node_that_kept_running_follows_no_frozen_clock_beside_guesses() {
+    let mut asker = Asker::one_of(4);
+    asker.0.readings.omits_own = true;
+    (1..4).for_each(|peer| asker.hear(peer, 0, 0));
+    asker.ask();
+    (1..3).for_each(|peer| asker.hear_guess(peer, 0));
+    asker.hear(3, -MINUTE, -MINUTE);
+    assert_eq!((asker.0.is_guess, asker.steady()), (false, 0));
+}
+
 #[test]
 fn guesses_that_hear_each_other_first_still_yield() {
     let mut asker = Asker::one_of(3);
