@@ -80,8 +80,6 @@ pub fn step_forward(leads: &[i64], members: usize, silent_spread: i64) -> Option
     }
     // Even a small step can take the later ones of clocks that agree too far ahead to serve `TIME`.
     let too_far = MAX_RIGHT_LEAD + 1..=MAX_LEAD_SPREAD.saturating_add(earliest);
-    // A clock that is further ahead is wrong. With its vote, what freezes have lost would pass for a step.
-    let votes = leads.iter().filter(|lead| too_far.contains(lead)).count();
-    let is_needed = earliest > LEAD_NOISE && votes >= members.div_ceil(2);
+    let is_needed = earliest > LEAD_NOISE && too_far.contains(&leads[members / 2]);
     (earliest > MAX_CLOCK_SPREAD || is_needed).then_some(step)
 }

@@ -26,19 +26,6 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         self.wait_for_mending()?;
         self.check_no_time_was_gained()?;
-        if std::env::var("LOSS").is_ok() {
-            let rights = self
-                .control
-                .map
-                .counted()
-                .map(|it| self.machines[it.info.id as usize].clock.right_offset);
-            println!(
-                "LOSS {} {} {}",
-                crate::current_seed(),
-                rights.min().unwrap() - self.time_gained(),
-                self.time_gained()
-            );
-        }
         self.wrong_clocks.clear();
         self.expect_clocks_to_be_saved();
         self.history.holds.note_mended(self.now);

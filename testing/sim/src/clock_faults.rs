@@ -172,10 +172,6 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     fn vary_right_clocks(&mut self) {
-        if std::env::var("LOSS").is_ok() {
-            self.shape.right_clocks = RightClocks::Within(30);
-            self.shape.controller.rebuild_delay = DAY as Millis;
-        }
         let (kind, minority) = (self.shape.right_clocks, (self.shape.members - 1) / 2);
         for (index, clock) in self.machines.iter_mut().map(|it| &mut it.clock).enumerate() {
             match kind {

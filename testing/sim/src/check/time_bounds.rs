@@ -62,7 +62,7 @@ impl TimeBounds {
         if self.lags.last().unwrap_or(&0) != &lag {
             let is_lost = self.is_loss_open && (0..=(self.loss + TOLERANCE) as i64).contains(&lag);
             ensure!(
-                self.was_outvoted || is_lost || std::env::var("ANY_LAG").is_ok(),
+                self.was_outvoted || is_lost,
                 "a minority of the clocks moved the lag to {lag} (T1)"
             );
             self.lags.push(lag);

@@ -29,8 +29,7 @@ impl Timekeeper {
         let took = |it: &Reading| it.answered_at - it.asked_at;
         let round_trip = self.readings.ceiling(self.majority(), 0, took);
         // The answers may be from the earliest of the right clocks, and this one the latest.
-        let spread = MAX_CLOCK_SPREAD * if super::steering::option(2) { 2 } else { 1 };
-        self.catch_up.limit = round_trip.map(|it| self.estimate.own_offset + it + spread);
+        self.catch_up.limit = round_trip.map(|it| self.estimate.own_offset + it + MAX_CLOCK_SPREAD);
     }
 
     /// It goes by the wall clock only once, or it would follow that clock's steps forward.

@@ -81,19 +81,6 @@ impl Timekeeper {
         let own = self.reached_by_most(since).into_iter().fold(self.estimate.own_offset, Time::max);
         let answers = self.readings.those(|it| it.round >= since);
         let most = answers.ceiling(self.majority(), own, Reading::greatest_offset);
-        let most = most.map(|most| {
-            let wall = self.own_wall() - self.catch_up.small_step;
-            let near = most + if option(8) { 30 } else { TOLERANCE as Time };
-            if option(4) && own <= near {
-                let is_wrong = |it: &Reading| {
-                    it.greatest_offset() < own - TOLERANCE as Time
-                        || (option(16) && self.greatest_wall(it) < own - TOLERANCE as Time)
-                };
-                let vote = |it: &Reading| if is_wrong(it) { own } else { it.greatest_offset() };
-                return answers.ceiling(self.majority(), own, vote).unwrap_or(most);
-            }
-            if option(1) { most.max(wall.min(near)) } else { most }
-        });
         held_back(own, [most, self.toward_earlier_half(own, since)])
     }
 
@@ -196,11 +183,4 @@ impl Timekeeper {
 /// The least of `limits` that `own` is clearly past, or else `own`.
 fn held_back(own: Time, limits: impl IntoIterator<Item = Option<Time>>) -> Time {
     limits.into_iter().flatten().filter(|&limit| own > limit + SLACK).fold(own, Time::min)
-}
-
-/// For experiments: whether the variable `X` has this bit.
-pub(super) fn option(bit: u32) -> bool {
-    static X: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |it| it.parse().unwrap()));
-    *X & bit != 0
 }
