@@ -105,10 +105,13 @@ fn a_time_that_came_twice_is_refused_and_the_others_are_not() {
     let (expected, (_, early)) = (contents(&lab.cluster), site.wait_for_backup("b"));
     sleep(Duration::from_secs(5));
     let (_, last) = site.wait_for_backup("b");
+    let time_base = || lab.cluster.admin().status().unwrap().map.time_base();
+    let before = time_base();
     lab.turn(0, Knob::ClockSeconds, -4).unwrap();
     sleep(Duration::from_millis(300));
     say(&lab.cluster, ["DEL seat"]);
     let (_, later) = site.wait_for_backup("b");
+    assert_eq!(time_base(), before, "only the nodes' own turns should show this step");
 
     let target = site.cluster(1, 2);
     site.refuses(&format!("restore --from b --until {last} {}", node(&target)), "came twice");
@@ -223,14 +226,13 @@ fn a_time_that_came_twice_is_refused_if_the_clocks_were_set_during_a_stop() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_time_just_before_a_power_cut_is_refused_if_it_comes_again() {
     let is_refused = refuses_the_last_time_before(|lab, saved| {
         lab.cluster.power_off_all().unwrap();
         // On a slow machine the next save could have come first.
         fs::write(turns_path(lab), saved).unwrap();
     });
-    assert!(is_refused, "known bug: it means the second turn");
+    assert!(is_refused, "it means the second turn");
 }
 
 #[test]

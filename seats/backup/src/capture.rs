@@ -32,7 +32,8 @@ const MAX_GOALS: u32 = 10;
 
 const TOO_SLOW: &str = "it was too far behind the cluster's writes, and got snapshots";
 const UNVOUCHED: &str = "the nodes' clocks disagree, so a change has no time";
-const SET_BACK: &str = "the cluster's clocks were set back, and this time has come before";
+const SET_BACK: &str =
+    "this time may have come before, since the clocks were set back or most nodes crashed";
 
 /// One run of `backup`.
 pub struct Capture<'a> {

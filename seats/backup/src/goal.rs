@@ -88,9 +88,9 @@ impl Surveyor {
             }
             let memory_bytes: u64 = nodes.iter().map(|node| node.usage.data_bytes).sum();
             let copies: usize = nodes.iter().map(|node| node.partitions.len()).sum();
-            let time = time.map(|Sighting { time, .. }| match last {
+            let time = time.and_then(|Sighting { time, .. }| match last {
                 Some(last) => last.followed_by(time, &self.status),
-                None => (Sighting::new(time, &self.status), Passage::Broken(Vec::new())),
+                None => Ok((Sighting::new(time, &self.status), Passage::Broken(Vec::new()))),
             });
             return Ok(Goal {
                 time,

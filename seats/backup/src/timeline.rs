@@ -204,8 +204,8 @@ impl Timeline {
         let after = moments.iter().map(|it| *it.start()).filter(|&from| from > time).min();
         match (before, after) {
             _ if twice => bail!(
-                "{time} came twice, because the cluster's clocks were set back; the nearest times \
-                 that the backup has are {}",
+                "{time} came twice, or may have, because the cluster's clocks were set back or most \
+                 nodes had just crashed; the nearest times that the backup has are {}",
                 Vec::from_iter(before.into_iter().chain(after).map(|it| it.to_string()))
                     .join(" and ")
             ),

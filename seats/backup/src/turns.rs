@@ -3,9 +3,10 @@
 //! The goals' own times cannot show a step back that is shorter than the pause between them. But
 //! cluster time goes back only if most members' does, and each counts its turns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use anyhow::{Result, ensure};
 use braidstream_admin::{ClusterStatus, NodeStatus, ProcessTurns};
 use braidstream_replication::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
@@ -15,11 +16,14 @@ use crate::Time;
 /// Each node goes back when it next asks the others, which in a large, idle cluster takes seconds.
 const STEP_SPREAD_MS: u64 = 10_000;
 
+/// A node's process, and how many turns of that have ended.
+type TurnId = (Incarnation, u64);
+
 /// A time, with each node's process and turn at that time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighting {
     pub time: Time,
-    turns: BTreeMap<NodeId, (Incarnation, u64)>,
+    turns: BTreeMap<NodeId, TurnId>,
     /// Any process with a higher one has started since. Backups of 0.6.0 do not say.
     last_incarnation: Option<Incarnation>,
 }
@@ -56,7 +60,7 @@ impl Sighting {
     }
 
     /// `status` must be from the same turn as `time`.
-    pub fn followed_by(&self, time: Time, status: &ClusterStatus) -> (Self, Passage) {
+    pub fn followed_by(&self, time: Time, status: &ClusterStatus) -> Result<(Self, Passage)> {
         let mut next = Self::new(time, status);
         if self.is_in_the_turn_of(status) {
             // These may be the first of most, so they go on counting as turned.
@@ -64,50 +68,68 @@ impl Sighting {
                 let before = self.turns.get(&node.id).filter(|it| it.0 == node.incarnation);
                 next.turns.extend(before.map(|&before| (node.id, before)));
             }
-            return (next, Passage::Steady);
+            return Ok((next, Passage::Steady));
         }
+        // Otherwise all that saw a step might be missing, and no later sighting would ask them.
+        let have_most_answered = status.map.most_members(|id| next.turns.contains_key(&id));
+        ensure!(have_most_answered, "too few nodes answer to tell whether their clocks were set");
         let way_of = |id| status.node(id).and_then(|node| self.way_of(node, time));
-        let mut ways = Vec::from_iter(status.map.counted().filter_map(|it| way_of(it.info.id)));
-        ways.sort_by_key(|way| (self.repeated_in(way), way.iter().map(length).sum::<u64>()));
-        // Take the most that a majority can have seen come again, and then pass. A member whose way
-        // is unknown may have seen as much as any other.
-        ways.truncate(status.map.counted().count().div_ceil(2));
-        (next, Passage::Broken(ways.pop().unwrap_or_default()))
-    }
-
-    /// How many milliseconds of `way` were not the latest so far.
-    fn repeated_in(&self, way: &[RangeInclusive<Time>]) -> u64 {
-        let mut latest = self.time;
-        let repeated = |stretch: &RangeInclusive<Time>| {
-            let repeated = length(&(*stretch.start()..=latest.min(*stretch.end())));
-            latest = latest.max(*stretch.end());
-            repeated
-        };
-        way.iter().filter(|it| !it.is_empty()).map(repeated).sum()
+        let ways = Vec::from_iter(status.map.counted().filter_map(|it| way_of(it.info.id)));
+        // Most members saw each time that was served, and those whose ways are unknown may be among them.
+        let members = status.map.counted().count();
+        let witnesses = (members / 2 + 1).saturating_sub(members - ways.len()).max(1);
+        Ok((next, Passage::Broken(shared_by(witnesses, &ways))))
     }
 
     /// What `node` has been through from this sighting to `time`, in all its processes.
     fn way_of(&self, node: &NodeStatus, time: Time) -> Option<Vec<RangeInclusive<Time>>> {
-        // Of a node that was absent, only the later processes count.
-        let absent = self.last_incarnation.filter(|&it| it < node.incarnation).zip(Some(u64::MAX));
-        let (sighted, sighted_turn) = self.turns.get(&node.id).copied().or(absent)?;
         let mut turns = node.clock_turns.clone();
         let [_, end] = turns.last_mut()?;
         *end = time.0.min(*end);
         let present = ProcessTurns { incarnation: node.incarnation, turn: node.clock_turn, turns };
-        let earlier = node.earlier_clock_turns.iter();
-        let earlier = earlier.filter(|it| (it.incarnation, it.turn) >= (sighted, sighted_turn));
-        let since_sighting = |ProcessTurns { incarnation, turn, mut turns }| {
-            let ended_since = turn.checked_sub(sighted_turn).filter(|_| incarnation == sighted);
-            if let Some(first) = ended_since.and_then(|it| turns.len().checked_sub(it as usize + 1))
-            {
-                turns.drain(..first);
-                turns[0][0] = self.time.0 + 1;
-            }
-            turns.into_iter().map(|[from, to]| Time(from)..=Time(to))
+        let processes = node.earlier_clock_turns.iter().chain([&present]);
+        let turns =
+            Vec::from_iter(processes.flat_map(numbered_turns).filter(|(_, [from, to])| from <= to));
+        let sighted = self.turns.get(&node.id).copied().or_else(|| self.guess_turn(&turns))?;
+        let since_sighting = turns.into_iter().filter(|&(id, _)| id >= sighted);
+        let stretch = |(id, [from, to]): (TurnId, [u64; 2])| match id == sighted {
+            true => Time(from.max(self.time.0 + 1))..=Time(to),
+            false => Time(from)..=Time(to),
         };
-        Some(earlier.cloned().chain([present]).flat_map(since_sighting).collect())
+        Some(since_sighting.map(stretch).collect())
     }
+
+    /// The earliest turn that a node which did not answer may have been in. A later one could hide a step.
+    fn guess_turn(&self, turns: &[(TurnId, [u64; 2])]) -> Option<TurnId> {
+        let (time, last_incarnation) = (self.time.0, self.last_incarnation?);
+        let turns = &turns[..turns.partition_point(|it| it.0.0 <= last_incarnation)];
+        let with_time = turns.iter().position(|&(_, [from, to])| (from..=to).contains(&time));
+        // If it was cut off from the other members too, it may have been through later times first.
+        let before = turns[..with_time.unwrap_or(turns.len())].iter().rev();
+        let later = before.take_while(|&&(_, [from, _])| from > time).last();
+        let turn = later.or(with_time.map(|it| &turns[it]));
+        Some(turn.map_or((last_incarnation, u64::MAX), |it| it.0))
+    }
+}
+
+fn numbered_turns(process: &ProcessTurns) -> impl Iterator<Item = (TurnId, [u64; 2])> {
+    let first = (process.turn + 1).saturating_sub(process.turns.len() as u64);
+    (first..).map(|turn| (process.incarnation, turn)).zip(process.turns.iter().copied())
+}
+
+/// The times that at least `witnesses` of the ways go through, in rising order.
+fn shared_by(witnesses: usize, ways: &[Vec<RangeInclusive<Time>>]) -> Vec<RangeInclusive<Time>> {
+    let edges = ways.iter().flatten().flat_map(|it| [it.start().0, it.end().0 + 1]);
+    let edges = Vec::from_iter(BTreeSet::from_iter(edges));
+    let has = |way: &[RangeInclusive<Time>], time| way.iter().any(|it| it.contains(&Time(time)));
+    let mut shared: Vec<RangeInclusive<Time>> = Vec::new();
+    for (&from, &end) in edges.iter().zip(edges.iter().skip(1)) {
+        if ways.iter().filter(|way| has(way, from)).count() >= witnesses {
+            let adjoining = shared.pop_if(|last| last.end().0 + 1 == from);
+            shared.push(adjoining.map_or(Time(from), |it| *it.start())..=Time(end - 1));
+        }
+    }
+    shared
 }
 
 fn has_just_turned(node: &NodeStatus) -> bool {
@@ -153,10 +175,12 @@ mod tests {
     fn a_step_is_seen_though_the_nodes_go_back_one_by_one() {
         let turned = (1, &[[0, 700], [400, 900]][..]);
         let first = Sighting::new(Time(100), &status([STEADY; 3]));
-        let (second, passage) = first.followed_by(Time(600), &status([turned, STEADY, STEADY]));
+        let (second, passage) =
+            first.followed_by(Time(600), &status([turned, STEADY, STEADY])).unwrap();
         assert_eq!(stretches(passage), None);
-        let (_, passage) = second.followed_by(Time(800), &status([turned, turned, STEADY]));
-        assert_eq!(stretches(passage), Some(vec![[601, 700], [400, 800]]));
+        let (_, passage) =
+            second.followed_by(Time(800), &status([turned, turned, STEADY])).unwrap();
+        assert_eq!(stretches(passage), Some(vec![[400, 800]]));
     }
 
     /// The way from time 100 to 2,000, if each node's first process saved these turns.
@@ -171,13 +195,13 @@ mod tests {
             });
         }
         let first = Sighting::new(Time(100), &status([STEADY; 3]));
-        stretches(first.followed_by(Time(2_000), &restarted).1)
+        stretches(first.followed_by(Time(2_000), &restarted).unwrap().1)
     }
 
     #[test]
     fn a_step_counts_if_most_saved_it_however_long_each_ran() {
-        let (short, long) = (&[[0, 300], [200, 400]], &[[0, 300], [200, 990]]);
-        let with_step = vec![[101, 300], [200, 400], [1_000, 2_000]];
+        let (short, long) = (&[[0, 300], [50, 400]], &[[0, 300], [50, 990]]);
+        let with_step = vec![[50, 900], [1_000, 2_000]];
         assert_eq!(way_after_restarts([short, STEADY.1, long]), Some(with_step));
         let without = vec![[101, 900], [1_000, 2_000]];
         assert_eq!(way_after_restarts([short, STEADY.1, STEADY.1]), Some(without));
@@ -185,33 +209,58 @@ mod tests {
 
     #[test]
     fn a_step_is_seen_though_another_node_was_down_at_each_sighting() {
-        let turned = &[[0, 700], [400, 900]][..];
+        let turned = &[[0, 700], [40, 900]][..];
         let (mut before, mut after) =
             (status([STEADY; 3]), status([(1, turned), STEADY, (1, turned)]));
         before.nodes.remove(0);
         after.nodes.remove(1);
         let first = Sighting { last_incarnation: Some(1), ..Sighting::new(Time(100), &before) };
-        let (_, passage) = first.followed_by(Time(800), &after);
-        assert_eq!(stretches(passage), Some(vec![[101, 700], [400, 800]]));
+        let (_, passage) = first.followed_by(Time(800), &after).unwrap();
+        assert_eq!(stretches(passage), Some(vec![[40, 800]]));
     }
 
-    /// The way through a step back, of processes that did not answer at the sighting.
-    fn way_of_absent_nodes(last_incarnation: Incarnation) -> Vec<[u64; 2]> {
+    /// The way from time 100 to 800, of processes that did not answer at the sighting.
+    fn way_of_absent_nodes(last_incarnation: Incarnation, way: &[[u64; 2]]) -> Vec<[u64; 2]> {
         let (turns, last_incarnation) = (BTreeMap::new(), Some(last_incarnation));
         let first = Sighting { time: Time(100), turns, last_incarnation };
-        let after = status([(2, &[[200, 700], [400, 900]]); 3]);
-        stretches(first.followed_by(Time(800), &after).1).unwrap()
+        stretches(first.followed_by(Time(800), &status([(2, way); 3])).unwrap().1).unwrap()
     }
 
     #[test]
     fn a_step_is_seen_by_nodes_that_have_started_since() {
-        assert_eq!(way_of_absent_nodes(1), [[200, 700], [400, 800]]);
+        assert_eq!(way_of_absent_nodes(1, &[[200, 700], [40, 900]]), [[40, 800]]);
     }
 
     #[test]
-    #[should_panic(expected = "known bug:")]
     fn a_step_is_seen_by_nodes_that_were_only_cut_off() {
-        assert!(!way_of_absent_nodes(2).is_empty(), "known bug: their turns are ignored");
+        for first_turn in [[0, 700], [200, 700]] {
+            assert_eq!(way_of_absent_nodes(2, &[first_turn, [40, 900]]), [[40, 800]]);
+        }
+    }
+
+    #[test]
+    fn nodes_that_were_cut_off_repeat_no_time_from_before_the_sighting() {
+        assert_eq!(way_of_absent_nodes(2, &[[0, 60], [30, 900]]), [[101, 800]]);
+    }
+
+    /// Node 0 was down during the step to time 40, and its own clock has been set back by more.
+    #[test]
+    fn a_step_that_one_node_reports_is_not_hidden_by_anothers_larger_one() {
+        let mut after = status([(1, &[[0, 790], [200, 900]]), (1, &[[0, 120], [40, 900]]), STEADY]);
+        after.nodes.remove(2);
+        let first = Sighting::new(Time(100), &status([STEADY; 3]));
+        assert_eq!(
+            stretches(first.followed_by(Time(800), &after).unwrap().1),
+            Some(vec![[40, 800]])
+        );
+    }
+
+    #[test]
+    fn a_minority_that_may_have_missed_a_step_gives_no_sighting() {
+        let mut after = status([(2, &[[500, 900]]), STEADY, STEADY]);
+        after.nodes.truncate(1);
+        let first = Sighting::new(Time(100), &status([STEADY; 3]));
+        assert!(first.followed_by(Time(800), &after).is_err());
     }
 
     #[test]
@@ -221,7 +270,7 @@ mod tests {
         for (since, passed) in [(None, true), (Some(101), true), (Some(100), false)] {
             status.nodes[0].clock_agreed_since = since;
             let expected = passed.then(|| vec![[500, 800]]);
-            assert_eq!(stretches(first.followed_by(Time(800), &status).1), expected);
+            assert_eq!(stretches(first.followed_by(Time(800), &status).unwrap().1), expected);
         }
     }
 }

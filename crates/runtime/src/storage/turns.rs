@@ -19,8 +19,11 @@ use crate::timing::read_clocks;
 const FILE: &str = "turns.json";
 const MAX_PROCESSES: usize = 32;
 /// A new turn is saved within this time, and how far it has got at the longer interval.
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A running node saves a time this far ahead, so that after a crash the file has all the times that
+/// it may have served. That covers the next save, and two seconds for its sync.
+const RESERVE: Duration = SAVE_INTERVAL.saturating_add(Duration::from_secs(2));
 /// A hung disk must not keep the node from stopping.
 const LAST_SAVE_LIMIT: Duration = Duration::from_secs(2);
 
@@ -44,21 +47,30 @@ impl SavedTurns {
     pub async fn keep_saved<T: Table>(&self, link: &Outbox<Message<T>>) -> Infallible {
         loop {
             sleep(CHECK_INTERVAL).await;
-            self.save_if_older(SAVE_INTERVAL, link).await;
+            self.save_if_older(SAVE_INTERVAL, RESERVE, link).await;
         }
     }
 
     pub async fn save_before_exit<T: Table>(&self, link: &Outbox<Message<T>>) {
-        timeout(LAST_SAVE_LIMIT, self.save_if_older(Duration::ZERO, link)).await.ok();
+        let save = self.save_if_older(Duration::ZERO, Duration::ZERO, link);
+        timeout(LAST_SAVE_LIMIT, save).await.ok();
     }
 
-    async fn save_if_older<T: Table>(&self, age: Duration, link: &Outbox<Message<T>>) {
+    async fn save_if_older<T: Table>(
+        &self,
+        age: Duration,
+        reserve: Duration,
+        link: &Outbox<Message<T>>,
+    ) {
         let mut last_save = self.last_save.lock().await;
-        let Some(own) = own_turns(link).await else { return };
+        let Some(mut own) = own_turns(link).await else { return };
         if last_save.is_some_and(|(turn, at)| turn == own.turn && at.elapsed() < age) {
             return;
         }
         *last_save = Some((own.turn, Instant::now()));
+        if let Some([_, end]) = own.turns.last_mut() {
+            *end += reserve.as_millis() as u64;
+        }
         let all = Vec::from_iter(self.earlier.iter().chain([&own]));
         let (path, text) =
             (self.path.clone(), serde_json::to_vec(&all).expect("they are plain data"));
