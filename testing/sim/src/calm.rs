@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
-use crate::check::{Command, FIRST_UNIX_TIME, Lifetime};
+use crate::check::{Command, FIRST_UNIX_TIME, Lifetime, UNSEEN_ERROR};
 use crate::clock_faults::{ClockTrouble, HUGE_STEP, RightClocks};
 use crate::coverage::Reached;
 use crate::healing::WRITE_ATTEMPTS;
@@ -13,7 +13,6 @@ use crate::world::World;
 pub const MENDING_TIME: Millis = 1_500;
 /// How far a node's `TIME` may be from the wall clocks, and how much longer a hold may last.
 const MAX_LATENESS: Millis = 200;
-const MAX_LEAD: i64 = 40;
 /// Longer than any fault. A late answer agrees with any time that it may have been given at.
 const MAX_ANSWER_DELAY: i64 = 60_000;
 const CHECK_INTERVAL: Millis = 50;
@@ -26,6 +25,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         self.wait_for_mending()?;
         self.check_no_time_was_gained()?;
+        self.history.times.check_loss(-self.time_gained())?;
         self.wrong_clocks.clear();
         self.expect_clocks_to_be_saved();
         self.history.holds.note_mended(self.now);
@@ -132,7 +132,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             let (Some(node), Some(error)) = (node, self.time_error(id)) else { continue };
             let problem = node.clock_status(self.read_clocks(id)).problem;
             ensure!(problem.is_none(), "node {id} {problem:?}");
-            let max_lead = MAX_LEAD + self.shape.right_clocks.error();
+            let max_lead = UNSEEN_ERROR as i64 + self.shape.right_clocks.error();
             let is_right = (-(MAX_LATENESS as i64)..=max_lead).contains(&error);
             ensure!(is_right, "node {id}'s time is off by {error} ms");
             let saved = self.saved_time_error(id);

@@ -186,6 +186,11 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             clock.step(clock.right_offset);
         }
+        if let RightClocks::Within(_) = kind {
+            let offsets = || self.machines.iter().map(|it| it.clock.right_offset);
+            let spread = offsets().max().unwrap_or(0) - offsets().min().unwrap_or(0);
+            self.history.times.note_spread(spread as Millis);
+        }
         if let RightClocks::Drifting(_) = kind {
             self.shape.node.clock_correction_ppm *= DRIFT_SCALE;
         }

@@ -19,7 +19,7 @@ pub use link_watch::{Contents, LinkWatch, describe};
 pub use model::{COUNTER, Command, KEYS, Lifetime, Value, is_out_of_memory};
 pub use outline::Outline;
 pub use snapshot_watch::SnapshotWatch;
-pub use time_bounds::FIRST_UNIX_TIME;
+pub use time_bounds::{FIRST_UNIX_TIME, UNSEEN_ERROR};
 
 /// How far a hold may end from its time.
 pub const TOLERANCE: braidstream_replication::Millis = 100;

@@ -14,6 +14,11 @@ use super::TOLERANCE;
 pub const FIRST_UNIX_TIME: UnixMillis = 1 << 40;
 /// A node whose clock is ahead may end a hold this long before the others would.
 const END_SLACK: Millis = 40;
+/// How far a steady clock may be from the others' with no answer to show it. Links take up to 30 ms,
+/// and the rest is for rounding.
+pub const UNSEEN_ERROR: Millis = 40;
+/// The lag follows no step of 60 ms or less.
+const SMALLEST_STEP: i64 = 61;
 
 #[derive(Default)]
 pub struct TimeBounds {
@@ -26,6 +31,8 @@ pub struct TimeBounds {
     loss: Millis,
     /// Some of that is from after the time was last mended, so the lag may still move.
     is_loss_open: bool,
+    /// How far apart the right wall clocks are.
+    spread: Millis,
     /// Each lag that a map has had, beside 0.
     lags: Vec<i64>,
 }
@@ -41,6 +48,10 @@ pub struct Window {
 impl TimeBounds {
     pub fn note_error(&mut self, error: i64) {
         *if error < 0 { &mut self.behind } else { &mut self.ahead } += error.unsigned_abs();
+    }
+
+    pub fn note_spread(&mut self, spread: Millis) {
+        self.spread = spread;
     }
 
     pub fn note_outvoted(&mut self) {
@@ -61,12 +72,22 @@ impl TimeBounds {
     pub fn check_lag(&mut self, lag: i64) -> Result<()> {
         if self.lags.last().unwrap_or(&0) != &lag {
             let is_lost = self.is_loss_open && (0..=(self.loss + TOLERANCE) as i64).contains(&lag);
+            // The latest right clock leads by this much if the steady clocks trail the earliest.
+            let is_right_lead =
+                (SMALLEST_STEP..=(self.spread + UNSEEN_ERROR) as i64).contains(&lag);
             ensure!(
-                self.was_outvoted || is_lost,
+                self.was_outvoted || is_lost || is_right_lead,
                 "a minority of the clocks moved the lag to {lag} (T1)"
             );
             self.lags.push(lag);
         }
+        Ok(())
+    }
+
+    /// This stands for a hold that outlasts all the storms so far.
+    pub fn check_loss(&self, lost: i64) -> Result<()> {
+        let is_allowed = self.was_outvoted || lost <= (self.loss + TOLERANCE) as i64;
+        ensure!(is_allowed, "holds from before the first storm end {lost} ms late (T2)");
         Ok(())
     }
 
@@ -112,5 +133,26 @@ impl TimeBounds {
             latest_start: FIRST_UNIX_TIME + ended_at + self.effect_of(self.ahead),
             lags: self.lags.iter().copied().chain([0]).collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_minority_may_raise_the_lag_only_to_the_lead_of_a_right_clock() {
+        let passes =
+            |spread, lag| TimeBounds { spread, ..Default::default() }.check_lag(lag).is_ok();
+        assert_eq!([-72, 72, 100, 101].map(|lag| passes(60, lag)), [false, true, true, false]);
+        assert_eq!([30, 61, 72].map(|lag| passes(0, lag)), [false; 3]);
+    }
+
+    #[test]
+    fn cluster_time_may_lose_no_more_than_a_hold_may_be_late() {
+        assert_eq!(
+            [100, 101].map(|it| TimeBounds::default().check_loss(it).is_ok()),
+            [true, false]
+        );
     }
 }
