@@ -29,6 +29,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// A single run fails if it has no exact moment after this many goals.
 const MAX_GOALS: u32 = 10;
+/// But it waits out a repeated stretch that ends this soon, such as the reserve of nodes that crashed.
+const SHORT_REPEAT: Duration = Duration::from_secs(10);
 
 const TOO_SLOW: &str = "it was too far behind the cluster's writes, and got snapshots";
 const UNVOUCHED: &str = "the nodes' clocks disagree, so a change has no time";
@@ -210,7 +212,10 @@ impl Run<'_, '_> {
             if let Some(Attempt { asked_at, is_exact, .. }) = self.check_goal(progress)? {
                 if is_exact && (!follows || stopped_at.is_some_and(|at| at <= asked_at)) {
                     return Ok(true);
-                } else if !follows && self.goals_reached == MAX_GOALS {
+                } else if !follows
+                    && self.goals_reached >= MAX_GOALS
+                    && !self.head.timeline.is_repeat_over_within(SHORT_REPEAT)
+                {
                     return Ok(false);
                 } else if is_exact && stopped_at.is_none() {
                     (self.next_attempt_at, warn_at) =

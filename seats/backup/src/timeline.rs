@@ -156,6 +156,15 @@ impl Timeline {
         self.stretches().filter(|&(from, to)| from <= time && time <= to).count() > 1
     }
 
+    /// Whether the newest time came twice, and one that is `wait` later has not come yet.
+    pub fn is_repeat_over_within(&self, wait: Duration) -> bool {
+        self.complete.is_some_and(|Point { time, .. }| {
+            let later = Time(time.0 + wait.as_millis() as u64);
+            self.came_twice(time)
+                && !self.stretches().any(|(from, to)| (from..=to).contains(&later))
+        })
+    }
+
     /// The ends of each span, and then of each gap.
     fn stretches(&self) -> impl Iterator<Item = (Time, Time)> {
         let gaps = self.gaps.iter().map(|gap| gap.times.clone().into_inner());
@@ -295,6 +304,13 @@ mod tests {
         assert!(line.at(Time(25)).is_err() && line.at(Time(50)).is_err());
         line.start_at(line.aged(Duration::from_millis(12)).unwrap());
         assert_eq!(line.moments(), [Time(48)..=Time(60)]);
+    }
+
+    #[test]
+    fn only_a_repeat_that_ends_soon_is_worth_waiting_for() {
+        let line = line_of(&[(1, None), (10, None), (40, Some(&[[11, 90]])), (45, None)]);
+        let is_over = |wait| line.is_repeat_over_within(Duration::from_millis(wait));
+        assert_eq!([45, 46].map(is_over), [false, true]);
     }
 
     #[test]
