@@ -153,10 +153,10 @@ fn a_later_run_adds_what_changed_and_a_moment_between_runs_is_refused() {
     let added = site.segments("b").into_iter().filter(|path| !first_files.contains(path));
     assert!(added.map(|path| path.metadata().unwrap().len()).sum::<u64>() < 1_000);
 
-    let [(_, end), (start, _)] = site.spans("b")[..] else { panic!("{:?}", site.spans("b")) };
+    let [(_, end), (start, last)] = site.spans("b")[..] else { panic!("{:?}", site.spans("b")) };
     let restore = format!("restore --from b {}", node(&source));
     site.refuses(&format!("{restore} --until {between}"), &format!("has are {end} and {start}"));
-    site.refuses(&format!("{restore} --until 2999-01-01T00:00:00Z"), &format!("has is {start}"));
+    site.refuses(&format!("{restore} --until 2999-01-01T00:00:00Z"), &format!("has is {last}"));
     assert!(site.restored(&format!("--from b --until {end}")) == first);
     say(&source, ["GET gone"]);
     assert!(site.restored("--from b") == contents(&source));
