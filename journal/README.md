@@ -52,6 +52,9 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [slews](slews.md) | The steady clock counts on the raw oscillator, and follows the wall clocks by at most 100 ppm |
 | | [clock-spread](clock-spread.md) | Why a move of the median is not a step |
 | | [clock-leads](clock-leads.md) | The map remembers where each wall clock was |
+| | [cluster-time-rules](cluster-time-rules.md) | The exact rules, and where the 100 ms go |
+| | [clock-limits](clock-limits.md) | The seeds in which the lag rose, the proofs of what is left, and the wait for NTP |
+| | [repeated-times](repeated-times.md) | Why the map cannot tell a backup that a time came twice |
 | | [boot-record](boot-record.md) | What a machine remembers between processes, and `reset-clock` |
 | | [who-counts](who-counts.md) | Which members count, and where a new process gets its time |
 | Speed | [speed](speed.md) | One replicator against shards that share nothing, and the thread that was really full |

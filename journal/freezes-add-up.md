@@ -135,4 +135,4 @@ So a rule can only choose which run to be wrong in, and a late end sells nothing
 
 ## Tests
 
-`keeper/tests/freezes.rs` has five, four of them with a mutation. The simulator's checks are unchanged, so a search of those seeds still reports such runs.
+`keeper/tests/freezes.rs` has five, four of them with a mutation. The simulator [now allows such a small lag](clock-limits.md#small-rises-of-the-lag).

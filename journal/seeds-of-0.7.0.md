@@ -28,7 +28,7 @@ A model read their traces. Only the first two causes were confirmed by a change 
 
 37925, 72234 and 28401 pass at `82cbdcbd`. Any change of the clocks' messages redraws a run, so we cannot tell whether those kinds became more common.
 
-Seeds 75000..100000 ran on `02238e62`. In three of them the lag rose, by 72 to 763 ms: 88363, 88832 and 93287. They are not traced.
+Seeds 75000..100000 ran on `02238e62`. In three of them the lag rose, by 72 to 763 ms: 88363, 88832 and 93287. They were [traced later](clock-limits.md#the-seeds).
 
 ## The control simulator
 

@@ -214,7 +214,7 @@ Seeds 0 to 99,999 were run at `cbb57f9`, and three others failed.
 In seed 18,388 all three clocks were slewed forward by 122 ms, and the machines rebooted six times meanwhile. Each process started at its wall clock, so cluster time gained 40 ms, then 74, then 119.
 Most wall clocks were never over 60 ms ahead of it for long, so the map recorded nothing.
 
-Holds really do end early here. It is the first of [the limits](../docs/time.md#limits): half of the machines or more rebooted before the map had a step forward.
+Holds really do end early here. It is the first of [the limits](../docs/guarantees.md#limits): half of the machines or more rebooted before the map had a step forward.
 The check waives that case, but it took a step as recorded whenever the running processes were within 60 ms of the wall clocks, even if earlier reboots had put them there.
 The seed passes if the waiver also covers a lag that lacks over 60 ms of all that the wall clocks have gained. We did not take that, since it would excuse more early holds than the check does now.
 

@@ -21,14 +21,14 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [An old answer took a peer's right clock forward](new-old-answer-takes-a-peer-forward.md) |
 | 1 | Fixed | [`mend` gave up keys beside a node that had just started](new-mend-misses-a-starting-node.md) |
 | 1 | Fixed | [Hidden channels count toward a user's limit](new-hidden-channels-count.md) |
-| 1 | Open | [Rebooted machines followed the first running clock that they heard](new-guesses-follow-the-first-survivor.md) |
+| 1 | A limit | [Rebooted machines followed the first running clock that they heard](new-guesses-follow-the-first-survivor.md) |
 | 1 | Fixed | [A start that could not read its journal emptied a durable table](new-durable-table-emptied-at-a-start.md) |
 | 1 | Partly fixed | [A reverted machine sold seats again beside an active without links](new-revert-beside-an-unlinked-active.md) |
 | 1 | Partly fixed | [Old snapshots replaced a live cluster, on the advice of `status`](new-snapshots-replace-a-live-cluster.md) |
 | 1 | Partly fixed | [A voter that was reverted with its boot record went on as if it had only paused](new-reverted-voter-resumes.md) |
 | 1 | Fixed | [The example's Celery transport lost a job, or stopped its worker](new-celery-transport-redials-quietly.md) |
 | 1 | Fixed | [A second start hid that a machine had been reverted](new-second-start-hides-a-revert.md) |
-| 1 | Partly fixed | [Absent nodes hid a step back from the backup](new-absent-nodes-hide-a-step-back.md) |
+| 1 | Fixed | [Absent nodes hid a step back from the backup](new-absent-nodes-hide-a-step-back.md) |
 | 1 | Fixed | [A restore left out what a restarted follower had stored](new-restore-omits-stored-changes.md) |
 | 1 | Fixed | [Moves after the upgrade from 0.6.0 fenced no snapshots](new-moves-after-the-upgrade.md) |
 | 1 | Fixed | [Snapshots at left addresses sold while the real nodes had no leader](new-snapshots-sell-without-a-leader.md) |

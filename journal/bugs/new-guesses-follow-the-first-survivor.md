@@ -1,6 +1,6 @@
 # Rebooted machines followed the first running clock that they heard
 
-Rank 1. Open: its fix did more harm, and was undone. It no longer happens if one of the guesses that answer [was agreed with](new-slow-answers-confirm-a-guess.md#a-step-within-the-wait) at the right time.
+Rank 1. [A limit](../clock-limits.md#the-proofs): its fix did more harm, and was undone. It no longer happens if one of the guesses that answer [was agreed with](new-slow-answers-confirm-a-guess.md#a-step-within-the-wait) at the right time.
 
 **Found by** the data simulator, as seed 2119. A model traced it. It was not shown on real processes.
 

@@ -8,7 +8,7 @@ Rank 1. Fixed. If all machines reboot, it [cannot be](../early-holds.md#what-can
 
 **Cause.** A clock that was just set from the wall clock counted as much as one that had run through the step. And the unit did not wait for NTP.
 
-**Fix.** Such guesses [go back to the running clock](../early-holds.md#rebooted-clocks-beside-a-running-one). The unit waits while `timedatectl` calls the clock unsynchronized, unless there is a boot record.
+**Fix.** Such guesses [go back to the running clock](../early-holds.md#rebooted-clocks-beside-a-running-one). The unit [waits for NTP](../clock-limits.md#the-wait-for-ntp), unless there is a boot record.
 
 **Cost.** If all machines that stayed up were frozen meanwhile, holds are late by the freeze. With no time server in reach, a booted machine starts no node.
 Guesses also follow a steady clock that is behind while all wall clocks are right: `reboots_with_right_wall_clocks_beside_a_slow_steady_clock_lengthen_no_hold` is expected to fail.

@@ -20,6 +20,6 @@ is as sound as hearing them directly, and the peer goes back to it. The second r
 
 **Cost.** One more kind of link message, which earlier versions skip. While a peer is ahead, each of its questions brings a round. On slow links the peer stays ahead by up to two delays until it hears most itself.
 
-**Left.** A node that reaches nobody who hears most members is as good as down, and [the limit](../../docs/time.md#limits) for that applies.
+**Left.** A node that reaches nobody who hears most members is as good as down, and [the limit](../../docs/guarantees.md#limits) for that applies.
 
 **Test.** `two_nodes_that_restart_with_a_step_beside_a_cut_between_them_end_no_hold` in `tests/surroundings/clocks/restarts.rs`.

@@ -1,6 +1,6 @@
 # Restarts hid a step back from the backup
 
-Rank 1. Fixed, except for the last 5 s before most nodes crash.
+Rank 1. Partly fixed. The last 5 s before a crash are [now covered too](../repeated-times.md).
 
 If half the nodes restarted before the backup heard of a step back, `restore --until` a time that came twice gave whichever turn the backup had.
 So did stopping the cluster, setting its clocks back, and starting it.
@@ -22,7 +22,7 @@ The file was at first replaced by a rename. It is now written in place, so that 
 
 **Cost.** A small synced file every 5 s, also on an idle node. A stop waits up to 2 s for it.
 
-**Still open.** What most nodes did not save before they crashed is forgotten: up to 5 s, or more on a hung disk. So are the turns of nodes that ran 0.6.0, lost that file,
+**What this left.** What most nodes had not saved before they crashed was forgotten. [The lease was built after all](../repeated-times.md), and that entry has what is left.
 or have started over 32 times since. `a_time_just_before_a_power_cut_is_refused_if_it_comes_again` is expected to fail.
 
 **Tests.** In `tests/backup/clocks.rs`: `a_time_that_came_twice_is_refused_though_the_nodes_have_restarted` and `a_time_that_came_twice_is_refused_if_the_clocks_were_set_during_a_stop`.

@@ -48,5 +48,5 @@ const LEEWAY: u64 = MAX_ERROR - TOLERANCE;
 const SLACK: Time = 5;
 
 // A hold starts no earlier than one right clock shows, and ends once another has passed its deadline.
-// So it is short by at most what those differ by, and what the second has gained (docs/time.md).
+// So it is short by at most what those differ by, and what the second has gained.
 const _: () = assert!(MAX_CLOCK_SPREAD + SLACK + MAX_UNRECORDED_LEAD < MAX_ERROR as Time);

@@ -69,3 +69,25 @@ impl Turns {
         turns.map(|turn| turn.map(|time| time.max(0) as u64)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_step_back_is_remembered_however_many_follow() {
+        let is_remembered = |later_steps| {
+            let mut turns = Turns::default();
+            turns.note_most(900, [900; 2]);
+            turns.jump(900, 100, 0);
+            for time in (1_000..).step_by(1_000).take(later_steps) {
+                turns.note_most(time, [time; 2]);
+                turns.jump(time, time - 30, 0);
+            }
+            turns.until(99_000, 0).iter().any(|&[from, _]| from == 100)
+        };
+        assert!(is_remembered(MAX_ENDED));
+        assert!(is_remembered(MAX_ENDED + 1), "known bug: the oldest turn is dropped");
+    }
+}

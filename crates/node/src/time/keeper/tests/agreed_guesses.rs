@@ -110,7 +110,7 @@ fn members_that_answer_in_turn_confirm_no_guess_that_is_80_ms_behind() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn a_step_within_the_margin_of_a_guess_ends_no_hold() {
     let mut asker = Asker::one_of(3);
     asker.wait_until(300);
@@ -118,7 +118,7 @@ fn a_step_within_the_margin_of_a_guess_ends_no_hold() {
     asker.0.clocks.wall += 250;
     asker.ask();
     [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, 550));
-    assert_ne!(asker.is_after(2, 500), Some(true), "known bug: it passes for the answers' delay");
+    assert_ne!(asker.is_after(2, 500), Some(true), "known limit: it passes for the answers' delay");
 }
 
 /// Of four members, only node 2 has kept running, and it was frozen before any guess heard another.

@@ -230,7 +230,7 @@ fn a_guess_that_most_agreed_with_just_before_they_went_off_carries_holds_through
 
 /// Node 3 kept running and is a minute behind the guesses. Only node 4 knows whether it is right.
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn guesses_go_back_to_a_running_clock_only_once_no_silent_one_may_be_later() {
     for error in [0, MINUTE] {
         let mut asker = Asker::booted_at(0, &that_have_run(5));
@@ -239,7 +239,7 @@ fn guesses_go_back_to_a_running_clock_only_once_no_silent_one_may_be_later() {
             asker.ask();
             [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, time));
             asker.hear(3, time - MINUTE, time);
-            assert_eq!(asker.steady(), time, "known bug: it followed the first running clock");
+            assert_eq!(asker.steady(), time, "known limit: it followed the first running clock");
             let round = asker.0.round;
             assert_eq!((asker.is_after(round, time - 1_000), asker.start(round)), (None, None));
         }
@@ -249,7 +249,7 @@ fn guesses_go_back_to_a_running_clock_only_once_no_silent_one_may_be_later() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn no_wait_confirms_a_guess_that_may_still_have_to_go_back() {
     let mut asker = Asker::booted_at(0, &that_have_run(5));
     asker.hear_guess(1, 0);
@@ -260,6 +260,6 @@ fn no_wait_confirms_a_guess_that_may_still_have_to_go_back() {
         asker.ask();
         [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, time));
         asker.hear(3, time - 90, time);
-        assert!(asker.0.is_guess, "known bug: it was confirmed while node 4 was silent");
+        assert!(asker.0.is_guess, "known limit: it was confirmed while node 4 was silent");
     }
 }

@@ -31,8 +31,8 @@ fn a_slow_answer_takes_no_right_guess_back_by_its_delay() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn a_step_within_a_far_survivors_round_trip_ends_no_hold() {
     let is_over = booted_after(250, 3, ROUND_TRIP).is_after(2, ROUND_TRIP + 200);
-    assert_ne!(is_over, Some(true), "known bug: it passes for the answer's delay");
+    assert_ne!(is_over, Some(true), "known limit: it passes for the answer's delay");
 }

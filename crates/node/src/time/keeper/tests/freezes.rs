@@ -73,16 +73,19 @@ fn error_after_ten_turns(freeze: Time, step: Time) -> Time {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn freezes_that_are_shorter_than_a_links_delay_do_not_add_up() {
     assert_eq!(error_after_ten_turns(300, 300), 0);
-    assert!(error_after_ten_turns(20, 20) >= -100, "known bug: they pass for steps");
+    assert!(error_after_ten_turns(20, 20) >= -100, "known limit: they pass for steps");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn wall_clocks_that_are_set_too_far_after_each_freeze_end_no_hold_early() {
-    assert!(error_after_ten_turns(300, 320) <= 100, "known bug: the excess passes for the freeze");
+    assert!(
+        error_after_ten_turns(300, 320) <= 100,
+        "known limit: the excess passes for the freeze"
+    );
 }
 
 #[test]
@@ -132,7 +135,7 @@ fn a_step_makes_no_change_wait_for_steady_clocks_that_differ() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn reboots_with_right_wall_clocks_beside_a_slow_steady_clock_lengthen_no_hold() {
     let has_ended = |survivors_steady| {
         let mut asker = Asker::one_of(3);
@@ -144,6 +147,6 @@ fn reboots_with_right_wall_clocks_beside_a_slow_steady_clock_lengthen_no_hold() 
     assert_ne!(
         has_ended(-242),
         Some(false),
-        "known bug: they go back to the one that kept running"
+        "known limit: they go back to the one that kept running"
     );
 }
