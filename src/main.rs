@@ -32,6 +32,7 @@ mod top;
 mod tuning;
 mod upgrade;
 mod verify;
+mod vouch;
 mod wait_for_clock;
 mod waiting;
 
@@ -87,6 +88,8 @@ enum Command {
     Backup(backup::Args),
     /// Fill an empty cluster from a backup, up to a chosen time
     Restore(restore::Args),
+    /// State that restarted nodes' disks are intact, so that they go on without the missing nodes
+    Vouch(vouch::Args),
     /// Stop serving before a whole move, so that the old hosts never serve again
     Seal(seal::Args),
     /// Start a new lineage from existing data folders: a drill, a whole move or a lost site
@@ -129,6 +132,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Import(args) => import::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => restore::run(args),
+        Command::Vouch(args) => vouch::run(args),
         Command::Seal(args) => seal::run(args),
         Command::Recover(args) => recover::run(args),
         Command::ForceElection(args) => force::run(args),

@@ -135,6 +135,7 @@ pub fn notes(status: &ClusterStatus) -> Vec<String> {
     }
     notes.extend(old_password_note(status));
     notes.extend(status.waiting.iter().map(ToString::to_string));
+    notes.extend(status.advice_to_vouch());
     notes.extend(status.advice_to_force());
     for node in status.nodes.iter().filter(|node| node.drained) {
         notes.push(format!(

@@ -10,7 +10,7 @@ use braidstream_replication::HeardMarks;
 use braidstream_rig::{PATIENCE, assert_ok, assert_says, until};
 use braidstream_runtime::admin::ClusterStatus;
 
-use crate::restarts::{aside, copy, put_back};
+use crate::restarts::{aside, copy, put_back, vouch_as_advised};
 use crate::site::Site;
 
 /// It misses the sale, for want of a link to the active.
@@ -131,9 +131,27 @@ fn a_start_without_links_does_not_hide_that_a_machine_was_reverted() {
 fn a_reverted_voter_of_three_waits_for_the_dead_one() {
     let (mut site, seat) = with_reverted_machine(3);
     site.start(1).unwrap();
-    site.rig.wait_for_log(1, "its Raft file may be old");
+    site.rig.wait_for_log(1, "waits to hear from the Raft voters [0]");
     sleep(AN_ELECTION);
     assert_says(&site.attempt(1, "status").1, "waits to hear from the Raft voters [0]");
+    assert_heals(&mut site, &seat);
+}
+
+/// No node that runs has heard from the reverted one since its snapshot.
+#[test]
+fn a_reverted_machine_that_no_live_peer_heard_from_loses_no_sale() {
+    let mut site = interposed(3);
+    let map = site.settle().map;
+    let (partition, _) = map.partitions().find(|(_, it)| it.active() == Some(0)).unwrap();
+    let seat = site.rig.key(partition, "seat");
+    site.pause(BEHIND).unwrap();
+    take_snapshot(&mut site, 1);
+    assert_ok(site.rig.ask_until_served(&["SET", &seat, "sold"]));
+    (0..2).for_each(|node| site.pause(node).unwrap());
+    site.kill_all().unwrap();
+    revert(&site, 1);
+    site.start_each([1, BEHIND]);
+    assert_is_not_resold(&mut site, &seat, [1, BEHIND]);
     assert_heals(&mut site, &seat);
 }
 
@@ -216,7 +234,11 @@ fn a_reverted_node_stays_unproven_when_the_leader_and_all_who_heard_from_it_are_
         fs::remove_file(site.data_dir(node).join("peers.json")).unwrap();
     }
     site.mend();
-    site.start_each(others.into_iter().filter(|&it| it != active));
+    let restarted = Vec::from_iter(others.into_iter().filter(|&it| it != active));
+    site.start_each(restarted.clone());
+    until("the voters have the operator's word", || {
+        site.admin_of(restarted.clone()).vouch().is_ok()
+    });
     site.rig.wait_until(|it| it.raft_leader.is_some() && !it.map.is_alive(active));
     assert_is_not_resold(&mut site, &seat, [reverted, behind]);
     assert_heals(&mut site, &seat);
@@ -240,6 +262,7 @@ fn a_refilled_node_and_one_other_serve_after_a_kill_of_all() {
     // The kill came before node 0 had saved a mark of the new disk.
     fs::write(path, serde_json::to_vec(&marks).unwrap()).unwrap();
     site.start_each(0..2);
+    vouch_as_advised(&mut site, &[0, 1]);
     assert_ok(site.rig.ask_until_served(&["SET", "poster", "blank", "XX"]));
 }
 

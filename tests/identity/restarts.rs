@@ -1,4 +1,5 @@
-//! Rule F9: a restart on the same boot needs no operator, and an old disk is caught all the same.
+//! Rule F9: restarted nodes go on without a missing one only on the word of an operator or of a
+//! trusted boot record, and an old disk is caught all the same.
 
 use std::fs;
 use std::ops::Range;
@@ -8,8 +9,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::Sickness;
-use braidstream_cluster::WaitReason;
-use braidstream_rig::{Rig, Setup, assert_says, eventually, stdout_of, until};
+use braidstream_chaos::lab::network::Trouble;
+use braidstream_cluster::{WaitReason, Waiting};
+use braidstream_rig::{Rig, Setup, assert_ok, assert_says, eventually, stdout_of, until};
 
 use crate::site::Site;
 
@@ -17,6 +19,23 @@ use crate::site::Site;
 const SUSPECT: u32 = 1;
 /// It does not restart with the others.
 const MISSING: u32 = 4;
+
+/// Like [`Site::running`], with `trust_boot_record`.
+fn trusting(nodes: u32, copies: usize) -> Site {
+    let setup = Setup::nodes(nodes).edit(|it| (it.copies, it.trust_boot_record) = (copies, true));
+    let site = Site { rig: setup.start() };
+    site.take_seats();
+    site
+}
+
+/// Runs the `vouch` that `status` names, once that is for just these nodes.
+pub fn vouch_as_advised(site: &mut Site, nodes: &[u32]) {
+    let addresses = Vec::from_iter(nodes.iter().map(|&it| site.client_address(it))).join(",");
+    let command = format!("vouch --nodes {addresses}");
+    let advice = format!("`braidstream {command}`");
+    until(&advice, || site.attempt(nodes[0], "status").1.contains(&advice));
+    site.run_line(&command);
+}
 
 /// The suspect's data folder, and that of its boot record.
 fn folders(site: &Site) -> [PathBuf; 2] {
@@ -62,7 +81,7 @@ fn write_and_put_back(site: &mut Site, folders: &[PathBuf]) {
 
 /// Four of five nodes restart. Just the partitions that need the suspect's word must wait.
 fn assert_is_not_believed(end_all: impl FnOnce(&mut Site)) -> String {
-    let mut site = Site::running(5, 0);
+    let mut site = trusting(5, 3);
     let map = site.settle().map;
     let holds_both = |it: &[u32]| it.contains(&SUSPECT) && it.contains(&MISSING);
     let shared = map.partitions().filter(|(_, it)| holds_both(&it.assignment.copies));
@@ -149,7 +168,7 @@ fn assert_all_wait(site: &mut Site) {
 
 #[test]
 fn two_old_folders_of_five_wait_for_the_fifth_copy_even_after_a_reboot() {
-    let mut site = Site { rig: Setup::nodes(5).edit(|config| config.copies = 5).start() };
+    let mut site = trusting(5, 5);
     sell_and_restore(&mut site, 0..2, put_back_copies);
     assert_all_wait(&mut site);
     (0..MISSING).for_each(|node| site.pause(node).unwrap());
@@ -166,7 +185,7 @@ fn two_old_folders_of_five_wait_for_the_fifth_copy_even_after_a_reboot() {
 
 #[test]
 fn two_old_raft_files_of_five_elect_no_leader_without_the_fifth_even_after_a_reboot() {
-    let mut site = Site { rig: Setup::nodes(5).edit(|config| config.copies = 5).start() };
+    let mut site = trusting(5, 5);
     sell_and_restore(&mut site, 0..2, put_back);
     for _ in 0..2 {
         (0..2).for_each(|node| site.rig.clear_log(node));
@@ -196,7 +215,7 @@ fn folders_that_are_all_known_to_be_old_serve_once_the_loss_is_accepted() {
 
 #[test]
 fn two_folders_that_were_set_aside_for_a_refill_are_old_after_it() {
-    let mut site = Site { rig: Setup::nodes(5).edit(|config| config.copies = 5).start() };
+    let mut site = trusting(5, 5);
     let folders = [0, 1].map(|node| site.data_dir(node));
     for (node, folder) in (0..).zip(&folders) {
         site.kill(node).unwrap();
@@ -264,7 +283,7 @@ fn after_a_reboot_status_says_what_is_missing_what_is_at_risk_and_what_to_type()
 
 #[test]
 fn any_two_of_three_that_were_killed_together_serve_again() {
-    let mut site = Site::running(3, 0);
+    let mut site = trusting(3, 3);
     for missing in 0..3 {
         let [first, second] = [1, 2].map(|step| (missing + step) % 3);
         site.kill_all().unwrap();
@@ -281,6 +300,138 @@ fn any_two_of_three_that_were_killed_together_serve_again() {
         site.start(missing).unwrap();
         site.wait_healthy(braidstream_rig::PATIENCE).unwrap();
     }
+}
+
+#[test]
+fn two_of_three_serve_without_the_third_only_once_an_operator_vouches_for_their_disks() {
+    let mut site = Site::running(3, 0);
+    let lineage = site.settle().map.lineage().cloned();
+    for (missing, reboots) in [(2, false), (0, true)] {
+        let restarted = Vec::from_iter((0..3).filter(|&it| it != missing));
+        (0..3).for_each(|node| site.pause(node).unwrap());
+        if reboots { site.power_off_all() } else { site.kill_all() }.unwrap();
+        site.rig.clear_log(1);
+        site.start_each(restarted.clone());
+        site.rig.wait_for_log(1, &format!("waits to hear from the Raft voters [{missing}]"));
+        site.assert_stay_out(restarted.clone());
+        vouch_as_advised(&mut site, &restarted);
+        // After a reboot of all, new holds also wait for the missing node's clock (T3).
+        if reboots {
+            assert_eq!(site.rig.ask_until_served(&["GET", "seat0"]).as_str(), Some("first"));
+            assert_ok(site.rig.ask_until_served(&["SET", "late", "sold"]));
+        } else {
+            site.await_seats(1);
+        }
+        site.start(missing).unwrap();
+        assert_eq!(site.settle().map.lineage().cloned(), lineage);
+    }
+}
+
+/// Five of the seven are voters, and they keep a leader.
+#[test]
+fn partitions_that_wait_beside_a_leader_serve_once_an_operator_vouches() {
+    let mut site = Site::running(7, 0);
+    let status = site.settle();
+    let voters = &status.node(status.raft_leader.unwrap()).unwrap().raft_voters;
+    let others = Vec::from_iter((0..7).filter(|it| !voters.contains(it)));
+    let is_shared = |it: &[u32]| others.iter().all(|node| it.contains(node));
+    assert!(status.map.partitions().any(|(_, it)| is_shared(&it.assignment.copies)));
+    let [restarted, missing] = others[..] else { panic!("{voters:?}") };
+    others.iter().for_each(|&node| site.pause(node).unwrap());
+    others.iter().for_each(|&node| site.kill(node).unwrap());
+    site.start(restarted).unwrap();
+    site.rig.wait_until(|status| {
+        let is_wanted =
+            |it: &Waiting| it.nodes == [missing] && it.risk.unproven_nodes == [restarted].into();
+        status.waiting.iter().any(is_wanted)
+    });
+    vouch_as_advised(&mut site, &[restarted]);
+    site.await_seats(restarted);
+    let map = site.rig.wait_until(|it| it.without_active == 0).map;
+    assert!(map.partitions().all(|(_, it)| it.assignment.forced_epoch == 0));
+}
+
+#[test]
+fn an_empty_folder_cannot_be_vouched_for() {
+    let mut site = Site::running(3, 0);
+    site.kill_all().unwrap();
+    site.wipe(1);
+    site.start(1).unwrap();
+    site.status_of(1);
+    let (is_done, said) = site.attempt_line(&format!("vouch --nodes {}", site.client_address(1)));
+    assert!(!is_done);
+    assert_says(&said, "nothing was changed: the data folder of node 1 is empty");
+}
+
+/// Each of these leaves a majority that has not restarted.
+#[test]
+fn a_cut_a_pause_a_rolling_restart_and_a_lost_zone_need_no_operator() {
+    let mut site = Site::in_racks("aabbcc");
+    site.interpose();
+    let serve_without = |site: &mut Site, zone: [u32; 2]| {
+        let asked = (0..6).find(|it| !zone.contains(it)).unwrap();
+        until("the others have taken over", || {
+            let status = site.admin_of([asked]).status();
+            status.is_ok_and(|it| {
+                zone.iter().all(|&id| !it.map.is_alive(id)) && it.without_active == 0
+            })
+        });
+        site.await_seats(asked);
+    };
+    site.cut_off(&[0, 1]);
+    serve_without(&mut site, [0, 1]);
+    site.mend();
+    site.settle();
+
+    (0..6).for_each(|node| site.pause(node).unwrap());
+    sleep(Duration::from_secs(2));
+    // Those that wake have only been paused, so they need not wait for the others.
+    (0..4).for_each(|node| site.resume(node).unwrap());
+    serve_without(&mut site, [4, 5]);
+    (4..6).for_each(|node| site.resume(node).unwrap());
+    site.settle();
+
+    for node in 0..6 {
+        site.kill(node).unwrap();
+        site.start(node).unwrap();
+        site.settle();
+    }
+    site.await_seats(0);
+
+    (2..4).for_each(|node| site.power_off(node).unwrap());
+    serve_without(&mut site, [2, 3]);
+    // Nor does a blip of the whole network, or a restart once that zone has lost its votes, while that zone stays lost.
+    site.rig.network.trouble(Trouble::Severed, |_| true);
+    sleep(Duration::from_secs(2));
+    site.mend();
+    serve_without(&mut site, [2, 3]);
+    until("the zone has lost its votes", || {
+        let is_without_zone = |id| site.status_of(id).raft_voters == [0, 1, 4, 5];
+        [0, 1, 4, 5].into_iter().all(is_without_zone)
+    });
+    site.kill(0).unwrap();
+    site.start(0).unwrap();
+    site.rig.wait_until(|it| it.node(0).is_some_and(|it| it.unready_reason().is_none()));
+    serve_without(&mut site, [2, 3]);
+}
+
+#[test]
+fn a_restart_just_after_a_reboot_is_not_called_a_revert() {
+    let mut site = trusting(3, 3);
+    await_saved_marks(&site);
+    site.power_off_all().unwrap();
+    (0..3).for_each(|node| site.rig.clear_log(node));
+    site.start_each(0..3);
+    // A voter has recovered by now, and listens for a second before it registers.
+    sleep(Duration::from_millis(800));
+    site.kill(0).unwrap();
+    site.start(0).unwrap();
+    site.settle();
+    assert!((0..3).all(|node| !site.rig.log(node).contains("reverted")));
+}
+
+fn await_saved_marks(site: &Site) {
+    until("the marks are saved", || (0..3).all(|it| site.data_dir(it).join("peers.json").exists()));
 }
 
 #[test]

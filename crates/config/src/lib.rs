@@ -91,6 +91,12 @@ pub struct Config {
     /// cannot follow `MOVED`, or to measure one node. `journal/weights.md` has the figures.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub pin_actives: bool,
+    // After every process has died, most of the nodes then serve again without the rest, and with no
+    // operator. Off, since a machine that is reverted with its memory would then sell seats twice.
+    // Turn it on where that cannot happen, as on bare metal. See journal/trusting-the-boot-record.md.
+    /// States that this machine's memory is never reverted, so its boot record may vouch for its disk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trust_boot_record: bool,
     pub client_threads: Option<usize>,
     pub table_threads: Option<usize>,
     #[serde(default = "default_max_connections")]
@@ -226,6 +232,7 @@ impl Config {
             data_limit: None,
             rebuild_delay: default_rebuild_delay(),
             pin_actives: false,
+            trust_boot_record: false,
             client_threads: None,
             table_threads: None,
             max_connections: default_max_connections(),

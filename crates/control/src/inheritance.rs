@@ -1,10 +1,10 @@
 //! The control plane's part of the boot record. With it, a voter that restarts without a reboot can
-//! show that its Raft file has lost nothing (rule F9).
+//! see that its Raft file has lost something. If the record is trusted, it can also show that the file
+//! has lost nothing (rule F9).
 
 use std::sync::Arc;
 
 use braidstream_cluster::Succession;
-use braidstream_replication::Incarnation;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,6 @@ use crate::types::LogId;
 #[serde(default)]
 pub struct Facts {
     pub succession: Succession,
-    /// That of the last process which registered with this record.
-    pub incarnation: Incarnation,
     /// The checksum of what has been synced. There are two while the file is being replaced.
     pub raft_file: Vec<u64>,
     /// Cleared if the Raft file has lost anything since, or may have.
@@ -50,8 +48,13 @@ pub struct Inheritance {
 }
 
 impl Inheritance {
-    pub fn new(record: Arc<dyn BootRecord>) -> Self {
-        let facts = serde_json::from_slice(&record.read()).unwrap_or_default();
+    /// A record can go back with its machine, so unless it `is_trusted`, it only accuses.
+    pub fn new(record: Arc<dyn BootRecord>, is_trusted: bool) -> Self {
+        let mut facts: Facts = serde_json::from_slice(&record.read()).unwrap_or_default();
+        if !is_trusted {
+            // The copies' proofs are handed on only within a succession.
+            (facts.recovered, facts.succession) = Default::default();
+        }
         Self { record, facts: Mutex::new(facts) }
     }
 

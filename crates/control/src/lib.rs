@@ -375,6 +375,17 @@ impl Control {
         self.node().remains()
     }
 
+    /// Takes an operator's word that this node's disk has forgotten nothing (F9). It holds for this
+    /// process only. The ticket is that of its [`Remains`].
+    pub async fn vouch(&self, ticket: Ticket) -> Result<(), RequestError> {
+        self.lifecycle.take(Step::Vouch(ticket)).await
+    }
+
+    /// Waits until an operator has [vouched](Self::vouch). The host must then prove its copies.
+    pub async fn vouched_for(&self) {
+        self.process.is_vouched_for.subscribe().wait_for(|&it| it).await.ok();
+    }
+
     /// Fences this node and every later copy of its folder, until a recovery (N3). The ticket is
     /// that of its [`Remains`].
     pub async fn seal(&self, ticket: Ticket) -> Result<(), RequestError> {

@@ -25,8 +25,9 @@ use crate::{fencing, following, heartbeats, registration, server, voter, waiting
 
 const MAX_QUEUED_STEPS: usize = 4;
 
-/// What `seal` and `recover` ask of each node.
+/// What `vouch`, `seal` and `recover` ask of each node.
 pub enum Step {
+    Vouch(Ticket),
     Seal(Ticket),
     Prepare(Box<Preparation>),
     Begin(LineageId),
@@ -106,6 +107,18 @@ impl Supervisor {
 
     async fn take(&mut self, node: &Node, step: Step) -> Result<Result<(), RequestError>, Error> {
         match (step, node.identity.standing()) {
+            (Step::Vouch(ticket), standing) => {
+                if let Err(late) = self.process.tickets.redeem(ticket).await {
+                    return Ok(Err(late.into()));
+                }
+                if !standing.is_suspended() {
+                    self.process.is_vouched_for.send_replace(true);
+                    if !voter::is_ready(node) {
+                        voter::vouch(node);
+                        self.rejoin().await?;
+                    }
+                }
+            }
             (Step::Seal(ticket), standing) => {
                 if let Err(late) = self.process.tickets.redeem(ticket).await {
                     return Ok(Err(late.into()));

@@ -43,9 +43,11 @@ pub struct Process {
     pub predecessor: AtomicU64,
     /// Another process has taken its vote at some time.
     pub was_outbid: AtomicBool,
+    /// An operator has stated that its disk has forgotten nothing (F9).
+    pub is_vouched_for: watch::Sender<bool>,
     pub map: watch::Sender<Map>,
     pub service: watch::Sender<Service>,
-    /// For `recover`, which has no leader to ask.
+    /// For `recover` and `vouch`, which have no leader to ask.
     pub tickets: Tickets,
     /// The nodes that `force-election` last listed as missing, until it has been carried out.
     pub listed: Mutex<Option<BTreeSet<NodeId>>>,
@@ -67,7 +69,7 @@ impl Process {
             config: Arc::new(config.clone()),
             application,
             host,
-            inheritance: Arc::new(Inheritance::new(record)),
+            inheritance: Arc::new(Inheritance::new(record, config.trust_boot_record)),
             marks: Mutex::new(marks),
             outbox: Outbox::default(),
             calls: Arc::default(),
@@ -76,6 +78,7 @@ impl Process {
             incarnation: watch::Sender::new(0),
             predecessor: AtomicU64::new(0),
             was_outbid: AtomicBool::new(false),
+            is_vouched_for: watch::Sender::new(false),
             map: watch::Sender::default(),
             service: watch::Sender::default(),
             tickets: Tickets::new(),

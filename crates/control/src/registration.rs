@@ -46,10 +46,7 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
         if ![0, incarnation].contains(&*process.incarnation.borrow()) {
             return Err(Error::Superseded);
         }
-        process.inheritance.update(|it| {
-            it.succession.confirm(map, node.run);
-            it.incarnation = incarnation;
-        });
+        process.inheritance.update(|it| it.succession.confirm(map, node.run));
         following::label_data(&node, map).await?;
         following::note_provenance(&node, map).await?;
         following::keep_new_copies(&node, &kept, &applied).await?;

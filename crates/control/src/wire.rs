@@ -17,7 +17,6 @@ use braidstream_cluster::{
     Health, Heartbeat, HeartbeatReply, LineageId, NodeInfo, Plan, PossibleLoss, Rebalance,
     UserChanges,
 };
-use braidstream_replication::wire::LogMark;
 use braidstream_replication::{Incarnation, NodeId};
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
@@ -84,9 +83,6 @@ pub enum Reply {
         runs: Runs,
         #[serde(default)]
         is_proven: bool,
-        /// The last that this node has of the asker (F10).
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        mark: Option<LogMark>,
     },
     Raft(RaftReply, Runs),
     Entries(Vec<Entry>),

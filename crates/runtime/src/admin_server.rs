@@ -76,6 +76,11 @@ impl<T: Table> Admin<T> {
             Request::Members => Response::Members(self.control.known_members()),
             Request::Remains => Response::Remains(Box::new(self.control.remains())),
             Request::Seal(ticket) => self.control.seal(ticket).await.map(|()| Response::Done)?,
+            Request::Vouch(ticket) => {
+                self.control.vouch(ticket).await?;
+                tracing::warn!("an operator has vouched for this node's disk");
+                Response::Done
+            }
             Request::PrepareRecovery(preparation) => {
                 self.control.prepare_recovery(*preparation).await.map(|()| Response::Done)?
             }

@@ -43,6 +43,7 @@ mod watchdog;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::admin::{NodeStatus, serve_http};
 use anyhow::Context;
@@ -74,6 +75,8 @@ use crate::storage::Storage;
 use crate::table_threads::{ShardQueue, Surroundings, TableThreads};
 use crate::timing::Timing;
 pub use crate::usage::NodeUsage;
+
+const VOUCH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Runs a node until SIGTERM or SIGINT has stopped it cleanly, or it fails. The process must then
 /// exit: threads that may be stuck on the disk are left behind. `path` is the config's file.
@@ -113,8 +116,7 @@ async fn serve<A: Application, P: ClientPort>(
     let (outbox, poller) = Poller::new()?;
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
     let record = Arc::new(DiskRecord::open(&runtime_dir(), &config));
-    let recorded_position = record.sync_mark().map(|it| it.position);
-    let marks = braidstream_control::LogMarks { recorded_position, heard: heard.clone() };
+    let marks = braidstream_control::LogMarks { heard: heard.clone() };
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control =
         Control::start(&config, A::NAME, transport.clone(), record.clone(), marks).await?;
@@ -244,6 +246,14 @@ async fn serve_status<T: Table>(
     serve_http(listener, status).await.context("the HTTP port failed")
 }
 
+/// The operator may vouch for the disk before its copies have loaded.
+async fn pass_on_vouch<T: Table>(admin: Arc<Admin<T>>) {
+    admin.control.vouched_for().await;
+    while link_thread::call(&admin.outbox, |node, _| node.vouch()).await != Some(true) {
+        tokio::time::sleep(VOUCH_RETRY_DELAY).await;
+    }
+}
+
 /// Once this incarnation is registered, makes links, and passes every map on.
 async fn follow_maps<T: Table>(
     admin: Arc<Admin<T>>,
@@ -280,6 +290,7 @@ async fn follow_maps<T: Table>(
         admin.outbox.clone(),
     ));
     tokio::spawn(heard_marks::keep_shared(admin.control.clone(), admin.outbox.clone()));
+    tokio::spawn(pass_on_vouch(Arc::clone(&admin)));
     let mut last_map = None;
     loop {
         if *service.borrow_and_update() == Service::Suspended {

@@ -1,8 +1,10 @@
 //! The stories in which every process is killed, and a bare majority of the voters restarts (F9).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use braidstream_cluster::MAX_VOTERS;
+use braidstream_control::host::BootRecord;
 use futures_util::FutureExt;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
@@ -10,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::dice::{percent, pick, spread, up_to};
 use crate::history::Site::Main;
 use crate::network::MachineId;
+use crate::process::Process;
 use crate::tally::{self, Event};
 use crate::workload;
 use crate::world::{CHECK_INTERVAL, TIME_LIMIT, World};
@@ -17,7 +20,8 @@ use crate::world::{CHECK_INTERVAL, TIME_LIMIT, World};
 /// The manual's promise for one voter of three.
 const VOTE_OUTLASTS_DEATH_BY: Duration = Duration::from_millis(500);
 
-/// They must commit by themselves, even if one died a moment before the rest, or dies again as it starts.
+/// They must commit, even if one died a moment before the rest, or dies again as it starts.
+/// Unless their boot records are trusted, that takes an operator's word, and nothing happens without it.
 /// Only if that one has lost its vote meanwhile must they wait instead, until the missing voter is back.
 pub async fn restart_most(world: &mut World) {
     let Some(voters) = settled_voters(world).await else { return };
@@ -32,7 +36,8 @@ pub async fn restart_most(world: &mut World) {
         }
     }
     let most = &most[..];
-    let may_lose_vote = voters.len() == 3 && first_death.elapsed() >= VOTE_OUTLASTS_DEATH_BY;
+    let is_staggered = first_death.elapsed() >= VOTE_OUTLASTS_DEATH_BY;
+    let may_lose_vote = voters.len() == 3 && is_staggered;
     kill_all(world);
     let version = world.history.newest(Main).version();
     world.start_all(most);
@@ -45,9 +50,18 @@ pub async fn restart_most(world: &mut World) {
         }
         world.start_all(most);
     }
-    let deadline = Instant::now() + TIME_LIMIT;
-    let mut must_wait = false;
+    let is_trusted = world.machines[most[0]].config.trust_boot_record;
+    if !is_trusted && most.len() <= voters.len() / 2 + 1 && !is_staggered {
+        commit_for(world, most, Duration::from_secs(3)).await;
+        let has_gone_on = world.history.newest(Main).version() > version;
+        assert!(!has_gone_on, "unproven voters go on: {}", world.states(Main));
+    }
+    let mut deadline = Instant::now() + TIME_LIMIT;
+    let (mut must_wait, mut vouched_for) = (false, Vec::new());
     loop {
+        if !is_trusted && vouch(world, most, &mut vouched_for).await {
+            deadline = Instant::now() + TIME_LIMIT;
+        }
         must_wait |= may_lose_vote && are_too_few_voters(world, most);
         let commits = world.on(pick(most), workload::commit).await == Ok(true);
         let has_gone_on = commits || world.history.newest(Main).version() > version;
@@ -67,6 +81,26 @@ pub async fn restart_most(world: &mut World) {
     world.settle(Main).await;
 }
 
+/// Vouches once for each process of these machines. Returns whether there was a new one.
+async fn vouch(world: &World, machines: &[MachineId], done: &mut Vec<Arc<Process>>) -> bool {
+    let before = done.len();
+    for &machine in machines {
+        let Some(process) = world.process(machine).cloned() else { continue };
+        if done.iter().any(|it| Arc::ptr_eq(it, &process)) {
+            continue;
+        }
+        let outcome = world.on(machine, async |it| {
+            let control = it.control()?;
+            control.vouch(control.remains().ticket).await.ok()
+        });
+        if outcome.await == Ok(Some(())) {
+            tally::count(Event::Vouched);
+            done.push(process);
+        }
+    }
+    done.len() > before
+}
+
 /// Whether one of these machines has logged a set of voters of which they are no majority.
 fn are_too_few_voters(world: &World, machines: &[MachineId]) -> bool {
     let controls = machines.iter().filter_map(|&it| world.process(it)?.control());
@@ -76,23 +110,21 @@ fn are_too_few_voters(world: &World, machines: &[MachineId]) -> bool {
 }
 
 /// After a power loss, two of the three voters that had some entries have old disks. None may be lost.
-/// The third starts a moment late, or much later if the others can tell that they must wait for it.
+/// The third starts late.
 pub async fn reboot_with_two_old_disks(world: &mut World) {
     let Some(voters) = settled_voters(world).await else { return };
     let (&[first, second, holder, a, b], all) = (&voters[..], world.members(Main)) else { return };
     tally::count(Event::TwoOldVoters);
     let old_disks = [first, second].map(|it| (it, world.machines[it].disk.copy()));
     let all_but = |some: &[_]| Vec::from_iter(all.iter().copied().filter(|it| !some.contains(it)));
-    let has_five_copies = world.history.newest(Main).policy().copies == 5;
-    let spared = &[a, b][..if has_five_copies { pick(&[0, 1, 2]) } else { 0 }];
+    let spared = &[a, b][..pick(&[0, 1, 2])];
     [a, b].into_iter().for_each(|it| world.kill(it));
     commit_for(world, &all_but(&[a, b]), Duration::from_millis(2500)).await;
     all_but(spared).into_iter().for_each(|it| world.reboot(it));
     old_disks.into_iter().for_each(|(it, disk)| world.machines[it].disk = disk);
     world.may_need_force = true;
     world.start_all(&all_but(&[holder]));
-    let can_tell = all.len() > voters.len() || has_five_copies;
-    sleep(up_to(if can_tell { 5000 } else { 700 })).await;
+    sleep(up_to(5000)).await;
     world.settle(Main).await;
 }
 
@@ -104,6 +136,8 @@ pub async fn restart_most_without_an_entry(world: &mut World) {
     let informed = Vec::from_iter(all.iter().copied().filter(|it| !left_out.contains(it)));
     let old_disk = world.machines[forgetter].disk.copy();
     let record = world.machines[forgetter].boot_record.clone();
+    let is_reverted = !world.machines[forgetter].config.trust_boot_record && percent(50);
+    let memory = is_reverted.then(|| record.read());
     if percent(40) {
         // The record and the old disk stay behind, on a machine to which the node will return.
         tally::count(Event::RanOnAnotherMachine);
@@ -114,6 +148,10 @@ pub async fn restart_most_without_an_entry(world: &mut World) {
     commit_for(world, &informed, Duration::from_millis(1500)).await;
 
     world.kill(forgetter);
+    if let Some(memory) = memory {
+        tally::count(Event::Reverted);
+        record.write(&memory);
+    }
     (world.machines[forgetter].disk, world.machines[forgetter].boot_record) = (old_disk, record);
     if percent(50) {
         // It may hear all that it needs, and die before it has caught up.

@@ -29,6 +29,7 @@ pub async fn run(seed: u64) -> Tally {
         true => found(pick(&[5, 5, 6, 7]), pick(&[3, 5, 5])).await,
         false => found(pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6]), 3).await,
     };
+    world.trust_boot_records(seed.is_multiple_of(2));
     let ending = rand::random_range(0..20);
     for _ in 0..if ending < 7 { pick(&[0, 1]) } else { pick(&[1, 1, 2]) } {
         if draws_copies && percent(40) {

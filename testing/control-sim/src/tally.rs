@@ -20,6 +20,9 @@ pub enum Event {
     DemotedVoterRestarted,
     TwoOldVoters,
     RanOnAnotherMachine,
+    /// With its boot record.
+    Reverted,
+    Vouched,
     OldSiteRestarted,
     Drill,
     DrillFolderReturned,

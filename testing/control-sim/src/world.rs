@@ -189,6 +189,12 @@ impl World {
         self.machines[id].process = Some(process);
     }
 
+    /// Sets `trust_boot_record` for the processes that start from now on.
+    pub fn trust_boot_records(&mut self, is_trusted: bool) {
+        let configs = self.machines.iter_mut().map(|it| &mut it.config);
+        configs.chain([&mut self.blank_config]).for_each(|it| it.trust_boot_record = is_trusted);
+    }
+
     pub fn start_all(&mut self, machines: &[MachineId]) {
         machines.iter().for_each(|&it| self.start(it));
     }

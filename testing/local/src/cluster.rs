@@ -113,8 +113,13 @@ impl Cluster {
 
     /// An admin client that starts from whichever node answers.
     pub fn admin(&self) -> Admin {
+        self.admin_of(self.ids())
+    }
+
+    /// A client whose seeds are only these nodes.
+    pub fn admin_of(&self, nodes: impl IntoIterator<Item = u32>) -> Admin {
         let password = self.nodes.values().find_map(|node| node.config.admin_password.as_ref());
-        let seeds = self.nodes.keys().map(|&id| self.client_address(id));
+        let seeds = nodes.into_iter().map(|id| self.client_address(id));
         let admin = Admin::new(seeds).with_password(password.map(|list| list.0[0].0.clone()));
         let has_tls = self.nodes.values().any(|node| node.config.client_tls.is_some());
         let ca = has_tls.then(|| self.folder.0.join("ca.pem"));

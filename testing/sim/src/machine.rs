@@ -189,6 +189,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         trace!(self, "node {node} starts");
         let id = ProcessId { node, token: self.dice.bits() };
+        if !self.shape.trusts_boot_record {
+            // As in the control plane, which this simulator leaves out.
+            self.machine(node).boot_record.succession = Default::default();
+        }
         let settings = self.shape.settings_of(node);
         let budgets = Budgets::new(&settings);
         let clock = ClusterClock::new(self.read_clocks(node));

@@ -63,6 +63,8 @@ pub struct Shape {
     pub has_durable_tables: bool,
     /// See [`Self::has_runs`].
     pub prefers_deltas: bool,
+    /// Every node's `trust_boot_record`.
+    pub trusts_boot_record: bool,
     pub control_delay: Millis,
     /// The chance that a control message is late, lost or repeated.
     pub control_trouble_percent: u64,
@@ -151,6 +153,7 @@ impl Shape {
             spool_floor_bytes: 8 << 20,
             has_durable_tables: false,
             prefers_deltas: false,
+            trusts_boot_record: false,
             control_delay: 4,
             control_trouble_percent: 0,
             is_gentle: false,
@@ -254,6 +257,7 @@ impl Shape {
             spool_floor_bytes: dice.pick(&[0, 0, 100, 1 << 20]),
             has_durable_tables: dice.percent(25),
             prefers_deltas: !is_mild && seed % 4 == 3,
+            trusts_boot_record: seed.is_multiple_of(2),
             control_delay: dice.pick(&[1, 4, 15]),
             control_trouble_percent: if is_mild { 0 } else { dice.pick(&[0, 2, 10, 25]) },
             is_gentle,

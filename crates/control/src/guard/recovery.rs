@@ -33,20 +33,11 @@ pub struct Recovery<B, L> {
     silent: BTreeSet<NodeId>,
     /// The nodes that are sure to have forgotten nothing, with the oldest log that each had then.
     proven: BTreeMap<NodeId, L>,
-    /// This node knows that the cluster has five copies, and so must outlast two old disks.
-    pub has_five_copies: bool,
 }
 
 impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
     pub fn new(me: NodeId, own: DurableState<B, L>) -> Self {
-        Self {
-            me,
-            own,
-            answers: BTreeMap::new(),
-            silent: BTreeSet::new(),
-            proven: BTreeMap::new(),
-            has_five_copies: false,
-        }
+        Self { me, own, answers: BTreeMap::new(), silent: BTreeSet::new(), proven: BTreeMap::new() }
     }
 
     /// Any answer since this run began is good enough, so the one that asks least of candidates is
@@ -143,15 +134,13 @@ impl<B: Ord + Copy, L: Ord + Copy> Recovery<B, L> {
         self.answers.values().any(|answer| answer.committed > Some(last_log))
     }
 
-    /// Whether going on from `last_log` without some voter would rest on a second rebooted disk,
-    /// in a cluster with five copies. Only there do voters call themselves proven.
+    /// Whether going on from `last_log` without some voter would rest on a second restarted disk.
     pub fn lacks_proven_witnesses(&self, last_log: L) -> bool {
         let agrees = |voter| self.answers.get(voter).is_some_and(|it| it.last_log <= last_log);
         self.newest(self.answers.values()).voter_sets.iter().any(|voters| {
-            let proven = || voters.iter().filter_map(|voter| self.proven.get(voter));
-            let witnesses = proven().filter(|&&it| it <= last_log).count();
-            (self.has_five_copies || proven().next().is_some())
-                && (voters.len() - witnesses) * 2 > voters.len()
+            let proven = voters.iter().filter_map(|voter| self.proven.get(voter));
+            let witnesses = proven.filter(|&&it| it <= last_log).count();
+            (voters.len() - witnesses) * 2 > voters.len()
                 && !voters.iter().all(|voter| *voter == self.me || agrees(voter))
         })
     }
@@ -246,7 +235,7 @@ mod tests {
     fn beside_a_proven_voter_a_rebooted_one_is_no_witness() {
         let mut recovery = Recovery::new(0, durable_state(3, &[&[0, 1, 2, 3, 4]]));
         (1..4).for_each(|node| recovery.hear(node, durable_state(3, &[&[0, 1, 2, 3, 4]])));
-        assert!(!recovery.lacks_proven_witnesses(3));
+        assert!(recovery.lacks_proven_witnesses(3));
         for node in 1..4 {
             recovery.note_proven(node, 3);
             assert_eq!(recovery.lacks_proven_witnesses(3), node < 3);
@@ -254,9 +243,9 @@ mod tests {
     }
 
     #[test]
-    fn four_rebooted_voters_of_a_cluster_with_five_copies_wait_for_the_fifth() {
+    fn four_rebooted_voters_wait_for_the_fifth() {
         let state = || durable_state(3, &[&[0, 1, 2, 3, 4]]);
-        let mut recovery = Recovery { has_five_copies: true, ..Recovery::new(0, state()) };
+        let mut recovery = Recovery::new(0, state());
         for node in 1..5 {
             recovery.hear(node, state());
             assert_eq!(recovery.lacks_proven_witnesses(3), node < 4);

@@ -101,7 +101,7 @@ impl Voter {
                 && !it.knows_better_than(last_log)
                 && !it.lacks_proven_witnesses(last_log)
         };
-        // A boot record that was reverted with the disk would hide that a commit is missing.
+        // A commit that the log lacks outranks the word of the boot record or the operator.
         let is_trusted = |it: &Recovery| is_resumed && !it.knows_of_commit_after(last_log);
         let allows =
             |it: &Recovery| self.may_build_on(it, last_log) && (is_trusted(it) || is_enough(it));

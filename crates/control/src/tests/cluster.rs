@@ -24,7 +24,7 @@ pub const A_WHILE: Duration = Duration::from_millis(1500);
 
 pub struct Cluster {
     pub configs: Vec<Config>,
-    /// Otherwise every start follows a reboot.
+    /// Otherwise every start follows a reboot. See also [`Self::trust_boot_records`].
     pub keeps_boot_records: bool,
     pub boot_records: BTreeMap<NodeId, Arc<MemoryRecord>>,
     /// What each node is started with.
@@ -120,6 +120,11 @@ impl Cluster {
                 self.proxies.insert((index, node), proxy);
             }
         }
+    }
+
+    pub fn trust_boot_records(&mut self) {
+        self.keeps_boot_records = true;
+        self.configs.iter_mut().for_each(|it| it.trust_boot_record = true);
     }
 
     pub fn try_start(&mut self, id: NodeId) -> Result<(), Error> {

@@ -74,13 +74,62 @@ fn a_whole_cluster_restarts_with_any_one_disk_emptied() {
     }
 }
 
-#[test]
-fn four_of_five_voters_restart_without_the_fifth() {
-    let mut cluster = Cluster::new(5, 0);
-    let before = cluster.start_all(0..5);
+/// Kills all, and starts the first `restarted`. They must wait until an operator vouches for them.
+fn restarted_voters_need_a_word(voters: u32, restarted: u32, keeps_boot_records: bool) {
+    let mut cluster = Cluster::new(voters, 0);
+    cluster.keeps_boot_records = keeps_boot_records;
+    let before = cluster.start_all(0..voters);
+    cluster.await_voters(&Vec::from_iter(0..voters));
     cluster.settle();
-    cluster.kill_all();
-    assert!(cluster.start_all(1..5).iter().min() > before.iter().max());
+    cluster.kill_at_once(&Vec::from_iter(0..voters));
+    (0..restarted).for_each(|id| cluster.start(id));
+    sleep(A_WHILE * 3);
+    assert!(!(0..restarted).any(|id| cluster.is_leading(id)), "elected on unproven disks");
+    (0..restarted).for_each(|id| vouch(&cluster, id));
+    assert!((0..restarted).map(|id| cluster.registered(id)).min() > before.into_iter().max());
+    cluster.start_all(restarted..voters);
+    cluster.await_voters(&Vec::from_iter(0..voters));
+}
+
+fn vouch(cluster: &Cluster, id: NodeId) {
+    cluster.on(id, async |it| it.vouch(it.remains().ticket).await).unwrap();
+}
+
+#[test]
+fn four_of_five_voters_restart_without_the_fifth_only_on_an_operators_word() {
+    restarted_voters_need_a_word(5, 4, false);
+}
+
+#[test]
+fn a_boot_record_that_is_not_trusted_lets_no_voter_resume() {
+    restarted_voters_need_a_word(3, 2, true);
+}
+
+#[test]
+fn a_word_for_an_earlier_process_is_refused() {
+    let mut cluster = Cluster::running(3);
+    let ticket = cluster.control(0).remains().ticket;
+    cluster.kill(0);
+    cluster.start(0);
+    assert!(cluster.on(0, async |it| it.vouch(ticket).await).is_err());
+}
+
+#[test]
+fn an_operators_word_does_not_outrank_a_boot_record_that_accuses() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.keeps_boot_records = true;
+    cluster.start_all(0..3);
+    cluster.await_voters(&[0, 1, 2]);
+    cluster.settle();
+    let old_disk = fs::read(cluster.log_file(1)).unwrap();
+    cluster.commit_something(1);
+    cluster.settle();
+    cluster.kill_at_once(&[0, 1, 2]);
+    cluster.write_log(1, &old_disk);
+    (0..2).for_each(|id| cluster.start(id));
+    (0..2).for_each(|id| vouch(&cluster, id));
+    sleep(A_WHILE * 3);
+    assert!(!(0..2).any(|id| cluster.is_leading(id)), "elected with an old disk");
 }
 
 /// Commits an entry on three of five voters. All lose power, two of those three get old disks, and
@@ -104,22 +153,17 @@ fn reboot_with_two_old_disks(copies: usize) -> (Cluster, NodeId, u64) {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn two_old_voters_of_five_lose_no_entry_with_three_copies() {
-    let (cluster, _, plan_id) = reboot_with_two_old_disks(3);
-    let id = cluster.all_but(&[])[0];
-    let end = Instant::now() + PATIENCE;
-    while Instant::now() < end {
-        let map = cluster.map(id);
-        let has_lost_it = map.is_bootstrapped() && map.plan_id() < plan_id;
-        assert!(!has_lost_it, "known bug: the map has gone back");
-        sleep(A_WHILE / 10);
-    }
+    two_old_voters_of_five_lose_no_entry(3);
 }
 
 #[test]
 fn two_old_voters_of_five_lose_no_entry_with_five_copies() {
-    let (mut cluster, holder, plan_id) = reboot_with_two_old_disks(5);
+    two_old_voters_of_five_lose_no_entry(5);
+}
+
+fn two_old_voters_of_five_lose_no_entry(copies: usize) {
+    let (mut cluster, holder, plan_id) = reboot_with_two_old_disks(copies);
     sleep(A_WHILE * 5);
     let is_led = cluster.all_but(&[]).into_iter().any(|id| cluster.is_leading(id));
     assert!(!is_led, "elected without the entry");
@@ -258,7 +302,7 @@ fn a_voter_restarts_as_soon_as_another_is_known_to_be_gone() {
 #[test]
 fn a_voter_restarts_on_the_same_boot_just_after_another_has_died() {
     let mut cluster = Cluster::new(3, 0);
-    cluster.keeps_boot_records = true;
+    cluster.trust_boot_records();
     cluster.start_all(0..3);
     cluster.settle();
     let followers = cluster.all_but(&[cluster.leader()]);
@@ -336,7 +380,7 @@ fn a_voter_that_was_cut_off_stands_in_for_one_that_died_meanwhile() {
 #[should_panic(expected = "known bug:")]
 fn the_voter_that_stopped_first_and_one_other_are_enough_on_the_same_boot() {
     let mut cluster = Cluster::new(3, 0);
-    cluster.keeps_boot_records = true;
+    cluster.trust_boot_records();
     cluster.start_all(0..3);
     cluster.kill(0);
     cluster.await_voters(&[1, 2]);
@@ -351,7 +395,6 @@ fn the_voter_that_stopped_first_and_one_other_are_enough_on_the_same_boot() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_reverted_voter_that_no_live_node_heard_from_loses_no_entry() {
     let mut cluster = Cluster::new(3, 0);
     cluster.keeps_boot_records = true;
@@ -360,12 +403,18 @@ fn a_reverted_voter_that_no_live_node_heard_from_loses_no_entry() {
     cluster.settle();
     cluster.kill_at_once(&[0, 1, 2]);
     let (disk, record) = (fs::read(cluster.log_file(1)).unwrap(), cluster.boot_records[&1].read());
-    let registered = cluster.start_all(0..2)[0];
+    (0..2).for_each(|id| cluster.start(id));
+    (0..2).for_each(|id| vouch(&cluster, id));
+    let registered = cluster.registered(0);
+    cluster.registered(1);
     cluster.kill_all();
     fs::write(cluster.log_file(1), disk).unwrap();
     cluster.boot_records[&1].write(&record);
-    cluster.start_all(1..3);
-    assert_eq!(cluster.incarnation_seen(1, 0), registered, "known bug: the map has gone back");
+    (1..3).for_each(|id| cluster.start(id));
+    sleep(A_WHILE * 3);
+    assert!(!(1..3).any(|id| cluster.is_leading(id)), "elected without the entry");
+    cluster.start(0);
+    assert!((0..3).all(|id| cluster.registered(id) > registered));
 }
 
 /// Node 1's process is the snapshot. A twin with its disk and boot record is what the revert undoes.
@@ -374,7 +423,7 @@ fn a_reverted_voter_that_no_live_node_heard_from_loses_no_entry() {
 fn a_voter_that_is_reverted_as_it_runs_loses_no_entry() {
     const TWIN: NodeId = 3;
     let mut cluster = Cluster::new(3, 1);
-    (cluster.keeps_boot_records, cluster.marks.recorded_position) = (true, Some(RECORDED));
+    cluster.trust_boot_records();
     let twin = &mut cluster.configs[TWIN as usize];
     let twins_port = twin.control_listen();
     (twin.listen.control, twin.join, twin.node_id) = (Some(twins_port), None, 1);
@@ -405,12 +454,13 @@ fn a_voter_that_is_reverted_as_it_runs_loses_no_entry() {
 }
 
 /// Commits an entry on a bare majority of the voters. One of those is then reverted with its boot
-/// record, and the others die. `position` is how far its peers have heard that its log had got.
-fn a_reverted_voter_waits(nodes: u32, position: u64) {
+/// record, and the others die.
+fn a_reverted_voter_waits(nodes: u32, trusts_boot_record: bool) {
     let mut cluster = Cluster::new(nodes, 0);
-    (cluster.keeps_boot_records, cluster.marks.recorded_position) = (true, Some(RECORDED));
+    cluster.keeps_boot_records = true;
+    cluster.configs.iter_mut().for_each(|it| it.trust_boot_record = trusts_boot_record);
     cluster.add_proxies();
-    let incarnations = cluster.start_all(0..nodes);
+    cluster.start_all(0..nodes);
     let voters = cluster.control(cluster.leader()).raft_status().voters;
     cluster.await_voters(&voters);
     cluster.settle();
@@ -432,8 +482,6 @@ fn a_reverted_voter_waits(nodes: u32, position: u64) {
     cluster.kill_at_once(&[&informed[..], &[reverted]].concat());
     cluster.write_log(reverted, &disk);
     cluster.boot_records[&reverted].write(&record);
-    let mark = LogMark { incarnation: incarnations[reverted as usize], position };
-    cluster.control(left_out[0]).set_heard_marks([(reverted, mark)].into());
     cluster.heal();
     cluster.start(reverted);
     sleep(A_WHILE * 3);
@@ -446,25 +494,22 @@ fn a_reverted_voter_waits(nodes: u32, position: u64) {
 }
 
 #[test]
-fn a_peers_mark_keeps_a_reverted_voter_from_losing_an_entry() {
-    a_reverted_voter_waits(3, RECORDED + 1);
+fn a_reverted_voter_loses_no_entry() {
+    a_reverted_voter_waits(3, false);
 }
 
 #[test]
 fn a_non_voter_that_saw_an_entry_keeps_a_reverted_voter_from_losing_it() {
-    a_reverted_voter_waits(6, RECORDED);
+    a_reverted_voter_waits(6, true);
 }
 
 #[test]
-fn a_mark_that_the_boot_record_reaches_lets_a_voter_resume() {
+fn a_trusted_boot_record_lets_a_voter_resume() {
     let mut cluster = Cluster::new(3, 0);
-    (cluster.keeps_boot_records, cluster.marks.recorded_position) = (true, Some(RECORDED));
+    cluster.trust_boot_records();
     let incarnations = cluster.start_all(0..3);
     cluster.await_voters(&[0, 1, 2]);
     cluster.settle();
     cluster.kill_at_once(&[0, 1, 2]);
-    let latest = LogMark { incarnation: incarnations[0], position: RECORDED };
-    let of_a_former_disk = LogMark { incarnation: incarnations[1] - 1, position: 2 * RECORDED };
-    cluster.marks.heard = [(0, latest), (1, of_a_former_disk)].into();
     assert!(cluster.start_all(0..2).iter().min() > incarnations.iter().max());
 }

@@ -16,7 +16,7 @@ use openraft::raft::{AppendError, VoteResponse};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::network::Network;
-pub use self::recovery::{answer as answer_recovery, missing as missing_voters};
+pub use self::recovery::{answer as answer_recovery, missing as missing_voters, vouch};
 use crate::guard::Runs;
 use crate::node::Node;
 use crate::storage::Machine;

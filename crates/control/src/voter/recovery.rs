@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use braidstream_cluster::{COPIES, Succession};
 use braidstream_replication::NodeId;
-use braidstream_replication::wire::LogMark;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -41,8 +39,7 @@ pub async fn answer(node: &Node, asker: NodeId, runs: &Runs) -> Reply {
     durable_state.committed = durable_state.committed.max(Some(node.feed.latest().log_id));
     let roster = node.admission.directory.roster();
     let (runs, is_proven) = (node.runs.known(), is_proven(node));
-    let mark = node.process.marks.lock().heard.get(&asker).copied();
-    Reply::Recovery { durable_state, roster, runs, is_proven, mark }
+    Reply::Recovery { durable_state, roster, runs, is_proven }
 }
 
 /// A process that has lost its vote to another counts as blank until it has caught up again.
@@ -55,21 +52,16 @@ fn own_state(node: &Node) -> DurableState {
 }
 
 /// Whether this voter has caught up since its machine booted, other than just now after a power loss.
-/// Three copies allow only one old disk anyway, so there it would cost service and gain nothing.
 fn is_proven(node: &Node) -> bool {
     let Some(recovered) = node.process.inheritance.facts().recovered else { return false };
     let map = node.identity.newest_map();
     let has_served =
         recovered.run.id != node.run || map.incarnation_of(node.id, node.run).is_some();
-    has_five_copies(node) && has_served && recovered.can_resume(&node.store.state())
+    has_served && recovered.can_resume(&node.store.state())
 }
 
-fn has_five_copies(node: &Node) -> bool {
-    node.identity.newest_map().policy().copies > COPIES
-}
-
-/// Goes on as the run of the last process, if the boot record allows it (F9). That is as safe as
-/// the end of a pause, since a newer run that it has yet to hear of still silences it.
+/// Goes on as the run of the last process, if a trusted boot record or the operator allows it (F9).
+/// That is as safe as the end of a pause, since a newer run that it has yet to hear of still silences it.
 pub async fn resume(node: &Node) -> bool {
     let recovered = || node.process.inheritance.facts().recovered;
     let can_resume = || recovered().is_some_and(|it| it.can_resume(&node.store.state()));
@@ -85,27 +77,15 @@ pub async fn resume(node: &Node) -> bool {
         _ = gather(node, Instant::now(), false) => {}
         () = most_have_answered => {}
     }
-    // An answer may have named a newer run, or a later mark.
+    // An answer may have named a newer run.
     can_resume().then(|| node.voter.resume()).is_some()
 }
 
-/// A record that was reverted with its machine vouches for nothing (F10).
-fn check_boot_record(node: &Node, mark: LogMark) {
-    let process = &node.process;
-    let facts = process.inheritance.facts();
-    // Later on, the run in the record and the mark may be this process's own.
-    let is_starting = node.voter.raft.get().is_none() && *process.incarnation.borrow() == 0;
-    let vouches = facts.recovered.is_some() || facts.succession != Succession::default();
-    if is_starting && vouches && process.marks.lock().is_record_behind(facts.incarnation, mark) {
-        tracing::warn!(
-            "this machine was reverted to an earlier state, so its Raft file may be old"
-        );
-        process.inheritance.update(|it| {
-            it.recovered = None;
-            // The copies' proofs are handed on only within a succession.
-            it.succession = Succession::default();
-        });
-    }
+/// Takes the operator's word in place of the boot record's, so that the next start of Raft resumes.
+/// A file that is known to have lost something still cannot.
+pub fn vouch(node: &Node) {
+    let recovered = node.store.state().own_run.map(|run| Recovered { run, needed_log: None });
+    node.process.inheritance.update(|it| it.recovered = recovered.filter(|_| !it.has_gone_back));
 }
 
 /// Begins a new run, as a voter that may have forgotten.
@@ -172,9 +152,7 @@ async fn gather(node: &Node, earliest_end: Instant, was_replaced: bool) -> Ballo
         let mut own = own_state(node);
         // A claim hides that the disk has missed a run.
         own.is_blank |= was_replaced;
-        let mut recovery = Recovery::new(node.id, own);
-        recovery.has_five_copies = has_five_copies(node);
-        node.voter.recovery.send_replace(Some(recovery));
+        node.voter.recovery.send_replace(Some(Recovery::new(node.id, own)));
         let enough = async {
             sleep_until(earliest_end).await;
             let ballot = |recovery: &Option<Recovery>| {
@@ -246,15 +224,12 @@ pub fn missing(node: &Node) -> Vec<NodeId> {
 /// Returns whether `peer` answered.
 async fn ask(node: &Node, peer: NodeId) -> bool {
     let reply = node.peers.call(peer, Request::Recovery(node.runs.known()), PATIENCE).await;
-    let Ok(Reply::Recovery { durable_state, roster, runs, is_proven, mark }) = reply else {
+    let Ok(Reply::Recovery { durable_state, roster, runs, is_proven }) = reply else {
         node.voter.recovery.send_modify(|it| it.iter_mut().for_each(|it| it.note_silence(peer)));
         return false;
     };
     if node.runs.learn(&runs).await.is_err() {
         return false;
-    }
-    if let Some(mark) = mark {
-        check_boot_record(node, mark);
     }
     node.voter.filter.meet(&runs);
     node.admission.directory.learn(&roster);

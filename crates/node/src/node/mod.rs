@@ -190,6 +190,11 @@ impl<T: Table> Node<T> {
         self.proofs = proofs;
     }
 
+    /// See [`Replicator::vouch`].
+    pub fn vouch(&mut self) -> bool {
+        self.replicator.vouch()
+    }
+
     /// See [`Replicator::restore_marks`]. Call it before the first step.
     pub fn restore_marks(&mut self, predecessor: Incarnation, heard: HeardMarks) {
         self.replicator.restore_marks(predecessor, heard);

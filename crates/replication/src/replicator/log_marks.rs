@@ -188,7 +188,7 @@ impl<S: State> Replicator<S> {
         self.answer_elections_again();
     }
 
-    fn answer_elections_again(&mut self) {
+    pub(super) fn answer_elections_again(&mut self) {
         for (partition, copy) in self.partitions().zip(&self.copies) {
             let epoch = copy.stored.promised;
             if epoch > 0 && !copy.has_caught_up && copy.assignment.active.is_none() {

@@ -15,6 +15,19 @@ impl<S: State> Replicator<S> {
         }
     }
 
+    /// Takes an operator's word that the disk has forgotten nothing. Copies that are empty, damaged
+    /// or known to have gone back stay unproven. Returns false, and does nothing, while it loads.
+    pub fn vouch(&mut self) -> bool {
+        if self.is_loaded {
+            for copy in &mut self.copies {
+                copy.is_proven |= !copy.stored.needs_repair() && copy.position().branch_epoch > 0;
+            }
+            self.have_proofs_changed = true;
+            self.answer_elections_again();
+        }
+        self.is_loaded
+    }
+
     /// The proven copies, if they have changed since the last call. A host that keeps them must do so
     /// before [`poll_journal`](Self::poll_journal), whose batch may delete one.
     pub fn poll_proofs(&mut self) -> Option<impl Iterator<Item = PartitionId>> {

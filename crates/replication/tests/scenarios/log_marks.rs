@@ -142,3 +142,19 @@ fn a_process_that_was_reverted_while_it_ran_notices() {
     tell(&mut cluster, LogMark { incarnation, position: LOADED + 1 });
     assert!(cluster.on(1).is_reverted());
 }
+
+#[test]
+fn an_operators_word_proves_only_copies_that_look_whole() {
+    for has_gone_back in [false, true] {
+        let (mut cluster, mark) = loading();
+        assert!(!cluster.node(1).replicator.vouch(), "it has yet to load");
+        cluster.node(1).load();
+        cluster.node(1).replicator.note_loaded_position(LOADED);
+        cluster.run(100);
+        tell(&mut cluster, LogMark { position: LOADED + u64::from(has_gone_back), ..mark });
+        assert!(!cluster.answer(1, 0).unwrap().proven);
+        assert!(cluster.node(1).replicator.vouch());
+        cluster.run(100);
+        assert_eq!(cluster.answer(1, 0).unwrap().proven, !has_gone_back);
+    }
+}

@@ -1,13 +1,48 @@
 //! What an operator is told when the cluster cannot go on by itself: what is missing, what could be
 //! lost without it, and the command to type.
 
+use std::collections::BTreeSet;
+
 use braidstream_cluster::{CopiesLeft, name_nodes, no_write_is_lost_unless};
+use braidstream_replication::NodeId;
 
 use crate::admin::{ClusterStatus, NodeState, NodeStatus};
 
 const DRY_RUN: &str = "It lists the losses, and changes nothing until you add --accept-data-loss";
 
 impl ClusterStatus {
+    /// If the cluster waits only because restarted nodes cannot show that their disks are intact.
+    pub fn advice_to_vouch(&self) -> Option<String> {
+        let nodes = Vec::from_iter(match self.raft_leader {
+            Some(_) => {
+                self.waiting.iter().flat_map(|it| &it.risk.unproven_nodes).copied().collect()
+            }
+            None => self.restarted_beside_most_voters(),
+        });
+        let addresses = Vec::from_iter(nodes.iter().filter_map(|&id| self.address_of(id)));
+        (!nodes.is_empty()).then(|| {
+            format!(
+                "if no disk of {} was replaced, restored or reverted, say so with `braidstream vouch \
+                 --nodes {}`. That loses nothing, and the missing nodes may return later",
+                name_nodes(&nodes),
+                addresses.join(",")
+            )
+        })
+    }
+
+    /// The nodes that have yet to register, if some voter is missing and most are not.
+    fn restarted_beside_most_voters(&self) -> BTreeSet<NodeId> {
+        let has_data = |it: &&NodeStatus| {
+            it.state != NodeState::Down && it.lineage.is_some() && !it.fenced && !it.misplaced
+        };
+        let running = Vec::from_iter(self.nodes.iter().filter(has_data));
+        let is_running = |id: &&NodeId| running.iter().any(|it| it.id == **id);
+        let would_lead = running.iter().any(|NodeStatus { raft_voters: voters, .. }| {
+            (voters.len() / 2 + 1..voters.len()).contains(&voters.iter().filter(is_running).count())
+        });
+        running.iter().filter(|it| would_lead && it.incarnation == 0).map(|it| it.id).collect()
+    }
+
     /// For a cluster that has a Raft leader. Each of [`Self::waiting`] says what is at risk.
     pub fn advice_to_force(&self) -> Option<String> {
         let address = self.address_of(self.raft_leader?)?;
@@ -29,6 +64,7 @@ impl ClusterStatus {
         let advice = self.advice_without_leader();
         let mut problems = self.problems.clone();
         problems.sort_by_key(|problem| *problem != advice);
+        problems.extend(self.advice_to_vouch());
         problems.join("\n  ")
     }
 

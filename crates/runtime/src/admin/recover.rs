@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use braidstream_cluster::{LineageId, NodeInfo};
 use braidstream_control::{Intent, RecoveryPlan, Remains, plan_recovery, prepare_recovery};
 use braidstream_net::NotAdmin;
+use braidstream_replication::NodeId;
 
 use crate::admin::client::{POLL_INTERVAL, SLOW_TIMEOUT, in_parallel};
 use crate::admin::{Admin, Request};
@@ -61,6 +62,22 @@ impl Admin {
             .into_iter()
             .collect::<Result<()>>()
             .context("not every node is sealed; run the same command again")
+    }
+
+    /// States that the seeds' disks have forgotten nothing (rule F9). Returns their ids.
+    pub fn vouch(&self) -> Result<Vec<NodeId>> {
+        let remains = self.remains_now().context(UNCHANGED)?;
+        for node in &remains {
+            let id = node.info.id;
+            ensure!(node.lineage.is_some(), "{UNCHANGED}: the data folder of node {id} is empty");
+            ensure!(node.fenced_by.is_none(), "{UNCHANGED}: node {id} is fenced");
+        }
+        let vouch = |(seed, node): (&String, &Remains)| {
+            self.call(seed, &Request::Vouch(node.ticket), SLOW_TIMEOUT).map(|()| node.info.id)
+        };
+        let outcomes = in_parallel(self.seeds.iter().zip(&remains), vouch);
+        let ids = outcomes.into_iter().collect::<Result<_>>();
+        ids.context("not every node has your word; run the same command again")
     }
 
     /// What a recovery would do. Fails if a node that it would replace still runs.

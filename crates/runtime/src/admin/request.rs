@@ -37,6 +37,9 @@ pub enum Request {
     Remains,
     /// Gives [`Response::Done`], once this node has synced its seal. The ticket is from its remains.
     Seal(Ticket),
+    /// States that this node's disk has forgotten nothing. Gives [`Response::Done`]. The ticket is
+    /// from its remains.
+    Vouch(Ticket),
     /// Gives [`Response::Done`], once this node has synced a new lineage and left its old one.
     PrepareRecovery(Box<Preparation>),
     /// Gives [`Response::Done`]. Send it only once every survivor has been prepared.

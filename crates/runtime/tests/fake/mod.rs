@@ -134,6 +134,7 @@ impl World {
             | Request::Upgrade
             | Request::Remains
             | Request::Seal(_)
+            | Request::Vouch(_)
             | Request::PrepareRecovery(_)
             | Request::BeginLineage(_)
             | Request::SwapListed(_)
