@@ -1,14 +1,19 @@
 //! Rule F10: peers show an old disk of which its own machine shows nothing.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
-use braidstream_cluster::{Partition, Risk, WaitReason, Waiting};
+use braidstream_cluster::{Partition, WaitReason, Waiting};
 use braidstream_replication::HeardMarks;
-use braidstream_rig::{PATIENCE, assert_ok, assert_says, until};
+use braidstream_replication::wire::LogMark;
+use braidstream_rig::{PATIENCE, Setup, assert_ok, assert_says, eventually, until};
+use braidstream_runtime::VMCLOCK_VARIABLE;
 use braidstream_runtime::admin::ClusterStatus;
+use serde_json::Value;
 
 use crate::restarts::{aside, copy, put_back, vouch_as_advised};
 use crate::site::Site;
@@ -34,10 +39,18 @@ fn revert(site: &Site, node: u32) {
     copy(&aside(&record).join("."), &record);
 }
 
+fn marks_file(site: &Site, node: u32) -> PathBuf {
+    site.data_dir(node).join("peers.json")
+}
+
+fn saved_marks(site: &Site, node: u32) -> Option<HeardMarks> {
+    let saved: Value = serde_json::from_slice(&fs::read(marks_file(site, node)).ok()?).ok()?;
+    serde_json::from_value(saved["marks"].clone()).ok()
+}
+
 fn await_marks_of_poster(site: &Site, node: u32, count: usize) {
     until("the node has saved how far the others have got", || {
-        let text = fs::read(site.data_dir(node).join("peers.json")).unwrap_or_default();
-        let marks: HeardMarks = serde_json::from_slice(&text).unwrap_or_default();
+        let marks = saved_marks(site, node).unwrap_or_default();
         marks.values().filter(|it| it.position > POSTER_BYTES as u64).count() == count
     });
 }
@@ -93,10 +106,7 @@ fn with_reverted_machine(nodes: u32) -> (Site, String) {
 }
 
 /// With five nodes, the others have a leader that judges the reverted node's copies.
-fn reverted_machine_loses_no_sale(
-    meanwhile: impl FnOnce(&mut Site, &str),
-    is_told: fn(&Risk) -> bool,
-) {
+fn reverted_machine_loses_no_sale(meanwhile: impl FnOnce(&mut Site, &str)) {
     let (mut site, seat) = with_reverted_machine(5);
     meanwhile(&mut site, &seat);
     site.rig.clear_log(1);
@@ -104,13 +114,13 @@ fn reverted_machine_loses_no_sale(
     // Until its link has begun, the partition waits whatever the mark says.
     site.rig.wait_for_log(1, &format!("link up peer={BEHIND}"));
     sleep(AN_ELECTION);
-    await_wait(&mut site, &seat, |it| it.nodes == [0] && is_told(&it.risk));
+    await_wait(&mut site, &seat, |it| it.nodes == [0] && it.risk.may_lose_writes > 0);
     assert_heals(&mut site, &seat);
 }
 
 #[test]
 fn a_machine_that_was_reverted_with_its_boot_record_loses_no_sale() {
-    reverted_machine_loses_no_sale(|_, _| {}, |risk| risk.may_lose_writes > 0);
+    reverted_machine_loses_no_sale(|_, _| {});
 }
 
 #[test]
@@ -120,11 +130,11 @@ fn a_start_without_links_does_not_hide_that_a_machine_was_reverted() {
         site.rig.clear_log(1);
         site.start(1).unwrap();
         site.rig.wait_for_log(1, "registered");
-        await_wait(site, seat, |it| it.nodes == [0]);
+        await_wait(site, seat, |it| it.nodes == [0] && it.risk.may_lose_writes > 0);
         site.kill(1).unwrap();
         site.mend();
     };
-    reverted_machine_loses_no_sale(run_without_links, |risk| risk.unproven_nodes == [1].into());
+    reverted_machine_loses_no_sale(run_without_links);
 }
 
 #[test]
@@ -231,7 +241,7 @@ fn a_reverted_node_stays_unproven_when_the_leader_and_all_who_heard_from_it_are_
     for &node in &others {
         site.kill(node).unwrap();
         // As if only the active, which stays dead, had had a link to the reverted node.
-        fs::remove_file(site.data_dir(node).join("peers.json")).unwrap();
+        fs::remove_file(marks_file(&site, node)).unwrap();
     }
     site.mend();
     let restarted = Vec::from_iter(others.into_iter().filter(|&it| it != active));
@@ -249,10 +259,14 @@ fn a_refilled_node_and_one_other_serve_after_a_kill_of_all() {
     let mut site = interposed(3);
     assert_ok(site.rig.ask_until_served(&["SET", "poster", &"x".repeat(POSTER_BYTES)]));
     await_marks_of_poster(&site, 0, 2);
-    let path = site.data_dir(0).join("peers.json");
-    let mut marks: HeardMarks = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    // A disk that has served for long has logged far more than a refill does.
-    marks.get_mut(&1).unwrap().position *= 1000;
+    // Node 1 then has logged far more than a refill does.
+    for _ in 0..16 {
+        assert_ok(site.rig.ask_until_served(&["SET", "poster", &"y".repeat(POSTER_BYTES)]));
+    }
+    until("node 0 has saved that", || {
+        saved_marks(&site, 0).is_some_and(|it| it[&1].position > 16 * POSTER_BYTES as u64)
+    });
+    let marks = fs::read(marks_file(&site, 0)).unwrap();
     site.kill(1).unwrap();
     site.wipe(1);
     site.start(1).unwrap();
@@ -260,7 +274,7 @@ fn a_refilled_node_and_one_other_serve_after_a_kill_of_all() {
     (0..3).for_each(|node| site.pause(node).unwrap());
     site.kill_all().unwrap();
     // The kill came before node 0 had saved a mark of the new disk.
-    fs::write(path, serde_json::to_vec(&marks).unwrap()).unwrap();
+    fs::write(marks_file(&site, 0), marks).unwrap();
     site.start_each(0..2);
     vouch_as_advised(&mut site, &[0, 1]);
     assert_ok(site.rig.ask_until_served(&["SET", "poster", "blank", "XX"]));
@@ -268,11 +282,24 @@ fn a_refilled_node_and_one_other_serve_after_a_kill_of_all() {
 
 #[test]
 fn two_old_disks_of_three_are_noticed_after_a_reboot_of_all() {
+    two_old_disks_of_three_are_noticed(true);
+}
+
+#[test]
+fn two_old_disks_of_three_are_noticed_by_a_peer_without_links() {
+    two_old_disks_of_three_are_noticed(false);
+}
+
+fn two_old_disks_of_three_are_noticed(has_links: bool) {
     let mut site = interposed(3);
     let seat = sell_after_snapshots(&mut site, &[0, 1]);
     (0..3).for_each(|node| site.pause(node).unwrap());
     site.power_off_all().unwrap();
     site.mend();
+    if !has_links {
+        (site.rig.network)
+            .trouble(Trouble::Severed, |it| it.plane == Plane::Link && it.touches(BEHIND));
+    }
     let folders = [0, 1].map(|node| site.data_dir(node));
     for folder in &folders {
         copy(folder, &folder.with_extension("latest"));
@@ -282,9 +309,64 @@ fn two_old_disks_of_three_are_noticed_after_a_reboot_of_all() {
     await_wait(&mut site, &seat, |it| it.reason == WaitReason::CopiesLost && it.nodes == [0, 1]);
 
     site.power_off_all().unwrap();
+    site.mend();
     for folder in &folders {
         fs::rename(folder.with_extension("latest"), aside(folder)).unwrap();
         put_back(folder);
     }
     assert_heals(&mut site, &seat);
+}
+
+#[test]
+fn a_damaged_file_of_marks_stops_no_peer() {
+    let mut site = Site::running(3, 0);
+    let mark = eventually("node 0 has saved a mark", || saved_marks(&site, 0)?.remove(&1));
+    let higher = HeardMarks::from([(1, LogMark { position: u64::MAX / 2, ..mark })]);
+    let incarnation = site.status_of(1).incarnation;
+    // The second is how 0.7.0 wrote it.
+    for has_checksum in [true, false] {
+        site.kill(0).unwrap();
+        let marks = serde_json::to_value(&higher).unwrap();
+        let damaged = if has_checksum {
+            let text = fs::read(marks_file(&site, 0)).unwrap();
+            let mut saved: Value = serde_json::from_slice(&text).unwrap();
+            saved["marks"] = marks;
+            saved
+        } else {
+            marks
+        };
+        fs::write(marks_file(&site, 0), damaged.to_string()).unwrap();
+        site.start(0).unwrap();
+        site.settle();
+        site.await_seats(1);
+        assert_eq!(site.status_of(1).incarnation, incarnation);
+    }
+}
+
+/// A file stands in for the hypervisor's device.
+#[test]
+fn a_node_stops_when_its_hypervisor_has_restored_it_and_its_next_process_trusts_no_record() {
+    let mut site = Site { rig: Setup::nodes(3).edit(|it| it.trust_boot_record = true).open() };
+    let device = tempfile::NamedTempFile::new().unwrap();
+    let write = |bytes: &[u8], at| device.as_file().write_all_at(bytes, at).unwrap();
+    write(b"VCLK", 0);
+    write(&(1_u64 << 8).to_le_bytes(), 24);
+    write(&1_u64.to_le_bytes(), 104);
+    site.env(1).unwrap().insert(VMCLOCK_VARIABLE.into(), device.path().into());
+    site.start_all().unwrap();
+    site.settle();
+    site.take_seats();
+
+    (0..3).for_each(|node| site.pause(node).unwrap());
+    site.kill(0).unwrap();
+    write(&2_u64.to_le_bytes(), 104);
+    (1..3).for_each(|node| site.resume(node).unwrap());
+    site.rig.wait_for_log(1, "this machine was reverted");
+    site.kill(1).unwrap();
+    site.rig.clear_log(1);
+    site.start(1).unwrap();
+    sleep(AN_ELECTION);
+    assert_says(&site.attempt(1, "status").1, "waits to hear from the Raft voters [0]");
+    site.start(0).unwrap();
+    site.await_seats(1);
 }

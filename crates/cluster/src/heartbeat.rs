@@ -22,6 +22,10 @@ pub struct Vitals {
     /// How far it last heard the logs of the peers get that it has no link to, or that have restarted.
     #[serde(default, skip_serializing_if = "HeardMarks::is_empty")]
     pub marks: HeardMarks,
+    /// The [relayed marks](HeartbeatReply::marks) that its answers take into account. Version 0.7.0
+    /// does not say, and is not waited for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checked_marks: Option<Vec<LogMark>>,
     /// The worst lag of its live streams. Streams that are catching up do not count.
     pub lag_ms: Millis,
     pub delays: Delays,
@@ -85,7 +89,8 @@ pub struct Heartbeat {
 pub struct HeartbeatReply {
     /// The controller is new, or has missed a heartbeat.
     pub wants_all: bool,
-    /// The furthest mark of each of the node's processes that its peers have reported (rule F10).
+    /// How far its peers have heard the logs of the node's last processes get, unless it has checked
+    /// these already. Its answers count only once it has (rule F10).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub marks: Vec<LogMark>,
 }
@@ -107,7 +112,7 @@ pub struct Reporter {
     sizes: Vec<u64>,
     sent_sizes: Vec<u64>,
     send_all: bool,
-    relayed_marks: Vec<LogMark>,
+    relayed_marks: Option<Vec<LogMark>>,
 }
 
 impl Reporter {
@@ -123,7 +128,7 @@ impl Reporter {
             sizes: Vec::new(),
             sent_sizes: Vec::new(),
             send_all: true,
-            relayed_marks: Vec::new(),
+            relayed_marks: None,
         }
     }
 
@@ -157,13 +162,12 @@ impl Reporter {
 
     pub fn handle_reply(&mut self, reply: HeartbeatReply) {
         self.send_all |= reply.wants_all;
-        self.relayed_marks.retain(|mark| !reply.marks.contains(mark));
-        self.relayed_marks.extend(reply.marks);
+        self.relayed_marks = Some(reply.marks).filter(|it| !it.is_empty());
     }
 
-    /// The [marks](HeartbeatReply::marks) that have come since the last call.
-    pub fn take_relayed_marks(&mut self) -> Vec<LogMark> {
-        std::mem::take(&mut self.relayed_marks)
+    /// The [marks](HeartbeatReply::marks) in the last reply, if it had any.
+    pub fn take_relayed_marks(&mut self) -> Option<Vec<LogMark>> {
+        self.relayed_marks.take()
     }
 
     pub fn has_news(&self) -> bool {

@@ -34,6 +34,7 @@ pub struct Admission {
     pub directory: Directory,
     /// The first that a meeting has had. It ends this node's part in its lineage.
     pub consequence: SetOnce<Consequence>,
+    pub process: Arc<Process>,
     config: Arc<Config>,
     info: NodeInfo,
     application: &'static str,
@@ -47,11 +48,12 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(process: &Process, identity: Arc<Identity>, feed: Feed) -> Self {
+    pub fn new(process: &Arc<Process>, identity: Arc<Identity>, feed: Feed) -> Self {
         Self {
             host: process.host.clone(),
             directory: Directory::new(&process.config, &identity, feed.clone()),
             consequence: SetOnce::new(),
+            process: process.clone(),
             config: process.config.clone(),
             info: node_info(process.config.me()),
             application: process.application,
@@ -292,7 +294,7 @@ impl Admission {
     pub async fn open<T>(
         &self,
         peer: &Introduction,
-        Envelope { call, log, body }: Envelope<T>,
+        Envelope { call, log, heard, body, .. }: Envelope<T>,
     ) -> io::Result<(u64, T)> {
         if self.consequence.initialized() {
             return Err(io::ErrorKind::Interrupted.into());
@@ -312,11 +314,14 @@ impl Admission {
         {
             return Err(io::Error::other("it has taken a lineage since the handshake"));
         }
+        self.process.check_for_revert(heard).map_err(io::Error::other)?;
         Ok((call, body))
     }
 
-    pub fn seal<T>(&self, call: u64, body: T) -> Envelope<T> {
-        Envelope { call, log: self.identity.log(), body }
+    pub fn seal<T>(&self, to: NodeId, call: u64, body: T) -> io::Result<Envelope<T>> {
+        self.process.check_for_revert(None).map_err(io::Error::other)?;
+        let (log, heard) = (self.identity.log(), self.process.mark_of(to));
+        Ok(Envelope { call, log, heard, told: None, body })
     }
 
     pub fn denial(&self) -> Option<(NodeId, Denial)> {

@@ -42,6 +42,8 @@ pub enum Error {
     Refused(CommandError),
     #[error("another process has started as this node; check that `node_id` is not used twice")]
     Superseded,
+    #[error("this machine was reverted to an earlier state; start the node again")]
+    Reverted,
     /// The planned end of a node that an operator removed.
     #[error("this node has been removed from the cluster")]
     Removed,

@@ -42,10 +42,12 @@ pub async fn read_envelope<T: DeserializeOwned>(
 ) -> io::Result<Envelope<io::Result<T>>> {
     let bytes = read_bytes(reader, MAX_MESSAGE_BYTES).await?;
     Ok(match decode(&bytes) {
-        Ok(Envelope { call, log, body }) => Envelope { call, log, body: Ok(body) },
+        Ok(Envelope { call, log, heard, told, body }) => {
+            Envelope { call, log, heard, told, body: Ok(body) }
+        }
         Err(cause) => {
-            let Envelope { call, log, body: IgnoredAny } = decode(&bytes)?;
-            Envelope { call, log, body: Err(cause) }
+            let Envelope { call, log, heard, told, body: IgnoredAny } = decode(&bytes)?;
+            Envelope { call, log, heard, told, body: Err(cause) }
         }
     })
 }

@@ -88,7 +88,7 @@ fn handle_reply(
             node.route.confirm(Path { leader: ballot, via });
             let Ok(Answer::Heartbeat(reply)) = answer else { return true };
             let was_ignored = was_complete && reply.wants_all;
-            node.process.outbox.update(|reporter| reporter.handle_reply(reply));
+            node.process.outbox.handle_reply(reply);
             return !was_ignored;
         }
         Ok(Reply::Nothing) | Err(CallError::Gone) => node.route.lose(via),

@@ -25,6 +25,13 @@ pub struct Facts {
     pub has_gone_back: bool,
 }
 
+impl Facts {
+    /// Keeps only what can accuse the disk. The copies' proofs are handed on within a succession.
+    pub fn distrust(&mut self) {
+        (self.recovered, self.succession) = Default::default();
+    }
+}
+
 /// A voter's run that has finished its recovery (F5).
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Recovered {
@@ -52,8 +59,7 @@ impl Inheritance {
     pub fn new(record: Arc<dyn BootRecord>, is_trusted: bool) -> Self {
         let mut facts: Facts = serde_json::from_slice(&record.read()).unwrap_or_default();
         if !is_trusted {
-            // The copies' proofs are handed on only within a succession.
-            (facts.recovered, facts.succession) = Default::default();
+            facts.distrust();
         }
         Self { record, facts: Mutex::new(facts) }
     }

@@ -27,7 +27,6 @@ mod identity;
 mod inheritance;
 mod leader;
 mod lifecycle;
-mod log_marks;
 mod node;
 mod outbox;
 mod packing;
@@ -36,6 +35,7 @@ mod process;
 mod questions;
 mod recover;
 mod registration;
+mod reverts;
 mod roster;
 mod route;
 mod server;
@@ -61,7 +61,7 @@ use braidstream_cluster::{
 use braidstream_config::Config;
 use braidstream_net::Transport;
 use braidstream_replication::wire::LogMark;
-use braidstream_replication::{HeardMarks, Incarnation, NodeId, PartitionId, Report};
+use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -69,13 +69,13 @@ pub use crate::error::{Error, OUTCOME_UNKNOWN, RequestError};
 pub use crate::fencing::LISTENING_TIME;
 use crate::host::{BootRecord, Callers, Disk, Host};
 use crate::lifecycle::{Lifecycle, Step};
-pub use crate::log_marks::LogMarks;
 use crate::node::Node;
 use crate::process::Process;
 pub use crate::recover::{
     Intent, Preparation, Prepared, RecoveryError, RecoveryPlan, Remains, plan_recovery,
     prepare_recovery,
 };
+pub use crate::reverts::Evidence;
 pub use crate::roster::node_info;
 pub use crate::standing::{Service, Standing};
 use crate::storage::{Folder, RecordedDisk};
@@ -113,13 +113,13 @@ impl Control {
         application: &'static str,
         transport: Transport,
         record: Arc<dyn BootRecord>,
-        marks: LogMarks,
+        evidence: Evidence,
     ) -> Result<Self, Error> {
         let system = System { runtime: Handle::current(), transport };
         let callers = system.listen(config.control_listen());
         let callers = callers.map_err(|cause| Error::Port(cause.to_string()))?;
         let disk = Box::new(Folder::new(config));
-        Self::start_on(config, application, Arc::new(system), callers, disk, record, marks).await
+        Self::start_on(config, application, Arc::new(system), callers, disk, record, evidence).await
     }
 
     /// The same, on a machine that the caller supplies.
@@ -130,9 +130,9 @@ impl Control {
         callers: Callers,
         disk: Box<dyn Disk>,
         record: Arc<dyn BootRecord>,
-        marks: LogMarks,
+        evidence: Evidence,
     ) -> Result<Self, Error> {
-        let process = Arc::new(Process::new(config, application, host, record, marks));
+        let process = Arc::new(Process::new(config, application, host, record, evidence));
         let disk = Box::new(RecordedDisk::new(disk, process.inheritance.clone()));
         let lifecycle = Lifecycle::start(process.clone(), callers, disk).await?;
         Ok(Self { process, lifecycle, ticket: None })
@@ -167,14 +167,24 @@ impl Control {
         self.process.predecessor.load(std::sync::atomic::Ordering::Relaxed)
     }
 
-    /// Replaces [`LogMarks::heard`].
-    pub fn set_heard_marks(&self, heard: HeardMarks) {
-        self.process.marks.lock().heard = heard;
+    /// Takes the position in this node's latest mark. Call it before that mark is sent.
+    pub fn set_told_position(&self, position: u64) {
+        self.process.told.store(position, std::sync::atomic::Ordering::Relaxed);
     }
 
-    /// This node's marks that Raft leaders have passed on from its peers since the last call.
-    pub fn take_relayed_marks(&self) -> Vec<LogMark> {
-        self.process.outbox.take_relayed_marks()
+    /// Fails, and stops the control plane, if the hypervisor has restored this machine.
+    pub fn check_for_revert(&self) -> Result<(), Error> {
+        self.process.check_for_revert(None)
+    }
+
+    /// The data path has found that this machine was reverted, so its boot record vouches for nothing.
+    pub fn stop_as_reverted(&self) {
+        self.process.stop_as_reverted();
+    }
+
+    /// Waits until a Raft leader passes on marks that this node has yet to check (F10).
+    pub async fn relayed_marks(&self) -> Vec<LogMark> {
+        self.process.outbox.relayed_marks().await
     }
 
     /// What keeps this process from serving, to follow "the node". `None` while it serves.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use braidstream_cluster::{Heartbeat, Overload, OverloadMeter, Reporter, Vitals};
+use braidstream_cluster::{Heartbeat, HeartbeatReply, Overload, OverloadMeter, Reporter, Vitals};
 use braidstream_replication::wire::LogMark;
 use braidstream_replication::{HeardMarks, Incarnation, Millis, NodeId, PartitionId, Report};
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ const STUCK_AFTER: Duration = Duration::from_millis(400);
 pub struct Outbox {
     state: Mutex<State>,
     pub news: Notify,
+    marks_came: Notify,
 }
 
 #[derive(Default)]
@@ -61,8 +62,27 @@ impl Outbox {
         self.update(|reporter| reporter.set_vitals(vitals));
     }
 
-    pub fn take_relayed_marks(&self) -> Vec<LogMark> {
-        self.state.lock().reporter.as_mut().map(Reporter::take_relayed_marks).unwrap_or_default()
+    pub fn handle_reply(&self, reply: HeartbeatReply) {
+        let has_marks = !reply.marks.is_empty();
+        self.update(|reporter| reporter.handle_reply(reply));
+        if has_marks {
+            self.marks_came.notify_one();
+        }
+    }
+
+    pub async fn relayed_marks(&self) -> Vec<LogMark> {
+        loop {
+            self.marks_came.notified().await;
+            let marks = self.state.lock().reporter.as_mut().and_then(Reporter::take_relayed_marks);
+            if let Some(marks) = marks {
+                return marks;
+            }
+        }
+    }
+
+    /// See [`Vitals::marks`].
+    pub fn untold_mark(&self, peer: NodeId) -> Option<LogMark> {
+        self.state.lock().vitals.as_ref()?.0.marks.get(&peer).copied()
     }
 
     pub fn overload(&self) -> Option<Overload> {

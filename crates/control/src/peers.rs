@@ -20,7 +20,7 @@ use crate::framing::{self, invalid};
 use crate::guard::RunId;
 use crate::handshake::Introduction;
 use crate::host::Connection;
-use crate::wire::{Reply, Request};
+use crate::wire::{Envelope, Reply, Request};
 
 const MAX_QUEUED_CALLS: usize = 256;
 const MAX_UNANSWERED_CALLS: usize = 1024;
@@ -118,7 +118,7 @@ impl Dialer {
                 Ok((stream, peer)) => {
                     let (reader, writer) = tokio::io::split(stream);
                     let Err(cause) = tokio::select! {
-                        ended = self.send_calls(writer, first, &mut calls, &unanswered) => ended,
+                        ended = self.send_calls(node, writer, first, &mut calls, &unanswered) => ended,
                         ended = self.receive_replies(reader, &peer, &unanswered) => ended,
                     };
                     (cause, None)
@@ -140,6 +140,7 @@ impl Dialer {
 
     async fn send_calls(
         &self,
+        node: NodeId,
         mut writer: WriteHalf<Connection>,
         mut call: Call,
         calls: &mut mpsc::Receiver<Call>,
@@ -150,7 +151,9 @@ impl Dialer {
             if !answer.is_closed() {
                 let id = self.calls.fetch_add(1, Ordering::Relaxed);
                 unanswered.lock().add(id, answer, request.is_answered_promptly())?;
-                let request = self.admission.seal(id, request);
+                let is_raft = matches!(request, Request::Raft(..));
+                let told = self.admission.process.own_mark().filter(|_| is_raft);
+                let request = Envelope { told, ..self.admission.seal(node, id, request)? };
                 timeout(MAX_SILENCE, framing::write(&mut writer, &request)).await??;
             }
             call = calls.recv().await.ok_or(ErrorKind::Interrupted)?;

@@ -17,8 +17,8 @@ use crate::error::Error;
 use crate::guard::RunId;
 use crate::host::{BootRecord, Host};
 use crate::inheritance::Inheritance;
-use crate::log_marks::LogMarks;
 use crate::outbox::Outbox;
+use crate::reverts::Evidence;
 use crate::standing::Service;
 use crate::tickets::Tickets;
 
@@ -30,7 +30,9 @@ pub struct Process {
     pub application: &'static str,
     pub host: Arc<dyn Host>,
     pub inheritance: Arc<Inheritance>,
-    pub marks: Mutex<LogMarks>,
+    pub evidence: Evidence,
+    /// The position in the last mark that the data path has made.
+    pub told: AtomicU64,
     pub outbox: Outbox,
     /// Numbers its requests. Peers refuse a number that falls.
     pub calls: Arc<AtomicU64>,
@@ -61,7 +63,7 @@ impl Process {
         application: &'static str,
         host: Arc<dyn Host>,
         record: Arc<dyn BootRecord>,
-        marks: LogMarks,
+        evidence: Evidence,
     ) -> Self {
         Self {
             run: rand::random(),
@@ -70,7 +72,8 @@ impl Process {
             application,
             host,
             inheritance: Arc::new(Inheritance::new(record, config.trust_boot_record)),
-            marks: Mutex::new(marks),
+            evidence,
+            told: AtomicU64::new(0),
             outbox: Outbox::default(),
             calls: Arc::default(),
             outgoing: Outgoing::default(),

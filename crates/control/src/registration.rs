@@ -28,7 +28,7 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
     let mut feed = node.feed.subscribe();
     // A process that is recovered while it runs keeps its incarnation.
     if *process.incarnation.borrow() == 0 {
-        let marks = process.marks.lock().heard.clone();
+        let marks = process.evidence.saved_marks.clone();
         process.outbox.open(node.id, register(&node).await?, marks);
         timeout(PROMOTION_TIMEOUT, regain_vote(&node)).await.ok();
     }

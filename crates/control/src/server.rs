@@ -17,6 +17,7 @@ use crate::framing::{self, invalid};
 use crate::handshake::Introduction;
 use crate::host::{Caller, Callers, Connection};
 use crate::node::Node;
+use crate::reverts::is_behind;
 use crate::route::Path;
 use crate::wire::{HOLD, Reply, Request};
 use crate::{broadcasts, founding, voter};
@@ -81,7 +82,12 @@ async fn read_requests(
     let mut reader = BufReader::new(reader);
     loop {
         let request = timeout(MAX_IDLE, framing::read_envelope(&mut reader)).await??;
-        let request = node.admission.open(caller, request).await?;
+        let is_stale = is_behind(request.told, node.process.mark_of(caller.id()));
+        let mut request = node.admission.open(caller, request).await?;
+        if is_stale {
+            // It is late, or its sender was reverted. The reply has the mark, which tells it which.
+            request.1 = Ok(Request::Ping);
+        }
         if !node.admission.directory.note_call(caller.id(), request.0) {
             return Err(io::Error::other("its caller has gone on with a newer connection"));
         }
@@ -106,11 +112,11 @@ async fn write_replies(
                         Ok(request) => handle(node, caller, request).await,
                         Err(_) => Reply::NotUnderstood,
                     };
-                    node.admission.seal(id, reply)
+                    node.admission.seal(caller, id, reply)
                 });
             }
             Some(reply) = calls.next() => {
-                timeout(MAX_IDLE, framing::write(&mut writer, &reply)).await??;
+                timeout(MAX_IDLE, framing::write(&mut writer, &reply?)).await??;
             }
             else => return Err(io::ErrorKind::Interrupted.into()),
         }

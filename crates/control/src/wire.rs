@@ -17,6 +17,7 @@ use braidstream_cluster::{
     Health, Heartbeat, HeartbeatReply, LineageId, NodeInfo, Plan, PossibleLoss, Rebalance,
     UserChanges,
 };
+use braidstream_replication::wire::LogMark;
 use braidstream_replication::{Incarnation, NodeId};
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
@@ -42,6 +43,12 @@ pub struct Envelope<T> {
     pub call: u64,
     /// Names the sender's [Raft log](braidstream_cluster::Lineage::log), unless it is blank.
     pub log: Option<LineageId>,
+    /// The last mark that the sender has of the receiver, if it has no link to return it on (F10).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heard: Option<LogMark>,
+    /// With a Raft request, the sender's own last mark.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub told: Option<LogMark>,
     pub body: T,
 }
 

@@ -1,7 +1,7 @@
 //! Records which copies are proven, that is, known to have forgotten nothing, so that they stay so
 //! through a restart without a reboot (rule F9).
 
-use braidstream_replication::{Incarnation, PartitionId};
+use braidstream_replication::PartitionId;
 
 /// A node's proven copies, and what that rests on.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -11,8 +11,6 @@ pub struct Proofs {
     /// See [`braidstream_cluster::Succession::origin`]. It changes if another process has run as
     /// this node.
     pub succession_origin: u64,
-    /// See [`braidstream_replication::Replicator::proven_since`].
-    pub since: Incarnation,
     /// One bit for each partition, from the lowest.
     pub bitmap: Vec<u8>,
     /// A bitmap of the copies that have neither led nor followed in this process. The next process does

@@ -111,14 +111,10 @@ pub struct Position {
     pub committed: (Epoch, Seqno),
     /// The copy has been elected or has caught up with an active, and has forgotten nothing since.
     pub proven: bool,
-    /// If that proof was handed on: the first incarnation that may have earned it, and where this
-    /// process found its node's log to end. A mark that is past both refutes it (rule F10).
+    /// Only version 0.7.0 says this, since it trusts every boot record. If its proof was handed on: the
+    /// first incarnation that may have earned it, and where this process found its log to end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inherited: Option<LogMark>,
-    /// Until it has caught up in this process: one bit for each of [`Assignment::copies`] that has yet
-    /// to say how far the process before had synced (rule F10).
-    #[serde(default, skip_serializing_if = "is_zero")]
-    pub unasked: u16,
     /// Loading found damage, and the copy has not been proven since.
     pub damaged: bool,
     /// Its disk is known to have gone back to an older state, and it has not been proven since.

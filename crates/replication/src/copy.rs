@@ -243,7 +243,6 @@ impl<S: State> Copy<S> {
             committed: (log.history().epoch_at(log.commit()).unwrap_or(0), log.commit()),
             proven: self.is_proven,
             inherited: None,
-            unasked: 0,
             damaged: self.stored.damaged,
             gone_back: self.stored.gone_back,
             state_failed: self.stored.state_failed,

@@ -39,6 +39,7 @@ mod table_threads;
 mod timing;
 mod usage;
 mod user_edits;
+mod vm_generation;
 mod watchdog;
 
 use std::path::Path;
@@ -48,7 +49,7 @@ use std::time::Duration;
 use crate::admin::{NodeStatus, serve_http};
 use anyhow::Context;
 use braidstream_config::Config;
-use braidstream_control::{Control, Service};
+use braidstream_control::{Control, Evidence, Service};
 use braidstream_net::Poller;
 use braidstream_node::{Application, Budgets, ClusterClock, Input, Settings, Shard, Table};
 use braidstream_replication::HeardMarks;
@@ -75,6 +76,8 @@ use crate::storage::Storage;
 use crate::table_threads::{ShardQueue, Surroundings, TableThreads};
 use crate::timing::Timing;
 pub use crate::usage::NodeUsage;
+pub use crate::vm_generation::VMCLOCK_VARIABLE;
+use crate::vm_generation::VmGeneration;
 
 const VOUCH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -115,11 +118,14 @@ async fn serve<A: Application, P: ClientPort>(
     let link_listener = braidstream_net::listen(config.link_listen())?;
     let (outbox, poller) = Poller::new()?;
     let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
-    let record = Arc::new(DiskRecord::open(&runtime_dir(), &config));
-    let marks = braidstream_control::LogMarks { heard: heard.clone() };
+    let generation = VmGeneration::open();
+    let at_start = generation.as_ref().map(|it| it.at_start);
+    let record = Arc::new(DiskRecord::open(&runtime_dir(), &config, at_start));
+    let was_restored = generation.map(|it| Arc::new(move || it.has_changed()) as _);
+    let evidence = Evidence { saved_marks: heard.clone(), was_restored };
     // This waits for the disk, and a client that was let in meanwhile would get no answer.
     let control =
-        Control::start(&config, A::NAME, transport.clone(), record.clone(), marks).await?;
+        Control::start(&config, A::NAME, transport.clone(), record.clone(), evidence).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
     let mut one_loop = (config.table_threads() == 0).then(OneLoop::new).transpose()?;
     let new_queue = |_| ShardQueue::new(timing.clone(), one_loop.take());
@@ -289,7 +295,7 @@ async fn follow_maps<T: Table>(
         heard.clone(),
         admin.outbox.clone(),
     ));
-    tokio::spawn(heard_marks::keep_shared(admin.control.clone(), admin.outbox.clone()));
+    tokio::spawn(heard_marks::take_relayed(admin.control.clone(), admin.outbox.clone()));
     tokio::spawn(pass_on_vouch(Arc::clone(&admin)));
     let mut last_map = None;
     loop {

@@ -120,7 +120,12 @@ impl<T: Table> Wiring<T> {
 
     fn step(&mut self, node: &mut Node<T>) -> io::Result<()> {
         let now = self.timing.millis(Instant::now());
-        node.step(now, self)?;
+        self.control.check_for_revert().map_err(io::Error::other)?;
+        let stepped = node.step(now, self);
+        if node.replicator().is_reverted() {
+            self.control.stop_as_reverted();
+        }
+        stepped?;
         self.timing.set_confirmation_time(node.confirmation_time(), self.distance);
         self.shards.iter().for_each(|shard| shard.replace_stuck_leader());
         self.event_log.summarise(now);
@@ -129,10 +134,14 @@ impl<T: Table> Wiring<T> {
             self.cut_off_from = node.cut_off_from().collect();
             self.port.set_cut_off_from(&self.cut_off_from);
         }
+        self.send_reports();
+        Ok(())
+    }
+
+    fn send_reports(&mut self) {
         if !self.reports.is_empty() {
             self.control.report(self.reports.drain(..));
         }
-        Ok(())
     }
 }
 
@@ -244,6 +253,7 @@ impl<T: Table> Host<T> for Wiring<T> {
     }
 
     fn transmit(&mut self, replicator: &mut Replicator<RemoteTable<T>>) {
+        self.control.set_told_position(replicator.told_position());
         self.sockets.transmit(replicator, self.timing.send_period());
     }
 
@@ -270,6 +280,8 @@ impl<T: Table> Host<T> for Wiring<T> {
         }
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.distance = distance_to_most(&vitals.delays.distances_ms);
+        // The vitals say which marks the answers take into account, so those go first.
+        self.send_reports();
         self.control.set_vitals(vitals);
     }
 }

@@ -24,7 +24,6 @@ pub fn advance(process: &Process) {
                         proven,
                         committed: (0, 0),
                         inherited: None,
-                        unasked: 0,
                         damaged: false,
                         gone_back: false,
                         state_failed: false,

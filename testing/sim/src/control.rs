@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 use braidstream_cluster::{
-    CLUSTER_VERSION, Command, Controller, Heartbeat, Map, Partition, first_layout,
+    CLUSTER_VERSION, Command, Controller, Heartbeat, HeartbeatReply, Map, Partition, first_layout,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
@@ -149,7 +149,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             ControlEvent::Proposal(command) => return self.apply(&command),
             ControlEvent::Heartbeat(from, heartbeat) => {
                 let reply = controller.handle_heartbeat(*heartbeat, now);
-                if reply.wants_all {
+                if reply != HeartbeatReply::default() {
                     for delay in self.draw_deliveries() {
                         let event = ProcessEvent::HeartbeatReply(reply.clone());
                         self.schedule(delay, Event::Process(from, event));

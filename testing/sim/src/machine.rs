@@ -306,6 +306,9 @@ impl<const DURABLE: bool> World<DURABLE> {
             ProcessEvent::HeartbeatReply(reply) => {
                 if let Some(running) = &mut process.running {
                     running.wiring.reporter.handle_reply(reply);
+                    if let Some(marks) = running.wiring.reporter.take_relayed_marks() {
+                        running.node.handle_relayed_marks(marks);
+                    }
                 }
             }
             ProcessEvent::Load => return self.load(id),

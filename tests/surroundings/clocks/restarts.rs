@@ -138,6 +138,9 @@ fn four_machines_that_boot_after_a_step_wait_for_the_one_that_kept_running() {
     (0..5).for_each(|node| set_clock(&rig, node, TEN_MINUTES));
     while_paused(&mut rig, &[0], |rig| {
         (1..5).for_each(|node| rig.cluster.start(node).unwrap());
+        braidstream_rig::until("they may elect a leader", || {
+            rig.cluster.admin_of(1..5).vouch().is_ok()
+        });
         rig.wait_until(|status| status.raft_leader.is_some());
         // Longer than a node waits for any answer.
         sleep(Duration::from_secs(5));

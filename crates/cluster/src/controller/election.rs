@@ -9,9 +9,6 @@ use super::votes::Votes;
 use crate::Step;
 use crate::partition::{is_majority, nodes_where};
 
-/// Longer than a few attempts to dial a node that has only just begun to listen.
-const LINK_GRACE: Millis = 3_000;
-
 impl Reconciler<'_> {
     pub(super) fn decide_election(&mut self) -> Decision {
         let Reconciler { view, partition, .. } = *self;
@@ -19,9 +16,6 @@ impl Reconciler<'_> {
             return Decision::Urgent(Step::UndoJoint);
         }
         let mut votes = Votes::collect(view, self.id, partition);
-        if self.awaits_links(&votes) {
-            return Decision::Requeue;
-        }
         if !votes.is_decisive() {
             let has_just_stopped = !partition.is_stopped && !self.may_become_decisive(&votes);
             return if has_just_stopped {
@@ -32,6 +26,9 @@ impl Reconciler<'_> {
         }
         if partition.forcing.is_some() && !view.force_wait.is_over(&view.map) {
             return Decision::Requeue;
+        }
+        if self.awaits_links(&votes) {
+            return Decision::Idle;
         }
         let decisive_since = *self.timers.decisive_since.get_or_insert(view.now);
         if view.now - decisive_since < self.grace(&votes) {
@@ -50,16 +47,11 @@ impl Reconciler<'_> {
         Decision::Urgent(Step::Publish { active: view.process(winner), excluded })
     }
 
-    /// Copies that have just started hear over their links whether their disks are old (F10), and
-    /// the winner should have links too. One that never gets any must not stop the others.
-    fn awaits_links(&mut self, votes: &Votes) -> bool {
-        let checked = votes.without(|node| votes.may_be_refuted(node));
-        if checked.answers.len() == votes.answers.len() || checked.is_decisive() {
-            self.timers.unlinked_since = None;
-            return false;
-        }
-        let since = *self.timers.unlinked_since.get_or_insert(self.view.now);
-        self.view.now - since < LINK_GRACE
+    /// No copy could commit yet. One that won now without ever getting links would keep its
+    /// partition, since unproven copies cannot leave it out.
+    fn awaits_links(&self, votes: &Votes) -> bool {
+        let could_commit = |node| self.partition.has_majority(|it| self.view.are_linked(node, it));
+        votes.are_all_unproven() && !votes.answers.iter().any(|&(node, _)| could_commit(node))
     }
 
     /// Whether answers are on their way that could make a majority. Loading may take minutes.
@@ -87,7 +79,7 @@ impl Reconciler<'_> {
         !self.partition.has_majority(is_alive) && is_majority(copies, is_alive)
     }
 
-    /// How long a decisive election still waits for live copies that have not answered.
+    /// How long a decisive election still waits for live copies that have not answered, or lack links.
     fn grace(&self, votes: &Votes) -> Millis {
         let Reconciler { view, partition, .. } = *self;
         let may_elect_slow = self.eligible(votes).is_none()
@@ -105,7 +97,11 @@ impl Reconciler<'_> {
                 _ => view.settings.answer_grace + travel,
             }
         };
-        votes.silent().into_iter().map(grace_for).max().unwrap_or(0)
+        // Links break ties, and those of copies that have just started come up in any order.
+        let is_dialing = votes.are_all_unproven()
+            && votes.answers.iter().any(|&(node, _)| !view.reaches_majority(partition, node));
+        let for_links = if is_dialing { view.settings.preferred_grace + travel } else { 0 };
+        votes.silent().into_iter().map(grace_for).fold(for_links, Millis::max)
     }
 
     /// Only the rank bears on safety. The last tie goes to the first in the list of copies, which

@@ -135,12 +135,17 @@ impl Controller {
         if self.view.vitals(node).is_some_and(|it| sizes::capacity_jumps(it, &heartbeat.vitals)) {
             self.next_sizes = self.view.now;
         }
+        self.view.note_marks(&heartbeat.vitals.marks);
         let Some(tracker) = self.view.nodes.get_mut(&node) else {
             return HeartbeatReply::default();
         };
         self.view.force_wait.note_heartbeat(node, heartbeat.vitals.map_version);
-        let condition = tracker.condition();
+        let (condition, awaited_marks) = (tracker.condition(), tracker.awaits_marks());
         self.dirty.extend(tracker.take(heartbeat));
+        if awaited_marks && !tracker.awaits_marks() {
+            self.dirty.extend(self.view.map.partitions_using(node));
+        }
+        let marks = tracker.marks_to_relay();
         if tracker.condition() != condition {
             tracker.history.note_change_of_links(self.view.now);
             self.dirty.extend(self.view.map.partitions_using(node));
@@ -151,7 +156,7 @@ impl Controller {
             self.balancer.note_report(&self.view.map, node, &report);
             tracker.load = Some((self.view.now, report));
         }
-        HeartbeatReply { wants_all, marks: self.view.marks_of(node) }
+        HeartbeatReply { wants_all, marks }
     }
 
     /// A control connection with `node` was reset or refused.

@@ -22,7 +22,6 @@ pub(super) struct Timers {
     /// The step that was proposed and has not been seen in the map yet.
     pub proposal: Option<(Millis, Step)>,
     pub decisive_since: Option<Millis>,
-    pub unlinked_since: Option<Millis>,
     pub cut_off_since: Option<Millis>,
     pub evicting_since: Option<Millis>,
     /// When a cut-off or slow active was last replaced, and in which epoch it had been the active.
@@ -39,7 +38,6 @@ impl Timers {
         let same_epoch = before.filter(|entry| entry.assignment.epoch == after.assignment.epoch);
         if same_epoch.is_none() {
             self.decisive_since = None;
-            self.unlinked_since = None;
             self.cut_off_since = None;
             self.evicting_since = None;
         }

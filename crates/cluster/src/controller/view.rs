@@ -1,6 +1,5 @@
 //! What the controller knows: the map, and what each node last said.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::wire::LogMark;
@@ -23,6 +22,9 @@ const MAX_RETURN_DOUBLINGS: u32 = 4;
 /// A node that is in trouble again within this time has relapsed.
 const PROBATION: Millis = 30 * 60 * 1000;
 
+/// A node checks only the marks of its present process, and of the one before.
+const MARKED_PROCESSES: usize = 2;
+
 pub(super) fn backed_off(delay: Millis, failures: u32) -> Millis {
     delay << failures.min(MAX_DOUBLINGS)
 }
@@ -36,8 +38,9 @@ pub(super) struct NodeTracker {
     pub vitals: Option<Vitals>,
     reports: BTreeMap<PartitionId, Report>,
     sizes: BTreeMap<PartitionId, u64>,
-    /// These outlast the vitals, since a link comes up before its peer can take back its answers.
-    marks: HeardMarks,
+    /// The furthest that any member has heard from each of the node's last processes. They outlast
+    /// those members' vitals and restarts.
+    marks: BTreeMap<Incarnation, u64>,
     pub has_all_reports: bool,
     /// Its latest report, and when that came.
     pub load: Option<(Millis, LoadReport)>,
@@ -115,7 +118,6 @@ impl NodeTracker {
         let follows = self.has_all_reports && heartbeat.sequence - 1 == self.sequence;
         self.has_all_reports = heartbeat.complete || follows;
         self.sequence = heartbeat.sequence;
-        self.marks.extend(&heartbeat.vitals.marks);
         self.vitals = Some(heartbeat.vitals);
         self.silent_for = 0;
         self.connection_lost = false;
@@ -126,6 +128,31 @@ impl NodeTracker {
         }
         self.sizes.extend(heartbeat.sizes);
         partitions
+    }
+
+    fn marks(&self) -> impl Iterator<Item = LogMark> {
+        self.marks.iter().map(|(&incarnation, &position)| LogMark { incarnation, position })
+    }
+
+    fn checked_marks(&self) -> Option<&[LogMark]> {
+        self.vitals.as_ref()?.checked_marks.as_deref()
+    }
+
+    /// The marks for the reply to the node's heartbeat.
+    pub fn marks_to_relay(&self) -> Vec<LogMark> {
+        let has_them = self.checked_marks().is_some() && !self.awaits_marks();
+        self.marks().filter(|_| !has_them).collect()
+    }
+
+    /// Whether a mark may yet show the node that it has gone back (F10).
+    pub fn awaits_marks(&self) -> bool {
+        self.checked_marks().is_some_and(|checked| self.marks().any(|it| !checked.contains(&it)))
+    }
+
+    /// Whether a member heard more from an earlier process than the present one found.
+    fn was_heard_past(&self, found: LogMark) -> bool {
+        let earlier = found.incarnation..self.incarnation;
+        self.marks().any(|it| earlier.contains(&it.incarnation) && it.position > found.position)
     }
 
     /// What bears on decisions about the node's partitions.
@@ -176,7 +203,6 @@ impl View {
                 *tracker = NodeTracker {
                     incarnation: member.incarnation,
                     vitals,
-                    // They are facts about its peers, whichever of its processes heard them.
                     marks: std::mem::take(&mut tracker.marks),
                     ..NodeTracker::default()
                 };
@@ -384,31 +410,30 @@ impl View {
         Appointment { node, incarnation }
     }
 
-    /// The answer of a live node's present incarnation in the election of `epoch`.
+    /// The answer of a live node's present incarnation in the election of `epoch`, once it has
+    /// checked its marks.
     pub fn position(&self, id: PartitionId, epoch: Epoch, node: NodeId) -> Option<Position> {
         match self.report(id, node)? {
             Report::Position(answered, position) if *answered == epoch => {
-                let is_refuted = position.inherited.is_some_and(|it| self.was_heard_past(node, it));
-                Some(Position { proven: position.proven && !is_refuted, ..*position })
+                let tracker = &self.nodes[&node];
+                let is_refuted = position.inherited.is_some_and(|it| tracker.was_heard_past(it));
+                let proven = position.proven && !is_refuted;
+                (!tracker.awaits_marks()).then_some(Position { proven, ..*position })
             }
             _ => None,
         }
     }
 
-    /// Whether any member heard more from an earlier process of `node` than the present one found (F10).
-    fn was_heard_past(&self, node: NodeId, found: LogMark) -> bool {
-        let earlier = found.incarnation..self.process(node).incarnation;
-        let mut marks = self.marks_of(node).into_iter();
-        marks.any(|mark| earlier.contains(&mark.incarnation) && mark.position > found.position)
-    }
-
-    /// The furthest that any member has heard from each process of `node`.
-    pub fn marks_of(&self, node: NodeId) -> Vec<LogMark> {
-        let mut marks =
-            Vec::from_iter(self.nodes.values().filter_map(|it| it.marks.get(&node)).copied());
-        marks.sort_unstable_by_key(|mark| (mark.incarnation, Reverse(mark.position)));
-        marks.dedup_by_key(|mark| mark.incarnation);
-        marks
+    /// Takes what a member has heard of its peers' logs.
+    pub fn note_marks(&mut self, heard: &HeardMarks) {
+        for (node, mark) in heard {
+            let Some(NodeTracker { marks, .. }) = self.nodes.get_mut(node) else { continue };
+            let furthest = marks.entry(mark.incarnation).or_default();
+            *furthest = mark.position.max(*furthest);
+            if marks.len() > MARKED_PROCESSES {
+                marks.pop_first();
+            }
+        }
     }
 
     /// The active's report in the partition's present epoch.

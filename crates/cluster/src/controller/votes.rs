@@ -20,14 +20,6 @@ impl<'a> Votes<'a> {
         Self { partition, answers }
     }
 
-    /// Whether another copy that has answered may yet show that the disk of `node` has gone back.
-    pub fn may_be_refuted(&self, node: NodeId) -> bool {
-        self.answer_is(node, |position| {
-            let mut copies = (0..).zip(&self.partition.assignment.copies);
-            copies.any(|(at, &peer)| position.unasked >> at & 1 == 1 && self.has_answered(peer))
-        })
-    }
-
     pub fn without(&self, is_left_out: impl Fn(NodeId) -> bool) -> Self {
         let answers = self.answers.iter().copied().filter(|answer| !is_left_out(answer.0));
         Self { answers: answers.collect(), ..*self }
@@ -37,9 +29,13 @@ impl<'a> Votes<'a> {
         self.answer_is(node, |_| true)
     }
 
-    /// A proof from before a restart waits for the word of each copy that takes part (F10).
     pub fn is_proven(&self, node: NodeId) -> bool {
-        self.answer_is(node, |position| position.proven) && !self.may_be_refuted(node)
+        self.answer_is(node, |position| position.proven)
+    }
+
+    /// Whether all the copies that have answered have only just started.
+    pub fn are_all_unproven(&self) -> bool {
+        self.answers.iter().all(|(_, position)| !position.proven)
     }
 
     pub fn silent(&self) -> NodeList {

@@ -570,92 +570,111 @@ fn status_does_not_say_to_start_nodes_that_were_given_up() {
     assert!(said.contains("must stay off") && !said.contains("Starting"), "{said}");
 }
 
-/// Node 0 is dead. Node 1 has restarted with its proof, on a disk that is as far behind as node 2.
-fn with_node_1_reverted(unasked: u16) -> World {
-    let mut world = revert_node_1(unasked);
-    world.run(10_000);
-    world
-}
-
-fn revert_node_1(unasked: u16) -> World {
+#[test]
+fn a_reverted_machine_that_no_peer_heard_from_is_noticed() {
     let mut world = with_node_2_behind(3);
-    world.committed[0].0.clear();
     world.kill(0);
     world.node(1).disk = world.node(2).disk.clone();
     world.start(1);
     world.stalled.clear();
-    let copy = world.node(1).disk.get_mut(&0).unwrap();
-    (copy.proven, copy.unasked) = (true, unasked);
-    world
+    world.run(10_000);
+    assert_waits(&mut world, WaitReason::NodesDown, &[0]);
 }
 
 #[test]
-fn a_proof_from_before_a_restart_waits_for_the_word_of_each_copy_that_answers() {
-    assert!(!with_node_1_reverted(0b101).serves(0));
-    assert!(with_node_1_reverted(0b001).serves(0));
-}
-
-#[test]
-fn a_restarted_copy_needs_no_word_from_an_active_that_is_cut_off() {
+fn a_copy_with_a_proof_from_before_a_restart_needs_no_link_to_an_active_that_is_cut_off() {
     let mut world = World::running(3, 1);
     world.write_rate = 1.0;
     (1..3).for_each(|peer| world.cut(0, peer));
     world.run(100);
+    let incarnation = world.map.member(1).unwrap().incarnation;
+    world.node(0).marks.insert(1, LogMark { incarnation, position: 0 });
     world.start(1);
-    let copy = world.node(1).disk.get_mut(&0).unwrap();
-    (copy.proven, copy.unasked) = (true, 0b001);
+    world.node(1).disk.get_mut(&0).unwrap().proven = true;
     world.run(15_000);
     assert!(world.serves(0) && world.partition(0).active() != Some(0));
 }
 
 #[test]
-fn a_mark_refutes_an_inherited_proof_without_a_link() {
-    let serves = |later_incarnations: i64, position| {
-        let mut world = revert_node_1(0);
+fn a_mark_refutes_a_proof_that_version_0_7_0_has_handed_on() {
+    let serves = |earlier_incarnations, position| {
+        let mut world = with_node_2_behind(3);
+        world.committed[0].0.clear();
+        world.kill(0);
         let incarnation = world.map.member(1).unwrap().incarnation;
-        let found = LogMark { incarnation, position: 100 };
-        world.node(1).disk.get_mut(&0).unwrap().inherited = Some(found);
-        let incarnation = incarnation.saturating_add_signed(later_incarnations);
-        world.node(2).marks.insert(1, LogMark { incarnation, position });
-        world.run(1000);
-        world.node(2).marks.clear();
+        let mark = LogMark { incarnation: incarnation - earlier_incarnations, position };
+        world.node(2).marks.insert(1, mark);
+        world.node(1).disk = world.node(2).disk.clone();
+        world.start(1);
+        world.stalled.clear();
+        let copy = world.node(1).disk.get_mut(&0).unwrap();
+        (copy.proven, copy.inherited) = (true, Some(LogMark { incarnation, position: 100 }));
         world.run(10_000);
         world.serves(0)
     };
     assert!(!serves(0, 101));
     assert!(serves(0, 100), "nothing was forgotten");
-    assert!(serves(-1, 101), "the mark is of a former disk");
-    assert!(serves(i64::MAX, 101), "the mark is of no earlier process");
+    assert!(serves(1, 101), "the mark is of a former disk");
 }
 
-fn restart_the_only_witness_of_a_revert() -> World {
-    let mut world = revert_node_1(0);
-    let incarnation = world.map.member(1).unwrap().incarnation;
-    let found = LogMark { incarnation, position: 100 };
-    world.node(1).disk.get_mut(&0).unwrap().inherited = Some(found);
-    world.node(2).marks.insert(1, LogMark { position: 101, ..found });
-    world.run(1000);
-    // Its new process has yet to report it.
-    world.node(2).marks.clear();
-    let disk = world.node(2).disk.clone();
-    world.start(2);
-    world.node(2).disk = disk;
+/// All restart, and nodes 0 and 1 are as far behind as node 2. That one has no links, and has heard
+/// their logs get to `position`. They are yet to check that.
+fn with_two_old_disks_and_an_unlinked_witness(position: u64) -> World {
+    let mut world = with_node_2_behind(3);
+    world.committed[0].0.clear();
+    for node in 0..2 {
+        let incarnation = world.map.member(node).unwrap().incarnation;
+        world.node(2).marks.insert(node, LogMark { incarnation, position });
+        world.node(node).disk = world.node(2).disk.clone();
+        world.node(node).is_behind_on_marks = true;
+        world.cut(node, 2);
+    }
+    (0..3).for_each(|node| world.start(node));
+    world.stalled.clear();
+    world.run(10_000);
+    assert_eq!(world.partition(0).active(), None, "it was elected before the marks were checked");
     world
+}
+
+fn check_marks(world: &mut World) {
+    (0..2).for_each(|node| world.node(node).is_behind_on_marks = false);
+    world.run(1000);
+}
+
+#[test]
+fn a_mark_shows_two_old_disks_however_long_its_holder_has_no_link() {
+    let mut world = with_two_old_disks_and_an_unlinked_witness(1);
+    check_marks(&mut world);
+    assert_waits(&mut world, WaitReason::CopiesLost, &[0, 1]);
+}
+
+#[test]
+fn restarted_copies_elect_once_each_has_checked_its_marks() {
+    let mut world = with_two_old_disks_and_an_unlinked_witness(0);
+    check_marks(&mut world);
+    assert!(world.serves(0));
 }
 
 #[test]
 fn a_mark_outlasts_a_restart_of_the_node_that_heard_it() {
-    let mut world = restart_the_only_witness_of_a_revert();
-    world.run(10_000);
-    assert!(!world.serves(0));
+    let mut world = with_two_old_disks_and_an_unlinked_witness(1);
+    // Its new process has yet to report it.
+    world.node(2).marks.clear();
+    world.start(2);
+    world.run(1000);
+    check_marks(&mut world);
+    assert_waits(&mut world, WaitReason::CopiesLost, &[0, 1]);
 }
 
 #[test]
 fn a_mark_outlasts_a_restart_of_the_node_that_heard_it_and_a_change_of_leader() {
-    let mut world = restart_the_only_witness_of_a_revert();
+    let mut world = with_two_old_disks_and_an_unlinked_witness(1);
+    check_marks(&mut world);
+    world.node(2).marks.clear();
+    world.start(2);
     world.change_leader();
     world.run(10_000);
-    assert!(!world.serves(0));
+    assert_waits(&mut world, WaitReason::CopiesLost, &[0, 1]);
 }
 
 #[test]
@@ -672,7 +691,6 @@ fn an_active_that_is_cut_off_is_not_left_out_if_the_others_lack_its_commits() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_process_that_was_reverted_as_it_ran_is_noticed_beside_an_unlinked_active_that_hangs() {
     let mut world = with_node_2_behind(3);
     (1..3).for_each(|peer| world.cut(0, peer));
@@ -680,37 +698,31 @@ fn a_process_that_was_reverted_as_it_ran_is_noticed_beside_an_unlinked_active_th
     let incarnation = world.map.member(1).unwrap().incarnation;
     world.node(0).marks.insert(1, LogMark { incarnation, position: u64::MAX });
     world.node(1).disk = world.node(2).disk.clone();
+    world.node(1).is_behind_on_marks = true;
     world.stalled.clear();
     for _ in 0..15_000 / TICK {
         world.tick();
         let has_the_commits = world.partition(0).active().is_none_or(|it| it == 0);
-        assert!(
-            has_the_commits,
-            "known bug: the election does not wait until the process has its mark"
-        );
+        assert!(has_the_commits, "the election does not wait until the process has its mark");
     }
 }
 
 #[test]
-fn rebooted_copies_wait_a_while_for_each_others_word() {
+fn rebooted_copies_elect_only_once_some_have_links() {
     let mut world = World::running(3, 1);
+    world.write_rate = 0.0;
+    world.run(100);
+    [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(a, b)| world.cut(a, b));
     (0..3).for_each(|node| world.start(node));
-    (0..2).for_each(|node| world.node(node).disk.get_mut(&0).unwrap().unasked = 0b100);
-    world.run(2000);
-    assert!(!world.serves(0));
+    world.run(10_000);
+    assert_eq!(world.partition(0).active(), None);
+    world.cuts.remove(&(1, 2));
     world.run_until(2000, World::all_serve);
 }
 
+/// This is a limit. The same bytes follow a power cut in which nothing was lost.
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_reverted_machine_that_no_peer_heard_from_is_noticed() {
-    let serves = with_node_1_reverted(0).serves(0);
-    assert!(!serves, "known bug: it serves without its last commits");
-}
-
-#[test]
-#[should_panic(expected = "known bug:")]
-fn two_old_disks_of_three_that_no_peer_heard_from_are_noticed() {
+fn two_old_disks_of_three_that_no_peer_heard_from_pass_for_current() {
     let mut world = with_node_2_behind(3);
     let committed = std::mem::take(&mut world.committed[0].0);
     for node in 0..2 {
@@ -719,7 +731,7 @@ fn two_old_disks_of_three_that_no_peer_heard_from_are_noticed() {
     }
     assert!(world.node(2).disk[&0].log.len() < committed.len());
     world.run(3000);
-    assert!(!world.serves(0), "known bug: it serves without its last commits");
+    assert!(world.serves(0));
 }
 
 #[test]

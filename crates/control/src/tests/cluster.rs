@@ -1,6 +1,6 @@
 //! The harness. Each node has a runtime of its own, and dropping that is its crash.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 use braidstream_cluster::{Lineage, LineageId, Map, Vitals};
 use braidstream_config::{ClusterId, Config, Member, Route};
 use braidstream_peer::{Proxy, Side, Trouble};
-use braidstream_replication::{Incarnation, NodeId};
+use braidstream_replication::{HeardMarks, Incarnation, NodeId};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 
 use crate::host::MemoryRecord;
-use crate::{Control, Error, Intent, LogMarks, Remains, RequestError, Service, prepare_recovery};
+use crate::{Control, Error, Evidence, Intent, Remains, RequestError, Service, prepare_recovery};
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
 /// Long enough for several elections, when a test expects none to succeed.
@@ -27,8 +28,10 @@ pub struct Cluster {
     /// Otherwise every start follows a reboot. See also [`Self::trust_boot_records`].
     pub keeps_boot_records: bool,
     pub boot_records: BTreeMap<NodeId, Arc<MemoryRecord>>,
-    /// What each node is started with.
-    pub marks: LogMarks,
+    /// What each node's vitals say that it has heard of its peers.
+    pub marks: Arc<Mutex<BTreeMap<NodeId, HeardMarks>>>,
+    /// The nodes whose hypervisors say that they have been restored.
+    pub restored: Arc<Mutex<BTreeSet<NodeId>>>,
     running: BTreeMap<NodeId, (Runtime, Control)>,
     proxies: BTreeMap<(NodeId, NodeId), Proxy>,
     is_founded: bool,
@@ -90,7 +93,8 @@ impl Cluster {
             configs,
             keeps_boot_records: false,
             boot_records: BTreeMap::new(),
-            marks: LogMarks::default(),
+            marks: Arc::default(),
+            restored: Arc::default(),
             running,
             proxies,
             is_founded: false,
@@ -132,12 +136,14 @@ impl Cluster {
             self.boot_records.remove(&id);
         }
         let runtime = runtime();
+        let (marks, restored) = (self.marks.clone(), self.restored.clone());
+        let was_restored = move || restored.lock().contains(&id);
         let control = runtime.block_on(Control::start(
             &self.configs[id as usize],
             "test",
             Default::default(),
             self.boot_records.entry(id).or_default().clone(),
-            self.marks.clone(),
+            Evidence { was_restored: Some(Arc::new(was_restored)), ..Evidence::default() },
         ))?;
         let (ticked, others) = (control.clone(), self.configs.len() as NodeId);
         runtime.spawn(async move {
@@ -149,6 +155,7 @@ impl Cluster {
                 ticked.set_vitals(Vitals {
                     loaded: true,
                     links_up,
+                    marks: marks.lock().get(&id).cloned().unwrap_or_default(),
                     space,
                     map_version,
                     ..Vitals::default()

@@ -3,20 +3,16 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::thread::sleep;
-use std::time::Instant;
 
-use braidstream_replication::NodeId;
 use braidstream_replication::wire::LogMark;
+use braidstream_replication::{Incarnation, NodeId};
 use openraft::{BasicNode, EntryPayload, Membership};
 
-use super::cluster::{A_WHILE, Cluster, PATIENCE, eventually};
+use super::cluster::{A_WHILE, Cluster, eventually};
 use crate::host::BootRecord;
 use crate::storage::{Change, Stored};
 use crate::types::{Ballot, Entry, LogId, Vote};
 use crate::{Control, Error};
-
-/// The length of a node's log of data, by its boot record.
-const RECORDED: u64 = 1000;
 
 /// Commits an entry on a bare majority, makes one of those voters forget it, and leaves that
 /// voter with the ones that never had it. Together they are a majority too.
@@ -418,9 +414,7 @@ fn a_reverted_voter_that_no_live_node_heard_from_loses_no_entry() {
 }
 
 /// Node 1's process is the snapshot. A twin with its disk and boot record is what the revert undoes.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_voter_that_is_reverted_as_it_runs_loses_no_entry() {
+fn a_voter_is_reverted_as_it_runs(show: impl FnOnce(&Cluster, Incarnation)) {
     const TWIN: NodeId = 3;
     let mut cluster = Cluster::new(3, 1);
     cluster.trust_boot_records();
@@ -437,19 +431,50 @@ fn a_voter_that_is_reverted_as_it_runs_loses_no_entry() {
     cluster.copy_folder(1, TWIN);
     let record = cluster.boot_records[&1].read();
     cluster.boot_records.entry(TWIN).or_default().write(&record);
-    cluster.configs[0].routes[1].control = Some(twins_port.into());
+    let route = cluster.configs[0].routes[1].control.replace(twins_port.into());
     let registered = cluster.start_all([0, TWIN])[0];
     cluster.kill_at_once(&[0, TWIN]);
 
-    let mark = LogMark { incarnation, position: RECORDED + 1 };
-    cluster.control(2).set_heard_marks([(1, mark)].into());
+    show(&cluster, incarnation);
+    // For node 2's next vitals.
+    sleep(A_WHILE / 3);
     cluster.heal();
-    let end = Instant::now() + PATIENCE;
-    while Instant::now() < end {
-        let has_lost_it = cluster.on(2, Control::cancel_moves).is_ok()
-            && cluster.incarnation_seen(2, 0) != registered;
-        assert!(!has_lost_it, "known bug: the map has gone back");
-        sleep(A_WHILE / 10);
+    assert_eq!(cluster.on(1, Control::failed), Error::Reverted);
+    sleep(A_WHILE);
+    assert!(!cluster.is_leading(2), "elected without the entry");
+
+    // Not even a trusted boot record lets the next process resume.
+    cluster.kill(1);
+    cluster.restored.lock().clear();
+    cluster.start(1);
+    sleep(A_WHILE * 3);
+    assert!(!(1..3).any(|id| cluster.is_leading(id)), "elected without the entry");
+    cluster.configs[0].routes[1].control = route;
+    cluster.start(0);
+    assert!(cluster.registered(1) > registered);
+}
+
+#[test]
+fn a_voter_that_is_reverted_as_it_runs_loses_no_entry() {
+    a_voter_is_reverted_as_it_runs(|cluster, incarnation| {
+        cluster.marks.lock().insert(2, [(1, LogMark { incarnation, position: 1 })].into());
+    });
+}
+
+#[test]
+fn a_voter_that_its_hypervisor_has_restored_loses_no_entry() {
+    a_voter_is_reverted_as_it_runs(|cluster, _| cluster.restored.lock().extend([1]));
+}
+
+#[test]
+fn a_mark_that_a_voter_has_told_does_not_stop_it() {
+    let mut cluster = Cluster::new(2, 0);
+    let incarnation = cluster.start_all(0..2)[1];
+    cluster.control(1).set_told_position(7);
+    cluster.marks.lock().insert(0, [(1, LogMark { incarnation, position: 7 })].into());
+    sleep(A_WHILE / 3);
+    for id in 0..2 {
+        cluster.commit_something(id);
     }
 }
 

@@ -21,7 +21,7 @@ fn a_note_that_a_later_one_has_overtaken_is_dropped() {
         let (old, new) = (admission.dial(1).await.unwrap().0, admission.dial(1).await.unwrap().0);
         // The numbers are beyond those of the node's own calls.
         for (mut stream, call, note) in [(new, u64::MAX, "second"), (old, u64::MAX - 1, "first")] {
-            let request = admission.seal(call, Request::Broadcast(vec![note.into()]));
+            let request = admission.seal(1, call, Request::Broadcast(vec![note.into()])).unwrap();
             framing::write(&mut stream, &request).await.unwrap();
             framing::read::<Envelope<Reply>>(&mut stream).await.ok();
         }

@@ -200,9 +200,11 @@ impl<T: Table> Node<T> {
         self.replicator.restore_marks(predecessor, heard);
     }
 
-    /// See [`Replicator::handle_relayed_mark`].
-    pub fn handle_relayed_mark(&mut self, mark: LogMark) {
-        self.replicator.handle_relayed_mark(mark);
+    /// See [`Replicator::handle_relayed_marks`].
+    pub fn handle_relayed_marks(&mut self, marks: Vec<LogMark>) {
+        self.replicator.handle_relayed_marks(marks);
+        // An election may be waiting to hear of this.
+        self.vitals_due = self.vitals_due.min(self.now);
     }
 
     /// Deals with all that has happened. Call it whenever the host has something new, and at
@@ -268,7 +270,6 @@ impl<T: Table> Node<T> {
 
         if let Some(proven) = self.replicator.poll_proofs().map(bitmap_of) {
             self.proofs.bitmap = proven;
-            self.proofs.since = self.replicator.proven_since();
             self.proofs.idle = bitmap_of(self.replicator.idle_copies());
             host.save_proofs(&self.proofs);
         }
@@ -349,8 +350,7 @@ impl<T: Table> Node<T> {
         });
         self.outbox.lock().inlet = Some(store.inlet());
         self.proofs.keep_for_log(store.origin());
-        self.replicator
-            .restore_proofs(self.proofs.since, |partition| self.proofs.contains(partition));
+        self.replicator.restore_proofs(|partition| self.proofs.contains(partition));
         self.replicator.handle_loaded(copies.collect());
         self.synced_position = store.synced();
         self.replicator.note_loaded_position(self.synced_position);
@@ -504,6 +504,7 @@ impl<T: Table> Node<T> {
             loaded: self.replicator.is_loaded(),
             stopping: self.is_stopping,
             marks: self.untold_marks(&links_up),
+            checked_marks: Some(self.replicator.checked_marks().into()),
             links_up,
             space: self.space(),
             clocks: Some(self.time.report()),

@@ -79,8 +79,13 @@ impl Journal {
     /// Does `work` once everything appended so far is synced.
     #[inline(always)]
     pub fn after_sync(&mut self, work: AfterSync) {
-        let batch = self.last_issued + u64::from(!self.open_batch.is_empty());
-        self.waiting.push_back((batch, work));
+        self.waiting.push_back((self.last_batch(), work));
+    }
+
+    /// The batch that has the last entry so far.
+    #[inline(always)]
+    pub fn last_batch(&self) -> u64 {
+        self.last_issued + u64::from(!self.open_batch.is_empty())
     }
 
     pub fn backlog_bytes(&self) -> usize {

@@ -3,11 +3,10 @@
 //!
 //! Each node tells its peers how far its log is synced, and they tell its next process.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::Replicator;
 use super::journaling::AfterSync;
-use crate::copy::Copy;
 use crate::entry::Entry;
 use crate::wire::{EndReason, LinkMessage, LogMark};
 use crate::{Event, FIRST_OBSERVER_ID, Incarnation, LinkId, Millis, NodeId, State};
@@ -22,14 +21,11 @@ pub type HeardMarks = BTreeMap<NodeId, LogMark>;
 
 #[derive(Default)]
 pub(super) struct LogMarks {
-    /// The incarnation that this one replaced. An earlier one's mark can only void proofs.
+    /// The incarnation that this one replaced. An earlier one's mark may be of a disk that has been
+    /// replaced and refilled since, whose log is rightly shorter.
     predecessor: Incarnation,
-    /// The marks from before this one may be of a disk that has been replaced and refilled since.
-    pub(super) proven_since: Incarnation,
     /// The furthest that a peer has heard of the predecessor's log.
     expected: u64,
-    /// The furthest marks that can only void proofs. Which of them count is known only with the log.
-    refutations: BTreeMap<Incarnation, u64>,
     /// Where the log ended when it was loaded.
     found: Option<u64>,
     /// The position in this incarnation's last mark, the batch that it covers, and when it was made.
@@ -38,8 +34,10 @@ pub(super) struct LogMarks {
     is_repaired: bool,
     is_reverted: bool,
     heard: HeardMarks,
-    /// The peers that have said what they heard of this node.
-    asked: BTreeSet<NodeId>,
+    /// The last marks that a Raft leader has passed on.
+    relayed: Vec<LogMark>,
+    /// Until this batch is synced, answers from before an accusation have yet to be replaced.
+    accused_in: u64,
 }
 
 impl<S: State> Replicator<S> {
@@ -66,8 +64,6 @@ impl<S: State> Replicator<S> {
         marks.found = Some(position);
         if position < marks.expected {
             self.mark_copies_gone_back();
-        } else if marks.refutations.range(marks.proven_since..).any(|(_, &it)| position < it) {
-            self.void_inherited_proofs();
         }
     }
 
@@ -86,8 +82,8 @@ impl<S: State> Replicator<S> {
     }
 
     /// A folder that has gone back gets no mark, since the right one may yet be put in its place.
-    /// So the peer must first have had its say.
-    fn send_mark(&mut self, id: LinkId) {
+    /// So the peer must first have had its say, which comes before its first map version.
+    pub(super) fn send_mark(&mut self, id: LinkId) {
         let LogMarks { told: Some((position, ..)), is_repaired: true, .. } = self.log_marks else {
             return;
         };
@@ -111,59 +107,40 @@ impl<S: State> Replicator<S> {
 
     pub(super) fn handle_returned_mark(&mut self, link: LinkId, mark: LogMark) {
         if self.member_on(link).is_some() {
-            self.compare_with_mark(mark, mark.incarnation == self.log_marks.predecessor);
+            self.compare_with_mark(mark);
         }
     }
 
-    /// Takes a mark of this node that a Raft leader has passed on. The node voids the proofs that the
-    /// leader would, so that they stay void when both the leader and the peer are gone.
-    pub fn handle_relayed_mark(&mut self, mark: LogMark) {
-        self.compare_with_mark(mark, false);
+    /// Takes the marks of this node that a Raft leader has passed on. They accuse as a link's do.
+    pub fn handle_relayed_marks(&mut self, marks: Vec<LogMark>) {
+        marks.iter().for_each(|&mark| self.compare_with_mark(mark));
+        self.log_marks.relayed = marks;
     }
 
-    fn compare_with_mark(&mut self, mark: LogMark, accuses_copies: bool) {
+    /// The relayed marks that this node's answers in elections have taken into account, once the
+    /// host has passed on all the reports that are due.
+    pub fn checked_marks(&self) -> &[LogMark] {
+        let marks = &self.log_marks;
+        let is_done = !marks.is_reverted && self.journal.last_synced >= marks.accused_in;
+        if is_done { &marks.relayed } else { &[] }
+    }
+
+    /// The position in the last mark of this process. No peer can have heard more from it.
+    pub fn told_position(&self) -> u64 {
+        self.log_marks.told.map_or(0, |(position, ..)| position)
+    }
+
+    fn compare_with_mark(&mut self, mark: LogMark) {
         let marks = &mut self.log_marks;
         if mark.incarnation == self.identity.incarnation {
             marks.is_reverted |= marks.told.is_some_and(|(told, ..)| told < mark.position);
-            return;
+        } else if mark.incarnation == marks.predecessor {
+            let news = marks.expected..mark.position;
+            marks.expected = mark.position.max(marks.expected);
+            if marks.found.is_some_and(|found| news.contains(&found)) {
+                self.mark_copies_gone_back();
+            }
         }
-        let expected = if accuses_copies {
-            &mut marks.expected
-        } else {
-            marks.refutations.entry(mark.incarnation).or_default()
-        };
-        let news = *expected..mark.position;
-        *expected = mark.position.max(*expected);
-        match marks.found.is_some_and(|found| news.contains(&found)) {
-            true if accuses_copies => self.mark_copies_gone_back(),
-            true if mark.incarnation >= marks.proven_since => self.void_inherited_proofs(),
-            _ => {}
-        }
-    }
-
-    /// A peer returns its mark, if it has one, before its first map version.
-    pub(super) fn note_first_map_version(&mut self, link: LinkId) {
-        self.send_mark(link);
-        if self.member_on(link).is_some_and(|peer| self.log_marks.asked.insert(peer)) {
-            self.answer_elections_again();
-        }
-    }
-
-    /// See [`Position::unasked`](crate::Position::unasked).
-    pub(super) fn unasked(&self, copy: &Copy<S>) -> u16 {
-        let is_unasked = |node| {
-            !copy.has_caught_up
-                && node != self.identity.node
-                && !self.log_marks.asked.contains(&node)
-        };
-        (0..).zip(&copy.assignment.copies).map(|(at, &it)| u16::from(is_unasked(it)) << at).sum()
-    }
-
-    /// See [`Position::inherited`](crate::Position::inherited).
-    pub(super) fn inherited_proof(&self, copy: &Copy<S>) -> Option<LogMark> {
-        let LogMarks { proven_since: incarnation, found, .. } = self.log_marks;
-        (copy.is_proven && !copy.has_caught_up)
-            .then(|| LogMark { incarnation, position: found.unwrap_or(0) })
     }
 
     fn mark_copies_gone_back(&mut self) {
@@ -179,10 +156,7 @@ impl<S: State> Replicator<S> {
             // An acknowledgement that waits for its sync would prove it, and leave it unrepaired.
             self.close_inbound(partition, EndReason::Superseded);
         }
-        self.void_inherited_proofs();
-    }
-
-    fn void_inherited_proofs(&mut self) {
+        self.log_marks.accused_in = self.journal.last_batch();
         self.copies.iter_mut().for_each(|copy| copy.is_proven &= copy.has_caught_up);
         self.have_proofs_changed = true;
         self.answer_elections_again();

@@ -1,15 +1,13 @@
 //! Passes on from one process to the next which copies are proven (rule F9).
 
 use super::Replicator;
-use crate::{Incarnation, PartitionId, State};
+use crate::{PartitionId, State};
 
 impl<S: State> Replicator<S> {
     /// Call it before [`handle_loaded`](Self::handle_loaded), with the copies that were proven when
-    /// the last incarnation ended, and [since when](Self::proven_since). The journal must have all
-    /// that this incarnation synced.
-    pub fn restore_proofs(&mut self, since: Incarnation, is_proven: impl Fn(PartitionId) -> bool) {
+    /// the last incarnation ended. The journal must have all that this incarnation synced.
+    pub fn restore_proofs(&mut self, is_proven: impl Fn(PartitionId) -> bool) {
         assert!(!self.is_loaded);
-        self.log_marks.proven_since = since;
         for (partition, copy) in self.partitions().zip(&mut self.copies) {
             copy.is_proven = is_proven(partition);
         }
@@ -33,14 +31,6 @@ impl<S: State> Replicator<S> {
     pub fn poll_proofs(&mut self) -> Option<impl Iterator<Item = PartitionId>> {
         std::mem::take(&mut self.have_proofs_changed)
             .then(|| self.partitions().filter(|&partition| self.copy(partition).is_proven))
-    }
-
-    /// No proof was earned before this incarnation, so what an earlier one synced refutes none (F10).
-    pub fn proven_since(&self) -> Incarnation {
-        match self.copies.iter().any(|copy| self.inherited_proof(copy).is_some()) {
-            true => self.log_marks.proven_since,
-            false => self.identity.incarnation,
-        }
     }
 
     /// The copies that this incarnation has kept, and has acknowledged nothing of. When that ends

@@ -7,8 +7,8 @@ use crate::entry::Entry;
 use crate::record::Record;
 use crate::wire::EndReason;
 use crate::{
-    Appointment, Assignment, Epoch, Event, FIRST_OBSERVER_ID, HistoryId, PartitionId, Position,
-    Report, State, StoredCopy,
+    Appointment, Assignment, Epoch, Event, FIRST_OBSERVER_ID, HistoryId, PartitionId, Report,
+    State, StoredCopy,
 };
 
 impl<S: State> Replicator<S> {
@@ -90,8 +90,7 @@ impl<S: State> Replicator<S> {
     pub(super) fn answer_election(&mut self, partition: PartitionId, epoch: Epoch) {
         let copy = self.copy(partition);
         if copy.stored.promised == epoch && copy.assignment.active.is_none() {
-            let (unasked, inherited) = (self.unasked(copy), self.inherited_proof(copy));
-            let position = Position { unasked, inherited, ..copy.position() };
+            let position = copy.position();
             self.events.push_back(Event::Report(partition, Report::Position(epoch, position)));
         }
     }

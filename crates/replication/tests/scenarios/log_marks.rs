@@ -8,13 +8,8 @@ const LOADED: u64 = 100;
 
 /// Node 1 has restarted with its proofs, and has yet to hear from an active.
 fn restarted() -> (Cluster, LogMark) {
-    restarted_after(1)
-}
-
-/// The proofs had been handed on this many times before.
-fn restarted_after(handovers: u64) -> (Cluster, LogMark) {
     let (mut cluster, mark) = loading();
-    finish_loading(&mut cluster, mark.incarnation - handovers);
+    finish_loading(&mut cluster);
     (cluster, mark)
 }
 
@@ -29,8 +24,8 @@ fn loading() -> (Cluster, LogMark) {
     (cluster, LogMark { incarnation, position: LOADED + 1 })
 }
 
-fn finish_loading(cluster: &mut Cluster, proven_since: u64) {
-    cluster.node(1).replicator.restore_proofs(proven_since, |_| true);
+fn finish_loading(cluster: &mut Cluster) {
+    cluster.node(1).replicator.restore_proofs(|_| true);
     cluster.node(1).load();
     cluster.node(1).replicator.note_loaded_position(LOADED);
     cluster.run(100);
@@ -45,11 +40,7 @@ fn tell(cluster: &mut Cluster, mark: LogMark) {
 fn a_copy_has_gone_back_only_if_its_predecessor_had_got_further() {
     let (mut cluster, mark) = restarted();
     tell(&mut cluster, LogMark { position: LOADED, ..mark });
-    let earlier = LogMark { incarnation: mark.incarnation - 1, ..mark };
-    tell(&mut cluster, LogMark { position: LOADED, ..earlier });
     assert!(cluster.answer(1, 0).is_some_and(|it| it.proven && !it.gone_back));
-    tell(&mut cluster, earlier);
-    assert!(cluster.answer(1, 0).is_some_and(|it| !it.proven && !it.gone_back));
     tell(&mut cluster, mark);
     assert!(cluster.answer(1, 0).is_some_and(|it| !it.proven && it.gone_back));
     cluster.restart(1);
@@ -58,31 +49,38 @@ fn a_copy_has_gone_back_only_if_its_predecessor_had_got_further() {
 
 #[test]
 fn a_mark_of_a_former_disk_voids_no_proof() {
-    let (mut cluster, mark) = restarted_after(0);
+    let (mut cluster, mark) = restarted();
     tell(&mut cluster, LogMark { incarnation: mark.incarnation - 1, ..mark });
     assert!(cluster.answer(1, 0).unwrap().proven);
 }
 
 #[test]
-fn a_mark_that_comes_during_the_load_voids_proofs_unless_it_is_of_a_former_disk() {
+fn a_mark_that_comes_during_the_load_accuses_unless_it_is_of_a_former_disk() {
     for is_of_a_former_disk in [false, true] {
         let (mut cluster, mark) = loading();
-        let earlier = LogMark { incarnation: mark.incarnation - 1, ..mark };
+        let incarnation = mark.incarnation - u64::from(is_of_a_former_disk);
         cluster.run(100);
-        tell(&mut cluster, earlier);
-        finish_loading(&mut cluster, earlier.incarnation + u64::from(is_of_a_former_disk));
-        assert_eq!(cluster.answer(1, 0).unwrap().proven, is_of_a_former_disk);
+        tell(&mut cluster, LogMark { incarnation, ..mark });
+        finish_loading(&mut cluster);
+        let answer = cluster.answer(1, 0).unwrap();
+        assert_eq!((answer.proven, answer.gone_back), (is_of_a_former_disk, !is_of_a_former_disk));
     }
 }
 
 #[test]
-fn a_relayed_mark_voids_the_proofs_that_it_refutes() {
+fn a_relayed_mark_accuses_and_is_checked_only_once_the_answer_says_so() {
     let (mut cluster, mark) = restarted();
-    for (position, is_proven) in [(LOADED, true), (LOADED + 1, false)] {
-        cluster.node(1).replicator.handle_relayed_mark(LogMark { position, ..mark });
-        cluster.run(100);
-        assert_eq!(cluster.answer(1, 0).unwrap().proven, is_proven);
-    }
+    let harmless = LogMark { position: LOADED, ..mark };
+    cluster.node(1).is_disk_stalled = true;
+    cluster.node(1).replicator.handle_relayed_marks(vec![harmless]);
+    assert_eq!(cluster.on(1).checked_marks(), [harmless]);
+    cluster.node(1).replicator.handle_relayed_marks(vec![mark]);
+    cluster.run(100);
+    assert!(cluster.answer(1, 0).unwrap().proven && cluster.on(1).checked_marks().is_empty());
+    cluster.node(1).is_disk_stalled = false;
+    cluster.run(100);
+    assert!(cluster.answer(1, 0).is_some_and(|it| !it.proven && it.gone_back));
+    assert_eq!(cluster.on(1).checked_marks(), [mark]);
 }
 
 #[test]
@@ -91,30 +89,17 @@ fn a_relayed_mark_shows_a_process_that_it_was_reverted_while_it_ran() {
     let incarnation = cluster.node(1).identity.incarnation;
     cluster.node(1).replicator.share_log_position(LOADED);
     for (position, is_reverted) in [(LOADED, false), (LOADED + 1, true)] {
-        cluster.node(1).replicator.handle_relayed_mark(LogMark { incarnation, position });
+        cluster.node(1).replicator.handle_relayed_marks(vec![LogMark { incarnation, position }]);
         assert_eq!(cluster.on(1).is_reverted(), is_reverted);
+        assert_eq!(cluster.on(1).checked_marks().is_empty(), is_reverted);
     }
 }
 
 #[test]
-fn an_answer_says_what_its_inherited_proof_rests_on() {
-    let (mut cluster, mark) = restarted_after(0);
-    assert_eq!(cluster.answer(1, 0).unwrap().inherited, Some(LogMark { position: LOADED, ..mark }));
-    assert_eq!(cluster.on(1).proven_since(), mark.incarnation);
+fn an_answer_says_what_its_copy_knows_to_be_committed() {
+    let (cluster, _) = restarted();
     let active = cluster.answer(0, 0).unwrap();
-    assert_eq!((active.inherited, active.committed), (None, active.rank()));
-    cluster.appoint(0, 0);
-    cluster.settle();
-    assert_eq!(cluster.on(1).proven_since(), cluster.node(1).identity.incarnation);
-}
-
-#[test]
-fn an_answer_names_the_peers_that_have_yet_to_say_what_they_heard() {
-    let (mut cluster, _) = restarted();
-    assert_eq!(cluster.answer(1, 0).unwrap().unasked, 0b101);
-    cluster.node(2).replicator.announce_map_version(1, |_| false);
-    cluster.run(100);
-    assert_eq!(cluster.answer(1, 0).unwrap().unasked, 0b001);
+    assert_eq!(active.committed, active.rank());
 }
 
 #[test]

@@ -32,8 +32,6 @@ enum Slot {
     SyncMark,
     Proofs,
     SetAside,
-    /// It only rises, and too low a number is safe. So it may be missing, or lag behind the proofs.
-    ProvenSince,
 }
 
 impl Slot {
@@ -54,17 +52,19 @@ pub struct DiskRecord {
 
 impl DiskRecord {
     /// A failure stops nothing, or any user who fills `/dev/shm` could stop the node.
-    pub fn open(folder: &Path, config: &Config) -> Self {
-        Self::try_open(folder, config).unwrap_or_else(|error| {
+    ///
+    /// A record that was written in another `vm_generation` has come back with a snapshot, and is empty.
+    pub fn open(folder: &Path, config: &Config, vm_generation: Option<u64>) -> Self {
+        Self::try_open(folder, config, vm_generation).unwrap_or_else(|error| {
             let folder = folder.display();
             tracing::warn!(
-                "a restart will leave the copies unproven, since {folder} cannot be used: {error:#}"
+                "a restart will count as a reboot, since {folder} cannot be used: {error:#}"
             );
             Self::default()
         })
     }
 
-    fn try_open(folder: &Path, config: &Config) -> Result<Self> {
+    fn try_open(folder: &Path, config: &Config, vm_generation: Option<u64>) -> Result<Self> {
         let records = BootRecords::open(folder)?;
         // A drill on the same machine differs from its original only in its addresses.
         let address = crc_fast::crc32_iscsi(config.me().control.to_string().as_bytes());
@@ -77,6 +77,7 @@ impl DiskRecord {
         let metadata = file.metadata()?;
         let created = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let id = format!("{VERSION} {} {}", metadata.ino(), created.unwrap_or_default().as_nanos());
+        let id = vm_generation.iter().fold(id, |id, it| format!("{id} {it}"));
         let file_id = crc_fast::crc32_iscsi(id.as_bytes());
         Ok(Self { file: Some(file), file_id, ..Self::default() })
     }
@@ -108,11 +109,9 @@ impl DiskRecord {
         let bytes = self.read_slot(Slot::Proofs)?;
         let (log_origin, rest) = bytes.split_first_chunk()?;
         let (succession_origin, bitmap) = rest.split_first_chunk()?;
-        let since = self.read_slot(Slot::ProvenSince).and_then(|it| it.try_into().ok());
         Some(Proofs {
             log_origin: u64::from_le_bytes(*log_origin),
             succession_origin: u64::from_le_bytes(*succession_origin),
-            since: since.map_or(0, u64::from_le_bytes),
             bitmap: bitmap.into(),
             idle: Vec::new(),
         })
@@ -121,7 +120,6 @@ impl DiskRecord {
     pub fn save_proofs(&self, proofs: &Proofs) {
         let origins = [proofs.log_origin, proofs.succession_origin].map(u64::to_le_bytes);
         self.write_slot(Slot::Proofs, &[origins.as_flattened(), &proofs.bitmap].concat());
-        self.write_slot(Slot::ProvenSince, &proofs.since.to_le_bytes());
         if let Some(set_aside) = self.set_aside() {
             self.save_set_aside(set_aside.narrowed(proofs));
         }
@@ -185,8 +183,12 @@ mod tests {
     const MARK: SyncMark = SyncMark { origin: 1, run: 2, position: 3 };
 
     fn open(folder: &TempDir, port: u16) -> DiskRecord {
+        open_in_generation(folder, port, 1)
+    }
+
+    fn open_in_generation(folder: &TempDir, port: u16, generation: u64) -> DiskRecord {
         let founders = vec![Member::at(0, Address::loopback(port)).unwrap()];
-        DiskRecord::open(folder.path(), &Config::new(ClusterId(1), 0, founders))
+        DiskRecord::open(folder.path(), &Config::new(ClusterId(1), 0, founders), Some(generation))
     }
 
     fn saved() -> (TempDir, PathBuf) {
@@ -199,13 +201,8 @@ mod tests {
     #[test]
     fn only_the_next_process_at_the_same_address_gets_the_record() {
         let (folder, _) = saved();
-        let proofs = Proofs {
-            log_origin: 1,
-            succession_origin: 2,
-            since: 3,
-            bitmap: vec![5; 2048],
-            idle: vec![],
-        };
+        let proofs =
+            Proofs { log_origin: 1, succession_origin: 2, bitmap: vec![5; 2048], idle: vec![] };
         let first = open(&folder, 1);
         first.save_proofs(&proofs);
         let clone = open(&folder, 1);
@@ -222,6 +219,12 @@ mod tests {
         fs::copy(&path, folder.path().join("copy")).unwrap();
         fs::rename(folder.path().join("copy"), path).unwrap();
         assert_eq!(open(&folder, 1).sync_mark(), None);
+    }
+
+    #[test]
+    fn a_record_from_before_a_restore_of_the_machine_proves_nothing() {
+        let (folder, _) = saved();
+        assert_eq!(open_in_generation(&folder, 1, 2).sync_mark(), None);
     }
 
     #[test]

@@ -20,7 +20,6 @@ pub struct Copy {
     pub committed: usize,
     pub proven: bool,
     pub inherited: Option<LogMark>,
-    pub unasked: u16,
     pub damaged: bool,
     pub gone_back: bool,
     pub state_failed: bool,
@@ -30,6 +29,8 @@ pub struct Copy {
 pub struct Node {
     pub disk: Disk,
     pub marks: HeardMarks,
+    /// Its data path is yet to be given the relayed marks.
+    pub is_behind_on_marks: bool,
     pub process: Option<Process>,
 }
 
@@ -44,6 +45,7 @@ pub struct Process {
     pub reporter: Option<Reporter>,
     pub next_heartbeat: Millis,
     pub stopping: bool,
+    pub checked_marks: Vec<LogMark>,
     pub terms: BTreeMap<PartitionId, Term>,
 }
 
@@ -65,7 +67,6 @@ impl Copy {
             committed: (committed.last().copied().unwrap_or(0), committed.len() as u64),
             proven: self.proven,
             inherited: self.inherited,
-            unasked: self.unasked,
             damaged: self.damaged,
             gone_back: self.gone_back,
             state_failed: self.state_failed,
@@ -89,14 +90,19 @@ impl Copy {
 }
 
 impl Node {
-    pub fn handle_relayed_mark(&mut self, mark: LogMark) {
-        let own = self.process.as_ref().map_or(0, |it| it.incarnation);
-        for copy in self.disk.values_mut() {
-            copy.proven &= !copy.inherited.is_some_and(|found| {
-                (found.incarnation..own).contains(&mark.incarnation)
-                    && mark.position > found.position
-            });
+    /// Every log of this model is at position 0, so any later mark shows that it has gone back.
+    pub fn handle_relayed_marks(&mut self, marks: Vec<LogMark>) {
+        let Some(process) = self.process.as_mut().filter(|_| !self.is_behind_on_marks) else {
+            return;
+        };
+        for mark in marks.iter().filter(|it| it.position > 0) {
+            if mark.incarnation == process.incarnation {
+                self.process = None;
+                return;
+            }
+            self.disk.values_mut().for_each(|copy| copy.gone_back |= !copy.proven);
         }
+        process.checked_marks = marks;
     }
 
     /// Acts on the node's map by itself: drops the copy, answers the election, or takes office.

@@ -99,6 +99,7 @@ impl World {
             stopping,
             links_up,
             marks,
+            checked_marks: Some(process.checked_marks.clone()),
             lag_ms,
             delays,
             load,
@@ -118,8 +119,8 @@ impl World {
                 reporter.handle_reply(self.controller.handle_heartbeat(heartbeat, self.now));
             }
         }
-        for mark in reporter.take_relayed_marks() {
-            self.node(node).handle_relayed_mark(mark);
+        if let Some(marks) = reporter.take_relayed_marks() {
+            self.node(node).handle_relayed_marks(marks);
         }
     }
 
