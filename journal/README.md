@@ -34,6 +34,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [recover-command](recover-command.md) | What `move` and `recover` confirm, and how backups follow a lineage |
 | | [upgrade-command](upgrade-command.md) | Why folders of earlier releases serve only after a command |
 | | [restarts-on-the-same-boot](restarts-on-the-same-boot.md) | A restart with no reboot is like a pause |
+| | [trusting-the-boot-record](trusting-the-boot-record.md) | Why that now takes a setting or an operator's word, and what shows a revert |
 | | [forced-leases](forced-leases.md) | A forced election outwaits the old active |
 | | [old-machines](old-machines.md), [two-old-disks](two-old-disks.md), [heard-marks](heard-marks.md) | What no node can tell apart, and what it can |
 | | [bad-blocks](bad-blocks.md) | A bad block costs at most its own keys |

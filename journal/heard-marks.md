@@ -1,6 +1,6 @@
 # Peers remember how far a log had got (rule F10)
 
-Models did all of this work.
+This describes 0.7.0. The parts that only voided proofs, and the wait of 3 s, [have since gone](trusting-the-boot-record.md). Models did all of this work.
 
 ## The problem
 
@@ -31,10 +31,9 @@ A copy of the mark on a second disk needs a second disk. The peers are one.
 
 ## What is left
 
-- **No peer that is up has heard from the node since its snapshot.** Those that are up then have the very bytes of a run in which the node stopped at its snapshot, and must serve in that one.
+- **Two old disks of three, of which no peer that is up has heard more.** All three then have the very bytes of a run in which they lost power at the snapshots, and must serve in that one.
   The two intervals widen this by 10 to 100 ms, or by about a second for a peer that has stopped too. With a fixed 100 ms, the first tester's script fitted in that window in two runs of five.
-- After a reboot of all, a peer that has no link for 3 s tells too late. So does one that misses a whole incarnation of the node.
-- A process that is reverted as it runs and has no links gets its mark from the Raft leader, [which may be too late](bugs/new-revert-beside-an-unlinked-active.md).
-- A [reverted voter](bugs/new-reverted-voter-resumes.md) can still lose an entry of the map that only dead nodes have seen, if no peer that answers has a later mark of it, or if its process runs on.
+  A peer that misses a whole incarnation of the node has no mark that counts.
+- [A process that is reverted as it runs](trusting-the-boot-record.md#a-process-that-is-reverted-as-it-runs), where nothing shows that.
 
-The first and the last two have tests that are expected to fail.
+We first gave this proof for one reverted machine too. There it assumed that two restarted nodes must serve without the third, which was our own choice.

@@ -57,4 +57,4 @@ This is the last row of [two old disks](two-old-disks.md), for voters. With thre
 Such a cluster is promised only one old disk at a time. The story expects more if there is a non-voter, and does not check that one ran. The simulator has no writes, so it shows only the lost map.
 
 With five copies the four [wait](bugs/x08-four-do-not-wait-for-the-fifth.md). `two_old_voters_of_five_lose_no_entry_with_five_copies` passes,
-and the same steps are expected to fail in `two_old_voters_of_five_lose_no_entry_with_three_copies`.
+and the same steps failed with three copies, until [the four waited there too](trusting-the-boot-record.md).

@@ -1,6 +1,6 @@
 # Five copies, and two old disks (rules F4 and F5)
 
-This describes 0.6.0, which left the last row open. That row [now waits too](bugs/x08-four-do-not-wait-for-the-fifth.md): we were wrong to put a promise of service before a sale. Models did all of this work.
+This describes 0.6.0, which left the last row open. That row [now waits too](bugs/x08-four-do-not-wait-for-the-fifth.md): we were wrong to put a promise of service before a sale. The voters [now wait with three copies too](trusting-the-boot-record.md). Models did all of this work.
 
 ## The problem
 

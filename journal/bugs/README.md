@@ -17,15 +17,15 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Partly fixed | [In an outage, BullMQ fails jobs that succeeded, and its workers stop](new-bullmq-fails-good-jobs.md) |
 | 1 | Fixed | [One bad sector with keys and their index cost a whole copy](new-sector-with-keys-and-index.md) |
 | 1 | Fixed | [A clock that was a little behind stayed a guess](new-right-clock-stays-a-guess.md) |
-| 1 | Partly fixed | [A restart of the only witness let a reverted machine sell again](new-restart-drops-heard-marks.md) |
+| 1 | Fixed | [A restart of the only witness let a reverted machine sell again](new-restart-drops-heard-marks.md) |
 | 1 | Fixed | [An old answer took a peer's right clock forward](new-old-answer-takes-a-peer-forward.md) |
 | 1 | Fixed | [`mend` gave up keys beside a node that had just started](new-mend-misses-a-starting-node.md) |
 | 1 | Fixed | [Hidden channels count toward a user's limit](new-hidden-channels-count.md) |
 | 1 | A limit | [Rebooted machines followed the first running clock that they heard](new-guesses-follow-the-first-survivor.md) |
 | 1 | Fixed | [A start that could not read its journal emptied a durable table](new-durable-table-emptied-at-a-start.md) |
-| 1 | Partly fixed | [A reverted machine sold seats again beside an active without links](new-revert-beside-an-unlinked-active.md) |
+| 1 | Fixed | [A reverted machine sold seats again beside an active without links](new-revert-beside-an-unlinked-active.md) |
 | 1 | Partly fixed | [Old snapshots replaced a live cluster, on the advice of `status`](new-snapshots-replace-a-live-cluster.md) |
-| 1 | Partly fixed | [A voter that was reverted with its boot record went on as if it had only paused](new-reverted-voter-resumes.md) |
+| 1 | Fixed | [A voter that was reverted with its boot record went on as if it had only paused](new-reverted-voter-resumes.md) |
 | 1 | Fixed | [The example's Celery transport lost a job, or stopped its worker](new-celery-transport-redials-quietly.md) |
 | 1 | Fixed | [A second start hid that a machine had been reverted](new-second-start-hides-a-revert.md) |
 | 1 | Fixed | [Absent nodes hid a step back from the backup](new-absent-nodes-hide-a-step-back.md) |
@@ -167,7 +167,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [Three nodes of nine called the others lost, and sold again](x04-minority-calls-the-rest-lost.md) |
 | 1 | Partly fixed | [One bad block can cost every write that only its copy had](x07-bad-block-costs-the-partition.md) |
 | 1 | Fixed | [Two old disks of five, and a fifth machine that booted late, lost sales](x08-four-do-not-wait-for-the-fifth.md) |
-| 1 | Partly fixed | [A machine that is reverted with its boot record counts as proven](x09-reverted-machine-is-proven.md) |
+| 1 | Fixed | [A machine that is reverted with its boot record counts as proven](x09-reverted-machine-is-proven.md) |
 | 1 | Fixed | [After a whole move, old hosts sold although the new ones could reach them](x10-old-hosts-sell-within-reach.md) |
 | 1 | Fixed | [Snapshots at the addresses that `move` had left sold for good](x11-snapshots-at-left-addresses.md) |
 | 1 | Fixed | [A lost site was never fenced once the survivors had a new CA](x12-new-ca-ends-fencing.md) |

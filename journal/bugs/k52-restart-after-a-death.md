@@ -40,3 +40,5 @@ L and R see the same in both: R's log is what L last knew it to be, and D is sil
 
 **Tests.** `a_clean_restart_just_after_a_death_strands_nothing` in `tests/identity/lost_site.rs`. In `crates/control/src/tests/forgetting.rs`,
 `a_voter_restarts_as_soon_as_another_is_known_to_be_gone`, and `a_voter_restarts_just_after_another_has_died`, which is expected to fail.
+
+**Since 0.7.0.** Any restart counts as a reboot here, [unless the boot record is trusted](../trusting-the-boot-record.md). `vouch` ends the wait, and loses nothing.

@@ -11,3 +11,5 @@ A node's disk is replaced and refilled. All three are killed before a peer has s
 **Fix.** The marks are kept by incarnation, and judged once the log has loaded. It costs nothing.
 
 **Test.** `a_mark_that_comes_during_the_load_voids_proofs_unless_it_is_of_a_former_disk`.
+
+**Since 0.7.0.** The part of rule F10 that this was about [is deleted](../trusting-the-boot-record.md).

@@ -12,3 +12,5 @@ Saving marks sooner would only have narrowed the window, and not helped a peer t
 **Cost.** One more slot in the boot record. Without it, as after 0.6.0, every mark counts.
 
 **Tests.** `a_mark_of_a_former_disk_voids_no_proof`, and on real nodes `a_refilled_node_and_one_other_serve_after_a_kill_of_all`.
+
+**Since 0.7.0.** The part of rule F10 that this was about [is deleted](../trusting-the-boot-record.md).

@@ -11,3 +11,5 @@ Rank 2. Fixed. It came with [rule F10](../heard-marks.md), and no release had it
 **Cost.** A copy that is left out then counted as a dead one does: what only it had heard of a reverted machine was not told. That [lost sales](new-revert-beside-an-unlinked-active.md), so heartbeats now carry it.
 
 **Test.** `a_restarted_copy_needs_no_word_from_an_active_that_is_cut_off`, in `crates/cluster/tests/cluster/elections.rs`.
+
+**Since 0.7.0.** The part of rule F10 that this was about [is deleted](../trusting-the-boot-record.md).

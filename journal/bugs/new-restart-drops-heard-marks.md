@@ -24,3 +24,5 @@ The data simulator relays no marks.
 
 **Tests.** `a_reverted_node_stays_unproven_when_the_leader_and_all_who_heard_from_it_are_gone` on real nodes, which sold the seat twice before.
 Also `the_first_heartbeat_has_the_saved_marks`, and those that begin with `a_mark_outlasts` or `a_relayed_mark`.
+
+**Since 0.7.0.** A restarted copy [has no proof to void](../trusting-the-boot-record.md), so nothing is left of this. The data simulator relays marks.

@@ -26,3 +26,5 @@ An election that it answers sooner is held back only by a copy that answers and 
 
 **Tests.** The two that end in `loses_no_sale_beside_an_unlinked_active`, in `tests/identity/heard_marks.rs`. In `crates/cluster/tests/cluster/elections.rs`:
 `a_mark_refutes_an_inherited_proof_without_a_link` and `an_active_that_is_cut_off_is_not_left_out_if_the_others_lack_its_commits`.
+
+**Since 0.7.0.** A restarted copy [has no proof to void](../trusting-the-boot-record.md), and an answer counts only once its node has checked the leader's marks. What is left is a limit.

@@ -21,3 +21,5 @@ A resumed voter also ignored the commits that its peers had seen, and those name
 `a_reverted_voter_that_no_live_node_heard_from_loses_no_entry` and `a_voter_that_is_reverted_as_it_runs_loses_no_entry` are expected to fail.
 
 **Tests.** `a_reverted_voter_of_three_waits_for_the_dead_one` on real nodes, and the last three in `crates/control/src/tests/forgetting.rs`.
+
+**Since 0.7.0.** A voter [resumes only on a word](../trusting-the-boot-record.md), and one that is reverted as it runs meets its mark in the first control message. Both tests now pass. What is left is a limit.

@@ -12,3 +12,5 @@ Our first fix, "Count a peer's mark for as far back as proofs are handed on", di
 **Cost.** At first, a mark of a node's former disk [voided its proofs too](new-refill-then-kill-needs-all.md).
 
 **Test.** `a_start_without_links_does_not_hide_that_a_machine_was_reverted`, in `tests/identity/heard_marks.rs`.
+
+**Since 0.7.0.** The part of rule F10 that this was about [is deleted](../trusting-the-boot-record.md).

@@ -15,3 +15,5 @@ Take a run in which that node's last record reached nobody, and one in which it 
 So the only cure is to carry records over the control port, which we did not build.
 
 **Test.** `a_node_without_links_does_not_keep_its_partition_after_a_reboot_of_all`, in `crates/cluster/tests/cluster/elections.rs`.
+
+**Since 0.7.0.** In place of the 3 s, the election [waits until some copy has links](../trusting-the-boot-record.md).
