@@ -46,6 +46,18 @@ A removal does close them, because the others refuse a removed node's calls.
 
 Our first plan was to look for that last note when the map shows the node as stopped. But it is shown so once it has handed over, and its port serves for up to 3 s more. So the others wait 5 s.
 
+## Through faults
+
+Three publishers, one at each of three nodes, sent about 90,000 numbered messages through three kills, three clean restarts, three pauses of 3 s and three of 0.3 s. Each node had a subscriber that reconnected.
+A connection counted as wrong if it heard one publisher out of order, or missed an answered message and was not closed within 7 s.
+
+| | Connections | Wrong |
+|---|---|---|
+| 0.7.0 | 9 | 8 |
+| Now | 30 | 0 |
+
+The longest from a missed message to the close was 0.9 s, or the length of the subscriber's own node's pause. In an upgrade from 0.7.0, one node at a time, it was 11 s.
+
 ## What is left
 
 - A subscriber can hear a later message from another node in the second before it is closed.

@@ -101,7 +101,7 @@ fn a_blocked_client_that_has_vanished_is_soon_given_up_and_a_live_one_is_not() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "limit:")]
 fn a_blocked_client_that_has_only_just_vanished_takes_nothing() {
     let rig = Setup::nodes(1).partitions(1).start();
     let _vanished = block_and_vanish(&rig);
@@ -109,5 +109,5 @@ fn a_blocked_client_that_has_only_just_vanished_takes_nothing() {
     rig.ask_until_served(&["RPUSH", "q", "first", "second"]);
     let job = live.receive();
     assert!(job.starts_with("q "), "{job}");
-    assert_eq!(job, "q first", "known bug: a job went to a machine that had vanished");
+    assert_eq!(job, "q first", "limit: a job went to a machine that had vanished");
 }

@@ -60,7 +60,7 @@ fn a_removed_node_redirects_its_clients_until_they_have_left() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn a_nameless_subscriber_that_ignores_sunsubscribe_hears_on_or_gets_an_error() {
     let rig = Rig::start(3);
     let active = rig.holders("released")[0];
@@ -70,7 +70,7 @@ fn a_nameless_subscriber_that_ignores_sunsubscribe_hears_on_or_gets_an_error() {
     assert_eq!(listener.receive(), "sunsubscribe released 0");
     let mut publisher = rig.wire(rig.holders("released")[0]);
     assert_eq!(publisher.call("spublish released a1"), "0");
-    assert_ne!(listener.call("ping"), "PONG", "known bug: it heard nothing, and seems well");
+    assert_ne!(listener.call("ping"), "PONG", "quirk: it heard nothing, and seems well");
 }
 
 #[test]

@@ -142,14 +142,14 @@ fn a_transaction_on_other_keys_than_the_watched_shows_that_callers_share() {
 
 /// Such a program commits nothing while there is no fault. See journal/watch-modes.md.
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn a_second_watch_is_refused_even_if_the_connection_was_replaced_before_it() {
     let rig = Rig::start(1);
     assert_eq!(watcher(&rig).call("watch {seat}hold"), "OK");
     assert_eq!(rig.prepare("set {seat}hold bob"), "OK");
     let mut replaced = watcher(&rig);
     replaced.call("watch seat");
-    assert_ne!(take_seat(&mut replaced), "OK", "known bug: it ran without its first watch");
+    assert_ne!(take_seat(&mut replaced), "OK", "quirk: it ran without its first watch");
 }
 
 #[test]

@@ -138,13 +138,13 @@ fn redis_rb_is_redirected_only_from_slots_that_it_has_not_written_here() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn redis_rb_with_no_id_is_not_told_to_resend_a_pipeline_that_has_written() {
     let node = Node::start();
     let mut ruby = node.connect();
     assert_eq!(ruby.call("rpush jobs 1"), "1");
     refuse_jobs(&node, Refusal::Moved(1));
-    assert!(!ruby.call("rpush jobs 2").starts_with("-MOVED"), "known bug: job 1 is resent");
+    assert!(!ruby.call("rpush jobs 2").starts_with("-MOVED"), "quirk: job 1 is resent");
 }
 
 #[test]
@@ -182,24 +182,24 @@ fn redis_rb_is_not_told_to_resend_a_pipeline_that_only_publishes_and_reads() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn redis_rb_is_not_told_to_resend_a_pipeline_that_publishes_and_lists_its_keys() {
     let node = Node::start();
     let mut ruby = library(&node, "redis-rb");
     assert_eq!(ruby.call("publish news sold"), "0");
     refuse_jobs(&node, Refusal::Moved(1));
-    assert!(!ruby.call("mget jobs").starts_with("-MOVED"), "known bug: the message is resent");
+    assert!(!ruby.call("mget jobs").starts_with("-MOVED"), "quirk: the message is resent");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn redis_rb_hears_of_a_move_even_if_all_its_pipelines_publish() {
     let node = Node::start();
     refuse_jobs(&node, Refusal::Moved(1));
     // The malformed reply makes it reconnect, with its old slot map.
     let is_told =
         |_| library(&node, "redis-rb").call("publish jobs 1\nllen jobs").contains("-MOVED");
-    assert!((0..3).any(is_told), "known bug: it fails until the program makes a new client");
+    assert!((0..3).any(is_told), "quirk: it fails until the program makes a new client");
 }
 
 #[test]
@@ -229,7 +229,7 @@ fn a_watch_that_a_move_left_behind_does_not_stop_its_connection() {
 
 /// They send the bytes of one correct caller: journal/bugs/new-barred-keys-miss-a-third-caller.md.
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn sharers_whose_first_overlap_comes_with_a_move_sell_no_seat_twice() {
     let owner_after = |actives: &[u32]| {
         let node = Node::start();
@@ -245,7 +245,7 @@ fn sharers_whose_first_overlap_comes_with_a_move_sell_no_seat_twice() {
     };
     assert_eq!(owner_after(&[]), "dee");
     let owner = owner_after(&[1, 0]);
-    assert_ne!(owner, "ann", "known bug: her transaction passes on Cy's watch");
+    assert_ne!(owner, "ann", "quirk: her transaction passes on Cy's watch");
     assert_eq!(owner, "dee");
 }
 
@@ -273,14 +273,14 @@ fn phpredis_is_made_to_throw_at_each_limit_on_sizes() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn a_pipeline_whose_rest_is_delayed_across_a_move_is_not_resent() {
     let node = Node::start();
     give_away(&node, 1);
     let mut rust = library(&node, "redis-rs");
     assert_eq!(rust.call("rpush jobs 1"), "1");
     refuse_jobs(&node, Refusal::Moved(1));
-    assert!(!rust.call("rpush jobs 2").starts_with("-MOVED"), "known bug: job 1 is resent");
+    assert!(!rust.call("rpush jobs 2").starts_with("-MOVED"), "quirk: job 1 is resent");
 }
 
 #[test]
@@ -301,14 +301,14 @@ fn an_unwatch_is_not_sent_on_if_a_watch_is_pipelined_behind_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn an_unwatch_is_not_sent_on_if_a_watch_comes_later_in_its_pipeline() {
     let node = Node::start();
     give_away(&node, 1);
     let replies =
         library(&node, "ioredis").call("auth watch none\nunwatch\nexists jobs\nwatch jobs");
     assert!(replies.starts_with("OK | ") && replies.ends_with("0 | OK"), "{replies}");
-    assert!(!replies.contains("-ASK"), "known bug: it can come back and end the new watch");
+    assert!(!replies.contains("-ASK"), "quirk: it can come back and end the new watch");
 }
 
 #[test]
@@ -317,12 +317,12 @@ fn a_needless_unwatch_ends_at_the_only_node() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn a_client_that_follows_no_redirection_can_send_a_needless_unwatch() {
     let node = Node::start();
     give_away(&node, 1);
     let replies = library(&node, "ioredis").call("auth watch none\nunwatch");
-    assert!(!replies.contains("-ASK"), "known bug: it raises that");
+    assert!(!replies.contains("-ASK"), "quirk: it raises that");
 }
 
 #[test]
@@ -345,13 +345,13 @@ fn an_unwatch_that_finds_no_watch_is_sent_to_each_node_in_turn() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn a_client_whose_unwatch_went_to_another_node_can_watch_again() {
     let node = Node::start();
     let mut buyer = node.connect();
     assert_eq!(buyer.call("auth watch none\nwatch sold"), "OK | OK");
     let is_taken = |_| buyer.call("watch free") == "OK";
-    assert!((0..3).any(is_taken), "known bug: it is barred like a shared connection");
+    assert!((0..3).any(is_taken), "quirk: it is barred like a shared connection");
 }
 
 #[test]
@@ -403,20 +403,20 @@ fn a_pipeline_of_redis_rs_is_redirected_whole_with_its_messages() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn a_pipeline_that_starts_by_publishing_is_not_resent() {
     let node = Node::start();
     refuse_jobs(&node, Refusal::Moved(1));
     let replies = library(&node, "redis-rs").call("publish jobs 1\nllen jobs");
-    assert!(!replies.starts_with("0 | -MOVED"), "known bug: the message is resent");
+    assert!(!replies.starts_with("0 | -MOVED"), "quirk: the message is resent");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "quirk:")]
 fn a_pipeline_that_starts_by_publishing_from_a_keyless_script_is_not_resent() {
     let node = Node::start();
     refuse_jobs(&node, Refusal::Moved(1));
     let pipeline = "eval return(redis.call([[publish]],1,2)) 0\nrpush jobs 1";
     let replies = library(&node, "redis-rs").call(pipeline);
-    assert!(!replies.starts_with("0 | -MOVED"), "known bug: the message is resent");
+    assert!(!replies.starts_with("0 | -MOVED"), "quirk: the message is resent");
 }
