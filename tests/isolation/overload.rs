@@ -15,6 +15,7 @@ use crate::crowd::{Crowd, Pace, Period};
 use crate::on_sale::{Disk, Loans, partitions_of, start_with};
 
 const CROWD: (usize, usize) = (10_000, 1);
+const BYSTANDERS_PACE: Pace = Pace::PerSecond(1_000.0);
 /// It is short, so that the best rate bears the cost of expiry too.
 const HOLD: &str = "if redis.call('EXISTS', KEYS[1]) == 1 then return 0 end \
                     redis.call('SET', KEYS[1], 'buyer', 'PX', 500) return 1";
@@ -107,7 +108,7 @@ impl Trial {
         let crowd = Crowd::connect(&self.address, self.bounds.bystander, move |serial, out| {
             write::request(out, &["INCR", &tags[serial % tags.len()]]);
         });
-        crowd.set_pace(Pace::PerSecond(1_000.0));
+        crowd.set_pace(BYSTANDERS_PACE);
         crowd
     }
 
@@ -225,8 +226,11 @@ fn slow_scripts_on_many_partitions(trial: &mut Trial) {
     let best = trial.best(&trial.scripts((4, 1), &script, tags));
     let (crowd, bystander) = (trial.scripts((1_000, 1), &script, tags), trial.bystander());
     // Until it has been served once, a connection waits its turn among the crowd's.
+    // At its pace it nearly always has a request in flight, so it must rest for its backlog to end.
+    bystander.set_pace(Pace::PerSecond(0.0));
     bystander.burst();
-    bystander.drain_to(0, PATIENCE);
+    assert_eq!(bystander.drain_to(0, PATIENCE).backlog, 0);
+    bystander.set_pace(BYSTANDERS_PACE);
     crowd.set_pace(Pace::FlatOut);
     let seen = trial.while_nothing_moves(|trial| crowd.watch(2 * trial.bounds.period));
     trial.expect_rate(best, seen);

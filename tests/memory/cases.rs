@@ -12,7 +12,7 @@ use braidstream_seats::resp::Value;
 
 use crate::huge_pages;
 use crate::limits::{
-    MIB, Size, TIMEOUT, check_peak_resident, fullest_percent, limit_of, limited_on_disk,
+    MIB, Size, TIMEOUT, check_peak_resident, fullest_percent, limit_of, limited, limited_on_disk,
     most_bytes, usage,
 };
 use crate::writer::{Request, Writer, send_each, spread_key};
@@ -161,7 +161,7 @@ pub fn tombstones_go_before_a_write_is_refused(size: Size) {
 pub fn expiry_keeps_up_with_holds_of_many_seats(size: Size) {
     const SEATS: u64 = 20;
     const ROUNDS_PER_SECOND: u64 = 10;
-    let rig = limited_on_disk(3, size.partitions, size.limit).start();
+    let rig = limited(3, size.partitions, size.limit).start();
     let (count, live) = (size.holds_per_second / ROUNDS_PER_SECOND, size.holds_per_second * SEATS);
     let mut most_stored = Vec::new();
     for sections in [rig.tags.len(), 1] {
