@@ -17,6 +17,9 @@ const DIALS_AT_ONCE: usize = 500;
 /// Making a deep crowd's first requests can take a second, which the node must not spend idle.
 const SENDS_AT_ONCE: usize = 16 << 10;
 
+pub type Greeting = &'static [&'static str];
+pub const NO_LOGIN: Greeting = &["PING"];
+
 #[derive(Clone, Copy)]
 pub enum Pace {
     FlatOut,
@@ -55,6 +58,16 @@ impl Crowd {
     /// Connects, and sends nothing until it is given a pace. `depth` is each connection's pipeline.
     pub fn connect(
         address: &str,
+        shape: (usize, usize),
+        write_request: impl Fn(usize, &mut Vec<u8>) + Send + 'static,
+    ) -> Self {
+        Self::greeting(NO_LOGIN, address, shape, write_request)
+    }
+
+    /// The same, with `greeting` as each connection's first request.
+    pub fn greeting(
+        greeting: Greeting,
+        address: &str,
         (connections, depth): (usize, usize),
         write_request: impl Fn(usize, &mut Vec<u8>) + Send + 'static,
     ) -> Self {
@@ -70,7 +83,7 @@ impl Crowd {
         }));
         let (address, shared) = (address.to_owned(), Arc::clone(&state));
         let thread = thread::spawn(move || {
-            Sockets::open(&address, connections)?.run(depth, write_request, &shared)
+            Sockets::open(&address, greeting, connections)?.run(depth, write_request, &shared)
         });
         while !state.lock().unwrap().is_connected {
             if thread.is_finished() {
@@ -140,14 +153,19 @@ struct Sockets {
 }
 
 impl Sockets {
-    fn open(address: &str, connections: usize) -> io::Result<Self> {
+    fn open(address: &str, greeting: Greeting, connections: usize) -> io::Result<Self> {
         rlimit::increase_nofile_limit(u64::MAX)?;
         let (poll, events) = (Poll::new()?, Events::with_capacity(1024));
         let mut this = Self { poll, events, pipelines: Vec::new() };
         let (address, started) = (address.parse().unwrap(), Instant::now());
         for index in 0..connections {
             let registry = this.poll.registry();
-            this.pipelines.push(Pipeline::open(address, &[vec!["PING"]], registry, Token(index))?);
+            this.pipelines.push(Pipeline::open(
+                address,
+                &[greeting.to_vec()],
+                registry,
+                Token(index),
+            )?);
             let is_last = (index + 1) % DIALS_AT_ONCE == 0 || index + 1 == connections;
             while is_last && !this.pipelines.iter().all(Pipeline::is_greeted) {
                 assert!(started.elapsed() < PATIENCE, "the node does not greet the crowd");

@@ -11,7 +11,7 @@ use braidstream_rig::{PATIENCE, Rig, connect};
 use braidstream_seats::resp::{Value, write};
 
 use crate::complaints::complaints;
-use crate::crowd::{Crowd, Pace, Period};
+use crate::crowd::{Crowd, Greeting, NO_LOGIN, Pace, Period};
 use crate::on_sale::{Disk, Loans, partitions_of, start_with};
 
 const CROWD: (usize, usize) = (10_000, 1);
@@ -73,6 +73,8 @@ struct Trial {
     address: String,
     /// Of the partitions that node 0 serves.
     tags: Vec<String>,
+    /// Of the crowds that run scripts.
+    greeting: Greeting,
     failures: Vec<String>,
 }
 
@@ -84,7 +86,7 @@ fn check(bounds: Bounds, case: fn(&mut Trial)) {
     let address = rig.address(0);
     let here = partitions_of(&rig).into_iter().filter(|partition| partition.active == address);
     let tags = here.map(|partition| partition.tag).collect();
-    let mut trial = Trial { rig, bounds, address, tags, failures: Vec::new() };
+    let mut trial = Trial { rig, bounds, address, tags, greeting: NO_LOGIN, failures: Vec::new() };
     case(&mut trial);
     trial.rig.cluster.check_running().unwrap();
     assert!(trial.failures.is_empty(), "\n{}", trial.failures.join("\n"));
@@ -96,7 +98,7 @@ impl Trial {
         let sha = connect(&self.address).call(&["SCRIPT", "LOAD", script]).unwrap();
         let (sha, tags) = (sha.as_str().unwrap().to_owned(), tags.to_vec());
         let run = rand::random::<u32>();
-        Crowd::connect(&self.address, shape, move |serial, out| {
+        Crowd::greeting(self.greeting, &self.address, shape, move |serial, out| {
             let key = format!("{}{run}:{serial}", tags[serial % tags.len()]);
             write::request(out, &["EVALSHA", &sha, "1", &key]);
         })
@@ -222,6 +224,11 @@ fn deep_pipelines(trial: &mut Trial) {
 }
 
 fn slow_scripts_on_many_partitions(trial: &mut Trial) {
+    // A busy core doubles a script's CPU time, and a virtual machine's stalls count as such time.
+    // So now and then one of these would meet the usual limit of 50 ms.
+    trial.rig.prepare("ACL SETUSER slow on >secret ~* +@all script-time=1000");
+    trial.greeting = &["AUTH", "slow", "secret"];
+    until("it can log in", || trial.rig.wire(0).call(&trial.greeting.join(" ")) == "OK");
     let (script, tags) = (hold_after(20_000), &trial.tags[..400]);
     let best = trial.best(&trial.scripts((4, 1), &script, tags));
     let (crowd, bystander) = (trial.scripts((1_000, 1), &script, tags), trial.bystander());
