@@ -128,6 +128,8 @@ pub struct WrongClocks {
     restarted: BTreeSet<NodeId>,
     /// For how long each machine was frozen since it booted, less what the checks already allow for.
     frozen: BTreeMap<NodeId, Millis>,
+    /// For each machine that was frozen since it booted, the longest that an answer took to reach a guess.
+    slowest_answers: BTreeMap<NodeId, Millis>,
     have_most_stepped: bool,
     /// What most wall clocks show, minus true time.
     most_walls: i64,
@@ -217,6 +219,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         if !knows_the_time {
             self.wrong_clocks.frozen.remove(&node);
+            self.wrong_clocks.slowest_answers.remove(&node);
             self.allow_for_a_frozen_survivor();
         }
         self.machines[node as usize].clock.monotonic(self.now)
@@ -234,6 +237,18 @@ impl<const DURABLE: bool> World<DURABLE> {
         } else if let Some(loss) = self.loss_within_margins() {
             self.wrong_clocks.frozen.values_mut().for_each(|it| *it = it.saturating_sub(loss));
             self.allow_loss(loss);
+        }
+    }
+
+    /// A guess that yields to a frozen machine goes back to the time in its answer, which is `delay` old.
+    pub fn note_time_answer(&mut self, from: NodeId, to: NodeId, delay: Millis) {
+        let is_to_a_guess = !self.machines[to as usize].clock.knows_the_time();
+        let WrongClocks { frozen, slowest_answers, .. } = &mut self.wrong_clocks;
+        if let Some(slowest) =
+            slowest_answers.get_mut(&from).filter(|it| is_to_a_guess && **it < delay)
+        {
+            *frozen.entry(from).or_default() += delay - std::mem::replace(slowest, delay);
+            self.allow_for_a_frozen_survivor();
         }
     }
 
@@ -290,6 +305,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.stop_machine(node, duration, false)?;
         self.note_error(node, -(duration as i64));
         *self.wrong_clocks.frozen.entry(node).or_default() += duration;
+        self.wrong_clocks.slowest_answers.entry(node).or_default();
         self.allow_for_a_frozen_survivor();
         Some(())
     }

@@ -54,6 +54,7 @@ struct Pipe {
 }
 
 struct Frame {
+    made_at: Millis,
     arrives_at: Millis,
     bytes: Vec<u8>,
     contents: Contents,
@@ -193,6 +194,10 @@ impl<const DURABLE: bool> World<DURABLE> {
                 *newest = end.connection;
             }
         }
+        if frame.contents.tells_time {
+            let asker = connection.processes[end.side].node;
+            self.note_time_answer(peer.node, asker, now - frame.made_at);
+        }
         if was_full {
             self.wake(peer.node, self.now);
         }
@@ -253,10 +258,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             let queued_for = self.queue_frame(from, to, bytes.len() as u64);
             let travels_for =
                 self.shape.sites.one_way(from, to) + self.dice.up_to(self.shape.network_delay);
-            let arrives_at = sent_at + queued_for + travels_for;
+            let (made_at, arrives_at) = (self.now, sent_at + queued_for + travels_for);
             let pipe = &mut self.network.connection(end).pipes[end.side];
             pipe.bytes += bytes.len();
-            pipe.frames.push_back(Frame { arrives_at, bytes, contents });
+            pipe.frames.push_back(Frame { made_at, arrives_at, bytes, contents });
             self.wake(to, arrives_at);
         }
         Ok(())

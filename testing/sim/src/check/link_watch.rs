@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::{
     Data, Direction, EndReason, FRAME_HEADER_BYTES, Fragment, Lane, LinkMessage, Part, Reassembly,
-    StreamId, ToConsumer, ToProducer,
+    StreamId, TimeMessage, ToConsumer, ToProducer,
 };
 use braidstream_replication::{
     LinkError, LinkStatus, MAX_STRETCH, Millis, NodeId, Replicator, Settings, Side, State,
@@ -48,6 +48,7 @@ struct Flow {
 pub struct Contents {
     pub is_hello: bool,
     pub asks_for_rebuild: bool,
+    pub tells_time: bool,
     opens: Vec<StreamId>,
     data_bytes: u64,
     pongs: usize,
@@ -168,6 +169,7 @@ impl LinkWatch {
             }
             Some(LinkMessage::Ping(_)) => self.round_trips[side].note_ping(now),
             Some(LinkMessage::Pong(_)) => contents.pongs += 1,
+            Some(LinkMessage::Time(TimeMessage::Answer(_))) => contents.tells_time = true,
             Some(LinkMessage::Credit(limit)) => {
                 (flow.limit, flow.freed) = (flow.limit.max(limit), limit - flow.window);
                 ensure!(flow.freed <= flow.delivered, "a link got unspent credit back (S6)");
