@@ -72,6 +72,19 @@ The check now allows a lag of up to the right clocks' spread plus 40 ms, in all.
 A node goes back only until the answers no longer refute it. That leaves it ahead of a right clock by the question's delay and the rounding, which is up to 35 ms in the simulator, and that clock can be 30 ms fast.
 So a lead of 51 ms gives the readings of a right node, and the old bound of 40 ms was wrong. It ends no hold, since that takes most answers.
 
+### Earlier seeds
+
+These had been [traced before](seeds-of-0.7.0.md), and we ran them again with the changes above.
+
+| Seed | What happens | Now |
+|---|---|---|
+| 72234 | Guesses go back to a frozen survivor, and further by its answers' delay. | Passes: the check adds the slowest of those answers to the freeze. |
+| 38034 | A guess freezes while answers are on their way, takes them for fresh, and is confirmed. To the others it is a survivor that froze. | Fails |
+| 37925, 16905 | A guess with a wrong clock is confirmed while behind, and the other guesses follow it. | Fails |
+| 5000005214 | Guesses go back by an answer's delay after a step, so a hold starts 3 ms before it was sent. | Fails |
+
+In each, most machines have just booted, so each is the limit. The check could excuse them by the survivor's true error, but would then also excuse a bug that confirms a wrong clock. It has found several of those.
+
 ## The proofs
 
 In each, two runs give every node the same readings and messages, and a hold must be over in only one. Each has a test that expects the message `known limit:`.
