@@ -33,6 +33,10 @@ pub struct BenchArgs {
     #[arg(long, value_name = "FILE", num_args = 1..)]
     merge: Vec<PathBuf>,
 
+    /// Print "prepared" before the load, and wait for a line on standard input
+    #[arg(long)]
+    pause: bool,
+
     #[command(flatten)]
     audience: AudienceArgs,
 }
@@ -63,10 +67,17 @@ pub fn bench(mut args: BenchArgs) -> Result<()> {
             false => writeln!(io::stdout(), "{text}"),
         };
     };
+    let pause = move || {
+        if args.pause {
+            say(&"prepared");
+            io::stdin().lines().next();
+        }
+    };
     let report = match merged {
         Some(report) => report,
         None => {
-            Interrupt::watch()?.finish(Load::start(args.options, move |second| say(second))?)?
+            Interrupt::watch()?
+                .finish(Load::start_after(args.options, pause, move |second| say(second))?)?
         }
     };
     say(&report);

@@ -54,6 +54,15 @@ impl Load {
         options: Options,
         on_second: impl FnMut(&Second) + Send + 'static,
     ) -> Result<Self> {
+        Self::start_after(options, || {}, on_second)
+    }
+
+    /// The same, but once it has connected and prepared, the load waits for `pause` to return.
+    pub fn start_after(
+        options: Options,
+        pause: impl FnOnce() + Send + 'static,
+        on_second: impl FnMut(&Second) + Send + 'static,
+    ) -> Result<Self> {
         let open_files =
             rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open file limit")?;
         let plan = Arc::new(Plan::new(options));
@@ -66,7 +75,8 @@ impl Load {
 
         let (started, start) = channel();
         let shared_plan = Arc::clone(&plan);
-        let controller = thread::spawn(move || coordinate(&shared_plan, &map, started, on_second));
+        let controller =
+            thread::spawn(move || coordinate(&shared_plan, &map, pause, started, on_second));
         let Ok(start_us) = start.recv() else {
             return Err(join(controller).err().context("the load never started")?);
         };
@@ -115,6 +125,7 @@ enum Message {
 fn coordinate(
     plan: &Plan,
     map: &SlotMap,
+    pause: impl FnOnce(),
     started: Sender<u64>,
     on_second: impl FnMut(&Second),
 ) -> Result<Report> {
@@ -134,10 +145,11 @@ fn coordinate(
             }
             _ => spawn_workers(scope, plan, map, |index| OnSale::new(plan, index)),
         };
-        let report = start_workers(plan, &messages).and_then(|(start_us, started_unix_ms)| {
-            started.send(start_us)?;
-            gather(plan, started_unix_ms, &messages, &probes, on_second)
-        });
+        let report =
+            start_workers(plan, &messages, pause).and_then(|(start_us, started_unix_ms)| {
+                started.send(start_us)?;
+                gather(plan, started_unix_ms, &messages, &probes, on_second)
+            });
         plan.end_by_second(0);
         plan.finish();
         // Frees the threads that still wait for a start time.
@@ -172,7 +184,11 @@ fn spawn_workers<'scope, W: Workload>(
 }
 
 /// Returns the start time, on the run's clock and in Unix milliseconds.
-fn start_workers(plan: &Plan, messages: &Receiver<Message>) -> Result<(u64, u64)> {
+fn start_workers(
+    plan: &Plan,
+    messages: &Receiver<Message>,
+    pause: impl FnOnce(),
+) -> Result<(u64, u64)> {
     let mut prepared = Vec::new();
     while prepared.len() < plan.threads {
         match messages.recv()? {
@@ -181,6 +197,7 @@ fn start_workers(plan: &Plan, messages: &Receiver<Message>) -> Result<(u64, u64)
             Message::Second(_) => unreachable!("no thread has been started"),
         }
     }
+    pause();
     let unix_us = SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64;
     let delay_us = match plan.options.start_at {
         Some(at) => at.saturating_mul(SECOND_US).checked_sub(unix_us),

@@ -85,10 +85,6 @@ pub struct Options {
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=3_600))]
     pub warmup: u32,
 
-    /// Seconds without load before those [default: 0; 3 for jump]
-    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(..=3_600))]
-    pub rest: Option<u32>,
-
     /// Chooses the keys and values. A cluster must not have seen it before [default: random]
     #[arg(long)]
     pub seed: Option<u64>,

@@ -56,8 +56,7 @@ impl Plan {
         };
         let pipeline = options.pipeline.unwrap_or(pipeline) as usize;
         let threads = options.threads.map_or(default_threads(rate, pipeline), |n| n as usize);
-        let usual_rest = if workload == WorkloadName::Jump { SECONDS_BEFORE_JUMP } else { 0 };
-        let idle_seconds = options.rest.unwrap_or(usual_rest);
+        let idle_seconds = if workload == WorkloadName::Jump { SECONDS_BEFORE_JUMP } else { 0 };
         Self {
             seed: options.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             rate,

@@ -123,10 +123,9 @@ fn options_for_a_sale_are_refused_if_they_would_be_ignored() {
 #[test]
 fn a_cluster_that_never_answers_again_loses_every_second_and_still_gets_a_report() {
     let fake = Fake::start(Quirk::None);
-    let two_seconds = Options { rest: Some(1), duration: 2, ..options(&fake, OnSale) };
-    let load = start(Options { finish_within: Some(1), ..two_seconds });
-    fake.state().hangs = [true; 2];
-    let report = load.finish().unwrap();
+    let options = Options { duration: 2, finish_within: Some(1), ..options(&fake, OnSale) };
+    let hang = move || fake.state().hangs = [true; 2];
+    let report = Load::start_after(options, hang, |_| {}).unwrap().finish().unwrap();
     assert!((1.85..2.15).contains(&report.lost_seconds.unwrap()), "{report}");
     assert!(report.late_writes.len() == 2 && report.late_writes.iter().all(|&it| it > 1_700));
     assert_eq!(report.total.p99_ms, 10_000.0, "{report}");
