@@ -8,7 +8,10 @@ use braidstream_seats::commands::{Transaction, encode, lookup};
 use braidstream_seats::port::slots_of;
 use braidstream_seats::resp::{ArgsBuf, Protocol};
 
-use crate::check::{COUNTER, Client, Command, KEYS, Lifetime, Operation, Value, is_out_of_memory};
+use crate::check::{
+    COUNTER, Client, Command, FIELDS, KEYS, LIST, Lifetime, Operation, SORTED_SET, Value,
+    is_out_of_memory, members_of,
+};
 use crate::coverage::Reached;
 use crate::machine::{Process, ProcessEvent};
 use crate::memory::FILLER_BYTES;
@@ -17,6 +20,8 @@ use crate::world::{Event, World};
 
 /// One of these fills a snapshot's chunk.
 const LARGE_VALUE_BYTES: usize = braidstream_replication::SNAPSHOT_CHUNK_BYTES;
+/// Collections stay about this small, so that they fit in the smallest memory.
+const MAX_MEMBERS: usize = 6;
 /// How long after the node's `answer_limit` a reply may come. In production that makes 2 s.
 const REPLY_SLACK: Millis = 250;
 /// All replies together may take this many times what one client's may.
@@ -48,14 +53,15 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.coverage.count_if(is_deposed && actives.contains(&node), kind);
         let is_cut_off = self.now < self.machines[node as usize].control_is_cut_until;
         let only_reads = is_cut_off && self.shape.only_reads_when_cut_off;
+        let places = if self.shape.has_collections { SORTED_SET + 1 } else { KEYS.len() };
         let mut pipeline = Vec::new();
         for _ in 0..self.dice.pick(&[1, 1, 1, 2, 4]) {
             let other = self.dice.index(self.shape.partitions) as PartitionId;
             let partition = if self.dice.percent(10) { other } else { partition };
             let is_stale = self.dice.percent(stale_percent);
             let commands = match self.dice.up_to(9) {
-                _ if is_stale || only_reads => (0..KEYS.len()).map(Command::Get).collect(),
-                0 => (0..3).map(|_| self.draw_command(partition)).collect(),
+                _ if is_stale || only_reads => (0..places).map(Command::Get).collect(),
+                0 => self.draw_transaction(partition),
                 _ => vec![self.draw_command(partition)],
             };
             pipeline.push((partition, commands, is_stale));
@@ -114,6 +120,9 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     fn draw_command(&mut self, partition: PartitionId) -> Command {
+        if self.shape.has_collections && self.dice.percent(50) {
+            return self.draw_collection_command(partition);
+        }
         let key = self.dice.index(COUNTER);
         let mut value = format!("v{}", self.history.next_serial()).into_bytes();
         if self.shape.has_large_values && self.dice.percent(20) {
@@ -136,6 +145,30 @@ impl<const DURABLE: bool> World<DURABLE> {
             4..6 => Command::Release { key, expected },
             6..9 => Command::Increment,
             _ => Command::Get(self.dice.index(KEYS.len())),
+        }
+    }
+
+    fn draw_transaction(&mut self, partition: PartitionId) -> Vec<Command> {
+        let mut commands = Vec::from_iter((0..3).map(|_| self.draw_command(partition)));
+        // A hold that its own transaction takes back would show in no state, and pass for one that ended early.
+        commands.sort_by_key(|it| !matches!(it, Command::Pop(key) if FIELDS.contains(key)));
+        commands
+    }
+
+    fn draw_collection_command(&mut self, partition: PartitionId) -> Command {
+        let (field, value) = (FIELDS.start + self.dice.index(FIELDS.len()), self.draw_value(0));
+        let key = self.dice.pick(&[field, field, LIST, SORTED_SET]);
+        let item = self.ledgers[usize::from(partition)].latest_state()[key].as_ref();
+        let has_room = members_of(item).len() < MAX_MEMBERS;
+        match self.dice.up_to(9) {
+            0..5 if key == field => {
+                let millis = 1 + self.dice.spread(&[20, 200, 1_500]);
+                let is_absolute = self.dice.percent(25);
+                Command::Hold { key, value, lifetime: self.lifetime(millis, is_absolute) }
+            }
+            0..5 if has_room => Command::Push { key, value },
+            0..8 => Command::Pop(key),
+            _ => Command::Get(key),
         }
     }
 

@@ -107,8 +107,14 @@ impl<const DURABLE: bool> World<DURABLE> {
             copies.into_iter().map(Restored::finish).collect::<io::Result<Vec<_>>>()?;
         gone_back.into_iter().for_each(|partition| copies[partition].0.mark_gone_back());
         copies[0].1.ballast_bytes = self.shape.ballast_bytes.filter(|_| !DURABLE).unwrap_or(0);
-        for (partition, (_, table)) in self.partition_ids().zip(&copies) {
+        for (partition, (copy, table)) in self.partition_ids().zip(&copies) {
             self.note_table_size(id.node, partition, table.held_bytes())?;
+            // A change to a collection needs its blocks, so a bad one leaves the table wrong, and failed.
+            if copy.has_failed_state() {
+                let has_cause = self.machine(id.node).disk.has_read_corruption();
+                ensure!(has_cause, "a copy has failed in loading from an intact disk");
+                continue;
+            }
             let ledger = &self.ledgers[usize::from(partition)];
             ledger.check_keys(
                 &table.seats,

@@ -94,6 +94,8 @@ pub struct Shape {
     pub only_reads_when_cut_off: bool,
     /// Some values are so large that a snapshot takes several chunks.
     pub has_large_values: bool,
+    /// Half of the commands go to a hash whose fields expire, a list and a sorted set.
+    pub has_collections: bool,
     /// A visit to a table sends its changes early, so some runs seldom make one.
     pub visit_percent: u64,
     pub duration: Millis,
@@ -170,6 +172,7 @@ impl Shape {
             read_delay: 0,
             only_reads_when_cut_off: false,
             has_large_values: false,
+            has_collections: false,
             visit_percent: 0,
             duration: 0,
         }
@@ -279,6 +282,7 @@ impl Shape {
             read_delay: dice.pick(&[5, if is_mild { 20 } else { 400 / pace }]),
             only_reads_when_cut_off: dice.percent(50),
             has_large_values,
+            has_collections: !is_mild && !has_memory_limits && seed % 3 == 1,
             visit_percent: dice.pick(&[100, 2]),
             duration: if is_long { 50_000 } else { 8_000 } / pace,
             ballast_bytes: (!is_mild

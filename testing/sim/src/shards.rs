@@ -9,6 +9,7 @@ use braidstream_node::{
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
+use crate::check::FIELDS;
 use crate::coverage::Reached;
 use crate::machine::{Process, ProcessEvent, RETRY_DELAY};
 use crate::shape::Shape;
@@ -240,6 +241,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         table.reached.take().inspect(|&kind| self.coverage.count(kind));
         self.note_table_size(node, partition, table.held_bytes())?;
         let ledger = &self.ledgers[usize::from(partition)];
+        let has_collections = ledger.latest_state()[FIELDS.start..].iter().any(Option::is_some);
+        self.coverage
+            .count_if(table.seats.is_cold() && has_collections, Reached::ChecksOfColdCollections);
         (table.visited_at.take().into_iter().chain([table.readable()]))
             .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno, &disk))
             .with_context(|| format!("partition {partition}"))

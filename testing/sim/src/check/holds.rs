@@ -10,6 +10,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use braidstream_replication::{Millis, PartitionId, Seqno};
 
+use super::collections::FIELDS;
 use super::model::{self, Command, Lifetime, Value};
 use super::{FIRST_UNIX_TIME, Ledger, Operation, TOLERANCE};
 use crate::clock_faults::HUGE_STEP;
@@ -50,6 +51,8 @@ pub struct Holds {
     holds: Vec<Hold>,
     /// The values that owners gave up or replaced, each with the seqnos that may have done it.
     released: Vec<(Value, Range<Seqno>)>,
+    /// The same for the requests that take a field whatever it holds.
+    popped: Vec<((PartitionId, usize), Range<Seqno>)>,
     /// For each hold, when the last request that found it was sent, or a write that came before that.
     found: BTreeMap<Value, Millis>,
     /// When half of the clocks or more may have been wrong, so that nothing is promised.
@@ -67,10 +70,8 @@ pub struct Holds {
 impl Holds {
     pub fn note_reply(&mut self, operation: &Operation, reply: &[u8], seqno: Seqno, now: Millis) {
         self.note_releases(operation, seqno..seqno + 1);
-        for (command, line) in operation.commands.iter().zip(model::first_lines(reply)) {
-            if line == b"+OK" {
-                self.note_hold(operation, command, seqno, Some(now));
-            }
+        for command in model::granted_holds(&operation.commands, reply) {
+            self.note_hold(operation, command, seqno, Some(now));
         }
     }
 
@@ -108,6 +109,8 @@ impl Holds {
         for command in &operation.commands {
             if let Command::Swap { expected, .. } | Command::Release { expected, .. } = command {
                 self.released.push((expected.clone(), seqnos.clone()));
+            } else if let Command::Pop(key) = *command {
+                self.popped.push(((operation.partition, key), seqnos.clone()));
             }
         }
     }
@@ -161,7 +164,10 @@ impl Holds {
                 let is_released = |(value, seqnos): &(Value, Range<Seqno>)| {
                     *value == hold.value && seqnos.contains(&(end as Seqno))
                 };
-                if !self.released.iter().any(is_released) {
+                let is_popped = |(place, seqnos): &(_, Range<Seqno>)| {
+                    *place == (hold.partition, hold.key) && seqnos.contains(&(end as Seqno))
+                };
+                if !self.released.iter().any(is_released) && !self.popped.iter().any(is_popped) {
                     self.check_end(hold, committed[end].stamp.at, coverage)?;
                 }
             }
@@ -178,6 +184,7 @@ impl Holds {
             early_by <= TOLERANCE,
             "a hold ended {early_by} ms early, at {ended_at} (T2, T3): {hold:?}"
         );
+        coverage.count_if(FIELDS.contains(&hold.key), Reached::FieldsThatLasted);
         coverage.count(match (hold.acknowledged_at, hold.lifetime) {
             (None, _) => Reached::UnacknowledgedHoldsThatLasted,
             (_, Lifetime::For(_)) => Reached::HoldsThatLasted,

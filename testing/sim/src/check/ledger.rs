@@ -14,6 +14,7 @@ use braidstream_replication::{
 use braidstream_seats::table::{Table, UnixMillis, change_time};
 
 use super::Outline;
+use super::collections::Mirror;
 use super::model::{self, State};
 use crate::coverage::{Coverage, Reached};
 
@@ -24,6 +25,7 @@ pub struct Ledger {
     synced: Vec<BTreeMap<Epoch, Seqno>>,
     /// Indexed by seqno, from the empty state at 0.
     pub(super) committed: Vec<Committed>,
+    mirror: Mirror,
     /// The newest epoch that has committed anything.
     committing_epoch: Epoch,
     actives: BTreeMap<Epoch, u64>,
@@ -71,6 +73,7 @@ impl Ledger {
             records: BTreeMap::new(),
             synced: vec![BTreeMap::new(); nodes],
             committed: vec![Committed::default()],
+            mirror: Mirror::default(),
             committing_epoch: 0,
             actives: BTreeMap::new(),
             answers: BTreeMap::new(),
@@ -279,7 +282,11 @@ impl Ledger {
             match Record::read(&mut Reader(encoded))? {
                 Record::Branch(_) => {}
                 Record::Prepare(change) => {
-                    model::apply_change(&mut state, change)?;
+                    self.mirror.note(seqno, change);
+                    if model::apply_change(&mut state, change)? {
+                        self.mirror.read(&mut state)?;
+                        coverage.count(Reached::ChangesToCollections);
+                    }
                     time = change_time(change);
                     coverage.count(Reached::Commits);
                     coverage.count_if(epoch < self.committing_epoch, Reached::InheritedCommits);
@@ -294,6 +301,7 @@ impl Ledger {
                     for aborted in &mut self.committed[first as usize..] {
                         (aborted.is_aborted, aborted.state) = (true, state.clone());
                     }
+                    self.mirror.abort_from(first);
                     coverage.count(Reached::Aborts);
                 }
             }

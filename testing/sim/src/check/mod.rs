@@ -1,5 +1,6 @@
 //! The judges. They decode the wire and the disk, and share no decision with the code they judge.
 
+mod collections;
 mod disk_watch;
 mod history;
 mod holds;
@@ -12,6 +13,7 @@ mod snapshot_watch;
 mod stream_watch;
 mod time_bounds;
 
+pub use collections::{FIELDS, LIST, SORTED_SET, members_of};
 pub use disk_watch::{DiskWatch, LogEnd};
 pub use history::{Client, History, Operation};
 pub use ledger::Ledger;

@@ -5,7 +5,10 @@ use std::rc::Rc;
 
 use anyhow::{Result, ensure};
 use braidstream_log::FakeDisk;
+use braidstream_seats::resp::{Protocol, parse_reply, write};
 use braidstream_seats::table::{Effect, Entry, Scratch, Table, UnixMillis, decode_change};
+
+use super::collections::{self, COLLECTION_KEYS, FIELDS, LIST, PLACES};
 
 /// Every partition has these keys: three seats and a counter.
 pub const KEYS: [&str; 4] = ["{k}a", "{k}b", "{k}c", "{k}n"];
@@ -40,7 +43,8 @@ impl Item {
     }
 }
 
-pub type State = [Option<Item>; KEYS.len()];
+/// The [`KEYS`], and then the [collections].
+pub type State = [Option<Item>; PLACES];
 
 #[derive(Clone, Copy, Debug)]
 pub enum Lifetime {
@@ -59,21 +63,44 @@ pub struct Times {
     pub lag: i64,
 }
 
-/// Keys are indexes into [`KEYS`].
+/// Keys are places in the [`State`].
 #[derive(Clone, Debug)]
 pub enum Command {
     Get(usize),
-    Put { key: usize, value: Value },
-    Hold { key: usize, value: Value, lifetime: Lifetime },
-    Swap { key: usize, expected: Value, value: Value },
-    Release { key: usize, expected: Value },
+    Put {
+        key: usize,
+        value: Value,
+    },
+    Hold {
+        key: usize,
+        value: Value,
+        lifetime: Lifetime,
+    },
+    Swap {
+        key: usize,
+        expected: Value,
+        value: Value,
+    },
+    Release {
+        key: usize,
+        expected: Value,
+    },
     Increment,
+    /// Adds a member to the list or the sorted set.
+    Push {
+        key: usize,
+        value: Value,
+    },
+    /// Takes the first member of one of those, or a field.
+    Pop(usize),
 }
 
 impl Command {
     pub fn key(&self) -> usize {
         match *self {
             Self::Get(key)
+            | Self::Pop(key)
+            | Self::Push { key, .. }
             | Self::Put { key, .. }
             | Self::Hold { key, .. }
             | Self::Swap { key, .. }
@@ -84,11 +111,13 @@ impl Command {
 
     /// Whether a full node refuses it.
     pub fn may_grow(&self) -> bool {
-        !matches!(self, Self::Get(_) | Self::Release { .. })
+        !matches!(self, Self::Get(_) | Self::Release { .. } | Self::Pop(_))
     }
 
     pub fn words(&self) -> Vec<Vec<u8>> {
-        let key = KEYS[self.key()].as_bytes();
+        let Some(key) = KEYS.get(self.key()).map(|key| key.as_bytes()) else {
+            return collections::words(self);
+        };
         let own = |words: &[&[u8]]| words.iter().map(|word| word.to_vec()).collect();
         match self {
             Self::Get(_) => own(&[b"GET", key]),
@@ -105,11 +134,15 @@ impl Command {
             }
             Self::Release { expected, .. } => own(&[b"DELIFEQ", key, &expected.0]),
             Self::Increment => own(&[b"INCR", key]),
+            Self::Push { .. } | Self::Pop(_) => unreachable!("{self:?} is for collections"),
         }
     }
 
     fn run(&self, state: &mut State, times: Times, reply: &mut Vec<u8>) {
-        let slot = &mut state[self.key()];
+        let (slot, is_field) = (&mut state[self.key()], FIELDS.contains(&self.key()));
+        if self.key() >= LIST {
+            return collections::run(self, slot, reply);
+        }
         slot.take_if(|item| item.is_overdue(times.now));
         let current = slot.as_ref().map(|item| item.value.clone());
         let mut set = |value: &Value, expires_at| {
@@ -132,8 +165,19 @@ impl Command {
                 if deadline > times.now {
                     set(value, Some(deadline));
                 }
-                reply.extend(b"+OK");
+                reply.extend(if is_field { &b":1"[..] } else { b"+OK" });
             }
+            (Self::Hold { .. }, _) if is_field => reply.extend(b":0"),
+            (Self::Pop(_), current) => {
+                *slot = None;
+                write::array(reply, 1);
+                return write::bulk_or_null(
+                    reply,
+                    Protocol::Resp2,
+                    current.as_ref().map(|it| &*it.0),
+                );
+            }
+            (Self::Push { .. }, _) => unreachable!("{self:?} is for a list or a sorted set"),
             (Self::Swap { expected, value, .. }, Some(current)) if current == *expected => {
                 set(value, None);
                 reply.extend(b"+OK");
@@ -162,7 +206,11 @@ pub fn run(commands: &[Command], state: &State, times: Times) -> (State, Vec<u8>
     if commands.len() > 1 {
         reply.extend_from_slice(format!("*{}\r\n", commands.len()).as_bytes());
     }
-    commands.iter().for_each(|command| command.run(&mut state, times, &mut reply));
+    for command in commands {
+        collections::expire_hash(command, &mut state, times.now);
+        command.run(&mut state, times, &mut reply);
+        collections::expire_hash(command, &mut state, times.now);
+    }
     (state, reply)
 }
 
@@ -175,10 +223,17 @@ pub fn memory_bytes(state: &State) -> u64 {
     state.iter().flatten().map(|item| item.value.0.len() as u64 + BYTES_PER_KEY).sum()
 }
 
-/// The first line of each command's reply.
-pub fn first_lines(reply: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let lines = reply.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
-    lines.filter(|line| matches!(line.first(), Some(b'+' | b'$' | b':')))
+/// Those of the commands that are holds, and that this reply has granted.
+pub fn granted_holds<'a>(commands: &'a [Command], reply: &[u8]) -> Vec<&'a Command> {
+    let (reply, _) = parse_reply(reply).ok().flatten().expect("the model gave that reply");
+    let replies = reply.as_array().filter(|_| commands.len() > 1);
+    let granted = commands.iter().zip(replies.unwrap_or(std::slice::from_ref(&reply))).filter(
+        |(command, reply)| {
+            matches!(command, Command::Hold { .. })
+                && (reply.as_str() == Some("OK") || reply.as_integer() == Some(1))
+        },
+    );
+    granted.map(|(command, _)| command).collect()
 }
 
 /// The times at which `commands` could act otherwise than just before.
@@ -212,17 +267,21 @@ fn item_of(entry: Entry) -> Option<Item> {
     Some(Item { value: Value(bytes.into()), expires_at: entry.expires_at })
 }
 
-pub fn apply_change(state: &mut State, change: &[u8]) -> Result<()> {
-    let mut is_expected = true;
+/// Applies it to the strings. Returns whether it changes a collection too.
+pub fn apply_change(state: &mut State, change: &[u8]) -> Result<bool> {
+    let (mut is_expected, mut has_collection) = (true, false);
     decode_change(change, |effect| {
         match (KEYS.iter().position(|key| Some(key.as_bytes()) == effect.key()), effect) {
             (Some(key), Effect::Put { entry, .. }) => state[key] = item_of(entry),
             (Some(key), Effect::Delete { .. }) => state[key] = None,
+            _ if COLLECTION_KEYS.iter().any(|key| Some(key.as_bytes()) == effect.key()) => {
+                has_collection = true
+            }
             _ => is_expected = false,
         }
     })?;
     ensure!(is_expected, "a change has an effect that no client asked for");
-    Ok(())
+    Ok(has_collection)
 }
 
 pub fn check_table(table: &Table, expected: &State, disk: &FakeDisk) -> Result<()> {
@@ -248,5 +307,5 @@ fn check_keys(table: &Table, expected: &State) -> Result<()> {
         let found = reader.get(key.as_bytes());
         ensure!(found == entry, "{key} is {:?}, not {item:?}", found.and_then(item_of));
     }
-    Ok(())
+    collections::check(table, expected)
 }
