@@ -52,3 +52,6 @@ These four went unnoticed, and are not traced:
 - F9, a folder has gone back only if its log is shorter
 - N3, a survivor that misses the last step never begins
 - S10, loading a run forgets which tombstones are gone
+
+Three were traced later. No simulated table wrote deltas; now some seeds do, and seed 31 noticed D1. D1 and F9 also name the unit tests that had always caught them.
+S10 changed an assignment that a later one repeats, and now changes that one.

@@ -24,7 +24,7 @@ A model read their traces. Only the first two causes were confirmed by a change 
 | 72234 | The lag rises by 648 ms, where a freeze excuses 493. | Guesses went back to a frozen survivor, and [further by its answers' delay](bugs/new-far-survivor.md). |
 | 5000005214 | A hold starts about 3 ms before it was sent. | The same delay, with no freeze. |
 | 4636 | A node stays on record as absent. | Its partition [waits for `mend`](bad-blocks.md), so it cannot catch up. |
-| 28401, 5000002646 | A block is unreadable on a disk that counts as intact. | That disk was corrupted before the cluster last came to rest, which ends the excuse. Probably the block was not yet read in the first, and an old disk brought it back in the second. |
+| 28401, 5000002646 | A block is unreadable on a disk that counts as intact. | That disk was corrupted before the cluster last came to rest, which ends the excuse. Probably the block was not yet read in the first, and an old disk brought it back in the second. The excuse now goes with the disk, and holds only for a process that has read the corrupted bytes. |
 
 37925, 72234 and 28401 pass at `82cbdcbd`. Any change of the clocks' messages redraws a run, so we cannot tell whether those kinds became more common.
 

@@ -27,14 +27,29 @@ fn a_node_whose_reads_hang_is_slow_and_another_answers() {
     }
 }
 
+/// The scrubber's thread first counts what the new runs hold.
+#[test]
+fn a_hung_count_stops_no_checkpoint() {
+    assert_writes_pass_a_scrubber_that_hangs_after(1);
+}
+
+/// By then the counts are done.
 #[test]
 fn a_hung_scrubber_stops_no_checkpoint() {
+    assert_writes_pass_a_scrubber_that_hangs_after(LIMIT);
+}
+
+fn assert_writes_pass_a_scrubber_that_hangs_after(bytes: u64) {
     let rig = with_seats_on_disk(1);
     let scrubbed = || rig.node_status(0).counters.scrubbed_bytes;
-    within(TIMEOUT, "the scrubber has work", || scrubbed() > 0);
-    rig.turn(0, Knob::ReadsStalled, 1).unwrap();
+    within(TIMEOUT, "the scrubber has work", || scrubbed() >= bytes);
+    rig.turn(0, Knob::ScrubberStalled, 1).unwrap();
     // It begins a read five times a second.
     std::thread::sleep(std::time::Duration::from_secs(1));
+    let hung_at = scrubbed();
     outgrow_memory(&rig, 100);
     outgrow_memory(&rig, 200);
+    // These seats are on disk by now, so each write needs a block.
+    outgrow_memory(&rig, 100);
+    assert_eq!(scrubbed(), hung_at);
 }

@@ -23,6 +23,8 @@ pub enum Knob {
     Stalled,
     /// So do reads, which keeps a node loading.
     ReadsStalled,
+    /// Only the reads of the node's scrubber wait.
+    ScrubberStalled,
     /// Writes queue for a disk of this speed, and syncs wait behind them.
     BytesPerSecond,
     Full,

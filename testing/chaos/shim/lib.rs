@@ -126,6 +126,10 @@ fn is_boot_record(descriptor: c_int) -> bool {
     path.is_ok_and(|it| it.extension().is_some_and(|it| it == "disk"))
 }
 
+fn is_scrubber() -> bool {
+    std::fs::read("/proc/thread-self/comm").is_ok_and(|name| name == b"scrub\n")
+}
+
 fn wait_while(condition: impl Fn() -> bool) {
     while condition() {
         sleep(Duration::from_millis(1));
@@ -228,6 +232,7 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const u8, len: usize, a
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut u8, len: usize, at: i64) -> isize {
     wait_while(|| knob(Knob::ReadsStalled) != 0 && !is_boot_record(descriptor));
+    wait_while(|| knob(Knob::ScrubberStalled) != 0 && is_scrubber());
     if at < unreadable_bytes() && has_bad_block(descriptor) {
         return fail(knob(Knob::ReadErrno) as c_int) as isize;
     }
