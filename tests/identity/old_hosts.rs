@@ -66,6 +66,8 @@ fn hosts_that_were_never_sealed_serve_nothing_where_no_new_node_reaches_them() {
 /// before. Both are stopped.
 fn move_in_turn(count: u32) -> (Site, Site) {
     let mut live = Site::running(3, 0);
+    // A test recovers from one snapshot alone, so each must have every seat.
+    live.rig.verify();
     live.kill_all().unwrap();
     let mut old = live.copy();
     live.start_all().unwrap();
