@@ -40,6 +40,7 @@ it drops those entries and all runs, and counts as an old disk. That costs no sa
 The earlier entries stay, so the folder still has a map for `recover`.
 
 With that, 800 seeds passed. In 209 the member was fenced, and in 591 it caught up by itself.
+Of 2,000 more, five failed in the story itself, which had not expected a `recover` during the founding's storm. They pass now.
 
 ## What is left
 

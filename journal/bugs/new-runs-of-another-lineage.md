@@ -18,6 +18,6 @@ That needs no name for the log, and so covers founders that have none yet. Numbe
 |---|---|---|
 | 6779, 11467, 13073, 19443, 32610, 36191, 57605, 77234, 77788, 89601 | The two traces are the same up to the first claimed vote. | They pass. |
 | 61318, 1000000145 | A recovery, an old disk, and a claimed vote within 0.1 s of its start | They pass, but differ from the founding on, so that shows little. |
-| 79992 | Another cause. Of two voters, one is moved, and is then put back at its old address. It rightly advises no `recover`, since it could be a snapshot. The manual does, but the simulated operator only read the node's advice. | It still failed. The operator now follows the manual there. |
+| 79992 | Another cause. Of two voters, one is moved, and is then put back at its old address. It rightly advises no `recover`, since it could be a snapshot. The manual does, but the simulated operator only read the node's advice. | It still failed. The operator now follows the manual there, and with only that change it passes. |
 
 **Test.** `a_disk_that_was_blank_before_a_recovery_takes_no_vote_from_the_survivors`.

@@ -158,9 +158,18 @@ impl History {
         order.expect("the site has a cluster").machines.insert(machine);
     }
 
-    /// The folder of `machine` has run with old snapshots of the only lineage.
+    /// A history of its own for old snapshots of the main site's lineage, on these machines.
+    pub fn fork(&self, machines: &[MachineId]) -> Self {
+        let replaces = self.0.lock().current(Site::Main).expect("it has begun").replaces.clone();
+        let order =
+            Order { replaces, ..Order::new(Site::Main, machines.iter().copied().collect()) };
+        Self(Arc::new(Mutex::new(Orders(vec![order]))))
+    }
+
+    /// The folder of `machine` has run with such snapshots.
     pub fn allow_fencing(&self, machine: MachineId) {
-        self.0.lock().0[0].forked = Some(machine);
+        let mut orders = self.0.lock();
+        orders.0.iter_mut().rfind(|it| it.has_begun).expect("it has begun").forked = Some(machine);
     }
 
     /// The site's newest lineage that any node has begun.

@@ -1,6 +1,6 @@
 //! Rule N3: a member's old disk runs with snapshots of its peers, at addresses that those have left.
 
-use std::mem::take;
+use std::mem::replace;
 
 use braidstream_control::Standing;
 use tokio::time::{Instant, sleep};
@@ -19,6 +19,10 @@ pub const FIRST_SNAPSHOT_SEED: u64 = 4_000_000_000;
 /// may catch up, and must then have the cluster's own maps.
 pub async fn run_with_snapshots(mut world: World) {
     let old = world.members(Main);
+    // The founding's storm may have left fewer, and then a move needs `recover`.
+    if old.len() != 3 {
+        return;
+    }
     let (member, left) = (old[0], &old[1..]);
     let snapshots = Vec::from_iter(old.iter().map(|&it| world.machines[it].disk.copy()));
     for &machine in left {
@@ -64,8 +68,8 @@ pub async fn run_with_snapshots(mut world: World) {
 
 /// Returns whether `member` served. What they do is not held against the real cluster's history.
 async fn run_apart(world: &mut World, machines: &[MachineId], member: MachineId) -> bool {
-    let real = take(&mut world.history);
-    world.history.order_founding(Main, machines);
+    let fork = world.history.fork(machines);
+    let real = replace(&mut world.history, fork);
     world.start_all(machines);
     world.history = real;
     sleep(spread(&[600, 1200, 3000])).await;
