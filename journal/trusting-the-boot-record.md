@@ -37,6 +37,7 @@ We expected `force-election` and `recover` to cover intact disks, since their dr
 | **`vouch`** | Chosen. It gives a process just what a trusted record would have: its voter resumes the run in its Raft file, and its copies are proven. No new rule is needed in Raft or in elections. |
 
 The word carries the process's ticket, so a late one cannot reach the next process. It does not outrank evidence: empty, damaged and accused copies stay lost, and so does a Raft file that has missed a run.
+Our first advice asked only about the disks. But machines that a `recover` elsewhere has given up have intact disks too, so it now names that case.
 
 ## What it costs
 

@@ -10,7 +10,8 @@ use crate::terminal::print;
 #[derive(clap::Args)]
 pub struct Args {
     /// The client address of each node whose disk you know to be intact: not replaced, restored or
-    /// reverted since the cluster was last healthy. A wrong statement can lose acknowledged writes
+    /// reverted since the cluster was last healthy, nor left out by `recover` or `force-election`.
+    /// A wrong statement can lose acknowledged writes
     #[arg(long, required = true, value_name = "HOST:PORT,...", value_delimiter = ',')]
     nodes: Vec<Address>,
 

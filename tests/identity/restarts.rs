@@ -417,7 +417,11 @@ fn a_cut_a_pause_a_rolling_restart_and_a_lost_zone_need_no_operator() {
 
 #[test]
 fn a_restart_just_after_a_reboot_is_not_called_a_revert() {
-    let mut site = trusting(3, 3);
+    restart_just_after_a_reboot(Site::running(3, 0));
+    restart_just_after_a_reboot(trusting(3, 3));
+}
+
+fn restart_just_after_a_reboot(mut site: Site) {
     await_saved_marks(&site);
     site.power_off_all().unwrap();
     (0..3).for_each(|node| site.rig.clear_log(node));

@@ -4,10 +4,13 @@ use std::sync::mpsc;
 use std::thread::sleep;
 
 use braidstream_cluster::LineageId;
+use braidstream_replication::wire::LogMark;
+use openraft::raft::VoteRequest;
 
 use super::cluster::{A_WHILE, Cluster, PATIENCE, eventually};
 use crate::tickets::TICKET_LIFETIME;
-use crate::wire::{Envelope, Reply, Request};
+use crate::types::Vote;
+use crate::wire::{Envelope, RaftRequest, Reply, Request};
 use crate::{Control, RequestError, framing};
 
 #[test]
@@ -140,4 +143,28 @@ fn a_founding_across_a_cut_names_the_nodes_and_ends_once_they_meet() {
     cluster.heal();
     cluster.start_all([]);
     (0..3).for_each(|id| assert_ne!(cluster.registered(id), 0));
+}
+
+#[test]
+fn a_raft_request_from_behind_its_senders_mark_is_dropped() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.start_all(0..2);
+    // It is of no real process, which would stop as soon as it heard of it.
+    let mark = LogMark { incarnation: u64::MAX, position: 5 };
+    cluster.marks.lock().insert(1, [(0, mark)].into());
+    eventually("node 1 has the mark", || cluster.control(1).node().process.mark_of(0));
+    cluster.on(0, async |control| {
+        let node = control.node();
+        let vote = VoteRequest::new(Vote::new(0, 0), None);
+        let request = Request::Raft(RaftRequest::PreVote(vote), node.runs.known());
+        let mut stream = node.admission.dial(1).await.unwrap().0;
+        for (call, position) in [(u64::MAX - 1, 4), (u64::MAX, 5)] {
+            let sealed = node.admission.seal(1, call, request.clone()).unwrap();
+            let told = Some(LogMark { position, ..mark });
+            framing::write(&mut stream, &Envelope { told, ..sealed }).await.unwrap();
+            let reply = framing::read::<Envelope<Reply>>(&mut stream).await.unwrap();
+            assert_eq!(reply.heard, Some(mark));
+            assert_eq!(matches!(reply.body, Reply::Raft(..)), position == 5);
+        }
+    });
 }

@@ -22,8 +22,9 @@ impl ClusterStatus {
         let addresses = Vec::from_iter(nodes.iter().filter_map(|&id| self.address_of(id)));
         (!nodes.is_empty()).then(|| {
             format!(
-                "if no disk of {} was replaced, restored or reverted, say so with `braidstream vouch \
-                 --nodes {}`. That loses nothing, and the missing nodes may return later",
+                "if no disk of {} was replaced, restored or reverted, and no `recover` or \
+                 `force-election` has left them out, say so with `braidstream vouch --nodes {}`. \
+                 That loses nothing, and the missing nodes may return later",
                 name_nodes(&nodes),
                 addresses.join(",")
             )
