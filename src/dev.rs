@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use braidstream_config::{DEFAULT_CLIENT_PORT, DefaultWatchMode};
+use braidstream_config::{DEFAULT_CLIENT_PORT, DefaultWatchMode, Listings};
 use braidstream_local::{Cluster, Folder, Plan};
 use braidstream_runtime::admin::ClusterStatus;
 
@@ -43,18 +43,26 @@ pub struct Args {
     /// What WATCH does for the default login [default: refused, or what the folder has]
     #[arg(long, value_name = "MODE")]
     watch: Option<DefaultWatchMode>,
+
+    /// What a library's KEYS, SCAN, DBSIZE and flushes do after a move or a restart
+    /// [default: guarded, or what the folder has]
+    #[arg(long, value_name = "MODE")]
+    listings: Option<Listings>,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let interrupted = interrupt_flag()?;
-    let Args { nodes, partitions, copies, dir, base_port, watch } = args;
+    let Args { nodes, partitions, copies, dir, base_port, watch, listings } = args;
     let is_new = Folder(dir.clone()).configs()?.is_empty();
     let base_port = base_port.or(is_new.then_some(DEFAULT_CLIENT_PORT));
     let binary = std::env::current_exe()?;
     let mut cluster = Cluster::open(Plan { binary, dir, nodes, partitions, copies, base_port })?;
-    if let Some(watch) = watch {
+    if watch.is_some() || listings.is_some() {
         for id in cluster.ids() {
-            cluster.edit_config(id, |config| config.watch = watch)?;
+            cluster.edit_config(id, |config| {
+                config.watch = watch.unwrap_or(config.watch);
+                config.listings = listings.unwrap_or(config.listings);
+            })?;
         }
     }
     cluster.start_stopped()?;

@@ -9,6 +9,7 @@ mod chaos;
 mod demo;
 mod dev;
 mod drain;
+mod flush;
 mod force;
 mod found;
 mod hottest;
@@ -88,6 +89,8 @@ enum Command {
     Backup(backup::Args),
     /// Fill an empty cluster from a backup, up to a chosen time
     Restore(restore::Args),
+    /// Delete every key of the cluster
+    Flush(flush::Args),
     /// State that restarted nodes' disks are intact, so that they go on without the missing nodes
     Vouch(vouch::Args),
     /// Stop serving before a whole move, so that the old hosts never serve again
@@ -132,6 +135,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Import(args) => import::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => restore::run(args),
+        Command::Flush(args) => flush::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Seal(args) => seal::run(args),
         Command::Recover(args) => recover::run(args),

@@ -29,6 +29,7 @@ fn main() -> io::Result<()> {
         threads: 1,
         max_connections: 20_000,
         watch: Default::default(),
+        listings: Default::default(),
         access,
         node: 0,
         partitions: 1,

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 import bullmq_jobs
 import celery_jobs
 import declined_cards
+import listings
 import overdue_fans
 import php_answers
 import redirections
@@ -13,6 +14,8 @@ import subscribers
 from nodes import Nodes, free_base_port
 
 CHECKS = [
+    # It needs a cluster in which nothing has moved yet.
+    listings.check_redis_py,
     redirections.check_unwatch,
     php_answers.check_error_codes,
     php_answers.check_transactions,

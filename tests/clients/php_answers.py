@@ -7,7 +7,7 @@ from pathlib import Path
 
 from driver import show_on_node
 from nodes import HOST, NODES, Nodes
-from processes import ask, process, require, wait_until
+from processes import ask, process, require
 
 CONSOLE = Path(__file__).with_name("console.php")
 NODE = 1
@@ -90,12 +90,14 @@ def check_listings(nodes: Nodes) -> None:
         expect("get('listed')", '"ann"')
         nodes.admin("drain", NODE)
         expect("keys('listed')", "threw")
-
-    def lists() -> bool:
-        with process(["php", str(CONSOLE), f"{HOST}:{nodes.port}", "phpredis"]) as child:
-            result = ask(child, "keys('listed')")
-        require([] if result in ("threw", '["listed"]') else [f"keys gave {result!r}"])
-        return result != "threw"
-
-    wait_until("a new client to list the key", lists)
+    with phpredis(nodes) as expect:
+        node = f"['{HOST}', {nodes.port}]"
+        for call in (
+            "keys('listed')",
+            f"scan($cursor, {node})",
+            f"dbSize({node})",
+            f"flushAll({node})",
+        ):
+            expect(call, "threw")
+        expect("get('listed')", '"ann"')
     nodes.admin("drain", "--undo", NODE)

@@ -80,6 +80,12 @@ pub struct Config {
     // Nothing to measure. See journal/watch-modes.md.
     #[serde(default)]
     pub watch: DefaultWatchMode,
+    // `Unguarded` keeps libraries' `KEYS`, `SCAN`, `DBSIZE` and flushes working after a move or a
+    // restart. Off, since they can then miss a node's keys with no error; turn it on only for a
+    // program that cannot use `CLUSTERSCAN`, and can bear that. Nothing to measure. See
+    // journal/listings.md.
+    #[serde(default, skip_serializing_if = "Listings::is_guarded")]
+    pub listings: Listings,
     pub memory_limit: Option<ByteSize>,
     /// The data, in memory or on disk, above which writes are refused. Without it only the disk bounds that.
     pub data_limit: Option<ByteSize>,
@@ -203,6 +209,23 @@ pub enum DefaultWatchMode {
     Unguarded,
 }
 
+/// What a cluster library's `KEYS`, `SCAN`, `DBSIZE` and flushes do once partitions may have moved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Listings {
+    /// An error. CLUSTERSCAN and `braidstream flush` still work, and miss nothing
+    #[default]
+    Guarded,
+    /// As on Valkey Cluster, where a library with an old slot map can miss keys in silence
+    Unguarded,
+}
+
+impl Listings {
+    fn is_guarded(&self) -> bool {
+        *self == Self::Guarded
+    }
+}
+
 impl Member {
     /// A member with all its ports at the usual offsets from `client`, or `None` if they don't fit.
     pub fn at(id: u32, client: Address) -> Option<Self> {
@@ -228,6 +251,7 @@ impl Config {
             admin_password: None,
             plaintext_clients: false,
             watch: DefaultWatchMode::default(),
+            listings: Listings::default(),
             memory_limit: None,
             data_limit: None,
             rebuild_delay: default_rebuild_delay(),

@@ -69,7 +69,7 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("keyspace write slow", MOVES, "rename"),
     ("keyspace write slow", Keys(READ, WRITE), "copy"),
     ("keyspace write slow", WRITES, "del"),
-    ("keyspace write slow dangerous", EveryKey(WRITE), "flushall flushdb"),
+    ("keyspace write slow dangerous", EveryKey(WRITE), "flushall flushdb bulkflush"),
     ("keyspace write slow dangerous", EveryKey(BOTH), "bulkfence bulkset"),
 
     ("read hash fast", PEEKS, "hexists hstrlen hlen"),

@@ -1,5 +1,6 @@
 //! Writes many keys to a cluster, through failovers and moves.
 
+mod flush;
 mod pipeline;
 mod run;
 mod writer;
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use braidstream_runtime::admin::{Admin, Stream};
 
+pub use self::flush::flush;
 pub(crate) use self::run::{MARKER_KEY, intents_key};
 pub use self::run::{Run, is_own_key, read_marker};
 pub use self::writer::{BulkWriter, OpenCollection};

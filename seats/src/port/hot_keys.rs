@@ -118,6 +118,7 @@ mod tests {
             threads: 1,
             max_connections: 1,
             watch: Default::default(),
+            listings: Default::default(),
             access,
             node: 0,
             partitions: 8,

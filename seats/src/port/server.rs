@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use braidstream_cluster::Map;
-use braidstream_config::DefaultWatchMode;
+use braidstream_config::{DefaultWatchMode, Listings};
 use braidstream_net::{ClientAccess, Door, Poller};
 use braidstream_node::{Answer, Request};
 use braidstream_runtime::admin::ClientActivity;
@@ -34,6 +34,7 @@ pub struct Config {
     /// With a password, a connection must send `AUTH` or `HELLO ... AUTH` first.
     pub access: ClientAccess,
     pub watch: DefaultWatchMode,
+    pub listings: Listings,
     pub node: u32,
     pub partitions: usize,
     /// The node's. Clients' buffers may take a twentieth as much, and 128 MiB.
@@ -56,6 +57,7 @@ impl Port {
             max_connections: config.max_connections,
             access,
             watch: config.watch,
+            listings: config.listings,
             node: config.node_id,
             partitions: config.partitions as usize,
             memory_limit: config.memory_limit(),

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use braidstream_cluster::{Map, Users};
+use braidstream_cluster::{Map, Partition, Users};
 
 use crate::resp::SLOT_COUNT;
 
@@ -32,6 +32,8 @@ pub struct Topology {
     pub placements: Vec<Placement>,
     /// The actives are kept in one rack.
     pub prefers_racks: bool,
+    /// Clients may have slot maps that differ from this one.
+    pub may_have_moved: bool,
     pub users: Arc<Users>,
 }
 
@@ -50,7 +52,7 @@ pub struct Member {
 pub struct Placement {
     /// `None` during an election. Clients then go on seeing the last active.
     pub active: Option<u32>,
-    /// The other copies, learners left out. During an election, all the copies.
+    /// The other copies, learners left out. During an election, all the copies, last active first.
     pub replicas: Vec<u32>,
 }
 
@@ -67,8 +69,10 @@ impl Topology {
         });
         let placements = map.partitions().map(|(_, partition)| {
             let active = partition.active();
-            let replicas = partition.assignment.copies.iter().copied();
-            Placement { active, replicas: replicas.filter(|&node| Some(node) != active).collect() }
+            let mut replicas = partition.assignment.copies.to_vec();
+            replicas.retain(|&node| Some(node) != active);
+            replicas.sort_by_key(|&node| Some(node) != partition.last_active);
+            Placement { active, replicas }
         });
         let (members, placements) = (members.collect(), placements.collect());
         let prefers_racks = !map.policy().preferred_racks.is_empty();
@@ -79,7 +83,20 @@ impl Topology {
             members,
             placements,
             prefers_racks,
+            may_have_moved: may_have_moved(map),
             users: map.users().clone(),
         }
     }
+}
+
+/// An epoch has one active, and until that is chosen clients are sent to the first copy. The map
+/// does not say who the actives of earlier epochs were, unless there has only been one node.
+fn may_have_moved(map: &Map) -> bool {
+    let is_as_founded = |partition: &Partition| {
+        let first_copy = partition.assignment.copies.first().copied();
+        partition.assignment.epoch <= 1
+            && partition.active().is_none_or(|active| Some(active) == first_copy)
+    };
+    let has_had_one_node = map.members().count() == 1 && map.removed().is_empty();
+    !has_had_one_node && !map.partitions().all(|(_, partition)| is_as_founded(partition))
 }

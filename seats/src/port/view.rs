@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
-use std::time::Instant;
 
 use crate::resp::Protocol;
 
@@ -31,12 +30,6 @@ pub(crate) struct View {
     pub reshuffles: u64,
     /// For each partition, what `reshuffles` became when it last left this node.
     left_with: Vec<u64>,
-    /// When this node last gained or lost a partition, other than in the cluster's first elections.
-    pub moved_at: Option<Instant>,
-    /// When another node that was listed for no partition last gained one.
-    pub newcomer_at: Option<Instant>,
-    /// The partitions that have had an active.
-    served: Vec<bool>,
     pub certainly_synced: Synced,
     encoded: [[OnceLock<Vec<u8>>; 2]; LISTINGS],
 }
@@ -82,29 +75,16 @@ impl View {
         next.certainly_synced = Synced::in_every_partition(&next.topology);
         next.reshuffles =
             self.reshuffles + u64::from(next.my_partitions().ne(self.my_partitions()));
-        next.note_moves_since(self);
+        next.note_departures_since(self);
         next
     }
 
-    fn note_moves_since(&mut self, last: &Self) {
-        (self.moved_at, self.newcomer_at) = (last.moved_at, last.newcomer_at);
-        let (known, myself) = (BTreeSet::from_iter(&last.listed), Some(self.topology.myself));
-        for (partition, placement) in self.topology.placements.iter().enumerate() {
-            let was_served = last.served.get(partition) == Some(&true);
-            self.served.push(was_served || placement.active.is_some());
-            let to = self.listed[partition];
+    fn note_departures_since(&mut self, last: &Self) {
+        let myself = Some(self.topology.myself);
+        for (partition, &to) in self.listed.iter().enumerate() {
             let has_left = to != myself && last.listed.get(partition) == Some(&myself);
             let before = last.left_with.get(partition).copied().unwrap_or(0);
             self.left_with.push(if has_left { self.reshuffles } else { before });
-            if !was_served || last.listed[partition] == to {
-                continue;
-            }
-            if myself == to || myself == last.listed[partition] {
-                self.moved_at = Some(Instant::now());
-            }
-            if myself != to && !known.contains(&to) {
-                self.newcomer_at = Some(Instant::now());
-            }
         }
     }
 

@@ -1,8 +1,10 @@
 //! Replies that keep a cluster library from missing keys, or from repeating writes.
 
+use braidstream_cluster::{Command, Map, NodeInfo, PartitionStep, Step};
 use braidstream_node::Refusal;
+use braidstream_replication::Appointment;
 use braidstream_runtime::ClientPort;
-use braidstream_seats::port::partition_of;
+use braidstream_seats::port::{Topology, partition_of};
 use braidstream_seats::resp::key_slot;
 
 use crate::node::{Client, Node, PARTITIONS, topology};
@@ -18,7 +20,7 @@ fn library(node: &Node, name: &str) -> Client {
 /// Node 1 serves this many partitions from now on.
 fn give_away(node: &Node, partitions: usize) {
     let actives = Vec::from_iter((0..PARTITIONS).map(|it| u32::from(it < partitions)));
-    node.port.set_topology(topology(&actives));
+    node.port.set_topology(Topology { may_have_moved: true, ..topology(&actives) });
 }
 
 fn refuse_jobs(node: &Node, refusal: Refusal) {
@@ -32,20 +34,21 @@ fn a_library_that_may_not_know_a_node_cannot_list_or_flush() {
     let mut client = library(&node, "ioredis");
     give_away(&node, 1);
     for command in ON_ALL_KEYS {
-        assert!(client.call(command).contains("use a new client"), "{command}");
+        assert!(client.call(command).contains("could miss keys"), "{command}");
     }
 }
 
 #[test]
-fn a_library_is_told_once_of_a_move_that_came_just_before_this_nodes_turn() {
+fn a_library_cannot_list_after_a_move_that_came_before_this_nodes_turn() {
     let node = Node::start();
+    for command in ON_ALL_KEYS {
+        assert!(!library(&node, "redis-py").call(command).starts_with('-'), "{command}");
+    }
     give_away(&node, 1);
-    for (round, command) in ON_ALL_KEYS.into_iter().enumerate() {
-        give_away(&node, round + 2);
-        let mut client = library(&node, "redis-py");
-        client.call("cluster slots");
-        assert!(client.call(command).contains("start again on every node"), "{command}");
-        assert!(!client.call(command).starts_with('-'), "{command}");
+    let mut client = library(&node, "redis-py");
+    client.call("cluster slots");
+    for command in ON_ALL_KEYS.repeat(2) {
+        assert!(client.call(command).contains("could miss keys"), "{command}");
     }
 }
 
@@ -56,19 +59,54 @@ fn a_nameless_client_that_may_not_know_a_node_cannot_list() {
     client.call("cluster slots");
     give_away(&node, 1);
     for command in ON_ALL_KEYS {
-        assert!(client.call(command).contains("use a new client"), "{command}");
+        assert!(client.call(command).contains("could miss keys"), "{command}");
         assert!(!tool.call(command).starts_with('-'), "{command}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_library_with_an_old_map_and_a_new_connection_cannot_list() {
     let node = Node::start();
     library(&node, "ioredis").call("cluster slots");
     give_away(&node, 1);
     let replies = library(&node, "ioredis").call("keys *\nkeys *");
-    assert!(replies.contains("| -ERR"), "known bug: its second try passes for a new client's");
+    assert!(replies.contains("| -ERR"), "{replies}");
+}
+
+/// Whether a library is refused after each of partition 0's elections. Its first copy is node 0.
+fn refusals_after(nodes: u32, winners: &[u32]) -> Vec<bool> {
+    let info = |id| {
+        let [client_address, link_address, control_address] =
+            [7000, 7200, 7400].map(|base| format!("127.0.0.1:{}", base + id));
+        NodeInfo { id, client_address, link_address, control_address, rack: None }
+    };
+    let (node, mut map) = (Node::start(), Map::default());
+    let members = Vec::from_iter((0..nodes).map(info));
+    map.apply(&Command::Bootstrap { members: members.clone(), partitions: PARTITIONS as u32 })
+        .unwrap();
+    for info in members {
+        map.apply(&Command::Register { info, token: 1, replaces: 0 }).unwrap();
+    }
+    let elect = |&winner: &u32| {
+        let active =
+            Appointment { node: winner, incarnation: map.incarnation_of(winner, 1).unwrap() };
+        // The first epoch begins as an election, so its `Raise` is skipped.
+        for step in [Step::Raise, Step::Publish { active, excluded: <_>::default() }] {
+            let epoch = map.assignment(0).unwrap().epoch;
+            map.apply(&Command::Steps(vec![PartitionStep { partition: 0, epoch, step }])).unwrap();
+        }
+        assert_eq!(map.partition(0).unwrap().active(), Some(winner));
+        node.port.publish(&map);
+        library(&node, "ioredis").call("dbsize").contains("could miss keys")
+    };
+    winners.iter().map(elect).collect()
+}
+
+#[test]
+fn a_library_lists_only_while_there_has_been_one_slot_map() {
+    assert_eq!(refusals_after(3, &[0, 1, 0]), [false, true, true]);
+    assert_eq!(refusals_after(3, &[1]), [true], "maps from before it listed node 0");
+    assert_eq!(refusals_after(1, &[0, 0]), [false, false]);
 }
 
 #[test]

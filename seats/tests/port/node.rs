@@ -80,6 +80,7 @@ pub fn config() -> Config {
         threads: 1,
         max_connections: 20_000,
         watch: braidstream_config::DefaultWatchMode::Unguarded,
+        listings: Default::default(),
         access,
         node: 0,
         partitions: PARTITIONS,

@@ -51,9 +51,7 @@ pub(super) fn cluster(
         }
         _ => return Err(subcommand.unknown()),
     }
-    if matches!(subcommand.name(), "slots" | "shards") {
-        session.coverage.note_map_fetched(dispatch.now);
-    }
+    session.has_fetched_map |= matches!(subcommand.name(), "slots" | "shards" | "nodes");
     Ok(())
 }
 

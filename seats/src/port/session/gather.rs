@@ -137,7 +137,7 @@ pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
 
 pub(super) fn count_keys(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
     let view = sink.dispatch.shared.view();
-    session.check_coverage(&view)?;
+    session.check_coverage(&view, sink.dispatch.shared.config.listings)?;
     for partition in view.my_partitions() {
         encode::key_count(&mut sink.dispatch.program);
         session.submit(read_of(partition, view.partitions()), sink);

@@ -10,7 +10,7 @@ use super::{Failure, Session};
 use crate::commands::{MAX_REPLY_BYTES, Route, encode};
 use crate::port::dispatch::Sink;
 use crate::port::limits::{LISTED_KEYS, NAME_BYTES};
-use crate::resp::{Args, ArgsBuf, write};
+use crate::resp::{Args, ArgsBuf, SLOT_COUNT, parse_unsigned, write};
 use crate::table::scan_cursor_at;
 
 /// How many partitions are asked at once.
@@ -56,10 +56,29 @@ pub(super) fn flush(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
     Sweep::start(Goal::Flush, session, sink)
 }
 
+/// `BULKFLUSH slot cursor` is one step of a flush of that slot's partition, and gives the next
+/// cursor. Unlike `FLUSHALL` it is redirected, so `braidstream flush` can follow the partition.
+pub(super) fn flush_step(
+    session: &mut Session,
+    args: Args,
+    sink: &mut Sink,
+) -> Result<(), Failure> {
+    session.require_admin("BULKFLUSH", &sink.dispatch.shared.config.access)?;
+    let slot = parse_unsigned(&args[1]).filter(|&slot| slot < SLOT_COUNT as u64);
+    let slot = slot.ok_or("ERR Invalid or out of range slot")? as u16;
+    let cursor = parse_unsigned(&args[2]).ok_or("ERR invalid cursor")?;
+    if cursor == 0 {
+        tracing::warn!(operator = %session.address, slot, "BULKFLUSH is emptying a partition");
+    }
+    encode::flush(cursor, &mut sink.dispatch.program);
+    session.submit(Route { slot: Some(slot), writes: true }, sink);
+    Ok(())
+}
+
 impl Sweep {
     fn start(goal: Goal, session: &mut Session, sink: &mut Sink) -> Result<(), Failure> {
         let view = sink.dispatch.shared.view();
-        session.check_coverage(&view)?;
+        session.check_coverage(&view, sink.dispatch.shared.config.listings)?;
         let left = view.my_partitions().map(|partition| (partition, 0)).collect();
         Self { goal, left, reshuffles: view.reshuffles, is_abandoned: false }.ask(session, sink);
         Ok(())

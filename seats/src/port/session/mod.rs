@@ -42,7 +42,6 @@ use self::blocking::Wait;
 use self::client::Identity;
 pub(crate) use self::client_list::{Buffers, ClientList};
 use self::client_list::{Client, Listing, Usage};
-use self::coverage::Coverage;
 use self::gather::Gather;
 use self::own::{Action, Own};
 use self::pipelines::Pipelines;
@@ -125,7 +124,8 @@ pub(crate) struct Session {
     /// The command that is waiting for partitions. No later one starts meanwhile.
     gather: Option<Box<Gather>>,
     wait: Option<Box<Wait>>,
-    coverage: Coverage,
+    /// This shows a cluster library, even if it gives no name.
+    has_fetched_map: bool,
     pipelines: Pipelines,
     tracking: Tracking,
     subscriptions: Option<Box<Subscriptions>>,
@@ -162,7 +162,7 @@ impl Session {
             transaction_bytes: 0,
             gather: None,
             wait: None,
-            coverage: Coverage::new(now),
+            has_fetched_map: false,
             pipelines: Pipelines::default(),
             tracking: Tracking::Off,
             subscriptions: None,

@@ -62,7 +62,7 @@ enum Scope {
 pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let cursor = parse_unsigned(&args[1]).ok_or("ERR invalid cursor")?;
     let view = sink.dispatch.shared.view();
-    session.check_coverage(&view)?;
+    session.check_coverage(&view, sink.dispatch.shared.config.listings)?;
     let stamp = (u64::from(*PROCESS) + view.reshuffles) % (1 << STAMP_BITS);
     if cursor != 0 && cursor >> STAMP_SHIFT != stamp {
         return Err(MOVED_MEANWHILE.into());
