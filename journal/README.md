@@ -92,7 +92,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node, since undone |
 | | [events](events.md) | Messages ride on replies, and the copy that staged a change tells of it |
 | | [lost-messages](lost-messages.md) | A subscriber that may have missed a message is disconnected |
-| | [listings](listings.md) | Why a node cannot make a library's listing complete |
+| | [listings](listings.md) | Why a library's listing is refused once anything has moved |
 | | [script-time](script-time.md) | Celery and BullMQ with no settings, and more time for a user's scripts |
 | | [lua](lua.md) | Sandboxed, bounded scripts |
 | | [watch-modes](watch-modes.md) | The login says whether a transaction needs its watch |

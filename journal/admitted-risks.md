@@ -16,7 +16,7 @@ that followed 0.3.0. It wrote none of the earlier fixes or checks. What it chang
 | The same, and the lost nodes are switched on | No fix | That disk has forgotten whom it gave up, so they cannot learn it there. Ran: they granted 2 and 64 of 64 held seats before another node reached and stopped them. With the disk current, none. The restored node exited once, and healed at its next start. |
 | `found` on emptied founders that reach no other node | No fix | Their disks, configs and network are exactly a new cluster's. `a_cluster_founded_by_mistake_does_no_harm_to_the_real_one` |
 | Most wall clocks step while half of the nodes are down | No fix | A step of an hour and an hour's outage leave the same clocks and disks. Steps with most nodes up are [fixed](bugs/k01-restart-after-a-step.md). |
-| `SCAN` of each node in turn misses a partition that moves between two scans | No fix | Each node sees a whole, undisturbed scan, as on Valkey. `CLUSTERSCAN` misses nothing, which `chaos` checks. |
+| `SCAN` of each node in turn misses a partition that moves between two scans | [Fixed later](listings.md) | Each node saw a whole, undisturbed scan, as on Valkey. A library is now refused. |
 | Damage to the log's last frame looks like a torn write | No fix, and no loss | The bytes are the same. It is one disk that forgets, and no copy counts after a start until it has caught up. |
 | A follower that crashes or falls behind loses some moments | No wrong answer | Nodes keep no more, or a follower could hold writes back. `a_later_run_adds_what_changed_and_a_moment_between_runs_is_refused` |
 | The guard on a tenure's opening had no test | Gone | It went with the redoing of refuted holds. Both conditions that are left in `Gates::review` have a mutation, and neither is called redundant. |

@@ -187,7 +187,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A drill's folder without its Raft file replaced the real data](x5-folder-without-its-raft-file.md) |
 | 1 | Fixed | [X50: after a failed `EXEC`, phpredis stays one reply behind](x50-phpredis-falls-a-reply-behind.md) |
 | 1 | Partly fixed | [X52: redis-rs and redis-rb apply part of a pipeline twice](x52-pipeline-runs-twice.md) |
-| 1 | Partly fixed | [X53: `KEYS`, `SCAN` and flushes miss keys in silence](x53-listings-miss-a-node.md) |
+| 1 | Fixed | [X53: `KEYS`, `SCAN` and flushes miss keys in silence](x53-listings-miss-a-node.md) |
 | 1 | Fixed | [X54: a flush goes on after its client has left](x54-flush-outlives-its-connection.md) |
 | 1 | Fixed | [X55: the manual's recipe denies a sale that succeeded](x55-confirm-recipe-denies-a-sale.md) |
 | 1 | Partly fixed | [X56: the login `watch` loses a watch](x56-watch-login-loses-a-watch.md) |

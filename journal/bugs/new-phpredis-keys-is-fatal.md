@@ -8,6 +8,6 @@ Rank 2. Fixed. It came with the fix of [X53](x53-listings-miss-a-node.md).
 
 **Fix.** For this login, a failed `KEYS` gets the start of an array, and the connection closes. phpredis throws when a reply breaks off.
 
-**Cost.** A new phpredis client still cannot list in the 10 s after a move. It connects to each node only when that node's turn comes, so a node cannot tell whether the listing began before the move.
+**Cost.** The exception does not say why the listing failed.
 
 **Test.** `check_listings` in `tests/clients/php_answers.py`.
