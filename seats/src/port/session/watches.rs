@@ -144,9 +144,7 @@ impl Session {
         keys: impl Iterator<Item = &'a [u8]>,
         view: &View,
     ) -> Result<(), Failure> {
-        let keys = Vec::from_iter(keys);
         match self.watch_mode {
-            WatchMode::Refused if keys.len() == 1 && keys[0].ends_with(b"unacked") => {}
             WatchMode::Refused => {
                 self.watches.note_refusal();
                 return Err(self.account().map_or(WATCH_REFUSED, |_| NAMED_WATCH_REFUSED).into());
