@@ -216,11 +216,6 @@ impl Session {
     /// A library that loses its connection after `MULTI` can send the remaining commands to another
     /// node, where they would run at once. So a login that needs a watch writes only by `EXEC`.
     pub(super) fn check_plain_command(&self, spec: &Spec, args: Args) -> Result<(), Failure> {
-        if self.watch_mode == WatchMode::Refused
-            && spec.written_keys(args).any(|it| it.ends_with(b"unacked_mutex"))
-        {
-            return Err("ERR Celery needs watch=unguarded".into());
-        }
         if self.watch_mode == WatchMode::Required && spec.written_keys(args).next().is_some() {
             return Err(self.account().map_or(PLAIN_WRITE_REFUSED, |_| NAMED_WRITE_REFUSED).into());
         }
