@@ -30,7 +30,9 @@ We first kept the guess, to spare B, and narrowed it to nameless clients too. Th
 `CLUSTERSCAN`, `braidstream flush`, and `listings = "unguarded"`.
 
 **Its cost is that development differs from production.** A program that lists passes its tests on a new cluster, and fails for good after the first restart or move, which uneven load can cause too.
-Refusing always would show that at the first run. But it would stop every test suite's flush, and the `reset()` of Python's `limits`, where the answer is certainly right. All would then set the option, in production too.
+A starved machine can cause it in tests too, since a node that is called slow gives up its actives. With three clusters starting at once on three crowded cores, 8 of 21 clusters of eight nodes refused from the start, and none of 27 smaller ones. One at a time, none of 12 did.
+We first blamed the first election, but the three logs that we read each had a slow node.
+Refusing always would show the difference at the first run. But it would stop every test suite's flush, and the `reset()` of Python's `limits`, where the answer is certainly right. All would then set the option, in production too.
 
 ## The condition
 

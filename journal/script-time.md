@@ -15,7 +15,15 @@ So with no settings at all, both already failed at their start. The danger is in
 ## Celery
 
 The example's transport now tries `WATCH` before it consumes, and exits if that is refused. Producers are not checked, since they never put a job back.
-Celery's own transport, given a prefix with a tag and that tag's node, still strands jobs under the default login. Its first `WATCH` comes only then, and nothing earlier tells it from any other client.
+Celery's own transport, given a prefix with a tag and that tag's node, still strands jobs under the default login. Its first `WATCH` comes only then.
+It names only redis-py, so a node could know it by its keys' names alone. We built both ways, and took both out:
+
+| Way | 40 jobs through a worker's restart | A worker that ends idle | Against it |
+|---|---|---|---|
+| Allow `WATCH` of one key that ends in `unacked` (`799c69a6`) | All are done | Works | Any program's key of that name can lose its watch in silence. |
+| Refuse the write of `unacked_mutex`, a lock that a worker takes as it starts (`7518cb72`) | The worker fails before it does a job | Fails | It stops test suites that work today, and checks the name of every key that is written. |
+
+Both names can be configured, so neither is complete. That transport also fails at the first move, so production needs the example's anyway. The stranded jobs stay in `unacked`, and the worker logs the refusal.
 
 ## BullMQ
 
@@ -24,6 +32,7 @@ Celery's own transport, given a prefix with a tag and that tag's node, still str
 | A higher limit for all | Any client could hold a table thread for that long. |
 | More time for a script that has just been stopped | The same, from its second try. |
 | Recognise BullMQ's scripts | They change with each release. |
+| Refuse BullMQ's first script to the default login | It stops every small queue that works today, and at most would lead to the 1 s below. |
 | The rule `script-time=` for a user | The operator must make the user. |
 
 We built the last. It also raises the limit on a request's work by the same factor, which the search for stalled jobs meets first on a fast machine.
