@@ -113,6 +113,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [scripted-peer](scripted-peer.md) | The stream promises on real nodes |
 | | [known-failures](known-failures.md) | Fifty failures of other systems, as tests |
 | | [chaos](chaos.md) | Checking the promises from the clients' side |
+| | [one-checker](one-checker.md) | One model and one set of rules for chaos runs and the simulator |
 | | [replaced-tests](replaced-tests.md) | A second reader's verdict on each test that changed |
 | | [full-size-tests](full-size-tests.md) | The tests that CI does not run, and the 19 that fail |
 | | [audit](audit.md) | Assumptions, defaults and the bugs that a fresh reader found |

@@ -12,14 +12,16 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use braidstream_check::replies::Outcome;
+use braidstream_check::search::MAX_CALLS;
+pub use braidstream_check::seats::Life;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"BRAIDHST";
 /// Each version only appends variants to the one before.
 const VERSION: u32 = 6;
 const MAX_BLOCK_BYTES: u32 = 16 << 20;
-/// One bit of a `u128` for each, and one for the final read.
-pub const MAX_OPERATIONS: usize = 127;
+/// The final read is one more.
+pub const MAX_OPERATIONS: usize = MAX_CALLS - 1;
 
 /// On the recorder's monotonic clock.
 pub type Micros = u64;
@@ -73,16 +75,6 @@ pub struct Operation {
     pub is_stray: bool,
     pub sent_at: Micros,
     pub took: Micros,
-}
-
-/// How long a hold lasts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Life {
-    /// Longer than any run and clock step together.
-    Long,
-    /// It may end at any moment. Version 1 has these in place of `Millis`.
-    Brief,
-    Millis(u16),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -346,6 +338,7 @@ impl Reply {
             Self::Moved | Self::Unavailable => Outcome::Refused,
             Self::Refused => Outcome::ResentSingly,
             Self::Ambiguous => Outcome::Ambiguous,
+            Self::NotSent => Outcome::NotSent,
             _ => Outcome::Lost,
         }
     }

@@ -14,6 +14,8 @@ pub enum Outcome {
     Ambiguous,
     /// No reply came.
     Lost,
+    /// There was no connection.
+    NotSent,
 }
 
 /// A request and its outcome, whatever it asked for.
@@ -30,6 +32,15 @@ pub struct Exchange {
 }
 
 impl Exchange {
+    /// Whether it needs a place among the requests that took effect, or may have one.
+    pub fn may_have_run(&self) -> bool {
+        self.outcome == Outcome::Answered || (self.is_write && self.is_unknown())
+    }
+
+    fn is_unknown(&self) -> bool {
+        matches!(self.outcome, Outcome::Ambiguous | Outcome::Lost)
+    }
+
     /// Only [a write behind it](Self::may_share_fate_of) makes this right.
     pub fn is_ambiguous_read(&self) -> bool {
         !self.is_write && self.outcome == Outcome::Ambiguous
@@ -63,8 +74,7 @@ pub fn check_pipelines(exchanges: &[Exchange]) -> Result<Vec<usize>, Overtaking>
             if it.outcome == Outcome::Answered || outcome == Outcome::ResentSingly {
                 return Err(Overtaking { refused, behind: index });
             }
-            barred
-                .extend(matches!(it.outcome, Outcome::Ambiguous | Outcome::Lost).then_some(index));
+            barred.extend(it.is_unknown().then_some(index));
         }
         if matches!(it.outcome, Outcome::Refused | Outcome::ResentSingly) {
             last_refused.insert(pipeline, (index, it.outcome));

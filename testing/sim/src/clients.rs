@@ -10,7 +10,7 @@ use braidstream_seats::resp::{ArgsBuf, Protocol};
 
 use crate::check::{
     COUNTER, Client, Command, FIELDS, KEYS, LIST, Lifetime, Operation, SORTED_SET, Value,
-    is_out_of_memory, members_of,
+    is_out_of_memory, members_of, words,
 };
 use crate::coverage::Reached;
 use crate::machine::{Process, ProcessEvent};
@@ -311,7 +311,7 @@ impl<const DURABLE: bool> World<DURABLE> {
 fn encode_program(commands: &[Command], program: &mut Vec<u8>) -> bool {
     let mut transaction = Transaction::default();
     for command in commands {
-        let words: ArgsBuf = command.words().into_iter().collect();
+        let words: ArgsBuf = words(command).into_iter().collect();
         let spec = lookup(&words.args()[0]).expect("the command exists");
         if commands.len() == 1 {
             return encode::command(spec, words.args(), None, program).expect("it is valid").writes;

@@ -1,6 +1,8 @@
 //! A chart as one sequential object: a string that is edited in parts, its receipts and its queues.
 
-use super::model::{Object, Step};
+use braidstream_check::search::{Moment, Object};
+
+use super::calls::Subject;
 use super::queues::Queues;
 use crate::history::{ChartRequest, Reply, Request, digest};
 
@@ -12,21 +14,25 @@ pub struct Chart {
     queues: Queues,
 }
 
-impl Object for Chart {
-    fn new() -> Self {
-        Self::default()
+impl Subject for Chart {
+    fn action(index: u8, request: Request, reply: Option<Reply>) -> Self::Action {
+        (index, request, reply)
     }
+}
 
-    fn apply(&mut self, step: &Step) -> bool {
-        let right = match step.request {
-            Request::Chart(request) => self.answer(request, step.index),
+impl Object for Chart {
+    type Action = (u8, Request, Option<Reply>);
+
+    fn apply(&mut self, &(index, request, reply): &Self::Action, _: Moment) -> bool {
+        let right = match request {
+            Request::Chart(request) => self.answer(request, index),
             Request::Read => {
                 let all = Vec::from_iter(self.bytes.iter().copied().chain(self.queues.bytes()));
                 Reply::Chart { digest: digest(&all), receipts: self.receipts }
             }
             _ => return false,
         };
-        step.reply.is_none_or(|reply| reply == right)
+        reply.is_none_or(|reply| reply == right)
     }
 }
 

@@ -1,9 +1,9 @@
 //! Judges a history. It keeps the notes in memory, and streams the sections through all cores.
 
+mod calls;
 mod chart;
 mod findings;
 mod lateness;
-mod model;
 mod queues;
 mod sightings;
 
@@ -13,16 +13,18 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use braidstream_check::replies::{Exchange, Overtaking, check_pipelines};
+use braidstream_check::search::{END_OF_TIME, Verdict};
+use braidstream_check::seats::Seats;
 use rayon::prelude::*;
 
 use crate::history::{
     BlockKind, FIRST_CHART, Life, MAX_OPERATIONS, Note, Operation, Reply, Request, Section, blocks,
 };
+use calls::{Subject, judge};
 use chart::Chart;
 use findings::TrialFindings;
 pub use findings::{Findings, Promise};
 use lateness::Excuses;
-use model::{END_OF_TIME, Object, Seats, Verdict, judge};
 use sightings::Sightings;
 
 #[derive(Default)]
@@ -97,15 +99,7 @@ fn check_blocks(path: &Path) -> Result<Findings> {
 
 fn exchanges(section: &Section, notes: &Notes) -> Vec<Exchange> {
     let burst = u64::from(notes.burst.unwrap_or(1).max(1));
-    let exchange = |(index, it): (u64, &Operation)| Exchange {
-        connection: it.connection.into(),
-        partition: section.partition,
-        pipeline: index / burst,
-        is_write: it.request.is_write(),
-        sent_at: it.sent_at,
-        ended_at: it.ended_at(),
-        outcome: it.reply.outcome(),
-    };
+    let exchange = |(index, it): (u64, _)| calls::exchange(it, section.partition, index / burst);
     (0..).zip(&section.operations).map(exchange).collect()
 }
 
@@ -174,7 +168,7 @@ fn read_notes(path: &Path, findings: &mut Findings) -> Result<Notes> {
 }
 
 /// The operations at the `barred` indexes were behind a refusal, and count as refused.
-fn broken_promise<O: Object>(
+fn broken_promise<S: Subject>(
     section: &Section,
     barred: &[usize],
     notes: &Notes,
@@ -194,17 +188,17 @@ fn broken_promise<O: Object>(
         sent_at: END_OF_TIME,
         took: 0,
     });
-    match judge::<O>(&operations) {
+    match judge::<S>(&operations) {
         // A run that stopped before its final reads is reported once, not for each section.
         Verdict::Legal if notes.final_reads.is_empty() => None,
         Verdict::Legal => final_read.is_none().then_some(Promise::Complete),
         Verdict::Unfinished => Some(Promise::Complete),
-        Verdict::Illegal => Some(diagnose::<O>(&operations)),
+        Verdict::Illegal => Some(diagnose::<S>(&operations)),
     }
 }
 
 /// Names the first promise without which the history would be legal.
-fn diagnose<O: Object>(operations: &[Operation]) -> Promise {
+fn diagnose<S: Subject>(operations: &[Operation]) -> Promise {
     let waive = |promise, index: usize, mut it: Operation| {
         match (promise, it.request, it.reply) {
             (Promise::Expiry, ..) => {
@@ -226,7 +220,7 @@ fn diagnose<O: Object>(operations: &[Operation]) -> Promise {
     };
     let explains = |&promise: &Promise| {
         let waived = operations.iter().enumerate().map(|(index, &it)| waive(promise, index, it));
-        judge::<O>(&waived.collect::<Vec<_>>()) == Verdict::Legal
+        judge::<S>(&waived.collect::<Vec<_>>()) == Verdict::Legal
     };
     let suspects = [
         Promise::StaleReads,

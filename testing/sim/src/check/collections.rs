@@ -1,38 +1,18 @@
-//! The model's hash, list and sorted set.
-//!
-//! Each field of the hash is a place of its own in the [`State`], so it is held, expires and is judged as
-//! a seat is. The list and the sorted set take one place each, whose value is their members in order.
-
-use std::ops::Range;
+//! How the [model's collections](braidstream_check::collections) look to the real store.
 
 use anyhow::{Context, Result, ensure};
+use braidstream_check::collections::{FIELDS, LIST, SORTED_SET, item_of};
+use braidstream_check::logged::{Command, Item, Lifetime, State, Value};
 use braidstream_replication::Seqno;
 use braidstream_seats::commands::{Executor, encode, lookup};
-use braidstream_seats::resp::{ArgsBuf, OwnedReply, Protocol, parse_reply, write};
-use braidstream_seats::table::{Scratch, Table, UnixMillis};
+use braidstream_seats::resp::{ArgsBuf, OwnedReply, Protocol, parse_reply};
+use braidstream_seats::table::{Scratch, Table};
 
-use super::model::{Command, Item, KEYS, Lifetime, State, Value};
-
-pub const FIELDS: Range<usize> = KEYS.len()..KEYS.len() + 3;
-pub const LIST: usize = FIELDS.end;
-pub const SORTED_SET: usize = LIST + 1;
-pub const PLACES: usize = SORTED_SET + 1;
 /// Those of the hash, the list and the sorted set.
 pub const COLLECTION_KEYS: [&str; 3] = ["{k}h", "{k}l", "{k}z"];
 
-const SEPARATOR: u8 = b' ';
-
 fn key_of(place: usize) -> &'static [u8] {
     COLLECTION_KEYS[(place + 1).saturating_sub(LIST)].as_bytes()
-}
-
-pub fn members_of(item: Option<&Item>) -> Vec<Vec<u8>> {
-    let members = item.into_iter().flat_map(|it| it.value.0.split(|&byte| byte == SEPARATOR));
-    members.map(<[u8]>::to_vec).collect()
-}
-
-fn item_of(members: &[Vec<u8>]) -> Option<Item> {
-    (!members.is_empty()).then(|| Item { value: members.join(&SEPARATOR).into(), expires_at: None })
 }
 
 pub fn words(command: &Command) -> Vec<Vec<u8>> {
@@ -59,44 +39,6 @@ pub fn words(command: &Command) -> Vec<Vec<u8>> {
         }
         _ => unreachable!("{command:?} is for strings"),
     }
-}
-
-/// A hash goes with its last live field, so a command on one field may delete the overdue others.
-pub fn expire_hash(command: &Command, state: &mut State, now: UnixMillis) {
-    let fields = &mut state[FIELDS];
-    if FIELDS.contains(&command.key()) && fields.iter().flatten().all(|it| it.is_overdue(now)) {
-        fields.fill(None);
-    }
-}
-
-/// Runs a command on the list or the sorted set.
-pub fn run(command: &Command, item: &mut Option<Item>, reply: &mut Vec<u8>) {
-    let (mut members, is_list) = (members_of(item.as_ref()), command.key() == LIST);
-    let mut reply_with = |members: &[Vec<u8>]| {
-        write::array(reply, members.len());
-        members.iter().for_each(|member| write::bulk(reply, member));
-    };
-    match command {
-        Command::Get(_) if is_list => reply_with(&members),
-        Command::Get(_) => reply_with(members.get(2..).unwrap_or_default()),
-        Command::Push { value, .. } if is_list => {
-            members.push(value.0.to_vec());
-            write::integer(reply, members.len() as i64);
-        }
-        Command::Push { value, .. } => {
-            members.push(value.0.to_vec());
-            members.sort();
-            write::integer(reply, 1);
-        }
-        Command::Pop(_) if is_list => {
-            let first = (!members.is_empty()).then(|| members.remove(0));
-            write::bulk_or_null(reply, Protocol::Resp2, first.as_deref());
-        }
-        Command::Pop(_) if members.is_empty() => reply_with(&[]),
-        Command::Pop(_) => reply_with(&[members.remove(0), b"0".to_vec()]),
-        _ => unreachable!("{command:?} is for strings and fields"),
-    }
-    *item = item_of(&members);
 }
 
 /// Puts what the table has of the collections into `state`.

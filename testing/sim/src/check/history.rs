@@ -1,22 +1,17 @@
-//! Checks that what the clients saw is linearizable.
-//!
-//! The ledger supplies the order, so no search is needed. Each reply must be what the model gives
-//! at some committed state between the request and the reply. A request that changed anything must
-//! have made the very next state, and no other request may claim that one. At the end, every change
-//! must be claimed, or be an expiry, or be due to one request whose outcome was unknown.
+//! Follows each request to its reply, and has the [checker](braidstream_check) place it in the ledger.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use braidstream_check::logged::{self, Causes, Place, Request, Window};
 use braidstream_check::replies::{Exchange, Outcome, Overtaking, check_pipelines};
 use braidstream_node::{Refusal, Ticket};
 use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
 
-use super::Ledger;
 use super::holds::Holds;
 use super::ledger::{Committed, Stamp};
-use super::model::{self, Command, Lifetime, State, Times};
-use super::time_bounds::{TimeBounds, Window};
+use super::time_bounds::TimeBounds;
+use super::{Command, Ledger, encoding};
 use crate::coverage::{Coverage, Reached};
 
 /// How long a node that was paused has to answer what is overdue.
@@ -57,81 +52,14 @@ impl Operation {
     fn exchange(&self, outcome: Outcome, ended_at: Millis) -> Exchange {
         let &Self { node, client: (thread, number), partition, pipeline, sent_at, .. } = self;
         let connection = u64::from(node) << 40 | u64::from(thread) << 32 | u64::from(number);
-        let is_write = self.commands.iter().any(|it| !matches!(it, Command::Get(_)));
+        let is_write = self.commands.iter().any(Command::is_write);
         Exchange { connection, partition, pipeline, is_write, sent_at, ended_at, outcome }
     }
 
-    /// Whether, at some time in `window`, running it on `before` passes `test`.
-    fn can(
-        &self,
-        [before, after]: [&State; 2],
-        window: &Window,
-        test: impl Fn(State, Vec<u8>) -> bool,
-    ) -> bool {
-        let passes = |times| {
-            let (state, reply) = model::run(&self.commands, before, times);
-            test(state, reply)
-        };
-        // A stale read uses no clock, and at time 0 nothing is overdue.
-        if self.is_stale {
-            return passes(Times::default());
-        }
-        let start = model::holds_in(&self.commands, after).find_map(|hold| match hold {
-            (Lifetime::For(millis), deadline) => Some(deadline - millis),
-            (Lifetime::Until(_), _) => None,
-        });
-        window.lags.iter().any(|&lag| {
-            let later = model::turning_points(&self.commands, before, lag);
-            (std::iter::once(*window.now.start()).chain(later))
-                .filter(|now| window.now.contains(now))
-                .map(|now| Times { now, start: start.unwrap_or(now), lag })
-                .filter(|times| (times.now..=window.latest_start).contains(&times.start))
-                .any(&passes)
-        })
+    fn request<'a>(&'a self, window: &'a Window) -> Request<'a> {
+        let &Self { is_stale, floor, ceiling, .. } = self;
+        Request { commands: &self.commands, is_stale, floor, ceiling, window }
     }
-
-    /// Finds its place in the ledger.
-    fn place(&self, reply: &[u8], window: &Window, ledger: &mut Ledger) -> Option<Place> {
-        let mut candidates = self.floor as usize..=self.ceiling.min(ledger.commit()) as usize;
-        let committed = &mut ledger.committed;
-        // A hold whose time has passed changes nothing, and gets the same reply as one that does.
-        let holds = |state: &State| model::holds_in(&self.commands, state).count();
-        let held = candidates.clone().map(|seqno| holds(&committed[seqno].state)).max()?;
-        // Each value is new, so writing one is a change, even where a later state already has it.
-        let overwrites = self.commands.iter().any(|it| matches!(it, Command::Put { .. }));
-        let mut read_at = candidates.clone().filter(|&seqno| {
-            let seen = &committed[seqno].state;
-            held == 0
-                && !overwrites
-                && self.can([seen, seen], window, |state, expected| {
-                    expected == reply && state == *seen
-                })
-        });
-        if let Some(first) = read_at.next() {
-            let kind = if self.is_stale { Reached::StaleReads } else { Reached::AnsweredReads };
-            let last = read_at.next_back().unwrap_or(first);
-            return Some(Place { kind, floor: first as Seqno, ceiling: last as Seqno });
-        }
-        candidates.next();
-        let seqno = candidates.find(|&seqno| {
-            let (before, after) = (&committed[seqno - 1].state, &committed[seqno].state);
-            !committed[seqno].is_claimed
-                && holds(after) == held
-                && self.can([before, after], window, |state, expected| {
-                    expected == reply && state == *after
-                })
-        })?;
-        committed[seqno].is_claimed = true;
-        let seqno = seqno as Seqno;
-        Some(Place { kind: Reached::AnsweredWrites, floor: seqno, ceiling: seqno - 1 })
-    }
-}
-
-/// What an operation turned out to be, and the bounds that this sets on those after and before it.
-struct Place {
-    kind: Reached,
-    floor: Seqno,
-    ceiling: Seqno,
 }
 
 #[derive(Default)]
@@ -292,23 +220,29 @@ impl History {
             }
             Err(Refusal::Ambiguous) => self.give_up(serial, operation, now),
             // Like any refusal it explains no change, so `finish` notices if it made one.
-            Ok(reply) if model::is_out_of_memory(reply) => {
+            Ok(reply) if encoding::is_out_of_memory(reply) => {
                 coverage.count(Reached::OutOfMemoryReplies)
             }
             Ok(reply) => {
                 let window = self.times.window(operation.sent_at, now);
-                let place = operation.place(reply, &window, ledger).with_context(|| {
+                let place = operation.request(&window).place(reply, &ledger.committed);
+                let place = place.with_context(|| {
                     let reply = reply[..reply.len().min(120)].escape_ascii();
                     let sequence = ticket.sequence;
                     format!("no committed state explains {reply} for {sequence}: {operation:?}, {window:?}")
                 })?;
+                ledger.committed[place.floor as usize].is_claimed |= place.is_change;
                 let shown = &mut ledger.shown[operation.node as usize];
                 *shown = (*shown).max(place.floor);
                 *self.writes_answered.entry(operation.partition).or_default() +=
-                    u64::from(matches!(place.kind, Reached::AnsweredWrites));
+                    u64::from(place.is_change);
                 self.holds.note_reply(&operation, reply, place.floor, now);
                 self.check_times(&operation, &place, now, ledger, coverage)?;
-                coverage.count(place.kind);
+                coverage.count(match (place.is_change, operation.is_stale) {
+                    (true, _) => Reached::AnsweredWrites,
+                    (false, true) => Reached::StaleReads,
+                    (false, false) => Reached::AnsweredReads,
+                });
                 self.keep_order(serial, &operation, &place);
             }
         }
@@ -325,7 +259,8 @@ impl History {
         coverage: &mut Coverage,
     ) -> Result<()> {
         let [one, other] = [place.floor, place.ceiling].map(|it| &ledger.committed[it as usize]);
-        for key in operation.commands.iter().map(Command::key).filter(|_| !operation.is_stale) {
+        for key in operation.commands.iter().flat_map(Command::keys).filter(|_| !operation.is_stale)
+        {
             if let Some(item) = one.state[key].as_ref().filter(|it| it.expires_at.is_some())
                 && one.state[key] == other.state[key]
             {
@@ -336,7 +271,7 @@ impl History {
             }
         }
         // A request that only found a key overdue can be put down to the search's deletion of it.
-        if matches!(place.kind, Reached::AnsweredWrites) && !is_expiry(other, one) {
+        if place.is_change && !is_expiry(other, one) {
             coverage.count_if(one.time.is_none(), Reached::UnvouchedChanges);
             (self.times.check_change(one.time, operation.sent_at, one.stamp.at))
                 .with_context(|| format!("the change of {operation:?}"))?;
@@ -376,7 +311,7 @@ impl History {
     pub fn finish(&mut self, ledgers: &[Ledger], coverage: &mut Coverage) -> Result<()> {
         self.check_refusals()?;
         self.holds.finish(ledgers, coverage)?;
-        let mut causes = Matching::default();
+        let mut causes = Causes::default();
         for (partition, ledger) in (0..).zip(ledgers) {
             for (seqno, [before, after]) in (1..).zip(ledger.committed.array_windows()) {
                 if after.is_claimed || before.state == after.state {
@@ -389,8 +324,7 @@ impl History {
                 let states = [&before.state, &after.state];
                 let candidates = self.unknown.iter().filter(|(_, (operation, window))| {
                     operation.partition == partition
-                        && operation.floor < seqno
-                        && operation.can(states, window, |state, _| state == after.state)
+                        && operation.request(window).may_have_made(seqno, &ledger.committed)
                 });
                 ensure!(
                     causes.add(candidates.map(|(&serial, _)| serial).collect()),
@@ -398,42 +332,12 @@ impl History {
                 );
             }
         }
-        coverage.add(Reached::AmbiguousApplied, causes.taken.len() as u64);
-        coverage
-            .add(Reached::AmbiguousNotApplied, (self.unknown.len() - causes.taken.len()) as u64);
+        coverage.add(Reached::AmbiguousApplied, causes.count() as u64);
+        coverage.add(Reached::AmbiguousNotApplied, (self.unknown.len() - causes.count()) as u64);
         Ok(())
     }
 }
 
-/// Gives each change a request of its own, out of those that could have made it.
-#[derive(Default)]
-struct Matching {
-    /// For each change.
-    candidates: Vec<Vec<Serial>>,
-    /// The change that each request is put down for.
-    taken: BTreeMap<Serial, usize>,
-}
-
-impl Matching {
-    fn add(&mut self, candidates: Vec<Serial>) -> bool {
-        self.candidates.push(candidates);
-        self.assign(self.candidates.len() - 1, &mut BTreeSet::new())
-    }
-
-    /// A request that is taken can be had if its change can do with another.
-    fn assign(&mut self, change: usize, tried: &mut BTreeSet<Serial>) -> bool {
-        let free = self.candidates[change].clone().into_iter().find(|&serial| {
-            tried.insert(serial)
-                && self.taken.get(&serial).copied().is_none_or(|other| self.assign(other, tried))
-        });
-        self.taken.extend(free.map(|serial| (serial, change)));
-        free.is_some()
-    }
-}
-
 fn is_expiry(before: &Committed, after: &Committed) -> bool {
-    before.state.iter().zip(&after.state).all(|pair| match pair {
-        (Some(old), None) => old.is_overdue(after.stamp.latest_time),
-        (old, new) => old == new,
-    })
+    logged::is_expiry([&before.state, &after.state], after.stamp.latest_time)
 }

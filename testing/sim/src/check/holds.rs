@@ -6,13 +6,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
+use braidstream_check::expiry::{early_by, late_by};
 use braidstream_replication::{Millis, PartitionId, Seqno};
 
-use super::collections::FIELDS;
-use super::model::{self, Command, Lifetime, Value};
-use super::{FIRST_UNIX_TIME, Ledger, Operation, TOLERANCE};
+use super::{Command, FIELDS, FIRST_UNIX_TIME, Ledger, Lifetime, Operation, Value, encoding};
 use crate::clock_faults::HUGE_STEP;
 use crate::coverage::{Coverage, Reached};
 
@@ -70,7 +70,7 @@ pub struct Holds {
 impl Holds {
     pub fn note_reply(&mut self, operation: &Operation, reply: &[u8], seqno: Seqno, now: Millis) {
         self.note_releases(operation, seqno..seqno + 1);
-        for command in model::granted_holds(&operation.commands, reply) {
+        for command in encoding::granted_holds(&operation.commands, reply) {
             self.note_hold(operation, command, seqno, Some(now));
         }
     }
@@ -179,11 +179,11 @@ impl Holds {
         if self.outvoted.touch(hold.sent_at, ended_at) {
             return Ok(());
         }
-        let early_by = self.due_at(hold, hold.sent_at, ended_at, i64::max).saturating_sub(ended_at);
-        ensure!(
-            early_by <= TOLERANCE,
-            "a hold ended {early_by} ms early, at {ended_at} (T2, T3): {hold:?}"
-        );
+        let due_at = self.due_at(hold, hold.sent_at, ended_at, i64::max);
+        let [due, ended] = [due_at, ended_at].map(Duration::from_millis);
+        if let Some(error) = early_by(due, ended) {
+            bail!("a hold ended {error:?} early, at {ended_at} (T2, T3): {hold:?}");
+        }
         coverage.count_if(FIELDS.contains(&hold.key), Reached::FieldsThatLasted);
         coverage.count(match (hold.acknowledged_at, hold.lifetime) {
             (None, _) => Reached::UnacknowledgedHoldsThatLasted,
@@ -196,14 +196,14 @@ impl Holds {
     fn check_found(&self, hold: &Hold, began_by: Millis, coverage: &mut Coverage) -> Result<()> {
         let is_judged = |&&at: &&Millis| self.is_end_promised(hold.sent_at, at.max(began_by));
         if let Some(&found_at) = self.found.get(&hold.value).filter(is_judged) {
-            let late_by = found_at.saturating_sub(self.due_at(hold, began_by, began_by, i64::min));
+            let due_at = self.due_at(hold, began_by, began_by, i64::min);
             let is_met =
                 |it: &Range<_>| it.start <= found_at.max(began_by) && hold.sent_at < it.end;
             let lost: Millis = self.losses.iter().filter(|it| is_met(&it.1)).map(|it| it.0).sum();
-            ensure!(
-                late_by <= TOLERANCE + lost,
-                "a hold was found {late_by} ms after its time, at {found_at} (T2): {hold:?}"
-            );
+            let [due, found] = [due_at + lost, found_at].map(Duration::from_millis);
+            if let Some(error) = late_by(due, found) {
+                bail!("a hold was found {error:?} after its time, at {found_at} (T2): {hold:?}");
+            }
             coverage.count(Reached::HoldsFoundInTime);
         }
         Ok(())

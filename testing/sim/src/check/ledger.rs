@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
+use braidstream_check::logged::{self, State};
 use braidstream_log::FakeDisk;
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::Record;
@@ -15,7 +16,7 @@ use braidstream_seats::table::{Table, UnixMillis, change_time};
 
 use super::Outline;
 use super::collections::Mirror;
-use super::model::{self, State};
+use super::encoding;
 use crate::coverage::{Coverage, Reached};
 
 pub struct Ledger {
@@ -57,6 +58,16 @@ pub(super) struct Committed {
     pub is_claimed: bool,
     /// When that request was sent, or 0 if the record may be the search's deletion.
     pub sent_at: Millis,
+}
+
+impl logged::Record for Committed {
+    fn state(&self) -> &State {
+        &self.state
+    }
+
+    fn is_claimed(&self) -> bool {
+        self.is_claimed
+    }
 }
 
 /// When a record was committed.
@@ -146,7 +157,7 @@ impl Ledger {
     pub fn growth(&self, during: &Range<Millis>) -> u64 {
         let changes =
             self.committed.array_windows().filter(|[_, it]| during.contains(&it.stamp.at));
-        let bytes = |it: &Committed| model::memory_bytes(&it.state);
+        let bytes = |it: &Committed| encoding::memory_bytes(&it.state);
         changes.map(|[before, after]| bytes(after).saturating_sub(bytes(before))).sum()
     }
 
@@ -237,7 +248,7 @@ impl Ledger {
     pub fn check_keys(&self, table: &Table, seqno: Seqno, disk: &FakeDisk) -> Result<()> {
         let committed = self.committed.get(seqno as usize).filter(|it| !it.is_aborted);
         let committed = committed.with_context(|| format!("a table is at {seqno}, uncommitted"))?;
-        model::check_table(table, &committed.state, disk)
+        encoding::check_table(table, &committed.state, disk)
             .with_context(|| format!("a table at {seqno} is not in its committed state"))
     }
 
@@ -283,7 +294,7 @@ impl Ledger {
                 Record::Branch(_) => {}
                 Record::Prepare(change) => {
                     self.mirror.note(seqno, change);
-                    if model::apply_change(&mut state, change)? {
+                    if encoding::apply_change(&mut state, change)? {
                         self.mirror.read(&mut state)?;
                         coverage.count(Reached::ChangesToCollections);
                     }

@@ -2,9 +2,8 @@
 //!
 //! Until a clock goes wrong, a hold ends at exactly the true time.
 
-use std::ops::RangeInclusive;
-
 use anyhow::{Result, ensure};
+use braidstream_check::logged::Window;
 use braidstream_replication::Millis;
 use braidstream_seats::table::UnixMillis;
 
@@ -35,14 +34,6 @@ pub struct TimeBounds {
     spread: Millis,
     /// Each lag that a map has had, beside 0.
     lags: Vec<i64>,
-}
-
-/// The times that one request may have been evaluated by.
-#[derive(Debug)]
-pub struct Window {
-    pub now: RangeInclusive<UnixMillis>,
-    pub latest_start: UnixMillis,
-    pub lags: Vec<i64>,
 }
 
 impl TimeBounds {
