@@ -57,6 +57,9 @@ A close is silent only if no write has applied since the connection was last idl
 **Wrong guess:** that nothing behind a refusal gets `AMBIGUOUS`. In seeds 166 and 179 a shard gave up a slow write just as the link thread refused the read ahead of it.
 The write could no longer apply, but the shard cannot know that. So the check allows the reply, and demands that the write has not applied.
 
+That demand then found a hole in the fix, in seed 485. A shard answers a slow write with `AMBIGUOUS`, and still proposes its change when the job ends.
+The link thread had no waiter for it, so it refused the reads ahead, and the write applied. Such a write now joins the waiters, and gets no second reply.
+
 **Wrong guess:** the first version of `tests/clients/pipeline_order.py` passed on 0.7.0. It paused nodes for 1.2 s, and a node takes 1.3 s to give up on its peers.
 
 | One run each | 0.7.0's nodes | Now |
@@ -65,6 +68,8 @@ The write could no longer apply, but the shard cannot know that. So the check al
 | `tests/clients/pipeline_order.py` | Fails, with 3 ioredis pipelines shuffled | 0 of 68,716 pipelines |
 | `RPUSH`, `LRANGE` and `DEL`, resent as redis-py does, through 6 pauses | As above | 0 of 103,333 |
 | ioredis through kills | As above | 0 of 63,020 in 24 kills, and none raised an error |
+
+With one part of the rule removed at a time, the simulator first fails at seed 41 (a read's shared fate), 0 (the shard's breaks) and 98 (the link thread's word to the shard).
 
 ## Cost
 

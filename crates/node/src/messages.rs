@@ -288,6 +288,8 @@ pub(crate) struct Evaluation {
     pub reply: Reply,
     /// The reply says that some time has come, so only a ping can confirm it (rule W6).
     pub tells_time: bool,
+    /// Its job took so long that it has had `Ambiguous`. The reads ahead of it must still share its fate.
+    pub is_answered: bool,
 }
 
 /// What a shard holds, and its totals since it was made.

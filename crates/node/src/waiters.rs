@@ -44,6 +44,8 @@ pub(crate) struct Waiter {
     pub evaluated_at: Millis,
     pub awaited: Awaited,
     pub reply: Reply,
+    /// See [`Evaluation::is_answered`](crate::messages::Evaluation::is_answered).
+    pub is_answered: bool,
 }
 
 impl Waiter {

@@ -8,7 +8,7 @@ use super::tables::{Effect, Tables};
 use super::{Nanos, Running, Shard};
 use crate::messages::{Evaluation, Gate, Report, TableCondition, Tenure, weight};
 use crate::write_budget::{Holdings, Permit};
-use crate::{Read, Refusal, Table};
+use crate::{Read, Refusal, Reply, Table};
 
 impl<T: Table> Shard<T> {
     /// Takes the table back. Ask for the next job afterwards, which also sends the result.
@@ -34,9 +34,24 @@ impl<T: Table> Shard<T> {
         }
         match outcome {
             // Its sender was told that it may apply.
-            Ok(_) if was_given_up => {
+            Ok(outcome) if was_given_up => {
                 if let Some(position) = position.filter(|_| !change.is_empty()) {
-                    self.propose(partition, position, change, None);
+                    let write = match outcome {
+                        Outcome::Evaluated { queued, .. } if queued.request().may_write => {
+                            let (request, index) = (queued.request(), queued.index as u32);
+                            let (batch, reply) = (self.keep_batch(queued.batch), Reply::default());
+                            Some(Evaluation {
+                                batch,
+                                index,
+                                request,
+                                reply,
+                                tells_time: false,
+                                is_answered: true,
+                            })
+                        }
+                        _ => None,
+                    };
+                    self.propose(partition, position, change, write);
                 }
             }
             Ok(Outcome::Evaluated { queued, reply, is_stale_read: true, .. }) => {
@@ -52,7 +67,14 @@ impl<T: Table> Shard<T> {
                         partition,
                         position,
                         change,
-                        Some(Evaluation { batch, index, request, reply, tells_time }),
+                        Some(Evaluation {
+                            batch,
+                            index,
+                            request,
+                            reply,
+                            tells_time,
+                            is_answered: false,
+                        }),
                     );
                     self.keep_permit(partition, permit, !change.is_empty());
                 }
