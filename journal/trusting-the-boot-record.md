@@ -116,3 +116,6 @@ A peer that still runs 0.7.0 can send a damaged mark until it is upgraded.
 
 `tests/identity/restarts.rs` and `heard_marks.rs` on real nodes, `crates/control/src/tests/forgetting.rs`, and `crates/cluster/tests/cluster/elections.rs`.
 Both simulators set `trust_boot_record` in even seeds, and `chaos` plays each `kill-all` both ways. `scripts/mutations F9 F10` breaks each part.
+
+At `2114b54d`, the control simulator's first 4,000 seeds passed, and all but two of the data simulator's first 6,000. In seed 485 a write applied behind a refused read of its pipeline, and in 4544 the clock lag rose by 203 ms. We traced neither here.
+Five nodes were upgraded from 0.7.0 one at a time, with a kill of another after each, and kept every write. After a kill of all five, they were healthy again in 1.2 to 1.3 s with either version, with every active at home.
