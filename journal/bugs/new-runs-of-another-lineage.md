@@ -20,4 +20,7 @@ That needs no name for the log, and so covers founders that have none yet. Numbe
 | 61318, 1000000145 | A recovery, an old disk, and a claimed vote within 0.1 s of its start | They pass, but differ from the founding on, so that shows little. |
 | 79992 | Another cause. Of two voters, one is moved, and is then put back at its old address. It rightly advises no `recover`, since it could be a snapshot. The manual does, but the simulated operator only read the node's advice. | It still failed. The operator now follows the manual there, and with only that change it passes. |
 
+With this fix and [provenance](../provenance.md), 24,000 new seeds passed: 100000 to 111999 on `e3150e6f`, and 200000 to 203999 and 300000 to 307999 on `2114b54d`.
+At the old rate, about four would have failed.
+
 **Test.** `a_disk_that_was_blank_before_a_recovery_takes_no_vote_from_the_survivors`.
