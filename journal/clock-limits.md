@@ -83,7 +83,17 @@ These had been [traced before](seeds-of-0.7.0.md), and we ran them again with th
 | 37925, 16905 | A guess with a wrong clock is confirmed while behind, and the other guesses follow it. | Fails |
 | 5000005214 | Guesses go back by an answer's delay after a step, so a hold starts 3 ms before it was sent. | Fails |
 
-In each, most machines have just booted, so each is the limit. The check could excuse them by the survivor's true error, but would then also excuse a bug that confirms a wrong clock. It has found several of those.
+Later searches found more. These seeds are of `71f4be37` or a commit just before it.
+
+| Seed | What happens |
+|---|---|
+| 5000011525 | As 38034, and another guess follows it before it hears a third, which knew better. |
+| 4544 | Of four, one is frozen, and a guess follows it by the others' answers from before a cut. The two are half. Letting only fresh answers decide that might mend it, and was not tried. |
+| 5000017720, 3000002978 | One wall clock is always 300 ms or more ahead, but its first lead is lower. A second goes wrong, which makes [clocks that move one after the other](clock-leads.md#what-cannot-be-fixed). |
+| 3000002671 | After most clocks were wrong, [a small step is not followed](bugs/new-small-step-is-not-followed.md), and `TIME` stays refused. |
+| 3000002205, 3000002681 | Small lags of 23 and 54 ms. Our first check allowed none under 61, but with an even number of members the lag takes the lower of the two middle leads. |
+
+Where holds end late in these, half of the clocks or more are wrong or have just booted, which is the limit. The check could excuse them by the survivor's true error, but would then also excuse a bug that confirms a wrong clock. It has found several of those.
 
 ## The proofs
 

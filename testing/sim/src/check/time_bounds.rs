@@ -16,8 +16,8 @@ const END_SLACK: Millis = 40;
 /// How far a steady clock may be from the others' with no answer to show it. Links take up to 30 ms,
 /// and the rest is for rounding.
 pub const UNSEEN_ERROR: Millis = 40;
-/// The lag follows no step of 60 ms or less.
-const SMALLEST_STEP: i64 = 61;
+/// No lead of up to this much moves the lag.
+const HARMLESS_LEAD: i64 = 70;
 
 #[derive(Default)]
 pub struct TimeBounds {
@@ -64,8 +64,8 @@ impl TimeBounds {
         if self.lags.last().unwrap_or(&0) != &lag {
             let is_lost = self.is_loss_open && (0..=(self.loss + TOLERANCE) as i64).contains(&lag);
             // The latest right clock leads by this much if the steady clocks trail the earliest.
-            let is_right_lead =
-                (SMALLEST_STEP..=(self.spread + UNSEEN_ERROR) as i64).contains(&lag);
+            let right_lead = (self.spread + UNSEEN_ERROR) as i64;
+            let is_right_lead = right_lead > HARMLESS_LEAD && (1..=right_lead).contains(&lag);
             ensure!(
                 self.was_outvoted || is_lost || is_right_lead,
                 "a minority of the clocks moved the lag to {lag} (T1)"
@@ -135,7 +135,7 @@ mod tests {
     fn a_minority_may_raise_the_lag_only_to_the_lead_of_a_right_clock() {
         let passes =
             |spread, lag| TimeBounds { spread, ..Default::default() }.check_lag(lag).is_ok();
-        assert_eq!([-72, 72, 100, 101].map(|lag| passes(60, lag)), [false, true, true, false]);
+        assert_eq!([-72, 23, 100, 101].map(|lag| passes(60, lag)), [false, true, true, false]);
         assert_eq!([30, 61, 72].map(|lag| passes(0, lag)), [false; 3]);
     }
 
