@@ -35,6 +35,7 @@ CHECKS = [
     celery_jobs.check_late_return_of_jobs,
     celery_jobs.check_full_cluster,
     celery_jobs.check_logins,
+    celery_jobs.expect_own_transport_to_strand_a_job,
     celery_jobs.check_celery,
     subscribers.expect_valkey_py_to_raise_moved,
     subscribers.expect_redis_py_to_stay_with_a_dead_node,

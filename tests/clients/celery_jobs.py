@@ -9,7 +9,7 @@ from pathlib import Path
 from redis.crc import key_slot
 
 from driver import connect, ports_by_slot, show_on_node
-from nodes import Nodes
+from nodes import HOST, Nodes
 from processes import PATIENCE_S, process, require, wait_until
 
 HERE = Path(__file__).resolve().parent
@@ -131,3 +131,23 @@ def check_logins(nodes: Nodes) -> None:
         worker.terminate()
         worker.wait(PATIENCE_S)
     require([] if client.llen("{logins}celery") == 1 else ["the job is stranded"])
+
+
+def expect_own_transport_to_strand_a_job(nodes: Nodes) -> None:
+    """Known bug: it sends its first `WATCH` only as it stops, and the default login may not."""
+    tag, client = show_on_node(nodes.port, NODE, "own"), connect(nodes.port)
+    program = f"""if True:
+        from celery import Celery
+        app = Celery(broker="redis://{HOST}:{nodes.port + NODE}")
+        app.conf.broker_transport_options = dict(global_keyprefix="{{{tag}}}")
+        app.send_task("charge")
+        channel = app.connection().default_channel
+        assert channel.basic_get("celery")
+        channel.qos.restore_unacked_once()
+    """
+    log = nodes.folder / "celery.log"
+    with log.open("w") as file, process([*PYTHON, "-c", program], tag, file.fileno()) as child:
+        child.wait(PATIENCE_S)
+    jobs = client.llen(f"{{{tag}}}celery"), client.hlen(f"{{{tag}}}unacked")
+    require([] if jobs == (0, 1) and "WATCH" in log.read_text() else [f"{jobs} {log.read_text()}"])
+    print("known bug: Celery's own transport stranded a job under the default login")

@@ -203,3 +203,13 @@ fn the_launcher_of_dev_does_not_found_its_emptied_folder_again() {
     assert!(refusal.contains("has been founded before"), "{refusal}");
     assert_eq!(site.hold_seats(0, "second"), 0);
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn emptied_founders_with_no_password_are_not_founded_again() {
+    let mut rig = Setup::nodes(1).open();
+    rig.cluster.start(0).unwrap();
+    assert!(rig.run("found").contains("founded the cluster"));
+    empty_and_restart(&mut rig);
+    assert!(rig.attempt("found").is_err(), "known bug: with no password it needs no token");
+}

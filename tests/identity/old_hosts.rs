@@ -53,13 +53,13 @@ fn sealed_hosts_learn_of_their_successor_and_then_refuse_to_replace_it_unnamed()
 
 /// To the old hosts this is just a restart of the whole cluster: journal/old-machines.md.
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn hosts_that_were_never_sealed_serve_nothing_where_no_new_node_reaches_them() {
     let mut old = Site::running(3, 0);
     move_whole(&mut old).kill_all().unwrap();
     old.start_all().unwrap();
     until("it serves or is fenced", || old.is_fenced(0) || has_registered(&old, 0));
-    assert!(old.is_fenced(0), "known bug: old hosts that nobody has told serve their old data");
+    assert!(old.is_fenced(0), "known limit: old hosts that nobody has told serve their old data");
 }
 
 /// Moves the first `count` of three nodes in turn. Returns the cluster, and its snapshots from
@@ -126,8 +126,8 @@ fn a_member_whose_old_disk_has_served_with_snapshots_is_fenced() {
     live.assert_is_sold(0, "sold");
 }
 
-#[test]
-fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_has_restarted_since() {
+/// The real cluster, stopped, whose node 2 has meanwhile sold a seat with snapshots of the others.
+fn with_a_member_that_has_sold_with_snapshots() -> Site {
     let (mut live, mut old) = move_in_turn(2);
     // Each of these raises the real cluster's term, so that its log is the later.
     for _ in 0..2 {
@@ -142,14 +142,31 @@ fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_has_restarted_sin
     old.sell(0, "apart");
     old.kill_all().unwrap();
     live.kill(2).unwrap();
+    live
+}
 
+fn fences_node_2_at_its_start(live: &mut Site) -> bool {
     live.start_all().unwrap();
-    until("it serves or is fenced", || live.status_of(2).fenced || has_registered(&live, 2));
-    assert!(live.status_of(2).fenced, "it passes for a plain old disk");
+    until("it serves or is fenced", || live.status_of(2).fenced || has_registered(live, 2));
+    live.status_of(2).fenced
+}
+
+#[test]
+fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_has_restarted_since() {
+    let mut live = with_a_member_that_has_sold_with_snapshots();
+    assert!(fences_node_2_at_its_start(&mut live), "it passes for a plain old disk");
     live.wipe(2);
     live.start(2).unwrap();
     live.settle();
     live.assert_is_sold(0, "sold");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_has_lost_its_raft_folder() {
+    let mut live = with_a_member_that_has_sold_with_snapshots();
+    std::fs::remove_dir_all(live.data_dir(2).join("raft")).unwrap();
+    assert!(fences_node_2_at_its_start(&mut live), "known bug: its provenance was in that folder");
 }
 
 #[test]
@@ -186,7 +203,7 @@ fn snapshots_replace_their_cluster_only_once_it_no_longer_reaches_them() {
 
 /// To the snapshots it is a lost site: journal/old-machines.md.
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn snapshots_that_were_recovered_out_of_reach_do_not_fence_their_cluster() {
     let (mut live, mut old) = move_in_turn(1);
     old.start(0).unwrap();
@@ -194,7 +211,7 @@ fn snapshots_that_were_recovered_out_of_reach_do_not_fence_their_cluster() {
     live.start_all().unwrap();
     let has_stopped = |site: &mut Site| !site.is_running(0) || site.is_fenced(0);
     until("one side stops", || has_stopped(&mut old) || has_stopped(&mut live));
-    assert!(!live.is_fenced(0), "known bug: the side without the last sales goes on");
+    assert!(!live.is_fenced(0), "known limit: the side without the last sales goes on");
 }
 
 #[test]

@@ -307,7 +307,7 @@ fn only_its_own_nodes_restarts_make_a_folder_too_old_to_be_known() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn an_address_that_a_node_left_under_0_6_0_is_watched_after_the_upgrade() {
     let mut map = World::running(3, 1).map;
     assert!(map.cluster_version() < 2);
@@ -315,5 +315,5 @@ fn an_address_that_a_node_left_under_0_6_0_is_watched_after_the_upgrade() {
     map.apply(&Command::Move(NodeInfo { id: 0, ..info(7) })).unwrap();
     map.apply(&Command::RaiseClusterVersion(2)).unwrap();
     let is_watched = map.abandoned_addresses().contains(&(0, info(0).control_address));
-    assert!(is_watched, "known bug: nobody would fence an old machine there");
+    assert!(is_watched, "known limit: nobody would fence an old machine there");
 }

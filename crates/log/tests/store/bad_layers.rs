@@ -242,3 +242,15 @@ fn a_second_bad_sector_beside_one_with_keys_and_their_index_does_not_cost_the_co
     // Two sectors touch at most three blocks, of under 200 keys each.
     assert!(keys.is_some_and(|keys| keys > 20_000 - 3 * 200), "{keys:?}");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn two_bad_sectors_of_a_layer_without_a_run_do_not_cost_its_copy() {
+    let entries = Vec::from_iter((b'a'..=b'z').map(|letter| vec![letter; 500]));
+    let (disk, _) = with_image(Entries(entries.into()));
+    overwrite(&disk, 1);
+    assert!(!start(&disk).copies[0].entries.is_empty());
+    overwrite(&disk, 2);
+    let is_kept = !start(&disk).copies[0].entries.is_empty();
+    assert!(is_kept, "known bug: the parity gives back only one sector");
+}

@@ -4,6 +4,7 @@ use super::waiting::Host;
 use super::*;
 use crate::messages::{Admission, Order};
 use crate::shard::NANOS_PER_MILLI;
+use crate::shard::flows::Blocker;
 use crate::{ClusterClock, Shard, ShardInput, Tasks};
 
 const COLD: &[u8] = b"";
@@ -109,6 +110,21 @@ fn it_gets_a_new_time_once_a_much_later_request_has_overtaken_it() {
     scene.send(1, HOT);
     scene.end_the_read();
     assert_eq!(scene.told, [(1, 1_300), (0, 1_300)]);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn it_keeps_its_time_while_it_waits_for_memory() {
+    let mut scene = Scene::with_a_waiting_script();
+    let client = Ticket { thread: 0, connection: 0, sequence: 0 }.client();
+    let script = scene.shard.flows.aside_of(0, client).unwrap();
+    let blocks = scene.shard.flows[script].awaits.replace(Blocker::ReplyMemory(1 << 40));
+    scene.run_at(1_300);
+    scene.send(1, HOT);
+    scene.shard.flows[script].awaits = blocks;
+    scene.end_the_read();
+    let (_, time) = scene.told.iter().find(|(connection, _)| *connection == 0).unwrap();
+    assert_eq!(*time, 1_000, "known bug: later requests wait only for a script's blocks");
 }
 
 #[test]
