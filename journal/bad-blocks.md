@@ -29,6 +29,11 @@ An excerpt is the range as another copy has it at its commit point. It is used o
 
 A copy without runs gives an excerpt of its memory.
 
+## Why they cannot be kept
+
+Take two runs in which a seat was sold to different buyers, and the one sector that says to whom is then zeroed. If no other copy has the sale, every byte that is left is the same in both.
+So no rule gives the right buyer in both. Parity is one more copy: it moves the case to one more sector.
+
 ## What is left
 
 - The active commits its own log before it mends, since a snapshot holds only committed state, and it may have no majority. It serves nothing until a majority has the result.

@@ -27,3 +27,10 @@ The cost: a machine that still runs 0.6.0 or earlier at an address that the clus
 - **`takes_fragments`.** Every node sends it, but the protocol is public, and an observer need not.
 - **The guard against the made-up lineage.** A folder that it fenced still has it, and can be upgraded and started.
 - **`upgrade`'s search for given-up nodes that still run.** It no longer understands them, so it refuses if anything answers in another control protocol, or hangs up.
+
+## What this release cannot do for them
+
+A node of 0.7.0 decides by itself whether its boot record vouches for its disk, and one of 0.6.0 whether to serve before it has heard a call. No message changes that code.
+A folder or a map of an earlier release has no record of [its provenance](provenance.md), or of the addresses that it dropped. Two histories that differ only in those leave the same bytes, so the new code cannot tell them apart.
+
+Telling a machine of 0.6.0 to stop is different: that was possible, and [we gave it up](#what-went).

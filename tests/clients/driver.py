@@ -162,16 +162,16 @@ def show_on_node(port: int, node: int, name: str) -> str:
 
 
 def expect_crash(flow: Flow) -> None:
-    """Known bug: unless it names itself, phpredis 5.3 crashes at a node that its map lacks."""
-    what = "phpredis to crash; if that known bug is gone, expect it no longer"
+    """Quirk: unless it names itself, phpredis 5.3 crashes at a node that its map lacks."""
+    what = "phpredis to crash; if that quirk is gone, expect it no longer"
     wait_until(what, lambda: flow.child.poll() == -signal.SIGSEGV)
     flow.reader.join()
-    print("known bug: phpredis with no user name crashed when the node returned")
+    print("quirk: phpredis with no user name crashed when the node returned")
 
 
 @contextmanager
 def expect_shunning(nodes: Nodes, node: int) -> Iterator[None]:
-    """Known bug: phpredis 5.3 gives up on a node that it found down. The body kills `node`."""
+    """Quirk: phpredis 5.3 gives up on a node that it found down. The body kills `node`."""
     port = nodes.port
     with process(["php", str(HERE / "one_client.php"), HOST, str(port)]) as child:
 
@@ -188,22 +188,22 @@ def expect_shunning(nodes: Nodes, node: int) -> Iterator[None]:
         key = show_on_node(port, node, "shunned")
         expect(key, "Timed out attempting to find data in the correct node!")
         expect(key, "OK")
-    print("known bug: phpredis threw once when the killed node returned")
+    print("quirk: phpredis threw once when the killed node returned")
 
 
 def expect_frozen_seed_to_throw(port: int) -> None:
-    """Known bug: phpredis asks a seed at random, and tries no other after a timeout."""
+    """Quirk: phpredis asks a seed at random, and tries no other after a timeout."""
     live, frozen = f"{HOST}:{port}", f"{HOST}:{port + FROZEN_NODE}"
     with process(["php", str(HERE / "new_client.php")]) as child:
-        what = "phpredis to throw; if that known bug is gone, expect it no longer"
+        what = "phpredis to throw; if that quirk is gone, expect it no longer"
         wait_until(what, lambda: "socket error" in ask(child, f"{live} {frozen}"))
         wait_until("phpredis to start from the live seed", lambda: ask(child, live) == "OK")
-    print("known bug: a new phpredis client threw, though one of its seeds was live")
+    print("quirk: a new phpredis client threw, though one of its seeds was live")
 
 
 @contextmanager
 def expect_moved_pipeline(port: int, node: int) -> Iterator[None]:
-    """Known bug: node-redis raises a pipeline's `MOVED`. The body drains `node`."""
+    """Quirk: node-redis raises a pipeline's `MOVED`. The body drains `node`."""
     key = show_on_node(port, node, "pipelined")
     with process(["node", str(HERE / "node/one-pipeline.js"), HOST, str(port)]) as child:
         wait_until("node-redis's pipeline to run", lambda: ask(child, key) == "OK")
@@ -211,7 +211,7 @@ def expect_moved_pipeline(port: int, node: int) -> Iterator[None]:
         reply = ask(child, key)
         require([] if "MOVED" in reply else [f"node-redis said {reply!r}, and raised no MOVED"])
         wait_until("node-redis's pipeline to run again", lambda: ask(child, key) == "OK")
-    print("known bug: node-redis raised MOVED for a pipeline")
+    print("quirk: node-redis raised MOVED for a pipeline")
 
 
 def map_on_node(port: int, node: int, name: str, recheck_s: float) -> LiveMap:

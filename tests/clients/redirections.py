@@ -18,7 +18,7 @@ def check_unwatch(nodes: Nodes) -> None:
 
 
 def expect_errors_in_a_drain(nodes: Nodes) -> None:
-    """Known bug: `rawCommand` follows no `MOVED`, nor does a half-applied pipeline of ioredis."""
+    """Quirk: `rawCommand` follows no `MOVED`, nor does a half-applied pipeline of ioredis."""
     key, client = show_on_node(nodes.port, NODE, "drained"), connect(nodes.port)
     raw_get = f"rawCommand('{key}', 'GET', '{key}')"
     command = ["node", str(PROGRAMS / "two-transactions.js"), HOST, str(nodes.port)]
@@ -34,11 +34,11 @@ def expect_errors_in_a_drain(nodes: Nodes) -> None:
         require([] if is_raised else [f"ioredis said {last!r}, and raised no MOVED"])
     nodes.admin("drain", "--undo", NODE)
     nodes.wait_healthy()
-    print("known bug: phpredis's rawCommand and an ioredis pipeline failed in a drain")
+    print("quirk: phpredis's rawCommand and an ioredis pipeline failed in a drain")
 
 
 def expect_automatic_pipeline_to_fail(nodes: Nodes) -> None:
-    """Known bug: ioredis rejects commands that it has grouped by an older slot map."""
+    """Quirk: ioredis rejects commands that it has grouped by an older slot map."""
     key = show_on_node(nodes.port, NODE, "automatic")
     command = ["node", str(PROGRAMS / "auto-pipeline.js"), HOST, str(nodes.port)]
     with process(command, key) as ioredis, Redis(HOST, nodes.port + NODE) as node:
@@ -49,4 +49,4 @@ def expect_automatic_pipeline_to_fail(nodes: Nodes) -> None:
         require([] if "same slots allocation group" in results else [f"ioredis said {results!r}"])
     nodes.admin("drain", "--undo", NODE)
     nodes.wait_healthy()
-    print("known bug: ioredis's automatic pipeline failed in a drain")
+    print("quirk: ioredis's automatic pipeline failed in a drain")

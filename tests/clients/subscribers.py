@@ -27,11 +27,11 @@ def wait_for_error(kind: type[Exception], poll: Callable[[], object]) -> None:
             return True
         return False
 
-    wait_until(f"{kind.__name__}; if that known bug is gone, expect it no longer", is_raised)
+    wait_until(f"{kind.__name__}; if that quirk is gone, expect it no longer", is_raised)
 
 
 def expect_valkey_py_to_raise_moved(nodes: Nodes) -> None:
-    """Known bug: its sharded subscriber dials the old node again, and follows no `MOVED`."""
+    """Quirk: its sharded subscriber dials the old node again, and follows no `MOVED`."""
     channel = show_on_node(nodes.port, NODE, "sharded")
     client: Any = valkey.ValkeyCluster(host=HOST, port=nodes.port)
     with client, client.pubsub() as subscriber:
@@ -42,11 +42,11 @@ def expect_valkey_py_to_raise_moved(nodes: Nodes) -> None:
         wait_for_error(valkey.exceptions.MovedError, subscriber.get_sharded_message)
     nodes.admin("drain", "--undo", NODE)
     nodes.wait_healthy()
-    print("known bug: valkey-py's sharded subscriber raised MOVED after a drain")
+    print("quirk: valkey-py's sharded subscriber raised MOVED after a drain")
 
 
 def expect_redis_py_to_stay_with_a_dead_node(nodes: Nodes) -> None:
-    """Known bug: its plain subscriber goes on failing after its client has found the new active."""
+    """Quirk: its plain subscriber goes on failing after its client has found the new active."""
     channel = show_on_node(nodes.port, NODE, "plain")
     client: Any = connect(nodes.port)
 
@@ -65,4 +65,4 @@ def expect_redis_py_to_stay_with_a_dead_node(nodes: Nodes) -> None:
         wait_for_error(redis.ConnectionError, subscriber.get_message)
     nodes.start(killed)
     nodes.wait_healthy()
-    print("known bug: redis-py's plain subscriber stayed with a dead node")
+    print("quirk: redis-py's plain subscriber stayed with a dead node")
