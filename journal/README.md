@@ -55,6 +55,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [clock-leads](clock-leads.md) | The map remembers where each wall clock was |
 | | [cluster-time-rules](cluster-time-rules.md) | The exact rules, and where the 100 ms go |
 | | [clock-limits](clock-limits.md) | The seeds in which the lag rose, the proofs of what is left, and the wait for NTP |
+| | [freezes-add-up](freezes-add-up.md) | Why many freezes on slow links leave cluster time behind |
 | | [repeated-times](repeated-times.md) | Why the map cannot tell a backup that a time came twice |
 | | [boot-record](boot-record.md) | What a machine remembers between processes, and `reset-clock` |
 | | [who-counts](who-counts.md) | Which members count, and where a new process gets its time |
@@ -82,6 +83,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [checkpoints](checkpoints.md) | Deltas against whole images, and catch-up of a hot partition |
 | | [sorted-runs](sorted-runs.md) | Our own files against RocksDB and fjall, and what reading from disk will need |
 | Storage | [store-recovery](store-recovery.md) | Telling a torn log from a damaged one |
+| | [load-counts-as-a-sync](load-counts-as-a-sync.md) | Why a copy stayed proven after it lost a write that it had loaded |
 | | [reads-from-disk](reads-from-disk.md) | Tables over runs: eviction, repeated jobs, ranks, scans and expiry |
 | | [merges](merges.md), [copies-as-files](copies-as-files.md) | Merging runs, a full disk, and catch-up from files |
 | | [collection-types](collection-types.md) | Sorted sets, sets, lists and streams as rows |
@@ -115,10 +117,11 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [chaos](chaos.md) | Checking the promises from the clients' side |
 | | [one-checker](one-checker.md) | One model and one set of rules for chaos runs and the simulator |
 | | [replaced-tests](replaced-tests.md) | A second reader's verdict on each test that changed |
-| | [full-size-tests](full-size-tests.md) | The tests that CI does not run, and the 19 that fail |
+| | [full-size-tests](full-size-tests.md) | The tests that CI does not run, and how they last ran |
 | | [audit](audit.md) | Assumptions, defaults and the bugs that a fresh reader found |
 | | [admitted-risks](admitted-risks.md) | Each admitted risk and loosened check, judged |
 | | [unsafe-code](unsafe-code.md) | What the unsafe code rests on, and one data race |
+| | [limits-and-bugs](limits-and-bugs.md) | Telling a limit from a bug or a library's quirk, and the promises that other pages took back |
 | | [final-check](final-check.md) | The promise check on the finished code |
 | Measuring | [load-generator](load-generator.md) | A load that checks every answer |
 | | [valkey-comparison](valkey-comparison.md) | Setting Valkey up in its own favour |
@@ -155,9 +158,9 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 ### Checks still owed
 
-- The simulators' 200,000 seeds have not been run since [0.6.0](final-check.md#the-simulators). [19 full-size tests](full-size-tests.md) fail.
+- No long search of the simulators has run since [0.7.0](seeds-of-0.7.0.md). Six [full-size tests](full-size-tests.md) fail, and 13 that were replaced have not run at full size.
 - `.ci/run` has not passed five times in a row on one commit, nor beside 16 busy loops. `cargo test` has not been run on 2 cores.
-- Of the 188 mutations that are new in 0.6.0, 117 were run on the last code, and all were noticed. Two about clocks are noticed only by unit tests. The other 71, and the 165 older ones, were not run again.
+- Only a third of the mutations were [run on 0.7.0](checks-of-0.7.0.md).
 - `power_losses_during_checkpoints_lose_no_seat` has waited in vain for a checkpoint beside the tests that write gigabytes. A busy disk is the likely cause, but that is not proven.
 - Each follower's cost in p99, alone, on separate machines.
 - The short `deep_pipelines` test fails on 2 busy cores with a bystander of 8 connections. It has 32, each 8 deep, and only the full size has 8.

@@ -3,18 +3,20 @@
 Rank 1 loses confirmed data, sells a seat twice, misleads about lost data, or stops a node. Rank 2 is any other wrong answer, or an
 outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `9a762b6`; those named `x` were known at `b7778e03`, and those named `new` were found at other times. The testers are all models.
 
+"A limit" means that what is left of the bug breaks one of [the guarantees' assumptions](../../docs/guarantees.md#limits). "A quirk" means that it is [a library's own](../../docs/clients.md#quirks).
+
 | Rank | State | Bug |
 |---|---|---|
 | 1 | Fixed | [A pipeline's read is refused while the write behind it succeeds](new-read-overtaken-by-its-write.md) |
 | 1 | Fixed | [Carrying a layer over, and merging a run, did not use a restored sector](new-readers-bypass-the-parity.md) |
 | 1 | Fixed | [The upgrade's steps copied the folders of running nodes](new-going-back-to-live-copies.md) |
-| 1 | Partly fixed | [A full cluster made Celery's workers lose jobs](new-full-cluster-loses-celery-jobs.md) |
+| 1 | A quirk | [A full cluster made Celery's workers lose jobs](new-full-cluster-loses-celery-jobs.md) |
 | 1 | Partly fixed | [BullMQ recorded a job that had succeeded as failed, when many fell due](new-due-jobs-fail-a-finished-one.md) |
 | 1 | Fixed | [X6: one read error at a start erased a sound copy](x06-read-error-erases-copy.md) |
-| 1 | Partly fixed | [Rebooted machines follow one whose steady clock is behind](new-reboots-follow-a-slow-survivor.md) |
-| 1 | Partly fixed | [After a move, a redis-rs pipeline with a `PUBLISH` fails for good](new-redis-rs-publishes-for-ever.md) |
-| 1 | Partly fixed | [Rebooted machines stayed ahead of a far survivor](new-far-survivor.md) |
-| 1 | Partly fixed | [In an outage, BullMQ fails jobs that succeeded, and its workers stop](new-bullmq-fails-good-jobs.md) |
+| 1 | A limit | [Rebooted machines follow one whose steady clock is behind](new-reboots-follow-a-slow-survivor.md) |
+| 1 | A quirk | [After a move, a redis-rs pipeline with a `PUBLISH` fails for good](new-redis-rs-publishes-for-ever.md) |
+| 1 | A limit | [Rebooted machines stayed ahead of a far survivor](new-far-survivor.md) |
+| 1 | A quirk | [In an outage, BullMQ fails jobs that succeeded, and its workers stop](new-bullmq-fails-good-jobs.md) |
 | 1 | Fixed | [One bad sector with keys and their index cost a whole copy](new-sector-with-keys-and-index.md) |
 | 1 | Fixed | [A clock that was a little behind stayed a guess](new-right-clock-stays-a-guess.md) |
 | 1 | Fixed | [A restart of the only witness let a reverted machine sell again](new-restart-drops-heard-marks.md) |
@@ -24,7 +26,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | A limit | [Rebooted machines followed the first running clock that they heard](new-guesses-follow-the-first-survivor.md) |
 | 1 | Fixed | [A start that could not read its journal emptied a durable table](new-durable-table-emptied-at-a-start.md) |
 | 1 | Fixed | [A reverted machine sold seats again beside an active without links](new-revert-beside-an-unlinked-active.md) |
-| 1 | Partly fixed | [Old snapshots replaced a live cluster, on the advice of `status`](new-snapshots-replace-a-live-cluster.md) |
+| 1 | A limit | [Old snapshots replaced a live cluster, on the advice of `status`](new-snapshots-replace-a-live-cluster.md) |
 | 1 | Fixed | [A voter that was reverted with its boot record went on as if it had only paused](new-reverted-voter-resumes.md) |
 | 1 | Fixed | [The example's Celery transport lost a job, or stopped its worker](new-celery-transport-redials-quietly.md) |
 | 1 | Fixed | [A second start hid that a machine had been reverted](new-second-start-hides-a-revert.md) |
@@ -35,9 +37,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [The first fix of X56 let a third caller through, and stopped a correct program](new-barred-keys-miss-a-third-caller.md) |
 | 1 | Fixed | [The simulator left out a bad block beside an emptied disk](new-simulator-left-out-a-pair.md) |
 | 1 | Fixed | [phpredis still takes some refusals for nil](new-phpredis-takes-limits-for-nil.md) |
-| 1 | Partly fixed | [Answers that had waited out a pause confirmed a slow clock](new-slow-answers-confirm-a-guess.md) |
+| 1 | A limit | [Answers that had waited out a pause confirmed a slow clock](new-slow-answers-confirm-a-guess.md) |
 | 1 | Partly fixed | [Restarts hid a step back from the backup](new-restarts-hide-a-step-back.md) |
-| 1 | Partly fixed | [redis-rb publishes a pipeline's message twice after a move](new-redis-rb-publishes-twice.md) |
+| 1 | A quirk | [redis-rb publishes a pipeline's message twice after a move](new-redis-rb-publishes-twice.md) |
 | 2 | Fixed | [After plain kills, an idle node with a small limit stays full](new-idle-node-stays-full.md) |
 | 2 | Fixed | [A replica withheld the credit for the snapshot that would have freed its memory](new-snapshot-waits-for-its-own-checkpoint.md) |
 | 2 | Fixed | [Blocked clients stayed at a node whose disk hung](new-hung-disk-strands-waiters.md) |
@@ -46,7 +48,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [A death beside a replica that was full of waste stopped reads](new-death-beside-waste-stops-reads.md) |
 | 2 | Fixed | [`LINSERT` in the very middle makes a small list too costly to search](new-linsert-positions-grow.md) |
 | 2 | Fixed | [BullMQ meets two limits that its settings cannot avoid](new-bullmq-meets-limits.md) |
-| 2 | Partly fixed | [A node-redis program that uses `UNWATCH` stops selling](new-node-redis-misroutes-unwatch.md) |
+| 2 | A quirk | [A node-redis program that uses `UNWATCH` stops selling](new-node-redis-misroutes-unwatch.md) |
 | 2 | Partly fixed | [A replica whose disk fills with waste gives OOM to all writers](new-waste-on-a-replica-gives-oom.md) |
 | 2 | Partly fixed | [A round that fitted was suspended for good](new-round-that-fits-is-suspended.md) |
 | 2 | Partly fixed | [Requests on large collections are refused too soon](new-collections-below-their-limits.md) |
@@ -105,7 +107,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [X40: unwritten changes filled every disk for good](x40-unwritten-changes-wedge-disks.md) |
 | 2 | Partly fixed | [X42: holds shrank the counted data to 1%](x42-holds-shrink-the-counted-size.md) |
 | 2 | Partly fixed | [X62: Celery strands its jobs when a worker restarts](x62-celery-strands-jobs.md) |
-| 2 | Partly fixed | [X63: BullMQ's workers stop after pauses](x63-bullmq-workers-stop.md) |
+| 2 | A quirk | [X63: BullMQ's workers stop after pauses](x63-bullmq-workers-stop.md) |
 | 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
 | 1 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |
 | 3 | Fixed | [Merges, checkpoints and scrubbers kept large buffers that nothing counted](new-storage-keeps-large-buffers.md) |
@@ -130,7 +132,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Partly fixed | [Over 128 scans at once of one partition on disk never end](new-many-scans-never-end.md) |
 | 3 | Fixed | [Only the log said that a boot record could not be kept](new-lost-boot-record-not-shown.md) |
 | 3 | Fixed | [`import` made a stream's deliveries older than they were](new-import-ages-deliveries.md) |
-| 3 | Open | [Two libraries raise errors in a plain drain](new-errors-in-a-plain-drain.md) |
+| 3 | A quirk | [Two libraries raise errors in a plain drain](new-errors-in-a-plain-drain.md) |
 | 3 | Fixed | [A clean stop of the Raft leader made commands say that there was none](new-departing-leader-ends-the-search.md) |
 | 3 | Fixed | [`rebalance --copies` was refused while a rebuild waited for room](new-copies-refused-beside-a-rebuild.md) |
 | 3 | Fixed | [`bench` did not find a cluster that the other commands found](new-bench-finds-no-cluster.md) |
@@ -152,14 +154,14 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Open | [X88: a boot record on a hung disk blocks the link thread](x88-boot-record-on-a-hung-disk.md) |
 | 3 | Partly fixed | [Doubt about the Unix time stopped job queues](new-job-queues-stop-with-time.md) |
 | 3 | Fixed | [A node without links does not call itself cut off while the map keeps changing](new-busy-map-hides-cut.md) |
-| 1 | Fixed | [`found` on emptied founders served an empty cluster](new-founded-twice.md) |
+| 1 | Partly fixed | [`found` on emptied founders served an empty cluster](new-founded-twice.md) |
 | 1 | Fixed | [Two halves of a cluster stayed 105 ms apart](new-halves-straddle-the-wall-clocks.md) |
 | 2 | Fixed | [Heartbeats spun just after a recovery](new-heartbeats-spin.md) |
 | 1 | Fixed | [A node took up a slew that it had missed](new-missed-slew-is-taken-up.md) |
 | 1 | Fixed | [Two clocks that were wrong at different times made a majority](new-old-answers-make-a-majority.md) |
-| 1 | Partly fixed | [Rebooted machines outvoted one that had kept running](new-reboots-outvote-a-running-clock.md) |
+| 1 | A limit | [Rebooted machines outvoted one that had kept running](new-reboots-outvote-a-running-clock.md) |
 | 1 | Fixed | [The commands behind a refused `MULTI` run as plain writes](new-refused-multi-splits-a-transaction.md) |
-| 1 | Partly fixed | [`reset-clock` cut holds short](new-reset-cuts-holds-short.md) |
+| 1 | A limit | [`reset-clock` cut holds short](new-reset-cuts-holds-short.md) |
 | 1 | Fixed | [A `WATCH` from before a forced election overwrote a later sale](new-watch-outlives-a-forced-election.md) |
 | 1 | Fixed | [X1: a power cut soon after a move lost sales](x01-copied-folder-not-synced.md) |
 | 1 | Fixed | [X2: a data folder's own name was never synced](x02-folder-name-not-synced.md) |
@@ -177,7 +179,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A script at both of Lua's limits made the node exit](x21-lua-exits.md) |
 | 1 | Fixed | [One small request took gigabytes, or a partition for 10 s](x22-uncounted-names.md) |
 | 1 | Fixed | [A scan missed a key that existed throughout](x23-scan-misses-recreated-key.md) |
-| 1 | Fixed | [A draw that was seeded from `TIME` favoured the keys in memory](x24-draw-by-time.md) |
+| 1 | Partly fixed | [A draw that was seeded from `TIME` favoured the keys in memory](x24-draw-by-time.md) |
 | 2 | Fixed | [A script that took jobs until none was left failed on disk](x28-script-spins-on-unread-rows.md) |
 | 2 | Partly fixed | [A script never ended, and its partition stayed down](x29-script-never-ends.md) |
 | 1 | Partly fixed | [X36 and X39: long keys and members filled the indexes](x36-long-names-in-the-index.md) |
@@ -186,12 +188,12 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [X49: phpredis takes the node's refusals for nil](x49-phpredis-takes-errors-for-nil.md) |
 | 1 | Fixed | [A drill's folder without its Raft file replaced the real data](x5-folder-without-its-raft-file.md) |
 | 1 | Fixed | [X50: after a failed `EXEC`, phpredis stays one reply behind](x50-phpredis-falls-a-reply-behind.md) |
-| 1 | Partly fixed | [X52: redis-rs and redis-rb apply part of a pipeline twice](x52-pipeline-runs-twice.md) |
+| 1 | A quirk | [X52: redis-rs and redis-rb apply part of a pipeline twice](x52-pipeline-runs-twice.md) |
 | 1 | Fixed | [X53: `KEYS`, `SCAN` and flushes miss keys in silence](x53-listings-miss-a-node.md) |
 | 1 | Fixed | [X54: a flush goes on after its client has left](x54-flush-outlives-its-connection.md) |
 | 1 | Fixed | [X55: the manual's recipe denies a sale that succeeded](x55-confirm-recipe-denies-a-sale.md) |
-| 1 | Partly fixed | [X56: the login `watch` loses a watch](x56-watch-login-loses-a-watch.md) |
-| 1 | Partly fixed | [A worker that had closed or vanished took a job](x57-gone-worker-takes-a-job.md) |
+| 1 | A quirk | [X56: the login `watch` loses a watch](x56-watch-login-loses-a-watch.md) |
+| 1 | A limit | [A worker that had closed or vanished took a job](x57-gone-worker-takes-a-job.md) |
 | 1 | Fixed | [X58: `NOSCRIPT` inside `MULTI` commits the rest](x58-noscript-leaves-half-a-transaction.md) |
 | 1 | Fixed | [A restricted user could spell out hidden keys from `SCAN`'s cursor](x59-cursor-tells-hidden-keys.md) |
 | 1 | Fixed | [X69: `restore` and `import` succeeded without a hash](x69-restore-succeeds-without-a-hash.md) |
@@ -203,9 +205,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [X79: a long expiring field passed the dry run, and failed the import](x79-long-expiring-field.md) |
 | 3 | Fixed | [A `move` took effect after its undoing had reported success](x80-move-after-its-undoing.md) |
 | 3 | Fixed | [A drill could not start a node that the original had since removed](x82-drill-of-a-removed-node.md) |
-| 2 | Partly fixed | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
+| 2 | A quirk | [phpredis 5.3 crashes when a node is added or returns](k40-phpredis-crashes.md) |
 | 1 | Fixed | [phpredis runs half of a transaction when its node fails](new-phpredis-splits-a-transaction.md) |
-| 2 | Partly fixed | [Many freezes on slow links leave cluster time behind](../freezes-add-up.md) |
+| 2 | A limit | [Many freezes on slow links leave cluster time behind](../freezes-add-up.md) |
 | 2 | Partly fixed | [A restart just after another node's death stopped the cluster](k52-restart-after-a-death.md) |
 | 2 | Open | [Unexplained pauses on overloaded machines](k73-unexplained-pauses.md) |
 | 2 | Fixed | [A node that returns with an empty disk is given waiting moves, and passes its limit](new-empty-disk-takes-waiting-moves.md) |
@@ -226,16 +228,16 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Partly fixed | [With many partitions, the log outgrows its bound](k70-log-outruns-rounds.md) |
 | 3 | Partly fixed | [Crowds cost more than the full-size tests allow](k74-crowds.md) |
 | 3 | Partly fixed | [Beside a dead node, `TIME` can stay refused though the wall clocks are equal](new-equal-clocks-refuse-time.md) |
-| 3 | Partly fixed | [A frozen node among the seeds holds up new phpredis and redis-rb clients](new-frozen-seed-holds-up-clients.md) |
+| 3 | A quirk | [A frozen node among the seeds holds up new phpredis and redis-rb clients](new-frozen-seed-holds-up-clients.md) |
 | 3 | Partly fixed | [node-redis fails a few commands with no key when a drained node stops](new-node-redis-keyless-errors.md) |
 | 3 | Partly fixed | [Four tests of real nodes failed on a machine that stalled](new-node-tests-on-a-stalling-machine.md) |
-| 3 | Open | [phpredis shuns a node that has restarted](new-phpredis-shuns-a-restarted-node.md) |
-| 3 | Open | [Pipelines of node-redis and valkey-glide can raise `MOVED`](new-pipelines-raise-moved.md) |
+| 3 | A quirk | [phpredis shuns a node that has restarted](new-phpredis-shuns-a-restarted-node.md) |
+| 3 | A quirk | [Pipelines of node-redis and valkey-glide can raise `MOVED`](new-pipelines-raise-moved.md) |
 | 3 | No fix exists | [A quiet client meets a removed node's closed port](new-quiet-client-misses-farewell.md) |
 | 3 | Fixed | [`rebalance --add` waits for good if the new node fills](new-rebalance-waits-for-added-node.md) |
 | 3 | Fixed | [A survivor's restart gives away some of the room kept for a forced election](new-restart-frees-kept-room.md) |
 | 3 | Open | [A slow but steady reader is closed while memory for replies is short](new-steady-reader-is-closed.md) |
-| 3 | Partly fixed | [Sharded subscribers of valkey-py and iovalkey do not follow a move](new-subscribers-that-do-not-follow.md) |
+| 3 | A quirk | [Sharded subscribers of valkey-py and iovalkey do not follow a move](new-subscribers-that-do-not-follow.md) |
 | 3 | Partly fixed | [Tests of the crates failed on a machine that stalls](new-tests-on-a-stalled-machine.md) |
 | 3 | Partly fixed | [Another program's write into the open log file is not noticed](new-write-to-open-log-unnoticed.md) |
 | 1 | Fixed | [A copy stayed proven though it had lost a write that it had loaded](../load-counts-as-a-sync.md) |

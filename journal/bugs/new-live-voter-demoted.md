@@ -1,6 +1,6 @@
 # A node that is cut off loses its vote, and cannot stand in for one that dies meanwhile
 
-Rank 2. Open. A cut that resets connections must now [last half a second](../restarts-on-the-same-boot.md#wrong-guesses). The rest of this entry is as of 0.5.0.
+Rank 2. Open. A cut that resets connections must now [last half a second](../restarts-on-the-same-boot.md#wrong-guesses). The operator's command is now `recover`. The rest of this entry is as of 0.5.0.
 
 If one node of three is cut off, and a second dies before the cut ends, nothing fails over until the second returns or an operator runs `force-election`. This takes a cut
 of over 3 s, or one of any length that resets the node's connections. No data is lost.

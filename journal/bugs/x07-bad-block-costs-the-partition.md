@@ -1,6 +1,6 @@
 # X7: one bad block cost every write that only its copy had
 
-Rank 1. Fixed, except for a sector that holds both keys and their index. Found by reading, and shown by a tester, a model.
+Rank 1. Fixed, except for [what a gap costs](../gaps-in-runs.md#what-is-left). Found by reading, and shown by a tester, a model.
 
 **How it showed.** One bad byte, a dead second copy and [the runbook](../../docs/monitoring.md#after-a-bad-block) lost 3,000 sales, where the block held about 20.
 Two copies with different bad blocks both failed, and neither could rebuild the other.

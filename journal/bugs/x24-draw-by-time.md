@@ -1,6 +1,6 @@
 # A draw that was seeded from `TIME` favoured the keys in memory
 
-Rank 1, fixed.
+Rank 1. Fixed, unless the script waits for memory.
 
 Half of the tickets won 90% of the draws. After the first fix, reads of 60 ms still did that: the keys on disk won 30 of 400.
 
@@ -25,4 +25,4 @@ With reads of 60 ms, the keys on disk now won 176 of 400 draws, in one run.
 
 **Cost.** While a disk takes over 40 ms, a script that reads `TIME` and a cold key stalls its partition for the rest of the read, and at most 1.5 s. A script that waits for memory, and not for the disk, stalls nobody, and may get a new time.
 
-**Tests.** `a_request_keeps_its_time_through_a_slow_read`, and those in `crates/node/src/shard/job/tests/kept_times.rs`.
+**Tests.** `a_request_keeps_its_time_through_a_slow_read`, and those in `crates/node/src/shard/job/tests/kept_times.rs`, where `it_keeps_its_time_while_it_waits_for_memory` is expected to fail.

@@ -20,6 +20,9 @@ Each row has the fixes above it. The load was 32,000 writes/s on tmpfs. Other wo
 Late buyers' holds are evicted and then expire. So there were three times as many expiries as before the restarts, and ten times as many block reads, and the cores stayed full.
 Each copy reads the block of a key that it deletes, for [its size](x42-holds-shrink-the-counted-size.md). Leaving that out while a table is behind has not been tried.
 
+It needs no restart. On 0.7.0, three nodes with a limit of 768 MiB carried 32,000 writes/s of long holds, which took 1.7 times that limit. They collapsed 29 s and 91 s after the first holds came due, in two clusters, and neither recovered.
+Block reads rose from 0.3 or 0.5 a write to over 1.3. These are single runs on a crowded host.
+
 **What failed.** We expected the fixes of [X84](x84-overload-gives-oom.md) to end it. At 44,000 writes/s the backlog was 443,000 to 558,000 with them (`8df7b4b2`), and 189,000 to 447,000 on 0.6.0, in three runs each.
 
 **Tests.** Those in `crates/node/src/shard/job/tests/backlogs.rs`, and `the_search_for_overdue_keys_looks_up_a_confirmed_hold_only_once`.
