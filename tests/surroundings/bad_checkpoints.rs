@@ -101,6 +101,8 @@ fn the_only_copy_outlasts_starts_that_find_gaps_in_it() {
 
 fn assert_outlasts_starts(known: Known) {
     let mut rig = running(1);
+    // Any partition may come first in the file, and an empty one has no run in which to find gaps.
+    (0..16).for_each(|it| drop(rig.prepare(&format!("SET {} ada", rig.key(it, "early")))));
     let file = fill_checkpoint(&mut rig);
     let later = Vec::from_iter((0..16).map(|partition| rig.key(partition, "later")));
     later.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "bo"])));
