@@ -13,6 +13,7 @@ use crate::options::WorkloadName;
 /// The version of the JSON form of [`Report`].
 pub const REPORT_FORMAT: u32 = 1;
 const EXAMPLES_KEPT: usize = 10;
+const EXAMPLES_OF_A_KIND: usize = 2;
 
 /// One second of a run. A request belongs to the second in which it ended.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -66,7 +67,7 @@ pub struct Outage {
 pub struct Checks {
     /// Answers, in the run or the read-back, that no correct store could have given.
     pub wrong_answers: u64,
-    /// The first few of them, described.
+    /// The first few of each kind, described.
     pub examples: Vec<String>,
     pub keys_read_back: u64,
     /// The cluster stopped answering, or the time ran out, before the read-back was through.
@@ -76,15 +77,21 @@ pub struct Checks {
 impl Checks {
     pub(crate) fn record_wrong(&mut self, description: String) {
         self.wrong_answers += 1;
-        if self.examples.len() < EXAMPLES_KEPT {
+        self.offer_example(description);
+    }
+
+    /// A description starts with its kind and a colon. One common kind must not hide the others.
+    fn offer_example(&mut self, description: String) {
+        let kind = description.split(':').next();
+        let alike = self.examples.iter().filter(|it| it.split(':').next() == kind).count();
+        if self.examples.len() < EXAMPLES_KEPT && alike < EXAMPLES_OF_A_KIND {
             self.examples.push(description);
         }
     }
 
     pub(crate) fn add(&mut self, other: &Self) {
         self.wrong_answers += other.wrong_answers;
-        self.examples.extend_from_slice(&other.examples);
-        self.examples.truncate(EXAMPLES_KEPT);
+        other.examples.iter().for_each(|example| self.offer_example(example.clone()));
         self.keys_read_back += other.keys_read_back;
         self.read_back_incomplete |= other.read_back_incomplete;
     }
