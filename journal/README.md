@@ -112,6 +112,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | Checking | [simulator](simulator.md) | How the simulator judges a run |
 | | [simulator-faults-and-hardware](simulator-faults-and-hardware.md) | Faults aimed at one commit or read, five copies, bandwidth, disks and memory limits |
 | | [quick-ci](quick-ci.md) | How CI shares the machine among the tests, and keeps their ports apart |
+| | [steady-tests](steady-tests.md) | Files in memory, set-ups that resend, two flakes traced, and stages that overlap |
 | | [scripted-peer](scripted-peer.md) | The stream promises on real nodes |
 | | [known-failures](known-failures.md) | Fifty failures of other systems, as tests |
 | | [chaos](chaos.md) | Checking the promises from the clients' side |

@@ -1,5 +1,7 @@
 # A CI that is quick and sure
 
+[A later entry](steady-tests.md) moved most tests off the disk, and changed these stages.
+
 ## The problem
 
 `.ci/run` took 29 minutes on 32 cores, and refused two of five changes by tests that had passed before. It also never ran the README's commands, and the first of those did not work.
