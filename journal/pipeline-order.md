@@ -67,7 +67,7 @@ The link thread had no waiter for it, so it refused the reads ahead, and the wri
 | `chaos record` for 22 s at 10,000 requests/s, through five pauses of 1.4 s | 128 violations | 0 |
 | `tests/clients/pipeline_order.py` | Fails, with 3 ioredis pipelines shuffled | 0 of 68,716 pipelines |
 | `RPUSH`, `LRANGE` and `DEL`, resent as redis-py does, through 6 pauses | As above | 0 of 103,333 |
-| ioredis through kills | As above | 0 of 63,020 in 24 kills, and none raised an error |
+| ioredis through kills | As above | 0 in the first 24 kills, but [8 in 101 over five runs](bugs/new-ioredis-reorders-at-a-kill.md) |
 
 With one part of the rule removed at a time, the simulator first fails at seed 41 (a read's shared fate), 0 (the shard's breaks) and 98 (the link thread's word to the shard).
 
