@@ -1,8 +1,9 @@
 //! `braidstream vouch`: lets restarted nodes go on without those that have not come back.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use braidstream_cluster::name_nodes;
 use braidstream_config::Address;
+use braidstream_runtime::admin::Vouched;
 
 use crate::target::Credentials;
 use crate::terminal::print;
@@ -20,9 +21,20 @@ pub struct Args {
 }
 
 pub fn run(Args { nodes, credentials }: Args) -> Result<()> {
-    let nodes = name_nodes(&credentials.admin(&nodes)?.vouch()?);
-    Ok(print(&format!(
-        "vouched for {nodes}. Copies that are empty, damaged or known to be old still count as \
-         lost. `braidstream status` shows what still waits"
-    ))?)
+    let Vouched { nodes, old } = credentials.admin(&nodes)?.vouch()?;
+    if !nodes.is_empty() {
+        print(&format!(
+            "vouched for {}. Copies that are empty, damaged or known to be old still count as \
+             lost. `braidstream status` shows what still waits",
+            name_nodes(&nodes)
+        ))?;
+    }
+    ensure!(
+        old.is_empty(),
+        "your word does not hold for {}, whose data lacks some of what was synced there, and so is \
+         old or damaged. If the cluster still waits, start the missing nodes, or put the latest \
+         data back",
+        name_nodes(&old)
+    );
+    Ok(())
 }

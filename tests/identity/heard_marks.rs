@@ -280,6 +280,38 @@ fn a_refilled_node_and_one_other_serve_after_a_kill_of_all() {
     assert_ok(site.rig.ask_until_served(&["SET", "poster", "blank", "XX"]));
 }
 
+/// With that word, nodes 1 and 2 would elect a leader whose log lacks what only nodes 0 and 1 had.
+#[test]
+fn nobody_can_vouch_for_a_disk_that_a_peer_or_the_boot_record_shows_to_be_old() {
+    for has_record in [false, true] {
+        let mut site = interposed(3);
+        let seat = sell_after_snapshots(&mut site, &[1]);
+        site.kill(BEHIND).unwrap();
+        site.mend();
+        site.insist(0, "drain 1");
+        (0..2).for_each(|node| site.pause(node).unwrap());
+        (0..2).for_each(|node| site.kill(node).unwrap());
+        if has_record {
+            put_back(&site.data_dir(1));
+            fs::remove_file(marks_file(&site, BEHIND)).unwrap();
+        } else {
+            revert(&site, 1);
+        }
+        site.start_each([1, BEHIND]);
+        for node in [1, BEHIND] {
+            site.status_of(node);
+        }
+        let nodes = [1, BEHIND].map(|node| site.client_address(node)).join(",");
+        let (is_done, said) = site.attempt_line(&format!("vouch --nodes {nodes}"));
+        assert!(!is_done, "{said}");
+        assert_says(&said, "your word does not hold for node 1,");
+        sleep(AN_ELECTION);
+        assert_eq!(site.status_of(BEHIND).raft_leader, None);
+        assert_heals(&mut site, &seat);
+        assert!(site.settle().map.is_drained(1));
+    }
+}
+
 #[test]
 fn two_old_disks_of_three_are_noticed_after_a_reboot_of_all() {
     two_old_disks_of_three_are_noticed(true);

@@ -72,8 +72,8 @@ use crate::lifecycle::{Lifecycle, Step};
 use crate::node::Node;
 use crate::process::Process;
 pub use crate::recover::{
-    Intent, Preparation, Prepared, RecoveryError, RecoveryPlan, Remains, plan_recovery,
-    prepare_recovery,
+    DiskEvidence, Intent, Preparation, Prepared, RecoveryError, RecoveryPlan, Remains,
+    plan_recovery, prepare_recovery,
 };
 pub use crate::reverts::Evidence;
 pub use crate::roster::node_info;

@@ -74,7 +74,13 @@ impl<T: Table> Admin<T> {
             Request::Found { dry_run } => Response::Founded(self.control.found(dry_run).await?),
             Request::Upgrade => Response::Upgraded(self.control.upgrade().await?),
             Request::Members => Response::Members(self.control.known_members()),
-            Request::Remains => Response::Remains(Box::new(self.control.remains())),
+            Request::Remains => {
+                let mut remains = self.control.remains();
+                if let Some(evidence) = &mut remains.disk_evidence {
+                    evidence.log_at_start = self.storage.log_at_start.get().copied();
+                }
+                Response::Remains(Box::new(remains))
+            }
             Request::Seal(ticket) => self.control.seal(ticket).await.map(|()| Response::Done)?,
             Request::Vouch(ticket) => {
                 self.control.vouch(ticket).await?;

@@ -32,6 +32,8 @@ const SPOOL_FLOOR_BYTES: u64 = 8 << 20;
 pub struct Storage {
     pub progress: LoadProgress,
     pub monitor: OnceLock<Monitor>,
+    /// Where the log ended when it was loaded.
+    pub log_at_start: OnceLock<u64>,
     pub sync_times: Mutex<Histogram>,
     pub staged_excerpt: StagedExcerpt,
     pub turns: OnceLock<SavedTurns>,
@@ -57,8 +59,9 @@ pub fn spools(config: &Config) -> Spools {
 
 impl Storage {
     pub fn new(record: Arc<DiskRecord>) -> Self {
-        let (progress, monitor, sync_times, turns, staged_excerpt) = Default::default();
-        Self { progress, monitor, sync_times, turns, staged_excerpt, record }
+        let (progress, monitor, log_at_start, sync_times, turns, staged_excerpt) =
+            Default::default();
+        Self { progress, monitor, log_at_start, sync_times, turns, staged_excerpt, record }
     }
 
     /// Returns only if the store fails or loses its files, which must stop the node (rule W1).
@@ -123,6 +126,7 @@ impl Storage {
         }
         let (bytes, millis) = (self.progress.bytes_total(), started.elapsed().as_millis() as u64);
         tracing::info!(bytes, millis, "loaded");
+        self.log_at_start.get_or_init(|| loaded.store.synced());
         self.monitor.get_or_init(|| loaded.store.monitor());
         outbox.send(Message::Input(Input::Loaded(copies, loaded.store)));
 

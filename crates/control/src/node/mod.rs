@@ -20,12 +20,12 @@ pub use self::voter::{ReplyFilter, Voter};
 use crate::admission::Admission;
 use crate::error::Error;
 use crate::feed::Feed;
-use crate::guard::RunId;
+use crate::guard::{Run, RunId};
 use crate::host::Host;
 use crate::identity::Identity;
 use crate::peers::Peers;
 use crate::process::Process;
-use crate::recover::{Prepared, Remains};
+use crate::recover::{DiskEvidence, Prepared, Remains};
 use crate::roster::node_info;
 use crate::route::Route;
 use crate::storage::Store;
@@ -115,6 +115,12 @@ impl Node {
         let (state, heard) = (self.store.state().clone(), self.feed.latest());
         let (stored, roster) = (state.newest(), self.admission.directory.roster());
         let on_disk = state.lasting_lineage().or(state.data_lineage.as_ref());
+        let disk_evidence = (*self.process.incarnation.borrow() == 0).then(|| DiskEvidence {
+            log_at_start: None,
+            saved_marks: self.process.evidence.saved_marks.clone(),
+            has_gone_back: self.process.inheritance.facts().has_gone_back
+                || state.own_run == Some(Run::ZERO),
+        });
         Remains {
             info: node_info(self.config.me()),
             cluster: self.config.cluster_id,
@@ -126,6 +132,7 @@ impl Node {
             heard_members: roster.log_id.map(|_| roster.members.clone()).unwrap_or_default(),
             prepared: Prepared::of(&state),
             has_leader: self.route.fresh_leader().is_some(),
+            disk_evidence,
             newest: if stored.log_id > heard.log_id { stored } else { heard },
             ticket: self.process.tickets.issue(),
         }

@@ -9,6 +9,7 @@
 //!
 //! Nothing in this module does I/O.
 
+mod disk_evidence;
 mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,7 @@ use braidstream_replication::{FIRST_OBSERVER_ID, NodeId};
 use openraft::{BasicNode, Membership};
 use serde::{Deserialize, Serialize};
 
+pub use self::disk_evidence::DiskEvidence;
 pub use self::plan::{RecoveryError, RecoveryPlan, plan_recovery};
 use crate::error::RequestError;
 use crate::storage::Stored;
@@ -56,6 +58,9 @@ pub struct Remains {
     /// What an unfinished recovery has left.
     pub prepared: Option<Prepared>,
     pub has_leader: bool,
+    /// `None` once the process has registered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk_evidence: Option<DiskEvidence>,
     pub(crate) application: String,
     #[serde(with = "crate::packing")]
     pub(crate) newest: Applied,

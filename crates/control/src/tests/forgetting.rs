@@ -128,6 +128,25 @@ fn an_operators_word_does_not_outrank_a_boot_record_that_accuses() {
     assert!(!(0..2).any(|id| cluster.is_leading(id)), "elected with an old disk");
 }
 
+#[test]
+fn a_saved_mark_of_the_last_process_shows_an_old_disk_before_any_election() {
+    let mut cluster = Cluster::new(3, 0);
+    let last = cluster.start_all(0..3)[1];
+    cluster.await_voters(&[0, 1, 2]);
+    cluster.settle();
+    cluster.kill_at_once(&[0, 1, 2]);
+    (0..2).for_each(|id| cluster.start(id));
+    let mut all = cluster.remains(&[0, 1]);
+    all[1].disk_evidence.as_mut().unwrap().log_at_start = Some(100);
+    for (incarnation, position, is_old) in
+        [(last, 101, true), (last, 100, false), (last - 1, 101, false)]
+    {
+        let witness = all[0].disk_evidence.as_mut().unwrap();
+        witness.saved_marks.insert(1, LogMark { incarnation, position });
+        assert_eq!(all[1].is_known_to_be_old(&all), is_old, "{incarnation} at {position}");
+    }
+}
+
 /// Commits an entry on three of five voters. All lose power, two of those three get old disks, and
 /// all but the third start. Returns that one, and the entry's plan id.
 fn reboot_with_two_old_disks(copies: usize) -> (Cluster, NodeId, u64) {

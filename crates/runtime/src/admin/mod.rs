@@ -37,6 +37,7 @@ pub use crate::admin::metrics::metrics;
 pub use crate::admin::node_status::{
     Counters, LinkStatus, NodeState, NodeStatus, PartitionStatus, ProcessTurns, Role, Usage,
 };
+pub use crate::admin::recover::Vouched;
 pub(crate) use crate::admin::request::DROPPED;
 pub use crate::admin::request::{Digest, Excerpt, Operation, Request, Response};
 pub use crate::admin::token::{Founders, FoundingToken};

@@ -15,8 +15,15 @@ use crate::admin::{Admin, Request};
 
 /// Long enough for a node to open its port, or to notice that its leader is gone.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
+const LOADING_TIME: Duration = Duration::from_secs(30);
 const UNCHANGED: &str = "nothing was changed";
 const UNFINISHED: &str = "the recovery is not finished; run the same command again";
+
+pub struct Vouched {
+    pub nodes: Vec<NodeId>,
+    /// These were left out, since their disks are known to have forgotten something.
+    pub old: Vec<NodeId>,
+}
 
 impl Admin {
     /// What each seed has of its cluster. All must answer.
@@ -35,6 +42,21 @@ impl Admin {
     fn remains_now(&self) -> Result<Vec<Remains>> {
         let ask = |seed: &String| self.call(seed, &Request::Remains, SLOW_TIMEOUT);
         in_parallel(&self.seeds, ask).into_iter().collect()
+    }
+
+    fn remains_once_loaded(&self) -> Result<Vec<Remains>> {
+        let started = Instant::now();
+        loop {
+            let all = self.remains_now()?;
+            let Some(id) = all.iter().find(|it| it.is_loading()).map(|it| it.info.id) else {
+                return Ok(all);
+            };
+            ensure!(
+                started.elapsed() < LOADING_TIME,
+                "node {id} is still loading its data; run the same command again"
+            );
+            sleep(POLL_INTERVAL);
+        }
     }
 
     /// Has the seeds serve nothing more until they are recovered. They must be all the members of
@@ -64,20 +86,22 @@ impl Admin {
             .context("not every node is sealed; run the same command again")
     }
 
-    /// States that the seeds' disks have forgotten nothing (rule F9). Returns their ids.
-    pub fn vouch(&self) -> Result<Vec<NodeId>> {
-        let remains = self.remains_now().context(UNCHANGED)?;
+    /// States that the seeds' disks have forgotten nothing (rule F9).
+    pub fn vouch(&self) -> Result<Vouched> {
+        let remains = self.remains_once_loaded().context(UNCHANGED)?;
         for node in &remains {
             let id = node.info.id;
             ensure!(node.lineage.is_some(), "{UNCHANGED}: the data folder of node {id} is empty");
             ensure!(node.fenced_by.is_none(), "{UNCHANGED}: node {id} is fenced");
         }
+        let (old, intact): (Vec<_>, Vec<_>) =
+            self.seeds.iter().zip(&remains).partition(|(_, it)| it.is_known_to_be_old(&remains));
         let vouch = |(seed, node): (&String, &Remains)| {
             self.call(seed, &Request::Vouch(node.ticket), SLOW_TIMEOUT).map(|()| node.info.id)
         };
-        let outcomes = in_parallel(self.seeds.iter().zip(&remains), vouch);
-        let ids = outcomes.into_iter().collect::<Result<_>>();
-        ids.context("not every node has your word; run the same command again")
+        let outcomes = in_parallel(intact, vouch).into_iter().collect::<Result<_>>();
+        let nodes = outcomes.context("not every node has your word; run the same command again")?;
+        Ok(Vouched { nodes, old: old.iter().map(|(_, it)| it.info.id).collect() })
     }
 
     /// What a recovery would do. Fails if a node that it would replace still runs.
