@@ -76,8 +76,16 @@ impl Gate {
 pub(crate) struct Queued {
     pub batch: Arc<RequestBatch>,
     pub index: usize,
-    /// The time that its last attempt was told, if that was put off, and the tenure then.
-    pub earlier_time: Option<Box<(Option<Tenure>, Moment)>>,
+    pub earlier_time: Option<Box<EarlierTime>>,
+}
+
+/// The time that a request's last attempt was told, if that was put off.
+#[derive(Clone)]
+pub(crate) struct EarlierTime {
+    pub time: Moment,
+    pub tenure: Option<Tenure>,
+    /// It then has no place among its partition's requests.
+    pub is_stale_read: bool,
 }
 
 impl Queued {

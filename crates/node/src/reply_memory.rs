@@ -52,6 +52,13 @@ impl ReplyMemory {
         self.0.lock().has_room(ticket, bytes, is_latest)
     }
 
+    /// Whether the client's earlier replies must leave before half of its share would fit.
+    pub(crate) fn is_backed_up(&self, ticket: Ticket) -> bool {
+        let mut budget = self.0.lock();
+        let bytes = budget.client_limit / 2;
+        budget.earlier_bytes(ticket) > 0 && !budget.has_room(ticket, bytes, false)
+    }
+
     /// `is_latest` if the client has sent no later request.
     pub(crate) fn reserve(
         &self,
@@ -71,13 +78,16 @@ impl ReplyMemory {
 }
 
 impl Budget {
+    fn earlier_bytes(&self, ticket: Ticket) -> usize {
+        let later = self.by_ticket.range(ticket..=Ticket { sequence: u32::MAX, ..ticket });
+        let held = self.by_client.get(&ticket.client()).copied().unwrap_or(0);
+        held - later.map(|(_, bytes)| bytes).sum::<usize>()
+    }
+
     /// Only a client's earlier replies count against a request, since its later ones cannot leave
     /// before it does. The second half of the budget is for clients that hold nothing earlier.
     fn has_room(&mut self, ticket: Ticket, bytes: usize, is_latest: bool) -> bool {
-        let later = self.by_ticket.range(ticket..=Ticket { sequence: u32::MAX, ..ticket });
-        let held = self.by_client.get(&ticket.client()).copied().unwrap_or(0);
-        let earlier = held - later.map(|(_, bytes)| bytes).sum::<usize>();
-        let limit = SHARES * self.client_limit;
+        let (earlier, limit) = (self.earlier_bytes(ticket), SHARES * self.client_limit);
         if earlier > 0 {
             return earlier + bytes <= self.client_limit && self.total + bytes <= limit / 2;
         }

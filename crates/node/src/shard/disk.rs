@@ -33,14 +33,7 @@ impl<T: Table> Shard<T> {
         self.reads.extend(reads.into_iter().map(|read| Read { is_background, ..read }));
         let slot = &mut self.slots[index];
         match work {
-            Work::Request { queued, is_stale_read, .. } => {
-                let client = queued.request().ticket.client();
-                self.set_aside(queued).awaits = Some(Blocker::Blocks(pins));
-                // A stale read has no place among the partition's requests.
-                if !is_stale_read {
-                    self.keep_time(partition, client);
-                }
-            }
+            Work::Request { queued, .. } => self.put_off(queued, Blocker::Blocks(pins)),
             Work::Task(task) => {
                 slot.put_back(task);
                 slot.task_pins = Some(pins);

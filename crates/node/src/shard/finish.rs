@@ -87,13 +87,14 @@ impl<T: Table> Shard<T> {
             }
             Ok(Outcome::InDoubt { queued, .. }) => {
                 self.time.ask_all();
-                self.set_aside(queued).awaits = Some(Blocker::Time(self.time.version()));
+                self.put_off(queued, Blocker::Time(self.time.version()));
             }
+            Ok(Outcome::BehindReplies(queued)) => self.put_off(queued, Blocker::EarlierReplies),
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {
-                self.set_aside(queued).awaits = Some(Blocker::ReplyMemory(bytes));
+                self.put_off(queued, Blocker::ReplyMemory(bytes));
             }
             Ok(Outcome::NoRoomForChange { queued, bytes }) => {
-                self.set_aside(queued).awaits = Some(Blocker::WriteBudget(bytes));
+                self.put_off(queued, Blocker::WriteBudget(bytes));
             }
             Ok(Outcome::LacksBlocks(job)) => self.await_blocks(partition, *job),
             Ok(Outcome::BadBlock(queued)) => drop(self.set_aside(queued)),

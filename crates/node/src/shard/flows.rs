@@ -44,6 +44,8 @@ pub(super) struct Flow {
 pub(super) enum Blocker {
     /// Room for a reply of this size.
     ReplyMemory(usize),
+    /// Its client, to read some of its earlier replies.
+    EarlierReplies,
     /// Room for a change that takes this much.
     WriteBudget(u64),
     /// A later version of cluster time than this.

@@ -12,7 +12,7 @@ use braidstream_replication::{Changes, MAX_CHANGE_BYTES, PartitionId, Seqno};
 use smallvec::SmallVec;
 
 use super::tables::{Effect, Tables};
-use crate::messages::{Queued, Task, Tenure, weight};
+use crate::messages::{EarlierTime, Queued, Task, Tenure, weight};
 use crate::panics::{Panicked, contain};
 use crate::reads::{Lack, Pins, Progress};
 use crate::write_budget::{Conditions, Permit};
@@ -125,6 +125,8 @@ pub(super) enum Outcome<T: Table> {
         queued: Queued,
         bytes: usize,
     },
+    /// Nor here. Whatever it picked by the clock, it begins anew once its client has read more.
+    BehindReplies(Queued),
     /// Nor here.
     NoRoomForChange {
         queued: Queued,
@@ -174,10 +176,11 @@ impl<T: Table> Job<T> {
         let Self { partition, mut tables, mut work, position, mut time, conditions, pins } = self;
         workspace.recover();
         let tenure = position.map(|(tenure, _)| tenure);
+        let is_stale_read = matches!(work, Work::Request { is_stale_read: true, .. });
         if let Work::Request { queued, .. } = &mut work
-            && let Some(earlier) = queued.earlier_time.take().filter(|it| it.0 == tenure)
+            && let Some(earlier) = queued.earlier_time.take().filter(|it| it.tenure == tenure)
         {
-            time = time.repeating(earlier.1);
+            time = time.repeating(earlier.time);
         }
         let refusal = pins.as_ref().and_then(|pins| match pins.progress() {
             Progress::Reading | Progress::Ready => None,
@@ -259,23 +262,23 @@ impl<T: Table> Job<T> {
             }
             (_, outcome) => (outcome, change),
         };
-        if time.tells_time()
-            && time.shortfall() == 0
+        if (time.has_told_clock() || (time.tells_time() && time.shortfall() == 0))
             && let Some(queued) = outcome.as_mut().ok().and_then(Outcome::postponed_request)
         {
-            queued.earlier_time = Some(Box::new((tenure, time.clone())));
+            let earlier = EarlierTime { time: time.clone(), tenure, is_stale_read };
+            queued.earlier_time = Some(Box::new(earlier));
         }
         Finished { partition, tables, position, change, latest_time: time.latest(), outcome }
     }
 }
 
 impl<T: Table> Outcome<T> {
-    /// A request that waits for blocks or room, and is then evaluated again.
+    /// A request that waits for blocks, room or the clocks, and is then evaluated again.
     fn postponed_request(&mut self) -> Option<&mut Queued> {
         match self {
-            Self::NoRoomForReply { queued, .. } | Self::NoRoomForChange { queued, .. } => {
-                Some(queued)
-            }
+            Self::NoRoomForReply { queued, .. }
+            | Self::NoRoomForChange { queued, .. }
+            | Self::InDoubt { queued, .. } => Some(queued),
             Self::LacksBlocks(job) => match &mut job.0 {
                 Work::Request { queued, .. } => Some(queued),
                 _ => None,
@@ -333,6 +336,8 @@ fn evaluate<'w, T: Table>(
 ) -> Done<'w, T> {
     let Workspace { application, has_panicked, reply, budgets, large_reply_bytes, .. } = workspace;
     let (request, body) = queued.batch.get(queued.index);
+    let has_kept_time = time.has_told_clock();
+    let conditions = Conditions { has_had_turn: has_kept_time, ..conditions };
     let admit = |bytes| budgets.writes.admit(request.ticket.client(), bytes, conditions);
     // Evaluating a long write takes memory too, and its change is likely to be as long.
     let guess = weight(body.len());
@@ -352,7 +357,10 @@ fn evaluate<'w, T: Table>(
         })
     });
     *has_panicked = evaluated.is_err();
-    if let Some(lack) = lack {
+    // Once it keeps its time, its partition would wait for a client that is slow to read.
+    if time.has_told_clock() && !has_kept_time && budgets.replies.is_backed_up(request.ticket) {
+        return Ok((Outcome::BehindReplies(queued), &[]));
+    } else if let Some(lack) = lack {
         return postpone(Work::Request { queued, is_stale_read, is_latest }, lack);
     } else if tables.current.reads().is_some_and(|reads| reads.has_failed()) {
         return Ok((Outcome::BadBlock(queued), &[]));

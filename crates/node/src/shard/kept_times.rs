@@ -1,5 +1,5 @@
-//! A script that has read the clock keeps that time while its blocks are read (rule D4). Otherwise one
-//! that picks keys by the time would pick again until it met a key in memory.
+//! A script that has read the clock keeps that time, whatever it then waits for (rule D4). Otherwise one
+//! that picks keys by the time would pick again until it met a key that is in memory, or is small.
 //!
 //! A request may see a time only a little before those of the requests that took effect before it
 //! (rule T2). So the partition's later requests wait for the script.
@@ -8,13 +8,15 @@ use braidstream_replication::PartitionId;
 
 use super::Shard;
 use super::flows::{Blocker, FlowId};
-use crate::request::ClientId;
-use crate::{Table, UnixMillis};
+use crate::messages::{EarlierTime, Queued};
+use crate::{Request, Table, UnixMillis};
 
 impl<T: Table> Shard<T> {
-    /// Call it once this connection's request has been set aside for its blocks.
-    pub(super) fn keep_time(&mut self, partition: PartitionId, client: ClientId) {
-        let id = self.flows.aside_of(partition, client).expect("it was set aside");
+    /// Sets aside a request whose result was dropped.
+    pub(super) fn put_off(&mut self, queued: Queued, blocker: Blocker) {
+        let Request { partition, ticket, .. } = queued.request();
+        self.set_aside(queued).awaits = Some(blocker);
+        let id = self.flows.aside_of(partition, ticket.client()).expect("it was set aside");
         let (index, limit) = (self.slot_of(partition), self.limit_of(partition, id));
         self.slots[index].kept_times.extend(limit.map(|limit| (limit, id)));
     }
@@ -39,7 +41,7 @@ impl<T: Table> Shard<T> {
         let Some(limit) = self.time_limit(partition) else { return false };
         let (slot, first) = (&self.slots[self.slot_of(partition)], &self.flows[id].requests[0]);
         let own = self.limit_of(partition, id).and(first.earlier_time.as_ref());
-        let time = own.map(|it| it.1.clone());
+        let time = own.map(|it| it.time.clone());
         let time = time.or_else(|| self.time.timeline.moment(slot.round_for(&first.batch)));
         time.is_some_and(|time| time.latest() > limit)
     }
@@ -47,12 +49,11 @@ impl<T: Table> Shard<T> {
     /// How late a request may be that takes effect before this flow's first one, if that keeps its time.
     fn limit_of(&self, partition: PartitionId, id: FlowId) -> Option<UnixMillis> {
         let flow = &self.flows[Some(id).filter(|id| self.flows.ids().contains(id))?];
-        let is_reading =
-            flow.aside == Some(partition) && matches!(flow.awaits, Some(Blocker::Blocks(_)));
-        let first = flow.requests.front().filter(|_| is_reading)?;
-        let (tenure, time) = first.earlier_time.as_deref()?;
+        let is_put_off = flow.aside == Some(partition) && flow.awaits.is_some();
+        let first = flow.requests.front().filter(|_| is_put_off)?;
+        let EarlierTime { time, tenure, is_stale_read } = first.earlier_time.as_deref()?;
         let is_in_tenure =
             tenure.is_some() && *tenure == self.slots[self.slot_of(partition)].gate.tenure();
-        (is_in_tenure && time.has_told_clock()).then(|| time.latest_overtaker())
+        (is_in_tenure && !is_stale_read && time.has_told_clock()).then(|| time.latest_overtaker())
     }
 }

@@ -211,9 +211,15 @@ impl<T: Table> Shard<T> {
                 let ticket = flow.requests[0].request().ticket;
                 self.budgets.replies.has_room(ticket, bytes, self.lanes.is_latest(ticket))
             }
+            Some(Blocker::EarlierReplies) => {
+                !self.budgets.replies.is_backed_up(flow.requests[0].request().ticket)
+            }
             Some(Blocker::WriteBudget(bytes)) => {
-                let slot = &self.slots[self.slot_of(flow.requests[0].request().partition)];
-                let conditions = slot.conditions(self.pressure, self.millis());
+                let first = &flow.requests[0];
+                let slot = &self.slots[self.slot_of(first.request().partition)];
+                let mut conditions = slot.conditions(self.pressure, self.millis());
+                conditions.has_had_turn =
+                    first.earlier_time.as_ref().is_some_and(|it| it.time.has_told_clock());
                 let has_room = self.budgets.writes.has_room(flow.client, bytes, conditions);
                 // Another shard may make the room, and tells nobody.
                 self.sweep_soon();

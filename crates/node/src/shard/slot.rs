@@ -217,7 +217,7 @@ impl<T: Table> Slot<T> {
     pub fn conditions(&self, pressure: Pressure, now: Millis) -> Conditions {
         let is_memory_full = self.fullness(pressure) == Fullness::Full;
         let Pressure { is_congested, bytes_at_disks, .. } = pressure;
-        Conditions { is_memory_full, is_congested, bytes_at_disks, now }
+        Conditions { is_memory_full, is_congested, bytes_at_disks, has_had_turn: false, now }
     }
 
     /// The round that must be answered before a request of this batch is evaluated.

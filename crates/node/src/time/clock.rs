@@ -71,8 +71,12 @@ impl ClusterClock {
     /// Has this round answered by clocks that all say `time`.
     #[cfg(test)]
     pub(crate) fn answer(&self, round: Round, time: Time) {
-        let bounds =
-            Bounds { round, upper: time, reached: time, passed: time, ..Bounds::default() };
+        self.answer_between(round, time, time);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn answer_between(&self, round: Round, passed: Time, upper: Time) {
+        let bounds = Bounds { round, upper, reached: passed, passed, ..Bounds::default() };
         let bounds = [bounds][..].into();
         self.publish(&Estimate { version: round, bounds, ..Estimate::default() });
     }

@@ -37,7 +37,8 @@ pub struct Moment {
     pub(super) shortfall: Cell<u64>,
     /// The result says that some time has come, which may be after another active took over (rule W6).
     pub(super) tells_time: Cell<bool>,
-    /// The request has been told the time itself, and so may have picked its keys by it.
+    /// The request has been told the time itself while nothing was in doubt, in this attempt or an
+    /// earlier one. So it may have picked its keys by it.
     pub(super) has_told_clock: Cell<bool>,
 }
 
@@ -83,14 +84,21 @@ impl Moment {
     /// keys by the time would pick again until it met one in memory. But it must still fit the data.
     #[cold]
     pub(crate) fn repeating(self, mut earlier: Self) -> Self {
+        // What was in doubt then is settled as the members reach that time.
+        earlier.passed = earlier.passed.max(self.passed.min(earlier.now));
+        earlier.reached = earlier.reached.max(self.reached.min(earlier.now));
         earlier.latest = match earlier.has_told_clock() {
             true => earlier.latest.max(self.preceding),
             false => self.latest,
         };
-        (earlier.shortfall, earlier.tells_time, earlier.has_told_clock) = Default::default();
+        (earlier.shortfall, earlier.tells_time) = Default::default();
         let has_same_lag =
             !self.is_lag_in_doubt && !earlier.is_lag_in_doubt && earlier.lag == self.lag;
-        let is_recent = earlier.turn() == earlier.now && earlier.now <= self.now;
+        // Later answers can lower the bound on when it came, though the time has not gone back.
+        let is_narrowed = earlier.has_told_clock()
+            && earlier.passed <= self.now
+            && earlier.now <= self.passed + TOLERANCE;
+        let is_recent = earlier.turn() == earlier.now && (earlier.now <= self.now || is_narrowed);
         if has_same_lag && is_recent { earlier } else { self }
     }
 
@@ -151,8 +159,9 @@ impl Moment {
 
     /// The Unix time, for a request that may both start and end holds by it.
     pub fn unix_time(&self) -> UnixMillis {
-        self.has_told_clock.set(true);
-        self.present().saturating_add_signed(self.lag())
+        let time = self.present().saturating_add_signed(self.lag());
+        self.has_told_clock.update(|it| it || self.shortfall() == 0);
+        time
     }
 
     /// The Unix time for a label that starts and ends no hold, so one kind of clock is enough.

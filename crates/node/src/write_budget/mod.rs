@@ -87,6 +87,8 @@ pub(crate) struct Conditions {
     pub is_congested: bool,
     /// About how much has crossed the lines, and waits only for disks.
     pub bytes_at_disks: u64,
+    /// The request keeps its time, so those ahead of it in the line may be waiting for it.
+    pub has_had_turn: bool,
     pub now: Millis,
 }
 
@@ -213,7 +215,8 @@ impl WriteBudget {
         let now = conditions.now;
         // A change of any size must pass some time, but not right behind another like it.
         let used = self.0.unapplied.load(Relaxed);
-        if line.is_turn_of(client, now) && used + bytes.min(limit / 4).max(1) <= limit {
+        let is_turn = conditions.has_had_turn || line.is_turn_of(client, now);
+        if is_turn && used + bytes.min(limit / 4).max(1) <= limit {
             return Some(Part::Main);
         }
         let held = reserve.by_client.get(&client).copied().unwrap_or(0);
@@ -303,8 +306,13 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
-    const USUAL: Conditions =
-        Conditions { is_memory_full: false, is_congested: false, bytes_at_disks: 0, now: 0 };
+    const USUAL: Conditions = Conditions {
+        is_memory_full: false,
+        is_congested: false,
+        bytes_at_disks: 0,
+        has_had_turn: false,
+        now: 0,
+    };
 
     /// One that has seen its node commit all that it could admit.
     fn at_full_pace(settings: &Settings) -> WriteBudget {

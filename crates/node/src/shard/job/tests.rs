@@ -11,6 +11,12 @@ use braidstream_log::run::{Entry, Footer, RunWriter, Stack};
 use super::*;
 use crate::{Reads, RequestBatch, TableSnapshot, Ticket};
 
+/// A request whose reply needs a reservation.
+const LARGE_REPLY: &[u8] = b"large reply";
+const LARGE_WRITE: &[u8] = b"large write";
+/// A request that asks whether a hold has ended whose last millisecond is 995.
+const ENDING_HOLD: &[u8] = b"ending hold";
+
 /// Replies with the time, and needs one block from the disk for an empty request.
 struct ColdClock {
     stack: Stack,
@@ -36,8 +42,12 @@ impl Table for ColdClock {
 
     fn evaluate<'w>(&self, call: Call, _: &'w mut (), reply: &mut Vec<u8>) -> io::Result<&'w [u8]> {
         reply.extend(call.time.unix_time().to_le_bytes());
-        if call.body.is_empty() {
-            self.reads.block(&self.stack.runs()[0], 0);
+        match call.body {
+            [] => _ = self.reads.block(&self.stack.runs()[0], 0),
+            LARGE_REPLY => reply.resize(1 << 20, 0),
+            LARGE_WRITE => return Ok(&[0; 1 << 20]),
+            ENDING_HOLD => _ = call.time.is_after(995),
+            _ => {}
         }
         Ok(&[])
     }
@@ -51,7 +61,7 @@ impl Table for ColdClock {
     }
 
     fn stage(&mut self, _: Seqno, _: &[u8]) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+        Ok(())
     }
 
     fn discard_staged(&mut self) {}
@@ -99,7 +109,8 @@ fn time_told_after_a_read(tenure: Tenure, time: Moment) -> UnixMillis {
     let mut attempt = |tables, work, tenure, time| {
         let (is_memory_full, is_congested, bytes_at_disks, now, partition, pins) =
             Default::default();
-        let conditions = Conditions { is_memory_full, is_congested, bytes_at_disks, now };
+        let conditions =
+            Conditions { is_memory_full, is_congested, bytes_at_disks, has_had_turn: false, now };
         let position = Some((tenure, 1));
         let job = Job { partition, tables, work, position, time, conditions, pins };
         let Finished { tables, outcome, .. } = job.run(&mut workspace);
