@@ -180,7 +180,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A script at both of Lua's limits made the node exit](x21-lua-exits.md) |
 | 1 | Fixed | [One small request took gigabytes, or a partition for 10 s](x22-uncounted-names.md) |
 | 1 | Fixed | [A scan missed a key that existed throughout](x23-scan-misses-recreated-key.md) |
-| 1 | Partly fixed | [A draw that was seeded from `TIME` favoured the keys in memory](x24-draw-by-time.md) |
+| 1 | Fixed | [A draw that was seeded from `TIME` favoured the keys in memory](x24-draw-by-time.md) |
 | 2 | Fixed | [A script that took jobs until none was left failed on disk](x28-script-spins-on-unread-rows.md) |
 | 2 | Partly fixed | [A script never ended, and its partition stayed down](x29-script-never-ends.md) |
 | 1 | Partly fixed | [X36 and X39: long keys and members filled the indexes](x36-long-names-in-the-index.md) |
