@@ -1,4 +1,4 @@
-//! What a start could not read of the log or the manifest is kept, since a later start may read it.
+//! What a start could not read of the log, the upper layers or the manifest is kept, since a later start may read it.
 //!
 //! The node goes on with damaged copies, under a new manifest. The old one is set aside with all its
 //! files. Until a copy has got something better, it can [fall back](crate::load) on those.

@@ -12,7 +12,7 @@ use crate::compression::Compressor;
 use crate::duplicate::Duplicate;
 use crate::files::Files;
 use crate::frame::Blocks;
-use crate::layer::{Kind, Layer, Records, put_record};
+use crate::layer::{HEADER_BYTES, Kind, Layer, Records, put_record};
 use crate::outline::MAX_ENTRIES_BYTES;
 use crate::parity::Parity;
 use crate::run::{Run, RunOpener};
@@ -143,6 +143,13 @@ impl ImageWriter {
             self.duplicate.note(layer, Kind::RunBlock, &self.record);
         }
         empty(&mut self.record);
+    }
+
+    /// All that the layer being written holds, if that is small enough for an outline.
+    pub fn whole_entries(&self, layer: &Layer) -> Option<Arc<[u8]>> {
+        let is_one_batch = layer.length == (HEADER_BYTES + self.entries.len()) as u64;
+        (is_one_batch && (1..=MAX_ENTRIES_BYTES).contains(&self.entries.len()))
+            .then(|| self.entries[..].into())
     }
 
     /// Pads a layer, so that the next starts on a block's boundary. Returns its run, if it has one.

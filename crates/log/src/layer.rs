@@ -14,7 +14,7 @@ use crate::File;
 use crate::compression::unpack;
 use crate::frame::{Blocks, Scanner};
 
-const HEADER_BYTES: usize = 8;
+pub(crate) const HEADER_BYTES: usize = 8;
 const KIND_BITS: u32 = 2;
 /// What a block of a run takes in a file beside its own bytes: a record's header, and the byte that
 /// makes it a journal entry.

@@ -59,6 +59,8 @@ pub(crate) struct Slot {
     pub imaged_at: Position,
     /// This start could not read the layers. They stay as they are until an image replaces them.
     pub is_unread: bool,
+    /// For the first layer's [outline](crate::outline), if that was written since the store was loaded.
+    pub small_image: Option<Arc<[u8]>>,
 }
 
 impl Slot {

@@ -1,6 +1,8 @@
 //! What a start needs of a run beside its keys, kept a third time in the manifest's file (rule D5).
 //!
 //! The [duplicate](crate::duplicate) lies next to the original, so one stretch of bad sectors can take both.
+//!
+//! A small image with no run, such as an empty copy's, is there whole. All that is logged later builds on it.
 
 use std::collections::BTreeMap;
 
@@ -53,12 +55,22 @@ impl Outlines {
         Some(Outline { footer, entries, index })
     }
 
+    /// All the entries of a first layer that has no run, as one batch.
+    pub fn of_whole(&self, layer: &Layer) -> Option<&[u8]> {
+        self.get(layer).filter(|_| !layer.has_run())?.entries
+    }
+
     /// Those of all the slots' runs. A run that is not open keeps the one that was found.
     pub fn encode(&self, slots: &[Slot], index_budget_bytes: usize) -> Vec<u8> {
         let (mut out, indexes) = (Vec::new(), smallest_indexes(slots, index_budget_bytes));
-        for Slot { layers, runs, .. } in slots {
+        for Slot { layers, runs, small_image, .. } in slots {
             let newest = layers.iter().rposition(Layer::has_run);
             for (place, layer) in layers.iter().enumerate() {
+                let written = small_image.as_deref().filter(|_| place == 0);
+                if let entries @ Some(_) = written.or_else(|| self.of_whole(layer)) {
+                    Outline { footer: &[], entries, index: None }.put(layer, &mut out);
+                    continue;
+                }
                 let own = runs.get(place).map(|run| Outline {
                     index: indexes.get(&run.id()).map(Vec::as_slice),
                     ..run.outline()

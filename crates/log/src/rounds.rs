@@ -409,6 +409,7 @@ impl Rounds {
                 Carried::Failed => None,
             },
         };
+        let entries = self.writer.whole_entries(layer);
         let run = self.writer.end_layer(layer).filter(|run| run.footer().stays_on_disk());
         match (self.current.take().expect("there is a layer"), carried) {
             ((_, Origin::Image(Supplied { request, image: Some(image), .. })), _)
@@ -419,7 +420,7 @@ impl Rounds {
                 self.current = Some((self.writer.end(), self.carry_to_cut(request)?));
             }
             ((layer, Origin::Image(supplied)), _) => {
-                self.finish_image(shared, (layer, run), supplied)?
+                self.finish_image(shared, (layer, run), entries, supplied)?
             }
             ((layer, Origin::Log(request, below, _)), Some(Slot { position, lost, .. })) => {
                 // A merge counts as an image, so the next waits until the stack has doubled.
@@ -459,6 +460,7 @@ impl Rounds {
         &mut self,
         shared: &Shared,
         (layer, run): (Layer, Option<Arc<Run>>),
+        entries: Option<Arc<[u8]>>,
         supplied: Supplied,
     ) -> io::Result<()> {
         let Supplied { request, image, is_start, position, .. } = supplied;
@@ -471,7 +473,10 @@ impl Rounds {
         } else if let Some(delta) = image.filter(|image| image.is_delta()) {
             let below = self.slot(request);
             (slot.layers, slot.runs) = (below.layers.clone(), below.runs.clone());
+            slot.small_image.clone_from(&below.small_image);
             slot.whole_bytes = delta.whole_bytes().unwrap_or(below.whole_bytes);
+        } else {
+            slot.small_image = entries;
         }
         let slot = Slot { position, imaged_at: position, ..slot }.with(layer, run);
         if let Some(is_start) = is_start {

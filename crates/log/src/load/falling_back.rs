@@ -12,7 +12,9 @@ use super::rebuild::Rebuild;
 use super::workers::replay_alone;
 use super::{Cause, LoadProgress, Source};
 use crate::fallback::{Fallback, Generation};
+use crate::frame::Scanner;
 use crate::image_file::ImageWriter;
+use crate::layer::LayerReader;
 use crate::manifest::{Manifest, Slot};
 use crate::{Error, FileName, Position};
 
@@ -41,9 +43,9 @@ impl Source<'_> {
     pub(super) fn set_aside<R: Replay>(&mut self, rebuilt: &[Rebuild<R>]) -> io::Result<()> {
         let generation = self.generation;
         let new = BTreeMap::from_iter(rebuilt.iter().enumerate().filter_map(|(index, it)| {
-            let Cause::File(FileName::Segment(_) | FileName::Manifest) = it.cause()? else {
-                return None;
-            };
+            let is_log_lost =
+                matches!(it.cause()?, Cause::File(FileName::Segment(_) | FileName::Manifest));
+            (is_log_lost || it.sound_layers.is_some()).then_some(())?;
             let end = Some(it.copy.standing()?.end).filter(|_| !it.copy.is_stand_in());
             Some((index, Fallback { generation, end }))
         }));
@@ -121,7 +123,11 @@ impl Source<'_> {
         for (index, (mut rebuild, slot)) in recorded.into_iter().zip(old.manifest.slots).enumerate()
         {
             let has_files = slot.layers.iter().all(|it| self.checkpoints.contains_key(&it.file));
-            if !partitions.contains(&index) || rebuild.cause().is_some() || !has_files {
+            if !partitions.contains(&index)
+                || rebuild.cause().is_some()
+                || !has_files
+                || !self.can_read_upper_layers(index as PartitionId, &slot)?
+            {
                 continue;
             }
             rebuild.stop_at(old_log.end);
@@ -141,5 +147,20 @@ impl Source<'_> {
         }
         writer.write()?;
         writer.close().map(|_| has_taken)
+    }
+
+    /// Whether an old slot would now load past the layers that the copy has kept of it.
+    fn can_read_upper_layers(&self, partition: PartitionId, slot: &Slot) -> io::Result<bool> {
+        let mut scanner = Scanner::new(self.options);
+        for &layer in slot.layers.iter().skip(1).filter(|layer| !layer.has_run()) {
+            let mut read = || {
+                let (file, copy) = (self.files.open(layer.file)?, &mut Recorder::default());
+                LayerReader::new(partition, layer).replay(copy, (&*file, &mut scanner), |_| true)
+            };
+            if !(read()? || (self.files.restore_sector(layer)? && read()?)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

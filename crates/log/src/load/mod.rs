@@ -64,8 +64,8 @@ pub struct Damage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {
     /// The file is missing or corrupt. For a segment, this is the last one that was read intact
-    /// or the first one after it. Copies keep what came before a bad segment, and are otherwise
-    /// reset.
+    /// or the first one after it. Copies keep what came before a bad segment or a bad layer that has
+    /// no run, and are otherwise reset.
     File(FileName),
     /// The file has a bad block of a run. The copy has lost no entry, and fails until it is rebuilt.
     Run(FileName),

@@ -29,6 +29,8 @@ pub(super) struct Rebuild<R> {
     runs: Vec<Arc<Run>>,
     /// Why it has had a stand-in.
     unread: Option<Cause>,
+    /// How many of the slot's layers the copy has had, if the next one is damaged.
+    pub sound_layers: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +53,7 @@ impl<R: Replay> Rebuild<R> {
             last_entry: 0,
             runs: Vec::new(),
             unread: None,
+            sound_layers: None,
         }
     }
 
@@ -58,6 +61,19 @@ impl<R: Replay> Rebuild<R> {
         source: &Source,
         scanner: &mut Scanner,
         index: usize,
+        open: Open<R>,
+    ) -> io::Result<Self>
+    where
+        R: Restore,
+    {
+        let depth = source.manifest.slots[index].layers.len();
+        Self::from_first_layers(source, scanner, (index, depth), open)
+    }
+
+    fn from_first_layers(
+        source: &Source,
+        scanner: &mut Scanner,
+        (index, depth): (usize, usize),
         open: Open<R>,
     ) -> io::Result<Self>
     where
@@ -86,7 +102,7 @@ impl<R: Replay> Rebuild<R> {
                 None => return reset(name),
             },
         };
-        for layer in &slot.layers[runs.len()..] {
+        for (place, layer) in slot.layers.iter().enumerate().take(depth).skip(runs.len()) {
             // Only carried entries can give up the unread copy.
             if copy.is_stand_in() && layer.has_run() {
                 continue;
@@ -99,9 +115,24 @@ impl<R: Replay> Rebuild<R> {
                 true
             };
             if !reader.replay(&mut copy, (&*file, scanner), advance)? {
+                let can_fall_back = !copy.is_stand_in() && copy.standing().is_some();
                 drop(copy);
                 if source.files.restore_sector(*layer)? {
-                    return Self::from_layers(source, scanner, index, open);
+                    return Self::from_first_layers(source, scanner, (index, depth), open);
+                } else if let Some(batch) = source.manifest.outlines.of_whole(layer) {
+                    copy = open(partition);
+                    if replay_batch(&mut copy, partition, batch) {
+                        continue;
+                    }
+                } else if place > 0 && !layer.has_run() && can_fall_back {
+                    // The copy keeps what came before, as if the log had been damaged there.
+                    let earlier = Self::from_first_layers(source, scanner, (index, place), open)?;
+                    if earlier.cause().is_none() {
+                        let health = Health::Prefix(Cause::File(name), slot.position);
+                        return Ok(Self { health, sound_layers: Some(place), ..earlier });
+                    } else if earlier.sound_layers.is_some() {
+                        return Ok(earlier);
+                    }
                 }
                 let Some(empty) = stand_in() else { return reset(name) };
                 (copy, unread) = (empty, Some(name));
@@ -196,6 +227,7 @@ impl<R: Replay> Rebuild<R> {
         let lost_from = match self.health {
             Health::Intact => return self.copy,
             Health::Prefix(_, from) => {
+                slot.layers.truncate(self.sound_layers.unwrap_or(usize::MAX));
                 slot.lost.truncate(slot.lost.len() - self.lost_ahead.len());
                 from
             }

@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use braidstream_log::run::{Entry, Footer, Run, RunWriter, Stack};
-use braidstream_log::{FakeDisk, FileName, LoadProgress, Loaded, Offer, Options, Restore, load};
+use braidstream_log::{
+    Disk, FakeDisk, FileName, LoadProgress, Loaded, Offer, Options, Restore, load,
+};
 use braidstream_replication::Malformed;
-use braidstream_replication::journal::{self, Image, Replay, put_entry};
+use braidstream_replication::journal::{self, Image, Replay, Standing, put_entry};
 use braidstream_replication::wire::Data;
 
 const FILE: FileName = FileName::Checkpoint(0);
@@ -20,6 +22,7 @@ const LOGGED: &[u8] = &[b'x'; 15_000];
 pub struct Opened {
     pub entries: Vec<Vec<u8>>,
     pub stack: Stack,
+    is_damaged: bool,
 }
 
 impl Replay for Opened {
@@ -28,7 +31,13 @@ impl Replay for Opened {
         Ok(())
     }
 
-    fn mark_damaged(&mut self) {}
+    fn mark_damaged(&mut self) {
+        self.is_damaged = true;
+    }
+
+    fn standing(&self) -> Option<Standing> {
+        Some(Standing { end: (0, self.entries.len() as u64), is_damaged: self.is_damaged })
+    }
 }
 
 impl Restore for Opened {
@@ -128,7 +137,7 @@ fn opens_after(disk: &FakeDisk, damage: impl FnOnce(&mut Vec<u8>)) -> bool {
 }
 
 fn opened_run(disk: &FakeDisk) -> Option<Arc<Run>> {
-    let Opened { entries, stack } = start(disk).copies.remove(0);
+    let Opened { entries, stack, .. } = start(disk).copies.remove(0);
     stack.runs().first().cloned().filter(|run| entries == AROUND && run.footer() == FOOTER)
 }
 
@@ -253,4 +262,72 @@ fn two_bad_sectors_of_a_layer_without_a_run_do_not_cost_its_copy() {
     overwrite(&disk, 2);
     let is_kept = !start(&disk).copies[0].entries.is_empty();
     assert!(is_kept, "known bug: the parity gives back only one sector");
+}
+
+#[test]
+fn an_empty_copy_whose_image_is_unreadable_keeps_what_it_has_logged_since() {
+    let (disk, _) = with_image(Entries([b"promise".to_vec()].into()));
+    log_an_entry(&mut start(&disk), 1);
+    disk.set_unreadable_part(Some(FILE), 0..u64::MAX);
+    for _ in 0..2 {
+        let Opened { entries, is_damaged, .. } = start(&disk).copies.remove(0);
+        assert!(entries == [b"promise", LOGGED] && !is_damaged);
+    }
+}
+
+/// A disk with a run and carried entries above it, the file that has those, and all the entries.
+fn with_carried_entries() -> (FakeDisk, FileName, Vec<Vec<u8>>) {
+    let (disk, _) = with_layer(20);
+    let mut open = start(&disk);
+    let carried = (1..30).find_map(|token| {
+        log_an_entry(&mut open, token);
+        while open.store.poll_stack().is_some() {}
+        if open.store.wanted_image().is_some() {
+            open.store.supply_image(0, Offer::Busy);
+        }
+        let mut names = disk.list().unwrap().into_iter().map(|(name, _)| name);
+        names.find(|&name| matches!(name, FileName::Checkpoint(_)) && name != FILE)
+    });
+    log_an_entry(&mut open, 30);
+    drop(open);
+    let entries = start(&disk).copies.remove(0).entries;
+    (disk, carried.unwrap(), entries)
+}
+
+#[test]
+fn bad_sectors_in_carried_entries_do_not_cost_the_runs_beneath_them() {
+    let (disk, carried, _) = with_carried_entries();
+    disk.edit(carried, |bytes| bytes[..2 * SECTOR_BYTES].fill(0xa5));
+    for is_first in [true, false] {
+        let loaded = start(&disk);
+        assert!(loaded.copies[0].is_damaged);
+        assert_eq!(loaded.damage.len(), usize::from(is_first));
+        drop(loaded);
+        assert_eq!(keys_after(&disk, |_| {}), Some(20));
+    }
+}
+
+#[test]
+fn carried_entries_come_back_once_they_can_be_read_whenever_the_power_is_cut() {
+    let (disk, carried, entries) = with_carried_entries();
+    for changes in 0.. {
+        let disk = disk.fork();
+        disk.set_unreadable_part(Some(carried), 0..u64::MAX);
+        disk.fail_after(Some(changes));
+        let cut = load::<Opened, _>(disk.clone(), options(), 1, &LoadProgress::default());
+        let has_started = cut.is_ok();
+        drop(cut);
+        disk.power_loss(changes);
+        disk.fail_after(None);
+        let mut open = start(&disk);
+        assert!(open.copies[0].entries == AROUND && open.copies[0].is_damaged);
+        while open.checkpointer.step().unwrap() {}
+        drop(open);
+        disk.set_unreadable_part(None, 0..0);
+        let copy = start(&disk).copies.remove(0);
+        assert!(copy.entries == entries && !copy.is_damaged, "cut after {changes}");
+        if has_started {
+            break;
+        }
+    }
 }

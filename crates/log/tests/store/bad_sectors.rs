@@ -94,7 +94,7 @@ fn start(disk: &FakeDisk) -> Loaded<Opened> {
 }
 
 fn open(disk: &FakeDisk) -> Stack {
-    let Opened { entries, stack } = start(disk).copies.remove(0);
+    let Opened { entries, stack, .. } = start(disk).copies.remove(0);
     assert!(entries == AROUND && stack.runs().len() == 3, "the copy was lost");
     stack
 }
