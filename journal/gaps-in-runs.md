@@ -44,12 +44,32 @@ The smaller a run is, the wider are its gaps, and the smaller is its index. So t
 
 We had expected to delete the parity and the duplicate. Both stay. The parity makes one bad sector beside an index cost no key at all, and is all that a layer without a run has. The duplicate serves where there is no outline.
 
+## Layers without a run
+
+Two bad sectors there cost the whole copy. We took such layers for rare, until a test failed in half of its runs because an empty partition came first in the file.
+
+| The seat store has one when | It holds | Two bad sectors now cost |
+|---|---|---|
+| A copy has committed nothing at a round | Its promise, in two sectors with the parity | Nothing. It is in the outlines, since all later sales build on it. |
+| A copy is busy, has failed or is receiving a snapshot through a round, or has fallen back | Log that was carried above its runs | That layer and what follows. The runs stay. |
+| The same at its first round, or it is from before format 3 | All of the copy so far | The copy, since no layer came before |
+
+An application whose images are no runs has only such layers. A bad delta now leaves it the images before that.
+
+| Option | Verdict |
+|---|---|
+| **Keep the layers beneath, and treat the rest as a lost stretch of the log** | Kept. The copy is marked damaged. The old manifest is set aside with all its files, so a fault that passes costs nothing. That mechanism was there for the log. |
+| Also keep the bad layer's records up to the damage | The manifest would need a second length, since the parity is found by the first. Not built. |
+| Skip the bad layer, and go on | Later changes do not fit without it. |
+
+The simulator's copies have no standing, so it never takes this path or any other fallback. The tests are in `bad_layers.rs`, with a power cut before each change that the damaged start makes.
+
 ## What is left
 
 - A gap costs the older keys in its range too, unless another copy supplies them, and `mend` fetches at most 24 MiB. That is about the share of the partition that the gap has of its run.
   On a node with many partitions, some small runs' indexes do not fit in the manifest. No rule can do better without another copy of the index.
 - Without an outline, a bad footer or entry with a bad duplicate still costs the copy. There is none at the first start on an older folder, for a run that has just arrived from a peer, on a disk with no room for it, or for entries of over 2 KiB.
-- Two bad sectors in a layer without a run cost the copy too. That is carried log, and has no keys to salvage.
+- Two bad sectors in a layer without a run cost what came after it, as in the log. If it is the first and has no outline, that is the whole copy.
 
 ## Tests
 

@@ -81,7 +81,7 @@ impl Known {
         let Self::Outline = self else { return accept_loss(rig) };
         self.await_operator(rig);
         eventually("every copy mended", || {
-            // A layer without a run has no outline, so its copy still counts as empty.
+            // A copy that has lost carried entries must be forced too.
             _ = rig.attempt("force-election --accept-data-loss");
             _ = rig.attempt("mend --accept-data-loss");
             rig.status().problems.iter().all(|it| it.contains("clock")).then_some(())

@@ -252,6 +252,7 @@ fn a_second_bad_sector_beside_one_with_keys_and_their_index_does_not_cost_the_co
     assert!(keys.is_some_and(|keys| keys > 20_000 - 3 * 200), "{keys:?}");
 }
 
+/// This one is the first, and too large for an outline.
 #[test]
 #[should_panic(expected = "known bug:")]
 fn two_bad_sectors_of_a_layer_without_a_run_do_not_cost_its_copy() {
