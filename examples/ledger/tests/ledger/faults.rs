@@ -191,9 +191,18 @@ fn spoil(rig: &Rig, prefix: &str) -> impl FnOnce() + use<> {
     move || spoiled.iter().for_each(|(file, good, at)| file.write_all_at(good, *at).unwrap())
 }
 
+/// Leaves a stopped node's small image only in its checkpoint, as in an earlier release's folder.
+fn remove_outlines(rig: &Rig) {
+    let path = rig.cluster.data_dir(0).join("manifest");
+    let bytes = fs::read(&path).unwrap();
+    let outlines = bytes.windows(8).position(|it| it == b"outlines").unwrap();
+    fs::write(path, &bytes[..outlines - outlines % 4096]).unwrap();
+}
+
 /// Starts the node several times with junk in these files, and then once without.
 fn while_spoiled(rig: &mut Rig, prefix: &str, meanwhile: impl FnOnce(&Rig)) {
     rig.cluster.kill(0).unwrap();
+    remove_outlines(rig);
     let mend = spoil(rig, prefix);
     // Enough starts for a round that would free the unread files.
     for _ in 0..4 {
@@ -240,6 +249,15 @@ fn the_only_copy_outlasts_a_start_that_cannot_read_its_checkpoint() {
 }
 
 #[test]
+fn a_start_needs_no_checkpoint_whose_image_is_in_the_outlines() {
+    let rig = &mut with_logged_deposit();
+    rig.cluster.kill(0).unwrap();
+    _ = spoil(rig, "checkpoint");
+    rig.cluster.start(0).unwrap();
+    assert_balance(rig, 9);
+}
+
+#[test]
 fn the_only_copy_outlasts_a_start_that_cannot_read_its_log() {
     assert_outlasts_spoiled("log");
 }
@@ -249,6 +267,7 @@ fn the_only_copy_outlasts_a_start_that_can_read_neither_its_checkpoint_nor_its_l
     let rig = &mut with_logged_deposit();
     rig.cluster.kill(0).unwrap();
     rig.clear_log(0);
+    remove_outlines(rig);
     let mends = ["checkpoint", "log"].map(|prefix| spoil(rig, prefix));
     rig.cluster.start(0).unwrap();
     until("loading ends", || ["loaded", "cannot load"].iter().any(|it| rig.log(0).contains(it)));
