@@ -86,11 +86,6 @@ fn ensure_was_heard(before: &ClusterStatus, node: &NodeStatus) -> Result<()> {
          or stop it if it never will",
         node.id
     );
-    ensure!(
-        node.knows_cluster_version(2),
-        "node {} may have them, but its version cannot supply them. Upgrade it, or stop it",
-        node.id
-    );
     Ok(())
 }
 

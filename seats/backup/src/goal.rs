@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use braidstream_admin::{Admin, ClusterStatus, NodeState, NodeStatus};
+use braidstream_admin::{Admin, ClusterStatus, NodeState};
 use braidstream_seats::bulk::connect;
 use braidstream_seats::resp::OwnedReply;
 use braidstream_tail::{CommitPoint, Consumer, Progress, ensure_seat_store};
@@ -55,7 +55,6 @@ impl Surveyor {
     pub fn new(admin: Admin) -> Result<Self> {
         let status = admin.status()?;
         ensure_seat_store(&status.nodes)?;
-        refuse_old_nodes(&status.nodes)?;
         Ok(Self { admin, status })
     }
 
@@ -132,40 +131,8 @@ impl Surveyor {
     }
 }
 
-/// Nodes before 0.3.0 do not name their histories, so they give no goal. One that an upgrade has
-/// left behind does no harm.
-fn refuse_old_nodes(nodes: &[NodeStatus]) -> Result<()> {
-    let is_old = |node: &NodeStatus| ["0.1.", "0.2."].iter().any(|it| node.version.starts_with(it));
-    let answering = || nodes.iter().filter(|node| !node.version.is_empty());
-    match answering().next() {
-        Some(NodeStatus { version, .. }) if answering().all(is_old) => bail!(
-            "the nodes run version {version}, which this program cannot back up; use the program \
-             that they run, or upgrade them first"
-        ),
-        _ => Ok(()),
-    }
-}
-
 fn parse_time(reply: &OwnedReply) -> Option<Time> {
     let [seconds, micros] = reply.as_array()? else { return None };
     let number = |reply: &OwnedReply| reply.as_str()?.parse::<u64>().ok();
     Some(Time(number(seconds)?.checked_mul(1_000)? + number(micros)? / 1_000))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn nodes_are_refused_only_if_all_that_answer_are_too_old() {
-        let check = |versions: [&str; 3]| {
-            let node = |version: &str| NodeStatus { version: version.into(), ..Default::default() };
-            refuse_old_nodes(&versions.map(node))
-        };
-        let error = check(["", "0.2.0", "0.2.0"]).unwrap_err().to_string();
-        assert!(error.contains("run version 0.2.0"), "{error}");
-        for versions in [["0.2.0", "0.4.0", "0.4.0"], ["0.3.0"; 3], ["0.20.0"; 3], [""; 3]] {
-            check(versions).unwrap();
-        }
-    }
 }

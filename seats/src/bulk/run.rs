@@ -19,7 +19,7 @@ use crate::port::partition_of;
 use crate::resp::{OwnedReply, key_slot};
 
 /// It is in the cluster from before a run's first key is written until after its last.
-pub(crate) const MARKER_KEY: &[u8] = b"braidstream:unfinished-restore";
+const MARKER_KEY: &[u8] = b"braidstream:unfinished-restore";
 const FENCE_PREFIX: &str = "braidstream:fence:";
 /// Enough for a failover. A run that has failed may have waited for the cluster already.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(3);
@@ -170,7 +170,7 @@ impl Versioned {
     }
 }
 
-/// Nodes check this too, but those before 0.4.0 can only call the request malformed.
+/// Nodes check this too, but only once they are written to, which a dry run never does.
 fn ensure_same_release(nodes: &[NodeStatus]) -> Result<()> {
     match nodes.iter().find(|node| !["", RELEASE].contains(&&*node.version)) {
         Some(NodeStatus { id, version, .. }) => bail!(

@@ -14,8 +14,9 @@ fn opened() -> Session {
 
 #[test]
 fn the_first_request_of_another_release_is_refused() {
-    let oldest = "SET braidstream:unfinished-restore {} NX GET";
-    for request in [oldest, "BULKFENCE fence", "BULKFENCE fence 99.0.0"] {
+    let oldest = opened().say("SET braidstream:unfinished-restore {} NX GET");
+    assert!(oldest.starts_with('-') && oldest.contains("reserved"), "{oldest}");
+    for request in ["BULKFENCE fence", "BULKFENCE fence 99.0.0"] {
         assert_error(&opened().say(request), &format!("ERR this node runs version {RELEASE};"));
     }
 }

@@ -63,7 +63,7 @@ fn discard_unfinished(txn: &mut Txn, intents: &[u8]) {
 }
 
 #[cold]
-pub(super) fn other_release() -> Failure {
+fn other_release() -> Failure {
     let text = format!("ERR this node runs version {RELEASE}; use its restore or import");
     Failure::of(text)
 }

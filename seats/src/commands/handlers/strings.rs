@@ -1,11 +1,9 @@
 //! Strings and counters.
 
 use crate::Event;
-use crate::bulk::MARKER_KEY;
 use crate::resp::{Args, write};
 use crate::table::{Entry, Txn, UnixMillis, Value};
 
-use super::bulk::other_release;
 use super::expiry::{ENDED, Unit, clear_expiry, give_deadline, notify_replaced};
 use super::keys::delete;
 use super::set_options::{Condition, Lifetime, SetOptions, Syntax};
@@ -41,10 +39,6 @@ pub fn strlen(call: &mut Call, args: Args) -> Outcome {
 }
 
 pub fn set(call: &mut Call, args: Args) -> Outcome {
-    // The restore of 0.2.0 starts so, and would go on to write without a fence.
-    if &args[0] == MARKER_KEY {
-        return Err(other_release());
-    }
     let options = SetOptions::parse(args.skip(2), Syntax::Set)?;
     set_one(call, &args[0], &args[1], options, "set")
 }
