@@ -1,0 +1,92 @@
+# The whole sale: the measure, its roofline, and where 0.7.0 loses it
+
+Our figures came from holds of 5 to 10 s on an empty store, mostly for 15 s. Such a run hardly meets a checkpoint, a merge or an expiry from disk.
+With holds of minutes, a cluster collapsed with no fault. So `scripts/sale` runs half of a large customer's cluster on one machine, and later work on speed is judged by it.
+[performance.md](../docs/performance.md#the-whole-sale) has the method and 0.7.0's figures.
+
+## What a write must cost
+
+A hold has 2 seats on average, a key 26 bytes and a value 150. A hold's seats share their value. Of the writes, 4/7 are holds, 2/7 confirms and 1/7 releases.
+So a write must carry 4/7 × (150 + 52 + 8) + 2/7 × (150 + 52) + 1/7 × 52 = **185 bytes**. It sells 0.57 seats, leaves 0.29 to expire, and comes with 0.06 refused attempts.
+
+| For a write, over its three copies | Floor | Why | 0.7.0, without faults |
+|---|---|---|---|
+| Bytes from clients | 550 | The requests as RESP spells them | The same |
+| Bytes on links | 370 | 185, to two replicas | 408 to 412 |
+| Bytes in logs | 555 | 185, three times | 829 to 904 |
+| Bytes in checkpoints | 173 | Only sales must reach a run: 2/7 × 202 × 3 | 429 to 439 |
+| Bytes in merges | 0, and 173 for each level | A sale is never overwritten | 954 to 964 |
+| Bytes read from files | As for merges | | 1,655 to 1,988 |
+| Blocks read | 0, or at most 0.06 | Only a refused attempt needs an old seat | 0.046 to 0.082 |
+| Syncs | 0.011 | One a millisecond on each node | 0.12 to 0.14 |
+| CPU, µs | About 6 to 8, estimated | See below. **12 cores allow 34.** | 54 to 60 |
+
+A bare program that parses a `SET`, replicates it, syncs it and answers, with no checks or recovery, took 3.1 to 4.2 µs. The estimate doubles that for two keys and four times the bytes.
+0.7.0 itself takes about 13 µs flat out, with short holds and one loop on each of 8 cores. So no limit of the hardware is near: the floor is a fifth of the cores, and about 80 MB/s of files a node.
+
+The live holds fit in memory, but only just. A hold lives 16 s on average, so 6.5 million seats are held, at about 226 bytes each. That is 1.0 GiB on a node if its replicas keep theirs too, and 0.34 GiB if not.
+The indexes add about 0.2 GiB, and keys with an expiry are evicted from 1.25 GiB.
+
+0.7.0's column is of a cluster that took half of what it was offered. Its buyers came late, so somewhat more holds expired than should. In the few seconds that met the bound it used 10 to 11 cores, which is about 30 µs a write.
+
+## Where the time goes
+
+All six runs went the same way.
+
+| Seconds | What begins | p99 | Writes/s |
+|---|---|---|---|
+| 1 to 6 | Checkpoints of up to 300 MB/s, and then merges | From 10 or 50 ms to over 100 | 350,000 |
+| To 30 | Nothing has expired yet, and under 0.02 blocks are read for a write | Seconds, by the end | 250,000 to 350,000 |
+| From 31 | Holds expire | Timeouts | Mostly 100,000 to 180,000 |
+| From 70 | Faults | Timeouts | Up to a third less |
+
+| Thread | µs a write, without faults | The busiest four at 10 s, % of a core |
+|---|---|---|
+| `table` | 19 to 21 | 82 to 99 |
+| `link` | 16 to 18 | The busiest has 81 to 90 |
+| `port` | 5.5 to 5.8 | |
+| `merge` | 4.5 | |
+| `log` | 4.0 to 4.4 | |
+| `checkpoint` | 2.9 to 3.0 | |
+| `read` | 1.9 to 3.1 | |
+
+What to fix, in this order:
+
+1. **The one table thread is full before anything expires.** It has 11.4 µs for a write and its two replicas, and less on the busiest node. Meanwhile two of the twelve cores are idle. Cheaper expiry alone cannot pass this sale.
+2. **Upkeep comes in bursts, on the same three cores.** The first bad seconds come with the first checkpoint and merges. That is a coincidence in time, in six runs, and was not separated by experiment.
+   Checkpoints write 2.5 times their floor, probably since holds go to runs and then need tombstones. Merges write that twice more.
+3. **Expiry halves the rate.** Yet lookups read only 0.05 to 0.1 blocks a write, where a store with less memory for its holds read 1.3. So a count of blocks alone will not show the cure. What the table thread does then is not traced.
+4. **Batches stay small under overload.** A sync carries about 24 copies of writes, and the link thread spends as much as the table thread, nearly.
+5. **Faults cannot be judged yet.** 0.7.0 loses nearly every second from 31 on without them. The moves took 22 to 27 s, and the killed node was never in step again.
+
+A `perf` profile of a smaller sale (3 nodes of one core, with a table thread, at 45,000 writes/s) was flat before the expiries. In the table thread, `TableThreads::lead` had 10%, `read_for_key` and `read_for_change` 10%, the kernel 14%, and no other function over 6%.
+Once holds expired, the `read` threads took 23% of all time, and the table thread's share of the kernel rose to 39%, mostly in switching tasks. That sale held its rate for 48 s and then collapsed too.
+
+## Decisions about the measure
+
+| Question | Choice | Why |
+|---|---|---|
+| Shrink the sale? | No | It fits: 10 GiB of memory, under 40 GiB of files, and load threads that are a fifth busy. It is the product that misses. |
+| Who fills? | `bench`, in the sale's own process | The read-back and the rivals then check those seats too. 30 million take about 30 s. |
+| Where? | Evenly over the 20,000 sections | The hot sections change, and real sections have a bounded size. |
+| When does the sale start? | After 10 s with no checkpoint or merge, or after 120 s | See below. |
+| Which second does a late write belong to? | The one in which it was due | It may end 10 s later, under the next fault. |
+| What counts as late? | Every write, until a prompt answer takes it off | Then no kind of failure can be left out, and refusing quickly gains nothing. |
+| Lag probes? | Off | Each is a stale read, after which that replica defers nothing for a minute. Twenty a second would reach about two thirds of a node's 1,024 replicas. Every earlier figure from `bench` had them on. |
+| Cores? | Each node is pinned to its own | It then chooses its own numbers of threads, as on a server. `scripts/yardstick` shares cores, which hides a busy node, and stays for Valkey's sake. |
+
+**The first version started the sale 15 s after the fill** (`d864cf8b`). The nodes were then still merging 300 to 400 MB/s. They need 45 to 85 s.
+
+| That version, three runs each | Thousand writes/s | Lost seconds | Bytes a write in merges |
+|---|---|---|---|
+| Without faults | 176, 180, 189 | 167, 139, 149 | 1,193, 1,082, 982 |
+| With faults | 140, 160, 159 | 164, 153, 148 | 552, 1,110, 1,084 |
+
+The host stole 6% and 16% of the first runs. I guessed that the fill's merges caused the early misses. They did not: with the rest, the first seconds are better, and the collapse is the same.
+
+In the varied sale a rival sends a bare `MSETNX`. With `PEXPIRE` behind it in a `MULTI`, a refused attempt would put an expiry on somebody else's sale.
+
+## Not measured
+
+The `minute` shapes, the varied sale, TLS and unpipelined clients have run only at small sizes. Nor is the highest rate known at which 0.7.0 holds the whole sale.
+While a version loses nearly every second, compare writes a second, or lower `--rate`.
