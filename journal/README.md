@@ -132,6 +132,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [cost-of-fixes](cost-of-fixes.md) | What the fixes since 0.6.0 cost in speed |
 | | [seeds-of-0.7.0](seeds-of-0.7.0.md) | The long runs of both simulators before 0.7.0 |
 | | [checks-of-0.7.0](checks-of-0.7.0.md) | The last checks before 0.7.0, and those that failed |
+| | [checks-of-0.8.0](checks-of-0.8.0.md) | What testers tried against the fixes of 0.8.0, and what they found |
 | | [seeded-checks](seeded-checks.md) | Seeded checks of requests, folds and space |
 | | [earlier-scale](earlier-scale.md), [earlier-figures](earlier-figures.md), [earlier-targets](earlier-targets.md) | The figures and missed targets of earlier releases |
 | | [traffic](traffic.md) | The first runs of the other workloads |

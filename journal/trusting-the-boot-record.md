@@ -40,7 +40,7 @@ The word carries the process's ticket, so a late one cannot reach the next proce
 Our first advice asked only about the disks. But machines that a `recover` elsewhere has given up have intact disks too, so it now names that case.
 
 **Wrong guess: "marks overrule the word."** They did for copies, but a node checks them only once it has registered, and that takes a leader. A tester vouched for an old disk beside a peer whose `peers.json` showed it.
-The two elected a leader, and a committed `drain` was lost in 6 runs of 6. In 3 of those the intact node then exited, saying that another process had started as it.
+The two elected a leader, and a committed `drain` was lost in 10 runs of 10. In 4 of those the intact node did not stay up. Where we read its log, it said that another process had started as it.
 So the command now waits until the named nodes have loaded, compares their saved marks with their logs, and leaves out those that are behind. The voters could compare marks among themselves, but would then need the host's log before each recovery, for a check that only a false word needs.
 We first refused the whole command. But four of five voters with one old disk can rightly go on, as `chaos` demands.
 
