@@ -23,6 +23,7 @@ CHECKS = [
     php_answers.check_listings,
     redirections.expect_errors_in_a_drain,
     redirections.expect_automatic_pipeline_to_fail,
+    redirections.expect_unawaited_commands_to_change_order,
     overdue_fans.check_waiting_room,
     declined_cards.check_payments,
     declined_cards.check_new_payments,

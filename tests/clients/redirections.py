@@ -1,13 +1,14 @@
 """What libraries make of being sent to another node."""
 
+import signal
 from pathlib import Path
 
 from redis import Redis
 
-from driver import connect, show_on_node
+from driver import connect, ports_by_slot, show_on_node, wait_for_return
 from nodes import HOST, Nodes
 from php_answers import phpredis
-from processes import PATIENCE_S, process, require, run, wait_until
+from processes import PATIENCE_S, ask, process, require, run, wait_until
 
 PROGRAMS = Path(__file__).with_name("node")
 NODE = 1
@@ -50,3 +51,18 @@ def expect_automatic_pipeline_to_fail(nodes: Nodes) -> None:
     nodes.admin("drain", "--undo", NODE)
     nodes.wait_healthy()
     print("quirk: ioredis's automatic pipeline failed in a drain")
+
+
+def expect_unawaited_commands_to_change_order(nodes: Nodes) -> None:
+    """Quirk: while a slot's node is gone, ioredis sends each command to a random node."""
+    key = show_on_node(nodes.port, NODE, "unawaited")
+    with process(["node", str(PROGRAMS / "unawaited.js"), HOST, str(nodes.port)]) as ioredis:
+        before = ask(ioredis, key)
+        nodes.signal(NODE, signal.SIGKILL)
+        dead = nodes.port + NODE
+        wait_until("the elections", lambda: dead not in ports_by_slot(nodes.port).values())
+        outcomes = [before, ask(ioredis, key)]
+        require([] if outcomes == ["ordered", "reordered"] else [f"ioredis said {outcomes}"])
+    nodes.start(NODE)
+    wait_for_return(nodes, NODE)
+    print("quirk: ioredis reordered commands that were not awaited, after a kill")
