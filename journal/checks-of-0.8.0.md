@@ -26,3 +26,36 @@ The load wrote strings, holds, hashes, sorted sets, sets, lists and streams, and
 | In 6 of the 25 runs with bad sectors, a partition needed `force-election`. Half of those had files of 0.7.0. | [Known](gaps-in-runs.md#what-is-left). We traced only repeats of one run: its newest runs had 256 KiB of entries, too many for an outline, and the sectors at both footers were bad. The damage was aimed at indexes and footers. |
 
 Not tried: a process that is reverted as it runs, a real hypervisor, five copies, sectors that fail with `EIO`, and an upgrade with TLS or S3.
+
+## Clients
+
+These ran release builds of `a4813f5d` and `4f848eab` on four cores of a crowded machine, with files in memory. The scripts are not in the repository.
+
+Each write pushed a new number onto a list, and the lists were read at the end. ioredis, node-redis, redis-py and phpredis had the manual's settings, and a plain client never resent.
+They sent single commands, transactions, scripts, blocking reads, and pipelines of up to 6,000 writes or several megabytes. Six runs on four nodes had 5.75 million commands and 59 faults:
+kills, pauses, cuts, drains, rebalances, restarts, floods of slow scripts, and an upgrade from 0.7.0. The checks did fail on 0.7.0's pipelines and subscribers, and on a list that we had altered.
+
+| Promise | Result |
+|---|---|
+| An acknowledged write stays, and its reply is right | Kept |
+| A refusal means "not applied", and stops what is behind it. No read sees a later write. | Kept in the plain client's 2.19 million commands. Three times ioredis raised `UNAVAILABLE` for its own resend of a write that had applied. The manual now warns of that. |
+| A pipeline with no error kept its order | Kept by redis-py and node-redis. **Not by ioredis:** see below. |
+| A subscriber hears each message once and in order, or is disconnected | Kept in 874,391 messages, except during the upgrade: two subscribers of nodes that had just started missed about 30 each, and stayed connected. Messages have no numbers until cluster version 3. The manual now says so. |
+| A clean stop or a slow subscriber harms no other | Kept. One that read nothing was closed, and the others heard all 12,000 messages. A restarted node closes its own new subscribers up to three times, in its first 0.3 s. |
+| BullMQ and Celery lose no job, with the manual's recipes | None of 8,662 and 2,569 was lost or repeated, in 12 kills, 4 pauses and 2 restarts. No worker was killed. |
+| A library's listing is whole, or fails | 1,976 were whole, and the rest failed, around a kill, a pause, a drain and a rebalance. `flush` left no key through 10 kills. |
+| `script-time=` | Bad values are refused, and the rule survives a restart. Pipelines of slow scripts kept their order, and each refused one had not applied. |
+| `import` fails if its source takes writes | It did for five kinds of write while keys expired, from Valkey 9.1 and Redis 8.8. |
+| The scripts that had shown the bugs of order and `PUBLISH` | 11 of 13 variants exit with 0. The others are valkey-glide's quirk, and ioredis through kills. |
+| 16 programs that do a seller's jobs with stock libraries | All pass on a new cluster, pottery with `watch = "unguarded"`. **After one clean restart, three fail**, as [decided](listings.md): those of connect-redis, django-redis's `delete_pattern`, and the `reset` of limits. |
+
+**ioredis** reordered 3 pipelines in 16 kills. Two traces of other runs showed a `MOVED` to a node that had just been killed, [as suspected](bugs/new-ioredis-reorders-at-a-kill.md). Two more pipelines changed order where the client had also resent after lost connections, and were not traced.
+With `retryDelayOnFailover: 0` it raises the lost connection instead, and reordered none in 40 kills, 24 pauses, 24 restarts and 60 drains. Commands that are [not awaited](bugs/new-ioredis-reorders-unawaited-commands.md) change order in most kills.
+
+**The cost of `UNAVAILABLE`.** The same faults ran beside 0.7.0. No client got that error from a rebalance, a drain, a clean restart or a single kill, except publishers on a node that had just started, where 0.7.0 gave `TRYAGAIN`.
+In two cuts of 4 s, twelve ioredis callers of single commands got it 204 times, and had seen no error on 0.7.0.
+
+**Wrong guess:** that draws from `TIME` still favoured memory, since keys on disk won only 137 to 148 of 400 with reads of 2 ms. The script's first random number nearly repeats every 5 ms, and so long was its pause between draws.
+With a hashed seed they won 501 of 1,000, and with random pauses 490. With a hashed seed and reads of 60 ms they won 497, and on 0.7.0 141.
+
+Not tried: sharded and keyspace subscribers, TLS, five copies, a listing while a node is added, and an import from Redis 8.12, Valkey 9.2 or a cluster.
