@@ -53,6 +53,8 @@ pub(crate) struct Timekeeper {
     agreed_offsets: Option<[Time; 2]>,
     /// The newest round that had an answer when the readings began to call for a correction.
     disputed_in: Option<Round>,
+    /// The same for a step back to a clock that kept running, while that waits for later answers.
+    guesses_disputed_in: Option<Round>,
     saved: Option<SavedClock>,
     /// No reply waits longer than this.
     answer_timeout: Time,
@@ -114,6 +116,7 @@ impl Timekeeper {
             is_guess: true,
             agreed_offsets: None,
             disputed_in: None,
+            guesses_disputed_in: None,
             saved: None,
             answer_timeout: 2 * settings.answer_limit as Time,
             unresponsive_after: settings.unresponsive_after as Time,

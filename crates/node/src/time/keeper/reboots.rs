@@ -63,6 +63,24 @@ impl Timekeeper {
         })
     }
 
+    /// A guess may have been confirmed since it answered, so only later answers take this clock back.
+    pub(super) fn settled_limit_for_guesses(&mut self) -> Option<Time> {
+        let (own, disputed_in) = (self.estimate.own_offset, self.guesses_disputed_in.take());
+        let limit = self.limit_for_guesses()?;
+        let newest = self.readings.latest.values().map(|it| it.round).max();
+        let since = disputed_in.or(newest).unwrap_or(0);
+        let fresh = self.readings.those(|it| it.round >= since);
+        let guesses = fresh.values(self.is_guess, |it| it.is_guess).filter(|&it| it).count();
+        if own <= limit + SLACK || guesses >= self.majority() {
+            return Some(limit);
+        }
+        self.guesses_disputed_in = Some(since);
+        if disputed_in.is_none() {
+            self.ask_all();
+        }
+        Some(own)
+    }
+
     fn latest_confirmed(&self) -> Option<[Time; 2]> {
         self.latest(|it| (!it.is_guess).then(|| [it.least_offset(), it.greatest_offset()]))
     }
@@ -100,7 +118,7 @@ impl Timekeeper {
     /// goes back if more machines turn out to have rebooted. So does one that may be behind. But none
     /// stays for long, since a guess carries no hold through a step that is within its margins.
     pub(super) fn confirm_guess(&mut self) {
-        if !self.is_guess {
+        if !self.is_guess || self.guesses_disputed_in.is_some() {
             return;
         }
         let now = self.clocks.monotonic;

@@ -38,8 +38,11 @@ impl Timekeeper {
     fn corrected_offset(&mut self) -> Time {
         let floors = [self.relay.least_offset.take(), self.floor_for_guess()];
         let own = floors.into_iter().flatten().fold(self.settle_dispute(), Time::max);
-        let limits =
-            [self.step_back(own), self.relay.greatest_offset.take(), self.limit_for_guesses()];
+        let limits = [
+            self.step_back(own),
+            self.relay.greatest_offset.take(),
+            self.settled_limit_for_guesses(),
+        ];
         held_back(own, limits)
     }
 

@@ -135,3 +135,36 @@ fn an_agreed_guess_follows_a_frozen_survivor_no_further_than_its_margin() {
         assert!((-100..0).contains(&asker.steady()), "{}", asker.steady());
     }
 }
+
+/// Node 0 of four has booted. Two guesses' answers were held up, and a later one is from node 3.
+fn after_old_guesses_and_a_survivor(wall: Time, survivor: Time) -> Asker {
+    let mut asker = Asker::booted_at(wall, &that_have_run(4));
+    asker.0.clocks = Clocks { monotonic: 1_300, wall: NOW + wall + 1_300 };
+    [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, wall));
+    asker.ask();
+    asker.hear(3, survivor, wall + 1_300);
+    asker
+}
+
+#[test]
+fn guesses_that_have_been_confirmed_since_take_no_other_back_to_a_frozen_clock() {
+    let mut asker = after_old_guesses_and_a_survivor(0, 500);
+    [1, 2].into_iter().for_each(|peer| asker.hear(peer, 1_300, 1_300));
+    assert_eq!(asker.steady(), 1_300);
+}
+
+#[test]
+fn a_guess_that_has_heard_a_survivor_is_not_confirmed_after_a_step_while_the_others_are_silent() {
+    let mut asker = after_old_guesses_and_a_survivor(MINUTE, 1_300);
+    for time in (1_400..20_000).step_by(100) {
+        asker.0.clocks = Clocks { monotonic: time, wall: NOW + MINUTE + time };
+        asker.ask();
+        asker.hear(3, time, MINUTE + time);
+        assert!(asker.0.is_guess || asker.steady() == time, "at {time}");
+    }
+    // Now the survivor is cut off, and the guesses are back.
+    asker.0.clocks = Clocks { monotonic: 30_000, wall: NOW + MINUTE + 30_000 };
+    asker.ask();
+    [1, 2].into_iter().for_each(|peer| asker.hear_guess(peer, MINUTE + 30_000));
+    assert_ne!(asker.is_after(asker.0.round, MINUTE), Some(true));
+}
