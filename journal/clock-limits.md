@@ -88,12 +88,28 @@ Later searches found more. These seeds are of `71f4be37` or a commit just before
 | Seed | What happens |
 |---|---|
 | 5000011525 | As 38034, and another guess follows it before it hears a third, which knew better. |
-| 4544 | Of four, one is frozen, and a guess follows it by the others' answers from before a cut. The two are half. Letting only fresh answers decide that might mend it, and was not tried. |
+| 4544 | Of four, one is frozen, and a guess follows it by the others' answers from before a cut. The two are half. [Fixed](#old-answers-of-guesses). |
 | 5000017720, 3000002978 | One wall clock is always 300 ms or more ahead, but its first lead is lower. A second goes wrong, which makes [clocks that move one after the other](clock-leads.md#what-cannot-be-fixed). |
 | 3000002671 | After most clocks were wrong, [a small step is not followed](bugs/new-small-step-is-not-followed.md), and `TIME` stays refused. |
 | 3000002205, 3000002681 | Small lags of 23 and 54 ms. Our first check allowed none under 61, but with an even number of members the lag takes the lower of the two middle leads. |
 
 Where holds end late in these, half of the clocks or more are wrong or have just booted, which is the limit. The check could excuse them by the survivor's true error, but would then also excuse a bug that confirms a wrong clock. It has found several of those.
+
+### Old answers of guesses
+
+In 4544 nodes 1 and 2 answered node 0 as guesses, and a cut held those answers up for 1.3 s. Meanwhile both were confirmed. When the cut healed, node 0 counted three guesses of four, and went back 768 ms to the frozen node 3.
+We first thought that it had kept the answers for too long. They had only just arrived, so their age shows in their round alone.
+
+| Option | Verdict |
+|---|---|
+| Forget a guess's answer sooner | These were new by their arrival. Not built. |
+| Let the guess go forward again to confirmed clocks | It would swap late ends for early ones, beside one clock that has leapt. Not built. |
+| Count only answers from the survivor's round on | Guesses that are further away than the survivor would never decide. Not built. |
+| **Old answers open a dispute, and later ones decide it** | Kept. Every other correction already went by that rule. |
+
+Meanwhile the guess ends no hold that the survivor has not reached, as before, and is not confirmed. It costs one more round, and only if the survivor has answered a later one than the guesses.
+If a guess dies within that round, the node no longer goes back. That is as if it had died before it answered: two halves of three disagree, and refuse.
+The seed's trace is the same up to the heal, and then passes. `guesses_that_have_been_confirmed_since_take_no_other_back_to_a_frozen_clock` has the case.
 
 ## The proofs
 

@@ -90,7 +90,7 @@ or if it undoes a step back of over 26 hours, it starts at the floor. The other 
 
 Such a clock is a **guess** until most members agree with it, and it has heard either a clock that is no guess or every member.
 If the answers leave open that it is over 30 ms behind, it stays one for 3.5 s more. A restart neither ends nor prolongs that.
-Guesses cannot outvote a clock that kept running. When they alone are a majority, they end no hold that the latest running clock has not reached, and go back to that clock.
+Guesses cannot outvote a clock that kept running. When they alone are a majority, they end no hold that the latest running clock has not reached, and go back to that clock. Only answers from the newest round at that moment, or a later one, decide that.
 So one machine that stays up carries the holds through a step of all wall clocks.
 
 A guess does that too, once most members have agreed with it. Its **margins** say how far from their time the links' delay may have left it. If it shows that a survivor was frozen, holds go by it, and can end up to 60 ms early.

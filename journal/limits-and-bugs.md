@@ -23,7 +23,7 @@ These cases were close:
 | A gap costs older keys | A bug. Another copy of the index ends it, at a cost in space. |
 | Celery's own transport, and BullMQ's backlogs | Bugs. They come from our refusal of `WATCH` and our limit on scripts, and Valkey has neither. |
 | Small rises of the clock lag | A limit. [They read like a step](clock-limits.md#small-rises-of-the-lag), and move no hold. |
-| Data seed 4544, and the others in which a guess follows a frozen clock | Bugs, though we first counted them under "most clocks are right". They break that assumption, but have no proof, and 4544 has [an untried mend](clock-limits.md#earlier-seeds). A test of the seed would break with each new draw, so there is none. |
+| Data seed 4544, and the others in which a guess follows a frozen clock | Bugs, though we first counted them under "most clocks are right". They break that assumption, but have no proof, and 4544 was then [fixed](clock-limits.md#old-answers-of-guesses). A test of a seed would break with each new draw, so there is none. |
 | A library's `KEYS` is refused after a move | None of the three. It is a decision, and gives no wrong answer. |
 
 ## The pages that disagreed
