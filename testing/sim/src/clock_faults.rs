@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::{Millis, NodeId};
 
 use crate::check::FIRST_UNIX_TIME;
+use crate::check::{TOLERANCE, UNSEEN_ERROR};
 use crate::dice::Dice;
 use crate::faults::Fault;
 use crate::world::{Event, World};
@@ -128,7 +129,7 @@ pub struct WrongClocks {
     restarted: BTreeSet<NodeId>,
     /// For how long each machine was frozen since it booted, less what the checks already allow for.
     frozen: BTreeMap<NodeId, Millis>,
-    /// For each machine that was frozen since it booted, the longest that an answer took to reach a guess.
+    /// For each machine that freezes have put far behind, the longest that an answer took to reach a guess.
     slowest_answers: BTreeMap<NodeId, Millis>,
     have_most_stepped: bool,
     /// What most wall clocks show, minus true time.
@@ -242,10 +243,10 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     /// A guess that yields to a frozen machine goes back to the time in its answer, which is `delay` old.
     pub fn note_time_answer(&mut self, from: NodeId, to: NodeId, delay: Millis) {
-        let is_to_a_guess = !self.machines[to as usize].clock.knows_the_time();
+        let guesses = |node: NodeId| !self.machines[node as usize].clock.knows_the_time();
+        let may_yield = guesses(to) && self.control.map.most_members(guesses);
         let WrongClocks { frozen, slowest_answers, .. } = &mut self.wrong_clocks;
-        if let Some(slowest) =
-            slowest_answers.get_mut(&from).filter(|it| is_to_a_guess && **it < delay)
+        if let Some(slowest) = slowest_answers.get_mut(&from).filter(|it| may_yield && **it < delay)
         {
             *frozen.entry(from).or_default() += delay - std::mem::replace(slowest, delay);
             self.allow_for_a_frozen_survivor();
@@ -305,7 +306,11 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.stop_machine(node, duration, false)?;
         self.note_error(node, -(duration as i64));
         *self.wrong_clocks.frozen.entry(node).or_default() += duration;
-        self.wrong_clocks.slowest_answers.entry(node).or_default();
+        // Only a guess that is over the tolerance past a running clock goes back by an answer's delay.
+        let others = UNSEEN_ERROR + 2 * self.shape.right_clocks.error() as Millis;
+        if self.wrong_clocks.behind[&node] + others > TOLERANCE {
+            self.wrong_clocks.slowest_answers.entry(node).or_default();
+        }
         self.allow_for_a_frozen_survivor();
         Some(())
     }

@@ -110,7 +110,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         for (partition, (copy, table)) in self.partition_ids().zip(&copies) {
             self.note_table_size(id.node, partition, table.held_bytes())?;
             // A change to a collection needs its blocks, so a bad one leaves the table wrong, and failed.
-            if copy.has_failed_state() {
+            if copy.has_failed_state() && self.shape.has_collections {
                 let has_cause = self.machine(id.node).disk.has_read_corruption();
                 ensure!(has_cause, "a copy has failed in loading from an intact disk");
                 continue;

@@ -133,6 +133,8 @@ impl<const DURABLE: bool> World<DURABLE> {
             }
             ensure!(stuck.is_empty(), NeedsMending);
             self.ledgers.iter_mut().for_each(|it| it.spoilt.clear());
+            // Every bad block that was read has been replaced by now.
+            self.machines.iter().for_each(|it| it.disk.forget_reads());
             return Ok(());
         }
     }
