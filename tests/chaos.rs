@@ -11,8 +11,9 @@ fn pass(faults: usize, kinds: &str) -> String {
     pass_with(faults, kinds, "--cuts hold")
 }
 
+/// The files are on a disk, so that faults meet reads and syncs that take time.
 fn pass_with(faults: usize, kinds: &str, flags: &str) -> String {
-    let (_turn, folder) = (Turn::shared(), braidstream_folders::in_memory());
+    let (_turn, folder) = (Turn::shared(), braidstream_folders::on_disk());
     let mut chaos = command("chaos --nodes 4 --partitions 64 --rate 4000 --seed 1");
     chaos.args(["--faults", &faults.to_string(), "--kinds", kinds]).args(flags.split(' '));
     chaos.arg("--dir").arg(folder.path());
