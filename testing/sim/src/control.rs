@@ -202,7 +202,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         let is_slow = matches!(command, Command::SetSlow { slow: Some(_), .. });
         self.coverage.count_if(is_slow, Reached::NodesCalledSlow);
         self.coverage.count_if(map.clock_lag() > older.clock_lag(), Reached::LagsRaised);
-        self.history.times.check_lag(map.clock_lag())?;
+        self.history.times.check_lag(map.clock_lag(), map.counted().count())?;
         self.count_wrong_clocks();
         // Members that are lost can leave the rebooted ones a majority.
         if older.counted().any(|it| !map.counts(it.info.id)) {

@@ -18,6 +18,8 @@ const END_SLACK: Millis = 40;
 pub const UNSEEN_ERROR: Millis = 40;
 /// No lead of up to this much moves the lag.
 const HARMLESS_LEAD: i64 = 70;
+/// The median lead moves the lag only from this size on.
+const SMALLEST_STEP: i64 = 61;
 
 #[derive(Default)]
 pub struct TimeBounds {
@@ -60,12 +62,14 @@ impl TimeBounds {
         (self.loss, self.is_loss_open) = (self.loss.min(lag), false);
     }
 
-    pub fn check_lag(&mut self, lag: i64) -> Result<()> {
+    pub fn check_lag(&mut self, lag: i64, members: usize) -> Result<()> {
         if self.lags.last().unwrap_or(&0) != &lag {
             let is_lost = self.is_loss_open && (0..=(self.loss + TOLERANCE) as i64).contains(&lag);
             // The latest right clock leads by this much if the steady clocks trail the earliest.
             let right_lead = (self.spread + UNSEEN_ERROR) as i64;
-            let is_right_lead = right_lead > HARMLESS_LEAD && (1..=right_lead).contains(&lag);
+            // With an even number of members, the lag takes the lower of the two middle leads.
+            let least = if members.is_multiple_of(2) { 1 } else { SMALLEST_STEP };
+            let is_right_lead = right_lead > HARMLESS_LEAD && (least..=right_lead).contains(&lag);
             ensure!(
                 self.was_outvoted || is_lost || is_right_lead,
                 "a minority of the clocks moved the lag to {lag} (T1)"
@@ -134,9 +138,10 @@ mod tests {
     #[test]
     fn a_minority_may_raise_the_lag_only_to_the_lead_of_a_right_clock() {
         let passes =
-            |spread, lag| TimeBounds { spread, ..Default::default() }.check_lag(lag).is_ok();
+            |spread, lag| TimeBounds { spread, ..Default::default() }.check_lag(lag, 4).is_ok();
         assert_eq!([-72, 23, 100, 101].map(|lag| passes(60, lag)), [false, true, true, false]);
         assert_eq!([30, 61, 72].map(|lag| passes(0, lag)), [false; 3]);
+        assert!(TimeBounds { spread: 60, ..Default::default() }.check_lag(60, 3).is_err());
     }
 
     #[test]
