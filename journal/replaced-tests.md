@@ -149,3 +149,50 @@ Models that wrote none of these changes checked them by reading, except where a 
 | `a_time_just_before_a_power_cut...`, and its twin | A refusal does not count if only a restarted node's guess passed that time. | Stricter. |
 | `a_rebalance_onto_a_new_node_makes_room_for_a_declined_copy` | It waits until the map shows the decline and the sizes. 15 of 132 runs failed before, and 0 of 48 after. | The same assertions. It no longer shows that an earlier `rebalance` drops a move. |
 | `reads_go_on_though_that_replica_has_no_space_to_catch_up` | This expected failure leaves 40 MiB, not 70, and gives the node 2 s to notice. | A harder fault. It missed its bug in 4 of 20 runs before, and 0 of 24 after. |
+
+## Since 0.7.0
+
+A model that wrote none of these changes read the difference from 0.7.0 to `3f7c596e` of the existing tests, checkers, simulators, mutations and CI, and ran what is named below.
+
+### Too loose, and tightened
+
+| Change | What was wrong | Now |
+|---|---|---|
+| A small rise of the lag is allowed (`82feffdf`) | The reason holds only for an even number of members. Seed 433 had noticed the mutation "a lead that a right clock may have raises the lag", and no longer did. | Under 61 ms only with an even number. Seed 433 notices it again. |
+| A frozen survivor excuses its slowest answer (`71f4be37`) | Any freeze did, beside a single guess. A node goes back by that delay only while most guess, and when it is over 100 ms ahead. | Only then |
+| Corrupted bytes that were read excuse a failed copy (`af073387`) | Narrower than before, but it no longer ended when the cluster came to rest. | It ends there. |
+| A copy that fails in loading is not compared (`a1494a70`) | The reason holds only for collections. | Only in their seeds |
+| The short chaos tests run in memory (`258cd9b3`) | Nothing showed them wrong, and no other chaos run of CI has more data than memory. | On a disk again |
+
+With these, the chaos tests passed, and so did the first 7,000 seeds but 4544, which had failed before. `1db0219f` has since fixed that.
+
+### Looser, because the old test was wrong
+
+| Change | Why it stands |
+|---|---|
+| The lag may rise to the right clocks' spread plus 40 ms (`db0c5b50`), and a guess may lose its margin (`d38b16b0`) | [Two runs give the same readings.](clock-limits.md) The loss of time is now checked directly. We ran six mutations of the lag and of saved clocks, and the fixed seeds noticed each. |
+| The simulated operator recovers beside a voter that was put back (`91c662b2`) | The manual says to, only stories that may need a recovery reach it, and no entry may be lost. That node's own message does not name `recover`. |
+| `verify` runs before snapshots are taken (`e0bd0b7e`) | One copy of three may lag. The assertions are the same. The one failure was not reproduced, so its cause is inferred. |
+| Slow scripts get a limit of a second (`0408ef71`) | Nothing promises that a script of 21 ms stays under 50 on a stalling machine. The limit does not affect scheduling, and any error still fails it. This cause is inferred too. |
+| Only the scrubber's reads hang (`14353250`) | A write may need a block, so it cannot pass a disk whose reads all hang. The new test also shows that the scrubber stays hung. |
+| Restarts need `trust_boot_record` or `vouch` | [That was decided.](trusting-the-boot-record.md) Each such test has a twin or a setting for the default, in which the nodes must wait. With the option, a peer's mark no longer stops a reverted voter, as it did in 0.7.0. |
+| `UNAVAILABLE` is accepted, a read may be `AMBIGUOUS`, and a cut-off node closes a library's connection | Also decided. Both checkers gained a check of pipelines, and demand a write behind each such read. |
+| Subscribers are closed, and a library's listing is refused after a move | The old tests demanded replies that could be wrong in silence. The new ones demand the error. Both break programs that worked with 0.7.0. |
+| A copy that cannot be read opens by its outline | The old tests, the ledger's too, still run without outlines, and have twins with them. One twin lets four starts name the bad file again. |
+| Tests of leases, and of programs before 0.7.0, are gone | So is their code. The wait of a forced election has no timer left, and has two new tests. |
+| Most other tests run in memory, and resend their set-up writes | A stalled disk is a fault that they did not ask for. They now seldom stop a node between a write and its sync, which is left to the shim and the simulators. `expiry_keeps_up_with_holds_of_many_seats` would still fail after a sync of 0.8 s. |
+
+### Changes that no author had listed
+
+- Two mutations, of a folder's log and of deltas, now name a test in place of the simulator. We ran both, and their tests fail.
+- The simulator's seeds do other work: about a third use collections, a quarter deltas, and half distrust the boot record. So a seed's number in an older entry no longer replays its story.
+- Expected failures were renamed from `known bug:` to `quirk:` or `known limit:`. They assert the same, and still run.
+
+### Still open
+
+- The old test of a second `found` with no password was right, and its replacement had a password. It is back, as the expected failure `emptied_founders_with_no_password_are_not_founded_again`.
+- [Some seeds about clocks](clock-limits.md#earlier-seeds) still fail, outside the fixed ones. They were not excused.
+
+### CI
+
+By reading, `.ci/run` still runs every test. Its three filters cover all long tests, `cargo test` skips only those names, each new ignored test has `valkey` in its name, and both chaos runs have their old seed and load. We did not run it for this check.
