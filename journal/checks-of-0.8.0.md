@@ -59,3 +59,15 @@ In two cuts of 4 s, twelve ioredis callers of single commands got it 204 times, 
 With a hashed seed they won 501 of 1,000, and with random pauses 490. With a hashed seed and reads of 60 ms they won 497, and on 0.7.0 141.
 
 Not tried: sharded and keyspace subscribers, TLS, five copies, a listing while a node is added, and an import from Redis 8.12, Valkey 9.2 or a cluster.
+
+## What the fixes cost
+
+Every request now passes the rule that keeps pipelines in order, so we timed `aeca3444` in turns with 0.7.0 on a quiet machine of 32 cores:
+`scripts/sale BINARY --shape minute --faults none --cores 8 --rate 0`. That is eight nodes flat out for 60 s, with every answer checked. None was wrong.
+
+| | Thousand writes/s | CPU a write, µs |
+|---|---|---|
+| 0.7.0 | 426, 569, 574 | 18.2, 13.7, 13.6 |
+| With the fixes | 558, 577, 564 | 14.0, 13.6, 13.8 |
+
+The medians differ by 1%, which is within the noise. In 0.7.0's first run, which was the machine's first, mapping fresh pages took 25 times as long as in its last. We did not time faults.
