@@ -71,3 +71,26 @@ Every request now passes the rule that keeps pipelines in order, so we timed `ae
 | With the fixes | 558, 577, 564 | 14.0, 13.6, 13.8 |
 
 The medians differ by 1%, which is within the noise. In 0.7.0's first run, which was the machine's first, mapping fresh pages took 25 times as long as in its last. We did not time faults.
+
+## New seeds of the data simulator
+
+A model ran these, in release builds. None lost a write. Both failures are about clocks.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| `82feffdf` | 200,000 to 205,999 | 0 |
+| With `cd7e9f9f` and `dc491156` | 206,000 to 208,999 | 0 |
+| With `1db0219f` too | 209,000 to 215,499 | 1 |
+| The same | 0 to 2,499 | 0 |
+| The same | 5,000,020,000 to 5,000,025,999, about clocks | 0 |
+| The same | 3,000,003,000 to 3,000,003,399, with freezes | 0 |
+| The same, altered as below | 300,000 to 302,499 | 1 |
+
+| Seed | Lag (ms) | Cause |
+|---|---|---|
+| 210252 | 1,303 | Two of three boot beside one that froze for 1,025 ms. The slower guess goes back by its answer's delay as well. It passes without `1db0219f`: see [what that costs](clock-limits.md#old-answers-of-guesses). |
+| 301564 | 109 | One wall clock of three is always 106 ms ahead, but its first lead is 0. A second goes 168 ms ahead. That is [5000017720's kind](clock-limits.md#earlier-seeds), and `82feffdf` fails it too. |
+
+The altered build gave the simulator's copies a standing, and had every corruption cut a checkpoint file short. Loads then kept [the layers beneath a bad one](gaps-in-runs.md#layers-without-a-run) 8 times, and took an image from the outlines 228 times. No check of the data failed.
+
+An earlier search of the clock seeds had one failure of a disk check. Its seed was not noted, and these did not show it again.

@@ -109,7 +109,11 @@ We first thought that it had kept the answers for too long. They had only just a
 
 Meanwhile the guess ends no hold that the survivor has not reached, as before, and is not confirmed. It costs one more round, and only if the survivor has answered a later one than the guesses.
 If a guess dies within that round, the node no longer goes back. That is as if it had died before it answered: two halves of three disagree, and refuse.
-The seed's trace is the same up to the heal, and then passes. `guesses_that_have_been_confirmed_since_take_no_other_back_to_a_frozen_clock` has the case.
+
+It is not free. In seed 210252 that round was with a node whose messages took 280 ms. That node then had only the frozen survivor's slow answer to go by, and went back 275 ms too far, on top of a freeze of 1,025.
+Without the rule, the first guess had gone back sooner, and told it better. So the rule mends one known seed and breaks another. We kept it, since in 210252 guesses really were a majority, as in 72234, while 4544 needed to lose nothing.
+
+4544's trace is the same up to the heal, and then passes. `guesses_that_have_been_confirmed_since_take_no_other_back_to_a_frozen_clock` has the case.
 
 ## The proofs
 

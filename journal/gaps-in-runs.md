@@ -62,7 +62,7 @@ An application whose images are no runs has only such layers. A bad delta now le
 | Also keep the bad layer's records up to the damage | The manifest would need a second length, since the parity is found by the first. Not built. |
 | Skip the bad layer, and go on | Later changes do not fit without it. |
 
-The simulator's copies have no standing, so it never takes this path or any other fallback. The tests are in `bad_layers.rs`, with a power cut before each change that the damaged start makes.
+The simulator's copies have no standing, so it takes no fallback, but for [one altered search](checks-of-0.8.0.md#new-seeds-of-the-data-simulator). The tests are in `bad_layers.rs`, with a power cut before each change that the damaged start makes.
 
 ## What is left
 

@@ -42,5 +42,6 @@ Waiting brought two new hazards, which we found by reading.
 
 Letting such a script overdraw the budgets would stall nobody. But any number can be waiting for blocks at once, so the overdraft would have no bound. That was not built.
 These waits were tested in one shard with set clocks. No share of draws was measured for them.
+With reads of 2 ms and a hashed seed, the keys on disk won 1,009 of 2,000 draws on real nodes. With the bare time as the seed they won 162 of 400, which another tester traced to that seed's repeating in step with the test's pause.
 
 **Tests.** `a_request_keeps_its_time_through_a_slow_read`, and those in `crates/node/src/shard/job/tests/kept_times.rs`.
