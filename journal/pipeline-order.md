@@ -15,7 +15,7 @@ No check had seen any of it. Both checkers left a refused request out of the ord
 1. **A refusal stops what is behind it.** A connection's requests to a partition form a *chain*. A refusal breaks it, and all of it that has arrived gets the same refusal. A whole refused tail is resent in order, so `MOVED` stays `MOVED`, and a rebalance gives no error.
 2. **A read that cannot be stopped in time shares the fate of its write** (`ec323120`, restored). It is answered if that write commits in its epoch, and otherwise gets `AMBIGUOUS`.
 3. **A connection that has pipelined gets `UNAVAILABLE`** in place of `TRYAGAIN`, `LOADING` and `CLUSTERDOWN`. Libraries do not know the word, and raise it.
-4. **`MOVED` names only a node with a link.** Otherwise the request waits for the election, for 1.5 s at most.
+4. **`MOVED` names only a node that [has answered since the request came](#a-link-is-no-proof).** Otherwise the request waits for the election, for 1.5 s at most.
 
 The rest of a chain can be in five places: the port's buffer, a batch on its way to the shard, the shard's queues, a result on its way to the link thread, and that thread's waiters.
 So a request carries its chain's number, and the shard and the link thread remember broken ones for 1.75 s. When the link thread refuses, it also ends the tenure, which sends results in transit back to the shard.
@@ -67,9 +67,54 @@ The link thread had no waiter for it, so it refused the reads ahead, and the wri
 | `chaos record` for 22 s at 10,000 requests/s, through five pauses of 1.4 s | 128 violations | 0 |
 | `tests/clients/pipeline_order.py` | Fails, with 3 ioredis pipelines shuffled | 0 of 68,716 pipelines |
 | `RPUSH`, `LRANGE` and `DEL`, resent as redis-py does, through 6 pauses | As above | 0 of 103,333 |
-| ioredis through kills | As above | 0 in the first 24 kills, but [8 in 101 over five runs](bugs/new-ioredis-reorders-at-a-kill.md) |
+| ioredis through kills | As above | 0 in the first 24 kills, but 8 in 101 over five runs, until [point 4 was mended](#a-link-is-no-proof) |
 
 With one part of the rule removed at a time, the simulator first fails at seed 41 (a read's shared fate), 0 (the shard's breaks) and 98 (the link thread's word to the shard).
+
+## A link is no proof
+
+**Wrong guess:** that an open link showed its peer to be alive. [ioredis still reordered](bugs/new-ioredis-reorders-at-a-kill.md) in 2 kills of 101.
+To make it frequent, six clusters shared four cores, and twelve workers on each also sent a pipeline the moment that a connection closed. A log of the errors that ioredis handled then showed this, in milliseconds:
+
+```text
+ 0  the connection to node 0 closes, so a new pipeline goes to a random node
+11  MOVED to node 0, 20 times: ioredis splits the pipeline
+20  "Connection is closed", 20 times
+121 each command goes to a random node, and 11 of them get MOVED to node 1
+```
+
+The dead process's sockets close one by one, and a survivor's shard can answer before its link thread has run. So a shard now holds the request until the active has answered a question about the time that was asked after the request came.
+Every request already carries the number of that round, for rule T2. If no answer comes, the election does, and the request runs here or is sent to the successor.
+
+| Debug builds | Kills | With a reordering | Pipelines reordered |
+|---|---|---|---|
+| An open link is enough | 624 | 68 | 201 |
+| The first form of the wait | 408 | 0 | 0 |
+| The final form | 459 | 0 | 0 |
+
+The first form also had none in 75 drains, 24 pauses and 64 clean restarts. A redirection now takes one more round trip between nodes. Other requests do no more work.
+
+| Option | Outcome |
+|---|---|
+| Tell the shards of a closed link sooner | Not built. It only shortens the race. |
+| Ask all members for each redirection | Built first. One client with a stale map would keep a large cluster asking everyone. Now the active is only added to the next round, unless it has answered already. |
+| Wait at a partition with no majority too | 9 of 1,541 seeds failed rule H3, which wants a refusal at once. |
+| Wait there for only 25 ms | Seed 448 failed: the request stood behind another of its connection, which waited for its round. Such a partition now refuses, even if its active has a link. |
+
+Asking all also changed the draws of `a_loader_that_outruns_the_uplink_delays_only_itself`, which then met [a known `AMBIGUOUS`](weights.md#what-repeated-runs-corrected). Of 20 seeds, one did so with the wait and one without.
+
+The new draws found an older hole, in seed 1207. The link thread forgot a break after 1.75 s, when all behind it is overdue, but it looks for overdue waiters only every 50 ms. One was confirmed in between, and passed a refused request.
+A break now stays while its partition has a waiter that old.
+
+## A node that dies after the redirection
+
+Take two runs that are the same until a node sends `MOVED`. In one the active lives, and in the other it is killed just then. The node cannot tell them apart, so it sends `MOVED` in both, or in neither.
+ioredis splits a pipeline at `MOVED`, and after a lost connection sends each part to a random node. Those get single commands on separate connections, with nothing to say which came first. So no reply of theirs can restore the order.
+
+Sending `MOVED` in neither run means an error in every rebalance, or forwarding, after which libraries would not learn the map. So this is a limit. It takes a stale map, as after a move, and then a death before the new active has answered.
+The same goes for the unconfirmed reads of a deposed active, which are sent to its successor without a question.
+
+With `retryDelayOnFailover: 0`, ioredis raises the lost connection instead. In 40 kills during rebalances, it then reordered no pipeline and raised 151 of 99,833, where its defaults reordered 4. That was measured before the wait above.
 
 ## Cost
 

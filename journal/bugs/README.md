@@ -8,7 +8,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | Rank | State | Bug |
 |---|---|---|
 | 1 | A quirk | [ioredis reorders commands that are not awaited](new-ioredis-reorders-unawaited-commands.md) |
-| 1 | Partly fixed | [ioredis can still reorder a pipeline when its node is killed](new-ioredis-reorders-at-a-kill.md) |
+| 1 | A limit | [ioredis reordered a pipeline when its node was killed](new-ioredis-reorders-at-a-kill.md) |
 | 1 | Fixed | [A pipeline's read is refused while the write behind it succeeds](new-read-overtaken-by-its-write.md) |
 | 1 | Fixed | [Carrying a layer over, and merging a run, did not use a restored sector](new-readers-bypass-the-parity.md) |
 | 1 | Fixed | [The upgrade's steps copied the folders of running nodes](new-going-back-to-live-copies.md) |

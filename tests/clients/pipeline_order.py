@@ -13,10 +13,11 @@ from pathlib import Path
 
 from redis import RedisCluster, RedisError
 from redis.backoff import ConstantBackoff
+from redis.crc import key_slot
 from redis.exceptions import RedisClusterException
 from redis.retry import Retry
 
-from driver import show_on_node, wait_for_return
+from driver import ports_by_slot, show_on_node, wait_for_return
 from nodes import HOST, NODES, Nodes, free_base_port
 from processes import ask, process, require, wait_until
 
@@ -24,6 +25,8 @@ KEYS_PER_NODE, KILLS_PER_NODE = 3, 2
 # Long enough for a failover or a refusal, and shorter than the libraries' timeouts.
 PAUSE_S = 1.4
 PIPELINES_PER_STAGE = 100
+# Enough that a drain moves one to a node other than 0.
+KEYS_TO_MOVE = 20
 
 
 class Tally:
@@ -122,13 +125,34 @@ def check_order(nodes: Nodes) -> None:
         print("{} pipelines of ioredis and {} of redis-py were in order".format(*progress()))
 
 
+def check_redirection_to_a_dying_node(nodes: Nodes) -> None:
+    """ioredis splits a pipeline at `MOVED`. By default, it then deals it out to random nodes."""
+    port, program = nodes.port, Path(__file__).with_name("node") / "redirected-pipeline.js"
+    keys = [show_on_node(port, 1, f"moved{number}") for number in range(KEYS_TO_MOVE)]
+    with process(["node", str(program), HOST, str(port)]) as ioredis:
+        wait_until("ioredis to fetch the slot map", lambda: ask(ioredis, keys[0]) == "ordered")
+        nodes.admin("drain", 1)
+        ports = ports_by_slot(port + 1)
+        owners = {key: ports[key_slot(key.encode())] - port for key in keys}
+        key = next(key for key in keys if owners[key] > 1)
+        outcome = ask(ioredis, f"{key} {nodes.pid(owners[key])}")
+        require([] if outcome in ("raised", "ordered") else [f"ioredis gave {outcome}"])
+        wait_until("ioredis to go on", lambda: ask(ioredis, key) == "ordered")
+    nodes.start(owners[key])
+    nodes.admin("drain", "--undo", 1)
+    for node in range(NODES):
+        wait_for_return(nodes, node)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", help="the braidstream binary")
     parser.add_argument("--base-port", type=int, help="default: a free one")
     arguments = parser.parse_args()
     with ExitStack() as stack:
-        check_order(Nodes(arguments.binary, arguments.base_port or free_base_port(), stack))
+        nodes = Nodes(arguments.binary, arguments.base_port or free_base_port(), stack)
+        check_redirection_to_a_dying_node(nodes)
+        check_order(nodes)
 
 
 if __name__ == "__main__":

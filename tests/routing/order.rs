@@ -25,6 +25,18 @@ fn a_failover_elsewhere_refuses_nothing_whatever_the_library() {
     }
 }
 
+/// A frozen node's links look open, as a dead one's do until its peers have read their end.
+#[test]
+fn nobody_is_sent_to_an_active_that_fell_silent_before_they_came() {
+    let mut rig = Rig::start(3);
+    let [active, survivor, _] = rig.holders("jobs")[..] else { panic!("it has three copies") };
+    let mut client = rig.wire(survivor);
+    let to_active = client.call("llen jobs");
+    assert!(to_active.starts_with("-MOVED"), "{to_active}");
+    rig.cluster.pause(active).unwrap();
+    assert_ne!(client.call("llen jobs"), to_active);
+}
+
 #[test]
 fn nobody_is_sent_to_an_active_that_is_out_of_reach() {
     let mut rig = Rig::start(3);

@@ -126,12 +126,18 @@ impl Breaks {
         (is_behind || chain < known.chain).then_some(known.refusal)
     }
 
-    /// A request that had arrived before a break is refused as overdue by `answer_limit` after it.
+    /// A request that had arrived before a break is overdue by `answer_limit` after it. It may not
+    /// have been given up yet, so `oldest` tells when a partition's earliest such request arrived.
     #[inline]
-    pub fn forget_old(&mut self, answer_limit: Millis, now: Millis) {
+    pub fn forget_old(
+        &mut self,
+        answer_limit: Millis,
+        now: Millis,
+        oldest: impl Fn(PartitionId) -> Millis,
+    ) {
         if !self.latest.is_empty() && now >= self.next_cleaning {
             self.next_cleaning = now + answer_limit;
-            self.latest.retain(|_, known| now < known.at + answer_limit);
+            self.latest.retain(|key, known| now.min(oldest(key.1)) < known.at + answer_limit);
             self.latest.shrink_to_fit();
         }
     }
@@ -190,7 +196,7 @@ mod tests {
         breaks.note_refusal(request(&chains, 0, 2), MOVED, 0);
         assert_eq!(breaks.refusal_of(second), Some(MOVED));
         assert_eq!(breaks.refusal_of(request(&Chains::new(2), 0, 3)), None);
-        breaks.forget_old(1_000, 1_000);
+        breaks.forget_old(1_000, 1_000, |_| Millis::MAX);
         assert!(breaks.latest.is_empty());
     }
 }

@@ -94,6 +94,10 @@ impl Gates {
         self.lacks_members
     }
 
+    pub fn is_removed(&self) -> bool {
+        self.is_removed
+    }
+
     /// The members with no link, if they are enough to go on without this node.
     pub fn missing_majority(&self) -> impl Iterator<Item = NodeId> {
         self.unreachable.keys().copied().filter(|_| self.lacks_members)
@@ -160,12 +164,15 @@ impl Gates {
     pub fn review<T: Table>(&mut self, partition: PartitionId, review: Review<T>) {
         let Review { replicator, outbox, waiters, map, is_cut_off, now } = review;
         let assignment = replicator.assignment(partition);
-        let is_stuck = self.lacks_members()
-            || map.partition(partition).is_some_and(|it| it.is_stopped)
-            || (is_cut_off && !replicator.streams_to_majority(partition))
+        let lacks_majority = self.lacks_members()
             || self.lacks_majority(&assignment.copies)
             || self.lacks_majority(&assignment.next_copies);
+        let is_stuck = lacks_majority
+            || map.partition(partition).is_some_and(|it| it.is_stopped)
+            || (is_cut_off && !replicator.streams_to_majority(partition));
         let redirection = match replicator.admission(partition) {
+            // A redirection waits for the active's answer, and here nothing may wait (rule H3).
+            _ if lacks_majority && !self.is_removed => None,
             replication::Admission::Elsewhere(node) => self.may_redirect_to(node).then_some(node),
             _ => None,
         };

@@ -26,6 +26,7 @@ mod node;
 pub mod panics;
 mod proofs;
 mod reads;
+mod redirects;
 mod remote;
 mod reply_memory;
 mod request;

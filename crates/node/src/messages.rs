@@ -1,5 +1,6 @@
 //! The batches that a node and its shards send each other (rule I2).
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
 use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
 use crate::run_snapshot::{Mend, RunPolicy};
-use crate::time::Wanted;
+use crate::time::{Round, Wanted};
 use crate::{Eviction, Moment, Nanos, Refusal, Reply, Request, RequestBatch, Table};
 
 /// What applying a change is taken to cost beside its bytes, so that a backlog of small ones counts.
@@ -194,6 +195,8 @@ pub struct Tasks<T: Table> {
     pub(crate) is_urgent: bool,
     /// Asks for [`Results`] at once, which shows that the shard is running.
     pub(crate) is_ping: bool,
+    /// The last rounds that peers have answered, for requests that wait to be sent there.
+    pub(crate) answers: Vec<(NodeId, Round)>,
     pub(crate) pressure: Pressure,
 }
 
@@ -216,8 +219,8 @@ pub(crate) struct Pressure {
 
 impl<T: Table> Default for Tasks<T> {
     fn default() -> Self {
-        let (orders, bytes, pressure) = Default::default();
-        Self { orders, bytes, is_urgent: false, is_ping: false, pressure }
+        let (orders, bytes, answers, pressure) = Default::default();
+        Self { orders, bytes, is_urgent: false, is_ping: false, answers, pressure }
     }
 }
 
@@ -232,6 +235,8 @@ pub struct Results {
     pub(crate) answers_ping: bool,
     /// The shard waits for answers about the time.
     pub(crate) wanted_round: Option<Wanted>,
+    /// And for these peers' answers to these rounds, before it sends requests there.
+    pub(crate) wanted_answers: BTreeMap<NodeId, Round>,
     /// The weight of all the tasks that the shard has done.
     pub(crate) weight_done: u64,
     /// The shard has its tables. Until then, `usage` leaves them out.

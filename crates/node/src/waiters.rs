@@ -91,6 +91,15 @@ impl Waiters {
         }
     }
 
+    /// Overdue waiters are searched for only now and then, and until then their breaks must stay.
+    #[inline]
+    pub fn forget_breaks(&mut self, answer_limit: Millis, now: Millis) {
+        self.breaks.forget_old(answer_limit, now, |partition| {
+            let queue = &self.queues[usize::from(partition)];
+            if queue.waiters.is_empty() { Millis::MAX } else { queue.oldest }
+        });
+    }
+
     /// No later than the arrival of any waiter. `Millis::MAX` if there is none.
     pub fn oldest(&self) -> Millis {
         self.oldest
@@ -187,5 +196,36 @@ impl Waiters {
         }
         let next = Vec::with_capacity(self.watched.len());
         std::mem::replace(&mut self.watched, next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Chains, Refusal};
+
+    #[test]
+    fn a_break_lasts_as_long_as_a_waiter_behind_it() {
+        let [refused, behind] = [0, 1].map(|sequence| Request {
+            ticket: Ticket { thread: 0, connection: 0, sequence },
+            partition: 0,
+            may_write: false,
+            allows_stale: false,
+            is_keyless: false,
+            chain: Some(Chains::new(0).current(0)),
+            tag: 0,
+        });
+        let (arrived_at, evaluated_at, reply, is_answered) = Default::default();
+        let (mut waiters, awaited) = (Waiters::new(1), Awaited::Commit { epoch: 1, seqno: 1 });
+        waiters.push(
+            0,
+            Waiter { request: behind, arrived_at, evaluated_at, awaited, reply, is_answered },
+        );
+        waiters.breaks.note_refusal(refused, Refusal::Unavailable, 0);
+        waiters.forget_breaks(1_000, 1_000);
+        assert_eq!(waiters.breaks.refusal_of(behind), Some(Refusal::Unavailable));
+        waiters.pop(0);
+        waiters.forget_breaks(1_000, 2_000);
+        assert_eq!(waiters.breaks.refusal_of(behind), None);
     }
 }

@@ -24,10 +24,11 @@ use crate::messages::{Order, Pressure, Task};
 use crate::meter::{Meter, blame_checkpoints};
 use crate::panics::contain;
 use crate::proofs::bitmap_of;
+use crate::redirects::Answers;
 use crate::remote::{ShardOutbox, SharedOutbox};
 use crate::shard::shard_of;
 use crate::stalls::Progress;
-use crate::time::{Queries, Timekeeper};
+use crate::time::{Queries, Round, Timekeeper};
 use crate::tombstones::Tombstones;
 use crate::waiters::Waiters;
 use crate::write_budget::round_bytes_at_disks;
@@ -90,6 +91,7 @@ pub struct Node<T: Table> {
     is_stopping: bool,
     time: Timekeeper,
     time_queries: Queries,
+    awaited_answers: Answers,
 
     /// `None` while the node is loading.
     store: Option<Store>,
@@ -150,6 +152,7 @@ impl<T: Table> Node<T> {
             is_stopping: false,
             time_queries: Queries::new(clock.clone()),
             time: Timekeeper::new(identity.node, clock, &settings, clocks),
+            awaited_answers: Answers::default(),
             store: None,
             proofs: Proofs::default(),
             spare_batch: Vec::new(),
@@ -543,6 +546,11 @@ impl<T: Table> Node<T> {
             hold_until: self.disk_hold,
         });
         self.outbox.lock().release_synced(self.last_issued, self.last_synced);
+        // A removed node has no links to ask on, and only sends its last clients away.
+        self.awaited_answers.pass_on(
+            |peer| if self.gates.is_removed() { Round::MAX } else { self.time.answered_by(peer) },
+            |shard, peer, round| self.outbox.lock().pass_answer(shard, peer, round),
+        );
         for shard in 0..self.settings.shards {
             if self.time.take_news_for(shard) {
                 self.outbox.lock().wake(shard);

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use braidstream_log::Inlet;
-use braidstream_replication::{Identity, Millis, PartitionId};
+use braidstream_replication::{Identity, Millis, NodeId, PartitionId};
 use parking_lot::Mutex;
 
 use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, weight};
 use crate::sizes::Sizes;
+use crate::time::Round;
 use crate::{Settings, Table, shard_of};
 
 /// Changes to apply leave early once there are this many bytes of them.
@@ -176,6 +177,11 @@ impl<T: Table> ShardOutbox<T> {
     /// Has the shard look at the time again.
     pub fn wake(&mut self, shard: usize) {
         self.shards[shard].open.is_urgent = true;
+    }
+
+    pub fn pass_answer(&mut self, shard: usize, peer: NodeId, round: Round) {
+        self.shards[shard].open.answers.push((peer, round));
+        self.wake(shard);
     }
 
     pub fn set_pressure(&mut self, pressure: Pressure) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use braidstream_replication::prefetch::prefetch_all;
-use braidstream_replication::{Millis, PartitionId, Seqno};
+use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
 
 use super::flows::{Blocker, Flow, FlowId};
 use super::job::TaskWithBytes;
@@ -52,7 +52,8 @@ impl<T: Table> Shard<T> {
         if self.millis() >= self.sweep_due && self.has_requests() {
             self.sweep();
         }
-        self.breaks.forget_old(self.settings.answer_limit, self.millis());
+        // A shard runs no overdue request.
+        self.breaks.forget_old(self.settings.answer_limit, self.millis(), |_| Millis::MAX);
     }
 
     /// Every refusal of the shard passes here, so that it stops the rest of its chain (rule W9).
@@ -73,7 +74,7 @@ impl<T: Table> Shard<T> {
             if !batch.repeats_tickets {
                 self.lanes.note_arrival(request.ticket);
             }
-            match self.judge(&queued) {
+            match self.judge(request, batch.arrived_at, batch.round) {
                 Verdict::Refuse(refusal) => self.refuse(request, refusal),
                 verdict => {
                     if verdict != (Verdict::Run { is_stale_read: true }) || request.is_keyless {
@@ -111,6 +112,7 @@ impl<T: Table> Shard<T> {
         if tasks.is_ping {
             self.review_deferred();
         }
+        tasks.answers.into_iter().for_each(|(peer, round)| self.take_answer(peer, round));
         let buffer = Arc::new(tasks.bytes);
         for (partition, order, bytes) in tasks.orders {
             self.take_order(partition, order, &buffer, bytes);
@@ -221,12 +223,44 @@ impl<T: Table> Shard<T> {
     }
 
     #[inline(always)]
-    fn judge(&self, queued: &Queued) -> Verdict {
-        let (request, arrived_at) = (queued.request(), queued.batch.arrived_at);
+    fn judge(&mut self, request: Request, arrived_at: Millis, round: Round) -> Verdict {
         let slot = &self.slots[self.slot_of(request.partition)];
         match slot.judge(request, arrived_at, self.pressure, &self.settings, self.millis()) {
+            Verdict::Refuse(Refusal::Moved(active)) => {
+                self.redirect(request, active, arrived_at, round)
+            }
             own @ Verdict::Refuse(_) => own,
             own => self.breaks.refusal_of(request).map_or(own, Verdict::Refuse),
+        }
+    }
+
+    /// A request waits until the active has shown that it is alive. The rest of its chain follows it
+    /// to the same node (rule W9).
+    #[cold]
+    fn redirect(
+        &mut self,
+        request: Request,
+        active: NodeId,
+        arrived_at: Millis,
+        round: Round,
+    ) -> Verdict {
+        if let Some(refusal) = self.breaks.refusal_of(request) {
+            Verdict::Refuse(refusal)
+        } else if self.targets.confirm(active, round) {
+            Verdict::Refuse(Refusal::Moved(active))
+        } else if self.millis() < arrived_at + self.settings.hold_limit {
+            Verdict::Wait
+        } else {
+            Verdict::Refuse(Refusal::Unavailable)
+        }
+    }
+
+    fn take_answer(&mut self, peer: NodeId, round: Round) {
+        self.targets.note_answer(peer, round);
+        for index in 0..self.slots.len() {
+            if self.slots[index].gate.admission == Admission::Moved(peer) {
+                self.unblock(index);
+            }
         }
     }
 
@@ -267,7 +301,9 @@ impl<T: Table> Shard<T> {
         }
         loop {
             let first = self.flows[id].requests.front()?;
-            let verdict = match self.judge(first) {
+            let verdict = self.judge(first.request(), first.batch.arrived_at, first.batch.round);
+            let first = &self.flows[id].requests[0];
+            let verdict = match verdict {
                 Verdict::Run { .. }
                     if self.would_commit_late(first, self.flows[id].held_back_at) =>
                 {

@@ -37,6 +37,7 @@ use self::{
 };
 use crate::chains::Breaks;
 use crate::messages::{Pressure, Report};
+use crate::redirects::Targets;
 use crate::write_budget::Holdings;
 use crate::{
     Clocks, ClusterClock, PinBudget, Read, ReadDone, Replies, ReplyMemory, Request, RequestBatch,
@@ -129,6 +130,7 @@ pub struct Shard<T: Table> {
 
     flows: Flows,
     breaks: Breaks,
+    targets: Targets,
     lanes: Lanes,
     turns: VecDeque<Turn>,
     swept_at: Millis,
@@ -184,6 +186,7 @@ impl<T: Table> Shard<T> {
             traffic: Traffic::default(),
             flows: Flows::new(slots.len(), settings.shards),
             breaks: Breaks::default(),
+            targets: Targets::default(),
             slots,
             pressure: Pressure::default(),
             commit_time: CommitTime::new(budgets.commits_forgotten_at.clone(), settings.hold_limit),
@@ -256,7 +259,10 @@ impl<T: Table> Shard<T> {
             || (self.pressure.eviction.is_some()
                 && freed > self.settings.memory_limit_bytes / SIZE_STEPS);
         self.results.wanted_round = self.time.take_wanted();
-        let is_awaited = self.results.answers_ping || self.results.wanted_round.is_some();
+        self.results.wanted_answers = self.targets.take_wanted();
+        let is_awaited = self.results.answers_ping
+            || self.results.wanted_round.is_some()
+            || !self.results.wanted_answers.is_empty();
         if self.results.reports.is_empty() && !is_awaited && !is_worth_reporting {
             return;
         }

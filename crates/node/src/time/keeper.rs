@@ -8,12 +8,15 @@ mod reset;
 mod status;
 mod steering;
 
+use std::collections::BTreeSet;
+
 use arrayvec::ArrayVec;
 use braidstream_cluster::{
     ClockReport, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD, MAX_STEP_BACK, Map, TimeBase,
 };
 use braidstream_replication::wire::{TimeAnswer, TimeGuess, TimeMessage};
 use braidstream_replication::{NodeId, PartitionId, Replicator, State};
+use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use self::catch_up::CatchUp;
@@ -65,12 +68,16 @@ pub(crate) struct Timekeeper {
     /// Those of them that may have kept running while this machine was off.
     possible_survivors: Vec<NodeId>,
     readings: Readings,
+    /// The last round that each peer has answered, whether or not its clock counts.
+    answered_by: HashMap<NodeId, Round>,
     /// The last round of questions, and when it was asked.
     round: Round,
     asked_at: Time,
     schedule: Schedule,
     /// The first partitions that wait for the next round.
     wanted_for: ArrayVec<PartitionId, 2>,
+    /// The peers that it must go to, since requests wait to be sent there (rule W9).
+    wanted_of: BTreeSet<NodeId>,
     /// The last round that was asked before the lag changed.
     round_before_lag: Round,
     reviewed_at: Time,
@@ -123,10 +130,12 @@ impl Timekeeper {
             peers: Vec::new(),
             possible_survivors: Vec::new(),
             readings: Readings::default(),
+            answered_by: HashMap::default(),
             round: 0,
             asked_at: clocks.monotonic,
             schedule: Schedule::new(clocks.monotonic),
             wanted_for: ArrayVec::new(),
+            wanted_of: BTreeSet::new(),
             round_before_lag: 0,
             reviewed_at: clocks.monotonic,
             round_trip: 0,
@@ -188,6 +197,18 @@ impl Timekeeper {
         }
     }
 
+    /// Has the peer asked in the next round, unless it has answered this one or a later.
+    pub fn want_of(&mut self, peer: NodeId, round: Round) {
+        if self.answered_by(peer) < round {
+            self.wanted_of.insert(peer);
+            self.schedule.want(&Wanted { round: self.round + 1, ..Wanted::default() });
+        }
+    }
+
+    pub fn answered_by(&self, peer: NodeId) -> Round {
+        self.answered_by.get(&peer).copied().unwrap_or(0)
+    }
+
     /// Whether a round has been answered that the shard may be waiting for.
     pub fn take_news_for(&mut self, shard: usize) -> bool {
         let ([any, to_all], answered) = (&mut self.shards[shard], self.estimate.answered());
@@ -217,8 +238,10 @@ impl Timekeeper {
                 }
                 TimeMessage::Bound(bound) => self.take_upper(peer, bound),
                 TimeMessage::Passed(bound) => self.take_passed(peer, bound),
+                TimeMessage::Answer(answer) if answer.question.round > self.round => {}
                 TimeMessage::Answer(answer) => {
-                    if self.peers.contains(&peer) && answer.question.round <= self.round {
+                    self.answered_by.insert(peer, answer.question.round);
+                    if self.peers.contains(&peer) {
                         self.readings.latest.insert(peer, Reading::new(answer, now));
                     }
                 }

@@ -4,6 +4,7 @@ mod backlogs;
 mod deferring;
 mod images;
 mod kept_times;
+mod redirects;
 mod waiting;
 
 use braidstream_log::run::{Entry, Footer, RunWriter, Stack};

@@ -39,7 +39,9 @@ impl Timekeeper {
             };
             if let Some(chosen) = self.choose(replicator.time_sources(), has_copy) {
                 let question = self.begin_round(read_clocks);
-                chosen.iter().for_each(|it| replicator.ask_time_of(it.peer, question));
+                let peers =
+                    chosen.iter().map(|it| it.peer).chain(std::mem::take(&mut self.wanted_of));
+                peers.for_each(|peer| replicator.ask_time_of(peer, question));
                 let longest = chosen.iter().map(|it| it.round_trip).max().unwrap_or(0);
                 let timeout = 2 * longest + TIMEOUT_MARGIN;
                 return self.schedule.note_asked_few(self.round, self.asked_at, timeout);
@@ -48,6 +50,7 @@ impl Timekeeper {
         }
         if self.schedule.due_to_all() <= now {
             replicator.ask_time(self.begin_round(read_clocks));
+            self.wanted_of.clear();
             self.schedule.note_asked_all(self.round, self.asked_at);
             // Old answers must be dropped even if no new one comes.
             if self.reviewed_at + self.schedule.routine_pause() <= now || self.majority() == 1 {
