@@ -94,3 +94,26 @@ A model ran these, in release builds. None lost a write. Both failures are about
 The altered build gave the simulator's copies a standing, and had every corruption cut a checkpoint file short. Loads then kept [the layers beneath a bad one](gaps-in-runs.md#layers-without-a-run) 8 times, and took an image from the outlines 228 times. No check of the data failed.
 
 An earlier search of the clock seeds had one failure of a disk check. Its seed was not noted, and these did not show it again.
+
+## The last fixes
+
+A model that wrote none of them tried four late fixes on real processes, with a debug build of `b8e49661`. It saw no loss and no wrong answer.
+
+| Fix | Trial | Result |
+|---|---|---|
+| [Redirections](pipeline-order.md#a-link-is-no-proof) | The three scripts that had shown reorderings | All exit with 0, and on 0.7.0 with 1. ioredis reordered none of 213,296 pipelines in 24 kills, 24 pauses and 24 drains. |
+| | New connections to a wrong node, of three or seven, or beside nodes of 0.7.0 | Medians of 0.3 to 2 ms, idle or beside a dead or paused node. The slowest took 114 ms, just after a start. A request for the paused node's key waited up to 0.9 s, and went to its successor. |
+| [Outlines](gaps-in-runs.md#layers-without-a-run) | 23 starts of an only copy with spoiled checkpoints, after writes and deletions | Each of 400 keys was right or refused. With the bytes put back, all were right. We did not establish that any damage hit carried entries. |
+| | Two rolling upgrades from 0.7.0, each with two nodes taken back in turn | Every key was right and all copies were equal after each of 20 restarts, 5 of them with spoiled checkpoints. |
+| `vouch` | 8 true ones after a kill or reboot of all, one with a refilled disk, and 2 for an old disk | The true ones served every write. The false ones failed, and nothing was served until the third node returned with all of it. |
+
+**A script that [keeps its time](bugs/x24-draw-by-time.md) can slow its partition.** Connections sent scripts with replies of 15 MiB ten times a second, read nothing, and connected again when they were closed. Another client sent `INCR` to that partition, with pauses of 5 ms, for 8 s.
+
+| Connections | Scripts read `TIME` | Its answers | The slowest | On 0.7.0 |
+|---|---|---|---|---|
+| 20 | No | 1,133 | 0.31 s | 1,029 and 0.07 s |
+| 20 | Yes | 270 | 0.55 s | 1,097 and 0.05 s |
+| 60 | No | 1,182 | 0.05 s | 955 and 0.05 s |
+| 60 | Yes | 66 | 0.60 s | 902 and 0.05 s |
+
+These are single runs on one node. None gave an error. One such connection delayed nobody. Beside floods of 1 MiB writes, the slowest answer took 0.4 to 0.7 s, and on 0.7.0 0.3 to 0.6 s.

@@ -188,6 +188,16 @@ With these, the chaos tests passed, and so did the first 7,000 seeds but 4544, w
 - The simulator's seeds do other work: about a third use collections, a quarter deltas, and half distrust the boot record. So a seed's number in an older entry no longer replays its story.
 - Expected failures were renamed from `known bug:` to `quirk:` or `known limit:`. They assert the same, and still run.
 
+### The last changes
+
+Another model, which wrote none of them, read these.
+
+| Change | Verdict |
+|---|---|
+| The ledger's tests of a spoiled start remove the outlines first (`ab7cfa9c`) | As strict. With an outline the start meets no damage, so the old wait for the operator would be wrong. The assertions are the same, a twin keeps the outlines, and all six pass. None of them has an image too large for an outline. |
+| `it_keeps_its_time_while_it_waits_for_memory` must pass (`cd7e9f9f`) | Stricter, with the same assertion. |
+| The tests of redirections (`b8e49661`) | Only additions. One call and one mutation follow a changed signature and a new name. The test of a dying target sets `retryDelayOnFailover: 0`, so no test shows ioredis's defaults failing there. |
+
 ### Still open
 
 - The old test of a second `found` with no password was right, and its replacement had a password. It is back, as the expected failure `emptied_founders_with_no_password_are_not_founded_again`.
