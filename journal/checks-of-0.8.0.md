@@ -117,3 +117,14 @@ A model that wrote none of them tried four late fixes on real processes, with a 
 | 60 | Yes | 66 | 0.60 s | 902 and 0.05 s |
 
 These are single runs on one node. None gave an error. One such connection delayed nobody. Beside floods of 1 MiB writes, the slowest answer took 0.4 to 0.7 s, and on 0.7.0 0.3 to 0.6 s.
+
+## Mutations
+
+On `3f7c596e` we ran each of the 190 mutations that name a test, one at a time, at optimisation level 1. 188 behaved as expected, among them all 45 new ones. Two old ones went unnoticed, in code that has not changed since 0.7.0:
+
+| Mutation | What we saw |
+|---|---|
+| S7, a far link has the snapshot window of a near one | The scenario's refill ends at 3,830 ms in place of 3,790, and its bound is 4,200. It no longer depends on that window. |
+| F5, a change leaves a sole voter | Not traced. |
+
+Of the 215 others, we ran 11 on `b8e49661`, and a simulator noticed each within 600 seeds. The rest were not run.

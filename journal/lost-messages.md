@@ -67,3 +67,17 @@ The longest from a missed message to the close was 0.9 s, or the length of the s
 ## Tests
 
 `tests/events/losses.rs` on real nodes, `seats/tests/lost_messages.rs`, and those in `crates/control/src/broadcasts/incoming.rs`.
+
+## Events in a quick move
+
+`holds_that_lapse_while_partitions_move_are_each_told_once` failed once in CI, having heard 37,540 of 44,740 events. We first guessed that a subscriber was closed for a change that had never been logged.
+
+It was closed for a real loss, which 0.7.0's code has too. A copy gathers committed changes for up to 50 ms before it applies them, and tells of its events only then. If a move deleted the copy within that time, it never did.
+A deleted copy now applies what it has committed first.
+
+| Gathering | Before: runs that dropped a table with untold events | After |
+|---|---|---|
+| 50 ms, on crowded cores | 2 of about 140 | Not run as often |
+| 1 s, to make it likely | 2 of 4 | None of over 50 |
+
+A copy that leaves before it has heard of its last commit still closes its subscribers.

@@ -151,6 +151,8 @@ impl<S: State> Replicator<S> {
             return;
         }
         self.go_idle(partition, EndReason::NotAHolder);
+        // A state may act on applying the changes that it made, as by telling subscribers of them.
+        self.apply(partition);
         self.journal.append(partition, &Entry::Delete);
         self.have_proofs_changed = true;
         let copy = &mut self.copies[usize::from(partition)];

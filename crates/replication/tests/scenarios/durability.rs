@@ -1,9 +1,11 @@
 //! A committed write is on a majority, survives a crash and is never rolled back.
 
-use braidstream_replication::journal::{self, Replay};
-use braidstream_replication::{Admission, Outcome, StoredCopy};
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::harness::{Cluster, Message};
+use braidstream_replication::journal::{self, Replay};
+use braidstream_replication::{Admission, Outcome, Settings, StoredCopy};
+
+use crate::harness::{Cluster, Message, small_settings};
 
 #[test]
 fn a_copy_built_from_a_snapshot_keeps_its_rank_through_a_restart() {
@@ -290,4 +292,16 @@ fn a_copy_that_was_deleted_writes_no_delta_on_its_old_image() {
     cluster.edit(0, |entry| entry.copies[2] = 3);
     cluster.run(50);
     assert_eq!(cluster.on(2).checkpointed(0), None);
+}
+
+#[test]
+fn a_copy_applies_what_it_has_committed_before_it_is_deleted() {
+    let mut cluster = Cluster::with_settings(1, Settings { apply_delay: 1000, ..small_settings() });
+    let last_change = cluster.on(2).state(0).last_change.clone();
+    let seqno = cluster.commit(0, "seat=ada");
+    cluster.run_until(|it| it.on(2).commit(0) == seqno);
+    assert!(last_change.load(Relaxed) < seqno, "it is still gathering");
+    cluster.edit(0, |entry| entry.copies[2] = 3);
+    cluster.run(50);
+    assert_eq!(last_change.load(Relaxed), seqno);
 }

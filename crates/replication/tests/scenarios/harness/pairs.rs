@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use braidstream_replication::codec::{Reader, put_varint};
 use braidstream_replication::{DiskQueue, Malformed, Millis, Seqno, Snapshot, State};
@@ -16,6 +18,8 @@ pub struct Pairs {
     /// An empty value is a tombstone.
     items: BTreeMap<String, (Seqno, String)>,
     applied: Seqno,
+    /// The last seqno that `apply` was given. A test can keep it when the state is deleted.
+    pub last_change: Arc<AtomicU64>,
     purged: Seqno,
     pub refuses_chunks: bool,
     /// What it says that it takes. With 0, its snapshots come with no offer.
@@ -86,6 +90,7 @@ impl State for Pairs {
     fn apply(&mut self, seqno: Seqno, change: &[u8]) {
         assert!(seqno > self.applied, "{seqno} is applied after {}", self.applied);
         self.put(seqno, change).unwrap();
+        self.last_change.store(seqno, Relaxed);
     }
 
     fn disk_queue(&self) -> Option<Box<dyn DiskQueue>> {
