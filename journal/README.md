@@ -61,6 +61,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [who-counts](who-counts.md) | Which members count, and where a new process gets its time |
 | Speed | [speed](speed.md) | One replicator against shards that share nothing, and the thread that was really full |
 | | [whole-sale](whole-sale.md) | The benchmark of long holds on a full store, its roofline, and what to fix first |
+| | [where-the-time-goes](where-the-time-goes.md) | The same on eight servers: each phase, each server, and why the last were last |
 | | [one-pace](one-pace.md) | The roofline, and a pace for nodes that are short of cores, since deleted |
 | | [one-loop](one-loop.md) | One thread for a node with one core, and what makes the tail |
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
