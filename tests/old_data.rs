@@ -207,7 +207,7 @@ fn the_layers_of_0_5_0_become_sorted_runs_through_kills() {
     let folder = rig.cluster.data_dir(0);
     let has_run = |file: fs::DirEntry| {
         let is_checkpoint = file.file_name().to_string_lossy().starts_with("checkpoint");
-        is_checkpoint && fs::read(file.path()).unwrap().windows(4).any(|it| it == b"BSR\x04")
+        is_checkpoint && fs::read(file.path()).unwrap().windows(4).any(|it| it == b"BSR\x07")
     };
     let has_runs = || fs::read_dir(&folder).unwrap().any(|file| has_run(file.unwrap()));
     assert!(!has_runs());

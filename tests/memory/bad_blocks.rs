@@ -350,12 +350,12 @@ fn a_bad_sector_with_keys_and_their_index_costs_no_key() {
 
 #[test]
 fn a_bad_footer_costs_no_key() {
-    assert_no_key_is_lost_with("BSR\x04", 2);
+    assert_no_key_is_lost_with("BSR\x07", 2);
 }
 
 #[test]
 fn a_bad_footer_with_a_bad_duplicate_costs_no_key() {
-    assert_no_key_is_lost_with("BSR\x04", 1);
+    assert_no_key_is_lost_with("BSR\x07", 1);
 }
 
 #[test]

@@ -2,12 +2,12 @@
 
 use braidstream_replication::{Malformed, Seqno};
 
-use super::{Block, Entry};
+use super::{Block, DEADLINES, Entries, Entry, split_header};
 
 /// The names get this fraction more at once, or the first would double a large value's buffer.
 const BYTES_PER_SPARE: usize = 64;
 
-/// The entries of one block, in order.
+/// The entries of one block, in order. In a block of [deadlines](super::deadlines) that is not by name.
 #[derive(Default)]
 pub struct DataBlock {
     /// The block as it was encoded, which has the values, and then the names in full.
@@ -39,7 +39,11 @@ impl DataBlock {
     pub fn decode(&mut self, block: &[u8]) -> Result<(), Malformed> {
         let (Self { bytes, entries }, mut buffer) = (self, Vec::new());
         entries.clear();
-        let Block::Data(encoded) = Block::read(block, &mut buffer)? else { return Err(Malformed) };
+        let encoded = match (Block::read(block, &mut buffer)?, split_header(block)) {
+            (Block::Data(entries), _) => entries,
+            (_, Some((DEADLINES, _, body))) => Entries(body.0),
+            _ => return Err(Malformed),
+        };
         bytes.clear();
         bytes.reserve(encoded.0.len() + encoded.0.len() / BYTES_PER_SPARE);
         bytes.extend_from_slice(encoded.0);

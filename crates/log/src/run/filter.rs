@@ -20,6 +20,12 @@ pub fn row_hash(subkey: &[u8], key_hash: u64) -> u64 {
     xxh3_64_with_seed(subkey, key_hash)
 }
 
+/// What a run's [second filter](super::deadlines) holds for a key. The first one's errors say nothing of it.
+#[inline]
+pub(super) fn second_hash(key_hash: u64) -> u64 {
+    avalanche(!key_hash)
+}
+
 /// The default admits everything.
 #[derive(Default)]
 pub(super) struct Filter {

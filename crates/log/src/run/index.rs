@@ -51,6 +51,7 @@ pub(super) struct Index {
     gaps: Vec<usize>,
     net_rows: i64,
     counting_blocks: u32,
+    has_deadlines: bool,
 }
 
 struct Located {
@@ -83,7 +84,8 @@ impl Index {
             let length = u64::from(reader.narrow::<u32>()?) % LONE_ROW;
             self.gaps.extend((length == 0).then_some(self.blocks.len() - 1));
             offset += length;
-            let (_newest, _deadline) = (reader.varint()?, reader.varint()?);
+            let (_newest, deadline) = (reader.varint()?, reader.varint()?);
+            self.has_deadlines |= deadline > 0;
             let (created, removed) = (reader.narrow::<u32>()?, reader.narrow::<u32>()?);
             self.net_rows += i64::from(created) - i64::from(removed);
             self.counting_blocks += u32::from(self.line(self.blocks.len() - 1).0.counts());
@@ -110,12 +112,21 @@ impl Index {
         self.blocks.len()
     }
 
+    /// The section in which the name belongs, if its filter admits the hash.
     #[inline]
-    pub fn admits(&self, name: Name, hash: u64) -> bool {
+    pub fn admitting(&self, name: Name, hash: u64) -> Option<usize> {
         // Most runs have one filter, and then no key is compared.
-        let Some(later) = self.filters.get(1..) else { return false };
+        let later = self.filters.get(1..)?;
         let at = later.partition_point(|&(first, _)| self.name(&self.blocks[first]).0 <= name);
-        self.filters[at].1.admits(hash)
+        self.filters[at].1.admits(hash).then_some(at)
+    }
+
+    pub fn section_count(&self) -> usize {
+        self.filters.len()
+    }
+
+    pub fn has_deadlines(&self) -> bool {
+        self.has_deadlines
     }
 
     pub fn has_gaps(&self) -> bool {

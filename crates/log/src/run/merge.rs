@@ -232,11 +232,15 @@ impl MergedRun {
     /// `runs` are newest first.
     pub fn new(runs: &[Arc<Run>], below: &[Arc<Run>]) -> Self {
         let footer = Footer { since: runs[runs.len() - 1].footer().since, ..runs[0].footer() };
-        Self::of(Merge::new(runs, 0), footer, below)
+        let mut merged = Self::of(Merge::new(runs, 0), footer, below);
+        runs[0].state().inspect(|state| merged.writer.set_state(state));
+        merged
     }
 
     pub fn of(merge: Merge, footer: Footer, below: &[Arc<Run>]) -> Self {
-        Self { merge, below: below.to_vec(), purged: footer.purged, writer: RunWriter::new(footer) }
+        let mut writer = RunWriter::new(footer);
+        writer.lay_over(below);
+        Self { merge, below: below.to_vec(), purged: footer.purged, writer }
     }
 
     /// Deals with one entry. Returns whether any is left.

@@ -10,9 +10,11 @@ use std::{fmt, io};
 use braidstream_replication::{Malformed, Seqno};
 use parking_lot::Mutex;
 
+use super::deadlines::{Directory, listed_value_bytes};
+use super::footer::{Layout, Section};
 use super::index::Index;
 use super::salvage::salvage;
-use super::{DataBlock, Footer, Line, SizeOf};
+use super::{DataBlock, DueBlock, Entry, Footer, Line, SizeOf, split_header};
 use crate::files::{Files, is_damage};
 use crate::layer::{Layer, RUN_BLOCK_OVERHEAD_BYTES, Records, is_intact_run_block};
 use crate::outline::{MAX_ENTRIES_BYTES, Outline};
@@ -25,6 +27,9 @@ pub struct BadBlock;
 /// Its file is neither reused nor removed while it lives.
 pub struct Run {
     index: Index,
+    /// `None` if it is from before format 6, or the start could not read all of that or of the index.
+    directory: Option<Directory>,
+    state: Option<Vec<u8>>,
     id: u64,
     footer: Footer,
     tombstone_bytes: u64,
@@ -66,36 +71,59 @@ impl Run {
         salvages: bool,
     ) -> io::Result<Arc<Self>> {
         let footer_block = read_footer(files, layer, outline.map(|it| it.footer))?;
-        let (footer, index_blocks, _) = Footer::read(&footer_block).map_err(invalid)?;
+        let Layout { footer, sections, state, lists_deadlines, .. } =
+            Layout::read(&footer_block).map_err(invalid)?;
         let (start, mut buffer) = (layer.run_offset(), Vec::new());
+        let mut read = |part: &Range<u64>| match read_block(
+            files,
+            layer.file,
+            start + part.start..start + part.end,
+            &mut buffer,
+        ) {
+            Err(error) if salvages && is_damage(&error) => Ok(None),
+            block => block.map(|block| Some(block.to_vec())),
+        };
         let (mut index, mut data_at, mut has_lost_index) = (Index::default(), 0, false);
-        for [offset, length] in index_blocks {
-            let part = start + offset..start + offset + length;
-            match read_block(files, layer.file, part, &mut buffer) {
-                Err(error) if salvages && is_damage(&error) => {
-                    match outline.and_then(|it| it.index) {
-                        Some(block) => index.push(block, data_at..offset).map_err(invalid)?,
-                        None => salvage((files, layer), footer, data_at..offset, &mut index)?,
-                    }
-                    has_lost_index = true;
-                }
-                block => index.push(block?, data_at..offset).map_err(invalid)?,
+        let mut directory = lists_deadlines.then(Directory::default);
+        for (number, Section { index: place, directory: last }) in sections.iter().enumerate() {
+            let (block, data) = (read(place)?, data_at..place.start);
+            match block.as_deref().or_else(|| outline?.index) {
+                Some(block) => index.push(block, data).map_err(invalid)?,
+                None => salvage((files, layer), footer, data, &mut index)?,
             }
-            data_at = offset + length;
+            has_lost_index |= block.is_none();
+            if let Some((last, whole)) = last.as_ref().zip(directory.as_mut()) {
+                match read(last)? {
+                    Some(it) => whole.push(&it, number, place.end..last.start).map_err(invalid)?,
+                    None => directory = None,
+                }
+            }
+            data_at = last.as_ref().unwrap_or(place).end;
         }
-        let mut run = Self::new(files, layer, footer_block, index);
+        let state = state.as_ref().map(read).transpose()?.flatten().and_then(|it| state_in(&it));
+        // A list would name keys that the gaps have taken.
+        let directory = directory.filter(|_| !has_lost_index);
+        let mut run = Self::new(files, layer, footer_block, (index, directory, state));
         run.has_lost_index = has_lost_index;
         Ok(Arc::new(run))
     }
 
-    fn new(files: &Arc<Files>, layer: Layer, footer_block: Vec<u8>, mut index: Index) -> Self {
+    fn new(
+        files: &Arc<Files>,
+        layer: Layer,
+        footer_block: Vec<u8>,
+        (mut index, directory, state): (Index, Option<Directory>, Option<Vec<u8>>),
+    ) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         files.pin(layer.file);
         index.shrink_to_fit();
-        let (footer, _, tombstone_bytes) = Footer::read(&footer_block).expect("it was checked");
+        let Layout { footer, tombstone_bytes, .. } =
+            Layout::read(&footer_block).expect("it was checked");
         let (start, id) = (layer.run_offset(), NEXT_ID.fetch_add(1, Relaxed));
         Self {
             index,
+            directory,
+            state,
             id,
             footer,
             tombstone_bytes,
@@ -122,6 +150,11 @@ impl Run {
         self.footer
     }
 
+    /// What the table had beside its keys. `None` if it gave nothing, or the start could not read that.
+    pub fn state(&self) -> Option<&[u8]> {
+        self.state.as_deref()
+    }
+
     /// Without its index.
     pub(crate) fn outline(&self) -> Outline<'_> {
         let entries = self.entries_around.get().map(Vec::as_slice);
@@ -141,7 +174,9 @@ impl Run {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.index.memory_bytes()
+        let directory_bytes = self.directory.as_ref().map_or(0, Directory::memory_bytes);
+        let state_bytes = self.state().map_or(0, <[u8]>::len);
+        size_of::<Self>() + self.index.memory_bytes() + directory_bytes + state_bytes
     }
 
     /// What its entries would take with nothing shared or compressed.
@@ -199,8 +234,44 @@ impl Run {
     /// can then be neither counted nor ranked.
     #[inline]
     pub fn find(&self, key: &[u8], subkey: Option<&[u8]>, hash: u64) -> Option<usize> {
-        let sound = || self.index.admits((key, subkey), hash).then(|| self.seek(key, subkey));
+        let sound = || self.index.admitting((key, subkey), hash).map(|_| self.seek(key, subkey));
         self.index.gap_of(key).or_else(sound)
+    }
+
+    /// Whether it has an entry for the key, if its filters can tell. A no is certain, and a yes is
+    /// wrong for 1 absent key in 2³².
+    #[inline]
+    pub fn has_key(&self, key: &[u8], hash: u64) -> Option<bool> {
+        if self.index.gap_of(key).is_some() {
+            return None;
+        }
+        let Some(section) = self.index.admitting((key, None), hash) else { return Some(false) };
+        self.directory.as_ref()?.admits(section, hash).then_some(true)
+    }
+
+    pub fn has_deadlines(&self) -> bool {
+        self.index.has_deadlines()
+    }
+
+    /// Blocks that have each of its keys with a deadline once. They are those of its
+    /// [list](super::deadlines), which are numbered after the data blocks, or else data blocks.
+    pub fn due_blocks(&self) -> Vec<DueBlock> {
+        let count = self.block_count();
+        let listed = |&(it, _): &(DueBlock, _)| DueBlock { number: count + it.number, ..it };
+        let unlisted = |number| {
+            let Line { earliest_deadline, newest, .. } = self.line(number);
+            Some(DueBlock { number, earliest: earliest_deadline?, latest: u64::MAX, newest })
+        };
+        match &self.directory {
+            Some(directory) => directory.blocks.iter().map(listed).collect(),
+            None => (0..count).filter_map(unlisted).collect(),
+        }
+    }
+
+    /// The length of the value of an entry from one of the [due blocks](Self::due_blocks).
+    #[inline]
+    pub fn value_bytes(&self, entry: &Entry) -> usize {
+        if self.directory.is_some() { listed_value_bytes(entry) } else { entry.value.len() }
     }
 
     /// The last block whose separator is not after this name, or else 0.
@@ -232,19 +303,19 @@ impl Run {
     pub fn read(&self, block: usize) -> Result<Arc<DataBlock>, BadBlock> {
         let (file, part) = (self.layer.file, self.part(block));
         let (mut buffer, mut decoded) = (Vec::new(), DataBlock::default());
-        let files = &self.files;
+        let (files, data_block) = (&self.files, (block < self.block_count()).then_some(block));
         files.cache.get_or_read((file, part.start), || {
             files.block_reads.fetch_add(1, Relaxed);
             read_block(files, file, part, &mut buffer)
                 .and_then(|block| decoded.decode(block).map_err(invalid))
-                .inspect_err(|_| _ = self.failed_lookups.lock().insert(block))
+                .inspect_err(|_| self.failed_lookups.lock().extend(data_block))
                 .map_err(|error| self.fail(error))?;
             decoded.shrink_to_fit();
             Ok(Arc::new(decoded))
         })
     }
 
-    /// The blocks for which [`Self::read`] has failed.
+    /// The data blocks for which [`Self::read`] has failed.
     pub(super) fn failed_lookups(&self) -> BTreeSet<usize> {
         self.failed_lookups.lock().clone()
     }
@@ -283,7 +354,11 @@ impl Run {
 
     /// The part of the file that a block takes.
     fn part(&self, block: usize) -> Range<u64> {
-        let Range { start, end } = self.index.line(block).1;
+        let listed = block.checked_sub(self.block_count()).zip(self.directory.as_ref());
+        let Range { start, end } = match listed {
+            Some((number, directory)) => directory.blocks[number].1.clone(),
+            None => self.index.line(block).1,
+        };
         self.start + start..self.start + end
     }
 }
@@ -332,6 +407,10 @@ fn check_block(bytes: &[u8], file: u64, part: Range<u64>) -> io::Result<&[u8]> {
     }
 }
 
+fn state_in(block: &[u8]) -> Option<Vec<u8>> {
+    split_header(block).filter(|&(kind, ..)| kind == super::STATE).map(|(.., body)| body.0.to_vec())
+}
+
 pub(super) fn invalid(_: Malformed) -> io::Error {
     io::ErrorKind::InvalidData.into()
 }
@@ -340,8 +419,11 @@ pub(super) fn invalid(_: Malformed) -> io::Error {
 #[derive(Default)]
 pub(crate) struct RunOpener {
     index: Index,
+    directory: Directory,
+    state: Option<Vec<u8>>,
     footer: Option<Vec<u8>>,
-    /// The data blocks since the last index block.
+    lists_deadlines: bool,
+    /// The blocks that no index or directory has described yet.
     unindexed: Range<u64>,
     is_malformed: bool,
 }
@@ -353,12 +435,22 @@ impl RunOpener {
 
     fn try_push(&mut self, block: &[u8]) -> Result<(), Malformed> {
         let end = self.unindexed.end + (RUN_BLOCK_OVERHEAD_BYTES + block.len()) as u64;
-        match super::split_header(block).filter(|_| self.footer.is_none()).ok_or(Malformed)?.0 {
-            super::INDEX => {
-                self.index.push(block, std::mem::replace(&mut self.unindexed, end..end))?
+        let before = std::mem::replace(&mut self.unindexed, end..end);
+        match split_header(block).filter(|_| self.footer.is_none()).ok_or(Malformed)?.0 {
+            super::INDEX => self.index.push(block, before)?,
+            super::DIRECTORY => {
+                let section = self.index.section_count().checked_sub(1).ok_or(Malformed)?;
+                self.directory.push(block, section, before)?;
             }
-            super::FOOTER => self.footer = Footer::read(block).map(|_| Some(block.to_vec()))?,
-            _ => self.unindexed.end = end,
+            super::DATA | super::COMPRESSED_DATA | super::DEADLINES => {
+                self.unindexed.start = before.start;
+            }
+            _ if !before.is_empty() => return Err(Malformed),
+            super::STATE => self.state = state_in(block),
+            _ => {
+                self.lists_deadlines = Layout::read(block)?.lists_deadlines;
+                self.footer = Some(block.to_vec());
+            }
         }
         Ok(())
     }
@@ -370,7 +462,8 @@ impl RunOpener {
     /// `None` unless the run is complete. It cannot be read until its layer is on disk.
     pub fn finish(self, files: &Arc<Files>, layer: Layer) -> Option<Arc<Run>> {
         let is_complete = self.is_complete();
-        Some(Run::new(files, layer, self.footer.filter(|_| is_complete)?, self.index).into())
+        let parts = (self.index, self.lists_deadlines.then_some(self.directory), self.state);
+        Some(Run::new(files, layer, self.footer.filter(|_| is_complete)?, parts).into())
     }
 }
 

@@ -32,6 +32,11 @@ impl Stack {
         self.whole_bytes
     }
 
+    /// The table's state at the newest run. An older run's would be out of date.
+    pub fn state(&self) -> Option<&[u8]> {
+        self.runs.first()?.state()
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.runs.iter().any(|run| run.is_damaged())
     }

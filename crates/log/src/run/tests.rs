@@ -97,7 +97,14 @@ fn the_footer_index_and_filter_lead_to_every_entry() {
     let indexes = blocks.iter().filter(|block| matches!(split_header(block), Some((INDEX, ..))));
     assert_eq!(indexes.count(), 3);
     let data_blocks = blocks.iter().filter(|block| is_data(block)).count();
-    assert_eq!(blocks.len(), data_blocks + 3 + 1, "there is one footer, and nothing else");
+    let listed =
+        (0..ENTRIES).filter(|&it| with_entry(it, |entry| entry.deadline.is_some())).count();
+    let others = listed.div_ceil(MAX_LISTED_PER_BLOCK) + 2;
+    assert_eq!(
+        blocks.len(),
+        data_blocks + 3 + others,
+        "there are a list, its directory and a footer"
+    );
     let run = Stack::default().with_run(blocks).runs()[0].clone();
     assert_eq!(run.block_count(), data_blocks);
     let (mut number, mut rows) = (0, 0);
@@ -187,4 +194,87 @@ fn long_members_stay_out_of_the_index() {
 fn members_that_share_their_first_megabyte_stay_out_of_the_index() {
     let (memory, _) = cost_of_rows(b"jobs", (0..40).map(|it| member(1 << 20, it, 0)));
     assert!(memory < 0.04, "known bug: the index takes {memory} of the data");
+}
+
+fn hold(key: &[u8], deadline: u64) -> Entry<'_> {
+    let (subkey, deadline) = (None, Some(deadline));
+    Entry { key, subkey, seqno: 1, deadline, kind: 1, value: &[7; 300], existed: false }
+}
+
+/// The same run, as a start finds it and as its writer leaves it.
+fn opened_both_ways(blocks: Vec<Vec<u8>>) -> [std::sync::Arc<Run>; 2] {
+    let mut opener = RunOpener::default();
+    blocks.iter().for_each(|block| opener.push(block));
+    let read = Stack::default().with_run(blocks).runs()[0].clone();
+    [opener.finish(&read.files, read.layer).unwrap(), read]
+}
+
+#[test]
+fn the_list_has_every_deadline_once_and_few_blocks_are_partly_due() {
+    const HOLDS: u64 = 150_000;
+    let deadline = |number: u64| number * 7_919 % HOLDS;
+    let push = |run: &mut RunWriter| {
+        (0..HOLDS).for_each(|it| run.push(&hold(&it.to_be_bytes(), deadline(it))));
+    };
+    for run in opened_both_ways(blocks(Footer::default(), push)) {
+        let (due_blocks, mut found) = (run.due_blocks(), Vec::new());
+        for due in &due_blocks {
+            let block = run.read(due.number).unwrap();
+            for entry in (0..block.len()).map(|at| block.entry(at)) {
+                let number = u64::from_be_bytes(entry.key.try_into().unwrap());
+                assert_eq!(
+                    (entry.deadline, run.value_bytes(&entry)),
+                    (Some(deadline(number)), 300)
+                );
+                assert!((due.earliest..=due.latest).contains(&deadline(number)) && due.newest == 1);
+                found.push(number);
+            }
+        }
+        found.sort_unstable();
+        assert!(found.into_iter().eq(0..HOLDS));
+        let partly_due = due_blocks.iter().filter(|it| (it.earliest..it.latest).contains(&70_000));
+        assert!((2..=3).contains(&partly_due.count()) && due_blocks.len() < 1_200);
+    }
+}
+
+#[test]
+fn the_filters_tell_a_replaced_hold_from_a_false_positive() {
+    const HOLDS: u64 = 600_000;
+    let keys = || (0..HOLDS).map(|number| (number % 10 == 0, number.to_be_bytes()));
+    let holds = blocks(Footer { seqno: 1, ..Footer::default() }, |run| {
+        keys().for_each(|(_, key)| run.push(&Entry { value: b"", ..hold(&key, 5) }));
+    });
+    let below = Stack::default().with_run(holds);
+    let sales = blocks(Footer { since: 1, seqno: 2, ..Footer::default() }, |run| {
+        run.lay_over(below.runs());
+        for (_, key) in keys().filter(|&(is_sold, _)| is_sold) {
+            run.push(&Entry { seqno: 2, deadline: None, value: b"", ..hold(&key, 0) });
+        }
+    });
+    for run in opened_both_ways(sales) {
+        let mut unsure = 0;
+        for (is_sold, key) in keys() {
+            match run.has_key(&key, key_hash(&key, 0)) {
+                None if !is_sold => unsure += 1,
+                answer => assert_eq!(answer, Some(is_sold)),
+            }
+        }
+        assert!((1..30).contains(&unsure), "{unsure}");
+    }
+}
+
+#[test]
+fn only_the_newest_runs_state_counts() {
+    let with_run = |stack: Stack, (seqno, state): (u64, Option<&[u8]>)| {
+        let blocks = blocks(Footer { since: seqno - 1, seqno, ..Footer::default() }, |run| {
+            state.inspect(|state| run.set_state(state));
+        });
+        assert!(opened_both_ways(blocks.clone()).iter().all(|run| run.state() == state));
+        stack.with_run(blocks)
+    };
+    let states = [Some(&b"old"[..]), Some(b"new")];
+    let stack = (1..).zip(states).fold(Stack::default(), with_run);
+    assert_eq!([stack.state(), stack.merged(0..2).state()], [states[1]; 2]);
+    let stack = with_run(stack, (3, None));
+    assert_eq!([stack.state(), stack.merged(0..3).state()], [None; 2]);
 }

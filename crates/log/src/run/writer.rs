@@ -2,20 +2,24 @@
 
 use std::collections::VecDeque;
 use std::mem::take;
+use std::ops::Range;
+use std::sync::Arc;
 
 use braidstream_replication::Seqno;
 use braidstream_replication::codec::{put_bytes, put_varint};
 
 use super::data::Encoder;
+use super::deadlines::DeadlineWriter;
 use super::filter::Filter;
+use super::footer::{Layout, Section};
 use super::index::LONE_ROW;
-use super::{DATA, Entry, FOOTER, Footer, INDEX, MAGIC, key_hash, row_hash};
+use super::{DATA, Entry, Footer, INDEX, MAGIC, Run, STATE, key_hash, row_hash};
 use crate::layer::RUN_BLOCK_OVERHEAD_BYTES;
 
 /// A data block ends with the entry that takes it to this size...
-const BLOCK_BYTES: usize = 4 << 10;
+pub(super) const BLOCK_BYTES: usize = 4 << 10;
 /// ...or to this size once it is loaded.
-const LOADED_BLOCK_BYTES: usize = 64 << 10;
+pub(super) const LOADED_BLOCK_BYTES: usize = 64 << 10;
 /// Each block's separator stays in memory. So before a long one, a block goes on until it has this many
 /// times as much once loaded...
 const BLOCK_PER_SEPARATOR: usize = 32;
@@ -28,14 +32,13 @@ const INDEX_BYTES: usize = 256 << 10;
 const FILTER_BYTES_PER_ENTRY: usize = 2;
 
 pub struct RunWriter {
-    footer: Footer,
+    layout: Layout,
     encoder: Encoder,
     /// What the current data block takes once loaded. `None` between blocks.
     loaded_bytes: Option<usize>,
     index: IndexWriter,
-    /// The offset and length of each index block.
-    index_blocks: Vec<[u64; 2]>,
-    tombstone_bytes: usize,
+    deadlines: DeadlineWriter,
+    state: Option<Vec<u8>>,
     output: Output,
 }
 
@@ -60,7 +63,7 @@ struct Summary {
 }
 
 #[derive(Default)]
-struct Output {
+pub(super) struct Output {
     blocks: VecDeque<Vec<u8>>,
     /// What all the blocks so far take in a file.
     length: u64,
@@ -68,9 +71,22 @@ struct Output {
 
 impl RunWriter {
     pub fn new(footer: Footer) -> Self {
-        let (encoder, loaded_bytes, index_blocks, tombstone_bytes, output) = Default::default();
-        let index = IndexWriter::new(footer.seed);
-        Self { footer, encoder, loaded_bytes, index, index_blocks, tombstone_bytes, output }
+        let (encoder, loaded_bytes, deadlines, state, output) = Default::default();
+        let (layout, index) =
+            (Layout { footer, ..Layout::default() }, IndexWriter::new(footer.seed));
+        Self { layout, encoder, loaded_bytes, index, deadlines, state, output }
+    }
+
+    /// Names the runs that it will lie on. Without them, expiry must look up each key that it replaces there.
+    pub fn lay_over(&mut self, below: &[Arc<Run>]) {
+        let seed = self.layout.footer.seed;
+        let wanted = below.iter().filter(|run| run.has_deadlines() && run.footer().seed == seed);
+        self.deadlines.below = wanted.cloned().collect();
+    }
+
+    /// What the table has beside its keys, for [`Run::state`].
+    pub fn set_state(&mut self, state: &[u8]) {
+        self.state = Some(block(STATE, 0, state));
     }
 
     /// Entries must come in order, and a row only after its key's own entry.
@@ -78,8 +94,8 @@ impl RunWriter {
     pub fn push(&mut self, entry: &Entry) {
         if self.ends_block_before(entry) {
             self.end_block();
-            if self.index.is_full() {
-                self.put_index();
+            if self.index.is_full() || self.deadlines.is_full() {
+                self.end_section(false);
             }
         }
         let is_lone_row = entry.value.len() >= BLOCK_BYTES
@@ -95,9 +111,13 @@ impl RunWriter {
         let start = self.encoder.bytes.len();
         self.encoder.push(entry);
         if entry.kind == 0 {
-            self.tombstone_bytes += self.encoder.bytes.len() - start + FILTER_BYTES_PER_ENTRY;
+            let bytes = self.encoder.bytes.len() - start + FILTER_BYTES_PER_ENTRY;
+            self.layout.tombstone_bytes += bytes as u64;
         }
         self.index.add(entry, is_lone_row);
+        if entry.subkey.is_none() {
+            self.deadlines.add(entry, self.index.key_hash);
+        }
     }
 
     #[inline]
@@ -115,25 +135,18 @@ impl RunWriter {
     }
 
     pub(super) fn set_key_count(&mut self, count: u64) {
-        self.footer.key_count = count;
+        self.layout.footer.key_count = count;
     }
 
     /// Adds the last blocks. No entry may follow.
     pub fn finish(&mut self) {
         self.end_block();
         if !self.index.lines.is_empty() {
-            self.put_index();
+            self.end_section(true);
         }
-        let (Footer { since, seqno, purged, key_count, seed, table_id }, mut body) =
-            (self.footer, Vec::new());
-        // No index block is empty, so this cannot be taken for one.
-        let tombstones = (self.tombstone_bytes > 0).then_some([self.tombstone_bytes as u64, 0]);
-        let pairs = self.index_blocks.iter().chain(&tombstones).flatten();
-        for &number in [since, seqno, purged, key_count, seed].iter().chain(pairs) {
-            put_varint(&mut body, number);
-        }
-        put_varint(&mut body, table_id);
-        self.output.put(block(FOOTER, 0, &body));
+        self.deadlines = DeadlineWriter::default();
+        self.layout.state = self.state.take().map(|state| self.output.put(state));
+        self.output.put(self.layout.to_block());
     }
 
     /// The next block that is complete.
@@ -149,11 +162,14 @@ impl RunWriter {
 
     fn end_block(&mut self) {
         let Some(loaded_bytes) = self.loaded_bytes.take() else { return };
-        self.index.end_block(self.output.put(block(DATA, loaded_bytes, &self.encoder.bytes)));
+        let part = self.output.put(block(DATA, loaded_bytes, &self.encoder.bytes));
+        self.index.end_block(part.end - part.start);
     }
 
-    fn put_index(&mut self) {
-        self.index_blocks.push([self.output.length, self.output.put(self.index.take_block())]);
+    fn end_section(&mut self, is_last: bool) {
+        let index = self.output.put(self.index.take_block());
+        let directory = self.deadlines.end_section(&mut self.output, is_last);
+        self.layout.sections.push(Section { index, directory });
     }
 }
 
@@ -232,11 +248,11 @@ pub(super) fn block(kind: u8, loaded_bytes: usize, body: &[u8]) -> Vec<u8> {
 }
 
 impl Output {
-    /// Returns what the block takes in a file.
-    fn put(&mut self, block: Vec<u8>) -> u64 {
-        let length = (RUN_BLOCK_OVERHEAD_BYTES + block.len()) as u64;
+    /// Returns the part of the run that the block takes.
+    pub fn put(&mut self, block: Vec<u8>) -> Range<u64> {
+        let start = self.length;
+        self.length += (RUN_BLOCK_OVERHEAD_BYTES + block.len()) as u64;
         self.blocks.push_back(block);
-        self.length += length;
-        length
+        start..self.length
     }
 }

@@ -158,7 +158,7 @@ fn no_bad_byte_of_a_layer_costs_its_copy() {
 #[test]
 fn a_bad_sector_at_either_end_of_a_large_run_does_not_cost_its_copy() {
     let stored = with_layer(20_000);
-    for text in [AROUND[0], b"BSR\x04", AROUND[1]] {
+    for text in [AROUND[0], b"BSR\x07", AROUND[1]] {
         assert!(opens_without_sector_of(&stored, text), "{}", text.escape_ascii());
     }
 }

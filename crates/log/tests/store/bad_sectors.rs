@@ -161,7 +161,7 @@ fn spoil(
     random: &mut Xoshiro256PlusPlus,
 ) -> Vec<Vec<Range<usize>>> {
     let spoil_file = |(name, bytes): &(FileName, Vec<u8>)| {
-        let marks = [places(bytes, b"BSR\x03"), places(bytes, b"BSR\x04"), vec![0]].concat();
+        let marks = [places(bytes, b"BSR\x03"), places(bytes, b"BSR\x07"), vec![0]].concat();
         let mut parts = Vec::new();
         for _ in 0..random.random_range(0..8) {
             let anywhere = random.random_range(0..bytes.len());
@@ -309,7 +309,7 @@ fn a_gap_costs_no_key_that_only_an_older_run_has() {
 fn a_run_with_no_outline_opens_without_its_footer_and_the_duplicate() {
     let Stored { disk, files, .. } = store();
     let (name, bytes) = &files[2];
-    disk.edit(*name, |it| it[places(bytes, b"BSR\x04")[0]..].fill(0));
+    disk.edit(*name, |it| it[places(bytes, b"BSR\x07")[0]..].fill(0));
     open(&disk.fork());
     disk.edit(FileName::Manifest, |bytes| bytes.truncate(places(bytes, b"outlines")[0] - 8));
     assert!(start(&disk).copies[0].entries == AROUND, "known bug: the copy counts as empty");
