@@ -4,8 +4,10 @@ use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
 
 use braidstream_log::run::Stack;
-use braidstream_node::{Application, Call, Digest, Eviction, Expired, Reads, UnixMillis, Upcoming};
-use braidstream_replication::{PartitionId, Seqno, State};
+use braidstream_node::{
+    Application, Call, ClusterVersion, Digest, Eviction, Expired, Reads, UnixMillis, Upcoming,
+};
+use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
 use crate::commands::{Executor, for_each_key};
 use crate::pubsub::key_events::{Event, KeyEvents};
@@ -66,6 +68,15 @@ impl braidstream_node::Table for Table {
     type Snapshot = TableSnapshot;
     type Workspace = (Executor, Scratch);
     const READS_RUNS: bool = true;
+    const MAX_CHANGE_BYTES: usize = MAX_RECORD_BYTES;
+
+    fn follow_cluster_version(&mut self, version: ClusterVersion) {
+        Table::follow_cluster_version(self, version);
+    }
+
+    fn put_change_for_observer(change: &[u8], out: &mut Vec<u8>) {
+        <Self as State>::put_change_for_observer(change, out);
+    }
 
     #[inline]
     fn is_valid_change(change: &[u8]) -> bool {
@@ -162,6 +173,10 @@ impl braidstream_node::Table for Table {
 
     fn snapshot(&self, since: Seqno) -> io::Result<TableSnapshot> {
         Ok(State::snapshot(self, since))
+    }
+
+    fn snapshot_for_observer(&self, since: Seqno) -> io::Result<TableSnapshot> {
+        Ok(State::snapshot(self, since).for_observer())
     }
 
     fn image(

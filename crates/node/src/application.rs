@@ -4,9 +4,9 @@
 use std::io;
 
 use braidstream_log::run::{Entry, Outgoing, Stack};
-use braidstream_replication::{PartitionId, Seqno, Snapshot};
+use braidstream_replication::{MAX_CHANGE_BYTES, PartitionId, Seqno, Snapshot};
 
-use crate::{Moment, Reads, Request, UnixMillis};
+use crate::{ClusterVersion, Moment, Reads, Request, UnixMillis};
 
 pub trait Application: Send + Sync + 'static {
     type Table: Table;
@@ -38,7 +38,21 @@ pub trait Table: Sized + Send + 'static {
     /// [evict](Self::evict) what they hold. The disk then bounds the data, in place of memory.
     const READS_RUNS: bool = false;
 
-    /// Whether `apply` can take this change. A peer that sends another loses its stream. This alone
+    /// The longest change. It can be up to [`MAX_RECORD_BYTES`](braidstream_replication::MAX_RECORD_BYTES),
+    /// but nodes before cluster version 3 refuse more than the default.
+    const MAX_CHANGE_BYTES: usize = MAX_CHANGE_BYTES;
+
+    /// Called once, after loading. A table that changes its formats must wait for the version that
+    /// allows it, and give `version` to its successors.
+    fn follow_cluster_version(&mut self, _version: ClusterVersion) {}
+
+    /// Appends a change as an observer gets it. Observers may be older than any node. Like
+    /// `is_valid_change`, it runs on the link thread.
+    fn put_change_for_observer(change: &[u8], out: &mut Vec<u8>) {
+        out.extend_from_slice(change);
+    }
+
+    /// Whether `apply` can take this change. A peer that sends another loses its stream. It
     /// runs on the link thread, so it must be no more than one pass over the bytes.
     fn is_valid_change(change: &[u8]) -> bool;
 
@@ -93,6 +107,11 @@ pub trait Table: Sized + Send + 'static {
 
     /// Freezes what was applied after `since`. Freezing everything is always right.
     fn snapshot(&self, since: Seqno) -> io::Result<Self::Snapshot>;
+
+    /// Like [`snapshot`](Self::snapshot), in a form that an observer of any release can read.
+    fn snapshot_for_observer(&self, since: Seqno) -> io::Result<Self::Snapshot> {
+        self.snapshot(since)
+    }
 
     /// Like [`snapshot`](Self::snapshot), but for a checkpoint, whose chunks only this node's next
     /// start absorbs. They may be the blocks of a [sorted run](braidstream_log::run), whose filters

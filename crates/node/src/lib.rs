@@ -14,6 +14,7 @@
 mod application;
 mod arrival;
 mod chains;
+mod cluster_version;
 mod disk_queue;
 mod frozen;
 mod gates;
@@ -47,6 +48,7 @@ pub use application::{
     Application, Call, Digest, Eviction, Expired, Table, TableSnapshot, Upcoming,
 };
 pub use chains::{Chain, Chains};
+pub use cluster_version::ClusterVersion;
 pub use memory::resident_ceiling;
 pub use messages::{Results, Tasks, Usage};
 pub use node::{Counters, Host, Input, Node};

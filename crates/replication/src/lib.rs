@@ -56,4 +56,6 @@ pub use replicator::{
 };
 pub use restore::{CopyImage, StoredCopy};
 pub use settings::{Identity, Settings};
-pub use state::{MAX_CHANGE_BYTES, SNAPSHOT_CHUNK_BYTES, Snapshot, State};
+pub use state::{
+    MAX_CHANGE_BYTES, MAX_NOTE_BYTES, MAX_RECORD_BYTES, SNAPSHOT_CHUNK_BYTES, Snapshot, State,
+};

@@ -7,6 +7,7 @@ use crate::link::Link;
 use crate::log::Log;
 use crate::overflow::Overflow;
 use crate::prefetch::prefetch_before;
+use crate::record::for_observer;
 use crate::sending::SendingSnapshot;
 use crate::tail::Tail;
 use crate::throttle::{Throttle, Totals};
@@ -270,6 +271,8 @@ impl<T: Snapshot> Outbound<T> {
             }
         };
         self.overflow.take_if(|overflow| overflow.is_empty());
+        let converted = (self.peer >= FIRST_OBSERVER_ID).then(|| for_observer::<S>(records));
+        let records = converted.as_deref().unwrap_or(records);
         let changes = Data::Changes { after, commit, records };
         let bytes = put_data(out, partition, self.id, &changes);
         self.sent = end;

@@ -1,7 +1,7 @@
 //! The three kinds of record in a partition's log, encoded alike in memory, on disk and on the wire.
 
 use crate::codec::{Reader, put_varint};
-use crate::{HistoryId, MAX_CHANGE_BYTES, Malformed, Seqno};
+use crate::{HistoryId, MAX_RECORD_BYTES, Malformed, Seqno, State};
 
 const BRANCH: u64 = 0;
 const ABORT: u64 = 1;
@@ -43,10 +43,27 @@ impl<'a> Record<'a> {
         match reader.varint()? {
             BRANCH => Ok(Self::Branch(HistoryId::read(reader)?)),
             ABORT => Ok(Self::Abort { first: reader.varint()? }),
-            header if header - PREPARE > MAX_CHANGE_BYTES as u64 => Err(Malformed),
+            header if header - PREPARE > MAX_RECORD_BYTES as u64 => Err(Malformed),
             header => Ok(Self::Prepare(reader.take((header - PREPARE) as usize)?)),
         }
     }
+}
+
+/// A run of records, with each change [as an observer gets it](State::put_change_for_observer).
+pub(crate) fn for_observer<S: State>(records: &[u8]) -> Vec<u8> {
+    let (mut reader, mut change) = (Reader(records), Vec::new());
+    let mut out = Vec::with_capacity(records.len());
+    while !reader.is_empty() {
+        match Record::read(&mut reader).expect("the log has whole records") {
+            Record::Prepare(logged) => {
+                change.clear();
+                S::put_change_for_observer(logged, &mut change);
+                Record::Prepare(&change).put(&mut out);
+            }
+            other => other.put(&mut out),
+        }
+    }
+    out
 }
 
 /// The changes in a run of records, with their seqnos.

@@ -2,8 +2,12 @@
 
 use crate::{Changes, DiskQueue, Malformed, Seqno};
 
-/// The largest change that can be proposed.
+/// The largest change that every release takes.
 pub const MAX_CHANGE_BYTES: usize = 16 << 20;
+/// From cluster version 3 on, a change has this much more room, for notes about its effects.
+pub const MAX_NOTE_BYTES: usize = 1 << 20;
+/// The largest change that can be proposed.
+pub const MAX_RECORD_BYTES: usize = MAX_CHANGE_BYTES + MAX_NOTE_BYTES;
 /// The size that a snapshot's chunks should aim for. One may reach [`MAX_CHANGE_BYTES`].
 pub const SNAPSHOT_CHUNK_BYTES: usize = 64 << 10;
 
@@ -20,6 +24,11 @@ pub trait State: Default + Send + 'static {
 
     /// Whether [`State::apply`] can take this change. A peer that sends another loses its stream.
     fn is_valid_change(change: &[u8]) -> bool;
+
+    /// Appends a change as an observer gets it, which must be no longer.
+    fn put_change_for_observer(change: &[u8], out: &mut Vec<u8>) {
+        out.extend_from_slice(change);
+    }
 
     /// Applies a committed change. Seqnos rise, and skip the records that change nothing.
     fn apply(&mut self, seqno: Seqno, change: &[u8]);

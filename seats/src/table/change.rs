@@ -1,4 +1,5 @@
-//! The bytes of a change: its cluster time, then one or more effects, each on a different key.
+//! The bytes of a change: its cluster time, any [notes](super::notes), and then its effects, each on a
+//! different key. It has at least one note or effect.
 //!
 //! The time is 6 bytes, big-endian, of which the top two bits are `11`, or `10` in version 1. A change
 //! of version 0 has none, and starts with a bit of 0. A time of all ones means that the members
@@ -16,12 +17,14 @@
 //! | 7 | what the key held had expired |
 //!
 //! Only version 2 has effects 0 and 7, and says whether each key existed. It did, unless its effect
-//! is 0 or follows a byte of 6.
+//! is 0 or follows a byte of 6. Version 3 is version 2 with notes, which follow a byte of 14.
 
 use arrayvec::ArrayVec;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 use braidstream_replication::{MAX_CHANGE_BYTES, Malformed};
 
+use crate::table::notes::{Note, NoteWriter, Notes, SizeNotes};
+use crate::table::size::key_size;
 use crate::table::{
     Entry, FieldEdits, Fields, MAX_KEY_BYTES, MAX_VALUE_BYTES, RowEdits, UnixMillis, Value,
 };
@@ -37,6 +40,8 @@ const EDIT_ROWS: u8 = 7;
 const KIND_MASK: u8 = 7;
 /// Goes before the tag of an effect on a key that did not exist. No mark has a time, so none clashes.
 const WAS_ABSENT: u8 = DIGEST_MARK;
+/// Goes before the notes. Version 2 takes it for an effect that it does not have.
+const NOTES: u8 = DIGEST_MARK | NEW_EXPIRY;
 const NEW_EXPIRY: u8 = 1 << 3;
 const SAME_EXPIRY: u8 = 2 << 3;
 const LATER_EXPIRY: u8 = 3 << 3;
@@ -138,29 +143,104 @@ pub fn digest_mark(token: u64) -> Vec<u8> {
     change
 }
 
-/// What the effects so far have said, and a later one need not repeat.
-pub struct Encoder<'a> {
+/// Where a change is built.
+#[derive(Default)]
+pub struct ChangeBuffer {
+    bytes: Vec<u8>,
+    notes: NoteWriter,
+}
+
+impl ChangeBuffer {
+    #[inline]
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.notes.clear();
+    }
+
+    /// Call it only if [notes are written](crate::table::Table::writes_notes).
+    pub fn add_note(&mut self, note: Note) {
+        self.notes.push(note);
+    }
+}
+
+/// Writes one change. It remembers what the effects so far have said, and a later one need not repeat.
+pub struct Encoder<'a, 'out> {
+    out: &'out mut ChangeBuffer,
+    writes_notes: bool,
+    /// `None` once an effect's is unknown.
+    growth: Option<i64>,
+    replaces_keys: bool,
     time: UnixMillis,
     key: &'a [u8],
     body: Option<&'a [u8]>,
     expires_at: Option<UnixMillis>,
 }
 
-impl<'a> Encoder<'a> {
+impl<'a, 'out> Encoder<'a, 'out> {
+    /// `out` must have no effect yet.
     #[inline]
-    pub fn new(time: UnixMillis) -> Self {
-        Self { time: time.min(MAX_TIME), key: &[], body: None, expires_at: None }
+    pub fn new(out: &'out mut ChangeBuffer, time: UnixMillis, writes_notes: bool) -> Self {
+        let time = time.min(MAX_TIME);
+        Self {
+            out,
+            writes_notes,
+            growth: Some(0),
+            replaces_keys: false,
+            time,
+            key: &[],
+            body: None,
+            expires_at: None,
+        }
     }
 
-    /// `out` holds this change alone. A change with no effect stays empty.
+    /// It is dropped unless notes are written.
+    #[allow(dead_code, reason = "the search for overdue keys is about to note its progress")]
+    pub fn note(&mut self, note: Note) {
+        if self.writes_notes {
+            self.out.add_note(note);
+        }
+    }
+
+    /// The change, which is empty if it has no effect and no note.
+    #[inline]
+    pub fn finish(self) -> &'out [u8] {
+        let ChangeBuffer { bytes, notes } = self.out;
+        if let Some(growth) = self.growth.filter(|_| self.writes_notes && self.replaces_keys) {
+            notes.push_growth(growth);
+        }
+        if let notes @ [_, ..] = notes.finish() {
+            if bytes.is_empty() {
+                put_header(bytes, self.time);
+            }
+            // The notes are known only now, and go before the effects.
+            let effects_end = bytes.len();
+            bytes.push(NOTES);
+            put_bytes(bytes, notes);
+            let added = bytes.len() - effects_end;
+            bytes[TIME_BYTES..].rotate_right(added);
+        }
+        bytes
+    }
+
+    /// `value_bytes` is the [size](Value::size) of what the key held.
+    #[inline]
+    pub fn delete_overdue(&mut self, key: &'a [u8], value_bytes: Option<usize>) {
+        let growth = value_bytes.map(|bytes| -(key_size(key, bytes) as i64));
+        self.push(Effect::Delete { key }, true, true, growth);
+    }
+
+    /// `growth` is what the effect adds to the size of the data.
     #[inline]
     pub fn push(
         &mut self,
-        out: &mut Vec<u8>,
         effect: Effect<'a>,
         existed: bool,
         had_expired: bool,
+        growth: Option<i64>,
     ) {
+        let ChangeBuffer { bytes: out, notes } = &mut *self.out;
+        self.growth = self.growth.zip(growth).map(|(sum, own)| sum + own);
+        self.replaces_keys |= existed;
         let (mut tag, key, expires_at, body) = match effect {
             Effect::Put { key, entry: Entry { value: Value::String(bytes), expires_at } } => {
                 (if existed { PUT_STRING } else { CREATE_STRING }, key, expires_at, Some(bytes))
@@ -169,6 +249,9 @@ impl<'a> Encoder<'a> {
                 (PUT_HASH, key, entry.expires_at, Some(entry.value.bytes()))
             }
             Effect::EditRows { key, edits, expires_at } => {
+                if self.writes_notes && !notes.push_row_bytes(edits.row_bytes) {
+                    self.growth = None;
+                }
                 (EDIT_ROWS, key, expires_at, Some(edits.bytes))
             }
             Effect::Delete { key } => (DELETE, key, None, None),
@@ -179,15 +262,15 @@ impl<'a> Encoder<'a> {
             Effect::DigestMark { .. } => unreachable!("a mark is a change of its own"),
         };
         if out.is_empty() {
-            let header = (VERSION_2 << TIME_BITS | self.time).to_be_bytes();
-            out.extend_from_slice(&header[8 - TIME_BYTES..]);
+            put_header(out, self.time);
         }
         if !existed && tag != CREATE_STRING {
             out.push(WAS_ABSENT);
         }
         let tag_at = out.len();
         out.push(0);
-        tag |= self.push_key(out, key) | if had_expired { HAD_EXPIRED } else { 0 };
+        let previous_key = std::mem::replace(&mut self.key, key);
+        tag |= put_key(out, key, previous_key) | if had_expired { HAD_EXPIRED } else { 0 };
         if let Some(expires_at) = expires_at {
             if self.expires_at.replace(expires_at) == Some(expires_at) {
                 tag |= SAME_EXPIRY;
@@ -208,19 +291,56 @@ impl<'a> Encoder<'a> {
         }
         out[tag_at] = tag;
     }
+}
 
-    /// Returns the key's bits of the tag.
-    #[inline]
-    fn push_key(&mut self, out: &mut Vec<u8>, key: &'a [u8]) -> u8 {
-        let previous = std::mem::replace(&mut self.key, key);
-        let shared = previous.iter().zip(key).take_while(|(old, new)| old == new).count();
-        if shared < 2 || key.len().max(previous.len()) > MAX_SHARING_KEY_BYTES {
-            put_bytes(out, key);
-            return 0;
+#[inline]
+fn put_header(out: &mut Vec<u8>, time: UnixMillis) {
+    out.extend_from_slice(&(VERSION_2 << TIME_BITS | time).to_be_bytes()[8 - TIME_BYTES..]);
+}
+
+/// Returns the key's bits of the tag.
+#[inline]
+fn put_key(out: &mut Vec<u8>, key: &[u8], previous: &[u8]) -> u8 {
+    let shared = previous.iter().zip(key).take_while(|(old, new)| old == new).count();
+    if shared < 2 || key.len().max(previous.len()) > MAX_SHARING_KEY_BYTES {
+        put_bytes(out, key);
+        return 0;
+    }
+    out.push(shared as u8);
+    put_bytes(out, &key[shared..]);
+    SHARED_PREFIX
+}
+
+/// The notes of a valid change, but for those about sizes.
+#[inline]
+pub fn notes(change: &[u8]) -> Notes<'_> {
+    split_notes(change).map_or_else(|_| Notes::default(), |(notes, _)| notes)
+}
+
+/// A change's notes, and the bytes of its effects.
+#[inline(always)]
+fn split_notes(change: &[u8]) -> Result<(Notes<'_>, &[u8]), Malformed> {
+    let effects = if time_field(change).is_some() { &change[TIME_BYTES..] } else { change };
+    let ([NOTES, rest @ ..], true) = (effects, is_version_2(change)) else {
+        return Ok((Notes::default(), effects));
+    };
+    let mut reader = Reader(rest);
+    match reader.bytes()? {
+        [] => Err(Malformed),
+        notes => Ok((Notes(notes), reader.0)),
+    }
+}
+
+/// Appends a valid change as version 2 has it. One with no effect becomes a digest mark, which
+/// changes no key either.
+pub fn put_without_notes(change: &[u8], out: &mut Vec<u8>) {
+    match split_notes(change) {
+        Ok((Notes([_, ..]), [])) => out.extend(digest_mark(0)),
+        Ok((Notes([_, ..]), effects)) => {
+            out.extend_from_slice(&change[..TIME_BYTES]);
+            out.extend_from_slice(effects);
         }
-        out.push(shared as u8);
-        put_bytes(out, &key[shared..]);
-        SHARED_PREFIX
+        _ => out.extend_from_slice(change),
     }
 }
 
@@ -262,6 +382,15 @@ pub fn decode_change_with_priors(
     change: &[u8],
     visit: impl FnMut(Effect, Prior),
 ) -> Result<(), Malformed> {
+    decode_change_with_growth(change, visit).map(drop)
+}
+
+/// Also returns the change's [growth](SizeNotes::growth), if it has that note.
+#[inline]
+pub(super) fn decode_change_with_growth(
+    change: &[u8],
+    visit: impl FnMut(Effect, Prior),
+) -> Result<Option<i64>, Malformed> {
     decode(change, Some(&mut ArrayVec::new()), visit)
 }
 
@@ -277,11 +406,15 @@ fn decode(
     change: &[u8],
     joined_key: Option<&mut JoinedKey>,
     mut visit: impl FnMut(Effect, Prior),
-) -> Result<(), Malformed> {
-    let time = time_field(change);
+) -> Result<Option<i64>, Malformed> {
+    let (notes, effects) = split_notes(change)?;
+    if effects.is_empty() && notes.0.is_empty() {
+        return Err(Malformed);
+    }
     let mut decoder = Decoder {
-        reader: Reader(if time.is_some() { &change[TIME_BYTES..] } else { change }),
-        time,
+        reader: Reader(effects),
+        sizes: notes.sizes()?,
+        time: time_field(change),
         is_version_2: is_version_2(change),
         whole_key: Some(&[]),
         joined_key,
@@ -290,19 +423,18 @@ fn decode(
         expires_at: None,
         expanded_bytes: 0,
     };
-    loop {
+    while !decoder.reader.is_empty() {
         let (tag, prior) = decoder.read_tag()?;
         visit(decoder.next(tag)?, prior);
-        if decoder.reader.is_empty() {
-            return Ok(());
-        }
     }
+    decoder.sizes.finish()
 }
 
 type JoinedKey = ArrayVec<u8, MAX_SHARING_KEY_BYTES>;
 
 struct Decoder<'a> {
     reader: Reader<'a>,
+    sizes: SizeNotes<'a>,
     time: Option<UnixMillis>,
     is_version_2: bool,
     /// The latest key, unless it is in `joined_key`.
@@ -374,7 +506,8 @@ impl Decoder<'_> {
                 Effect::EditFields { key, edits: FieldEdits::checked(body)?, expires_at }
             }
             EDIT_ROWS if self.is_version_2 => {
-                Effect::EditRows { key, edits: RowEdits::checked(body)?, expires_at }
+                let edits = RowEdits::in_change(body, self.sizes.next_row_bytes()?)?;
+                Effect::EditRows { key, edits, expires_at }
             }
             _ => return Err(Malformed),
         })
@@ -451,9 +584,11 @@ mod tests {
     #[test]
     fn an_unvouched_change_has_no_time_and_keeps_its_expiry() {
         let hold = |txn: &mut Txn| txn.set(b"k", b"v", Some(NOW)).unwrap();
-        let (mut encoder, mut unvouched) = (Encoder::new(UNVOUCHED), Vec::new());
+        let mut buffer = ChangeBuffer::default();
+        let mut encoder = Encoder::new(&mut buffer, UNVOUCHED, false);
         let entry = Entry { value: Value::String(b"v"), expires_at: Some(NOW) };
-        encoder.push(&mut unvouched, Effect::Put { key: b"k", entry }, false, false);
+        encoder.push(Effect::Put { key: b"k", entry }, false, false, None);
+        let unvouched = encoder.finish().to_vec();
         let vouched = change(&Table::default(), NOW, hold);
         assert_eq!((change_time(&unvouched), describe(&unvouched)), (None, describe(&vouched)));
         assert!(is_unvouched(&unvouched) && !is_unvouched(&vouched));

@@ -18,6 +18,7 @@ use either::Either;
 use crate::table::disk::{StoredRanks, StoredRows};
 use crate::table::kinds::deadlines;
 use crate::table::large::Rows;
+use crate::table::notes::MAX_SIZE_BYTES;
 use crate::table::sink::Sink;
 use crate::table::tree::{Direction, Summary, Tree};
 use crate::table::{FieldDeadlines, MAX_ROW_BYTES, Row, UnixMillis};
@@ -85,17 +86,22 @@ pub enum Kind {
     UnfinishedStream = 10,
 }
 
-/// Its bytes are the kind, the length, and the deadlines if the kind's top bit is set. Numbers are varints.
+/// Its bytes are the kind and the length. The deadlines follow if 128 is added to the kind, and then the
+/// size of the rows if 64 is. Numbers are varints.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Head {
     pub kind: Kind,
     /// The number of elements.
     pub len: u64,
     pub deadlines: FieldDeadlines,
+    /// The sum of the live rows' [sizes](Row::size). A change of version 2 loses it for good, and so does
+    /// deleting a field that has a deadline and is only on disk.
+    pub row_bytes: Option<u64>,
 }
 
 impl Head {
-    pub(crate) const MAX_BYTES: usize = 41;
+    pub(crate) const MAX_BYTES: usize = 51;
+    const HAS_ROW_BYTES: u8 = 1 << 6;
     const HAS_DEADLINES: u8 = 1 << 7;
 
     #[inline]
@@ -111,23 +117,38 @@ impl Head {
 
     pub(crate) fn read(reader: &mut Reader) -> Result<Self, Malformed> {
         let has_deadlines = Self::has_deadlines(reader.0);
-        let kind = Kind::from_repr(reader.byte()? & !Self::HAS_DEADLINES).ok_or(Malformed)?;
+        let tag = reader.byte()?;
+        let kind =
+            Kind::from_repr(tag & !(Self::HAS_DEADLINES | Self::HAS_ROW_BYTES)).ok_or(Malformed)?;
         let len = reader.varint()?;
         let deadlines = match (has_deadlines, kind.finished()) {
             (false, _) => FieldDeadlines::default(),
             (true, Kind::Hash) => FieldDeadlines::read(reader)?,
             (true, _) => return Err(Malformed),
         };
-        Ok(Self { kind, len, deadlines })
+        let row_bytes = (tag & Self::HAS_ROW_BYTES != 0).then(|| reader.varint()).transpose()?;
+        if row_bytes >= Some(MAX_SIZE_BYTES) {
+            return Err(Malformed);
+        }
+        Ok(Self { kind, len, deadlines, row_bytes })
+    }
+
+    /// As changes have it, and peers that know only version 2.
+    pub(crate) fn without_size(self) -> Self {
+        Self { row_bytes: None, ..self }
     }
 
     pub(crate) fn write(self, out: &mut impl Sink) {
         let has_deadlines = !self.deadlines.is_empty();
-        out.put(&[self.kind as u8 | if has_deadlines { Self::HAS_DEADLINES } else { 0 }]);
+        let tag = self.kind as u8
+            | if has_deadlines { Self::HAS_DEADLINES } else { 0 }
+            | self.row_bytes.map_or(0, |_| Self::HAS_ROW_BYTES);
+        out.put(&[tag]);
         out.put_varint(self.len);
         if has_deadlines {
             self.deadlines.write(out);
         }
+        self.row_bytes.inspect(|&bytes| out.put_varint(bytes));
     }
 }
 
@@ -169,8 +190,11 @@ impl<'a> Collection<'a> {
     }
 
     pub fn get(self, subkey: &[u8]) -> Option<&'a [u8]> {
-        let in_memory = self.trees().find_map(|(rows, _)| rows.get(subkey));
-        in_memory.or_else(|| self.on_disk?.get(subkey))?.value
+        self.in_memory(subkey).or_else(|| self.on_disk?.get(subkey))?.value
+    }
+
+    pub(super) fn in_memory(self, subkey: &[u8]) -> Option<Row<'a>> {
+        self.trees().find_map(|(rows, _)| rows.get(subkey))
     }
 
     /// The rows from this subkey on, in order.
@@ -432,7 +456,8 @@ pub(super) fn merge_layers<'a>(
 
 impl PartialEq for Collection<'_> {
     fn eq(&self, other: &Self) -> bool {
-        self.head == other.head && self.starting_at(&[]).eq(other.starting_at(&[]))
+        self.head.without_size() == other.head.without_size()
+            && self.starting_at(&[]).eq(other.starting_at(&[]))
     }
 }
 
@@ -468,22 +493,27 @@ impl CollectionMut<'_> {
         self.put_over(subkey, value, None)
     }
 
-    /// Like [`Self::put`], but saves a lookup if the caller knows whether the row `exists`.
+    /// Like [`Self::put`], but saves a lookup if the caller knows the length of the row's present value,
+    /// or that it has none.
     pub(super) fn put_over(
         &mut self,
         subkey: &[u8],
         value: Option<&[u8]>,
-        exists: Option<bool>,
+        known_len: Option<Option<usize>>,
     ) -> bool {
         debug_assert!(subkey.len() + value.map_or(0, <[u8]>::len) <= MAX_ROW_BYTES);
-        let mut was_live = false;
+        let mut old_len = None;
         self.written.update(subkey, |old| {
-            let known = old.map(|old| old.existed).or(exists);
-            let existed = known.unwrap_or_else(|| self.below.get(subkey).is_some());
-            was_live = old.map_or(existed, |old| old.value.is_some());
+            let known = old.map(|old| old.value.map(<[u8]>::len)).or(known_len);
+            old_len = known.unwrap_or_else(|| self.below.get(subkey).map(<[u8]>::len));
+            let existed = old.map_or(old_len.is_some(), |old| old.existed);
             (existed || value.is_some()).then_some(Row { subkey, value, existed, seqno: 0 })
         });
-        was_live
+        if let Some(bytes) = &mut self.head.row_bytes {
+            let size = |len: Option<usize>| len.map_or(0, |len| Row::size(subkey, len) as u64);
+            *bytes = (*bytes + size(value.map(<[u8]>::len))).saturating_sub(size(old_len));
+        }
+        old_len.is_some()
     }
 }
 
@@ -496,6 +526,8 @@ impl CollectionMut<'_> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowEdits<'a> {
     pub(crate) bytes: &'a [u8],
+    /// For the head. A change has it in a note.
+    pub(crate) row_bytes: Option<u64>,
     /// Added to the deadlines that it gives.
     clock_lag: i64,
 }
@@ -503,7 +535,26 @@ pub struct RowEdits<'a> {
 impl<'a> RowEdits<'a> {
     #[inline]
     pub(crate) fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, clock_lag: 0 }
+        Self { bytes, row_bytes: None, clock_lag: 0 }
+    }
+
+    #[inline]
+    pub(crate) fn with_row_bytes(self, row_bytes: Option<u64>) -> Self {
+        Self { row_bytes, ..self }
+    }
+
+    /// Checks an effect's. Its head has no size, or it would not be of version 2 without its notes.
+    pub(crate) fn in_change(bytes: &'a [u8], row_bytes: Option<u64>) -> Result<Self, Malformed> {
+        let is_plain = bytes.first().is_some_and(|tag| tag & Head::HAS_ROW_BYTES == 0);
+        if is_plain { Ok(Self::checked(bytes)?.with_row_bytes(row_bytes)) } else { Err(Malformed) }
+    }
+
+    /// Appends its bytes as version 2 has them.
+    pub(crate) fn put_without_size(self, out: &mut Vec<u8>) {
+        let (head, start, rows) = self.parts();
+        head.without_size().write(out);
+        put_varint(out, start);
+        out.extend_from_slice(rows.0);
     }
 
     /// Has [`Self::deadlines`] give Unix time, and not cluster time.
@@ -535,7 +586,8 @@ impl<'a> RowEdits<'a> {
     }
 
     pub fn head(self) -> Head {
-        self.parts().0
+        let head = self.parts().0;
+        Head { row_bytes: head.row_bytes.or(self.row_bytes), ..head }
     }
 
     /// Whether it replaces whatever the key held.

@@ -16,7 +16,8 @@ use crate::table::free::free_in_background;
 use crate::table::items::Tally;
 use crate::table::outcome::replacement;
 use crate::table::recount::Recount;
-use crate::table::{Entry, ITEM_OVERHEAD_BYTES, Table, decode_change_with_priors};
+use crate::table::size::key_size;
+use crate::table::{Entry, Table, decode_change_with_priors};
 
 /// A chunk is also one step of catching up.
 const CHUNK_BYTES: usize = 16 << 10;
@@ -24,8 +25,6 @@ const CHUNK_BYTES: usize = 16 << 10;
 const MAX_CHANGE_BYTES: usize = 4 << 10;
 /// The most that a change's seqno and length take in a chunk.
 const CHANGE_OVERHEAD_BYTES: usize = 12;
-/// About what an item's tag and seqno take.
-const RECORD_OVERHEAD_BYTES: usize = 4;
 
 #[derive(Default)]
 pub struct Deferred {
@@ -56,12 +55,6 @@ struct Summary {
     deleted: Tally,
 }
 
-/// About what an item with this key takes.
-#[inline]
-pub fn item_bytes(key: &[u8], value_len: usize) -> usize {
-    key.len() + value_len + RECORD_OVERHEAD_BYTES + ITEM_OVERHEAD_BYTES
-}
-
 impl Summary {
     /// Returns whether the change can be folded: it must say all that its keys hold afterwards, and
     /// whether they existed.
@@ -75,7 +68,7 @@ impl Summary {
                 can_fold = false;
                 return;
             };
-            let bytes = item_bytes(key, entry.map_or(0, |Entry { value, .. }| value.bytes().len()));
+            let bytes = key_size(key, entry.map_or(0, |Entry { value, .. }| value.bytes().len()));
             self.item_bytes += bytes;
             match (existed, entry) {
                 (false, Some(_)) => self.created.add_key(bytes),
@@ -83,6 +76,8 @@ impl Summary {
                 _ => {}
             }
         });
+        // A change that has only notes must count as deferred too.
+        self.item_bytes = self.item_bytes.max(1);
         decoded.is_ok() && can_fold
     }
 

@@ -12,8 +12,8 @@ use crate::table::{
 
 /// A buffer that has grown past this size is freed and not reused.
 pub const MAX_KEPT_BYTES: usize = 64 << 10;
-/// More than [`RowEdits`] take beside their rows.
-pub const ROW_EDITS_OVERHEAD_BYTES: usize = Head::MAX_BYTES + 5;
+/// More than a change's [`RowEdits`] take beside their rows.
+pub const ROW_EDITS_OVERHEAD_BYTES: usize = 46;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Content {
@@ -146,7 +146,7 @@ impl Draft {
         kind: Kind,
         edit: impl FnOnce(&mut CollectionMut) -> T,
     ) -> T {
-        let empty = Head::empty(kind);
+        let empty = Head { row_bytes: Some(0), ..Head::empty(kind) };
         let (content, head, packed) = match self.value(|| before) {
             Some(Value::Collection(old)) if self.content == Content::NewRows => {
                 (Content::NewRows, old.head, Vec::new())
@@ -188,7 +188,7 @@ impl Draft {
     }
 
     fn encode_rows(&mut self) {
-        self.head.write(&mut self.edits);
+        self.head.without_size().write(&mut self.edits);
         RowEdits::put_start(&mut self.edits, (self.content == Content::NewRows).then_some(0));
         for row in self.rows.walk(Direction::Forward, |_| false, |_| true) {
             row.write(&mut self.edits);
@@ -208,7 +208,8 @@ impl Draft {
                 Effect::EditFields { key, edits: FieldEdits(&self.edits), expires_at }
             }
             Content::NewRows | Content::EditedRows => {
-                Effect::EditRows { key, edits: RowEdits::new(&self.edits), expires_at }
+                let edits = RowEdits::new(&self.edits).with_row_bytes(self.head.row_bytes);
+                Effect::EditRows { key, edits, expires_at }
             }
         }
     }

@@ -8,12 +8,13 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
 use triomphe::Arc;
 
-use crate::table::deferred::{Chunk, item_bytes};
+use crate::table::deferred::Chunk;
 use crate::table::hasher::{KeyHasher, spread};
 use crate::table::item::{RawRecord, kind_of};
 use crate::table::items::Tally;
 use crate::table::outcome::replacement;
 use crate::table::raw::prefetch;
+use crate::table::size::key_size;
 use crate::table::sort::{PREFETCH_ITEMS, digit, sort_backwards};
 use crate::table::{UnixMillis, decode_change_with_priors};
 
@@ -65,7 +66,7 @@ impl Fold {
         if let Some(last) = chunks.last() {
             let [mut created, mut replaced, mut deleted] = [Tally::default(); 3];
             for effect in &*effects {
-                let bytes = item_bytes(part(keys, &effect.key), effect.value.len());
+                let bytes = key_size(part(keys, &effect.key), effect.value.len());
                 match (effect.existed, effect.kind != kind_of(None)) {
                     (false, true) => created.add_key(bytes),
                     (true, true) => replaced.add_key(bytes),

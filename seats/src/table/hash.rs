@@ -122,9 +122,13 @@ impl CollectionMut<'_> {
     pub(super) fn edit_field(&mut self, (name, value): Edit) -> bool {
         if value.is_none() && self.rows().deadline(name).is_some() {
             self.set_deadline(name, None);
-            // Its deadline shows that it exists, so its value need not be read.
+            // Its deadline shows that it exists, so its value is not read. One on disk may be large,
+            // and thousands may expire at once. The hash then loses its recorded size.
+            let subkey = subkey_of(name);
+            let len = self.rows().in_memory(&subkey).and_then(|row| Some(row.value?.len()));
+            self.head.row_bytes = len.and(self.head.row_bytes);
             self.head.len = self.head.len.saturating_sub(1);
-            return self.put_over(&subkey_of(name), None, Some(true));
+            return self.put_over(&subkey, None, Some(len.or(Some(0))));
         }
         self.put_counted(&subkey_of(name), value)
     }

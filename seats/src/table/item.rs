@@ -58,6 +58,15 @@ impl<'a> Value<'a> {
         self.kind().is_some_and(|kind| !kind.is_finished())
     }
 
+    /// What it adds to the size of the data, if that is recorded.
+    #[inline]
+    pub(crate) fn size(self) -> Option<usize> {
+        match self {
+            Self::Collection(rows) => rows.head.row_bytes.map(|bytes| bytes as usize),
+            _ => Some(self.bytes().len()),
+        }
+    }
+
     /// Its bytes, unless it is kept as rows.
     #[inline]
     pub(crate) fn bytes(self) -> &'a [u8] {

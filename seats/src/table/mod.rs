@@ -37,6 +37,7 @@ mod item;
 mod items;
 mod kinds;
 mod large;
+mod notes;
 mod outcome;
 mod page;
 mod pending;
@@ -49,6 +50,7 @@ mod row;
 mod scan;
 mod scratch;
 mod sink;
+mod size;
 mod slot;
 mod snapshot;
 mod sort;
@@ -58,7 +60,8 @@ mod txn;
 mod writer;
 
 pub use change::{
-    Effect, Prior, change_time, decode_change, decode_change_with_priors, digest_mark, is_unvouched,
+    Effect, Prior, change_time, decode_change, decode_change_with_priors, digest_mark,
+    is_unvouched, notes, put_without_notes,
 };
 pub use collection::{Collection, CollectionMut, Head, Kind, RowEdits, take_compared_bytes};
 pub(crate) use fields::put_field;
@@ -70,6 +73,7 @@ use item::Record;
 pub use item::{Entry, Value};
 pub use items::ITEM_OVERHEAD_BYTES;
 pub use kinds::{FieldDeadlines, Stretch, Subkey, list, sorted_set, stream};
+pub use notes::{FIRST_VERSION_WITH_NOTES, Note, Notes, Swept};
 pub use prefetch::Prefetcher;
 pub use row::Row;
 pub use scan::{SCAN_CURSOR_BITS, SCAN_POSITION_BITS, scan_cursor_at};

@@ -220,6 +220,10 @@ impl Outcome<'_> {
         }
         draft.seal();
         match draft.effect(&[], expires_at) {
+            // Only a change can give a collection its size, since only version 3 has such heads.
+            Effect::EditRows { edits, .. } if edits.is_new() => {
+                Resolved::Rows(edits.with_row_bytes(None), expires_at)
+            }
             Effect::EditRows { edits, .. } => Resolved::Rows(edits, expires_at),
             _ => {
                 let entry = draft.value(|| before).map(|value| Entry { value, expires_at });

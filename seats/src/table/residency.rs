@@ -18,13 +18,13 @@ use braidstream_replication::Seqno;
 use triomphe::Arc;
 
 use crate::table::change::Prior;
-use crate::table::deferred::item_bytes;
 use crate::table::disk::{Disk, StoredSize};
 use crate::table::item::Item;
 use crate::table::items::Tally;
 use crate::table::large::{Body, Large, Rows};
 use crate::table::outcome::{builds_on_old_value, replacement};
 use crate::table::recount::Recount;
+use crate::table::size::key_size;
 use crate::table::slot::{NEVER, Slot};
 use crate::table::{
     ChunkItem, Effect, ITEM_OVERHEAD_BYTES, Table, TableImage, Value, decode_change_with_priors,
@@ -202,7 +202,7 @@ impl Table {
     /// Becomes [`Self::open`] of these runs, and keeps its settings.
     pub fn reopen(&mut self, stack: Stack) {
         let has_exact_size = self.items.residency.has_exact_size;
-        *self = Self::open(stack);
+        self.cluster_version = std::mem::replace(self, Self::open(stack)).cluster_version;
         self.set_exact_size(has_exact_size);
     }
 
@@ -356,7 +356,7 @@ impl Table {
             Some(StoredSize::Live(bytes)) => items.residency.count_off(bytes),
             Some(StoredSize::Unread) if !may_be_new() => {
                 let len = replacement(effect).flatten().map_or(0, |it| it.value.bytes().len());
-                let new = Tally { count: 1, bytes: item_bytes(key, len) };
+                let new = Tally { count: 1, bytes: key_size(key, len) };
                 let evicted = &mut items.residency.evicted;
                 *evicted = evicted.without(evicted.guess_replaced_by(new));
             }

@@ -15,6 +15,8 @@ use crate::table::sink::Sink;
 const EXISTED: u64 = 1;
 const LIVE: u64 = 2;
 const VALUE_LEN_SHIFT: u32 = 2;
+/// About what a row's lengths and seqno take.
+const ROW_OVERHEAD_BYTES: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Row<'a> {
@@ -29,6 +31,12 @@ pub struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
+    /// What a live row adds to the size of the data. It is the same on every copy, whatever its seqno.
+    #[inline]
+    pub(crate) fn size(subkey: &[u8], value_len: usize) -> usize {
+        subkey.len() + value_len + ROW_OVERHEAD_BYTES
+    }
+
     #[inline(always)]
     pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let (subkey, flags) = (reader.bytes()?, reader.varint()?);

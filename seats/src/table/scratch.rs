@@ -2,9 +2,10 @@
 
 use hashbrown::HashTable;
 
-use crate::table::change::{EFFECT_OVERHEAD_BYTES, Encoder};
+use crate::table::change::{ChangeBuffer, EFFECT_OVERHEAD_BYTES, Encoder};
 use crate::table::draft::{Content, Draft, MAX_KEPT_BYTES, refill};
 use crate::table::hasher::{Key, spread};
+use crate::table::size::growth;
 use crate::table::{Entry, UnixMillis};
 
 /// Beyond this many, buffers are freed and not reused.
@@ -22,7 +23,7 @@ pub struct Scratch {
     index: HashTable<usize>,
     /// An upper bound of the change's size.
     pub(crate) bytes: usize,
-    pub(crate) change: Vec<u8>,
+    pub(super) change: ChangeBuffer,
 }
 
 /// The net result of a transaction for one key.
@@ -118,16 +119,28 @@ impl Scratch {
         result
     }
 
-    /// `existed` tells whether the table held a key before the transaction.
+    /// For a change that no transaction makes. It drops the last one.
+    pub(super) fn encoder<'k>(&mut self, time: UnixMillis, writes_notes: bool) -> Encoder<'k, '_> {
+        self.clear();
+        Encoder::new(&mut self.change, time, writes_notes)
+    }
+
+    /// `before` gives what the table held before the transaction, even if that is overdue or hidden.
     #[inline]
-    pub(crate) fn encode(&mut self, time: UnixMillis, existed: impl Fn(Key) -> bool) -> &[u8] {
+    pub(crate) fn encode<'t>(
+        &mut self,
+        (time, writes_notes): (UnixMillis, bool),
+        before: impl Fn(Key) -> Option<Entry<'t>>,
+    ) -> &[u8] {
         let writes = &mut self.writes[..self.len];
         writes.iter_mut().for_each(|write| write.draft.seal());
-        let mut encoder = Encoder::new(time);
+        let mut encoder = Encoder::new(&mut self.change, time, writes_notes);
         for write in writes.iter() {
+            let old = before(write.key()).map(|entry| entry.value);
+            let growth = growth(&write.key, old, write.draft.value(|| old));
             let effect = write.draft.effect(&write.key, write.expires_at);
-            encoder.push(&mut self.change, effect, existed(write.key()), write.had_expired);
+            encoder.push(effect, old.is_some(), write.had_expired, growth);
         }
-        &self.change
+        encoder.finish()
     }
 }

@@ -45,6 +45,7 @@ pub struct TableSnapshot {
     header: ChunkHeader,
     since: Seqno,
     whole_bytes: u64,
+    is_for_observer: bool,
     source: Source,
 }
 
@@ -79,7 +80,18 @@ impl TableSnapshot {
             }
             None => Source::Memory(FrozenPages::new(items, since, purged)),
         };
-        Self { header, since, whole_bytes: items.live_encoded_bytes(), source }
+        Self {
+            header,
+            since,
+            whole_bytes: items.live_encoded_bytes(),
+            is_for_observer: false,
+            source,
+        }
+    }
+
+    /// Leaves out what version 2 lacks, since an observer may be of any release.
+    pub fn for_observer(self) -> Self {
+        Self { is_for_observer: true, ..self }
     }
 
     /// A digest of a full snapshot, unless a block cannot be read. Equal tables have the same, wherever
@@ -122,14 +134,19 @@ impl Snapshot for TableSnapshot {
         out.push(VERSION);
         put_varint(out, self.header.seqno);
         put_varint(out, self.header.purged);
-        match &mut self.source {
+        let items_start = out.len();
+        let has_more = match &mut self.source {
             Source::Memory(pages) => pages.append_items(out, full_at),
             Source::Runs(runs) => runs.append_items(out, full_at).unwrap_or_else(|_| {
                 self.source = Source::Failed;
                 false
             }),
             Source::Failed => false,
+        };
+        if self.is_for_observer {
+            put_without_sizes(&out.split_off(items_start), out);
         }
+        has_more
     }
 
     fn has_failed(&self) -> bool {
@@ -189,6 +206,17 @@ impl FrozenPages {
             self.next_slot = 0;
         }
         self.pages.len() > 0
+    }
+}
+
+/// Appends a chunk's items, with their heads as version 2 has them.
+fn put_without_sizes(items: &[u8], out: &mut Vec<u8>) {
+    let (mut reader, mut value) = (Reader(items), Vec::new());
+    while let Ok(record) = reader.bytes().and_then(RawRecord::parse) {
+        value.clear();
+        record.row_edits().inspect(|edits| edits.put_without_size(&mut value));
+        if value.is_empty() { record } else { RawRecord { value: &value, ..record } }
+            .append_to(out);
     }
 }
 

@@ -3,12 +3,12 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use braidstream_log::run;
-use braidstream_node::Moment;
+use braidstream_node::{ClusterVersion, Moment};
 use braidstream_replication::{Malformed, Seqno, State};
 
 use crate::blocking::WaitQueues;
 use crate::pubsub::key_events::{KeyEvents, StagedEvents};
-use crate::table::change::{Encoder, is_valid};
+use crate::table::change::is_valid;
 use crate::table::deferred::Deferred;
 use crate::table::disk::Deadlines;
 use crate::table::field_expiry::DueHashes;
@@ -21,7 +21,8 @@ use crate::table::pending::Pending;
 use crate::table::residency::EvictionHand;
 use crate::table::writer::Writer;
 use crate::table::{
-    ChunkItem, Effect, Scratch, TableSnapshot, Txn, UnixMillis, decode_change, decode_chunk,
+    ChunkItem, Effect, FIRST_VERSION_WITH_NOTES, Scratch, TableSnapshot, Txn, UnixMillis, Value,
+    decode_change, decode_chunk, put_without_notes,
 };
 
 /// Pages that one call of [`Table::purge_tombstones`] sweeps.
@@ -45,6 +46,7 @@ pub struct Table {
     pub(super) hand: EvictionHand,
     pub(super) deferred: Deferred,
     pub(super) history: HistoryId,
+    pub(super) cluster_version: ClusterVersion,
 }
 
 /// Tells a table from the others of this process, but not from its forks. A table that replaces another
@@ -78,6 +80,21 @@ pub struct Expired<'a> {
 }
 
 impl Table {
+    /// An empty table of a cluster whose members all read notes.
+    pub fn with_notes() -> Self {
+        Self { cluster_version: ClusterVersion::new(FIRST_VERSION_WITH_NOTES), ..Self::default() }
+    }
+
+    pub fn follow_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster_version = version;
+    }
+
+    /// Whether its changes and snapshots are of version 3, which 0.7.0 refuses.
+    #[inline]
+    pub fn writes_notes(&self) -> bool {
+        self.cluster_version.get() >= FIRST_VERSION_WITH_NOTES
+    }
+
     /// Starts a transaction on the active. It sees the pending changes, and deletes the overdue
     /// keys that it touches (W7).
     #[inline]
@@ -164,42 +181,45 @@ impl Table {
         if !self.due_hashes.keys.is_empty() {
             return self.expire_due_fields(now, work, scratch);
         }
-        scratch.clear();
-        let mut encoder = Encoder::new(now);
+        let mut encoder = scratch.encoder(now, self.writes_notes());
         let Self { hasher, items, pending, deadlines, due_hashes, .. } = self;
-        let change = &mut scratch.change;
-        let mut delete = |key: Key<'k>, is_key_overdue: bool, work: &mut usize| {
-            if !is_key_overdue {
+        let mut delete = |key: Key<'k>, record: RawRecord, work: &mut usize| {
+            if record.expires_at.is_none_or(|last| last >= now) {
                 due_hashes.keys.push(key.into());
             } else if pending.get(key).is_none() {
                 let Key { bytes: key, .. } = key;
-                encoder.push(change, Effect::Delete { key }, true, true);
+
+                encoder.delete_overdue(key, record.record().value().and_then(Value::size));
                 *work = work.saturating_sub(work_units(key));
             }
         };
-        let is_overdue = |record: RawRecord| record.expires_at.is_some_and(|last| last < now);
         // The runs are searched first, if any block is due, and then memory.
-        let more =
-            if items.residency.cold().is_some_and(|it| deadlines.is_searching(it.stack(), now)) {
-                let disk = items.residency.cold().expect("it is being searched");
-                let in_memory = |key: &[u8]| Some(items.get(hasher.key(key))?.raw().seqno);
-                let offer = |entry: run::Entry<'k>| {
-                    let (key, is_key_overdue) = (hasher.key(entry.key), is_overdue(entry.into()));
-                    (work > 0).then(|| delete(key, is_key_overdue, &mut work)).is_some()
-                };
-                deadlines.search((disk, now), in_memory, offer);
-                true
-            } else {
-                let more = items.search_overdue(now, work, |slot, work| {
-                    let (key, item) =
-                        slot.key().zip(slot.item()).expect("an empty slot is never due");
-                    delete(key, item.rows().is_none() || is_overdue(item.raw()), work);
-                });
-                deadlines.set_waiting(more);
-                more
+        let more = if items
+            .residency
+            .cold()
+            .is_some_and(|it| deadlines.is_searching(it.stack(), now))
+        {
+            let disk = items.residency.cold().expect("it is being searched");
+            let in_memory = |key: &[u8]| Some(items.get(hasher.key(key))?.raw().seqno);
+            let offer = |entry: run::Entry<'k>| {
+                (work > 0).then(|| delete(hasher.key(entry.key), entry.into(), &mut work)).is_some()
             };
+            deadlines.search((disk, now), in_memory, offer);
+            true
+        } else {
+            let more = items.search_overdue(now, work, |slot, work| {
+                let (key, item) = slot.key().zip(slot.item()).expect("an empty slot is never due");
+                delete(key, item.raw(), work);
+            });
+            deadlines.set_waiting(more);
+            more
+        };
         due_hashes.is_search_unfinished = more;
-        Expired { change: &scratch.change, more: more || !due_hashes.keys.is_empty(), events: None }
+        Expired {
+            change: encoder.finish(),
+            more: more || !due_hashes.keys.is_empty(),
+            events: None,
+        }
     }
 
     /// Gives up the tombstones up to a seqno: a snapshot since an earlier one is a full image.
@@ -274,7 +294,7 @@ impl Table {
 
     /// An empty table to take this one's place.
     pub fn replacement(&self) -> Self {
-        let mut table = Self::default();
+        let mut table = Self { cluster_version: self.cluster_version.clone(), ..Self::default() };
         table.items.residency = self.items.residency.of_replacement();
         table
     }
@@ -293,6 +313,10 @@ impl State for Table {
         is_valid(change)
     }
 
+    fn put_change_for_observer(change: &[u8], out: &mut Vec<u8>) {
+        put_without_notes(change, out);
+    }
+
     fn apply(&mut self, seqno: Seqno, change: &[u8]) {
         self.apply_all(std::iter::once((seqno, change)));
     }
@@ -308,7 +332,8 @@ impl State for Table {
         }
         items.residency = self.items.residency.of_fork(items.seqno);
         let (deadlines, history) = (self.deadlines.clone(), self.history);
-        Self { hasher, items, deadlines, history, ..Self::default() }
+        let cluster_version = self.cluster_version.clone();
+        Self { hasher, items, deadlines, history, cluster_version, ..Self::default() }
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {

@@ -17,8 +17,8 @@ use crate::table::hasher::Key;
 use crate::table::item::Item;
 use crate::table::pending::Pending;
 use crate::table::{
-    CollectionMut, Entry, Fields, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, Scratch, Table,
-    UnixMillis, Value,
+    CollectionMut, Entry, Fields, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, Note, Record, Scratch,
+    Table, UnixMillis, Value,
 };
 use crate::{Event, KeyEvents};
 
@@ -85,12 +85,6 @@ impl<'a> Base<'a> {
             None => self.table.items.get(key),
             staged => staged,
         }
-    }
-
-    /// Whether the key is there, even if it is overdue or hidden.
-    #[inline]
-    fn holds(self, key: Key) -> bool {
-        self.item(key).map_or_else(|| self.is_on_disk(key), |item| !item.is_tombstone())
     }
 
     #[inline]
@@ -454,14 +448,28 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         }
     }
 
-    /// The change to propose and then [`Table::stage`]. It is empty if nothing was written.
+    /// See [`Table::writes_notes`].
+    pub fn writes_notes(&self) -> bool {
+        self.base.table.writes_notes()
+    }
+
+    /// Adds a note to the change, unless no [notes are written](Self::writes_notes). A rollback drops
+    /// it. Together they may take half of [`MAX_NOTE_BYTES`](braidstream_replication::MAX_NOTE_BYTES).
+    pub fn add_note(&mut self, note: Note) {
+        if self.writes_notes() {
+            self.scratch.change.add_note(note);
+        }
+    }
+
+    /// The change to propose and then [`Table::stage`]. It is empty if nothing was written or noted.
     #[inline]
     pub fn finish(self) -> Result<&'scratch [u8], WriteError> {
         let scratch = self.scratch;
         if scratch.bytes > MAX_CHANGE_BYTES {
             return Err(WriteError::ChangeTooLarge);
         }
-        Ok(scratch.encode(self.time.stamp().unwrap_or(UNVOUCHED), |key| self.base.holds(key)))
+        let header = (self.time.stamp().unwrap_or(UNVOUCHED), self.base.table.writes_notes());
+        Ok(scratch.encode(header, |key| self.base.entry(key)))
     }
 
     #[inline]

@@ -42,7 +42,7 @@ fn a_hold_logs_its_prefix_value_and_expiry_once() {
 
 #[test]
 fn editing_a_field_or_an_expiry_does_not_log_the_hash() {
-    let mut active = Active::default();
+    let mut active = Active::at_version(2);
     let names: Vec<_> = (0..1_000u32).map(u32::to_be_bytes).collect();
     active.commit(|txn| _ = txn.hash_set(b"h", names.iter().map(|name| (&name[..], &b"free"[..]))));
     let set = active.commit(|txn| _ = txn.hash_set(b"h", [(&names[500][..], &b"held"[..])]));
@@ -90,7 +90,7 @@ fn empty_truncated_and_future_changes_are_invalid() {
 
 #[test]
 fn touching_an_overdue_key_deletes_it_on_the_active_only() {
-    let mut active = Active::default();
+    let mut active = Active::at_version(2);
     active.commit(|txn| txn.set(b"seat", b"ada", Some(NOW)).unwrap());
     let mut stale = active.table.begin_stale(NOW + 1, &mut active.scratch);
     assert_eq!((stale.get(b"seat").is_some(), stale.change_bytes()), (true, 0));

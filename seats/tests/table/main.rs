@@ -2,6 +2,7 @@
 
 mod behaviour;
 mod model;
+mod notes;
 mod old_formats;
 mod rows;
 mod runs;

@@ -122,6 +122,9 @@ impl Active {
     }
 }
 
+/// The most that it takes for a change of under 128 MiB.
+const GROWTH_NOTE_BYTES: usize = 8;
+
 #[test]
 fn a_hash_may_outgrow_any_value_and_a_delta_carries_only_its_changed_fields() {
     let mut active = Active::default();
@@ -145,7 +148,7 @@ fn a_hash_may_outgrow_any_value_and_a_delta_carries_only_its_changed_fields() {
     assert_eq!(copy.snapshot(0).digest().unwrap(), active.digest());
     assert_ne!(active.digest(), digest);
 
-    assert!(active.commit(|txn| assert!(txn.delete(b"fans"))).len() < 20);
+    assert!(active.commit(|txn| assert!(txn.delete(b"fans"))).len() < 20 + GROWTH_NOTE_BYTES);
     assert!(active.table.memory_bytes() < 100);
 }
 

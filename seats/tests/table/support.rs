@@ -1,16 +1,28 @@
+use braidstream_node::ClusterVersion;
 use braidstream_replication::{Seqno, Snapshot, State};
 use braidstream_seats::table::{Scratch, Table, TableSnapshot, Txn};
 
 pub const NOW: u64 = 1_800_000_000_000;
 
-#[derive(Default)]
 pub struct Active {
     pub table: Table,
     pub scratch: Scratch,
     pub seqno: Seqno,
 }
 
+impl Default for Active {
+    fn default() -> Self {
+        Self { table: Table::with_notes(), scratch: Scratch::default(), seqno: 0 }
+    }
+}
+
 impl Active {
+    pub fn at_version(version: u32) -> Self {
+        let mut active = Self::default();
+        active.table.follow_cluster_version(ClusterVersion::new(version));
+        active
+    }
+
     pub fn propose(&mut self, write: impl FnOnce(&mut Txn)) -> Vec<u8> {
         let mut txn = self.table.begin(NOW, &mut self.scratch);
         write(&mut txn);

@@ -154,6 +154,11 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     type Workspace = <SeatTable as Table>::Workspace;
     const IS_DURABLE: bool = DURABLE;
     const READS_RUNS: bool = !DURABLE;
+    const MAX_CHANGE_BYTES: usize = <SeatTable as Table>::MAX_CHANGE_BYTES;
+
+    fn follow_cluster_version(&mut self, version: braidstream_node::ClusterVersion) {
+        self.seats.follow_cluster_version(version);
+    }
 
     fn is_valid_change(change: &[u8]) -> bool {
         SeatTable::is_valid_change(change)

@@ -16,6 +16,7 @@ use braidstream_replication::{
     NodeId, PartitionId, Replicator, StoredCopy,
 };
 
+use crate::cluster_version::ClusterVersion;
 use crate::gates::{Gates, Review};
 use crate::isolation::{Doubts, Isolation};
 use crate::load_meter::LoadMeter;
@@ -88,6 +89,8 @@ pub struct Node<T: Table> {
     settings: Settings,
     now: Millis,
     map: Map,
+    /// The map's, for the tables.
+    cluster_version: ClusterVersion,
     is_stopping: bool,
     time: Timekeeper,
     time_queries: Queries,
@@ -149,6 +152,7 @@ impl<T: Table> Node<T> {
             settings,
             now,
             map: Map::default(),
+            cluster_version: ClusterVersion::default(),
             is_stopping: false,
             time_queries: Queries::new(clock.clone()),
             time: Timekeeper::new(identity.node, clock, &settings, clocks),
@@ -318,6 +322,7 @@ impl<T: Table> Node<T> {
 
     fn handle_map(&mut self, map: &Map) {
         let older = std::mem::replace(&mut self.map, map.clone());
+        self.cluster_version.set(map.cluster_version());
         self.time.handle_map(map);
         self.outgrown = map.outgrown();
         self.replicator.set_lineage(map.lineage().map_or(0, |lineage| lineage.id.0));
@@ -339,7 +344,8 @@ impl<T: Table> Node<T> {
     }
 
     fn handle_loaded(&mut self, loaded: Vec<(StoredCopy<()>, T)>, store: Store) {
-        let copies = (0..=PartitionId::MAX).zip(loaded).map(|(partition, (copy, table))| {
+        let copies = (0..=PartitionId::MAX).zip(loaded).map(|(partition, (copy, mut table))| {
+            _ = contain(|| table.follow_cluster_version(self.cluster_version.clone()));
             // The next vitals say that the node has loaded, before any shard can say how much.
             let (shard, has_failed) =
                 (shard_of(partition, self.settings.shards), copy.has_failed_state());

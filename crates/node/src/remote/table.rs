@@ -137,6 +137,10 @@ impl<T: Table> State for RemoteTable<T> {
         contain(|| T::is_valid_change(change)).unwrap_or(false)
     }
 
+    fn put_change_for_observer(change: &[u8], out: &mut Vec<u8>) {
+        T::put_change_for_observer(change, out);
+    }
+
     fn apply(&mut self, seqno: Seqno, change: &[u8]) {
         let mut records = Vec::new();
         Record::Prepare(change).put(&mut records);

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use braidstream_replication::{Changes, MAX_CHANGE_BYTES, PartitionId, Seqno};
+use braidstream_replication::{Changes, PartitionId, Seqno};
 use smallvec::SmallVec;
 
 use super::tables::{Effect, Tables};
@@ -244,7 +244,7 @@ impl<T: Table> Job<T> {
             }
         };
         let (outcome, change) = match (done, position) {
-            (Ok((outcome, change)), _) if change.len() > MAX_CHANGE_BYTES => {
+            (Ok((outcome, change)), _) if change.len() > T::MAX_CHANGE_BYTES => {
                 (Ok(outcome.without_its_change()), &[][..])
             }
             (Ok((outcome, change @ [_, ..])), Some((tenure, seqno))) => {
@@ -375,7 +375,7 @@ fn evaluate<'w, T: Table>(
     if let shortfall @ 1.. = time.shortfall() {
         return Ok((Outcome::InDoubt { queued, shortfall }, &[]));
     }
-    if (1..=MAX_CHANGE_BYTES).contains(&change.len()) {
+    if (1..=T::MAX_CHANGE_BYTES).contains(&change.len()) {
         let bytes = weight(change.len()).max(T::bytes_to_stage(change));
         if bytes > guess + guess / 8 || !request.may_write {
             drop(permit);

@@ -314,7 +314,7 @@ impl<T: Table> Tables<T> {
 
             Task::Freeze { since, purpose, into } => {
                 into.fill(Some(match purpose {
-                    Purpose::Observer => Box::new(table.snapshot(since)?),
+                    Purpose::Observer => Box::new(table.snapshot_for_observer(since)?),
                     Purpose::Copy(policy) => policy.snapshot(table, since)?,
                     Purpose::Mend(mend) => match mend.snapshot(table, self.is_tainted) {
                         Some(snapshot) => snapshot,

@@ -4,7 +4,7 @@ use super::Replicator;
 use crate::copy::{Copy, Role};
 use crate::link::Link;
 use crate::record::Record;
-use crate::{Epoch, MAX_CHANGE_BYTES, NodeId, PartitionId, Seqno, State};
+use crate::{Epoch, MAX_RECORD_BYTES, NodeId, PartitionId, Seqno, State};
 
 /// Whether this node can take a request for a partition now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,12 +87,12 @@ impl<S: State> Replicator<S> {
     /// Logs a prepare, and returns its seqno. [`outcome`](Self::outcome) tells when it commits.
     ///
     /// # Panics
-    /// If the change is longer than [`MAX_CHANGE_BYTES`], or unless admission has been open since
+    /// If the change is longer than [`MAX_RECORD_BYTES`], or unless admission has been open since
     /// the partition's last [`assign`](Self::assign) or [`abort_pending`](Self::abort_pending).
     #[inline]
     pub fn propose(&mut self, partition: PartitionId, change: &[u8]) -> Seqno {
         assert!(self.copy(partition).takes_prepares());
-        assert!(change.len() <= MAX_CHANGE_BYTES);
+        assert!(change.len() <= MAX_RECORD_BYTES);
         self.kept_bytes_since_sweep += change.len();
         self.append_own(partition, Record::Prepare(change))
     }

@@ -1,7 +1,7 @@
 //! Flow control: no stream or peer holds more than its share, and credit always comes back.
 
 use braidstream_replication::wire::{MAX_FRAME_BYTES, Part};
-use braidstream_replication::{MAX_CHANGE_BYTES, NodeId, Settings};
+use braidstream_replication::{MAX_RECORD_BYTES, NodeId, Settings};
 
 use crate::harness::{Cluster, Message, small_settings};
 
@@ -145,7 +145,7 @@ fn frames_are_cut_by_encoded_size_and_the_largest_change_fits() {
     let frames = &cluster.wire(0, 1).in_flight;
     assert!(frames.len() > 4 && frames.iter().all(|frame| frame.len() < 1024 + 300));
 
-    cluster.commit(0, &format!("k={}", "v".repeat(MAX_CHANGE_BYTES - 2)));
+    cluster.commit(0, &format!("k={}", "v".repeat(MAX_RECORD_BYTES - 2)));
     assert!(cluster.wire(0, 1).in_flight.iter().all(|frame| frame.len() < MAX_FRAME_BYTES));
     assert_eq!(cluster.links_dropped, 0);
 }

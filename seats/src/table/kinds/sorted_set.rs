@@ -78,18 +78,18 @@ fn between<T>(
 
 /// Takes a member that has this score out of the order alone.
 pub fn unindex(set: &mut CollectionMut, member: &[u8], score: f64) {
-    set.put_over(&subkey(ORDER_SPACE, &[&score_bytes(score), member]), None, Some(true));
+    set.put_over(&subkey(ORDER_SPACE, &[&score_bytes(score), member]), None, Some(Some(0)));
 }
 
 /// The member's row tells which rows of the index exist, so only that one is looked up.
 pub(super) fn edit(set: &mut CollectionMut, (member, score): Edit) -> bool {
     let old = set.rows().element(member).map(|old| subkey(ORDER_SPACE, &[old, member]));
     if let Some(old) = &old {
-        set.put_over(old, None, Some(true));
+        set.put_over(old, None, Some(Some(0)));
     }
     if let Some(score) = score {
-        set.put_over(&subkey(ORDER_SPACE, &[score, member]), Some(&[]), Some(false));
+        set.put_over(&subkey(ORDER_SPACE, &[score, member]), Some(&[]), Some(None));
     }
-    let existed = set.put_over(&hash::subkey_of(member), score, Some(old.is_some()));
+    let existed = set.put_over(&hash::subkey_of(member), score, Some(old.map(|_| SCORE_BYTES)));
     set.count(existed, score.is_some())
 }
