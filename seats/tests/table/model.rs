@@ -625,7 +625,8 @@ proptest! {
 }
 
 fn run_history(steps: &[Step]) {
-    let mut world = World::default();
+    // The deadline 1 marks a key that was stored overdue, so no clock may be that early.
+    let mut world = World { now: 2, ..World::default() };
     for step in steps.iter().chain(&[Step::Commit(usize::MAX), Step::Freeze(0), Step::Absorb]) {
         world.run(step);
     }
