@@ -1,5 +1,6 @@
 //! Changes that log little, and that a round writes at length, never wedge a disk (rule D3).
 
+use std::fs::File;
 use std::io::Write;
 use std::time::{Duration, Instant};
 
@@ -156,12 +157,14 @@ fn reads_go_on_though_that_replica_has_no_space_to_catch_up() {
     assert!(is_read, "known bug: reads are refused until its merges end");
 }
 
-/// Takes the rest of the disk, as another program might.
+/// Takes the rest of the disk, as another program might. What is left must hold any write that the
+/// node has already found room for, or the node stops.
 fn leave_free(rig: &Rig, node: u32, free_bytes: u64) {
     let (pid, folder) = (rig.cluster.pid(node).unwrap(), rig.cluster.data_dir(node));
     let folder = format!("/proc/{pid}/root{}", folder.display());
     let free = || rustix::fs::statvfs(&folder).map(|it| it.f_bavail * it.f_frsize).unwrap();
-    let ballast = std::fs::File::create(format!("{folder}/ballast")).unwrap();
+    let ballast =
+        File::options().create(true).append(true).open(format!("{folder}/ballast")).unwrap();
     let chunk = vec![0; MIB as usize / 4];
     while free() > free_bytes && (&ballast).write_all(&chunk).is_ok() {}
 }
@@ -237,7 +240,11 @@ fn no_deletion_is_refused_when_the_unwritten_changes_no_longer_fit() {
 fn deletions_are_taken_with_a_few_mib_free() {
     let rig = on_disk_of("600m");
     (0..20).for_each(|batch| assert_eq!(resending(|| set(&rig, batch)), "OK"));
+    // A filling disk starts a round, whose writes must not race the ballast for the last bytes.
+    leave_free(&rig, 0, 60 * MIB);
+    within(PATIENCE, "the round ends", || rig.node_status(0).usage.checkpoint_bytes > 0);
     leave_free(&rig, 0, MIB / 2);
+    within(PATIENCE, "it has measured its disk", || rig.node_status(0).usage.disk_room_bytes == 0);
     for batch in 0..20 {
         std::thread::sleep(Duration::from_millis(500));
         let reply = show(&on_each_key(&rig, batch, "'DEL', key"));
