@@ -118,6 +118,40 @@ A model that wrote none of them tried four late fixes on real processes, with a 
 
 These are single runs on one node. None gave an error. One such connection delayed nobody. Beside floods of 1 MiB writes, the slowest answer took 0.4 to 0.7 s, and on 0.7.0 0.3 to 0.6 s.
 
+## Redirections and events, through moves and kills
+
+A model that wrote neither tested `b8e49661` and `090d671d` on four or five real nodes, which shared two cores. 24 clients sent pipelines of up to 24 commands, a quarter of them to a random node.
+Each node had a publisher and two subscribers. Four runs, of 345 s in all, had 119 shuffles of 8 partitions in 16, 19 drains, 27 kills, 26 pauses and 10 clean stops, most of the faults during a shuffle.
+One run of 40 s on 0.7.0, with 3 kills and 5 pauses, shows that the checks can fail. So did a record that we spoilt.
+
+| Check | Of | Wrong | On 0.7.0 |
+|---|---|---|---|
+| Each reply agrees with the final data, and a pipeline applies in order with no gap | 3.4 million commands | 0 | 0 |
+| What follows a refusal gets the same refusal | The same | 0 | 9 |
+| No `MOVED` names a node that was dead or paused from before the request until its reply | 666,000 | 0 | 9 |
+| A subscriber hears a `set` once and in order, or is closed within 7 s | 1.2 million | 0 | 1 |
+| The same for a message | 269,000 | 0 | 374 |
+| A hold's expiry is told once, unless some subscriber was closed about then | 302,000 | 0 | 22 |
+
+A move with no fault closed one node's subscriber to events, once. That is the [stated limit](lost-messages.md#events-in-a-quick-move), so these runs say little about how often `090d671d` helps.
+Sharded channels, scripts, network cuts and client libraries were not tried.
+
+Once, just after a kill of one node in five, `rebalance` failed with the advice to run `recover`. The cluster healed by itself within seconds. We did not trace it.
+
+**Seed 712138** failed for a request that was refused in plain moves. It went to a node that had been removed and restarted, and waited there for 1,471 of its 1,500 ms.
+The node was then added again, and had no link to the active yet. So it answered `Unavailable`, where it would have answered `Loading`, which the check allows.
+The check now excuses `Unavailable` from a process that had never served, on a node that was no member when the request was sent.
+
+**`deletions_are_taken_with_a_few_mib_free`** failed once in CI, when its node stopped on a full disk. The filling disk started a round, and the ballast took the space between that round's measurement and its write.
+
+| Set-up | The first deletion | With each checkpoint write a second late |
+|---|---|---|
+| Fill the disk at once | In 1 run of 4 the log had no room, which is the test's bug. In 3 it waited for a round, which is another test's. | The node stopped, once the round was made to begin first |
+| Fill it while the node is paused | Always waited for a round, so this lost | The node ran on |
+| Leave 60 MiB, wait for the round, then fill it | The log had no room in 10 runs of 10 | The same |
+
+Its neighbours leave at least 35 MiB, and a round or a merge measures again before each write of about 512 KiB, so by reading they have no such race.
+
 ## Mutations
 
 On `3f7c596e` we ran each of the 190 mutations that name a test, one at a time, at optimisation level 1. 188 behaved as expected, among them all 45 new ones. Two old ones went unnoticed, in code that has not changed since 0.7.0:
