@@ -54,9 +54,8 @@ impl Lifecycle {
         callers: Callers,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Error> {
-        let config = process.config.clone();
-        let node =
-            start_node(&process, Feed::default(), move || Store::open(&config, disk)).await?;
+        let opener = process.clone();
+        let node = start_node(&process, Feed::default(), move || open(&opener, disk)).await?;
         let ((sender, nodes), (orders, inbox)) =
             (watch::channel(node), mpsc::channel(MAX_QUEUED_STEPS));
         let (host, stopped) = (process.host.clone(), process.stopped.clone());
@@ -196,6 +195,17 @@ impl Supervisor {
         self.nodes.send_replace(start_node(&self.process, feed, reopen).await?);
         Ok(())
     }
+}
+
+/// Moves the boot record's accusation into the Raft file, where it outlasts a reboot. Blocks.
+fn open(process: &Process, disk: Box<dyn Disk>) -> Result<(Store, Writer), Error> {
+    let (store, writer) = Store::open(&process.config, disk)?;
+    if !process.inheritance.facts().has_gone_back {
+        return Ok((store, writer));
+    }
+    let accused = store.reopen(Stored::accuse)?;
+    process.inheritance.update(|it| it.has_gone_back = false);
+    Ok(accused)
 }
 
 async fn start_node(

@@ -50,6 +50,9 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
         following::label_data(&node, map).await?;
         following::note_provenance(&node, map).await?;
         following::keep_new_copies(&node, &kept, &applied).await?;
+        if *process.incarnation.borrow() == 0 {
+            node.store.acquit().await.map_err(Error::raft)?;
+        }
         publish(&node, map);
         if *process.incarnation.borrow() == 0 {
             tracing::info!(incarnation, "registered with the Raft group");

@@ -20,7 +20,7 @@ pub use self::voter::{ReplyFilter, Voter};
 use crate::admission::Admission;
 use crate::error::Error;
 use crate::feed::Feed;
-use crate::guard::{Run, RunId};
+use crate::guard::RunId;
 use crate::host::Host;
 use crate::identity::Identity;
 use crate::peers::Peers;
@@ -118,8 +118,7 @@ impl Node {
         let disk_evidence = (*self.process.incarnation.borrow() == 0).then(|| DiskEvidence {
             log_at_start: None,
             saved_marks: self.process.evidence.saved_marks.clone(),
-            has_gone_back: self.process.inheritance.facts().has_gone_back
-                || state.own_run == Some(Run::ZERO),
+            has_gone_back: state.has_gone_back(),
         });
         Remains {
             info: node_info(self.config.me()),

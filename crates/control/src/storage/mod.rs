@@ -138,6 +138,22 @@ impl Store {
         synced.await.map_err(|_| writer_stopped())?
     }
 
+    /// Ends the accusation of a disk whose process has registered. A voter's claim has done so
+    /// already. A non-voter is left with no run, so it still cannot resume one.
+    pub async fn acquit(&self) -> io::Result<()> {
+        let permit = self.jobs.reserve().await.map_err(|_| writer_stopped())?;
+        let (sender, synced) = Types::oneshot();
+        {
+            let mut state = self.state();
+            if !state.has_gone_back() {
+                return Ok(());
+            }
+            state.own_run = None;
+            permit.send((Write::Replace(Box::new(state.clone())), Some(IOFlushed::signal(sender))));
+        }
+        synced.await.map_err(|_| writer_stopped())?
+    }
+
     /// Puts a change on disk, and does not make it visible.
     async fn sync_ahead(&self, change: Change) -> io::Result<()> {
         let (sender, synced) = Types::oneshot();

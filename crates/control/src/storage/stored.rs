@@ -152,6 +152,16 @@ impl Stored {
         self.runs.get(self.owner.1) > self.own_run
     }
 
+    /// Whether it is known to have lost something, and no process has registered with it since.
+    pub fn has_gone_back(&self) -> bool {
+        self.own_run == Some(Run::ZERO)
+    }
+
+    /// It then counts as a disk that has missed every run of its node.
+    pub fn accuse(&mut self) {
+        self.own_run = Some(Run::ZERO);
+    }
+
     /// A lineage that has left nothing on this disk does not outlast a restart. It may be that of a
     /// founding which failed.
     pub fn lasting_lineage(&self) -> Option<&Lineage> {
@@ -173,7 +183,8 @@ impl Stored {
     pub fn rewind(&mut self) {
         let Some(from) = self.unaccounted_from.take() else { return };
         self.apply(Change::Truncate(from.max(self.snapshot.next_index())));
-        (self.runs, self.own_run) = (Runs::default(), Some(Run::ZERO));
+        self.runs = Runs::default();
+        self.accuse();
     }
 
     /// Whether this Raft file can be the one that belongs with data of that lineage.

@@ -128,6 +128,52 @@ fn an_operators_word_does_not_outrank_a_boot_record_that_accuses() {
     assert!(!(0..2).any(|id| cluster.is_leading(id)), "elected with an old disk");
 }
 
+/// Only a voter claims a run, so that cannot be what ends the accusation.
+#[test]
+fn a_non_voters_disk_is_known_to_be_old_until_it_has_registered() {
+    let (voters, non_voter) = ([0, 1, 2, 3, 4], 5);
+    let mut cluster = Cluster::new(6, 0);
+    cluster.keeps_boot_records = true;
+    cluster.start_all(0..6);
+    cluster.await_voters(&voters);
+    let old_disk = fs::read(cluster.log_file(non_voter)).unwrap();
+    cluster.kill(non_voter);
+    cluster.start_all([non_voter]);
+    cluster.kill_at_once(&cluster.all_but(&[]));
+    cluster.write_log(non_voter, &old_disk);
+    let starts_as_old = |cluster: &mut Cluster| {
+        cluster.start(non_voter);
+        let all = cluster.remains(&[non_voter]);
+        cluster.kill(non_voter);
+        all[0].is_known_to_be_old(&all)
+    };
+    assert!(starts_as_old(&mut cluster));
+    assert!(starts_as_old(&mut cluster), "a restart has ended the accusation");
+
+    cluster.start_all(0..6);
+    cluster.await_voters(&voters);
+    cluster.kill_at_once(&cluster.all_but(&[]));
+    assert!(!starts_as_old(&mut cluster), "the accusation has outlasted the registration");
+}
+
+#[test]
+fn a_reboot_does_not_end_the_accusation_of_a_non_voters_disk() {
+    let mut cluster = Cluster::new(6, 0);
+    cluster.keeps_boot_records = true;
+    cluster.start_all(0..6);
+    let old_disk = fs::read(cluster.log_file(5)).unwrap();
+    cluster.kill(5);
+    cluster.start_all([5]);
+    cluster.kill_at_once(&cluster.all_but(&[]));
+    cluster.write_log(5, &old_disk);
+    cluster.start(5);
+    cluster.kill(5);
+    cluster.keeps_boot_records = false;
+    cluster.start(5);
+    let all = cluster.remains(&[5]);
+    assert!(all[0].is_known_to_be_old(&all));
+}
+
 #[test]
 fn a_saved_mark_of_the_last_process_shows_an_old_disk_before_any_election() {
     let mut cluster = Cluster::new(3, 0);

@@ -84,17 +84,13 @@ pub async fn resume(node: &Node) -> bool {
 /// Takes the operator's word in place of the boot record's, so that the next start of Raft resumes.
 /// A file that is known to have lost something still cannot.
 pub fn vouch(node: &Node) {
-    let recovered = node.store.state().own_run.map(|run| Recovered { run, needed_log: None });
-    node.process.inheritance.update(|it| it.recovered = recovered.filter(|_| !it.has_gone_back));
+    let run = node.store.state().own_run.filter(|&it| it != Run::ZERO);
+    let recovered = run.map(|run| Recovered { run, needed_log: None });
+    node.process.inheritance.update(|it| it.recovered = recovered);
 }
 
 /// Begins a new run, as a voter that may have forgotten.
 pub async fn recover(node: &Node) -> io::Result<()> {
-    if node.process.inheritance.facts().has_gone_back {
-        // The file then counts as one that has missed a run, even after a reboot.
-        node.store.change_and_sync(Change::OwnRun(Run::ZERO)).await?;
-        node.process.inheritance.update(|it| it.has_gone_back = false);
-    }
     let ballot = hold(node).await?;
     if ballot > node.store.state().vote.leader_id {
         let promise = Change::Vote(Vote::new(ballot.term, ballot.node_id));
