@@ -312,6 +312,20 @@ fn nobody_can_vouch_for_a_disk_that_a_peer_or_the_boot_record_shows_to_be_old() 
     }
 }
 
+/// `status` names only the restarted node, and the one that knows better has run all along.
+#[test]
+fn nobody_can_vouch_for_a_disk_that_an_unnamed_peer_shows_to_be_old() {
+    let (mut site, seat) = with_reverted_machine(3);
+    site.start(1).unwrap();
+    site.rig.wait_for_log(1, "waits to hear from the Raft voters [0]");
+    let (is_done, said) = site.attempt_line(&format!("vouch --nodes {}", site.client_address(1)));
+    assert!(!is_done, "{said}");
+    assert_says(&said, "your word does not hold for node 1,");
+    sleep(AN_ELECTION);
+    assert_eq!(site.status_of(1).incarnation, 0);
+    assert_heals(&mut site, &seat);
+}
+
 #[test]
 fn two_old_disks_of_three_are_noticed_after_a_reboot_of_all() {
     two_old_disks_of_three_are_noticed(true);

@@ -85,6 +85,10 @@ impl Outbox {
         self.state.lock().vitals.as_ref()?.0.marks.get(&peer).copied()
     }
 
+    pub fn untold_marks(&self) -> HeardMarks {
+        self.state.lock().vitals.as_ref().map(|(it, _)| it.marks.clone()).unwrap_or_default()
+    }
+
     pub fn overload(&self) -> Option<Overload> {
         self.state.lock().meter.overload()
     }

@@ -115,11 +115,10 @@ impl Node {
         let (state, heard) = (self.store.state().clone(), self.feed.latest());
         let (stored, roster) = (state.newest(), self.admission.directory.roster());
         let on_disk = state.lasting_lineage().or(state.data_lineage.as_ref());
-        let disk_evidence = (*self.process.incarnation.borrow() == 0).then(|| DiskEvidence {
-            log_at_start: None,
-            saved_marks: self.process.evidence.saved_marks.clone(),
-            has_gone_back: state.has_gone_back(),
-        });
+        let disk_evidence = (*self.process.incarnation.borrow() == 0)
+            .then(|| DiskEvidence { log_at_start: None, has_gone_back: state.has_gone_back() });
+        let mut marks = self.process.evidence.saved_marks.clone();
+        marks.extend(self.process.outbox.untold_marks());
         Remains {
             info: node_info(self.config.me()),
             cluster: self.config.cluster_id,
@@ -132,6 +131,7 @@ impl Node {
             prepared: Prepared::of(&state),
             has_leader: self.route.fresh_leader().is_some(),
             disk_evidence,
+            marks,
             newest: if stored.log_id > heard.log_id { stored } else { heard },
             ticket: self.process.tickets.issue(),
         }

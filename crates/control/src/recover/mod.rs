@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use braidstream_cluster::{Lineage, LineageId, NodeInfo, voters};
 use braidstream_config::ClusterId;
-use braidstream_replication::{FIRST_OBSERVER_ID, NodeId};
+use braidstream_replication::{FIRST_OBSERVER_ID, HeardMarks, NodeId};
 use openraft::{BasicNode, Membership};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,9 @@ pub struct Remains {
     /// `None` once the process has registered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk_evidence: Option<DiskEvidence>,
+    /// How far it last heard its peers' logs get, at least for those that have died or restarted.
+    #[serde(default, skip_serializing_if = "HeardMarks::is_empty")]
+    pub(crate) marks: HeardMarks,
     pub(crate) application: String,
     #[serde(with = "crate::packing")]
     pub(crate) newest: Applied,

@@ -187,8 +187,7 @@ fn a_saved_mark_of_the_last_process_shows_an_old_disk_before_any_election() {
     for (incarnation, position, is_old) in
         [(last, 101, true), (last, 100, false), (last - 1, 101, false)]
     {
-        let witness = all[0].disk_evidence.as_mut().unwrap();
-        witness.saved_marks.insert(1, LogMark { incarnation, position });
+        all[0].marks.insert(1, LogMark { incarnation, position });
         assert_eq!(all[1].is_known_to_be_old(&all), is_old, "{incarnation} at {position}");
     }
 }

@@ -1,6 +1,7 @@
 //! Starts a new lineage on the nodes that an operator has named. They are this client's seeds, and
 //! it talks to each one itself, so they need not have admitted each other.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use braidstream_control::{Intent, RecoveryPlan, Remains, plan_recovery, prepare_
 use braidstream_net::NotAdmin;
 use braidstream_replication::NodeId;
 
-use crate::admin::client::{POLL_INTERVAL, SLOW_TIMEOUT, in_parallel};
+use crate::admin::client::{POLL_INTERVAL, SLOW_TIMEOUT, STATUS_TIMEOUT, in_parallel};
 use crate::admin::{Admin, Request};
 
 /// Long enough for a node to open its port, or to notice that its leader is gone.
@@ -59,6 +60,15 @@ impl Admin {
         }
     }
 
+    /// Of the members that are not among `named`, and answer at once.
+    fn remains_of_others(&self, named: &[Remains]) -> Vec<Remains> {
+        let members = named.iter().flat_map(Remains::members);
+        let others = members.filter(|member| named.iter().all(|it| it.info.id != member.id));
+        let addresses = BTreeSet::from_iter(others.map(|it| &it.client_address));
+        let ask = |address: &String| self.call(address, &Request::Remains, STATUS_TIMEOUT).ok();
+        in_parallel(addresses, ask).into_iter().flatten().collect()
+    }
+
     /// Has the seeds serve nothing more until they are recovered. They must be all the members of
     /// the lineage that starts with `digits`.
     pub fn seal(&self, digits: &str) -> Result<()> {
@@ -94,8 +104,10 @@ impl Admin {
             ensure!(node.lineage.is_some(), "{UNCHANGED}: the data folder of node {id} is empty");
             ensure!(node.fenced_by.is_none(), "{UNCHANGED}: node {id} is fenced");
         }
+        // A node that has run all along needs no word, so nobody names it, but it knows the most.
+        let all = [self.remains_of_others(&remains), remains.clone()].concat();
         let (old, intact): (Vec<_>, Vec<_>) =
-            self.seeds.iter().zip(&remains).partition(|(_, it)| it.is_known_to_be_old(&remains));
+            self.seeds.iter().zip(&remains).partition(|(_, it)| it.is_known_to_be_old(&all));
         let vouch = |(seed, node): (&String, &Remains)| {
             self.call(seed, &Request::Vouch(node.ticket), SLOW_TIMEOUT).map(|()| node.info.id)
         };
