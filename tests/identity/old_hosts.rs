@@ -127,7 +127,8 @@ fn a_member_whose_old_disk_has_served_with_snapshots_is_fenced() {
 }
 
 /// The real cluster, stopped, whose node 2 has meanwhile sold a seat with snapshots of the others.
-fn with_a_member_that_has_sold_with_snapshots() -> Site {
+/// The second site has those snapshots, and node 2's folder from before it joined them.
+fn with_a_member_that_has_sold_with_snapshots() -> (Site, Site) {
     let (mut live, mut old) = move_in_turn(2);
     // Each of these raises the real cluster's term, so that its log is the later.
     for _ in 0..2 {
@@ -142,7 +143,7 @@ fn with_a_member_that_has_sold_with_snapshots() -> Site {
     old.sell(0, "apart");
     old.kill_all().unwrap();
     live.kill(2).unwrap();
-    live
+    (live, old)
 }
 
 fn fences_node_2_at_its_start(live: &mut Site) -> bool {
@@ -153,7 +154,7 @@ fn fences_node_2_at_its_start(live: &mut Site) -> bool {
 
 #[test]
 fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_has_restarted_since() {
-    let mut live = with_a_member_that_has_sold_with_snapshots();
+    let (mut live, _) = with_a_member_that_has_sold_with_snapshots();
     assert!(fences_node_2_at_its_start(&mut live), "it passes for a plain old disk");
     live.wipe(2);
     live.start(2).unwrap();
@@ -164,9 +165,22 @@ fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_has_restarted_sin
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_has_lost_its_raft_folder() {
-    let mut live = with_a_member_that_has_sold_with_snapshots();
+    let (mut live, _) = with_a_member_that_has_sold_with_snapshots();
     std::fs::remove_dir_all(live.data_dir(2).join("raft")).unwrap();
     assert!(fences_node_2_at_its_start(&mut live), "known bug: its provenance was in that folder");
+}
+
+/// A process that is drawn in while it runs notes its provenance without waiting. If it dies
+/// first, its log has the foreign sale and its Raft file has nothing, which is what this sets up.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_died_before_noting_that() {
+    let (mut live, old) = with_a_member_that_has_sold_with_snapshots();
+    let raft_file = |site: &Site| site.data_dir(2).join("raft/log");
+    std::fs::copy(raft_file(&old), raft_file(&live)).unwrap();
+    // Its boot record would take the copy for a loss of what was synced.
+    std::fs::remove_dir_all(live.folder().runtime_dir(2)).unwrap();
+    assert!(fences_node_2_at_its_start(&mut live), "known bug: its provenance was not synced");
 }
 
 #[test]
