@@ -44,6 +44,22 @@ The two elected a leader, and a committed `drain` was lost in 10 runs of 10. In 
 So the command now waits until the named nodes have loaded, compares their saved marks with their logs, and leaves out those that are behind. The voters could compare marks among themselves, but would then need the host's log before each recovery, for a check that only a false word needs.
 We first refused the whole command. But four of five voters with one old disk can rightly go on, as `chaos` demands.
 
+**Wrong guess: "the named nodes have the evidence."** `status` names only the restarted nodes, and a registered process gave no marks at all. So the best witness, a peer that had run all along, was never asked.
+On three real nodes, the advised command took an old disk that this peer's mark showed. So did a second `vouch`, for just the node that the first had left out.
+The command now also asks the other members, for up to 1 s each and side by side. One that does not answer is passed over, since the missing node never will.
+
+**An accusation must end.** `chaos --faults 200 --rate 80000 --seed 10968` failed at fault 63: `vouch` left out a node whose old disk had been healed 15 s before, and 301 partitions waited.
+We suspected the zero run that marks an accused Raft file. But the cause was the boot record's flag, which only a voter's recovery moved into that file. A non-voter kept it until its next reboot, which in turn ended it even if the disk was still old.
+A non-voter that had been rewound kept its zero run for good.
+
+| Option | Verdict |
+|---|---|
+| Accuse only voters | Not built. The operator would not be told of a non-voter's old disk, and after a reboot a rewound one would be believed. |
+| Clear the flag at the registration | Not built. It misses the zero run, and a reboot would still end the accusation early. |
+| **Write the zero run at the start, on every node, and turn it into "no run" at the registration** | Chosen. The accusation has one place. To Raft, no run is as old as a zero run, so only `vouch` sees the change. |
+
+From the registration on, the copies keep their own accusations.
+
 ## What it costs
 
 | Event | 0.7.0 | Now, by default |
