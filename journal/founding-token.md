@@ -25,8 +25,10 @@ The ids are read before the last check that all are blank.
 
 **Configs that `init` did not write** need a token too, which is a file with the cluster's id.
 
+**A cluster with no password** at first needed no token. It can listen only on loopback, so it is a trial on one machine, and refusing breaks every script that writes three configs and runs `found`.
+But the exception was also the only way left to free every seat with no flag, and it was keyed on what the operator gave, so it is gone. Three of our own scripts gained `--again`, which 0.7.0 takes too.
+We rejected a record in the user's home folder, since such scripts reuse one cluster id.
+
 ## What is left
 
-- **A cluster with no password needs no token**, unless `--token` or `--ca` is given. It can listen only on loopback, so it is a trial on one machine, and a command that is given no file has nowhere to look.
-  Refusing would have broken every script that writes three configs and runs `found`, and each would have gained `--again`. A record in the user's home folder fails too, since such scripts reuse one cluster id.
 - **A copy of the token** that was taken before the founding is as good as the token.

@@ -52,12 +52,8 @@ pub fn run(args: Args) -> Result<()> {
     let beside_credentials = args.target.credentials_file().map(|it| FoundingToken::beside(it));
     let token = args.token.map(FoundingToken).or(beside_credentials);
     if is_new {
-        let spent = match &token {
-            Some(token) => token.spend(&founders),
-            // Nodes with no password listen only on loopback, and come with no operator's files.
-            None if args.target.password()?.is_none() => Ok(()),
-            None => Err(anyhow!("no --token was given")),
-        };
+        let given = token.as_ref().context("no --token was given");
+        let spent = given.and_then(|token| token.spend(&founders));
         spent.or_else(|why| if args.again { Ok(()) } else { Err(refusal(&why)) })?;
         is_new = admin.found(false)?;
     }

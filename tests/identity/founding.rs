@@ -45,7 +45,8 @@ fn blank_nodes_say_what_they_wait_for_until_they_are_founded_once() {
     assert!(status.starts_with("NOT HEALTHY") && status.contains(HINT), "{status}");
     assert!(page.contains(" 503 ") && page.contains(HINT), "{page}");
 
-    assert!(site.run(1, "found").contains("founded the cluster"));
+    let found = format!("found --token {}", site.rig.path("founding-token").display());
+    assert!(site.run(1, &found).contains("founded the cluster"));
     site.settle();
     site.take_seats();
     assert!(site.run(2, "found").contains("already exists; nothing was changed"));
@@ -205,11 +206,11 @@ fn the_launcher_of_dev_does_not_found_its_emptied_folder_again() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn emptied_founders_with_no_password_are_not_founded_again() {
     let mut rig = Setup::nodes(1).open();
     rig.cluster.start(0).unwrap();
-    assert!(rig.run("found").contains("founded the cluster"));
+    assert!(rig.run("found --token founding-token").contains("founded the cluster"));
     empty_and_restart(&mut rig);
-    assert!(rig.attempt("found").is_err(), "known bug: with no password it needs no token");
+    assert_refused(&rig, "found", "no --token was given");
+    assert!(rig.run("found --again").contains("founded the cluster"));
 }
