@@ -186,9 +186,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             for (partition, commands, is_stale) in pipeline {
                 let mut program = Vec::new();
                 let may_write = encode_program(&commands, &mut program);
-                let mut operation = world.operation((node, client), partition, commands, is_stale);
-                operation.is_to_outsider =
-                    process.running.is_none() && world.control.map.member(node).is_none();
+                let operation = world.operation((node, client), partition, commands, is_stale);
                 let ticket = world.history.begin(operation);
                 let slot = *slots_of(partition, world.shape.partitions).start();
                 let tag = Tag { slot, protocol: Protocol::Resp2 }.into();
@@ -235,7 +233,6 @@ impl<const DURABLE: bool> World<DURABLE> {
             deadline: limit.max(machine.stopped_until(shard_of(partition, self.shape.node.shards)))
                 + REPLY_SLACK,
             was_evaluated: false,
-            is_to_outsider: false,
             pipeline: 0,
         }
     }
@@ -263,11 +260,8 @@ impl<const DURABLE: bool> World<DURABLE> {
                     | Refusal::TimeInDoubt
                     | Refusal::Overloaded)
             );
-            // An outsider answers `Loading`, unless it is added just before the wait ends.
-            let came_too_early =
-                reply == Err(Refusal::Unavailable) && self.history.operation(ticket).is_to_outsider;
             ensure!(
-                !(is_failure && self.shape.is_gentle) || came_too_early,
+                !(is_failure && self.shape.is_gentle),
                 "request {} failed under {:?}, which clients must not notice",
                 ticket.sequence,
                 self.shape.faults

@@ -40,8 +40,6 @@ pub struct Operation {
     pub sent_at: Millis,
     pub deadline: Millis,
     pub was_evaluated: bool,
-    /// It was sent to a process that had never served, on a node that was no member.
-    pub is_to_outsider: bool,
     /// How many refusals its connection had had from its partition, when it was sent.
     pub pipeline: u64,
 }
