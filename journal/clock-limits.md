@@ -95,6 +95,9 @@ Later searches found more. These seeds are of `71f4be37` or a commit just before
 
 Where holds end late in these, half of the clocks or more are wrong or have just booted, which is the limit. The check could excuse them by the survivor's true error, but would then also excuse a bug that confirms a wrong clock. It has found several of those.
 
+At `090d671d`, seeds 37925, 38034, 16905, 210252 and 301564 all pass, though we know of no fix. Changes redraw the runs, so a seed makes a poor expected failure.
+`crates/node/src/time/keeper/tests/late_holds.rs` plays the kinds of 38034, 37925 and 210252 by hand, and holds end 230, 250 and 280 ms late. Seed 301564 is of a kind that [cannot be fixed](clock-leads.md#what-cannot-be-fixed).
+
 ### Old answers of guesses
 
 In 4544 nodes 1 and 2 answered node 0 as guesses, and a cut held those answers up for 1.3 s. Meanwhile both were confirmed. When the cut healed, node 0 counted three guesses of four, and went back 768 ms to the frozen node 3.

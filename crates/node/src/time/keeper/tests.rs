@@ -2,6 +2,7 @@ mod agreed_guesses;
 mod corrections;
 mod far_survivors;
 mod freezes;
+mod late_holds;
 mod limits;
 mod refusals;
 mod relay;

@@ -12,7 +12,7 @@ fn agreed_over_slow_links() -> Asker {
 }
 
 impl Asker {
-    fn hear_from(&mut self, peer: NodeId, other: &Self) {
+    pub(super) fn hear_from(&mut self, peer: NodeId, other: &Self) {
         let Reading { steady, wall, is_guess, margins, .. } = other.0.own_reading();
         self.take(peer, Reading { steady, wall, is_guess, margins, ..self.reading(0, 0, 0) });
     }
