@@ -17,9 +17,9 @@ use crate::terminal::bytes;
 
 const LINK_COLUMNS: [&str; 8] =
     ["peer", "state", "streams in", "streams out", "received/s", "sent/s", "credit", "lag ms"];
-const LIVE_COLUMNS: [&str; 4] = ["writes/s", "errors/s", "p99 ms", "sync ms"];
-/// These go last, so that a narrow screen loses them first. The links' table says the same.
-const MINOR_COLUMNS: [&str; 3] = ["replicas", "links", "streams"];
+const LIVE_COLUMNS: [&str; 6] = ["writes/s", "errors/s", "p99 ms", "sync ms", "debt", "brake"];
+/// These go last, so that a narrow screen loses them first.
+const MINOR_COLUMNS: [&str; 5] = ["debt", "brake", "replicas", "links", "streams"];
 const HOT_ROWS: usize = 5;
 const HOT_PARTITIONS_WIDTH: u16 = 38;
 const NOTE_LINES: usize = 3;
@@ -119,7 +119,7 @@ impl View {
     }
 
     /// One for each of [`LIVE_COLUMNS`].
-    fn live_cells(&self, node: &NodeStatus) -> [String; 4] {
+    fn live_cells(&self, node: &NodeStatus) -> [String; 6] {
         let p99 = |times: fn(&NodeStatus) -> Histogram| {
             let p99 =
                 self.earlier(node).and_then(|(before, _)| times(node).since(times(before)).p99());
@@ -130,6 +130,8 @@ impl View {
             self.rate(node, |node| node.clients.error_replies.values().sum()).to_string(),
             p99(|node| node.clients.request_times),
             p99(|node| node.log_sync_times),
+            format!("{}%", node.usage.checkpoint_debt_percent.max(node.usage.merge_debt_percent)),
+            format!("{}%", node.usage.brake_percent),
         ]
     }
 
@@ -203,7 +205,7 @@ impl View {
 }
 
 /// Takes something for each of [`NODE_COLUMNS`] and of [`LIVE_COLUMNS`], and puts them in order.
-fn arrange<T>(cells: Vec<T>, live: [T; 4]) -> Vec<T> {
+fn arrange<T>(cells: Vec<T>, live: [T; 6]) -> Vec<T> {
     let mut named = Vec::from_iter(NODE_COLUMNS.into_iter().zip(cells));
     named.splice(TEXT_COLUMNS..TEXT_COLUMNS, LIVE_COLUMNS.into_iter().zip(live));
     named.sort_by_key(|(name, _)| MINOR_COLUMNS.contains(name));
@@ -247,6 +249,7 @@ mod tests {
         node.clients.request_times.record(Duration::from_micros(400), writes);
         node.clients.error_replies.insert("TRYAGAIN".into(), writes / 10);
         node.usage.is_full = true;
+        (node.usage.merge_debt_percent, node.usage.brake_percent) = (135, 35);
         let (key, requests_per_second) = ("seat".repeat(25), 77);
         node.clients.hot_keys = vec![HotKey { key, partition: 1, node: 0, requests_per_second }];
         node.hot_partitions =
@@ -266,7 +269,9 @@ mod tests {
         let mut view = View::new(sample(start, 100));
         view.update(Ok(sample(start + Duration::from_secs(2), 500)));
         let shown = screen(&view, 120, 30);
-        for part in ["NOT HEALTHY", "200 writes/s", "│▓~!X ", "1 partitions have no active"] {
+        for part in
+            ["NOT HEALTHY", "200 writes/s", "│▓~!X ", "135%    35%", "1 partitions have no active"]
+        {
             assert!(shown.contains(part), "{part} is missing from\n{shown}");
         }
         let small = screen(&view, 80, 24);

@@ -86,7 +86,7 @@ impl ImageWriter {
         image: &mut dyn Image,
     ) -> io::Result<bool> {
         let (mut entry, mut batch) = (take(&mut self.entry), take(&mut self.batch));
-        let (mut more, mut bytes, step_bytes) = (true, 0, self.options.transfer_bytes / 2);
+        let (mut more, mut bytes, step_bytes) = (true, 0, self.options.step_bytes());
         while more && bytes < step_bytes {
             more = image.next_entry(&mut entry);
             let block = run_block(&entry);

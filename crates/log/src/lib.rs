@@ -33,7 +33,6 @@ mod manifest;
 mod merges;
 mod options;
 mod outline;
-mod pacer;
 mod parity;
 mod pending_reads;
 mod plan;
@@ -45,6 +44,7 @@ mod space;
 mod store;
 mod sync_mark;
 mod threads;
+mod upkeep;
 mod zeros;
 
 pub use checkpoint::Checkpointer;
@@ -62,6 +62,7 @@ pub use priority::Priority;
 pub use store::{IsStart, Monitor, Offer, Stats, Store, Wanted};
 pub use sync_mark::SyncMark;
 pub use threads::{Event, Threads};
+pub use upkeep::{Debt, Debts, Pacer};
 
 /// How many bytes of batches were ever appended before some point in the log.
 type Position = u64;

@@ -1,5 +1,7 @@
 //! The sizes that shape a store.
 
+const MAX_STEP_BYTES: usize = 64 << 10;
+
 /// The sizes that shape a store. All but the first two may change from one start to the next.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -33,6 +35,12 @@ impl Options {
             compression_floor_bytes: 16 << 10,
             log_floor_bytes: 256 << 20,
         }
+    }
+
+    /// About how much a round or a merge encodes in one step. A request's thread may have to wait for
+    /// that, if they share a core.
+    pub(crate) fn step_bytes(&self) -> usize {
+        (self.transfer_bytes / 2).min(MAX_STEP_BYTES)
     }
 
     /// Sizes at which a few dozen batches reach rotation, checkpoints and reclamation.

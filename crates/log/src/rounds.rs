@@ -383,9 +383,6 @@ impl Rounds {
         };
         state.wanted = wanted.into_iter().map(request).collect();
         state.stats.checkpoint_running = true;
-        // What is logged during one round is the next one's work, so it must be less than this one's.
-        let work = synced.saturating_sub(self.catalog.manifest.log_start.position);
-        state.stats.round_deadline = synced + work / 2;
         true
     }
 

@@ -1,6 +1,6 @@
 //! How much of the disk the data may take (rule D3).
 
-use crate::Options;
+use crate::{Debt, Options};
 
 /// Rounds and the log get a quarter of the capacity, within these bounds, and never over half.
 const MIN_WORKING_SEGMENTS: u64 = 6;
@@ -61,10 +61,22 @@ impl Backlog {
         self.data_bytes / 4 * 9
     }
 
-    pub fn excess_bytes(self, supply: Supply, options: &Options) -> u64 {
+    /// What the files may take before writes wait.
+    fn limit_bytes(self, supply: Supply, options: &Options) -> u64 {
         let files = if supply == Supply::Plentiful { BACKLOG_FILES } else { 0 };
         let usual = self.tolerated_bytes() + files * options.checkpoint_file_bytes;
-        self.file_bytes.saturating_sub(usual + self.inherited_bytes.unwrap_or(0))
+        usual + self.inherited_bytes.unwrap_or(0)
+    }
+
+    pub fn excess_bytes(self, supply: Supply, options: &Options) -> u64 {
+        self.file_bytes.saturating_sub(self.limit_bytes(supply, options))
+    }
+
+    /// Writers are slowed only while merges are freeing waste, since nothing else would end that.
+    pub fn debt(self, supply: Supply, options: &Options) -> Debt {
+        let limit = self.limit_bytes(supply, options);
+        let marks = [limit / 2, limit / 8 * 7, limit];
+        Debt::of(self.file_bytes, if self.merges_free_waste { &marks } else { &marks[..2] })
     }
 
     pub fn bytes(self, supply: Supply, options: &Options) -> u64 {

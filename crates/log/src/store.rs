@@ -11,12 +11,12 @@ use braidstream_replication::PartitionId;
 use braidstream_replication::journal::Image;
 use parking_lot::{Condvar, Mutex};
 
-use crate::Position;
 use crate::files::Files;
 use crate::intake::{Arrived, Inlet, Transfer};
 use crate::manifest::Mark;
 use crate::run::Stack;
 use crate::space::{Backlog, Space, Supply};
+use crate::{Debt, Debts, Position};
 
 /// Each frozen image pins copy-on-write memory, so only this many wait to be written.
 const MAX_QUEUED_IMAGES: usize = 3;
@@ -91,14 +91,17 @@ pub struct Stats {
     /// How often [`Offer::Beneath`] was given.
     pub images_beneath: u64,
     pub checkpoint_running: bool,
-    /// The running round is late once the log is synced past here.
-    pub round_deadline: Position,
-    /// How long a sync may lately have waited while the log rested for a late round (rule D1).
+    /// How long a sync may lately have waited while the log rested for upkeep (rule D1).
     pub log_pause_millis: u64,
     /// See [`Store::is_log_full`].
     pub is_log_full: bool,
-    /// What [`Store::set_memory_short`] was last told.
-    pub is_memory_short: bool,
+    /// Merges leave no waste alone.
+    pub is_disk_tight: bool,
+    /// What [`Store::set_memory_debt`] was last told.
+    pub memory_debt: Debt,
+    /// How near the waste in the checkpoint files is to making writes wait.
+    pub waste_debt: Debt,
+    pub debts: Debts,
     pub syncs: u64,
     /// The time of all group commits. Only [`crate::Threads`] has a clock to fill it in.
     pub sync_micros: u64,
@@ -304,18 +307,20 @@ impl Shared {
     pub fn stats(&self, state: &State) -> Stats {
         let (disk_room, options) = (self.disk_room.load(Relaxed), &self.files.options);
         let supply = Supply::of(disk_room, state.stats.checkpoint_bytes);
-        Stats {
+        let stats = Stats {
             queued_bytes: self.queued_bytes.load(Relaxed) as u64,
             log_bytes: state.closed_segments.values().sum::<u64>() + state.head_bytes,
             synced: state.synced,
             data_bytes: self.data_bytes.load(Relaxed),
             is_log_full: self.is_log_full.load(Relaxed),
-            is_memory_short: self.is_memory_short.load(Relaxed),
+            is_disk_tight: state.stats.runs > 0 && supply != Supply::Plentiful,
             disk_room,
             round_bytes: state.space.round_bytes(disk_room, options),
             merge_backlog_bytes: state.backlog.bytes(supply, options),
+            waste_debt: state.backlog.debt(supply, options),
             ..state.stats
-        }
+        };
+        Stats { debts: Debts::of(&stats, options), ..stats }
     }
 
     pub fn has_failed(&self) -> bool {
@@ -356,12 +361,17 @@ impl Store {
         self.shared.unwritten_bytes.store(bytes, Relaxed);
     }
 
-    /// While this is set, rounds follow each other at once and at full speed, so that the tables
-    /// can let go of what they have written.
+    /// While this is set, rounds follow each other at once, so that the tables can let go of what
+    /// they have written.
     pub fn set_memory_short(&self, is_short: bool) {
         if !self.shared.is_memory_short.swap(is_short, Relaxed) && is_short {
             self.shared.checkpointer_has_work.notify_one();
         }
+    }
+
+    /// How urgently the host needs a round, for the memory that it frees.
+    pub fn set_memory_debt(&self, debt: Debt) {
+        self.shared.state.lock().stats.memory_debt = debt;
     }
 
     /// What all the runs that are arriving have in memory, waiting to be written. The host must bound it.

@@ -9,21 +9,21 @@ use parking_lot::MutexGuard;
 
 use crate::log_scrubber::LogScrubber;
 use crate::merges::Merger;
-use crate::pacer::{
-    Pacer, Work, bounding_bytes, braking_range, folder_limit, log_limit, log_pause,
-};
 use crate::priority::Priority;
 use crate::scrubber::Scrubber;
 use crate::store::{Shared, State};
-use crate::{Checkpointer, Damage, Error, Intake, Log, Stats, SyncMark};
+use crate::upkeep::LogBounds;
+use crate::{Checkpointer, Damage, Debt, Debts, Error, Intake, Log, Pacer, Stats, SyncMark};
 
 /// Each waits for the disk about half the time, and several peers send at once.
 const INTAKE_THREADS: usize = 4;
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
 const IDLE_WAIT: Duration = Duration::from_millis(200);
-const PACING_WAIT: Duration = Duration::from_millis(2);
+/// After this long with no commit and no lookup on disk, upkeep has nobody to yield to.
+const QUIET_AFTER: Duration = Duration::from_millis(20);
 /// The first wait for a table to freeze an image. A round waits once for every few partitions.
 const FIRST_IMAGE_WAIT: Duration = Duration::from_micros(50);
+const LONGEST_IMAGE_WAIT: Duration = Duration::from_millis(2);
 /// How often a full log looks whether a round needs a commit, or has freed some of it.
 const FULL_WAIT: Duration = Duration::from_millis(5);
 /// The scrubber checks up to one transfer in this time, which comes to 200 GB in about a day.
@@ -108,7 +108,6 @@ type Notify = Arc<dyn Fn(Event) + Send + Sync>;
 fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
     Priority::Log.apply();
     let shared = Arc::clone(&log.shared);
-    let floor_bytes = log.options().log_floor_bytes;
     let (mut state, mut looked_at) = (shared.state.lock(), Instant::now());
     let (mut measured_at, mut last_pause) = (0, Duration::ZERO);
     while !state.stopping && !shared.has_failed() {
@@ -152,7 +151,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
             state.stats.sync_micros += micros;
         }
         let written_bytes = state.stats.log_written_bytes - log_written_bytes;
-        let pause = log_pause(shared.stats(&state), written_bytes, floor_bytes);
+        let pause = shared.stats(&state).debts.log_pause(written_bytes, log.options());
         let longer = pause.max(std::mem::replace(&mut last_pause, pause));
         state.stats.log_pause_millis = longer.as_millis() as u64;
         if !pause.is_zero() {
@@ -168,10 +167,8 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
 
 /// The log does this itself, since it must keep its bounds when the checkpointer hangs.
 fn review_space(shared: &Shared) -> std::io::Result<()> {
-    let (stats, floor_bytes) =
-        (shared.stats(&shared.state.lock()), shared.files.options.log_floor_bytes);
-    let data_bytes = bounding_bytes(&stats, stats.data_bytes, floor_bytes);
-    if stats.log_bytes > braking_range(data_bytes, floor_bytes).0 {
+    let stats = shared.stats(&shared.state.lock());
+    if stats.log_bytes > LogBounds::new(&stats, stats.data_bytes, &shared.files.options).long {
         shared.files.remove_spares()?;
     }
     shared.measure_space().map(drop)
@@ -180,26 +177,54 @@ fn review_space(shared: &Shared) -> std::io::Result<()> {
 /// Whether the log must take no more until a round has freed some of it (rule D1). No round can free
 /// the head, so that is no part of its length. Free segments are used up before the folder grows.
 fn is_log_full(state: &State, shared: &Shared) -> bool {
-    let floor_bytes = shared.files.options.log_floor_bytes;
-    let data_bytes = bounding_bytes(&state.stats, state.peak_data_bytes, floor_bytes);
+    let bounds = LogBounds::new(&state.stats, state.peak_data_bytes, &shared.files.options);
     let slack = state.slack.range(..state.head.segment);
     let closed: u64 = state.closed_segments.iter().chain(slack).map(|(_, bytes)| bytes).sum();
     let head = state.head_bytes + state.slack.get(&state.head.segment).unwrap_or(&0);
     let folder_bytes = closed + head + state.stats.checkpoint_bytes;
     !state.space.lets_log_grow(state.owed_to_merges.unwrap_or(0), &shared.files.options)
-        || (closed >= log_limit(data_bytes, floor_bytes)
-            && folder_bytes >= folder_limit(data_bytes, floor_bytes))
+        || (closed >= bounds.full && folder_bytes >= bounds.full_folder)
+}
+
+/// Rests a thread of upkeep between its steps, where it holds no lock.
+struct Rests {
+    debt: fn(Debts) -> Debt,
+    pacer: Pacer,
+    /// The count of commits and lookups, and when it was last seen to rise.
+    requests: (u64, Instant),
+}
+
+impl Rests {
+    fn new(debt: fn(Debts) -> Debt) -> Self {
+        let now = Instant::now();
+        Self { debt, pacer: Pacer::new(now), requests: (0, now) }
+    }
+
+    fn after_step(&mut self, shared: &Shared, began: Instant) {
+        let (stats, now) = (shared.stats(&shared.state.lock()), Instant::now());
+        let requests = stats.syncs + shared.files.block_reads.load(Relaxed);
+        if requests != self.requests.0 {
+            self.requests = (requests, now);
+        }
+        let is_quiet = now - self.requests.1 >= QUIET_AFTER;
+        let share = if is_quiet { 1.0 } else { (self.debt)(stats.debts).share() };
+        thread::sleep(self.pacer.rest_after(began, now, share));
+    }
 }
 
 fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(), Error> {
     Priority::Background.apply();
     let shared = Arc::clone(&checkpointer.shared);
-    let mut pacer = Pacer::new(Work::Rounds, Instant::now());
+    let mut rests = Rests::new(|debts| debts.checkpoints);
     let mut image_wait = FIRST_IMAGE_WAIT;
     let mut looked_at = Instant::now();
     while !shared.has_failed() {
+        let began = Instant::now();
         let worked = checkpointer.step()?;
         report(&shared, notify);
+        if worked {
+            rests.after_step(&shared, began);
+        }
         let mut state = shared.state.lock();
         let last_look = std::mem::replace(&mut looked_at, Instant::now());
         if shared.is_memory_short.load(Relaxed) && !shared.is_log_full.load(Relaxed) {
@@ -210,11 +235,8 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
         } else if !state.stopping {
             // An image that came since the step has already sent its wake-up.
             let wait = if state.supplied.is_empty() { IDLE_WAIT } else { image_wait };
-            image_wait = PACING_WAIT.min(2 * image_wait);
+            image_wait = LONGEST_IMAGE_WAIT.min(2 * image_wait);
             shared.checkpointer_has_work.wait_for(&mut state, wait);
-        }
-        while !state.stopping && pacer.must_wait(shared.stats(&state), Instant::now()) {
-            shared.checkpointer_has_work.wait_for(&mut state, PACING_WAIT);
         }
         if state.stopping {
             break;
@@ -225,11 +247,10 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
 
 fn run_merger(mut merger: Merger, notify: &Notify) -> Result<(), Error> {
     Priority::Background.apply();
-    let (shared, mut pacer) =
-        (Arc::clone(&merger.shared), Pacer::new(Work::Merges, Instant::now()));
+    let (shared, mut rests) = (Arc::clone(&merger.shared), Rests::new(|debts| debts.merges));
     let mut merges_done = 0;
     while !shared.has_failed() && !shared.state.lock().stopping {
-        let version = shared.state.lock().catalog_version;
+        let (version, began) = (shared.state.lock().catalog_version, Instant::now());
         let worked = shared.unless_failed(|| merger.step())?;
         let mut state = shared.state.lock();
         if std::mem::replace(&mut merges_done, state.stats.merges_done) < merges_done {
@@ -237,8 +258,9 @@ fn run_merger(mut merger: Merger, notify: &Notify) -> Result<(), Error> {
         }
         let is_idle = |it: &mut State| !worked && !it.stopping && it.catalog_version == version;
         shared.merger_has_work.wait_while_for(&mut state, is_idle, IDLE_WAIT);
-        while !state.stopping && pacer.must_wait(shared.stats(&state), Instant::now()) {
-            shared.merger_has_work.wait_for(&mut state, PACING_WAIT);
+        drop(state);
+        if worked {
+            rests.after_step(&shared, began);
         }
     }
     Ok(())

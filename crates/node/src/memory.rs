@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use braidstream_log::Stats;
+use braidstream_log::{Debt, Stats};
 use braidstream_replication::{Fullness, Millis};
 
 use crate::{Eviction, Usage};
@@ -28,6 +28,8 @@ const EVICT_AT: u64 = 8;
 const EVICT_ALL_AT: u64 = 10;
 const CHECKPOINT_AT: u64 = 11;
 const HOLD_SNAPSHOTS_AT: u64 = 13;
+/// A round's [debt](Debt) is 0, 1 and 2 at these.
+const DEBT_AT: [u64; 3] = [EVICT_ALL_AT, HOLD_SNAPSHOTS_AT, 16];
 /// The block cache gets what the tables leave of this many sixteenths, and at least one.
 const TABLES_AND_CACHE: u64 = 12;
 /// Eviction and compaction get this long to make room, once checkpoints have done what they can.
@@ -167,13 +169,10 @@ impl Memory {
     pub fn review(&mut self, usage: Usage, store: &Stats, now: Millis) {
         let held = self.held(usage);
         let is_over = held >= self.limit || self.is_at_ceiling();
-        // No round frees these until their snapshots end, so those must not wait for one.
-        let beneath = usage.unwritten_bytes.min(self.beneath_snapshots.values().sum());
-        let (held_beside, writable) =
-            (held.saturating_sub(beneath), usage.unwritten_bytes - beneath);
+        let (held_beside, writable) = self.beside_snapshots(usage);
         let unfitting_bytes = writable.saturating_sub(2 * store.round_bytes);
-        let round_frees_much = self.wants_checkpoint(usage, store)
-            && (writable >= OVERRUN_BYTES.min(self.limit / 16) || unfitting_bytes > 0);
+        let round_frees_much =
+            self.wants_checkpoint(usage, store) && (self.is_much(writable) || unfitting_bytes > 0);
         self.over = (held_beside >= self.limit || self.is_at_ceiling() || unfitting_bytes > 0)
             .then(|| Shortage::after(self.over, round_frees_much, store, now));
         let is_passing = self.over.is_none_or(|it| it.is_passing(now));
@@ -206,6 +205,28 @@ impl Memory {
             && held_beside.saturating_sub(self.limit).max(over_ceiling) >= OVERRUN_BYTES;
         self.is_overrun |=
             (unfitting_bytes >= OVERRUN_BYTES && is_passing) || self.lags_for_merges(usage, store);
+    }
+
+    /// What is held, and what of that is unwritten. No round frees the changes of a copy until its
+    /// snapshot ends, so that must not wait for one, and they are left out.
+    fn beside_snapshots(&self, usage: Usage) -> (u64, u64) {
+        let beneath = usage.unwritten_bytes.min(self.beneath_snapshots.values().sum());
+        (self.held(usage).saturating_sub(beneath), usage.unwritten_bytes - beneath)
+    }
+
+    fn is_much(&self, writable_bytes: u64) -> bool {
+        writable_bytes >= OVERRUN_BYTES.min(self.limit / 16)
+    }
+
+    /// How urgently a round is needed. Writers are slowed only for one that will free much.
+    pub fn debt(&self, usage: Usage, store: &Stats) -> Debt {
+        let (held_beside, writable) = self.beside_snapshots(usage);
+        let marks = DEBT_AT.map(|sixteenths| self.limit / 16 * sixteenths);
+        let braking = if self.is_much(writable) { held_beside } else { 0 };
+        let round_bytes = if self.is_at_ceiling() { 0 } else { store.round_bytes };
+        Debt::of(self.held(usage), &marks[..2])
+            .max(Debt::of(braking, &marks))
+            .max(Debt::of(usage.unwritten_bytes, &[round_bytes / 2, round_bytes]))
     }
 
     /// Its peers do not wait for it, so their changes would take the space that its merges need.

@@ -218,6 +218,10 @@ impl<T: Table> Admin<T> {
             status.usage.index_bytes = stats.index_bytes;
             (status.usage.runs, status.usage.deepest_stack) = (stats.runs, stats.deepest_stack);
             status.usage.block_cache_bytes = stats.cache_bytes;
+            let percent = |part: f64| (100.0 * part).round() as u64;
+            status.usage.checkpoint_debt_percent = percent(stats.debts.checkpoints.value());
+            status.usage.merge_debt_percent = percent(stats.debts.merges.value());
+            status.usage.brake_percent = percent(stats.debts.brake());
             status.counters.merge_written_bytes = stats.merge_written_bytes;
             status.counters.block_reads = stats.block_reads;
             status.counters.scrubbed_bytes = stats.scrubbed_bytes;

@@ -10,6 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use braidstream_log::{Debt, Pacer, Priority};
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{Table, WriteBudget, resident_ceiling};
 pub use mimalloc::MiMalloc as Allocator;
@@ -128,13 +129,17 @@ pub fn keep_headroom_ready(memory_limit: u64) -> io::Result<()> {
     let reach = reach.next_multiple_of(HUGE_PAGE_BYTES);
     let mut last = 0;
     let follow_heap = move || {
+        Priority::Background.apply();
         loop {
             let end = find_heap_end();
             // A heap that has shrunk ends among the pages that it has just given back.
             let (resident, peak) = resident_and_peak_bytes();
             let is_growing = resident + reach as u64 >= peak && resident < memory_limit;
-            if is_growing && std::mem::replace(&mut last, end) != end {
-                populate(end.saturating_sub(reach)..end + reach);
+            if is_growing && last != end {
+                // It is urgent once the heap has used up all that was mapped ahead of it.
+                let moved = end.abs_diff(std::mem::replace(&mut last, end)) as u64;
+                let debt = Debt::of(moved, &[reach as u64 / 2, reach as u64]);
+                populate(end.saturating_sub(reach)..end + reach, debt);
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -150,13 +155,16 @@ fn find_heap_end() -> usize {
 
 /// One page a call, because each holds a lock that `mmap` needs. A refusal costs only speed.
 #[cfg(target_os = "linux")]
-fn populate(range: Range<usize>) {
+fn populate(range: Range<usize>, debt: Debt) {
+    let mut pacer = Pacer::new(Instant::now());
     for address in range.step_by(HUGE_PAGE_BYTES) {
+        let began = Instant::now();
         let page = std::ptr::without_provenance_mut(address);
         // SAFETY: this advice changes no byte, so it does not matter who uses the page by now.
         unsafe { libc::madvise(page, HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
+        std::thread::sleep(pacer.rest_after(began, Instant::now(), debt.share()));
     }
 }
 
 #[cfg(not(target_os = "linux"))]
-fn populate(_range: Range<usize>) {}
+fn populate(_range: Range<usize>, _debt: Debt) {}

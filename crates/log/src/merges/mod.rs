@@ -25,8 +25,10 @@ use crate::run::{BadBlock, MergedRun, Run};
 use crate::space::{Space, Supply};
 use crate::store::Shared;
 
-/// A step passes at most one entry for each this many bytes of a transfer, even if it writes none.
+/// A step passes at most one entry for each this many bytes of a transfer, even if it writes none...
 const BYTES_PER_ENTRY: usize = 32;
+/// ...and at most this many, which take about as long as a round's step.
+const MAX_ENTRIES_PER_STEP: usize = 1_024;
 
 pub(crate) struct Merger {
     pub shared: Arc<Shared>,
@@ -245,7 +247,7 @@ impl Lane {
     fn merge_some(&mut self, files: &Files) -> io::Result<()> {
         let (_, layer, merged) = self.current.as_mut().expect("there is a merge");
         let (transfer_bytes, mut has_more) = (files.options.transfer_bytes, Ok(true));
-        for _ in 0..transfer_bytes / BYTES_PER_ENTRY {
+        for _ in 0..(transfer_bytes / BYTES_PER_ENTRY).min(MAX_ENTRIES_PER_STEP) {
             has_more = merged.step();
             while let Some(block) = merged.writer.take_block() {
                 self.writer.put_run_block(layer, &block);

@@ -164,6 +164,13 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
         ("deepest_stack_runs", "The most runs that one copy has", usage.deepest_stack),
         ("block_cache_bytes", "Blocks of runs that are cached", usage.block_cache_bytes),
         (
+            "checkpoint_debt_percent",
+            "How far checkpoints are behind",
+            usage.checkpoint_debt_percent,
+        ),
+        ("merge_debt_percent", "How far merges are behind", usage.merge_debt_percent),
+        ("brake_percent", "How hard writers are slowed for upkeep", usage.brake_percent),
+        (
             "reload_failures",
             "Password or certificate files that cannot be used",
             status.credentials.reload_failures.len() as u64,

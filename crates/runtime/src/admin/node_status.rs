@@ -230,6 +230,11 @@ pub struct Usage {
     pub deepest_stack: u64,
     pub index_bytes: u64,
     pub block_cache_bytes: u64,
+    /// How far upkeep is behind. Up to 100 it gets more time, and from there to 200 writers are slowed.
+    pub checkpoint_debt_percent: u64,
+    pub merge_debt_percent: u64,
+    /// How hard they are slowed.
+    pub brake_percent: u64,
     pub client_connections: u64,
 }
 
