@@ -52,5 +52,5 @@ fn place(layer: &Layer) -> Option<Layer> {
     let start = if end < OWN_SECTOR_FROM_BYTES { end } else { end.next_multiple_of(SECTOR_BYTES) };
     let [end, run_end] = [end, run_end].map(|offset| offset - (run_footer - run_start));
     let records = Some(Records { end, run_start, run_footer: run_start, run_end });
-    Some(Layer { file: layer.file, offset: layer.offset + start, length: 0, raw_bytes: 0, records })
+    Some(Layer { offset: layer.offset + start, length: 0, raw_bytes: 0, records, ..*layer })
 }

@@ -72,7 +72,7 @@ impl ImageWriter {
     pub fn end(&self) -> Layer {
         let offset = self.written + self.unwritten.bytes().len() as u64;
         let records = Some(Records::default());
-        Layer { file: self.number, offset, length: 0, raw_bytes: 0, records }
+        Layer { file: self.number, offset, length: 0, raw_bytes: 0, records, level: None }
     }
 
     /// Buffers some more of the image. Returns whether any is left.

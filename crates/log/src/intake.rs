@@ -136,7 +136,8 @@ pub(crate) fn open_receipt(files: &Arc<Files>, receipt: &[u8]) -> io::Result<Sta
         return Err(io::ErrorKind::InvalidData.into());
     };
     let records = Some(Records { end: run_end, run_start: 0, run_end, run_footer });
-    let run = Run::open(files, Layer { file, offset: 0, length, raw_bytes, records }, None)?;
+    let run =
+        Run::open(files, Layer { file, offset: 0, length, raw_bytes, records, level: None }, None)?;
     Ok(Stack::new([run].into(), whole_bytes))
 }
 

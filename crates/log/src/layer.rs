@@ -30,6 +30,9 @@ pub(crate) struct Layer {
     pub raw_bytes: u64,
     /// `None` in a layer from before format 3, which is made of frames.
     pub records: Option<Records>,
+    /// Of its run: 0 for a round's delta, and for a merge one more than its inputs. It is not stored,
+    /// so a run that a start found has none. Nor has a whole copy.
+    pub level: Option<u8>,
 }
 
 /// Offsets from the start of a layer.

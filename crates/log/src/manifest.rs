@@ -235,7 +235,7 @@ impl Manifest {
         let mark = |r: &mut Reader| Ok(Mark { segment: r.varint()?, position: r.varint()? });
         let layer = |r: &mut Reader| {
             let (file, offset, length) = (r.varint()?, r.varint()?, r.varint()?);
-            Ok(Layer { file, offset, length, raw_bytes: length, records: None })
+            Ok(Layer { file, offset, length, raw_bytes: length, records: None, level: None })
         };
         let slot = |r: &mut Reader| {
             let layers = list(r, layer)?;

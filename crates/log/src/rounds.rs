@@ -394,6 +394,7 @@ impl Rounds {
                 if self.writer.put_some(layer, request.wanted.partition, &mut **image)? {
                     return Ok(true);
                 }
+                layer.level = image.is_delta().then_some(0);
                 None
             }
             Origin::Image(_) => None,

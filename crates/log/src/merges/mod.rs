@@ -239,6 +239,7 @@ impl Lane {
         let [before, _] = LayerReader::around_run(task.partition, task.runs[0].layer);
         let Ok(batch) = task.read_entries(before, files) else { return Ok(()) };
         let (mut layer, merged) = (self.writer.end(), MergedRun::new(&task.runs, below));
+        layer.level = plan::merged_level(task.runs.iter().map(|run| run.layer.level));
         self.writer.put_entries(&mut layer, &batch)?;
         self.current = Some((task, layer, merged));
         Ok(())

@@ -1,8 +1,11 @@
 //! Which runs are merged next.
 //!
 //! Each run costs a lookup one probe of a filter, and each merge writes its data once more. Runs of
-//! about the same size are merged several at a time, so both costs grow with the logarithm of the
-//! data. Other merges free space.
+//! one level are merged several at a time, so both costs grow with the logarithm of the data. Other
+//! merges free space.
+//!
+//! Levels count merges, and not bytes. All partitions then leave a round's file at about the same
+//! time. By size, the run of a partition that was hot for a while would stay, and keep the file alive.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,9 +17,11 @@ use crate::manifest::Slot;
 use crate::run::{Line, Run, key_hash, row_hash};
 use crate::space::Supply;
 
-/// How many runs of one size make a merge. See `journal/merges.md`.
-const FAN_IN: u64 = 6;
-/// Runs that each are a little smaller than the last are merged once there are this many.
+/// How many runs of one level make a merge. See `journal/merges.md`.
+const FAN_IN: usize = 6;
+/// A run with no level goes with those above it, if it is at most this many times their mean size.
+const MAX_SIZE_RATIO: u64 = 2;
+/// A stack that has this many runs is shortened, whatever their levels.
 const MAX_RUNS: usize = 24;
 /// Space is freed once the waste is this fraction of the rest plus a file, or at once if the disk is tight.
 const LIVE_PER_WASTE: u64 = 2;
@@ -32,23 +37,39 @@ pub(super) type Planned = (usize, Range<usize>);
 pub(super) fn for_depth(slots: &[Slot], is_busy: impl Fn(&Run) -> bool) -> Vec<Planned> {
     let due = slots.iter().enumerate().filter_map(|(index, slot)| {
         let free = slot.runs.iter().rposition(|run| is_busy(run)).map_or(0, |busy| busy + 1);
-        let sizes = Vec::from_iter(slot.runs[free..].iter().map(|run| run.stored_bytes()));
-        Some((index, free + oldest_to_merge(&sizes)?..slot.runs.len()))
+        let runs = slot.runs[free..].iter().map(|run| (run.layer.level, run.stored_bytes()));
+        Some((index, free + oldest_to_merge(&Vec::from_iter(runs))?..slot.runs.len()))
     });
     let mut due = Vec::from_iter(due);
     due.sort_by_key(|(_, runs)| Reverse(runs.end));
     due
 }
 
-/// Of runs with these sizes, oldest first, the one that is merged with all those above it.
-fn oldest_to_merge(sizes: &[u64]) -> Option<usize> {
-    let mut above: u64 = sizes.iter().sum();
-    let outweighed = sizes.iter().position(|size| {
-        above -= size;
-        size * (FAN_IN - 1) <= above
-    });
-    let has_enough = |first: &usize| sizes.len() - first >= FAN_IN as usize / 2;
-    outweighed.filter(has_enough).or((sizes.len() >= MAX_RUNS).then_some(MAX_RUNS / 2))
+/// Of runs with these levels and sizes, oldest first, the one that is merged with all those above it.
+/// A merge whose result would complete the next level takes that level too.
+fn oldest_to_merge(runs: &[(Option<u8>, u64)]) -> Option<usize> {
+    let (mut first, mut due) = (runs.len(), None);
+    let (mut level, mut count, mut bytes) = (0, 0, 0);
+    loop {
+        for &(own_level, own_bytes) in runs[..first].iter().rev() {
+            let is_alike = own_bytes * count as u64 <= MAX_SIZE_RATIO * bytes;
+            if !own_level.map_or(is_alike, |own| own <= level) {
+                break;
+            }
+            (first, count, bytes) = (first - 1, count + 1, bytes + own_bytes);
+        }
+        if count < FAN_IN {
+            return due.or((runs.len() >= MAX_RUNS).then_some(MAX_RUNS / 2));
+        }
+        (due, level, count) = (Some(first), level + 1, 1);
+    }
+}
+
+/// The level of the merge of runs with these levels, newest first. One that is only moved keeps its own.
+pub(super) fn merged_level(mut levels: impl Iterator<Item = Option<u8>>) -> Option<u8> {
+    let newest = levels.next()??;
+    let highest = levels.map(|level| level.unwrap_or(0).max(newest)).max();
+    Some(highest.map_or(newest, |level| level.saturating_add(1)))
 }
 
 /// The merges that free the most wasteful files. A stack with much garbage is merged whole. Other
@@ -156,26 +177,47 @@ fn is_hidden((key, subkey): (&[u8], Option<&[u8]>), newer: &[Arc<Run>]) -> bool 
 mod tests {
     use super::*;
 
-    /// The deepest stack, and how often merges have written each byte.
-    fn grow(runs: impl Iterator<Item = u64>) -> (usize, f64) {
-        let (mut sizes, mut deepest, mut written) = (Vec::new(), 0, 0);
-        for size in runs {
-            sizes.push(size);
-            while let Some(first) = oldest_to_merge(&sizes) {
-                let merged = sizes.drain(first..).sum();
-                sizes.push(merged);
-                written += merged;
+    /// The deepest stack, and how often merges have written each byte. The node restarts after each
+    /// `life` rounds.
+    fn grow(base: &[u64], rounds: impl Iterator<Item = u64>, life: usize) -> (usize, f64) {
+        let mut runs = Vec::from_iter(base.iter().map(|&bytes| (None, bytes)));
+        let (mut deepest, mut added, mut written) = (0, 0, 0);
+        for (number, bytes) in rounds.enumerate() {
+            runs.push((Some(0), bytes));
+            added += bytes;
+            while let Some(first) = oldest_to_merge(&runs) {
+                let level = merged_level(runs[first..].iter().rev().map(|run| run.0));
+                let bytes = runs.drain(first..).map(|run| run.1).sum();
+                runs.push((level, bytes));
+                written += bytes;
             }
-            deepest = deepest.max(sizes.len());
+            deepest = deepest.max(runs.len());
+            if (number + 1) % life == 0 {
+                runs.iter_mut().for_each(|run| run.0 = None);
+            }
         }
-        (deepest, written as f64 / sizes.iter().sum::<u64>() as f64)
+        (deepest, written as f64 / added as f64)
     }
 
     #[test]
     fn depth_and_rewriting_grow_with_the_logarithm_of_the_data() {
-        let (deepest, rewrites) = grow(std::iter::repeat_n(100, 1_000));
-        assert!(deepest <= 20 && rewrites <= 3.0, "{deepest}, {rewrites}");
-        let (deepest, rewrites) = grow((0..200).map(|step| (1e12 * 0.8f64.powi(step)) as u64 + 1));
-        assert!(deepest < MAX_RUNS && rewrites <= 3.0, "{deepest}, {rewrites}");
+        for (life, most) in [(usize::MAX, 3.0), (50, 3.5), (7, 3.5), (1, 3.5)] {
+            let (deepest, rewrites) = grow(&[], std::iter::repeat_n(100, 1_000), life);
+            assert!(deepest <= 20 && rewrites <= most, "{life}: {deepest}, {rewrites}");
+            let shrinking = (0..200).map(|step| (1e12 * 0.8f64.powi(step)) as u64 + 1);
+            let (deepest, rewrites) = grow(&[], shrinking, life);
+            assert!(deepest < MAX_RUNS && rewrites <= most, "{life}: {deepest}, {rewrites}");
+        }
+    }
+
+    #[test]
+    fn a_large_run_that_a_start_found_is_left_alone() {
+        let (_, rewrites) = grow(&[1 << 30], std::iter::repeat_n(100, 1_000), 50);
+        assert!(rewrites <= 3.5, "{rewrites}");
+    }
+
+    #[test]
+    fn the_run_of_a_hot_round_leaves_its_file_with_the_others() {
+        assert_eq!(oldest_to_merge(&[9_000, 1, 1, 1, 1, 1].map(|it| (Some(0), it))), Some(0));
     }
 }
