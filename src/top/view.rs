@@ -1,7 +1,7 @@
 //! The screen: a headline, the nodes, one node's links, the hot spots, the partitions and the moves.
 
 use anyhow::Result;
-use braidstream_runtime::admin::{Histogram, LinkStatus, NodeState, NodeStatus};
+use braidstream_runtime::admin::{Histogram, LinkStatus, NodeState, NodeStatus, Usage};
 use ratatui::Frame;
 use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::{Color, Style, Stylize};
@@ -17,9 +17,9 @@ use crate::terminal::bytes;
 
 const LINK_COLUMNS: [&str; 8] =
     ["peer", "state", "streams in", "streams out", "received/s", "sent/s", "credit", "lag ms"];
-const LIVE_COLUMNS: [&str; 6] = ["writes/s", "errors/s", "p99 ms", "sync ms", "debt", "brake"];
+const LIVE_COLUMNS: [&str; 5] = ["writes/s", "errors/s", "p99 ms", "sync ms", "debt"];
 /// These go last, so that a narrow screen loses them first.
-const MINOR_COLUMNS: [&str; 5] = ["debt", "brake", "replicas", "links", "streams"];
+const MINOR_COLUMNS: [&str; 4] = ["debt", "replicas", "links", "streams"];
 const HOT_ROWS: usize = 5;
 const HOT_PARTITIONS_WIDTH: u16 = 38;
 const NOTE_LINES: usize = 3;
@@ -58,7 +58,8 @@ impl View {
     pub fn draw(&self, frame: &mut Frame) {
         let nodes = &self.now.status.nodes;
         let most_links = nodes.iter().map(|node| node.links.len()).max().unwrap_or(0);
-        let notes = Vec::from_iter(notes(&self.now.status).into_iter().map(Line::from));
+        let notes = notes(&self.now.status).into_iter().chain(nodes.iter().filter_map(brake_note));
+        let notes = Vec::from_iter(notes.map(Line::from));
         let height = usize::from(frame.area().height);
         let rows = |count: usize, limit| (count + TABLE_TRIM).min(limit) as u16;
         let [top, body] =
@@ -119,7 +120,7 @@ impl View {
     }
 
     /// One for each of [`LIVE_COLUMNS`].
-    fn live_cells(&self, node: &NodeStatus) -> [String; 6] {
+    fn live_cells(&self, node: &NodeStatus) -> [String; 5] {
         let p99 = |times: fn(&NodeStatus) -> Histogram| {
             let p99 =
                 self.earlier(node).and_then(|(before, _)| times(node).since(times(before)).p99());
@@ -131,7 +132,6 @@ impl View {
             p99(|node| node.clients.request_times),
             p99(|node| node.log_sync_times),
             format!("{}%", node.usage.checkpoint_debt_percent.max(node.usage.merge_debt_percent)),
-            format!("{}%", node.usage.brake_percent),
         ]
     }
 
@@ -204,8 +204,17 @@ impl View {
     }
 }
 
+fn brake_note(node: &NodeStatus) -> Option<String> {
+    let Usage { checkpoint_debt_percent, merge_debt_percent, brake_percent, .. } = node.usage;
+    let work = if merge_debt_percent > checkpoint_debt_percent { "merges" } else { "checkpoints" };
+    let id = node.id;
+    (brake_percent > 0).then(|| {
+        format!("node {id} slows writers for its {work}: the brake is at {brake_percent}%")
+    })
+}
+
 /// Takes something for each of [`NODE_COLUMNS`] and of [`LIVE_COLUMNS`], and puts them in order.
-fn arrange<T>(cells: Vec<T>, live: [T; 6]) -> Vec<T> {
+fn arrange<T>(cells: Vec<T>, live: [T; 5]) -> Vec<T> {
     let mut named = Vec::from_iter(NODE_COLUMNS.into_iter().zip(cells));
     named.splice(TEXT_COLUMNS..TEXT_COLUMNS, LIVE_COLUMNS.into_iter().zip(live));
     named.sort_by_key(|(name, _)| MINOR_COLUMNS.contains(name));
@@ -249,7 +258,6 @@ mod tests {
         node.clients.request_times.record(Duration::from_micros(400), writes);
         node.clients.error_replies.insert("TRYAGAIN".into(), writes / 10);
         node.usage.is_full = true;
-        (node.usage.merge_debt_percent, node.usage.brake_percent) = (135, 35);
         let (key, requests_per_second) = ("seat".repeat(25), 77);
         node.clients.hot_keys = vec![HotKey { key, partition: 1, node: 0, requests_per_second }];
         node.hot_partitions =
@@ -264,14 +272,23 @@ mod tests {
     }
 
     #[test]
+    fn the_screen_shows_the_debt_of_upkeep_and_its_brake() {
+        let mut sample = sample(Instant::now(), 0);
+        let usage = &mut sample.status.nodes[0].usage;
+        (usage.merge_debt_percent, usage.brake_percent) = (135, 35);
+        let note = brake_note(&sample.status.nodes[0]).unwrap();
+        assert_eq!(note, "node 0 slows writers for its merges: the brake is at 35%");
+        let shown = screen(&View::new(sample), 140, 30);
+        assert!(shown.contains(" 135% "), "{shown}");
+    }
+
+    #[test]
     fn the_screen_shows_rates_and_each_kind_of_trouble_at_any_size() {
         let start = Instant::now();
         let mut view = View::new(sample(start, 100));
         view.update(Ok(sample(start + Duration::from_secs(2), 500)));
         let shown = screen(&view, 120, 30);
-        for part in
-            ["NOT HEALTHY", "200 writes/s", "│▓~!X ", "135%    35%", "1 partitions have no active"]
-        {
+        for part in ["NOT HEALTHY", "200 writes/s", "│▓~!X ", "1 partitions have no active"] {
             assert!(shown.contains(part), "{part} is missing from\n{shown}");
         }
         let small = screen(&view, 80, 24);
