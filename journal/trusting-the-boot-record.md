@@ -59,6 +59,8 @@ A non-voter that had been rewound kept its zero run for good.
 | **Write the zero run at the start, on every node, and turn it into "no run" at the registration** | Chosen. The accusation has one place. To Raft, no run is as old as a zero run, so only `vouch` sees the change. |
 
 From the registration on, the copies keep their own accusations.
+With both fixes, 400 seeds of the control simulator passed. The same `chaos` command got through six kills of all nodes, and broke no promise about answers in 66 million requests.
+But it failed after 78 faults, with no final read: all nodes were still overloaded after 60 s. The machine had a load of about 90 on 32 cores, and we have not told that apart from [a backlog on disk](bugs/x85-backlog-outlasts-restarts.md).
 
 ## What it costs
 
