@@ -9,7 +9,7 @@ use braidstream_node::{
 };
 use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
-use crate::commands::{Executor, for_each_key};
+use crate::commands::{Executor, for_each_key, is_cheap};
 use crate::pubsub::key_events::{Event, KeyEvents};
 use crate::pubsub::{board, courier, messages, unanswered};
 use crate::resp::Protocol;
@@ -120,6 +120,13 @@ impl braidstream_node::Table for Table {
         stats::note_lookups(lookups);
         Ok(change)
     }
+
+    #[inline]
+    fn is_cheap(program: &[u8]) -> bool {
+        is_cheap(program)
+    }
+
+    const HAS_CHEAP_CHANGES: bool = true;
 
     #[inline]
     fn note_kept(&self) {

@@ -66,6 +66,15 @@ pub trait Table: Sized + Send + 'static {
         reply: &mut Vec<u8>,
     ) -> io::Result<&'w [u8]>;
 
+    /// Whether `evaluate` nearly always takes microseconds for this request, and never more than some
+    /// milliseconds. It may then be run in a batch, during which all of its shard's tables wait.
+    fn is_cheap(_body: &[u8]) -> bool {
+        false
+    }
+
+    /// The same for applying or deferring some kilobytes of changes.
+    const HAS_CHEAP_CHANGES: bool = false;
+
     /// Follows an `evaluate` whose result is kept, on the same thread. It is the place to count it.
     fn note_kept(&self) {}
 

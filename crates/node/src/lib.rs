@@ -61,7 +61,7 @@ pub use restore::Restored;
 pub use set_aside::{SetAside, copies_gone_back};
 pub use settings::Settings;
 pub use shard::{
-    Budgets, Finished, Job, Load, Nanos, Shard, ShardHost, ShardInput, Workspace, shard_of,
+    Budgets, Finished, Job, Load, Nanos, Next, Shard, ShardHost, ShardInput, Workspace, shard_of,
 };
 pub use spool::{SpoolFile, Spools};
 pub use time::{

@@ -28,7 +28,7 @@ pub fn prefetch_at<T>(target: *const T) {
 
 /// Starts to load the fields of a `repr(C)` value that lie before `end`.
 #[inline]
-pub(crate) fn prefetch_before<T, F>(target: &T, end: &F) {
+pub fn prefetch_before<T, F>(target: &T, end: &F) {
     let start: *const T = target;
     prefetch_lines(start.cast(), std::ptr::from_ref(end).addr() - start.addr());
 }

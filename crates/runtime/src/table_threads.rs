@@ -19,7 +19,7 @@ use std::time::Duration;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::panics::contain;
 use braidstream_node::{
-    Budgets, Clocks, Input, Load, Nanos, Read, Replies, Results, Settings, Shard, ShardHost,
+    Budgets, Clocks, Input, Load, Nanos, Next, Read, Replies, Results, Settings, Shard, ShardHost,
     ShardInput, Spools, Table, Workspace,
 };
 use braidstream_replication::{Millis, PartitionId};
@@ -257,7 +257,21 @@ impl<T: Table> TableThreads<T> {
         *queue.cpu.lock() = Some(cpu);
         let mut pause_at = if queue.one_loop.is_some() { now } else { Nanos::MAX };
         while state.1 == leader {
-            let job = if now < pause_at { state.0.next_job(now, &mut host) } else { None };
+            let job = match (now < pause_at).then(|| state.0.next_work(now, &mut host)).flatten() {
+                Some(Next::Batch) => {
+                    queue.job_began.store(NO_JOB, Relaxed);
+                    state.0.run_batch(workspace, |_, _| {});
+                    now = queue.timing.nanos();
+                    let cpu_time = cpu.read_if_due(now);
+                    if cpu_time.is_some() {
+                        *queue.cpu.lock() = Some(cpu);
+                    }
+                    state.0.finish_batch(now, cpu_time);
+                    continue;
+                }
+                Some(Next::Job(job)) => Some(job),
+                None => None,
+            };
             queue.job_began.store(if job.is_some() { now } else { NO_JOB }, Relaxed);
             if let Some(job) = job {
                 queue.one_loop.iter().for_each(|it| it.watchdog.arm(now));

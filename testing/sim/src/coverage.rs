@@ -67,6 +67,7 @@ pub enum Reached {
     TwoOldDisks,
     DurableTablesLoaded,
     DeltasLoaded,
+    BatchesOfRequests,
     ReadsFromDisk,
     Merges,
     ChunksOfRuns,

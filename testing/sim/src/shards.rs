@@ -1,17 +1,17 @@
 //! Stands in for a shard's threads and queues. Inputs and results are late, and jobs take time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_node::{
-    Answer, Budgets, Clocks, ClusterClock, Job, Nanos, Read, Replies, Results, Settings, Shard,
-    ShardHost, ShardInput, Workspace,
+    Answer, Budgets, Clocks, ClusterClock, Job, Nanos, Next, Read, Replies, Request, Results,
+    Settings, Shard, ShardHost, ShardInput, Workspace,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use crate::check::FIELDS;
 use crate::coverage::Reached;
-use crate::machine::{Process, ProcessEvent, RETRY_DELAY};
+use crate::machine::{Process, ProcessEvent, RETRY_DELAY, Running};
 use crate::shape::Shape;
 use crate::table::WatchedTable;
 use crate::world::{Event, NEVER, World};
@@ -168,36 +168,37 @@ impl<const DURABLE: bool> World<DURABLE> {
             self.finish_job(node, threads, job)?;
         }
         let (clocks, mut answers) = (self.read_clocks(node), Vec::new());
-        let last_nano = threads.clock - threads.clock % NANOS_PER_MILLI + NANOS_PER_MILLI - 1;
         let mut deadline = NEVER;
         while threads.busy_until <= now {
+            // Only a job can be slow, so a storm has many of those, and a weak machine nothing else.
+            let is_weak = self.machine(node).hardware.handicap.request_nanos > 0;
+            let batches = !is_weak && (!self.is_storming || self.dice.percent(50));
             let (queues, answers) = (&mut threads.queues, &mut answers);
             let mut host = Surroundings { world: self, queues, clocks, answers };
-            let Some(job) = threads.shard.next_job(threads.clock, &mut host) else {
-                deadline = now.saturating_add(threads.shard.next_deadline().saturating_sub(uptime));
-                break;
+            let next = match batches {
+                true => threads.shard.next_work(threads.clock, &mut host),
+                false => threads.shard.next_job(threads.clock, &mut host).map(Next::Job),
             };
-            if let Some(request) = job.request() {
-                let is_redone = self.history.note_evaluation(request.ticket)?;
-                if let Some(running) = &process.running {
-                    self.check_fence(&running.wiring, request)?;
-                    let last = running.node.replicator().last_seqno(request.partition);
-                    let is_old = last < self.history.operation(request.ticket).floor;
-                    let is_read = !request.may_write && !request.allows_stale;
-                    self.coverage.count_if(is_read && is_old, Reached::ReadsEvaluatedOnOldState);
+            let running = process.running.as_ref();
+            let job = match next {
+                Some(Next::Job(job)) => job,
+                Some(Next::Batch) => {
+                    self.run_batch(node, threads, running)?;
+                    continue;
                 }
-                self.coverage.count_if(is_redone, Reached::RedoneRequests);
-            }
+                None => {
+                    let due = threads.shard.next_deadline();
+                    deadline = now.saturating_add(due.saturating_sub(uptime));
+                    break;
+                }
+            };
+            job.request().map_or(Ok(()), |request| self.check_evaluation(request, running))?;
             if let Some(time) = self.draw_slow_job(node, job.partition()) {
                 threads.busy_until = now + time.min(self.dice.up_to(TAKEOVER_AFTER));
                 threads.slow_jobs.push(SlowJob { job, ends_at: now + time });
                 continue;
             }
-            let added =
-                job.request().map_or(0, |_| self.machine(node).hardware.handicap.request_nanos);
-            let time = added + self.dice.spread(&[1_000, 20_000, self.shape.quick_job_nanos]);
-            threads.clock = last_nano.min(threads.clock + time);
-            threads.busy_until = now + u64::from(threads.clock == last_nano);
+            self.spend_time(node, threads, job.request().is_some().into());
             self.finish_job(node, threads, job)?;
         }
         let inputs = threads.queues.inputs.iter().filter_map(|queue| Some(queue.front()?.0));
@@ -213,6 +214,50 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.take_answers(process, answers)
     }
 
+    fn check_evaluation(
+        &mut self,
+        request: Request,
+        running: Option<&Running<DURABLE>>,
+    ) -> Result<()> {
+        let is_redone = self.history.note_evaluation(request.ticket)?;
+        if let Some(running) = running {
+            self.check_fence(&running.wiring, request)?;
+            let last = running.node.replicator().last_seqno(request.partition);
+            let is_old = last < self.history.operation(request.ticket).floor;
+            let is_read = !request.may_write && !request.allows_stale;
+            self.coverage.count_if(is_read && is_old, Reached::ReadsEvaluatedOnOldState);
+        }
+        self.coverage.count_if(is_redone, Reached::RedoneRequests);
+        Ok(())
+    }
+
+    /// Moves the shard's clock past some quick work. It stops at the end of the millisecond.
+    fn spend_time(&mut self, node: NodeId, threads: &mut ShardThreads<DURABLE>, requests: u64) {
+        let added = requests * self.machine(node).hardware.handicap.request_nanos;
+        let time = added + self.dice.spread(&[1_000, 20_000, self.shape.quick_job_nanos]);
+        let last_nano = threads.clock - threads.clock % NANOS_PER_MILLI + NANOS_PER_MILLI - 1;
+        threads.clock = last_nano.min(threads.clock + time);
+        threads.busy_until = self.now + u64::from(threads.clock == last_nano);
+    }
+
+    fn run_batch(
+        &mut self,
+        node: NodeId,
+        threads: &mut ShardThreads<DURABLE>,
+        running: Option<&Running<DURABLE>>,
+    ) -> Result<()> {
+        let (mut partitions, mut requests) = (BTreeSet::new(), Vec::new());
+        threads.shard.run_batch(&mut threads.workspace, |partition, request| {
+            partitions.insert(partition);
+            requests.extend(request);
+        });
+        self.coverage.count_if(requests.len() > 1, Reached::BatchesOfRequests);
+        requests.iter().try_for_each(|&request| self.check_evaluation(request, running))?;
+        self.spend_time(node, threads, requests.len() as u64);
+        threads.shard.finish_batch(threads.clock, None);
+        partitions.into_iter().try_for_each(|partition| self.check_table(node, threads, partition))
+    }
+
     /// How long the next job takes, if that is a millisecond or more.
     fn draw_slow_job(&mut self, node: NodeId, partition: PartitionId) -> Option<Millis> {
         let (now, stuck) = (self.now, &mut self.machine(node).sickness.stuck_job);
@@ -223,7 +268,6 @@ impl<const DURABLE: bool> World<DURABLE> {
             .then(|| 1 + self.dice.spread(&[3, self.shape.slow_job_time]))
     }
 
-    /// Runs the job, and holds the table that it leaves against the true history.
     fn finish_job(
         &mut self,
         node: NodeId,
@@ -232,6 +276,16 @@ impl<const DURABLE: bool> World<DURABLE> {
     ) -> Result<()> {
         let partition = job.partition();
         threads.shard.finish(job.run(&mut threads.workspace), threads.clock, None);
+        self.check_table(node, threads, partition)
+    }
+
+    /// Holds the table that some work has left against the true history.
+    fn check_table(
+        &mut self,
+        node: NodeId,
+        threads: &ShardThreads<DURABLE>,
+        partition: PartitionId,
+    ) -> Result<()> {
         let disk = self.machine(node).disk.clone();
         let Some(table) = threads.shard.table(partition) else {
             ensure!(disk.has_read_corruption(), "a table has failed, or a job kept it");

@@ -176,6 +176,12 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         self.seats.evaluate(call, workspace, reply)
     }
 
+    fn is_cheap(body: &[u8]) -> bool {
+        SeatTable::is_cheap(body)
+    }
+
+    const HAS_CHEAP_CHANGES: bool = !DURABLE;
+
     fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
         self.check_caught_up()?;
         Table::stage(&mut self.seats, seqno, change)

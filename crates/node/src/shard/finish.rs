@@ -1,14 +1,19 @@
 //! What a shard does with a finished job.
 
+use std::io;
+
 use braidstream_replication::{PartitionId, Seqno};
 
 use super::flows::Blocker;
-use super::job::{Finished, Outcome};
+use super::job::{Evaluated, Finished, Outcome};
 use super::tables::{Effect, Tables};
 use super::{Nanos, Running, Shard};
 use crate::messages::{Evaluation, Gate, Report, TableCondition, Tenure, weight};
-use crate::write_budget::{Holdings, Permit};
-use crate::{Read, Refusal, Reply, Table};
+use crate::write_budget::Holdings;
+use crate::{Read, Refusal, Reply, Table, UnixMillis};
+
+/// Where some work has staged a change, that change, and the time that the work went by.
+type Staged<'a> = (Option<(Tenure, Seqno)>, &'a [u8], UnixMillis);
 
 impl<T: Table> Shard<T> {
     /// Takes the table back. Ask for the next job afterwards, which also sends the result.
@@ -16,19 +21,51 @@ impl<T: Table> Shard<T> {
     /// The job is charged no more than `cpu_time`, so that a wait for a core does not count.
     #[inline(always)]
     pub fn finish(&mut self, finished: Finished<T>, now: Nanos, cpu_time: Option<Nanos>) {
+        self.now = self.now.max(now);
+        let (time, was_given_up) = self.charge(finished.partition, cpu_time);
+        self.take_back(finished, time, was_given_up);
+    }
+
+    #[inline(always)]
+    pub(super) fn take_back(&mut self, finished: Finished<T>, time: Nanos, was_given_up: bool) {
         let Finished { partition, tables, position, change, latest_time, outcome } = finished;
         let index = self.slot_of(partition);
-        self.now = self.now.max(now);
-        let (time, was_given_up) = self.charge(partition, cpu_time);
         self.slots[index].tables = Some(tables);
+        self.take_outcome(partition, (position, change, latest_time), outcome, time, was_given_up);
+    }
+
+    /// For a batch, whose loop stays short without it.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn take_unusual_outcome(
+        &mut self,
+        partition: PartitionId,
+        staged: Staged,
+        outcome: io::Result<Outcome<T>>,
+        time: Nanos,
+    ) {
+        self.take_outcome(partition, staged, outcome, time, false);
+    }
+
+    #[inline(always)]
+    fn take_outcome(
+        &mut self,
+        partition: PartitionId,
+        (position, change, latest_time): Staged,
+        outcome: io::Result<Outcome<T>>,
+        time: Nanos,
+        was_given_up: bool,
+    ) {
+        let index = self.slot_of(partition);
         let keys_before = self.slots[index].keys;
         self.count_usage(index);
         self.expiry.note_new_keys(self.slots[index].keys.saturating_sub(keys_before));
         // The tenure may have ended while the job ran. What it staged is then discarded by a task.
         let position = position.filter(|_| position == self.slots[index].position());
         let is_task = matches!(outcome, Ok(Outcome::TaskDone { .. } | Outcome::CaughtUpSome));
-        if let Ok(Outcome::Evaluated { is_stale_read: false, .. } | Outcome::Expired { .. }) =
-            outcome
+        if let Ok(
+            Outcome::Evaluated(Evaluated { is_stale_read: false, .. }) | Outcome::Expired { .. },
+        ) = outcome
         {
             self.slots[index].latest_time = latest_time;
         }
@@ -37,7 +74,9 @@ impl<T: Table> Shard<T> {
             Ok(outcome) if was_given_up => {
                 if let Some(position) = position.filter(|_| !change.is_empty()) {
                     let write = match outcome {
-                        Outcome::Evaluated { queued, .. } if queued.request().may_write => {
+                        Outcome::Evaluated(Evaluated { queued, .. })
+                            if queued.request().may_write =>
+                        {
                             let (request, index) = (queued.request(), queued.index as u32);
                             let (batch, reply) = (self.keep_batch(queued.batch), Reply::default());
                             Some(Evaluation {
@@ -54,31 +93,13 @@ impl<T: Table> Shard<T> {
                     self.propose(partition, position, change, write);
                 }
             }
-            Ok(Outcome::Evaluated { queued, reply, is_stale_read: true, .. }) => {
+            Ok(Outcome::Evaluated(Evaluated { queued, reply, is_stale_read: true, .. })) => {
                 self.usage.stale_reads += 1;
                 self.replies.push(queued.request(), Ok(reply));
             }
-            Ok(Outcome::Evaluated { queued, reply, tells_time, permit, .. }) => match position {
-                Some(position) => {
-                    self.slots[index].cost.count(time, change, &reply.bytes);
-                    let (request, index) = (queued.request(), queued.index as u32);
-                    let batch = self.keep_batch(queued.batch);
-                    self.propose(
-                        partition,
-                        position,
-                        change,
-                        Some(Evaluation {
-                            batch,
-                            index,
-                            request,
-                            reply,
-                            tells_time,
-                            is_answered: false,
-                        }),
-                    );
-                    self.keep_permit(partition, permit, !change.is_empty());
-                }
-                None => drop(self.set_aside(queued)),
+            Ok(Outcome::Evaluated(result)) => match position {
+                Some(position) => self.keep_result(partition, position, change, result, time),
+                None => drop(self.set_aside(result.queued)),
             },
             Ok(Outcome::InDoubt { queued, shortfall })
                 if self.time.timeline.is_hopeless(shortfall, self.settings.hold_limit) =>
@@ -171,13 +192,26 @@ impl<T: Table> Shard<T> {
         self.report(partition, Report::Evaluated { tenure, seqno, change, request });
     }
 
-    /// Call it after the request's change, if it made one, has been proposed.
-    #[inline]
-    fn keep_permit(&mut self, partition: PartitionId, permit: Permit, has_change: bool) {
-        let index = self.slot_of(partition);
-        self.charge_budget(index);
-        let slot = &mut self.slots[index];
-        if has_change && permit.is_share() {
+    /// Sends a request's reply and change on to the node. The request took `time`.
+    #[inline(always)]
+    pub(super) fn keep_result(
+        &mut self,
+        partition: PartitionId,
+        position: (Tenure, Seqno),
+        change: &[u8],
+        Evaluated { queued, reply, tells_time, permit, .. }: Evaluated,
+        time: Nanos,
+    ) {
+        let (place, request, index) =
+            (self.slot_of(partition), queued.request(), queued.index as u32);
+        self.slots[place].cost.count(time, change, &reply.bytes);
+        let batch = self.keep_batch(queued.batch);
+        let evaluation =
+            Evaluation { batch, index, request, reply, tells_time, is_answered: false };
+        self.propose(partition, position, change, Some(evaluation));
+        self.charge_budget(place);
+        let slot = &mut self.slots[place];
+        if !change.is_empty() && permit.is_share() {
             slot.shares.push_back((slot.staged, permit));
         }
     }

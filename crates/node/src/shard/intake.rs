@@ -17,6 +17,7 @@ use crate::{Refusal, Request, RequestBatch, Table, Tasks};
 
 /// No further input is taken past this many requests and tasks, until some jobs have run.
 const MAX_ITEMS: usize = 2048;
+const PREFETCHED_ORDERS: usize = 16;
 /// How often waiting requests are checked for being overdue, or for being able to go on.
 const SWEEP_INTERVAL: Millis = 10;
 /// That is a millisecond longer for each this many flows, so it takes a small part of the time...
@@ -66,7 +67,9 @@ impl<T: Table> Shard<T> {
     fn take_requests(&mut self, mut batch: RequestBatch) {
         batch.prefetch();
         batch.keyless_requests().for_each(|it| it.partition = self.lender(it.partition));
-        batch.iter().for_each(|(it, _)| prefetch_all(&self.slots[self.slot_of(it.partition)]));
+        batch
+            .iter()
+            .for_each(|(it, _)| self.slots[self.slot_of(it.partition)].prefetch_for_request());
         let batch = Arc::new(batch);
         for index in 0..batch.len() {
             let queued = Queued::new(Arc::clone(&batch), index);
@@ -114,7 +117,14 @@ impl<T: Table> Shard<T> {
         }
         tasks.answers.into_iter().for_each(|(peer, round)| self.take_answer(peer, round));
         let buffer = Arc::new(tasks.bytes);
-        for (partition, order, bytes) in tasks.orders {
+        let mut orders = tasks.orders.into_iter();
+        for done in 0.. {
+            if done % PREFETCHED_ORDERS == 0 {
+                let next = orders.as_slice().iter().take(PREFETCHED_ORDERS);
+                let slots = next.map(|it| &self.slots[self.slot_of(it.0)]);
+                slots.for_each(prefetch_all);
+            }
+            let Some((partition, order, bytes)) = orders.next() else { break };
             self.take_order(partition, order, &buffer, bytes);
         }
     }

@@ -107,14 +107,17 @@ pub struct Finished<'w, T: Table> {
     pub(super) outcome: io::Result<Outcome<T>>,
 }
 
+/// A request whose result is kept.
+pub(super) struct Evaluated {
+    pub queued: Queued,
+    pub reply: Reply,
+    pub is_stale_read: bool,
+    pub tells_time: bool,
+    pub permit: Permit,
+}
+
 pub(super) enum Outcome<T: Table> {
-    Evaluated {
-        queued: Queued,
-        reply: Reply,
-        is_stale_read: bool,
-        tells_time: bool,
-        permit: Permit,
-    },
+    Evaluated(Evaluated),
     /// Nothing was staged.
     InDoubt {
         queued: Queued,
@@ -243,33 +246,63 @@ impl<T: Table> Job<T> {
                 effect.map(|effect| (Outcome::TaskDone { weight, effect }, change))
             }
         };
-        let (outcome, change) = match (done, position) {
-            (Ok((outcome, change)), _) if change.len() > T::MAX_CHANGE_BYTES => {
-                (Ok(outcome.without_its_change()), &[][..])
-            }
-            (Ok((outcome, change @ [_, ..])), Some((tenure, seqno))) => {
-                match contain(|| tables.current.stage(seqno, change)) {
-                    Ok(staged) => (staged.map(|()| outcome), change),
-                    Err(Panicked) => (Ok(outcome.after_half_staging(&mut tables, tenure)), &[][..]),
-                }
-            }
-            (done, _) => (done.map(|(outcome, _)| outcome), &[][..]),
-        };
-        // A change that could not be staged must not be proposed.
-        let (mut outcome, change) = match (tables.end_reads(), outcome) {
-            (true, Ok(Outcome::Evaluated { queued, .. })) => {
-                (Ok(Outcome::BadBlock(queued)), &[][..])
-            }
-            (_, outcome) => (outcome, change),
-        };
-        if (time.has_told_clock() || (time.tells_time() && time.shortfall() == 0))
-            && let Some(queued) = outcome.as_mut().ok().and_then(Outcome::postponed_request)
-        {
-            let earlier = EarlierTime { time: time.clone(), tenure, is_stale_read };
-            queued.earlier_time = Some(Box::new(earlier));
-        }
+        let (outcome, change) = stage(&mut tables, done, position, &time, is_stale_read);
         Finished { partition, tables, position, change, latest_time: time.latest(), outcome }
     }
+}
+
+/// What a job does with a request's first attempt, for a batch.
+#[inline(always)]
+pub(super) fn run_request<'w, T: Table>(
+    tables: &mut Tables<T>,
+    queued: Queued,
+    circumstances @ (time, is_stale_read, ..): Circumstances,
+    position: Option<(Tenure, Seqno)>,
+    workspace: &'w mut Workspace<T>,
+) -> (io::Result<Outcome<T>>, &'w [u8]) {
+    workspace.recover();
+    let postpone =
+        |work, lack: Box<Lack>| Ok((Outcome::LacksBlocks(Box::new((work, None, *lack))), &[][..]));
+    let done = evaluate(tables, queued, circumstances, workspace, postpone);
+    stage(tables, done, position, time, is_stale_read)
+}
+
+/// Ends any work on a table. Returns its change if that is now staged.
+#[inline(always)]
+fn stage<'w, T: Table>(
+    tables: &mut Tables<T>,
+    done: Done<'w, T>,
+    position: Option<(Tenure, Seqno)>,
+    time: &Moment,
+    is_stale_read: bool,
+) -> (io::Result<Outcome<T>>, &'w [u8]) {
+    let (outcome, change) = match (done, position) {
+        (Ok((outcome, change)), _) if change.len() > T::MAX_CHANGE_BYTES => {
+            (Ok(outcome.without_its_change()), &[][..])
+        }
+        (Ok((outcome, change @ [_, ..])), Some((tenure, seqno))) => {
+            match contain(|| tables.current.stage(seqno, change)) {
+                Ok(staged) => (staged.map(|()| outcome), change),
+                Err(Panicked) => (Ok(outcome.after_half_staging(tables, tenure)), &[][..]),
+            }
+        }
+        (done, _) => (done.map(|(outcome, _)| outcome), &[][..]),
+    };
+    // A change that could not be staged must not be proposed.
+    let (mut outcome, change) = match (tables.end_reads(), outcome) {
+        (true, Ok(Outcome::Evaluated(Evaluated { queued, .. }))) => {
+            (Ok(Outcome::BadBlock(queued)), &[][..])
+        }
+        (_, outcome) => (outcome, change),
+    };
+    let tenure = position.map(|(tenure, _)| tenure);
+    if (time.has_told_clock() || (time.tells_time() && time.shortfall() == 0))
+        && let Some(queued) = outcome.as_mut().ok().and_then(Outcome::postponed_request)
+    {
+        let earlier = EarlierTime { time: time.clone(), tenure, is_stale_read };
+        queued.earlier_time = Some(Box::new(earlier));
+    }
+    (outcome, change)
 }
 
 impl<T: Table> Outcome<T> {
@@ -289,7 +322,7 @@ impl<T: Table> Outcome<T> {
 
     #[cold]
     fn after_half_staging(self, tables: &mut Tables<T>, tenure: Tenure) -> Self {
-        if let Self::Evaluated { queued, .. } = self {
+        if let Self::Evaluated(Evaluated { queued, .. }) = self {
             tables.discard_half_staged(tenure);
             return Self::Refused(queued.request(), Refusal::Panicked);
         }
@@ -300,7 +333,9 @@ impl<T: Table> Outcome<T> {
 
     fn without_its_change(self) -> Self {
         match self {
-            Self::Evaluated { queued, .. } => Self::Refused(queued.request(), Refusal::TooLarge),
+            Self::Evaluated(Evaluated { queued, .. }) => {
+                Self::Refused(queued.request(), Refusal::TooLarge)
+            }
             // Another search would find the same. The next round may, too.
             Self::Expired { .. } => Self::Expired { keys: 0, more: false },
             other => other,
@@ -323,6 +358,9 @@ fn defer<T: Table>(tables: &mut Tables<T>, mut task: TaskWithBytes<T>) -> Outcom
     }
 }
 
+/// A request's time, whether it is a stale read, whether it is its connection's latest, and the rest.
+type Circumstances<'a> = (&'a Moment, bool, bool, Conditions);
+
 /// With the change that is to be staged.
 type Done<'w, T> = io::Result<(Outcome<T>, &'w [u8])>;
 
@@ -330,7 +368,7 @@ type Done<'w, T> = io::Result<(Outcome<T>, &'w [u8])>;
 fn evaluate<'w, T: Table>(
     tables: &mut Tables<T>,
     queued: Queued,
-    (time, is_stale_read, is_latest, conditions): (&Moment, bool, bool, Conditions),
+    (time, is_stale_read, is_latest, conditions): Circumstances,
     workspace: &'w mut Workspace<T>,
     postpone: impl FnOnce(Work<T>, Box<Lack>) -> Done<'w, T>,
 ) -> Done<'w, T> {
@@ -398,5 +436,5 @@ fn evaluate<'w, T: Table>(
     };
     _ = contain(|| tables.current.note_kept());
     let tells_time = time.tells_time();
-    Ok((Outcome::Evaluated { queued, reply, is_stale_read, tells_time, permit }, change))
+    Ok((Outcome::Evaluated(Evaluated { queued, reply, is_stale_read, tells_time, permit }), change))
 }

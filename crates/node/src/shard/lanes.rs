@@ -76,6 +76,8 @@ struct Cost {
     mean_depth: f32,
     jobs: u32,
     last_sequence: u32,
+    /// So many more of its requests must be timed, before a batch may take any.
+    probation: u32,
 }
 
 impl Cost {
@@ -97,6 +99,19 @@ impl Lanes {
     pub fn lane_of(&self, (thread, connection): ClientId) -> Lane {
         let costs = self.costs.get(usize::from(thread));
         costs.and_then(|costs| costs.get(connection as usize)).map_or(Lane::New, |it| it.lane())
+    }
+
+    /// Whether a batch may take its cheap requests, which nothing then times.
+    #[inline]
+    pub fn is_trusted(&self, (thread, connection): ClientId) -> bool {
+        let costs = self.costs.get(usize::from(thread));
+        let cost = costs.and_then(|costs| costs.get(connection as usize));
+        cost.is_some_and(|it| it.probation == 0 && it.lane().is_quick())
+    }
+
+    /// Its connection had a part in a slow batch.
+    pub fn suspect(&mut self, ticket: Ticket) {
+        self.cost_of(ticket.client()).probation = REMEMBERED_JOBS;
     }
 
     /// Whether its connection has sent the shard nothing after it.
@@ -138,9 +153,17 @@ impl Lanes {
 
     #[inline]
     pub fn note_cost(&mut self, ticket: Ticket, time: Nanos) {
+        self.note_costs(ticket, time, 1);
+    }
+
+    /// For `count` requests that took `time` each, of which this was the last.
+    #[inline]
+    pub fn note_costs(&mut self, ticket: Ticket, time: Nanos, count: u32) {
         let cost = self.cost_of(ticket.client());
-        cost.jobs = REMEMBERED_JOBS.min(cost.jobs + 1);
-        let weight = 1.0 / cost.jobs as f32;
+        cost.jobs = REMEMBERED_JOBS.min(cost.jobs + count);
+        cost.probation = cost.probation.saturating_sub(count);
+        // A whole turn of cheap requests must not wipe out the memory of costly ones.
+        let weight = count as f32 / (cost.jobs + count - 1) as f32;
         cost.mean += (time.min(MAX_CHARGE) as f32 - cost.mean) * weight;
         let depth = cost.last_sequence.wrapping_sub(ticket.sequence).cast_signed().max(0);
         cost.mean_depth += (depth as f32 - cost.mean_depth) * weight;
@@ -199,6 +222,19 @@ mod tests {
     fn cheap_requests_in_between_do_not_hide_costly_ones() {
         let mixed = [LONG, CHEAP, CHEAP, CHEAP, CHEAP].into_iter().cycle().take(100);
         assert_eq!(after(mixed).lane_of((0, 0)), Lane::Slow);
+    }
+
+    #[test]
+    fn after_a_slow_batch_a_connection_is_trusted_again_only_if_it_proves_cheap() {
+        for (time, is_trusted) in [(CHEAP, true), (LONG / 20, false)] {
+            let mut lanes = after([CHEAP; 100]);
+            lanes.suspect(ticket(99));
+            for _ in 0..REMEMBERED_JOBS {
+                assert!(!lanes.is_trusted((0, 0)));
+                lanes.note_cost(ticket(99), time);
+            }
+            assert_eq!(lanes.is_trusted((0, 0)), is_trusted);
+        }
     }
 
     #[test]

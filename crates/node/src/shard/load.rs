@@ -3,7 +3,7 @@
 use braidstream_cluster::COPIES;
 use braidstream_replication::PartitionId;
 
-use super::job::{Finished, Outcome};
+use super::job::{Evaluated, Finished, Outcome};
 use super::{Nanos, Shard};
 use crate::load_meter::BYTE_COST;
 use crate::{Request, Table};
@@ -59,9 +59,10 @@ impl<T: Table> Finished<'_, T> {
     /// The request that the job evaluated, if it did, with its body.
     pub fn request(&self) -> Option<(Request, &[u8])> {
         match &self.outcome {
-            Ok(Outcome::Evaluated { queued, .. } | Outcome::NoRoomForReply { queued, .. }) => {
-                Some(queued.batch.get(queued.index))
-            }
+            Ok(
+                Outcome::Evaluated(Evaluated { queued, .. })
+                | Outcome::NoRoomForReply { queued, .. },
+            ) => Some(queued.batch.get(queued.index)),
             _ => None,
         }
     }

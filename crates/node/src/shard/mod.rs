@@ -1,10 +1,12 @@
 //! A shard: the one owner of some partitions' tables (rule I2), and the order of the work on them.
 //!
 //! It hands out one [`Job`] at a time, which takes its table along. If a job turns out to be slow,
-//! the host has another thread ask for the next ones, and only that partition waits.
+//! the host has another thread ask for the next ones, and only that partition waits. Work that cannot
+//! be slow is done in batches instead.
 //!
 //! Requests wait in flows, and flows take turns in lanes, which share the shard's time (rule I3).
 
+mod batch;
 mod commit_time;
 mod compaction;
 mod deferral;
@@ -31,9 +33,11 @@ use braidstream_replication::{Millis, PartitionId};
 pub use self::job::{Finished, Job, Workspace};
 use self::lanes::{Lane, Lanes};
 pub use self::load::Load;
+pub use self::schedule::Next;
 use self::{
-    commit_time::CommitTime, compaction::Compaction, deferral::Traffic, disk::EvictionHand,
-    expiry::Expiry, flows::Flows, schedule::Turn, slot::Slot, time::ShardTime, upkeep::Upkeep,
+    batch::Batch, commit_time::CommitTime, compaction::Compaction, deferral::Traffic,
+    disk::EvictionHand, expiry::Expiry, flows::Flows, schedule::Turn, slot::Slot, time::ShardTime,
+    upkeep::Upkeep,
 };
 use crate::chains::Breaks;
 use crate::messages::{Pressure, Report};
@@ -133,6 +137,7 @@ pub struct Shard<T: Table> {
     targets: Targets,
     lanes: Lanes,
     turns: VecDeque<Turn>,
+    batch: Batch,
     swept_at: Millis,
     sweep_due: Millis,
     upkeep: Upkeep,
@@ -199,6 +204,7 @@ impl<T: Table> Shard<T> {
             time: ShardTime::new(clock),
             lanes: Lanes::default(),
             turns: VecDeque::new(),
+            batch: Batch::default(),
             swept_at: 0,
             sweep_due: 0,
             upkeep: Upkeep::default(),

@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use braidstream_replication::PartitionId;
-use braidstream_replication::prefetch::prefetch_all;
+use braidstream_replication::prefetch::{prefetch_all, prefetch_slice};
 
 use super::flows::{Blocker, FlowId};
 use super::job::{Job, TaskWithBytes, Work};
@@ -14,9 +14,10 @@ use crate::panics::contain;
 use crate::{Pins, Progress, Request, Table, Upcoming};
 
 /// Quick requests are chosen this many at a time, so that their cache misses can overlap...
-const QUICK_REQUESTS: usize = 32;
+pub(super) const QUICK_REQUESTS: usize = 32;
 /// ...and are this many pipelines' at most. A pipeline's requests lie side by side.
 const PIPELINES: usize = 4;
+const PREFETCHED_BODY_BYTES: usize = 256;
 /// While quick requests keep coming, their results leave this often.
 const FLUSH_INTERVAL: Nanos = 250_000;
 /// What a turn that yields no job is charged, which is somewhat more than it takes. If it were free,
@@ -26,9 +27,18 @@ const FRUITLESS_TURN: Nanos = 5_000;
 /// A flow that has been chosen to run some requests.
 #[derive(Clone, Copy)]
 pub(super) struct Turn {
-    flow: FlowId,
-    lane: Lane,
-    requests: usize,
+    pub flow: FlowId,
+    pub lane: Lane,
+    pub requests: usize,
+}
+
+/// What a shard does next.
+#[must_use]
+#[expect(clippy::large_enum_variant, reason = "a box would cost each job an allocation")]
+pub enum Next<T: Table> {
+    Job(Job<T>),
+    /// Call [`Shard::run_batch`] at once. It is short, so no other thread need stand by.
+    Batch,
 }
 
 /// A request with no key is run as a stale read, but may ask for the time.
@@ -41,23 +51,47 @@ impl<T: Table> Shard<T> {
     /// `None` if there is nothing to do until an input comes, a job finishes, or
     /// [`next_deadline`](Self::next_deadline). It may be called while earlier jobs are under way.
     #[inline(always)]
+    pub fn next_work(&mut self, now: Nanos, host: &mut impl ShardHost<T>) -> Option<Next<T>> {
+        self.next(now, host, true)
+    }
+
+    /// Like [`Self::next_work`], but makes a job even of cheap work.
     pub fn next_job(&mut self, now: Nanos, host: &mut impl ShardHost<T>) -> Option<Job<T>> {
+        self.next(now, host, false).map(|next| match next {
+            Next::Job(job) => job,
+            Next::Batch => unreachable!("none was asked for"),
+        })
+    }
+
+    #[inline(always)]
+    fn next(&mut self, now: Nanos, host: &mut impl ShardHost<T>, batches: bool) -> Option<Next<T>> {
         self.now = self.now.max(now);
         if !self.running.is_empty() {
             self.overtake();
         }
         loop {
-            while let Some(&Turn { flow, lane, .. }) = self.turns.front() {
-                if let Some(job) = self.take_turn(flow, lane) {
-                    return Some(job);
+            while let Some(&turn) = self.turns.front() {
+                if batches && self.is_plain_turn(turn) {
+                    return Some(Next::Batch);
+                } else if let Some(job) = self.take_turn(turn.flow, turn.lane) {
+                    return Some(Next::Job(job));
                 }
                 self.turns.pop_front();
-                self.lanes.charge(lane, FRUITLESS_TURN);
+                self.lanes.charge(turn.lane, FRUITLESS_TURN);
             }
-            let job = self.begin_round(host);
+            let next = self.begin_round(host, batches);
             if self.turns.is_empty() {
-                return job;
+                return next;
             }
+        }
+    }
+
+    /// Takes so many requests off the first turn, and gives its flow back once that is spent.
+    #[inline]
+    pub(super) fn spend_turn(&mut self, requests: usize) {
+        self.turns[0].requests -= requests;
+        if let Some(Turn { flow, .. }) = self.turns.pop_front_if(|turn| turn.requests == 0) {
+            self.flows.requeue(flow, self.lanes.lane_of(self.flows[flow].client));
         }
     }
 
@@ -72,9 +106,9 @@ impl<T: Table> Shard<T> {
 
     /// Takes the inputs, makes the next [choice](Self::choose), and sends the results that are due.
     #[inline(never)]
-    fn begin_round(&mut self, host: &mut impl ShardHost<T>) -> Option<Job<T>> {
+    fn begin_round(&mut self, host: &mut impl ShardHost<T>, batches: bool) -> Option<Next<T>> {
         self.take_inputs(host);
-        let job = self.choose();
+        let next = self.choose(batches);
         let is_quick = self.turns.front().is_none_or(|turn| turn.lane.is_quick());
         let has_more = !self.turns.is_empty()
             || self.flows.has_ready(Lane::Quick)
@@ -82,29 +116,29 @@ impl<T: Table> Shard<T> {
         if !(is_quick && has_more) || self.now >= self.flushed_at + FLUSH_INTERVAL {
             self.flush(host);
         }
-        job
+        next
     }
 
-    /// Finds the least used lane that has work. Returns its job, or else lines up its turns.
-    fn choose(&mut self) -> Option<Job<T>> {
+    /// Finds the least used lane that has work. Returns its upkeep, or else lines up its turns.
+    fn choose(&mut self, batches: bool) -> Option<Next<T>> {
         let stuck_after = self.settings.stuck_after * NANOS_PER_MILLI;
         let running =
             self.running.iter().filter(|job| self.now < job.started + stuck_after).count();
         for lane in self.lanes.in_turn().into_iter().filter(|lane| running < lane.max_running()) {
-            let job = match lane {
-                Lane::Upkeep => self.next_upkeep(),
+            let next = match lane {
+                Lane::Upkeep => self.next_upkeep(batches),
                 _ => self.line_up(lane),
             };
-            if job.is_some() || !self.turns.is_empty() {
+            if next.is_some() || !self.turns.is_empty() {
                 self.lanes.note_chosen(lane);
-                return job;
+                return next;
             }
         }
         self.flows.shrink_if_idle();
         None
     }
 
-    fn line_up(&mut self, lane: Lane) -> Option<Job<T>> {
+    fn line_up(&mut self, lane: Lane) -> Option<Next<T>> {
         let (flows, room) = match lane {
             Lane::Quick => (QUICK_REQUESTS, QUICK_REQUESTS),
             Lane::Pipelined => (PIPELINES, QUICK_REQUESTS),
@@ -129,12 +163,17 @@ impl<T: Table> Shard<T> {
         for turn in self.turns.iter().filter(may_run) {
             for queued in self.flows[turn.flow].requests.iter().take(turn.requests) {
                 let (request, body) = queued.batch.get(queued.index);
-                body.first().into_iter().for_each(prefetch_all);
-                let table = self.table(request.partition);
-                chosen.extend(table.inspect(|&it| prefetch_all(it)).map(|it| (it, body)));
+                let slot = &self.slots[self.slot_of(request.partition)];
+                prefetch_slice(&body[..body.len().min(PREFETCHED_BODY_BYTES)]);
+                slot.prefetch_for_request();
+                chosen.push((slot, body));
             }
         }
-        let upcoming = chosen.iter().map(|&(table, body)| (table, Upcoming::Request(body)));
+        chosen.iter().flat_map(|(slot, _)| &slot.tables).for_each(|tables| tables.prefetch());
+        let upcoming = chosen.iter().filter_map(|&(slot, body)| {
+            let tables = slot.tables.as_ref().filter(|it| !it.has_failed)?;
+            Some((&tables.current, Upcoming::Request(body)))
+        });
         _ = contain(|| T::prefetch(upcoming));
         None
     }
@@ -184,10 +223,7 @@ impl<T: Table> Shard<T> {
                 }
                 let is_latest = self.lanes.is_latest(queued.request().ticket);
                 let work = Work::Request { queued, is_stale_read, is_latest };
-                self.turns[0].requests -= 1;
-                if self.turns.pop_front_if(|turn| turn.requests == 0).is_some() {
-                    self.flows.requeue(id, lane_now);
-                }
+                self.spend_turn(1);
                 return Some(self.begin(partition, lane, work, pins));
             }
             if self.flows[id].aside.is_some() {

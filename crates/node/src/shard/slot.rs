@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use braidstream_replication::prefetch::prefetch_before;
 use braidstream_replication::{Changes, Fullness, Millis, Seqno};
 
 use super::expiry::Readiness;
@@ -23,15 +24,17 @@ const COPIES_WHILE_OPEN: u64 = 4;
 /// A job of this many bytes of changes is still short, and pins few blocks.
 const MAX_JOINED_BYTES: usize = 16 << 10;
 
+/// What a request touches comes first, in three cache lines.
+#[repr(C, align(64))]
 pub(super) struct Slot<T: Table> {
     /// `None` until it is loaded, and while a job has it.
     pub tables: Option<Box<Tables<T>>>,
-    pub is_loaded: bool,
+    pub gate: Gate,
     /// Since when the table has been unfit for use, if it is.
     pub failed_at: Option<Millis>,
-    /// When the latest job took the table.
-    pub taken_at: Millis,
-    pub gate: Gate,
+    pub is_loaded: bool,
+    pub fullest_peer: Fullness,
+    pub is_throttled: bool,
     /// The first round of questions about the time since the tenure opened. An earlier active may
     /// have taken holds by clocks that were set back after the answers to earlier ones (rule T3).
     pub opened_before: Round,
@@ -40,32 +43,37 @@ pub(super) struct Slot<T: Table> {
     pub latest_time: UnixMillis,
     /// How far that may go for each flow that [keeps its time](super::kept_times). Some may be over.
     pub kept_times: BTreeSet<(UnixMillis, FlowId)>,
-    pub fullest_peer: Fullness,
-    pub is_throttled: bool,
-    /// The last change that was staged in this tenure, and the last that was applied.
+    /// The last change that was staged in this tenure.
     pub staged: Seqno,
-    pub applied: Seqno,
-    /// The weight of the changes between those.
+    /// The weight of those that are not applied.
     pub staged_weight: u64,
     /// What the table says that they take.
     pub staged_bytes: u64,
-    /// Its part of the write budget, and the shares of the reserve that its changes hold.
+    /// Its part of the write budget.
     pub charge: u64,
     /// All of `charge` if the partition was closed or stuck when that was worked out, and else 0.
     pub given_up: u64,
-    pub shares: VecDeque<(Seqno, Permit)>,
+    /// How many of its tasks came before the gate. Requests wait for them, and may pass the others.
+    tasks_before_gate: usize,
+    /// See [`Table::deferred_bytes`]. No request with a key is run until it is 0.
+    pub deferred_bytes: u64,
+    pub load: Load,
+    pub cost: Cost,
+
     /// Tasks that wait for the table, or for their turn.
     pub tasks: VecDeque<TaskWithBytes<T>>,
-    /// How many of those came before the gate. Requests wait for them, and may pass the others.
-    tasks_before_gate: usize,
-    /// The same for the task that a job took last. A gate may come while that job runs.
+    /// When the latest job took the table.
+    pub taken_at: Millis,
+    /// The last change that was applied in this tenure.
+    pub applied: Seqno,
+    /// The shares of the reserve that its changes hold.
+    pub shares: VecDeque<(Seqno, Permit)>,
+    /// Whether the task that a job took last came before the gate. A gate may come while that job runs.
     is_taken_before_gate: bool,
     pub has_offered_tasks: bool,
     /// The blocks that the first task waits for, and those that the search for overdue keys does.
     pub task_pins: Option<Pins>,
     pub expiry_pins: Option<Pins>,
-    /// See [`Table::deferred_bytes`]. No request with a key is run until it is 0.
-    pub deferred_bytes: u64,
     /// It must catch up, and may defer nothing before this time.
     pub applies_until: Option<Millis>,
     /// It has nothing more to evict at this level.
@@ -73,8 +81,6 @@ pub(super) struct Slot<T: Table> {
     /// The weight of the tasks that are done, and how much of that the node knows of.
     pub weight_done: u64,
     pub weight_reported: u64,
-    pub load: Load,
-    pub cost: Cost,
     /// Its part of the shard's usage.
     pub memory_bytes: u64,
     pub data_bytes: u64,
@@ -137,6 +143,33 @@ impl<T: Table> Slot<T> {
             tombstone_bytes: 0,
             unwritten_bytes: 0,
             keys: 0,
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_for_request(&self) {
+        prefetch_before(self, &self.cost);
+    }
+
+    /// The records of its next task, if that applies changes and a batch can take it.
+    #[inline]
+    pub fn cheap_changes(&self) -> Option<&[u8]> {
+        let TaskWithBytes { task, buffer, bytes } = self.tasks.front()?;
+        let is_cheap = T::HAS_CHEAP_CHANGES
+            && matches!(task, Task::Apply(_))
+            && bytes.len() <= MAX_JOINED_BYTES
+            && self.tables.as_ref().is_some_and(|it| !it.has_failed)
+            && self.task_pins.is_none()
+            && !self.must_catch_up();
+        is_cheap.then(|| &buffer[bytes.clone()])
+    }
+
+    /// The most that its next task can come to, once [others are joined](Self::join_changes) to it.
+    #[inline]
+    pub fn joinable_bytes(&self) -> usize {
+        match self.tasks.len() {
+            ..4 => self.tasks.iter().map(|it| it.bytes.len()).sum(),
+            _ => MAX_JOINED_BYTES,
         }
     }
 

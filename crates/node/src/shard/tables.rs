@@ -3,7 +3,7 @@
 
 use std::io::{self, ErrorKind};
 
-use braidstream_replication::prefetch::prefetch_slice;
+use braidstream_replication::prefetch::{prefetch_before, prefetch_slice};
 use braidstream_replication::{Changes, Seqno};
 
 use crate::arrival::Arrival;
@@ -13,11 +13,9 @@ use crate::panics::{Panicked, contain};
 use crate::reads::{Lack, What};
 use crate::{Reads, Spools, Table};
 
+/// What each request and change touches comes first.
+#[repr(C)]
 pub(super) struct Tables<T> {
-    pub current: T,
-    /// Absorbing a snapshot.
-    pub successor: Option<(T, Arrival)>,
-    frozen: FrozenList,
     /// A panic or a bad block may have left `current` half changed (rule I7).
     pub has_failed: bool,
     /// It failed by a bad block. So it still follows the log, and can give other copies what they
@@ -27,6 +25,10 @@ pub(super) struct Tables<T> {
     is_tainted: bool,
     /// What the shard has yet to tell the node.
     pub unreported: Option<TableCondition>,
+    /// Absorbing a snapshot.
+    pub successor: Option<Box<(T, Arrival)>>,
+    pub current: T,
+    frozen: FrozenList,
 }
 
 /// What the shard must know of a task.
@@ -132,6 +134,11 @@ impl<T: Table> Tables<T> {
         (tables.has_failed, tables.is_salvageable, tables.is_tainted) =
             (has_failed, is_tainted, is_tainted);
         tables
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_before(self, &self.frozen);
     }
 
     fn has_lacked_block(&mut self) -> bool {
@@ -350,19 +357,19 @@ impl<T: Table> Tables<T> {
                     true => Arrival::in_place_of_failed(spools),
                     false => Arrival::beside(table, spools),
                 };
-                self.successor = Some((table.successor(is_partial)?, arrival));
+                self.successor = Some(Box::new((table.successor(is_partial)?, arrival)));
             }
             Task::Absorb(generation) => {
                 *effect = Effect::Absorbed { generation, is_good: self.absorb(bytes)? };
             }
             Task::AbsorbStack(stack) => {
-                if let Some((successor, _)) = &mut self.successor {
+                if let Some((successor, _)) = self.successor.as_deref_mut() {
                     successor.open_stack(stack)?;
                 }
             }
             Task::Install(seqno) => {
                 // Only a panic can have dropped it since it absorbed its last chunk.
-                let Some((successor, arrival)) = self.successor.take() else {
+                let Some((successor, arrival)) = self.successor.take().map(|it| *it) else {
                     self.fail();
                     return Ok(());
                 };
@@ -382,7 +389,11 @@ impl<T: Table> Tables<T> {
 
     /// A successor that refuses a chunk is dropped, and the chunks that follow are refused too.
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<bool> {
-        match self.successor.as_mut().map(|(successor, arrival)| arrival.take(successor, chunk)) {
+        match self
+            .successor
+            .as_deref_mut()
+            .map(|(successor, arrival)| arrival.take(successor, chunk))
+        {
             Some(Err(error)) if error.kind() == ErrorKind::InvalidData => self.successor = None,
             result => result.transpose().map(drop)?,
         }

@@ -3,11 +3,11 @@
 
 use std::collections::VecDeque;
 
-use super::Shard;
 use super::job::{Job, TaskWithBytes, Work};
 use super::lanes::Lane;
 use super::slot::is_reading;
 use super::tables::Effect;
+use super::{Next, Shard};
 use crate::Table;
 use crate::messages::{Purpose, Task, weight};
 
@@ -36,7 +36,7 @@ const TURNS: [[Kind; 4]; 4] = {
 pub(super) struct Upkeep {
     turn: usize,
     /// The slots whose next task has yet to have its turn.
-    with_tasks: VecDeque<usize>,
+    pub with_tasks: VecDeque<usize>,
     /// The slot of each queued task that is a checkpoint's.
     awaited: VecDeque<usize>,
 }
@@ -63,21 +63,30 @@ impl<T: Table> Shard<T> {
         }
     }
 
-    pub(super) fn next_upkeep(&mut self) -> Option<Job<T>> {
+    pub(super) fn next_upkeep(&mut self, batches: bool) -> Option<Next<T>> {
         let kinds = TURNS[self.upkeep.turn];
         self.upkeep.turn = (self.upkeep.turn + 1) % TURNS.len();
-        let (index, work) = kinds.into_iter().find_map(|kind| match kind {
-            Kind::Task => self.next_task(),
-            Kind::AwaitedTask => self.next_awaited_task(),
-            Kind::Expiry => self.next_expiry(),
-            Kind::EvictionOrCompaction => self.next_eviction().or_else(|| self.next_compaction()),
-        })?;
+        kinds.into_iter().find_map(|kind| {
+            let (index, work) = match kind {
+                Kind::Task if batches && self.line_up_changes() => return Some(Next::Batch),
+                Kind::Task => self.next_task(),
+                Kind::AwaitedTask => self.next_awaited_task(),
+                Kind::Expiry => self.next_expiry(),
+                Kind::EvictionOrCompaction => {
+                    self.next_eviction().or_else(|| self.next_compaction())
+                }
+            }?;
+            Some(Next::Job(self.begin_upkeep(index, work)))
+        })
+    }
+
+    fn begin_upkeep(&mut self, index: usize, work: Work<T>) -> Job<T> {
         let pins = match work {
             Work::Task(_) => self.slots[index].task_pins.take(),
             Work::Expire => self.slots[index].expiry_pins.take(),
             _ => None,
         };
-        Some(self.begin(self.partition_in(index), Lane::Upkeep, work, pins))
+        self.begin(self.partition_in(index), Lane::Upkeep, work, pins)
     }
 
     fn next_expiry(&mut self) -> Option<(usize, Work<T>)> {
@@ -114,7 +123,7 @@ impl<T: Table> Shard<T> {
     }
 
     #[inline]
-    fn take_task(&mut self, index: usize) -> Option<Work<T>> {
+    pub(super) fn take_task(&mut self, index: usize) -> Option<Work<T>> {
         let slot = &mut self.slots[index];
         if slot.tables.is_none() || is_reading(&slot.task_pins) {
             return None;

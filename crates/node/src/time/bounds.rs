@@ -57,6 +57,24 @@ pub(crate) struct Timeline {
     uppers: BTreeMap<Round, Time>,
 }
 
+/// Saves a batch of requests, most of which have the same round, from looking that up for each.
+#[derive(Default)]
+pub(crate) struct Moments(Option<(Round, Moment, UnixMillis)>);
+
+impl Moments {
+    /// See [`Timeline::moment_following`]. The round must be answered, and the timeline stay the same.
+    #[inline]
+    pub fn following(&mut self, timeline: &Timeline, round: Round, latest: UnixMillis) -> Moment {
+        self.0.take_if(|(known, ..)| *known != round);
+        let (_, moment, newest) = self.0.get_or_insert_with(|| {
+            let (moment, newest) =
+                timeline.moment(round).zip(timeline.newest()).expect("it is answered");
+            (round, moment, newest)
+        });
+        moment.clone().following(latest.min(*newest))
+    }
+}
+
 impl Timeline {
     pub fn estimate(&self) -> &Estimate {
         &self.estimate
@@ -120,9 +138,13 @@ impl Timeline {
     /// The same on a partition whose last request went by `latest`.
     #[inline]
     pub fn moment_following(&self, round: Round, latest: UnixMillis) -> Option<Moment> {
-        // That request came before the newest round that is answered, and time may have gone back.
-        let newest = self.upper(self.estimate.answered())?.max(0) as u64;
-        Some(self.moment(round)?.following(latest.min(newest)))
+        Some(self.moment(round)?.following(latest.min(self.newest()?)))
+    }
+
+    /// An earlier request came before the newest round that is answered, and time may have gone back.
+    #[inline]
+    fn newest(&self) -> Option<UnixMillis> {
+        Some(self.upper(self.estimate.answered())?.max(0) as u64)
     }
 
     /// Whether waiting for `patience` cannot settle what a request found in doubt.

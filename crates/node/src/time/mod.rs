@@ -20,7 +20,7 @@ mod schedule;
 mod turns;
 
 use bounds::Bounds;
-pub(crate) use bounds::Timeline;
+pub(crate) use bounds::{Moments, Timeline};
 use braidstream_cluster::{MAX_CLOCK_SPREAD, MAX_UNRECORDED_LEAD};
 pub(crate) use clock::Estimate;
 pub use clock::{ClusterClock, SavedClock};

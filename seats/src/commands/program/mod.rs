@@ -20,7 +20,7 @@
 mod tests;
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use braidstream_replication::Malformed;
@@ -44,6 +44,8 @@ pub(super) enum Opcode {
     Attempt,
     Flush,
 }
+
+const MAX_CHEAP_BYTES: usize = 2 << 10;
 
 /// Stands for the slot of a script that declares no key.
 pub(super) const NO_SLOT: u16 = u16::MAX;
@@ -188,13 +190,22 @@ impl<'a> Steps<'a> {
         Ok(value)
     }
 
-    pub fn iter(self) -> impl ExactSizeIterator<Item = Result<Step<'a>, Malformed>> {
-        let (mut reader, mut bodies) = (Reader(self.bytes), HashMap::new());
+    #[inline]
+    fn encoded(self) -> impl ExactSizeIterator<Item = Result<&'a [u8], Malformed>> {
+        let mut reader = Reader(self.bytes);
         (0..self.count).map(move |_| {
             let length = reader.take(size_of::<StepLength>())?.try_into().map_err(|_| Malformed)?;
-            let mut step = Step::decode(reader.take(StepLength::from_le_bytes(length) as usize)?)?;
+            reader.take(StepLength::from_le_bytes(length) as usize)
+        })
+    }
+
+    #[inline]
+    pub fn iter(self) -> impl ExactSizeIterator<Item = Result<Step<'a>, Malformed>> {
+        let mut bodies = BTreeMap::new();
+        self.encoded().map(move |step| {
+            let mut step = Step::decode(step?)?;
             if let Step::Command(Command { script: Some(script), .. }) = &mut step {
-                script.body = *bodies.entry(script.sha).or_insert(script.body);
+                script.body = *bodies.entry(script.sha.0).or_insert(script.body);
             }
             Ok(step)
         })
@@ -232,6 +243,22 @@ impl<'a> Words<'a> {
             (!reader.is_empty()).then(|| Ok((reader.bytes()?, self.0.len() - reader.0.len())))
         })
     }
+}
+
+/// Whether a program is short, and has only commands that are [cheap](Spec::is_cheap).
+#[inline]
+pub fn is_cheap(program: &[u8]) -> bool {
+    let is_cheap_command = |step: &[u8]| {
+        step.first().and_then(|&id| COMMANDS.get(usize::from(id))).is_some_and(|it| it.is_cheap)
+    };
+    program.len() <= MAX_CHEAP_BYTES
+        && (is_cheap_command(program)
+            || match Step::decode(program) {
+                Ok(Step::Exec { steps, .. }) => {
+                    steps.encoded().all(|it| it.is_ok_and(is_cheap_command))
+                }
+                step => matches!(step, Ok(Step::Watch(_))),
+            })
 }
 
 /// Visits the keys that a program's commands name, for prefetching.

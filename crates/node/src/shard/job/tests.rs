@@ -132,7 +132,8 @@ fn time_told_after_a_read(tenure: Tenure, time: Moment) -> UnixMillis {
     };
     let (work, _, lack) = *job;
     pins.extend(0, lack).into_iter().for_each(|read| _ = read.run());
-    let (_, Outcome::Evaluated { reply, .. }) = attempt(tables, work, tenure, time) else {
+    let (_, Outcome::Evaluated(Evaluated { reply, .. })) = attempt(tables, work, tenure, time)
+    else {
         panic!("the request was put off again");
     };
     UnixMillis::from_le_bytes(reply.bytes[..].try_into().unwrap())

@@ -57,7 +57,7 @@ impl Scene {
         while let Some(job) = self.shard.next_job(now * NANOS_PER_MILLI, &mut self.host) {
             let finished = job.run(&mut space);
             match &finished.outcome {
-                Ok(Outcome::Evaluated { queued, reply, .. }) => {
+                Ok(Outcome::Evaluated(Evaluated { queued, reply, .. })) => {
                     let time = UnixMillis::from_le_bytes(reply.bytes[..8].try_into().unwrap());
                     self.told.push((queued.request().ticket.connection, time));
                 }
