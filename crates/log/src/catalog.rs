@@ -91,11 +91,15 @@ impl Catalog {
         let unkept = self.manifest.fallbacks.kept().next_checkpoint..;
         for (file, length) in self.superseded.extract_if(unkept, |&file, _| !files.is_pinned(file))
         {
-            files.retire(file, length)?;
+            files.retire(file, length);
             self.shared.wake_merger();
         }
         let bytes = self.files.values().chain(self.superseded.values()).sum();
-        self.shared.state.lock().stats.checkpoint_bytes = bytes;
-        Ok(())
+        let mut state = self.shared.state.lock();
+        state.stats.checkpoint_bytes = bytes;
+        let data_bytes = self.shared.data_bytes.load(Relaxed);
+        let spare_bytes = state.space.spare_bytes(bytes, data_bytes, &files.options);
+        drop(state);
+        files.trim_spares(spare_bytes)
     }
 }

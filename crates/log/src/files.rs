@@ -15,8 +15,9 @@ use crate::parity::{self, Patched};
 use crate::run::cache::Cache;
 use crate::{Disk, File, FileName, Options, is_media_error};
 
-/// Freeing and allocating blocks stalls the log's syncs, so superseded files are overwritten.
-const MAX_SPARE_FILES: usize = 2;
+/// Freeing and allocating blocks stalls the log's syncs, so superseded files are overwritten. This
+/// many are kept whatever they take.
+const MIN_SPARE_FILES: usize = 2;
 
 pub(crate) struct Files {
     pub disk: Arc<dyn Disk>,
@@ -60,22 +61,32 @@ impl Files {
         self.next_number.fetch_add(1, Relaxed)
     }
 
-    /// Makes the file with this number, out of a spare if there is one.
-    pub fn create(&self, number: u64) -> io::Result<Box<dyn File>> {
-        let (name, spare) = (FileName::Checkpoint(number), self.spares.lock().pop());
+    /// Makes the file with this number, out of the spare that is nearest in size, if there is one.
+    pub fn create(&self, number: u64, expected_bytes: u64) -> io::Result<Box<dyn File>> {
+        let mut spares = self.spares.lock();
+        let nearest =
+            (0..spares.len()).rev().min_by_key(|&it| spares[it].1.abs_diff(expected_bytes));
+        let (name, spare) = (FileName::Checkpoint(number), nearest.map(|it| spares.remove(it)));
+        drop(spares);
         let reused = self.disk.reuse(spare.map(|(spare, _)| FileName::Checkpoint(spare)), name)?;
         reused.map_or_else(|| self.disk.create(name), Ok)
     }
 
-    /// Keeps a superseded file for reuse, or else removes it.
-    pub fn retire(&self, number: u64, length: u64) -> io::Result<()> {
-        let mut spares = self.spares.lock();
-        if spares.len() < MAX_SPARE_FILES {
-            spares.push((number, length));
-            return Ok(());
+    /// Keeps a superseded file for reuse.
+    pub fn retire(&self, number: u64, length: u64) {
+        self.spares.lock().push((number, length));
+    }
+
+    /// Removes spares until they take no more than this, or only a few are left.
+    pub fn trim_spares(&self, bytes: u64) -> io::Result<()> {
+        while self.spare_bytes() > bytes {
+            let mut spares = self.spares.lock();
+            let has_more = spares.len() > MIN_SPARE_FILES;
+            let Some((number, _)) = spares.pop_if(|_| has_more) else { break };
+            drop(spares);
+            self.disk.remove(FileName::Checkpoint(number))?;
         }
-        drop(spares);
-        self.disk.remove(FileName::Checkpoint(number))
+        Ok(())
     }
 
     pub fn remove_spares(&self) -> io::Result<()> {

@@ -29,6 +29,8 @@ pub(crate) struct ImageWriter {
     /// The number of the open file, or else of the next one.
     number: u64,
     written: u64,
+    /// About how large the open file will be, or else the next.
+    pub expected_bytes: u64,
     unwritten: Blocks,
     entry: Vec<u8>,
     batch: Vec<u8>,
@@ -55,6 +57,7 @@ impl ImageWriter {
             file,
             number,
             written,
+            expected_bytes: 0,
             unwritten,
             entry,
             batch,
@@ -197,7 +200,7 @@ impl ImageWriter {
         }
         let file = match &mut self.file {
             Some(file) => file,
-            none => none.insert(self.files.create(self.number)?),
+            none => none.insert(self.files.create(self.number, self.expected_bytes)?),
         };
         file.write_at(&self.unwritten.bytes()[..length], self.written)?;
         file.sync()?;

@@ -515,6 +515,12 @@ impl Rounds {
             return Ok(false);
         }
         self.write(shared)?;
+        // What is left of the round has layers like these. The next round begins with a full file.
+        let layer_bytes = self.writer.written_bytes() / self.unpublished.len().max(1) as u64;
+        let left = self.outstanding.filter(|&count| count > 0);
+        let file_bytes = self.options.checkpoint_file_bytes;
+        self.writer.expected_bytes =
+            left.map_or(file_bytes, |it| file_bytes.min(it as u64 * layer_bytes));
         self.catalog.files.extend(self.writer.close()?);
         let changed = Vec::from_iter(self.unpublished.iter().map(|(partition, _)| *partition));
         for (partition, slot) in self.unpublished.drain(..) {

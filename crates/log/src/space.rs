@@ -116,6 +116,14 @@ impl Space {
         options.checkpoint_file_bytes.min(self.working_bytes(options) / 8)
     }
 
+    /// What superseded files may take while they wait for reuse. A pass of merges frees several rounds'
+    /// files at once. With the files in use they stay well under what the data may take.
+    pub fn spare_bytes(self, checkpoint_bytes: u64, data_bytes: u64, options: &Options) -> u64 {
+        (data_bytes + data_bytes / 2)
+            .saturating_sub(checkpoint_bytes)
+            .min(self.working_bytes(options) / 2)
+    }
+
     /// A round starts once this much is logged or unwritten. Data counts against the room only when a
     /// round has written it, so this bounds how far it overshoots.
     pub fn round_bytes(self, room: u64, options: &Options) -> u64 {

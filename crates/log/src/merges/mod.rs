@@ -52,8 +52,6 @@ struct Lane {
     done: Vec<Replacement>,
     /// The ids of all the batch's input runs.
     inputs: BTreeSet<u64>,
-    /// About how large its file will be.
-    expected_bytes: u64,
 }
 
 struct Task {
@@ -86,14 +84,7 @@ impl Merger {
     pub fn new(shared: &Arc<Shared>, rounds: &Arc<Mutex<Rounds>>) -> Self {
         let lanes = [(); 2].map(|()| {
             let (waiting, current, done, inputs) = Default::default();
-            Lane {
-                writer: ImageWriter::new(&shared.files),
-                waiting,
-                current,
-                done,
-                inputs,
-                expected_bytes: 0,
-            }
+            Lane { writer: ImageWriter::new(&shared.files), waiting, current, done, inputs }
         });
         let (shared, rounds) = (Arc::clone(shared), Arc::clone(rounds));
         Self {
@@ -133,7 +124,7 @@ impl Merger {
     fn owed_bytes(&self) -> u64 {
         self.lanes
             .iter()
-            .map(|lane| lane.expected_bytes.saturating_sub(lane.writer.written_bytes()))
+            .map(|lane| lane.writer.expected_bytes.saturating_sub(lane.writer.written_bytes()))
             .sum()
     }
 
@@ -196,7 +187,7 @@ impl Merger {
                 continue;
             }
             rooms[lane] = rooms[lane].saturating_sub(bytes);
-            self.lanes[lane].expected_bytes += bytes;
+            self.lanes[lane].writer.expected_bytes += bytes;
             self.lanes[lane].inputs.extend(runs.iter().map(|run| run.id()));
             let runs = runs.iter().rev().cloned().collect();
             self.lanes[lane].waiting.push_back(Task { partition: index as PartitionId, runs });
@@ -227,7 +218,6 @@ impl Merger {
     fn abandon(&mut self) -> io::Result<()> {
         self.lanes.iter_mut().try_for_each(|lane| {
             (lane.waiting, lane.current, lane.done, lane.inputs) = Default::default();
-            lane.expected_bytes = 0;
             lane.writer.abandon()
         })
     }
@@ -289,7 +279,7 @@ impl Lane {
         rounds.catalog.publish(&Vec::from_iter(done.iter().map(|merge| merge.partition)))?;
         done.iter().for_each(|merge| rounds.note_merged(merge));
         shared.state.lock().stats.merges_done += done.len() as u64;
-        (self.inputs, self.expected_bytes) = Default::default();
+        (self.inputs, self.writer.expected_bytes) = Default::default();
         Ok(())
     }
 }
