@@ -478,6 +478,18 @@ mod tests {
         assert_eq!(seen, [false, false, true].map(|it| (Fullness::Checkpointing, it)));
     }
 
+    #[test]
+    fn writers_are_slowed_only_for_memory_that_a_round_will_free() {
+        let mut memory = Memory::new(160, u64::MAX, true);
+        let store = Stats { round_bytes: GIB, ..Stats::default() };
+        let cases = [(100, 90, 0), (130, 90, 0), (145, 90, 0), (145, 5, 0), (145, 90, 90)];
+        let debts = cases.map(|(held, unwritten_bytes, beneath)| {
+            memory.beneath_snapshots.insert(0, beneath);
+            memory.debt(Usage { unwritten_bytes, ..data(held) }, &store).value()
+        });
+        assert_eq!(debts, [0.0, 1.0, 1.5, 1.0, 1.0]);
+    }
+
     /// Whether writes wait at each time, with this data, room and backlog, beside files of 400 bytes.
     fn waits<const N: usize>(steps: [(Millis, u64, u64, u64); N]) -> [bool; N] {
         let mut memory = Memory::new(GIB, u64::MAX, true);
