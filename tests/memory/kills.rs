@@ -34,15 +34,9 @@ fn a_replica_that_has_folded_takes_over_on_a_node_with_several_shards() {
 }
 
 #[test]
-fn nodes_with_one_loop_keep_every_type_through_a_kill() {
+fn nodes_with_one_worker_keep_every_type_through_a_kill() {
     let (rig, models) =
         start(3, |config| (config.table_threads, config.client_threads) = (Some(0), None));
-    for node in 0..3 {
-        let threads =
-            std::fs::read_dir(format!("/proc/{}/task", rig.cluster.pid(node).unwrap())).unwrap();
-        let mut names = threads.flat_map(|it| std::fs::read_to_string(it?.path().join("comm")));
-        assert!(names.any(|name| name.contains("watchdog")), "only the one loop has that thread");
-    }
     kill_under_load(rig, models, 1);
 }
 

@@ -330,15 +330,16 @@ fn share_for_data(memory_bytes: u64) -> u64 {
     (memory_bytes.saturating_sub(BUFFER_BYTES) / 5 * 3).max(memory_bytes / 10)
 }
 
-/// Leaves cores for the link, log and checkpoint threads. One link thread cannot keep more than a
-/// few client threads busy.
+/// Clients that do not pipeline cost about half of a node's time. The links, which one thread serves
+/// at a time, cannot keep more than a few busy.
 pub fn default_client_threads(cores: usize) -> usize {
-    (cores / 4).clamp(1, 4)
+    cores.div_ceil(2).min(4)
 }
 
-/// One link thread cannot keep more than a few busy.
+/// The tables take over half of a node's time. With one for each core, slow scripts could take all
+/// the cores (rule P4). Past a few, the links are the limit.
 pub fn default_table_threads(cores: usize) -> usize {
-    (cores / 2).min(4)
+    if cores > 1 { (2 * cores).div_ceil(3).min(6) } else { 0 }
 }
 
 /// The cores that this process may use.

@@ -1,4 +1,4 @@
-//! Passes a client port's requests to the table threads, and its admin requests to their server.
+//! Passes a client port's requests to the shards, and its admin requests to their server.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,13 +15,14 @@ use tokio::sync::mpsc;
 use crate::admin_server::Command;
 use crate::client_fence::ClientFence;
 use crate::link_thread::Message;
-use crate::table_threads::ShardQueue;
 use crate::timing::{Timing, read_clocks};
 use crate::user_edits::UserEditor;
+use crate::workers::{Loops, ShardQueue};
 use crate::{AdminAnswer, AnyLoop, Gateway, NodeUsage, UserEdit};
 
 pub struct NodeGateway<T: Table> {
     pub shards: Vec<Arc<ShardQueue<T>>>,
+    pub loops: Arc<Loops>,
     pub commands: mpsc::Sender<Command>,
     pub link: Outbox<Message<T>>,
     pub control: Control,
@@ -90,7 +91,7 @@ impl<T: Table> Gateway for NodeGateway<T> {
     }
 
     fn run(&self, event_loop: Box<dyn AnyLoop>) -> std::io::Result<()> {
-        self.shards[0].run(|it| &it.port, event_loop)
+        self.loops.run_port(event_loop)
     }
 
     fn send_period(&self) -> Duration {

@@ -1,8 +1,7 @@
 //! The threads, sockets and files that drive one node.
 //!
-//! The link thread steps the node. The shards, the store and the application's client port have
-//! threads of their own, unless the node has only one core. Everything that is not on a request's
-//! path runs on a small tokio runtime.
+//! The workers step the node, its shards and the application's client port. The store has threads of
+//! its own. Everything that is not on a request's path runs on a small tokio runtime.
 
 pub mod admin;
 mod admin_server;
@@ -25,7 +24,6 @@ pub mod logging;
 pub mod memory;
 mod mending;
 pub mod ntp;
-mod one_loop;
 mod owner;
 mod port;
 mod process;
@@ -35,12 +33,11 @@ mod sleepers;
 mod status;
 mod stopping;
 mod storage;
-mod table_threads;
 mod timing;
 mod usage;
 mod user_edits;
 mod vm_generation;
-mod watchdog;
+mod workers;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -48,10 +45,12 @@ use std::time::Duration;
 
 use crate::admin::{NodeStatus, serve_http};
 use anyhow::Context;
-use braidstream_config::Config;
+use braidstream_config::{Config, cores};
 use braidstream_control::{Control, Evidence, Service};
 use braidstream_net::Poller;
-use braidstream_node::{Application, Budgets, ClusterClock, Input, Settings, Shard, Table};
+use braidstream_node::{
+    Application, Budgets, ClusterClock, Input, Settings, Shard, Table, Workspace,
+};
 use braidstream_replication::HeardMarks;
 use braidstream_replication::Identity;
 use tokio::sync::mpsc;
@@ -67,17 +66,16 @@ pub use crate::event_loop::{AnyLoop, EventLoop};
 use crate::gateway::NodeGateway;
 use crate::gauges::Gauges;
 use crate::link_thread::{Message, Wiring};
-use crate::one_loop::OneLoop;
 pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST, UserEdit};
 pub use crate::process::{NodeArgs, exit_code};
 pub use crate::simple_port::{Route, Router, SimplePort};
 use crate::stopping::Signals;
 use crate::storage::Storage;
-use crate::table_threads::{ShardQueue, Surroundings, TableThreads};
 use crate::timing::Timing;
 pub use crate::usage::NodeUsage;
 pub use crate::vm_generation::VMCLOCK_VARIABLE;
 use crate::vm_generation::VmGeneration;
+use crate::workers::{Loops, ShardStage, Surroundings, Workers};
 
 const VOUCH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -127,9 +125,8 @@ async fn serve<A: Application, P: ClientPort>(
     let control =
         Control::start(&config, A::NAME, transport.clone(), record.clone(), evidence).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
-    let mut one_loop = (config.table_threads() == 0).then(OneLoop::new).transpose()?;
-    let new_queue = |_| ShardQueue::new(timing.clone(), one_loop.take());
-    let shards: Vec<_> = (0..settings.shards).map(new_queue).collect();
+    let loops = Loops::new(config.client_threads())?;
+    let shards: Vec<_> = (0..settings.shards).map(|_| loops.shard_queue()).collect();
     let clock = ClusterClock::new(timing::read_clocks());
     let fence = Arc::<ClientFence>::default();
     let usage = Arc::default();
@@ -139,6 +136,7 @@ async fn serve<A: Application, P: ClientPort>(
         users: Arc::new(user_edits::UserEditor::new(control.clone())),
         runtime: tokio::runtime::Handle::current(),
         shards: shards.clone(),
+        loops: loops.clone(),
         commands: command_sender,
         link: outbox.clone(),
         control: control.clone(),
@@ -154,7 +152,7 @@ async fn serve<A: Application, P: ClientPort>(
     control.on_broadcast(move |note| hearer.hear(note));
     let budgets = Budgets::new(&settings);
     let readers = read_threads::ReadThreads::new();
-    let mut table_threads = Vec::new();
+    let mut stages = Vec::new();
     for (index, queue) in shards.iter().cloned().enumerate() {
         let shard =
             Shard::new(index, config.partitions as usize, settings, budgets.clone(), clock.clone());
@@ -162,11 +160,14 @@ async fn serve<A: Application, P: ClientPort>(
             queue,
             node: outbox.clone(),
             port: port.clone(),
-            spools: storage::spools(&config),
             readers: Arc::clone(&readers),
         };
-        table_threads.push(TableThreads::start(shard, surroundings, budgets.clone(), settings)?);
+        stages.push(ShardStage::new(shard, surroundings));
     }
+    let (spools, shared) = (storage::spools(&config), budgets.clone());
+    let new_workspace = move || Workspace::new(shared.clone(), spools.clone(), &settings);
+    let workers = if config.table_threads() == 0 { 1 } else { cores() };
+    Workers::start(workers, loops.clone(), stages.clone(), timing.clone(), new_workspace)?;
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config, A::NAME),
         credentials,
@@ -174,7 +175,7 @@ async fn serve<A: Application, P: ClientPort>(
         control: control.clone(),
         port: Arc::clone(&port),
         storage: Arc::new(Storage::new(record.clone())),
-        gauges: Gauges::start(config.node_id, table_threads, budgets.replies)?,
+        gauges: Gauges::start(config.node_id, loops.clone(), stages, budgets.replies)?,
         digests: digests::Digests::start()?,
     });
 
@@ -183,7 +184,7 @@ async fn serve<A: Application, P: ClientPort>(
     let (sender, result) = tokio::sync::oneshot::channel();
     std::thread::Builder::new()
         .name("link".into())
-        .spawn(move || sender.send(wiring.run(settings, clock)))?;
+        .spawn(move || sender.send(wiring.run(&loops, settings, clock)))?;
     tasks.spawn(async { result.await?.context("the node must stop") });
     tasks.spawn(Arc::clone(&admin.storage).run(
         folder,

@@ -25,8 +25,8 @@ use crate::event_log::EventLog;
 use crate::event_loop::EventLoop;
 use crate::gauges::RecentDelays;
 use crate::port::{ClientPort, deliver};
-use crate::table_threads::ShardQueue;
 use crate::timing::{Timing, distance_to_most, read_clocks};
+use crate::workers::{Loops, ShardQueue};
 
 type Work<T> = Box<dyn FnOnce(&mut Node<T>, &Wiring<T>) + Send>;
 
@@ -104,9 +104,8 @@ impl<T: Table> Wiring<T> {
     }
 
     /// Runs until [`Message::Exit`].
-    pub fn run(self, settings: Settings, clock: ClusterClock) -> io::Result<()> {
+    pub fn run(self, loops: &Loops, settings: Settings, clock: ClusterClock) -> io::Result<()> {
         let first_lineage = self.control.standing().lineage().map(|it| it.id);
-        let shard = Arc::clone(&self.shards[0]);
         let links = LinkLoop {
             wiring: self,
             node: None,
@@ -115,7 +114,7 @@ impl<T: Table> Wiring<T> {
             first_lineage,
             needs_step: false,
         };
-        shard.run(|it| &it.links, Box::new(links))
+        loops.run_links(Box::new(links))
     }
 
     fn step(&mut self, node: &mut Node<T>) -> io::Result<()> {
@@ -127,7 +126,6 @@ impl<T: Table> Wiring<T> {
         }
         stepped?;
         self.timing.set_confirmation_time(node.confirmation_time(), self.distance);
-        self.shards.iter().for_each(|shard| shard.replace_stuck_leader());
         self.event_log.summarise(now);
         self.event_log.watch_clock(now, || node.clock_status(read_clocks()).problem);
         if node.cut_off_from().ne(self.cut_off_from.iter().copied()) {

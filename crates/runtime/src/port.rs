@@ -36,7 +36,7 @@ pub trait ClientPort: Send + Sync + 'static {
     fn activity(&self) -> ClientActivity {
         ClientActivity::default()
     }
-    /// Hears of a [slow request](SLOW_REQUEST), on its table thread, before it is answered.
+    /// Hears of a [slow request](SLOW_REQUEST), on the thread that ran it, before it is answered.
     fn note_slow(&self, _request: Request, _body: &[u8], _time: Duration) {}
     /// Takes what another node gave to [`Gateway::broadcast`].
     fn hear(&self, _note: &[u8]) {}
@@ -81,8 +81,8 @@ pub trait Gateway: Send + Sync + 'static {
     }
     /// The period for a [`Holdback`](braidstream_net::Holdback).
     fn send_period(&self) -> Duration;
-    /// Runs a port thread's loop until it ends, so this one call waits. A node with one core takes the
-    /// loop's turns on the thread that runs its tables.
+    /// Runs a port thread's loop until it ends, so this one call waits. A node has its workers take
+    /// the loop's turns.
     fn run(&self, mut event_loop: Box<dyn AnyLoop>) -> std::io::Result<()> {
         event_loop.run()
     }

@@ -7,7 +7,7 @@ use braidstream_node::{Read, ShardInput, Table};
 use parking_lot::{Condvar, Mutex};
 
 use crate::sleepers;
-use crate::table_threads::ShardQueue;
+use crate::workers::ShardQueue;
 
 /// How many reads a node has at its disk at once. Threads are started as they are needed.
 const MAX_THREADS: usize = 32;

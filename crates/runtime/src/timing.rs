@@ -63,6 +63,10 @@ impl Timing {
         self.started + Duration::from_millis(millis)
     }
 
+    pub fn instant_of_nanos(&self, nanos: u64) -> Instant {
+        self.started + Duration::from_nanos(nanos)
+    }
+
     pub fn note_scan(&self, now: Instant) {
         self.scanned_until.store(self.millis(now) + SCAN_PAUSE, Relaxed);
     }

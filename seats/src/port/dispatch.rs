@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use crate::commands::Route;
 use crate::resp::{Protocol, write};
-use braidstream_net::{Holdback, LastSend, Login};
+use braidstream_net::{Holdback, Login};
 use braidstream_node::{Answer, Refusal, Request, RequestBatch, Ticket, shard_of};
 
 use braidstream_runtime::AdminAnswer;
@@ -37,11 +37,9 @@ pub(crate) struct Dispatch {
     pub timeouts: BTreeMap<(Instant, u64), Arc<Waiter>>,
     thread: usize,
     pub holdback: Holdback,
-    /// One for each shard. Waking one costs about as much as a send, so they are held back too.
-    /// A lone shard's is not: it may run on this very thread.
+    /// One for each shard.
     batches: Vec<RequestBatch>,
     batched: usize,
-    last_send: LastSend,
     /// When the requests that are being started arrived, if it was before this turn.
     arrival: Option<Instant>,
     requests: usize,
@@ -62,7 +60,6 @@ impl Dispatch {
             thread,
             holdback: Holdback::default(),
             batched: 0,
-            last_send: LastSend::default(),
             arrival: None,
             requests: 0,
             request_bytes: 0,
@@ -142,8 +139,7 @@ impl Dispatch {
     }
 
     pub fn send_batches_if_due(&mut self) {
-        if self.batched > 0 && (self.batches.len() == 1 || self.holdback.admit(&mut self.last_send))
-        {
+        if self.batched > 0 {
             self.send_batches();
         }
     }

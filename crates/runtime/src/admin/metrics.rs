@@ -43,6 +43,10 @@ pub fn metrics(status: &NodeStatus) -> String {
     }
     let ends = labelled("reason", &status.counters.stream_ends);
     registry.register("stream_ends", "Streams ended", ends);
+    let turns = labelled("stage", &status.counters.stage_turns);
+    registry.register("stage_turns", "Turns that the workers have taken", turns);
+    let times = labelled("stage", &status.counters.stage_micros);
+    registry.register("stage_microseconds", "Time spent in those turns", times);
     let errors = labelled("kind", &status.clients.error_replies);
     registry.register("error_replies", "Errors sent to clients", errors);
     register_times(&mut registry, status);

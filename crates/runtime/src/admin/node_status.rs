@@ -197,6 +197,9 @@ pub struct Counters {
     pub damaged_runs: u64,
     /// By reason.
     pub stream_ends: BTreeMap<String, u64>,
+    /// The workers' turns by kind of stage, and the time that those took.
+    pub stage_turns: BTreeMap<String, u64>,
+    pub stage_micros: BTreeMap<String, u64>,
 }
 
 /// Present sizes.

@@ -1,0 +1,133 @@
+//! A shard, what waits for it, and its turns.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use braidstream_net::mailbox::Outbox;
+use braidstream_node::panics::contain;
+use braidstream_node::{
+    Clocks, Input, Load, Nanos, Next, Read, Replies, Results, Shard, ShardHost, ShardInput, Table,
+    Workspace,
+};
+use braidstream_replication::{Millis, PartitionId};
+use parking_lot::Mutex;
+
+use super::bell::Bell;
+use super::job_watch::JobTimer;
+use crate::link_thread::Message;
+use crate::port::{ClientPort, SLOW_REQUEST, deliver};
+use crate::read_threads::ReadThreads;
+use crate::timing::{Timing, read_clocks};
+
+/// What waits for a shard. It needs no bound: the port and the node bound what they send.
+pub struct ShardQueue<T: Table> {
+    inputs: Mutex<VecDeque<ShardInput<T>>>,
+    bell: Arc<Bell>,
+}
+
+impl<T: Table> ShardQueue<T> {
+    pub(super) fn new(bell: Arc<Bell>) -> Arc<Self> {
+        Arc::new(Self { inputs: Mutex::default(), bell })
+    }
+
+    pub fn send(&self, input: ShardInput<T>) {
+        self.inputs.lock().push_back(input);
+        self.bell.ring();
+    }
+}
+
+/// What a shard talks to.
+pub struct Surroundings<T: Table> {
+    pub queue: Arc<ShardQueue<T>>,
+    pub node: Outbox<Message<T>>,
+    pub port: Arc<dyn ClientPort>,
+    pub readers: Arc<ReadThreads<T>>,
+}
+
+impl<T: Table> ShardHost<T> for &Surroundings<T> {
+    fn poll_input(&mut self) -> Option<ShardInput<T>> {
+        self.queue.inputs.lock().pop_front()
+    }
+
+    fn clocks(&mut self) -> Clocks {
+        read_clocks()
+    }
+
+    fn send_results(&mut self, results: Results) {
+        self.node.send(Message::Input(Input::Results(results)));
+    }
+
+    fn send_replies(&mut self, replies: &mut Replies) {
+        deliver(&*self.port, replies);
+    }
+
+    fn start_read(&mut self, read: Read) {
+        self.readers.start(read, Arc::clone(&self.queue));
+    }
+}
+
+pub struct ShardStage<T: Table> {
+    /// Locked between jobs, so that another worker can go on while one job is slow.
+    shard: Mutex<Shard<T>>,
+    /// When it needs a turn even without input. It is set under that lock.
+    deadline: AtomicU64,
+    surroundings: Surroundings<T>,
+}
+
+impl<T: Table> ShardStage<T> {
+    pub fn new(shard: Shard<T>, surroundings: Surroundings<T>) -> Arc<Self> {
+        Arc::new(Self { shard: Mutex::new(shard), deadline: AtomicU64::new(0), surroundings })
+    }
+
+    pub fn take_loads(&self) -> Vec<(PartitionId, Load)> {
+        self.shard.lock().take_loads()
+    }
+
+    pub(super) fn deadline(&self) -> Millis {
+        let has_input = !self.surroundings.queue.inputs.lock().is_empty();
+        if has_input { 0 } else { self.deadline.load(Relaxed) }
+    }
+
+    /// Runs jobs until there is none, or it is `end`. Returns whether the time ran out.
+    pub(super) fn take_turn(
+        &self,
+        (mut now, end): (Nanos, Nanos),
+        timing: &Timing,
+        timer: &mut JobTimer,
+        workspace: &mut Workspace<T>,
+    ) -> bool {
+        let (mut host, mut shard) = (&self.surroundings, self.shard.lock());
+        // If a job is slow, the worker that takes over must look for others.
+        self.deadline.store(0, Relaxed);
+        while now < end
+            && let Some(next) = shard.next_work(now, &mut host)
+        {
+            let Next::Job(job) = next else {
+                // A batch is short, and keeps the shard locked.
+                timer.end_jobs();
+                shard.run_batch(workspace, |_, _| {});
+                now = timing.nanos();
+                shard.finish_batch(now, timer.read_cpu(now));
+                continue;
+            };
+            timer.begin_job(now);
+            drop(shard);
+            let (began, finished) = (now, job.run(workspace));
+            (shard, now) = (self.shard.lock(), timing.nanos().max(began));
+            if now - began >= SLOW_REQUEST.as_nanos() as Nanos
+                && let Some((request, body)) = finished.request()
+            {
+                let time = Duration::from_nanos(now - began);
+                _ = contain(|| host.port.note_slow(request, body, time));
+            }
+            // A table on disk also takes the shard's time by waiting for that.
+            shard.finish(finished, now, timer.read_cpu(now).filter(|_| !T::IS_DURABLE));
+        }
+        timer.end_jobs();
+        self.deadline.store(if now < end { shard.next_deadline() } else { 0 }, Relaxed);
+        shard.flush(&mut host);
+        now >= end
+    }
+}
