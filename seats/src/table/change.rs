@@ -194,7 +194,6 @@ impl<'a, 'out> Encoder<'a, 'out> {
     }
 
     /// It is dropped unless notes are written.
-    #[allow(dead_code, reason = "the search for overdue keys is about to note its progress")]
     pub fn note(&mut self, note: Note) {
         if self.writes_notes {
             self.out.add_note(note);

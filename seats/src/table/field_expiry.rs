@@ -6,8 +6,8 @@ use braidstream_replication::MAX_CHANGE_BYTES;
 
 use crate::table::change::EFFECT_OVERHEAD_BYTES;
 use crate::table::draft::ROW_EDITS_OVERHEAD_BYTES;
-use crate::table::hasher::{Key, OwnedKey};
-use crate::table::state::work_units;
+use crate::table::expiry::work_units;
+use crate::table::hasher::Key;
 use crate::table::{
     Collection, Expired, Kind, MAX_KEY_BYTES, Scratch, Table, Txn, UnixMillis, Value, WriteError,
 };
@@ -17,14 +17,6 @@ use crate::{Event, KeyEvents};
 const MAX_OVERDUE_FIELDS: usize = 10_000;
 /// More than the three deleted rows of a field take in a change, beside their names.
 const DELETION_OVERHEAD_BYTES: usize = 48;
-
-/// The hashes in which the search for overdue keys has found a field to be due.
-#[derive(Default)]
-pub(super) struct DueHashes {
-    pub keys: Vec<OwnedKey>,
-    /// Whether that search goes on once they are done.
-    pub is_search_unfinished: bool,
-}
 
 impl Txn<'_, '_> {
     /// Deletes those of these fields that are overdue, and returns their number. Call it before using them.
@@ -135,7 +127,7 @@ impl Table {
         mut work: usize,
         scratch: &'a mut Scratch,
     ) -> Expired<'a> {
-        let (mut txn, mut left) = (self.begin(now, scratch), &self.due_hashes.keys[..]);
+        let (mut txn, mut left) = (self.begin(now, scratch), &self.due_hashes[..]);
         txn.events = Some(KeyEvents::default());
         while let Some((key, rest)) = left.split_last().filter(|_| work > 0) {
             let key = key.as_key();
@@ -145,10 +137,10 @@ impl Table {
                 (left, work) = (rest, work.saturating_sub(work_units(key.bytes)));
             }
         }
-        let left = if txn.lacks_blocks() { self.due_hashes.keys.len() } else { left.len() };
+        let left = if txn.lacks_blocks() { self.due_hashes.len() } else { left.len() };
         let events = txn.events.take();
         let change = txn.finish().expect("the budget keeps it small");
-        self.due_hashes.keys.truncate(left);
-        Expired { change, more: left > 0 || self.due_hashes.is_search_unfinished, events }
+        self.due_hashes.truncate(left);
+        Expired { change, more: left > 0 || self.pass.is_unfinished(), events }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use braidstream_log::run::{Block, Entries, Entry, Footer, Outgoing, RunWriter, Stack};
+use braidstream_log::run::{Block, Entries, Entry, Footer, Outgoing, Run, RunWriter, Stack};
 use braidstream_replication::{Malformed, Seqno, Snapshot};
 
 use crate::table::deferred::Deferred;
@@ -68,6 +68,11 @@ impl TableImage {
         let footer = Footer { seqno, key_count: keys.count as u64, ..self.footer };
         let (fold, writer) = (Fold::new(chunks), RunWriter::new(footer));
         Self { footer, whole_bytes: keys.encoded_bytes(), fold, writer, ..self }
+    }
+
+    /// See [`RunWriter::lay_over`].
+    pub(crate) fn lay_over(&mut self, runs: &[std::sync::Arc<Run>]) {
+        self.writer.lay_over(runs);
     }
 
     pub(crate) fn seqno(&self) -> Seqno {

@@ -6,13 +6,13 @@ use braidstream_log::run::Run;
 use braidstream_replication::Seqno;
 use triomphe::Arc;
 
+use crate::table::Row;
 use crate::table::hasher::{Key, OwnedKey};
 use crate::table::item::Item;
 use crate::table::large::{Body, Large, Rows};
 use crate::table::page::{Page, ProbePosition};
 use crate::table::residency::Residency;
-use crate::table::slot::{NEVER, Slot, Tick, tick};
-use crate::table::{Row, UnixMillis};
+use crate::table::slot::{NEVER, Slot, Tick};
 
 /// The average of items per page above which a page is split. Below a quarter, two are merged.
 const ITEMS_PER_PAGE: usize = 128;
@@ -27,10 +27,6 @@ const TOMBSTONE_ALLOWANCE_BYTES: usize = 64 << 10;
 const SPARED_TOMBSTONE_FACTOR: usize = 8;
 /// New tombstones pay for sweeping old ones, so that the sweep keeps up with any churn.
 const TOMBSTONES_PER_SWEEP_STEP: usize = 8;
-/// Looking at this many pages' summaries costs about as much as expiring one key.
-const SUMMARIES_PER_WORK_UNIT: usize = 64;
-/// Reading one page's slots costs about as much as expiring this many keys.
-const WORK_UNITS_PER_PAGE: usize = 2;
 /// A step of a compaction takes pages until they weigh this much.
 const COMPACTION_STEP_BYTES: usize = 128 << 10;
 /// How many of a collection's leaves a step of a sweep purges, and a step of a compaction moves.
@@ -93,9 +89,9 @@ pub struct Items {
     swept: Seqno,
     unpaid_tombstones: usize,
     /// The next page of the search for overdue keys, or 0 between searches.
-    expiry_at: usize,
+    pub expiry_at: usize,
     /// No item is due earlier, apart from those that the search has yet to reach.
-    first_due: Tick,
+    pub first_due: Tick,
     /// The next page to compact.
     compaction_at: usize,
     /// The collections in compacted pages whose rows have yet to move, each from a subkey on.
@@ -451,51 +447,6 @@ impl Items {
             self.compaction_at = 0;
         }
         self.compaction_at > 0
-    }
-
-    /// Goes on with the search for overdue keys, and returns whether it is unfinished.
-    ///
-    /// `offer` gets each one with the work left, and takes its own cost from that. A key stays
-    /// overdue, and is offered again, until its deletion is committed.
-    pub fn search_overdue<'a>(
-        &'a mut self,
-        now: UnixMillis,
-        mut work: usize,
-        mut offer: impl FnMut(&'a Slot, &mut usize),
-    ) -> bool {
-        let now = tick(now);
-        if self.expiry_at == 0 && self.first_due >= now {
-            return false;
-        }
-        let start = std::mem::take(&mut self.expiry_at);
-        let mut first_due = if start == 0 { NEVER } else { self.first_due };
-        for (index, page) in self.pages.iter_mut().enumerate().skip(start) {
-            let is_due = page.first_due < now;
-            if is_due {
-                page.refresh_first_due();
-            }
-            let page: &'a Page = page;
-            first_due = first_due.min(page.first_due);
-            if page.first_due < now {
-                for slot in page.select(move |slot| slot.due() < now) {
-                    if work == 0 {
-                        // This page is visited again, and keeps the search alive even at index 0.
-                        (self.expiry_at, self.first_due) = (index, first_due);
-                        return true;
-                    }
-                    offer(slot, &mut work);
-                }
-            }
-            let cost = usize::from(is_due) * WORK_UNITS_PER_PAGE
-                + usize::from(index % SUMMARIES_PER_WORK_UNIT == 0);
-            work = work.saturating_sub(cost);
-            if work == 0 {
-                (self.expiry_at, self.first_due) = (index + 1, first_due);
-                return true;
-            }
-        }
-        self.first_due = first_due;
-        false
     }
 }
 

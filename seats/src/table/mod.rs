@@ -26,6 +26,7 @@ mod deferred;
 mod digest;
 mod disk;
 mod draft;
+mod expiry;
 mod field_expiry;
 mod fields;
 mod fold;
@@ -39,6 +40,7 @@ mod kinds;
 mod large;
 mod notes;
 mod outcome;
+mod overdue;
 mod page;
 mod pending;
 mod prefetch;
@@ -64,6 +66,7 @@ pub use change::{
     is_unvouched, notes, put_without_notes,
 };
 pub use collection::{Collection, CollectionMut, Head, Kind, RowEdits, take_compared_bytes};
+pub use expiry::Expired;
 pub(crate) use fields::put_field;
 pub use fields::{FieldEdits, Fields, packed_size};
 pub use hash::Hash;
@@ -79,7 +82,7 @@ pub use row::Row;
 pub use scan::{SCAN_CURSOR_BITS, SCAN_POSITION_BITS, scan_cursor_at};
 pub use scratch::Scratch;
 pub use snapshot::{ChunkHeader, ChunkItem, TableSnapshot, decode_chunk};
-pub use state::{Expired, Mark, Table};
+pub use state::{Mark, Table};
 pub use txn::{Part, Txn, WriteError};
 
 /// The longest key.

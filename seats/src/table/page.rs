@@ -177,14 +177,22 @@ impl Page {
         self.slots_mut().iter_mut().filter(|slot| !slot.is_empty()).map(take)
     }
 
-    /// Raises `first_due` past the items that have been replaced.
-    pub fn refresh_first_due(&mut self) {
-        if self.deferred.is_some() && self.slots.is_unique() {
-            self.settle();
+    /// Visits the slots that are due before `now`. Returns how far `first_due` can be raised.
+    #[inline]
+    pub fn find_overdue<'a>(&'a self, now: Tick, mut visit: impl FnMut(&'a Slot)) -> Tick {
+        let (deferred, mut first_due) = (self.deferred(), NEVER);
+        for (slots, newer) in [(&self.slots[..], deferred), (deferred, &[])] {
+            for slot in slots {
+                if slot.due() < now {
+                    if newer.iter().any(|newer| newer.has_key_of(slot)) {
+                        continue;
+                    }
+                    visit(slot);
+                }
+                first_due = first_due.min(slot.due());
+            }
         }
-        self.prefetch_slots();
-        let slots = self.slots.iter().chain(self.deferred());
-        self.first_due = slots.map(Slot::due).fold(NEVER, Tick::min);
+        first_due
     }
 
     #[inline]

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use braidstream_log::run::{Outgoing, Stack};
+use braidstream_log::run::{Outgoing, Run, Stack};
 use braidstream_node::{Eviction, Reads};
 use braidstream_replication::Seqno;
 use triomphe::Arc;
@@ -109,6 +109,10 @@ impl Residency {
     #[inline]
     pub fn cold(&self) -> Option<&Disk> {
         self.disk.as_deref().filter(|_| self.is_cold)
+    }
+
+    pub fn runs(&self) -> &[std::sync::Arc<Run>] {
+        self.disk.as_ref().map_or(&[], |disk| disk.stack().runs())
     }
 
     /// The runs have every change up to here.

@@ -19,6 +19,10 @@ pub fn tick(time: UnixMillis) -> Tick {
     (time / TICK_MS).min(NEVER)
 }
 
+pub fn start_of(tick: Tick) -> UnixMillis {
+    tick * TICK_MS
+}
+
 /// An item, with all that growth, expiry and purging must know in order to leave it unread.
 #[derive(Clone)]
 pub struct Slot {

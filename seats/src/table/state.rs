@@ -7,30 +7,25 @@ use braidstream_node::{ClusterVersion, Moment};
 use braidstream_replication::{Malformed, Seqno, State};
 
 use crate::blocking::WaitQueues;
-use crate::pubsub::key_events::{KeyEvents, StagedEvents};
+use crate::pubsub::key_events::StagedEvents;
 use crate::table::change::is_valid;
 use crate::table::deferred::Deferred;
 use crate::table::disk::Deadlines;
-use crate::table::field_expiry::DueHashes;
-use crate::table::hasher::{Key, KeyHasher};
+use crate::table::expiry::Pass;
+use crate::table::hasher::{KeyHasher, OwnedKey};
 use crate::table::image::{TableImage, absorb_block};
-use crate::table::item::RawRecord;
 use crate::table::items::Items;
 use crate::table::outcome::{Outcome, builds_on_old_value};
 use crate::table::pending::Pending;
 use crate::table::residency::EvictionHand;
 use crate::table::writer::Writer;
 use crate::table::{
-    ChunkItem, Effect, FIRST_VERSION_WITH_NOTES, Scratch, TableSnapshot, Txn, UnixMillis, Value,
-    decode_change, decode_chunk, put_without_notes,
+    ChunkItem, Effect, FIRST_VERSION_WITH_NOTES, Scratch, TableSnapshot, Txn, decode_change,
+    decode_chunk, put_without_notes,
 };
 
 /// Pages that one call of [`Table::purge_tombstones`] sweeps.
 const SWEEP_STEPS_PER_PURGE: usize = 16;
-/// Caps an expiry's budget, so that its change is never too large.
-const MAX_EXPIRY_BUDGET: usize = 16 << 10;
-/// A long key counts as one more key for each this many bytes.
-const KEY_BYTES_PER_WORK_UNIT: usize = 256;
 
 /// One partition's keys.
 #[derive(Default)]
@@ -42,7 +37,9 @@ pub struct Table {
     pub(crate) events: StagedEvents,
     pub(crate) wait_queues: WaitQueues,
     pub(super) deadlines: Box<Deadlines>,
-    pub(super) due_hashes: Box<DueHashes>,
+    pub(super) pass: Pass,
+    /// The hashes in which that has found a field to be due.
+    pub(super) due_hashes: Vec<OwnedKey>,
     pub(super) hand: EvictionHand,
     pub(super) deferred: Deferred,
     pub(super) history: HistoryId,
@@ -66,17 +63,6 @@ pub struct Mark {
     pub token: u64,
     pub seqno: Seqno,
     pub snapshot: TableSnapshot,
-}
-
-/// The result of [`Table::expire_due`].
-#[derive(Debug)]
-pub struct Expired<'a> {
-    /// Deletions to propose and stage like any change. Empty if there are none.
-    pub change: &'a [u8],
-    /// Whether the budget ran out, so that another call should follow soon.
-    pub more: bool,
-    /// `None` if each effect is the expiry of a key.
-    pub events: Option<KeyEvents>,
 }
 
 impl Table {
@@ -166,62 +152,6 @@ impl Table {
         self.pending = Pending::default();
     }
 
-    /// Builds a change that deletes overdue keys which have no pending change, or overdue fields.
-    /// It finds each from at most 256 ms after its expiry, and takes constant time when none is due.
-    ///
-    /// `budget` bounds the keys, and the search counts against it. Keys whose deletion is not
-    /// staged, or is discarded, are found again.
-    pub fn expire_due<'a, 'k>(
-        &'k mut self,
-        now: UnixMillis,
-        budget: usize,
-        scratch: &'a mut Scratch,
-    ) -> Expired<'a> {
-        let mut work = budget.min(MAX_EXPIRY_BUDGET);
-        if !self.due_hashes.keys.is_empty() {
-            return self.expire_due_fields(now, work, scratch);
-        }
-        let mut encoder = scratch.encoder(now, self.writes_notes());
-        let Self { hasher, items, pending, deadlines, due_hashes, .. } = self;
-        let mut delete = |key: Key<'k>, record: RawRecord, work: &mut usize| {
-            if record.expires_at.is_none_or(|last| last >= now) {
-                due_hashes.keys.push(key.into());
-            } else if pending.get(key).is_none() {
-                let Key { bytes: key, .. } = key;
-
-                encoder.delete_overdue(key, record.record().value().and_then(Value::size));
-                *work = work.saturating_sub(work_units(key));
-            }
-        };
-        // The runs are searched first, if any block is due, and then memory.
-        let more = if items
-            .residency
-            .cold()
-            .is_some_and(|it| deadlines.is_searching(it.stack(), now))
-        {
-            let disk = items.residency.cold().expect("it is being searched");
-            let in_memory = |key: &[u8]| Some(items.get(hasher.key(key))?.raw().seqno);
-            let offer = |entry: run::Entry<'k>| {
-                (work > 0).then(|| delete(hasher.key(entry.key), entry.into(), &mut work)).is_some()
-            };
-            deadlines.search((disk, now), in_memory, offer);
-            true
-        } else {
-            let more = items.search_overdue(now, work, |slot, work| {
-                let (key, item) = slot.key().zip(slot.item()).expect("an empty slot is never due");
-                delete(key, item.raw(), work);
-            });
-            deadlines.set_waiting(more);
-            more
-        };
-        due_hashes.is_search_unfinished = more;
-        Expired {
-            change: encoder.finish(),
-            more: more || !due_hashes.keys.is_empty(),
-            events: None,
-        }
-    }
-
     /// Gives up the tombstones up to a seqno: a snapshot since an earlier one is a full image.
     ///
     /// It frees a bounded number, and returns whether another call would free more. Later
@@ -240,7 +170,8 @@ impl Table {
     /// Freezes what its runs lack as one more, or everything if it has none. That includes the
     /// deferred changes.
     pub fn sorted_run(&mut self, seed: u64) -> TableImage {
-        let image = TableImage::new(&self.items, seed).folding(&mut self.deferred);
+        let mut image = TableImage::new(&self.items, seed).folding(&mut self.deferred);
+        image.lay_over(self.items.residency.runs());
         let (seqno, bytes) = (self.items.seqno, self.items.total().bytes);
         self.items.residency.recount.note_image(seqno, bytes);
         self.items.count_as_imaged();
@@ -352,12 +283,6 @@ impl State for Table {
         }
         Ok(())
     }
-}
-
-/// What expiring a key or a field with this name takes from a budget.
-#[inline]
-pub(super) fn work_units(name: &[u8]) -> usize {
-    1 + name.len() / KEY_BYTES_PER_WORK_UNIT
 }
 
 /// Visits the effects of a change that has passed [`State::is_valid_change`]. Of any other, every

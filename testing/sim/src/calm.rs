@@ -15,6 +15,8 @@ pub const MENDING_TIME: Millis = 1_500;
 const MAX_LATENESS: Millis = 200;
 /// Longer than any fault. A late answer agrees with any time that it may have been given at.
 const MAX_ANSWER_DELAY: i64 = 60_000;
+/// A pass that is under way, the next, and one more after a late move of the active.
+const SWEEP_INTERVALS: u64 = 3;
 const CHECK_INTERVAL: Millis = 50;
 
 impl<const DURABLE: bool> World<DURABLE> {
@@ -183,6 +185,21 @@ impl<const DURABLE: bool> World<DURABLE> {
         ensure!(seats.iter().all(Option::is_none), "holds have outlasted their time: {seats:?}");
         self.coverage.count(Reached::HoldsEndedOnTime);
         Ok(true)
+    }
+
+    /// What is overdue by every member's time must be deleted, though no request touches it (rule D6).
+    pub fn check_overdue_keys_go(&mut self) -> Result<()> {
+        let errors = self.control.map.members().filter_map(|it| self.time_error(it.info.id));
+        let now = self.history.holds.unix_time(self.now);
+        let now = now.saturating_add_signed(errors.min().unwrap_or(0));
+        let give_up_at =
+            self.now + SWEEP_INTERVALS * (self.shape.node.expiry_interval + MENDING_TIME);
+        loop {
+            let mut items = self.ledgers.iter().flat_map(|it| it.latest_state()).flatten();
+            let Some(left) = items.find(|item| item.is_overdue(now)) else { return Ok(()) };
+            ensure!(self.now < give_up_at, "nothing has deleted the overdue {left:?} (D6)");
+            self.settle()?;
+        }
     }
 
     /// Returns as soon as it is answered.

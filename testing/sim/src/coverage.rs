@@ -14,6 +14,7 @@ pub enum Reached {
     JointCommits,
     Aborts,
     Expiries,
+    ExpiriesFromDisk,
     HoldsThatLasted,
     AbsoluteHoldsThatLasted,
     UnacknowledgedHoldsThatLasted,

@@ -65,7 +65,8 @@ impl<const DURABLE: bool> World<DURABLE> {
                 self.write_to(partition, Self::settle)?;
             }
         }
-        self.check_time_in_calm()
+        self.check_time_in_calm()?;
+        self.check_overdue_keys_go()
     }
 
     /// Shortens the delays of a shape in which a write can time out with no fault at all.

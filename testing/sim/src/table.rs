@@ -311,7 +311,10 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     }
 
     fn expire<'w>(&mut self, now: UnixMillis, workspace: &'w mut Self::Workspace) -> Expired<'w> {
-        self.seats.expire(now, workspace)
+        let expired = self.seats.expire(now, workspace);
+        let is_from_disk = expired.keys > 0 && self.seats.reads().is_some_and(|it| it.count() > 0);
+        self.reached.set(is_from_disk.then_some(Reached::ExpiriesFromDisk));
+        expired
     }
 
     fn forget_before(&mut self, seqno: Seqno, is_awaited: bool) {

@@ -107,6 +107,8 @@ fn places(bytes: &[u8], text: &[u8]) -> Vec<usize> {
 fn look_up(stack: &Stack, key: &[u8], subkey: Option<&[u8]>) -> Result<Option<Vec<u8>>, BadBlock> {
     let hash = key_hash(key, SEED);
     for run in stack.runs() {
+        // Expiry deletes an older run's hold on such a no.
+        assert_eq!(run.has_key(key, hash) == Some(false), run.find(key, None, hash).is_none());
         let Some(at) = run.find(key, subkey, subkey.map_or(hash, |it| row_hash(it, hash))) else {
             continue;
         };

@@ -12,7 +12,7 @@ use braidstream_replication::{
     Assignment, Epoch, Millis, NodeId, PartitionId, Position, Replicator, Seqno,
     State as Replicated,
 };
-use braidstream_seats::table::{Table, UnixMillis, change_time};
+use braidstream_seats::table::{Note, Swept, Table, UnixMillis, change_time, notes};
 
 use super::Outline;
 use super::collections::Mirror;
@@ -277,6 +277,17 @@ impl Ledger {
         Ok(())
     }
 
+    /// A key that such a note overlooks may never be searched for again.
+    fn check_swept(&self, change: &[u8]) -> Result<()> {
+        for note in notes(change) {
+            let Note::Swept(Swept { seqno, before }) = note else { continue };
+            let then = self.committed.get(seqno as usize).context("a sweep is of a later seqno")?;
+            let left = then.state.iter().flatten().find(|item| item.is_overdue(before));
+            ensure!(left.is_none(), "the sweep up to {before} at {seqno} left {left:?} (D6)");
+        }
+        Ok(())
+    }
+
     fn extend(
         &mut self,
         log: &Outline,
@@ -298,6 +309,7 @@ impl Ledger {
                         self.mirror.read(&mut state)?;
                         coverage.count(Reached::ChangesToCollections);
                     }
+                    self.check_swept(change)?;
                     time = change_time(change);
                     coverage.count(Reached::Commits);
                     coverage.count_if(epoch < self.committing_epoch, Reached::InheritedCommits);
