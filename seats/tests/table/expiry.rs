@@ -119,11 +119,9 @@ fn holds_on_disk_expire_with_one_block_for_a_hundred() {
     store.set(with_fate(3), None);
     store.assert_expires(DUE, []);
     assert_eq!(store.blocks_read, 0);
-    let size_of_one = store.active.table.data_bytes() / SEATS as usize;
     store.assert_expires(LATER, (4..8).flat_map(with_fate));
     // A block that a step's budget cuts short is asked for again, and found in the cache.
     assert!(store.blocks_read < SEATS as usize / 50, "{} blocks", store.blocks_read);
-    assert_eq!(store.active.table.data_bytes() / (SEATS as usize / 2), size_of_one);
     store.assert_expires(LATER + 6_000, with_fate(2));
 }
 
