@@ -190,8 +190,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     /// What is overdue by every member's time must be deleted, though no request touches it (rule D6).
     pub fn check_overdue_keys_go(&mut self) -> Result<()> {
         let errors = self.control.map.members().filter_map(|it| self.time_error(it.info.id));
-        let now = self.history.holds.unix_time(self.now);
-        let now = now.saturating_add_signed(errors.min().unwrap_or(0));
+        let now = (self.time_by_most_walls() + errors.min().unwrap_or(0)).max(0) as u64;
         let give_up_at =
             self.now + SWEEP_INTERVALS * (self.shape.node.expiry_interval + MENDING_TIME);
         loop {
