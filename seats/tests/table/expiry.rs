@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use braidstream_log::run::{Block, Stack};
+use braidstream_node::Reads;
 use braidstream_replication::codec::put_varint;
 use braidstream_replication::{Snapshot, State};
 use braidstream_seats::table::{Table, UnixMillis, decode_change};
@@ -75,7 +76,7 @@ impl Store {
     /// Returns the change, and whether the pass goes on.
     fn step(&mut self, now: UnixMillis, budget: usize) -> (Vec<u8>, bool) {
         let Active { table, scratch, .. } = &mut self.active;
-        table.reads().map(|reads| reads.release());
+        table.reads().map(Reads::release);
         let expired = table.expire_due(now, budget, scratch);
         self.blocks_read += table.reads().map_or(0, |reads| reads.count());
         (expired.change.to_vec(), expired.more)
