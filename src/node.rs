@@ -7,9 +7,6 @@ use braidstream_seats::Seats;
 use braidstream_seats::port::Port;
 
 pub fn run(args: NodeArgs) -> Result<()> {
-    let open = |config: &Config| {
-        crate::tuning::apply(config.memory_limit())
-            .map(|()| Seats { has_exact_sizes: config.data_limit.is_some() })
-    };
+    let open = |config: &Config| crate::tuning::apply(config.memory_limit()).map(|()| Seats);
     args.run(open, Port::open)
 }

@@ -27,11 +27,7 @@ const SHORT_CHANGE_BYTES: usize = 256;
 
 /// Its requests are programs, which the client port makes from commands.
 #[derive(Default)]
-pub struct Seats {
-    /// Keeps the data's size exact, at the price of a read on each replica for each cold key that is
-    /// replaced. Only a `data_limit` needs that. See `journal/reads-from-disk.md`.
-    pub has_exact_sizes: bool,
-}
+pub struct Seats;
 
 /// What a request's `tag` holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,9 +54,7 @@ impl Application for Seats {
     const NAME: &str = "seats";
 
     fn open(&self, _: PartitionId) -> io::Result<Table> {
-        let mut table = Table::default();
-        table.set_exact_size(self.has_exact_sizes);
-        Ok(table)
+        Ok(Table::default())
     }
 }
 

@@ -5,19 +5,16 @@
 
 use std::collections::VecDeque;
 use std::mem::take;
-use std::sync::OnceLock;
 
 use braidstream_log::run::Footer;
 use braidstream_replication::Seqno;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 use triomphe::Arc;
 
+use crate::table::Table;
 use crate::table::free::free_in_background;
 use crate::table::items::Tally;
-use crate::table::outcome::replacement;
-use crate::table::recount::Recount;
-use crate::table::size::key_size;
-use crate::table::{Entry, Table, decode_change_with_priors};
+use crate::table::size::{Growth, Outline};
 
 /// A chunk is also one step of catching up.
 const CHUNK_BYTES: usize = 16 << 10;
@@ -40,8 +37,6 @@ pub struct Chunk {
     pub bytes: Vec<u8>,
     pub last: Seqno,
     summary: Summary,
-    /// The size of the table's data after these changes, once a fold has ended here.
-    pub data_bytes: OnceLock<usize>,
 }
 
 /// What some changes take and do.
@@ -50,45 +45,17 @@ struct Summary {
     held_bytes: usize,
     /// Of all the items and tombstones that applying them would make.
     item_bytes: usize,
-    created: Tally,
-    /// Without their values, which the changes do not give.
-    deleted: Tally,
+    growth: Growth,
 }
 
 impl Summary {
-    /// Returns whether the change can be folded: it must say all that its keys hold afterwards, and
-    /// whether they existed.
+    /// Adds `other`, or takes it off if `sign` is -1.
     #[inline]
-    fn add_change(&mut self, change: &[u8]) -> bool {
-        let mut can_fold = true;
-        let decoded = decode_change_with_priors(change, |effect, prior| {
-            let (Some(key), Some(entry), Some(existed)) =
-                (effect.key(), replacement(effect), prior.existed)
-            else {
-                can_fold = false;
-                return;
-            };
-            let bytes = key_size(key, entry.map_or(0, |Entry { value, .. }| value.bytes().len()));
-            self.item_bytes += bytes;
-            match (existed, entry) {
-                (false, Some(_)) => self.created.add_key(bytes),
-                (true, None) => self.deleted.add_key(bytes),
-                _ => {}
-            }
-        });
-        // A change that has only notes must count as deferred too.
-        self.item_bytes = self.item_bytes.max(1);
-        decoded.is_ok() && can_fold
-    }
-
-    #[inline]
-    fn combine(&mut self, other: Self, operation: fn(usize, usize) -> usize) {
-        self.held_bytes = operation(self.held_bytes, other.held_bytes);
-        self.item_bytes = operation(self.item_bytes, other.item_bytes);
-        self.created.count = operation(self.created.count, other.created.count);
-        self.created.bytes = operation(self.created.bytes, other.created.bytes);
-        self.deleted.count = operation(self.deleted.count, other.deleted.count);
-        self.deleted.bytes = operation(self.deleted.bytes, other.deleted.bytes);
+    fn add(&mut self, other: Self, sign: isize) {
+        self.held_bytes = self.held_bytes.strict_add_signed(sign * other.held_bytes as isize);
+        self.item_bytes = self.item_bytes.strict_add_signed(sign * other.item_bytes as isize);
+        self.growth.keys += sign as i64 * other.growth.keys;
+        self.growth.bytes += sign as i64 * other.growth.bytes;
     }
 }
 
@@ -110,14 +77,10 @@ impl Deferred {
         self.total.held_bytes
     }
 
-    /// The live keys after these changes. Their number is exact. Until a fold knows better, an
-    /// overwrite is taken to keep its key's size, and a deleted key to have been empty.
+    /// The live keys after these changes.
     #[inline]
     pub fn keys_after(&self, before: Tally) -> Tally {
-        let Summary { created, deleted, .. } = self.total;
-        let most =
-            Tally { count: before.count + created.count, bytes: before.bytes + created.bytes };
-        if deleted.count == 0 { most } else { most.without(deleted) }
+        before.grown(self.total.growth)
     }
 
     #[inline]
@@ -133,8 +96,8 @@ impl Deferred {
         put_varint(&mut self.open.bytes, seqno);
         put_bytes(&mut self.open.bytes, change);
         self.open.last = seqno;
-        self.open.summary.combine(summary, usize::strict_add);
-        self.total.combine(summary, usize::strict_add);
+        self.open.summary.add(summary, 1);
+        self.total.add(summary, 1);
     }
 
     fn seal(&mut self) {
@@ -152,7 +115,7 @@ impl Deferred {
     /// Takes the first chunk, unless it ends after `limit`.
     fn pop(&mut self, limit: Seqno) -> Option<Arc<Chunk>> {
         let chunk = self.sealed.pop_front_if(|chunk| chunk.last <= limit)?;
-        self.total.combine(chunk.summary, usize::strict_sub);
+        self.total.add(chunk.summary, -1);
         Some(chunk)
     }
 }
@@ -162,15 +125,22 @@ impl Table {
     /// [caught up](Self::catch_up), only its images and its sizes show that change.
     #[inline]
     pub fn defer(&mut self, seqno: Seqno, change: &[u8]) -> bool {
-        let mut summary = Summary::default();
-        let can_defer = change.len() <= MAX_CHANGE_BYTES
-            && self.pending.memory_bytes() + self.events.memory_bytes() == 0
-            && !self.items.residency.has_exact_size
-            && summary.add_change(change);
-        if can_defer {
-            self.deferred.push(seqno, change, summary);
+        if change.len() > MAX_CHANGE_BYTES
+            || self.pending.memory_bytes() + self.events.memory_bytes() > 0
+        {
+            return false;
         }
-        can_defer
+        // A fold reads no key, so the change must say all that its keys hold, and how the data grows.
+        let Outline { growth: Some(growth), has_edits: false, item_bytes, .. } =
+            Outline::of(change)
+        else {
+            return false;
+        };
+        // One that has only notes must count as deferred too.
+        let summary = Summary { held_bytes: 0, item_bytes: item_bytes.max(1), growth };
+        self.deferred.push(seqno, change, summary);
+        self.metadata.follow(seqno, change);
+        true
     }
 
     /// The most that applying the deferred changes could add to its memory. It is 0 only if there are none.
@@ -195,18 +165,19 @@ impl Table {
     /// If its newest run has changes that were never applied, any item in memory may be out of date.
     /// So it drops them all, with those changes, and goes on from the runs alone.
     pub(super) fn skip_folded(&mut self, footer: Footer) {
-        let folded = std::iter::from_fn(|| self.deferred.pop(footer.seqno));
-        let Some(last) = folded.last() else { return };
-        let bytes = last.data_bytes.get().filter(|_| last.last == footer.seqno);
-        let bytes = *bytes.expect("the run is a fold of these changes");
+        let (mut total, mut last) = (self.items.total, None);
+        while let Some(chunk) = self.deferred.pop(footer.seqno) {
+            (total, last) = (total.grown(chunk.summary.growth), Some(chunk.last));
+        }
+        let Some(last) = last else { return };
+        assert_eq!(last, footer.seqno, "the run is a fold of these changes");
         tracing::debug!(seqno = footer.seqno, "a checkpoint has folded deferred changes");
         let mut old = take(&mut self.items);
         std::mem::swap(&mut self.items.residency, &mut old.residency);
         (self.items.seqno, self.items.purged) = (footer.seqno, old.purged);
         self.items.spares_tombstones = old.spares_tombstones;
         self.items.residency.is_cold = true;
-        self.items.residency.evicted = Tally { count: footer.key_count as usize, bytes };
-        self.items.residency.recount = Recount::starting_at(footer.seqno, bytes);
+        self.items.total = total;
         self.deadlines.note_evicted(footer.seqno);
         if old.pages.len() > 1 {
             free_in_background(Box::new(old.pages));

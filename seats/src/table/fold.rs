@@ -11,12 +11,10 @@ use triomphe::Arc;
 use crate::table::deferred::Chunk;
 use crate::table::hasher::{KeyHasher, spread};
 use crate::table::item::{RawRecord, kind_of};
-use crate::table::items::Tally;
 use crate::table::outcome::replacement;
 use crate::table::raw::prefetch;
-use crate::table::size::key_size;
 use crate::table::sort::{PREFETCH_ITEMS, digit, sort_backwards};
-use crate::table::{UnixMillis, decode_change_with_priors};
+use crate::table::{UnixMillis, decode_change};
 
 /// An on-sale's changes name about one new key in this many bytes.
 const BYTES_PER_KEY: usize = 160;
@@ -40,8 +38,6 @@ struct LastEffect {
     chunk: u32,
     /// In that chunk.
     value: Range<u32>,
-    /// Before the first of the changes.
-    existed: bool,
 }
 
 #[inline]
@@ -59,24 +55,9 @@ impl Fold {
         Self { chunks, ..Self::default() }
     }
 
-    /// Does the work, and leaves the table its new size. `before` is what it had without the changes.
-    pub fn sort(&mut self, before: Tally) {
+    pub fn sort(&mut self) {
         self.find_last_effects();
-        let Self { chunks, keys, effects, order } = self;
-        if let Some(last) = chunks.last() {
-            let [mut created, mut replaced, mut deleted] = [Tally::default(); 3];
-            for effect in &*effects {
-                let bytes = key_size(part(keys, &effect.key), effect.value.len());
-                match (effect.existed, effect.kind != kind_of(None)) {
-                    (false, true) => created.add_key(bytes),
-                    (true, true) => replaced.add_key(bytes),
-                    (true, false) => deleted.add_key(bytes),
-                    (false, false) => {}
-                }
-            }
-            let kept = before.without(deleted).without(before.guess_replaced_by(replaced));
-            last.data_bytes.get_or_init(|| kept.bytes + created.bytes + replaced.bytes);
-        }
+        let Self { keys, effects, order, .. } = self;
         order.extend((0..effects.len() as u32).map(|index| (0, index)));
         let effect = |index: &u32| &effects[*index as usize];
         sort_backwards(
@@ -93,19 +74,18 @@ impl Fold {
         effects.reserve(guess);
         for (number, chunk) in (0..).zip(&*chunks) {
             for (seqno, change) in chunk.changes() {
-                let decoded = decode_change_with_priors(change, |effect, prior| {
+                let decoded = decode_change(change, |effect| {
                     let (key, entry) =
                         effect.key().zip(replacement(effect)).expect("it can be folded");
                     let value = entry.map_or(&chunk.bytes[..0], |entry| entry.value.bytes());
                     let value_at = value.as_ptr().addr() - chunk.bytes.as_ptr().addr();
-                    let last = |key, existed| LastEffect {
+                    let last = |key| LastEffect {
                         key,
                         seqno,
                         expires_at: effect.expires_at(),
                         kind: kind_of(entry.map(|entry| entry.value)),
                         chunk: number,
                         value: range_at(value_at, value.len()),
-                        existed,
                     };
                     let hash = hasher.key(key).hash;
                     let has_key = |&(other, place): &(u32, u32)| {
@@ -114,12 +94,11 @@ impl Fold {
                     match places.entry(spread(hash), has_key, |it| spread(it.0)) {
                         Occupied(place) => {
                             let earlier = &mut effects[place.get().1 as usize];
-                            *earlier = last(earlier.key.clone(), earlier.existed);
+                            *earlier = last(earlier.key.clone());
                         }
                         Vacant(place) => {
                             place.insert((hash, effects.len() as u32));
-                            let existed = prior.existed == Some(true);
-                            effects.push(last(range_at(keys.len(), key.len()), existed));
+                            effects.push(last(range_at(keys.len(), key.len())));
                             keys.extend_from_slice(key);
                         }
                     }

@@ -43,14 +43,14 @@ impl TableImage {
     /// If that has not reached the runs, such a collection is written whole.
     pub(crate) fn new(items: &Items, seed: u64) -> Self {
         let (&Items { seqno, purged, ref residency, .. }, key_count) =
-            (items, items.total().count as u64);
+            (items, items.total.count as u64);
         let (since, table_id) = (residency.written(), residency.table_id);
         let snapshot = FrozenPages::new(items, since, if since == 0 { purged } else { 0 });
         let footer = Footer { since, seqno, purged, key_count, seed, table_id };
         Self {
             footer,
             whole_bytes: items.live_encoded_bytes(),
-            applied: items.total(),
+            applied: items.total,
             fold: Fold::default(),
             restarts_collections: residency.imaged > Some(since),
             unsorted: Some(snapshot),
@@ -73,6 +73,10 @@ impl TableImage {
     /// See [`RunWriter::lay_over`].
     pub(crate) fn lay_over(&mut self, runs: &[std::sync::Arc<Run>]) {
         self.writer.lay_over(runs);
+    }
+
+    pub(crate) fn set_state(&mut self, state: &[u8]) {
+        self.writer.set_state(state);
     }
 
     pub(crate) fn seqno(&self) -> Seqno {
@@ -138,7 +142,7 @@ impl Snapshot for TableImage {
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
         if let Some(snapshot) = self.unsorted.take() {
             self.items = sorted_backwards(snapshot);
-            self.fold.sort(self.applied);
+            self.fold.sort();
         }
         while !self.writer.has_block() && !self.is_finished {
             self.write_some();

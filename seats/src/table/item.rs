@@ -17,6 +17,7 @@ use crate::table::disk::Disk;
 use crate::table::large::{Large, Rows};
 use crate::table::raw::{BytesOr, SharedBytes};
 use crate::table::sink::Sink;
+use crate::table::size::key_size;
 use crate::table::{
     Collection, Effect, Fields, Head, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, RowEdits, UnixMillis,
 };
@@ -371,14 +372,17 @@ impl Item {
         self.0.get().map_or_else(Large::allocated_bytes, |bytes| bytes.bytes().len())
     }
 
-    /// About what a run that follows this seqno would have of it.
+    /// Its [size as data](super::size) if it is live, and about what a run that follows this seqno
+    /// would have of it.
     #[inline]
-    pub fn bytes_after(&self, seqno: Option<Seqno>) -> usize {
-        match self.rows() {
-            _ if Some(RawRecord::of(self.head()).seqno) <= seqno => 0,
+    pub fn sizes(&self, seqno: Option<Seqno>) -> (usize, usize) {
+        let (head, large) = (RawRecord::of(self.head()), self.as_large());
+        let unimaged_bytes = match self.rows() {
+            _ if Some(head.seqno) <= seqno => 0,
             Some(rows) => self.head().bytes().len() + rows.unimaged_bytes(),
             None => self.allocated_bytes(),
-        }
+        };
+        (key_size(head.key, large.map_or(head.value.len(), Large::value_bytes)), unimaged_bytes)
     }
 
     /// A copy in other memory, if dropping this one would help to empty a page of the allocator.

@@ -12,6 +12,7 @@ use crate::table::item::Item;
 use crate::table::large::{Body, Large, Rows};
 use crate::table::page::{Page, ProbePosition};
 use crate::table::residency::Residency;
+use crate::table::size::Growth;
 use crate::table::slot::{NEVER, Slot, Tick};
 
 /// The average of items per page above which a page is split. Below a quarter, two are merged.
@@ -46,22 +47,15 @@ impl Tally {
     }
 
     #[inline]
-    pub fn add_key(&mut self, bytes: usize) {
-        self.count += 1;
-        self.bytes += bytes;
-    }
-
-    /// What to take off for keys that are overwritten unread, given their `new` versions. Small guesses
-    /// are the safer: merges mend a size that is too large.
-    pub fn guess_replaced_by(self, new: Self) -> Self {
-        let at_mean = self.bytes.div_ceil(self.count.max(1)) * new.count;
-        Self { bytes: new.bytes.min(at_mean), ..new }
+    pub fn grown(self, Growth { keys, bytes }: Growth) -> Self {
+        let count = self.count.saturating_add_signed(keys as isize);
+        let bytes = if count == 0 { 0 } else { self.bytes.saturating_add_signed(bytes as isize) };
+        Self { count, bytes }
     }
 
     #[inline]
-    pub fn without(self, gone: Self) -> Self {
-        let count = self.count.saturating_sub(gone.count);
-        Self { count, bytes: if count == 0 { 0 } else { self.bytes.saturating_sub(gone.bytes) } }
+    pub fn without_key(self, size: usize) -> Self {
+        Self { count: self.count.saturating_sub(1), bytes: self.bytes.saturating_sub(size) }
     }
 }
 
@@ -69,6 +63,10 @@ impl Tally {
 pub struct Items {
     /// Never empty.
     pub pages: Vec<Page>,
+    /// The live keys, in memory or on disk, with their [size as data](super::size). A put cannot tell
+    /// that it replaces a key on disk, so its caller sets this right.
+    pub total: Tally,
+    /// Those in memory, with what they take there.
     pub live: Tally,
     /// Deleted rows count among its bytes, but not in its number.
     pub tombstones: Tally,
@@ -77,8 +75,6 @@ pub struct Items {
     /// Tombstones up to here count as gone, whether or not they have been swept.
     pub purged: Seqno,
     pub residency: Residency,
-    /// How much more data the large items in memory stand for than they take there.
-    large_surplus: isize,
     /// What has changed since the last image, and what that image has if it is not yet on disk.
     unimaged_bytes: usize,
     imaged_bytes: usize,
@@ -102,12 +98,12 @@ impl Default for Items {
     fn default() -> Self {
         Self {
             pages: vec![Page::holding(Vec::new(), 0)],
+            total: Tally::default(),
             live: Tally::default(),
             tombstones: Tally::default(),
             seqno: 0,
             purged: 0,
             residency: Residency::default(),
-            large_surplus: 0,
             unimaged_bytes: 0,
             imaged_bytes: 0,
             spares_tombstones: false,
@@ -152,10 +148,13 @@ impl Items {
         let (tally, item) = (self.tally_of(&slot), slot.item().expect("a full slot"));
         tally.count += 1;
         tally.bytes += weight(item);
-        self.unimaged_bytes += item.bytes_after(self.residency.imaged);
+        let (size, unimaged_bytes) = item.sizes(self.residency.imaged);
+        self.unimaged_bytes += unimaged_bytes;
+        if !slot.is_tombstone() {
+            self.total = Tally { count: self.total.count + 1, bytes: self.total.bytes + size };
+        }
         if let Some(large) = item.as_large() {
             self.tombstones.bytes += large.tombstone_bytes();
-            self.large_surplus += surplus(large);
         }
         self.unpaid_tombstones += usize::from(slot.is_tombstone());
         self.first_due = self.first_due.min(slot.due());
@@ -221,11 +220,13 @@ impl Items {
             let tally = self.tally_of(slot);
             tally.count -= 1;
             tally.bytes -= weight(item);
-            let unimaged_bytes = item.bytes_after(self.residency.imaged);
+            let (size, unimaged_bytes) = item.sizes(self.residency.imaged);
+            if !slot.is_tombstone() {
+                self.total = self.total.without_key(size);
+            }
             self.unimaged_bytes = self.unimaged_bytes.saturating_sub(unimaged_bytes);
             if let Some(large) = item.as_large() {
                 self.tombstones.bytes -= large.tombstone_bytes();
-                self.large_surplus -= surplus(large);
             }
         }
     }
@@ -263,19 +264,9 @@ impl Items {
         self.first_due = self.first_due.min(low.first_due);
     }
 
-    /// The live keys, in memory and on disk, with their size as data.
-    #[inline]
-    pub fn total(&self) -> Tally {
-        let Tally { count, bytes } = self.residency.evicted;
-        Tally {
-            count: self.live.count + count,
-            bytes: self.live.bytes.saturating_add_signed(self.large_surplus) + bytes,
-        }
-    }
-
     /// About what the live keys take in a snapshot.
     pub fn live_encoded_bytes(&self) -> u64 {
-        self.total().encoded_bytes()
+        self.total.encoded_bytes()
     }
 
     /// About what the changes that the runs lack would take in one more.
@@ -296,7 +287,7 @@ impl Items {
     pub fn disown_runs(&mut self) {
         self.residency = self.residency.of_replacement();
         let items = self.pages.iter().flat_map(Page::slots).filter_map(Slot::item);
-        self.unimaged_bytes = items.map(|item| item.bytes_after(None)).sum();
+        self.unimaged_bytes = items.map(|item| item.sizes(None).1).sum();
     }
 
     /// Tombstones up to here can be freed.
@@ -338,7 +329,7 @@ impl Items {
     }
 
     fn start_sweep(&mut self) -> Option<usize> {
-        let too_heavy = self.tombstones.bytes > self.tombstone_allowance(self.total().bytes);
+        let too_heavy = self.tombstones.bytes > self.tombstone_allowance(self.total.bytes);
         if too_heavy && self.swept == self.purged {
             let half = self.purged.midpoint(self.seqno).saturating_add(1);
             self.purge(half.min(self.residency.tombstones_kept_after));
@@ -380,17 +371,15 @@ impl Items {
 
     pub fn evict_from(&mut self, page: usize, mut is_evicted: impl FnMut(&Slot) -> bool) {
         self.pages[page].prefetch_items();
+        let total = self.total;
         self.rebuild_page(page, |items, slot| {
             if !is_evicted(&slot) {
                 return Some(slot);
             }
-            let before = items.total();
             items.forget(&slot);
-            let after = items.total();
-            items.residency.evicted.count += before.count - after.count;
-            items.residency.evicted.bytes += before.bytes - after.bytes;
             None
         });
+        self.total = total;
     }
 
     /// Leaves out the page's purged tombstones.
@@ -448,10 +437,6 @@ impl Items {
         }
         self.compaction_at > 0
     }
-}
-
-fn surplus(large: &Large) -> isize {
-    large.data_bytes() as isize - large.allocated_bytes() as isize
 }
 
 #[inline]

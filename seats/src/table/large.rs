@@ -118,17 +118,11 @@ impl Large {
         trees.map(|tree| tree.summary().tombstone_bytes).sum()
     }
 
-    /// Its record and its live rows, in memory or on disk. What only arranges them is left out, since
-    /// the disk has none of that.
-    pub fn data_bytes(&self) -> usize {
-        match &self.body {
-            Body::String(earlier) => earlier.bytes().len(),
-            Body::Committed(rows) | Body::Staged(rows) => {
-                self.head.bytes().len()
-                    + rows.cold_bytes
-                    + rows.trees().map(live_bytes).sum::<usize>()
-            }
-        }
+    /// The [size](Value::size) of a committed value, or an estimate if that is not recorded.
+    pub fn value_bytes(&self) -> usize {
+        let estimate = |rows: &Rows| rows.cold_bytes + rows.trees().map(live_bytes).sum::<usize>();
+        let recorded = self.record().value().and_then(Value::size);
+        recorded.or_else(|| self.committed_rows().map(estimate)).unwrap_or(0)
     }
 }
 

@@ -21,6 +21,7 @@
 #![deny(unsafe_code)]
 
 mod change;
+mod cold;
 mod collection;
 mod deferred;
 mod digest;
@@ -38,6 +39,7 @@ mod item;
 mod items;
 mod kinds;
 mod large;
+mod metadata;
 mod notes;
 mod outcome;
 mod overdue;
@@ -76,6 +78,7 @@ use item::Record;
 pub use item::{Entry, Value};
 pub use items::ITEM_OVERHEAD_BYTES;
 pub use kinds::{FieldDeadlines, Stretch, Subkey, list, sorted_set, stream};
+pub use metadata::Metadata;
 pub use notes::{FIRST_VERSION_WITH_NOTES, Note, Notes, Swept};
 pub use prefetch::Prefetcher;
 pub use row::Row;

@@ -7,8 +7,6 @@
 //! All this describes the changes that have been applied. [Deferred](super::deferred) ones are newer
 //! still.
 
-use std::cell::LazyCell;
-use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -17,24 +15,15 @@ use braidstream_node::{Eviction, Reads};
 use braidstream_replication::Seqno;
 use triomphe::Arc;
 
-use crate::table::change::Prior;
-use crate::table::disk::{Disk, StoredSize};
-use crate::table::item::Item;
+use crate::table::disk::Disk;
 use crate::table::items::Tally;
-use crate::table::large::{Body, Large, Rows};
-use crate::table::outcome::{builds_on_old_value, replacement};
+use crate::table::metadata::{Metadata, RecordedSize};
 use crate::table::recount::Recount;
-use crate::table::size::key_size;
-use crate::table::slot::{NEVER, Slot};
-use crate::table::{
-    ChunkItem, Effect, ITEM_OVERHEAD_BYTES, Table, TableImage, Value, decode_change_with_priors,
-    decode_chunk,
-};
+use crate::table::slot::NEVER;
+use crate::table::{ITEM_OVERHEAD_BYTES, Table, TableImage};
 
 /// How many pages one step of an eviction goes through.
 const PAGES_PER_EVICTION_STEP: usize = 8;
-/// A value that a change has loaded is in memory twice until its block is released.
-const LOADED_PER_RELEASE_BYTES: usize = 8 << 20;
 
 #[derive(Clone)]
 pub struct Residency {
@@ -42,11 +31,7 @@ pub struct Residency {
     disk: Option<Box<Disk>>,
     /// What the runs' indexes and filters take.
     pub index_bytes: usize,
-    /// The live keys that are only on disk. Their number is always exact.
-    pub evicted: Tally,
     pub recount: Recount,
-    /// See [`Table::set_exact_size`].
-    pub has_exact_size: bool,
     /// Tells this table's runs from those of the tables that it has replaced.
     pub table_id: u64,
     /// The highest that any of the partition's tables has had.
@@ -76,9 +61,7 @@ impl Default for Residency {
             is_cold: false,
             disk: None,
             index_bytes: 0,
-            evicted: Tally::default(),
             recount: Recount::default(),
-            has_exact_size: false,
             table_id: 1,
             last_table_id: Arc::new(1.into()),
             imaged: None,
@@ -92,9 +75,9 @@ impl Default for Residency {
 impl Residency {
     /// For a table that takes this one's place, and shares no run with it.
     pub fn of_replacement(&self) -> Self {
-        let (last_table_id, has_exact_size) = (self.last_table_id.clone(), self.has_exact_size);
+        let last_table_id = self.last_table_id.clone();
         let table_id = last_table_id.fetch_add(1, Relaxed) + 1;
-        Self { table_id, last_table_id, has_exact_size, ..Self::default() }
+        Self { table_id, last_table_id, ..Self::default() }
     }
 
     /// For a copy of a table that stands at `seqno`. The table may yet give an image there.
@@ -120,10 +103,15 @@ impl Residency {
         self.disk.as_ref().map_or(0, |disk| disk.seqno())
     }
 
-    /// A key of this size is no longer only on disk.
-    fn count_off(&mut self, data_bytes: usize) {
-        self.evicted =
-            self.evicted.without(Tally { count: 1, bytes: data_bytes + ITEM_OVERHEAD_BYTES });
+    /// The size was changed by a guess, which only a count of a further run can check.
+    pub fn note_guess(&mut self, seqno: Seqno) {
+        self.recount.note_guess(seqno);
+        self.disk.iter().for_each(|disk| disk.stack().ask_for_round());
+    }
+
+    /// Lets go of the blocks that lookups have borrowed.
+    pub fn release_blocks(&mut self) {
+        self.disk.iter_mut().for_each(|disk| disk.reads.release());
     }
 
     pub fn note_image(&mut self, seqno: Seqno) {
@@ -134,36 +122,27 @@ impl Residency {
     }
 }
 
-/// Whether an effect cannot be applied and counted without its key. Changes before version 2 do not say
-/// whether that existed.
-#[inline]
-fn needs_old_key(effect: Effect, prior: Prior) -> bool {
-    builds_on_old_value(effect) || prior.existed.is_none()
-}
-
-fn created_keys<'a>(changes: impl Iterator<Item = (Seqno, &'a [u8])>) -> BTreeSet<Vec<u8>> {
-    let mut keys = BTreeSet::new();
-    for (_, change) in changes {
-        _ = decode_change_with_priors(change, |effect, prior| {
-            keys.extend(effect.key().filter(|_| prior.existed == Some(false)).map(Vec::from));
-        });
-    }
-    keys
-}
-
 impl Table {
     /// A table that has all its keys in these runs.
     pub fn open(stack: Stack) -> Self {
         let mut table = Self::default();
         let Some(footer) = stack.runs().first().map(|run| run.footer()) else { return table };
-        let count = footer.key_count as usize;
-        let bytes = stack.whole_bytes() as usize + count * (ITEM_OVERHEAD_BYTES - 1);
-        let bytes = if count > 0 { bytes } else { 0 };
+        let (count, state) = (footer.key_count as usize, stack.state().map(Metadata::decode));
+        let (metadata, size) = state.and_then(Result::ok).unwrap_or_else(|| {
+            let bytes = stack.whole_bytes() as usize + count * (ITEM_OVERHEAD_BYTES - 1);
+            (Metadata::default(), RecordedSize { total: Tally { count, bytes }, is_guess: true })
+        });
+        let (bytes, mut recount) =
+            (if count > 0 { size.total.bytes } else { 0 }, Recount::default());
+        if size.is_guess && count > 0 {
+            recount.note_guess(footer.seqno);
+            recount.note_image(footer.seqno, bytes);
+        }
+        (table.metadata, table.items.total) = (metadata, Tally { count, bytes });
         (table.items.seqno, table.items.purged) = (footer.seqno, footer.purged);
         table.items.residency = Residency {
             is_cold: footer.seqno > 0,
-            evicted: Tally { count, bytes },
-            recount: Recount::starting_at(footer.seqno, bytes),
+            recount,
             table_id: footer.table_id,
             last_table_id: Arc::new(footer.table_id.into()),
             imaged: Some(footer.seqno),
@@ -192,7 +171,7 @@ impl Table {
             self.items.purge_heavy_runs(runs);
         }
         let residency = &mut self.items.residency;
-        residency.recount.correct(&mut residency.evicted, &stack, residency.is_cold);
+        residency.recount.correct(&mut self.items.total, &stack);
         residency.tombstones_kept_after = footer.seqno;
         residency.index_bytes = runs.iter().map(|run| run.memory_bytes()).sum();
         let disk = residency.disk.get_or_insert_with(|| Box::new(Disk::new(stack.clone())));
@@ -205,14 +184,7 @@ impl Table {
 
     /// Becomes [`Self::open`] of these runs, and keeps its settings.
     pub fn reopen(&mut self, stack: Stack) {
-        let has_exact_size = self.items.residency.has_exact_size;
         self.cluster_version = std::mem::replace(self, Self::open(stack)).cluster_version;
-        self.set_exact_size(has_exact_size);
-    }
-
-    /// Has it guess no size: it defers nothing, and waits for the block of each key that it replaces.
-    pub fn set_exact_size(&mut self, is_exact: bool) {
-        self.items.residency.has_exact_size = is_exact;
     }
 
     /// Its runs, if it has any, and all of it as one run.
@@ -220,7 +192,7 @@ impl Table {
         let disk = self.items.residency.disk.as_ref();
         let stack = disk.map(|it| it.stack().clone()).unwrap_or_default();
         let whole = TableImage::new(&self.items, 0).merged_with(&stack);
-        (stack, whole)
+        (stack, if self.writes_notes() { whole.with_state(self.state()) } else { whole })
     }
 
     /// Whether some of its keys may be only on disk.
@@ -270,150 +242,6 @@ impl Table {
                 deadlines.note_evicted(seqno);
             }
             !is_needed
-        });
-    }
-
-    /// Brings a key into memory, if it is live and only on disk. A collection's rows stay there.
-    pub(super) fn load(&mut self, key: &[u8]) {
-        let (key, items) = (self.hasher.key(key), &mut self.items);
-        let Some(disk) = items.residency.cold().filter(|_| items.get(key).is_none()) else {
-            return;
-        };
-        let Some(record) = disk.record(key.bytes) else { return };
-        let item = match record.value() {
-            None => return,
-            Some(Value::Collection(_)) => {
-                let head = record.encode();
-                let bytes = match items.residency.evicted {
-                    Tally { count: 1, bytes } => {
-                        bytes.saturating_sub(head.bytes().len() + ITEM_OVERHEAD_BYTES)
-                    }
-                    Tally { bytes, .. } => disk.rows(key.bytes).estimated_bytes().min(bytes),
-                };
-                let body = Body::Committed(Rows::on_disk(bytes));
-                Item::large(Arc::new(Large { head, body }))
-            }
-            Some(_) => Item::small(record.encode()),
-        };
-        items
-            .residency
-            .count_off(item.as_large().map_or(item.allocated_bytes(), Large::data_bytes));
-        items.put(0, Slot::new(key.hash, item), Default::default());
-    }
-
-    /// Applies changes to a cold table. They say whether their keys existed, but not how large they were.
-    pub(super) fn apply_over_runs<'a>(
-        &mut self,
-        changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
-    ) {
-        let (mut len, mut replaced) = (Some(self.len()), BTreeSet::new());
-        let all = changes.clone();
-        let created = LazyCell::new(|| created_keys(all));
-        let mut released_at = self.items.live.bytes;
-        for (_, change) in changes.clone() {
-            _ = decode_change_with_priors(change, |effect, prior| {
-                let Some(key) = effect.key() else { return };
-                let exists = usize::from(!matches!(effect, Effect::Delete { .. }));
-                len = len
-                    .zip(prior.existed)
-                    .map(|(len, it)| (len + exists).saturating_sub(it.into()));
-                if replaced.contains(key) {
-                    return;
-                }
-                if needs_old_key(effect, prior) {
-                    self.load(key);
-                } else if prior.existed == Some(true)
-                    && self.count_off_evicted((key, effect), || created.contains(key))
-                {
-                    replaced.insert(key.to_vec());
-                }
-            });
-            if self.items.live.bytes > released_at + LOADED_PER_RELEASE_BYTES {
-                released_at = self.items.live.bytes;
-                self.release_blocks();
-            }
-        }
-        self.release_blocks();
-        self.apply_in_memory(changes);
-        // Without their blocks, some of the replaced keys may have been missed.
-        if let Some(len) = len {
-            self.items.residency.evicted.count = len.saturating_sub(self.items.live.count);
-        }
-    }
-
-    /// Takes a key that this effect replaces out of the evicted ones' tally, and returns whether it has.
-    ///
-    /// A start and a failover ask for no blocks beforehand, and would take minutes if they waited for
-    /// each. So they guess, as a fold does, unless the key may have been created by the same changes.
-    fn count_off_evicted(
-        &mut self,
-        (key, effect): (&[u8], Effect),
-        may_be_new: impl FnOnce() -> bool,
-    ) -> bool {
-        let Self { items, hasher, .. } = self;
-        let disk = items.residency.cold().filter(|_| items.get(hasher.key(key)).is_none());
-        let size = disk.map(|disk| disk.size_of(key, items.residency.has_exact_size));
-        if let (Some(disk), Some(StoredSize::Unread)) = (disk, &size) {
-            disk.stack().ask_for_round();
-        }
-        match size {
-            Some(StoredSize::Live(bytes)) => items.residency.count_off(bytes),
-            Some(StoredSize::Unread) if !may_be_new() => {
-                let len = replacement(effect).flatten().map_or(0, |it| it.value.bytes().len());
-                let new = Tally { count: 1, bytes: key_size(key, len) };
-                let evicted = &mut items.residency.evicted;
-                *evicted = evicted.without(evicted.guess_replaced_by(new));
-            }
-            _ => return false,
-        }
-        true
-    }
-
-    /// A snapshot's items do not say what they replace, so the keys can only be counted by reading them.
-    pub(super) fn load_replaced(&mut self, items: &[ChunkItem]) {
-        for item in items {
-            self.replaced_by(item).inspect(|key| self.load(key));
-        }
-        self.release_blocks();
-    }
-
-    fn replaced_by<'a>(&self, item: &ChunkItem<'a>) -> Option<&'a [u8]> {
-        let Residency { is_cold, imaged, .. } = self.items.residency;
-        item.effect.key().filter(|_| is_cold && Some(item.seqno) > imaged)
-    }
-
-    fn release_blocks(&mut self) {
-        self.reads().map(Reads::release);
-    }
-
-    /// Asks for the blocks that a lookup of this key takes.
-    pub fn read_for_key(&self, key: &[u8]) -> Option<Value<'_>> {
-        let (key, disk) = (self.hasher.key(key), self.items.residency.cold()?);
-        match self.items.get(key) {
-            Some(item) => item.record_over(|| None, Some(disk)).value(),
-            None => disk.record(key.bytes)?.value(),
-        }
-    }
-
-    /// Asks for the blocks that applying this change takes.
-    pub fn read_for_change(&self, change: &[u8]) {
-        let is_intact = self.items.residency.cold().is_some_and(|it| !it.stack().is_damaged());
-        _ = decode_change_with_priors(change, |effect, prior| {
-            if needs_old_key(effect, prior) || (prior.existed == Some(true) && is_intact) {
-                effect.key().and_then(|key| self.read_for_key(key));
-            }
-        });
-    }
-
-    /// Asks for the blocks that absorbing this chunk takes.
-    pub fn read_for_chunk(&self, chunk: &[u8]) {
-        _ = decode_chunk(chunk, |item| {
-            let old = self.replaced_by(&item).and_then(|key| self.read_for_key(key));
-            if let (Some(Value::Collection(old)), Effect::EditRows { edits, .. }) =
-                (old, item.effect)
-            {
-                edits.rows().for_each(|row| _ = old.get(row.subkey));
-            }
         });
     }
 }

@@ -1,6 +1,8 @@
 //! The size of a table's data. It is the same on every copy, whether a key is in memory or on disk.
 
-use crate::table::{ITEM_OVERHEAD_BYTES, Value};
+use crate::table::change::decode_change_with_growth;
+use crate::table::outcome::{builds_on_old_value, replacement};
+use crate::table::{Effect, ITEM_OVERHEAD_BYTES, Value};
 
 /// About what an item's tag and seqno take.
 const RECORD_OVERHEAD_BYTES: usize = 4;
@@ -16,4 +18,52 @@ pub fn key_size(key: &[u8], value_bytes: usize) -> usize {
 pub fn growth(key: &[u8], before: Option<Value>, after: Option<Value>) -> Option<i64> {
     let size = |value: Option<Value>| value.map_or(Some(0), |it| Some(key_size(key, it.size()?)));
     Some(size(after)? as i64 - size(before)? as i64)
+}
+
+/// What some changes add to the number of keys, and to their size.
+#[derive(Clone, Copy, Default)]
+pub struct Growth {
+    pub keys: i64,
+    pub bytes: i64,
+}
+
+/// What a change shows by itself, with no key at hand.
+#[derive(Clone, Copy, Default)]
+pub struct Outline {
+    /// `None` if it replaces keys and has no note of its growth.
+    pub growth: Option<Growth>,
+    /// Whether it cannot be applied without some key's old value.
+    pub needs_old_values: bool,
+    /// Whether some effect is more than a key's next item.
+    pub has_edits: bool,
+    /// Of the items and tombstones that it stores whole.
+    pub item_bytes: usize,
+}
+
+impl Outline {
+    #[inline]
+    pub fn of(change: &[u8]) -> Self {
+        let (mut outline, mut keys, mut created_bytes) = (Self::default(), Some(0), Some(0));
+        let noted = decode_change_with_growth(change, |effect, prior| {
+            let (key, value_bytes) = match effect {
+                Effect::DigestMark { .. } => return outline.has_edits = true,
+                Effect::Put { key, entry } => (key, entry.value.size()),
+                Effect::EditRows { key, edits, .. } => (key, edits.row_bytes.map(|it| it as usize)),
+                Effect::Delete { key }
+                | Effect::SetExpiry { key, .. }
+                | Effect::EditFields { key, .. } => (key, Some(0)),
+            };
+            let exists = !matches!(effect, Effect::Delete { .. });
+            let size = value_bytes.map(|bytes| key_size(key, bytes));
+            keys = keys.zip(prior.existed).map(|(sum, it)| sum + i64::from(exists) - i64::from(it));
+            created_bytes = (created_bytes.zip(size))
+                .filter(|_| prior.existed == Some(false))
+                .map(|(sum, size)| sum + if exists { size as i64 } else { 0 });
+            outline.needs_old_values |= builds_on_old_value(effect);
+            outline.has_edits |= replacement(effect).is_none();
+            outline.item_bytes += size.unwrap_or(0);
+        });
+        let bytes = noted.ok().and_then(|noted| noted.or(created_bytes));
+        Self { growth: keys.zip(bytes).map(|(keys, bytes)| Growth { keys, bytes }), ..outline }
+    }
 }

@@ -3,6 +3,9 @@
 //! A chunk is `version, seqno, purge point`, then items, each after its length. It holds no hash,
 //! so any process can absorb it. A collection may take an item in each of several chunks, which must
 //! be absorbed in order. Version 1 has no collections.
+//!
+//! In version 3 heads may have sizes, and the last chunk ends with a 0 and the table's
+//! [state](super::metadata).
 
 use braidstream_replication::codec::{Reader, put_varint};
 use braidstream_replication::{Malformed, SNAPSHOT_CHUNK_BYTES, Seqno, Snapshot};
@@ -13,10 +16,14 @@ use crate::table::disk::{MergedSnapshot, Piece};
 use crate::table::item::{Item, RawRecord};
 use crate::table::items::Items;
 use crate::table::large::Rows;
+use crate::table::metadata::{Metadata, RecordedSize};
 use crate::table::page::Page;
 use crate::table::slot::Slot;
 
-const VERSION: u8 = 2;
+const VERSION_WITHOUT_STATE: u8 = 2;
+const VERSION: u8 = 3;
+/// No item is empty.
+const STATE_FOLLOWS: u8 = 0;
 /// Bounds a step's time when few of the items are new enough to be sent.
 const MAX_PAGES_PER_CHUNK: usize = 16;
 /// How far ahead of the page being shared its successors are prefetched.
@@ -45,7 +52,8 @@ pub struct TableSnapshot {
     header: ChunkHeader,
     since: Seqno,
     whole_bytes: u64,
-    is_for_observer: bool,
+    /// Without one it is of version 2.
+    state: Option<Vec<u8>>,
     source: Source,
 }
 
@@ -80,18 +88,16 @@ impl TableSnapshot {
             }
             None => Source::Memory(FrozenPages::new(items, since, purged)),
         };
-        Self {
-            header,
-            since,
-            whole_bytes: items.live_encoded_bytes(),
-            is_for_observer: false,
-            source,
-        }
+        Self { header, since, whole_bytes: items.live_encoded_bytes(), state: None, source }
     }
 
     /// Leaves out what version 2 lacks, since an observer may be of any release.
     pub fn for_observer(self) -> Self {
-        Self { is_for_observer: true, ..self }
+        self.with_state(None)
+    }
+
+    pub(crate) fn with_state(self, state: Option<Vec<u8>>) -> Self {
+        Self { state, ..self }
     }
 
     /// A digest of a full snapshot, unless a block cannot be read. Equal tables have the same, wherever
@@ -131,7 +137,7 @@ impl Snapshot for TableSnapshot {
 
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
         let full_at = out.len() + SNAPSHOT_CHUNK_BYTES;
-        out.push(VERSION);
+        out.push(if self.state.is_some() { VERSION } else { VERSION_WITHOUT_STATE });
         put_varint(out, self.header.seqno);
         put_varint(out, self.header.purged);
         let items_start = out.len();
@@ -143,8 +149,10 @@ impl Snapshot for TableSnapshot {
             }),
             Source::Failed => false,
         };
-        if self.is_for_observer {
-            put_without_sizes(&out.split_off(items_start), out);
+        match &self.state {
+            None => put_without_sizes(&out.split_off(items_start), out),
+            Some(_) if has_more => {}
+            Some(state) => out.extend([STATE_FOLLOWS].iter().chain(state)),
         }
         has_more
     }
@@ -251,20 +259,46 @@ fn append_rows(
 /// Calls `visit` with each item and tombstone. On an error, the earlier ones have been visited.
 pub fn decode_chunk<'a>(
     chunk: &'a [u8],
-    mut visit: impl FnMut(ChunkItem<'a>),
+    visit: impl FnMut(ChunkItem<'a>),
 ) -> Result<ChunkHeader, Malformed> {
+    Ok(decode(chunk, visit)?.header)
+}
+
+pub(super) struct Chunk<'a> {
+    pub header: ChunkHeader,
+    pub is_version_3: bool,
+    pub items: Vec<ChunkItem<'a>>,
+    pub state: Option<(Metadata, RecordedSize)>,
+}
+
+pub(super) fn read_chunk(chunk: &[u8]) -> Result<Chunk<'_>, Malformed> {
+    let mut items = Vec::new();
+    let rest = decode(chunk, |item| items.push(item))?;
+    Ok(Chunk { items, ..rest })
+}
+
+/// Its items go to `visit`.
+fn decode<'a>(
+    chunk: &'a [u8],
+    mut visit: impl FnMut(ChunkItem<'a>),
+) -> Result<Chunk<'a>, Malformed> {
     let mut reader = Reader(chunk);
     let version = reader.byte()?;
     let header = ChunkHeader { seqno: reader.varint()?, purged: reader.varint()? };
     if !(1..=VERSION).contains(&version) || header.purged > header.seqno {
         return Err(Malformed);
     }
+    let (is_version_3, mut state) = (version == VERSION, None);
     while !reader.is_empty() {
+        if let ([STATE_FOLLOWS, bytes @ ..], true) = (reader.0, is_version_3) {
+            state = Some(Metadata::decode(bytes)?);
+            break;
+        }
         let record = RawRecord::parse(reader.bytes()?)?;
         if !(1..=header.seqno).contains(&record.seqno) {
             return Err(Malformed);
         }
         visit(ChunkItem { seqno: record.seqno, effect: record.effect()? });
     }
-    Ok(header)
+    Ok(Chunk { header, is_version_3, items: Vec::new(), state })
 }

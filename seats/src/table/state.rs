@@ -15,13 +15,16 @@ use crate::table::expiry::Pass;
 use crate::table::hasher::{KeyHasher, OwnedKey};
 use crate::table::image::{TableImage, absorb_block};
 use crate::table::items::Items;
+use crate::table::metadata::{Metadata, RecordedSize};
 use crate::table::outcome::{Outcome, builds_on_old_value};
 use crate::table::pending::Pending;
+use crate::table::recount::Recount;
 use crate::table::residency::EvictionHand;
+use crate::table::snapshot::{Chunk, read_chunk};
 use crate::table::writer::Writer;
 use crate::table::{
     ChunkItem, Effect, FIRST_VERSION_WITH_NOTES, Scratch, TableSnapshot, Txn, decode_change,
-    decode_chunk, put_without_notes,
+    put_without_notes,
 };
 
 /// Pages that one call of [`Table::purge_tombstones`] sweeps.
@@ -33,7 +36,8 @@ pub struct Table {
     pub(crate) hasher: KeyHasher,
     pub(crate) items: Items,
     pub(crate) pending: Pending,
-    mark: Option<Box<Mark>>,
+    pub metadata: Metadata,
+    pub(super) mark: Option<Box<Mark>>,
     pub(crate) events: StagedEvents,
     pub(crate) wait_queues: WaitQueues,
     pub(super) deadlines: Box<Deadlines>,
@@ -101,7 +105,7 @@ impl Table {
             let Some(key) = effect.key() else { return };
             if builds_on_old_value(effect) && self.pending.get(self.hasher.key(key)).is_none() {
                 self.pending.is_loading = true;
-                self.load(key);
+                self.items.load(self.hasher.key(key));
                 self.pending.is_loading = false;
             }
             let key = self.hasher.key(key);
@@ -114,35 +118,13 @@ impl Table {
     /// Applies committed changes, whose cache misses then overlap. Any that were staged must come
     /// in that order.
     pub fn apply_all<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone) {
-        match self.items.residency.cold() {
-            Some(_) => self.apply_over_runs(changes),
-            None => self.apply_in_memory(changes),
+        changes.clone().for_each(|(seqno, change)| self.metadata.follow(seqno, change));
+        if self.is_cold() {
+            return self.apply_over_runs(changes);
         }
-    }
-
-    /// Memory must have each value that a change builds on.
-    pub(super) fn apply_in_memory<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])>) {
         let Self { hasher, items, pending, mark, .. } = self;
         let mut writer = Writer::new(items);
-        for (seqno, change) in changes {
-            writer.reach(seqno);
-            if pending.is_ready(seqno) {
-                while let Some(slot) = pending.retire(seqno) {
-                    writer.push(seqno, slot);
-                }
-                continue;
-            }
-            for_each_effect(change, |effect| {
-                if let Effect::DigestMark { token } = effect {
-                    let snapshot = TableSnapshot::new(writer.flush(), 0);
-                    *mark = Some(Box::new(Mark { token, seqno, snapshot }));
-                }
-                let Some(key) = effect.key() else { return };
-                let outcome = Outcome { key: hasher.key(key), seqno };
-                let slot = outcome.committed(effect, pending, &mut writer);
-                writer.push(seqno, slot);
-            });
-        }
+        changes.for_each(|change| apply_change(change, hasher, pending, mark, &mut writer));
     }
 
     /// Forgets every staged change, after an abort or a demotion.
@@ -172,11 +154,23 @@ impl Table {
     pub fn sorted_run(&mut self, seed: u64) -> TableImage {
         let mut image = TableImage::new(&self.items, seed).folding(&mut self.deferred);
         image.lay_over(self.items.residency.runs());
-        let (seqno, bytes) = (self.items.seqno, self.items.total().bytes);
-        self.items.residency.recount.note_image(seqno, bytes);
+        image.set_state(&self.state());
+        let bytes = self.data_bytes();
+        self.items.residency.recount.note_image(image.seqno(), bytes);
         self.items.count_as_imaged();
         self.items.residency.note_image(image.seqno());
         image
+    }
+
+    /// Its [metadata](super::metadata) and size, with the deferred changes.
+    pub(super) fn state(&self) -> Vec<u8> {
+        let total = self.deferred.keys_after(self.items.total);
+        self.metadata.encode(RecordedSize { total, is_guess: !self.has_exact_size() })
+    }
+
+    /// Whether [`Self::data_bytes`] rests on no guess.
+    pub fn has_exact_size(&self) -> bool {
+        !self.items.residency.recount.is_guess()
     }
 
     /// The last digest mark applied. Take it soon: it keeps replaced items in memory.
@@ -186,7 +180,7 @@ impl Table {
 
     /// Committed keys, including overdue ones that are not deleted yet.
     pub fn len(&self) -> usize {
-        self.items.total().count
+        self.items.total.count
     }
 
     pub fn is_empty(&self) -> bool {
@@ -214,7 +208,7 @@ impl Table {
 
     /// The live keys' records and rows, plus a fixed amount for each key, in memory or not.
     pub fn data_bytes(&self) -> usize {
-        self.deferred.keys_after(self.items.total()).bytes
+        self.deferred.keys_after(self.items.total).bytes
     }
 
     /// About what checkpoints have yet to write of it. That can be far more than was logged.
@@ -253,7 +247,7 @@ impl State for Table {
     }
 
     fn snapshot(&self, since: Seqno) -> TableSnapshot {
-        TableSnapshot::new(&self.items, since)
+        TableSnapshot::new(&self.items, since).with_state(self.writes_notes().then(|| self.state()))
     }
 
     fn fork(&self) -> Self {
@@ -264,16 +258,17 @@ impl State for Table {
         items.residency = self.items.residency.of_fork(items.seqno);
         let (deadlines, history) = (self.deadlines.clone(), self.history);
         let cluster_version = self.cluster_version.clone();
-        Self { hasher, items, deadlines, history, cluster_version, ..Self::default() }
+        let metadata = self.metadata.clone();
+        Self { hasher, items, metadata, deadlines, history, cluster_version, ..Self::default() }
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         if run::is_block(chunk) {
             return absorb_block(&mut self.items, &self.hasher, chunk);
         }
-        let mut items = Vec::new();
-        let header = decode_chunk(chunk, |item| items.push(item))?;
-        self.load_replaced(&items);
+        let chunk = read_chunk(chunk)?;
+        self.load_for_chunk(&chunk);
+        let Chunk { header, items, state, .. } = chunk;
         self.items.seqno = self.items.seqno.max(header.seqno);
         self.items.purge(header.purged);
         let mut writer = Writer::new(&mut self.items);
@@ -281,8 +276,46 @@ impl State for Table {
             let key = self.hasher.key(effect.key().expect("an item has a key"));
             Outcome { key, seqno }.absorb(effect, &mut writer);
         }
+        drop(writer);
+        let (metadata, size) = state.unzip();
+        self.metadata = metadata.unwrap_or_default();
+        // A table that has every key in memory has counted for itself.
+        if let Some(RecordedSize { total, is_guess }) = size.filter(|_| self.is_cold()) {
+            (self.items.total, self.items.residency.recount) = (total, Recount::default());
+            if is_guess {
+                self.items.residency.note_guess(header.seqno);
+            }
+        }
         Ok(())
     }
+}
+
+/// Memory must have each value that the change builds on, unless it is staged.
+#[inline(always)]
+pub(super) fn apply_change(
+    (seqno, change): (Seqno, &[u8]),
+    hasher: &KeyHasher,
+    pending: &mut Pending,
+    mark: &mut Option<Box<Mark>>,
+    writer: &mut Writer,
+) {
+    writer.reach(seqno);
+    if pending.is_ready(seqno) {
+        while let Some(slot) = pending.retire(seqno) {
+            writer.push(seqno, slot);
+        }
+        return;
+    }
+    for_each_effect(change, |effect| {
+        if let Effect::DigestMark { token } = effect {
+            let snapshot = TableSnapshot::new(writer.flush(), 0);
+            *mark = Some(Box::new(Mark { token, seqno, snapshot }));
+        }
+        let Some(key) = effect.key() else { return };
+        let outcome = Outcome { key: hasher.key(key), seqno };
+        let slot = outcome.committed(effect, pending, writer);
+        writer.push(seqno, slot);
+    });
 }
 
 /// Visits the effects of a change that has passed [`State::is_valid_change`]. Of any other, every

@@ -392,7 +392,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     pub fn key_count(&mut self) -> usize {
         let (base, items) = (self.base, &self.base.table.items);
         self.depends_on = base.newest();
-        let mut count = items.total().count;
+        let mut count = items.total.count;
         for key in base.pending_keys() {
             count += usize::from(base.entry(key).is_some());
             count -= usize::from(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::runs::Runs;
 use crate::support::absorb_all;
-use braidstream_node::Eviction;
+use braidstream_node::{ClusterVersion, Eviction};
 use braidstream_replication::{Seqno, Snapshot, State};
 use braidstream_seats::table::{
     Effect, Entry, Hash, Scratch, Table, TableSnapshot, Txn, Value, WriteError, decode_change,
@@ -101,6 +101,8 @@ enum Step {
     Freeze(u64),
     Absorb,
     Promote,
+    /// The cluster version rises to 3.
+    Upgrade,
     /// The replica takes over as it is.
     Swap,
     Store {
@@ -201,6 +203,7 @@ fn step(op: impl Strategy<Value = Op> + 'static, store_weight: u32) -> impl Stra
         2 => (0..4u64).prop_map(Step::Freeze),
         1 => Just(Step::Absorb),
         1 => Just(Step::Promote),
+        1 => Just(Step::Upgrade),
         1 => Just(Step::Swap),
         store_weight => (any::<bool>(), store_step()).prop_map(|(is_active, step)| Step::Store { is_active, step }),
         1 => (0..4u64).prop_map(Step::Restart),
@@ -348,6 +351,10 @@ struct World {
     runs: Runs,
     folder: Table,
     folder_runs: Runs,
+    version: ClusterVersion,
+    /// Every change was of version 3, so no copy may have guessed a size.
+    is_exact: bool,
+    has_had_rows: bool,
 }
 
 impl World {
@@ -368,6 +375,7 @@ impl World {
             });
             decoded.unwrap();
             self.watches.iter_mut().for_each(|(key, watch)| watch.1 |= keys.contains(key));
+            self.has_had_rows |= model.values().any(|it| matches!(it.0, Held::Rows(_)));
             self.seqno += 1;
             self.active.stage(self.seqno, &change);
             self.pending.push_back((self.seqno, change, model));
@@ -462,6 +470,7 @@ impl World {
 
     fn restart(&mut self, back: u64) {
         let (mut loaded, mut reached) = (self.runs.restart(), self.runs.seqno());
+        loaded.follow_cluster_version(self.version.clone());
         let unwritten = &self.log[self.log.partition_point(|(seqno, _)| *seqno <= reached)..];
         for (seqno, change) in &unwritten[..unwritten.len() / 2] {
             loaded.apply(*seqno, change);
@@ -567,6 +576,27 @@ impl World {
         self.pending.iter().for_each(|(seqno, change, _)| self.active.stage(*seqno, change));
     }
 
+    fn check_sizes(&self) {
+        let value_bytes = |held: &Held| match held {
+            Held::String(value) => value.len(),
+            Held::Hash(fields) => {
+                fields.iter().map(|(name, value)| packed_size((name, value))).sum()
+            }
+            Held::Rows(rows) => {
+                rows.iter().map(|(name, value)| name.len() + value.len() + 10).sum()
+            }
+        };
+        let size = self.committed.iter().map(|(key, (held, _))| key.len() + value_bytes(held) + 46);
+        let size: usize = size.sum();
+        for table in [&self.active, &self.replica, &self.folder] {
+            assert!(table.has_exact_size() || !self.is_exact);
+            // Version 2 records no size for a collection.
+            if table.has_exact_size() && (self.is_exact || !self.has_had_rows) {
+                assert_eq!(table.data_bytes(), size);
+            }
+        }
+    }
+
     fn run(&mut self, step: &Step) {
         match *step {
             Step::Txn { ref ops, is_dropped } => self.transact(ops, is_dropped),
@@ -589,12 +619,14 @@ impl World {
             Step::Freeze(back) => self.freeze(back),
             Step::Absorb => self.absorb(),
             Step::Promote => self.promote(),
+            Step::Upgrade => self.version.set(3),
             Step::Swap => self.swap(),
             Step::Store { is_active, step } => self.store(is_active, step),
             Step::Fold(step) => self.fold(step),
             Step::CatchUp(steps) => self.catch_up(steps),
             Step::Restart(back) => self.restart(back),
         }
+        self.check_sizes();
         let mut txn = self.active.begin(0, &mut self.scratch);
         for (key, &(version, is_written)) in &self.watches {
             let changed = txn.changed_since(key, version);
@@ -626,7 +658,11 @@ proptest! {
 
 fn run_history(steps: &[Step]) {
     // The deadline 1 marks a key that was stored overdue, so no clock may be that early.
-    let mut world = World { now: 2, ..World::default() };
+    let mut world = World { now: 2, is_exact: steps.len().is_multiple_of(2), ..World::default() };
+    world.version.set(2 + u32::from(world.is_exact));
+    for table in [&mut world.active, &mut world.replica, &mut world.folder] {
+        table.follow_cluster_version(world.version.clone());
+    }
     for step in steps.iter().chain(&[Step::Commit(usize::MAX), Step::Freeze(0), Step::Absorb]) {
         world.run(step);
     }

@@ -6,7 +6,8 @@ use braidstream_seats::table::{
     decode_chunk, digest_mark, notes, put_without_notes,
 };
 
-use crate::support::{Active, NOW};
+use crate::runs::Runs;
+use crate::support::{Active, NOW, absorb_all};
 
 const SWEPT: Note = Note::Swept(Swept { seqno: 7, before: NOW });
 
@@ -103,4 +104,60 @@ fn the_largest_change_has_room_for_its_notes() {
     let longest = <Table as braidstream_node::Table>::MAX_CHANGE_BYTES;
     assert!((MAX_CHANGE_BYTES + 1..=longest).contains(&change.len()));
     assert!(for_observer(&change).len() <= MAX_CHANGE_BYTES);
+}
+
+fn note_swept(active: &mut Active, before: u64) -> (Vec<u8>, Swept) {
+    let swept = Swept { seqno: active.seqno, before };
+    let change = active.commit(|txn| {
+        txn.set(b"seat", b"ada", None).unwrap();
+        txn.add_note(Note::Swept(swept));
+    });
+    (change, swept)
+}
+
+#[test]
+fn metadata_follows_only_what_is_committed() {
+    let mut active = Active::default();
+    active.propose(|txn| txn.add_note(SWEPT));
+    active.table.discard_pending();
+    assert_eq!(active.table.metadata.swept, Swept::default());
+    let (_, swept) = note_swept(&mut active, 5);
+    assert_eq!(active.table.metadata.swept, swept);
+}
+
+#[test]
+fn metadata_follows_deferred_changes_folds_and_restarts() {
+    let (mut active, mut replica, mut runs) =
+        (Active::default(), Table::with_notes(), Runs::default());
+    let mut defer = |replica: &mut Table, before| {
+        let (change, swept) = note_swept(&mut active, before);
+        assert!(replica.defer(active.seqno, &change));
+        (swept, active.digest())
+    };
+    let (folded, digest) = defer(&mut replica, 5);
+    runs.freeze_as(digest, &mut replica);
+    let latest = (6..2_000).map(|before| defer(&mut replica, before).0).fold(folded, |_, it| it);
+    runs.publish(&mut replica);
+    assert_eq!(runs.restart().metadata.swept, folded);
+    while replica.deferred_bytes() > 0 {
+        replica.catch_up();
+        assert_eq!(replica.metadata.swept, latest);
+    }
+    runs.add(&mut replica);
+    runs.merge(&mut replica, (0, 1));
+    assert_eq!(runs.restart().metadata.swept, latest);
+}
+
+#[test]
+fn a_snapshot_replaces_the_metadata_whole() {
+    let mut active = Active::default();
+    note_swept(&mut active, 5);
+    let (behind, (_, swept)) = (active.table.fork(), note_swept(&mut active, 6));
+    let after = |snapshot| {
+        let mut copy = behind.fork();
+        absorb_all(&mut copy, snapshot);
+        copy.metadata.swept
+    };
+    assert_eq!(after(active.table.snapshot(1)), swept);
+    assert_eq!(after(active.table.snapshot(1).for_observer()), Swept::default());
 }

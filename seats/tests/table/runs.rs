@@ -220,7 +220,6 @@ fn the_search_for_overdue_keys_looks_up_a_confirmed_hold_only_once() {
 /// Late buyers' holds leave memory before they expire. What their expiry then costs each copy makes
 /// more buyers late.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_replica_reads_no_block_to_apply_the_expiry_of_holds() {
     let blocks_read = |are_evicted: bool| {
         let (mut active, mut replica) = (Active::default(), Table::default());
@@ -251,9 +250,7 @@ fn a_replica_reads_no_block_to_apply_the_expiry_of_holds() {
         assert_eq!((replica.len(), replica.data_bytes()), (50, table.data_bytes()));
         blocks
     };
-    assert_eq!(blocks_read(false), 0);
-    let blocks = blocks_read(true);
-    assert!(blocks == 0, "known bug: it read {blocks} blocks for the sizes of 50 holds");
+    assert_eq!([false, true].map(blocks_read), [0, 0]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use braidstream_node::Eviction;
 use braidstream_replication::{Snapshot, State};
 use braidstream_seats::table::{Kind, Table, Txn};
 
-use crate::support::{Active, NOW};
+use crate::support::{Active, NOW, absorb_all};
 
 /// An active that keeps everything in memory, and a replica that does not.
 #[derive(Default)]
@@ -17,6 +17,27 @@ struct Pair {
 }
 
 impl Pair {
+    /// Its changes do not say how the data grows.
+    fn at_version_2() -> Self {
+        Self { active: Active::at_version(2), ..Self::default() }
+    }
+
+    /// Restarts the replica on runs that have no state, as those of 0.7.0, with this size on record.
+    fn restart_without_state(&mut self, whole_bytes: u64) {
+        self.stack = self.stack.without_state().with_whole_bytes(whole_bytes);
+        self.replica.reopen(self.stack.clone());
+    }
+
+    fn assert_exact_with_no_read(&self) {
+        for run in self.stack.runs() {
+            assert!((0..run.block_count()).all(|block| run.cached(block).is_none()));
+        }
+        let sizes = |table: &Table| (table.data_bytes(), table.has_exact_size());
+        assert_eq!(sizes(&self.replica), sizes(&self.active.table));
+        assert!(self.replica.deferred_bytes() > 0 || self.replica.len() == self.active.table.len());
+        assert!(self.stack.with_count_of(&self.stack).is_none(), "it has asked for a count");
+    }
+
     fn for_each(&mut self, suffix: &str, write: impl Fn(&mut Txn, &[u8])) {
         for number in 0..1_000 {
             let key = format!("seat:{number}:{suffix}");
@@ -55,7 +76,7 @@ impl Pair {
         }
     }
 
-    fn write_and_evict(&mut self) {
+    fn write(&mut self) {
         let (mut image, mut has_more) = (self.replica.sorted_run(7), true);
         let blocks = std::iter::from_fn(|| {
             let mut block = has_more.then(Vec::new)?;
@@ -64,6 +85,10 @@ impl Pair {
         });
         self.stack = self.stack.with_run(blocks.collect());
         self.replica.take_stack(self.stack.clone());
+    }
+
+    fn write_and_evict(&mut self) {
+        self.write();
         while self.replica.evict(Eviction::All) {}
     }
 
@@ -71,6 +96,7 @@ impl Pair {
         self.replica
             .take_stack(self.stack.with_count_of(&self.stack).expect("it has asked for one"));
         assert!(self.stack.with_count_of(&self.stack).is_none(), "it asks again for the same runs");
+        assert!(self.replica.has_exact_size());
     }
 
     /// The replica's size as a percentage of the active's.
@@ -80,82 +106,85 @@ impl Pair {
 }
 
 #[test]
-fn small_keys_that_are_replaced_on_disk_take_off_only_their_own_size() {
+fn no_copy_reads_a_key_for_its_size() {
     for defers in [false, true] {
         let mut pair = Pair::default();
         pair.set("order", 2_000);
+        pair.add_members(0);
         pair.defers = defers;
-        for _ in 0..3 {
-            for _ in 0..2 {
-                pair.set("hold", 5);
-                pair.write_and_evict();
-            }
-            pair.for_each("hold", |txn, key| _ = txn.delete(key));
-            assert_eq!(pair.counted_percent(), 100);
+        let steps: [fn(&mut Pair); 6] = [
+            |pair| pair.set("hold", 5),
+            |pair| pair.set("hold", 2_000),
+            |pair| pair.set("order", 7),
+            |pair| pair.for_each("fans", |txn, key| _ = txn.delete(key)),
+            |pair| pair.for_each("hold", |txn, key| _ = txn.delete(key)),
+            |pair| pair.set("hold", 200),
+        ];
+        for (number, step) in steps.into_iter().enumerate() {
             pair.write_and_evict();
+            if number % 3 == 2 {
+                pair.replica.reopen(pair.stack.clone());
+            }
+            step(&mut pair);
+            pair.assert_exact_with_no_read();
+            if number % 2 == 1 {
+                pair.catch_up();
+                pair.assert_exact_with_no_read();
+            }
         }
-        assert_eq!(pair.counted_percent(), 100);
     }
 }
 
-/// A start applies the changes in its log in the same way.
 #[test]
-fn a_copy_that_takes_over_reads_no_block_for_a_size() {
-    let mut pair = Pair { defers: true, ..Pair::default() };
-    pair.set("order", 2_000);
-    pair.set("hold", 5);
-    pair.write_and_evict();
-    pair.for_each("hold", |txn, key| _ = txn.delete(key));
-    pair.set("order", 2_000);
-    pair.catch_up();
-    let run = &pair.stack.runs()[0];
-    assert!((0..run.block_count()).all(|block| run.cached(block).is_none()));
-    assert_eq!(pair.replica.len(), 1_000);
-    assert!((99..=100).contains(&pair.counted_percent()), "{}%", pair.counted_percent());
-}
-
-#[test]
-fn an_unread_tombstone_is_not_taken_off_the_size() {
+fn a_partial_snapshot_reads_no_key_that_it_replaces() {
     let mut pair = Pair::default();
     pair.set("order", 2_000);
-    pair.set("hold", 5);
-    pair.write_and_evict();
-    pair.for_each("hold", |txn, key| _ = txn.delete(key));
-    pair.write_and_evict();
-    for number in 0..2_000 {
-        let key = format!("seat:{}:hold", number / 2);
-        let change = pair.active.commit(|txn| txn.set(key.as_bytes(), &[b'v'; 200], None).unwrap());
-        assert!(pair.replica.defer(pair.active.seqno, &change));
-    }
-    pair.catch_up();
-    assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
-}
-
-#[test]
-fn a_fold_counts_the_growth_of_small_values_beside_large_ones() {
-    let mut pair = Pair { defers: true, ..Pair::default() };
-    for (suffix, length) in [("order", 2_000), ("hold", 5), ("hold", 2_000)] {
-        pair.set(suffix, length);
-        pair.write_and_evict();
-    }
-    pair.recount();
-    assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
-}
-
-#[test]
-fn the_guesses_of_restarts_do_not_add_up() {
-    let mut pair = Pair::default();
     pair.set("hold", 5);
     pair.add_members(0);
-    pair.defers = true;
+    pair.write_and_evict();
+    let (mut behind, since) = (pair.replica.fork(), pair.active.seqno);
+    pair.set("order", 7);
+    pair.set("ticket", 300);
+    pair.for_each("hold", |txn, key| _ = txn.delete(key));
+    pair.for_each("fans", |txn, key| _ = txn.delete(key));
+    let snapshot = pair.active.table.snapshot(since);
+    assert_eq!(snapshot.since(), since);
+    absorb_all(&mut behind, snapshot);
+    pair.replica = behind;
+    pair.assert_exact_with_no_read();
+}
+
+#[test]
+fn at_version_2_a_replica_reads_the_keys_that_it_replaces() {
+    let mut pair = Pair::at_version_2();
+    pair.set("order", 2_000);
+    for length in [5, 300] {
+        pair.set("hold", length);
+        pair.write_and_evict();
+    }
+    pair.for_each("hold", |txn, key| _ = txn.delete(key));
+    assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
+    assert!(pair.replica.has_exact_size());
+}
+
+/// It asks for no blocks beforehand.
+#[test]
+fn a_start_guesses_at_changes_of_version_2_and_a_count_mends_that() {
+    let mut pair = Pair::at_version_2();
+    pair.set("hold", 5);
     for _ in 0..4 {
         pair.set("order", 2_000);
         pair.write_and_evict();
-        pair.replica.reopen(pair.stack.clone());
-        pair.for_each("order", |txn, key| _ = txn.delete(key));
-        pair.catch_up();
+        for number in 0..1_000 {
+            let key = format!("seat:{number}:order");
+            let change = pair.active.commit(|txn| _ = txn.delete(key.as_bytes()));
+            pair.replica.apply(pair.active.seqno, &change);
+        }
+        let run = &pair.stack.runs()[0];
+        assert!((0..run.block_count()).all(|block| run.cached(block).is_none()));
+        assert!(pair.counted_percent() > 150 && !pair.replica.has_exact_size());
         pair.write_and_evict();
-        assert!(pair.counted_percent() > 150);
+        pair.replica.reopen(pair.stack.clone());
         pair.recount();
         assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
     }
@@ -166,7 +195,7 @@ fn counts_that_come_late_correct_an_error_only_once() {
     let mut pair = Pair::default();
     pair.set("order", 2_000);
     pair.write_and_evict();
-    pair.replica.reopen(pair.stack.with_whole_bytes(1_000_000));
+    pair.restart_without_state(1_000_000);
     let mut counts = vec![pair.stack.clone()];
     for suffix in ["hold", "ticket"] {
         pair.set(suffix, 300);
@@ -189,9 +218,7 @@ fn a_count_mends_a_size_that_was_saved_too_low() {
         pair.write_and_evict();
     }
     let [right, low] = [1, 100].map(|divisor| {
-        let saved = pair.stack.with_whole_bytes(pair.stack.whole_bytes() / divisor);
-        pair.stack = saved.merged(0..saved.runs().len());
-        pair.replica.reopen(pair.stack.clone());
+        pair.restart_without_state(pair.stack.whole_bytes() / divisor);
         pair.recount();
         pair.counted_percent()
     });
@@ -199,27 +226,25 @@ fn a_count_mends_a_size_that_was_saved_too_low() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_count_mends_the_size_of_a_collection_in_constant_use() {
-    let [idle, busy] = [false, true].map(|is_in_use| {
-        let mut pair = Pair::default();
-        (0..20).for_each(|step| pair.add_members(4 * step));
-        pair.write_and_evict();
-        pair.stack = pair.stack.with_whole_bytes(pair.stack.whole_bytes() / 2);
-        pair.replica.reopen(pair.stack.clone());
-        if is_in_use {
+    for is_in_use in [false, true] {
+        let (mut pair, mut exact) = (Pair::at_version_2(), Pair::default());
+        for pair in [&mut pair, &mut exact] {
+            (0..20).for_each(|step| pair.add_members(4 * step));
+            pair.write_and_evict();
+        }
+        pair.restart_without_state(pair.stack.whole_bytes() / 2);
+        for pair in [&mut pair, &mut exact].into_iter().filter(|_| is_in_use) {
             pair.add_members(100);
+            pair.write();
         }
         pair.recount();
-        pair.counted_percent()
-    });
-    assert_eq!(idle, 100);
-    assert!((98..=102).contains(&busy), "known bug: it counts {busy}%");
+        assert_eq!(pair.replica.data_bytes(), exact.replica.data_bytes());
+    }
 }
 
 /// After sets were deleted that lay among large values, or among equal ones.
-fn after_deleting_sets_among(values: u32, length: usize) -> Pair {
-    let mut pair = Pair::default();
+fn after_deleting_sets_among(mut pair: Pair, values: u32, length: usize) -> Pair {
     for number in 0..values {
         let key = format!("chart:{number}");
         pair.commit(|txn| txn.set(key.as_bytes(), &vec![b'v'; length], None).unwrap());
@@ -241,20 +266,18 @@ fn after_deleting_sets_among(values: u32, length: usize) -> Pair {
 
 #[test]
 fn deleted_collections_take_off_nothing_of_their_large_neighbours() {
-    let percent = after_deleting_sets_among(50, 100_000).counted_percent();
+    let percent = after_deleting_sets_among(Pair::at_version_2(), 50, 100_000).counted_percent();
     assert!((98..=102).contains(&percent), "{percent}%");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn deleted_collections_take_off_nothing_of_neighbours_with_equal_values() {
-    let percent = after_deleting_sets_among(5_000, 1_000).counted_percent();
-    assert!(percent >= 98, "known bug: it counts {percent}%");
+    after_deleting_sets_among(Pair::default(), 5_000, 1_000).assert_exact_with_no_read();
 }
 
 #[test]
 fn a_count_mends_what_deleted_collections_took_off_their_neighbours() {
-    let mut pair = after_deleting_sets_among(5_000, 1_000);
+    let mut pair = after_deleting_sets_among(Pair::at_version_2(), 5_000, 1_000);
     pair.write_and_evict();
     pair.recount();
     assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());

@@ -39,7 +39,8 @@ impl Control {
         let mut map = Map::default();
         let layout = first_layout(&members, shape.partitions, shape.copies);
         map.apply(&Command::Found { members, layout }).expect("the shape is a valid cluster");
-        map.apply(&Command::RaiseClusterVersion(CLUSTER_VERSION)).expect("it cannot fail");
+        let version = CLUSTER_VERSION - u32::from(shape.starts_upgrading);
+        map.apply(&Command::RaiseClusterVersion(version)).expect("it cannot fail");
         Self { time_base_is_set_by: 0, map, leader: None, poll_at: NEVER }
     }
 }
@@ -182,7 +183,12 @@ impl<const DURABLE: bool> World<DURABLE> {
     fn poll_controller(&mut self) {
         let Some((leader, controller)) = &mut self.control.leader else { return };
         let now = self.machines[*leader as usize].clock.monotonic(self.now);
-        let commands = controller.poll(now);
+        let mut commands = controller.poll(now);
+        if self.control.map.cluster_version() < CLUSTER_VERSION
+            && self.now > self.shape.duration / 2
+        {
+            commands.push(Command::RaiseClusterVersion(CLUSTER_VERSION));
+        }
         let poll_at = self.now.saturating_add(controller.next_poll().saturating_sub(now).max(1));
         if poll_at < self.control.poll_at {
             self.control.poll_at = poll_at;

@@ -63,6 +63,8 @@ pub struct Shape {
     pub has_durable_tables: bool,
     /// See [`Self::has_runs`].
     pub prefers_deltas: bool,
+    /// The cluster is at version 2 for the first half of the run, as during an upgrade.
+    pub starts_upgrading: bool,
     /// Every node's `trust_boot_record`.
     pub trusts_boot_record: bool,
     pub control_delay: Millis,
@@ -155,6 +157,7 @@ impl Shape {
             spool_floor_bytes: 8 << 20,
             has_durable_tables: false,
             prefers_deltas: false,
+            starts_upgrading: false,
             trusts_boot_record: false,
             control_delay: 4,
             control_trouble_percent: 0,
@@ -260,6 +263,7 @@ impl Shape {
             spool_floor_bytes: dice.pick(&[0, 0, 100, 1 << 20]),
             has_durable_tables: dice.percent(25),
             prefers_deltas: !is_mild && seed % 4 == 3,
+            starts_upgrading: !is_mild && !has_memory_limits && seed % 16 == 10,
             trusts_boot_record: seed.is_multiple_of(2),
             control_delay: dice.pick(&[1, 4, 15]),
             control_trouble_percent: if is_mild { 0 } else { dice.pick(&[0, 2, 10, 25]) },

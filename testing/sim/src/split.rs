@@ -24,6 +24,11 @@ fn split(chunk: &[u8]) -> Vec<Vec<u8>> {
     let header = &chunk[..chunk.len() - reader.0.len()];
     let mut pieces = vec![header.to_vec()];
     while let Ok(item) = reader.bytes() {
+        // The table's state follows, and goes in the piece that is sent last.
+        if item.is_empty() {
+            pieces[0].extend([0].iter().chain(reader.rest()));
+            break;
+        }
         let mut piece = header.to_vec();
         put_bytes(&mut piece, item);
         pieces.push(piece);

@@ -63,14 +63,12 @@ impl<const DURABLE: bool> TableDisk<DURABLE> {
 /// What a process opens its tables with.
 pub struct Tables<const DURABLE: bool> {
     files: Vec<TableFile>,
-    has_exact_sizes: bool,
     has_runs: bool,
 }
 
 impl<const DURABLE: bool> Tables<DURABLE> {
     pub fn on(disk: &TableDisk<DURABLE>, shape: &Shape) -> Self {
-        let (has_exact_sizes, has_runs) = (shape.has_memory_limits(), shape.has_runs());
-        Self { files: disk.0.clone(), has_exact_sizes, has_runs }
+        Self { files: disk.0.clone(), has_runs: shape.has_runs() }
     }
 }
 
@@ -82,8 +80,7 @@ impl<const DURABLE: bool> Application for Tables<DURABLE> {
         let file = &self.files[usize::from(partition)];
         let states = file.lock();
         let (seqno, state) = states.last().expect("a file has a state");
-        let mut seats = copy_of(state);
-        seats.set_exact_size(self.has_exact_sizes);
+        let seats = copy_of(state);
         Ok(WatchedTable { has_runs: self.has_runs, ..WatchedTable::new(seats, *seqno, file) })
     }
 }

@@ -54,6 +54,15 @@ impl Stack {
         Self { whole_bytes, ..self.clone() }
     }
 
+    /// For tests: the same keys in one run, which has no [state](Self::state).
+    pub fn without_state(&self) -> Self {
+        let mut merged = MergedRun::new(&self.runs, &[]);
+        merged.writer.set_state(&[]);
+        while merged.step().expect("the runs are intact") {}
+        let run = on_fake_disk(std::iter::from_fn(|| merged.writer.take_block()).collect());
+        Self::new([run].into(), self.whole_bytes)
+    }
+
     /// For tests: what a merge of these of the [runs](Self::runs) would leave.
     pub fn merged(&self, range: Range<usize>) -> Self {
         let (above, below) = (&self.runs[..range.start], &self.runs[range.end..]);

@@ -3,6 +3,9 @@
 //! A chunk is `BSP`, whether it is the last, the run's seqno, purge point, number of keys and size
 //! once loaded, and then data blocks, each after its length. The receiver builds its own index and
 //! filters, so it need trust neither.
+//!
+//! At cluster version 3, the first chunk may start with `BSQ` instead. The table's state then comes
+//! before its blocks, also after its length.
 
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 use braidstream_replication::{Malformed, Seqno};
@@ -14,12 +17,13 @@ use super::{
 };
 
 const MAGIC: &[u8] = b"BSP";
+const MAGIC_WITH_STATE: &[u8] = b"BSQ";
 /// Bounds a chunk's time when few of the entries are sent.
 const MAX_ENTRIES_PER_CHUNK: usize = 16 << 10;
 
 /// Whether a snapshot's chunk is part of a run.
 pub fn is_transfer(chunk: &[u8]) -> bool {
-    chunk.starts_with(MAGIC)
+    chunk.starts_with(MAGIC) || chunk.starts_with(MAGIC_WITH_STATE)
 }
 
 /// Gives the chunks. It waits for the disk.
@@ -29,6 +33,7 @@ pub struct Outgoing {
     whole_bytes: u64,
     has_entries: bool,
     mending: Option<Box<Mending>>,
+    state: Option<Vec<u8>>,
 }
 
 impl Outgoing {
@@ -44,7 +49,12 @@ impl Outgoing {
             stack.runs().iter().map(|run| Box::new(Sequential::new(run, 0)) as Box<dyn Blocks>);
         let merge = Merge::of([Box::new(Unwritten(top)) as _].into_iter().chain(stored), 0);
         let merged = MergedRun::of(merge, footer, &[]);
-        Self { merged, footer, whole_bytes, has_entries: true, mending: None }
+        Self { merged, footer, whole_bytes, has_entries: true, mending: None, state: None }
+    }
+
+    /// Also sends the table's [state](Stack::state), which nodes before cluster version 3 refuse.
+    pub fn with_state(self, state: Vec<u8>) -> Self {
+        Self { state: Some(state), ..self }
     }
 
     /// The same copy at a later `seqno`, without the holes in its `stack`. Their keys come from the
@@ -59,7 +69,8 @@ impl Outgoing {
         let mending = Mending::new(&mut self.merged.merge, stack, holes, excerpt, trusts_memory)?;
         // The lost keys leave no tombstones, so whoever is behind this seqno needs everything.
         let footer = Footer { seqno, purged: seqno, ..self.footer };
-        Some(Self { footer, mending: Some(Box::new(mending)), ..self })
+        // Its state may speak of them too.
+        Some(Self { footer, mending: Some(Box::new(mending)), state: None, ..self })
     }
 
     /// The blocks of an [`Excerpt`]. `None` if they would take more than `max_bytes`.
@@ -74,8 +85,10 @@ impl Outgoing {
     /// Appends a chunk of about this size. Returns whether more follow.
     pub fn next_chunk(&mut self, out: &mut Vec<u8>, bytes: usize) -> Result<bool, BadBlock> {
         let (start, Footer { seqno, purged, key_count, .. }) = (out.len(), self.footer);
-        out.extend_from_slice(MAGIC);
+        let state = self.state.take();
+        out.extend_from_slice(if state.is_some() { MAGIC_WITH_STATE } else { MAGIC });
         [0, seqno, purged, key_count, self.whole_bytes].iter().for_each(|&it| put_varint(out, it));
+        state.inspect(|state| put_bytes(out, state));
         for _ in 0..MAX_ENTRIES_PER_CHUNK {
             match self.merged.writer.take_block() {
                 Some(block) if is_data(&block) => {
@@ -142,6 +155,9 @@ impl Assembler {
     /// Returns whether it was the last.
     pub fn take(&mut self, chunk: &[u8]) -> Result<bool, Malformed> {
         let (([is_last, ..], mut blocks), mut buffer) = (split(chunk)?, Vec::new());
+        if chunk.starts_with(MAGIC_WITH_STATE) {
+            self.writer.set_state(blocks.bytes()?);
+        }
         while !blocks.is_empty() {
             match Block::read(blocks.bytes()?, &mut buffer)? {
                 Block::Data(entries) => entries.try_for_each(|entry| self.push(entry))?,
@@ -182,7 +198,8 @@ impl Assembler {
 }
 
 fn split(chunk: &[u8]) -> Result<([u64; 5], Reader<'_>), Malformed> {
-    let (mut numbers, mut reader) = ([0; 5], Reader(chunk.strip_prefix(MAGIC).ok_or(Malformed)?));
+    let body = is_transfer(chunk).then(|| &chunk[MAGIC.len()..]).ok_or(Malformed)?;
+    let (mut numbers, mut reader) = ([0; 5], Reader(body));
     for number in &mut numbers {
         *number = reader.varint()?;
     }

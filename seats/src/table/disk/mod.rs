@@ -34,11 +34,11 @@ pub struct Disk {
     hints: Hints,
 }
 
-pub enum StoredSize {
-    /// The bytes of its record and rows.
-    Live(usize),
-    Absent,
-    Unread,
+#[derive(Default)]
+pub struct StoredSize {
+    /// `None` if its block is not at hand.
+    pub value_bytes: Option<usize>,
+    pub is_exact: bool,
 }
 
 impl Clone for Disk {
@@ -89,24 +89,18 @@ impl Disk {
         self.stack.runs().iter().find_map(in_run).unwrap_or(0) as usize
     }
 
-    /// What the runs say of a key's size. A bad block does not fail [`Self::reads`], since only a size
-    /// depends on it.
-    pub fn size_of(&self, key: &[u8], may_wait: bool) -> StoredSize {
+    /// What the cached blocks say of a live key's size. It reads none, so a bad one fails nothing.
+    pub fn size_of(&self, key: &[u8]) -> StoredSize {
         let hash = key_hash(key, self.footer.seed);
         for run in self.stack.runs() {
             let Some(at) = run.find(key, None, hash) else { continue };
-            let block = if may_wait { run.read(at).ok() } else { run.cached(at) };
-            let Some(block) = block else { return StoredSize::Unread };
+            let Some(block) = run.cached(at) else { break };
             let Ok(at) = block.search(key, None) else { continue };
-            let raw = RawRecord::from(block.entry(at));
-            let row_bytes = match raw.record().value() {
-                None => break,
-                Some(Value::Collection(_)) => self.rows(key).estimated_bytes(),
-                Some(_) => 0,
-            };
-            return StoredSize::Live(raw.byte_len() + row_bytes);
+            let size = RawRecord::from(block.entry(at)).record().value().and_then(Value::size);
+            let value_bytes = Some(size.unwrap_or_else(|| self.rows(key).estimated_bytes()));
+            return StoredSize { value_bytes, is_exact: size.is_some() };
         }
-        StoredSize::Absent
+        StoredSize::default()
     }
 
     pub fn rows<'a>(&'a self, key: &'a [u8]) -> StoredRows<'a> {

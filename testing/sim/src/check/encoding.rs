@@ -5,7 +5,7 @@ use braidstream_check::logged::{Command, Item, Lifetime, State, Value};
 use braidstream_check::model;
 use braidstream_log::FakeDisk;
 use braidstream_seats::resp::parse_reply;
-use braidstream_seats::table::{Effect, Entry, Scratch, Table, decode_change};
+use braidstream_seats::table::{Effect, Entry, Scratch, Table, Value as Stored, decode_change};
 
 use super::collections::{self, COLLECTION_KEYS};
 
@@ -63,7 +63,7 @@ pub fn granted_holds<'a>(commands: &'a [Command], reply: &[u8]) -> Vec<&'a Comma
 }
 
 fn item_of(entry: Entry) -> Option<Item> {
-    let braidstream_seats::table::Value::String(bytes) = entry.value else { return None };
+    let Stored::String(bytes) = entry.value else { return None };
     Some(Item { value: Value(bytes.into()), expires_at: entry.expires_at })
 }
 
@@ -101,11 +101,38 @@ fn check_keys(table: &Table, expected: &State) -> Result<()> {
     let mut reader = table.begin_stale(0, &mut scratch);
     for (key, item) in KEYS.iter().zip(expected) {
         let entry = item.as_ref().map(|Item { value, expires_at }| Entry {
-            value: braidstream_seats::table::Value::String(&value.0),
+            value: Stored::String(&value.0),
             expires_at: *expires_at,
         });
         let found = reader.get(key.as_bytes());
         ensure!(found == entry, "{key} is {:?}, not {item:?}", found.and_then(item_of));
     }
-    collections::check(table, expected)
+    collections::check(table, expected)?;
+    check_size(table)
+}
+
+/// Unless the table admits to a guess, its size is that of the keys that it has, wherever they are.
+fn check_size(table: &Table) -> Result<()> {
+    let (mut scratch, mut count, mut size) = (Scratch::default(), 0, Some(0));
+    let mut reader = table.begin_stale(0, &mut scratch);
+    for key in KEYS.iter().chain(&COLLECTION_KEYS) {
+        let Some(entry) = reader.get(key.as_bytes()) else { continue };
+        let value_bytes = match entry.value {
+            Stored::String(bytes) => Some(bytes.len()),
+            Stored::Hash(fields) => Some(fields.byte_len()),
+            Stored::Collection(rows) => rows.head.row_bytes.map(|_| {
+                rows.starting_at(&[]).map(|(subkey, value)| subkey.len() + value.len() + 5).sum()
+            }),
+        };
+        count += 1;
+        size = size.zip(value_bytes).map(|(sum, bytes)| sum + key.len() + bytes + 46);
+    }
+    ensure!(table.len() == count, "it counts {} keys, not {count}", table.len());
+    let (counted, is_exact) =
+        (table.data_bytes(), table.has_exact_size() && table.deferred_bytes() == 0);
+    ensure!(
+        size.is_none_or(|it| it == counted || !is_exact),
+        "it counts {counted} bytes, not {size:?}"
+    );
+    Ok(())
 }

@@ -1,0 +1,83 @@
+//! What a table has beside its keys. [Notes](super::notes) change it, and runs and snapshots carry it,
+//! with the size of the data, as the table's *state*: a series of fields, each a kind and bytes.
+//!
+//! A copy may lose its state, but only whole. Each field's default must therefore be safe.
+
+use braidstream_replication::codec::Reader;
+use braidstream_replication::{Malformed, Seqno};
+
+use crate::table::items::Tally;
+use crate::table::notes::{MAX_SIZE_BYTES, put_numbers};
+use crate::table::{Note, Swept, notes};
+
+const SIZE: u8 = 1;
+const SWEPT: u8 = 2;
+
+/// As of the last change that was applied or deferred.
+#[derive(Clone, Default)]
+pub struct Metadata {
+    /// Of that change, if it had notes.
+    seqno: Seqno,
+    pub swept: Swept,
+}
+
+/// The live keys' number and [size](super::size).
+#[derive(Clone, Copy, Default)]
+pub struct RecordedSize {
+    pub total: Tally,
+    pub is_guess: bool,
+}
+
+impl Metadata {
+    /// Takes a committed change's notes. A deferred change comes again when it is applied, and is
+    /// then skipped.
+    #[inline]
+    pub(super) fn follow(&mut self, seqno: Seqno, change: &[u8]) {
+        let mut notes = notes(change).peekable();
+        if notes.peek().is_some() && seqno > self.seqno {
+            self.seqno = seqno;
+            notes.for_each(|note| self.apply(note));
+        }
+    }
+
+    fn apply(&mut self, note: Note) {
+        match note {
+            Note::Swept(swept) => self.swept = swept,
+            Note::Session(_) => {}
+        }
+    }
+
+    /// The state. It goes in one chunk, so it must stay under 4 MiB.
+    pub(super) fn encode(&self, RecordedSize { total, is_guess }: RecordedSize) -> Vec<u8> {
+        let mut out = Vec::new();
+        put_numbers(&mut out, SIZE, &[total.count as u64, total.bytes as u64, is_guess.into()]);
+        put_numbers(&mut out, SWEPT, &[self.swept.seqno, self.swept.before]);
+        out
+    }
+
+    pub(super) fn decode(state: &[u8]) -> Result<(Self, RecordedSize), Malformed> {
+        let (mut metadata, mut size, mut fields) = (Self::default(), None, Reader(state));
+        while !fields.is_empty() {
+            let (kind, mut field) = (fields.byte()?, Reader(fields.bytes()?));
+            match kind {
+                SIZE => size = Some(RecordedSize::read(&mut field)?),
+                SWEPT => metadata.swept = Swept { seqno: field.varint()?, before: field.varint()? },
+                _ => return Err(Malformed),
+            }
+            field.finish()?;
+        }
+        Ok((metadata, size.ok_or(Malformed)?))
+    }
+}
+
+impl RecordedSize {
+    fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        let (count, bytes, is_guess) = (reader.varint()?, reader.varint()?, reader.varint()? != 0);
+        let total = Tally { count: count as usize, bytes: bytes as usize };
+        if count.max(bytes) < MAX_SIZE_BYTES {
+            Ok(Self { total, is_guess })
+        } else {
+            Err(Malformed)
+        }
+    }
+}
