@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+/// From this version on, streams that are behind wait in a queue.
+pub(crate) const QUEUED_OFFERS_VERSION: u32 = 3;
+
 /// The [cluster version](braidstream_cluster::Map::cluster_version) in a node's latest map. Clones
 /// follow the original. The default is 0.
 #[derive(Clone, Debug, Default)]

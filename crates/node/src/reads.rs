@@ -271,10 +271,7 @@ impl Read {
                 _ => frozen.release(),
             },
             What::Release(frozen) => frozen.release(),
-            What::Spool(queue, spools) => {
-                queue.work(&spools);
-                has_chunk = true;
-            }
+            What::Spool(queue, spools) => has_chunk = queue.work(&spools),
         }
         let next = next.map(|what| Self { what, ..self });
         ReadDone { partition: self.partition, has_chunk, next }

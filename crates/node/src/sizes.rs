@@ -1,4 +1,4 @@
-//! What each of a node's tables takes, or will once the snapshot that it awaits is in (rule D2).
+//! What each of a node's tables takes, or will once it has caught up (rule D2).
 
 use braidstream_replication::PartitionId;
 
@@ -19,14 +19,17 @@ pub(crate) struct Sizes {
     max_arriving_bytes: u64,
     tables: Vec<Size>,
     total: u64,
-    /// The sum of the snapshots that are awaited.
+    /// The sums of the sizes that catch-ups will end with, and of the snapshots that they bring.
     pub reserved: u64,
+    pub arriving: u64,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Size {
     present: u64,
     reserved: u64,
+    /// At most half the room, so that a snapshot which never ends does not keep out the rest.
+    arriving: u64,
 }
 
 impl Size {
@@ -41,7 +44,15 @@ impl Sizes {
         let tables = vec![Size::default(); partitions];
         let max_arriving_bytes =
             MIN_ARRIVING_BYTES.max(settings.memory_limit_bytes / LIMIT_PER_ARRIVING);
-        Self { capacity, backlog_bytes, max_arriving_bytes, tables, total: 0, reserved: 0 }
+        Self {
+            capacity,
+            backlog_bytes,
+            max_arriving_bytes,
+            tables,
+            total: 0,
+            reserved: 0,
+            arriving: 0,
+        }
     }
 
     pub fn present(&self, partition: PartitionId) -> u64 {
@@ -53,13 +64,10 @@ impl Sizes {
     }
 
     /// Whether the other tables' snapshots leave no room for this one, since no checkpoint can free
-    /// what half a snapshot takes. Each counts as at most half the room, so that one which never
-    /// ends does not keep out the rest.
+    /// what half a snapshot takes.
     pub fn is_crowded_out(&self, partition: PartitionId, bytes: u64) -> bool {
-        let counted = |bytes: u64| bytes.min(self.max_arriving_bytes / 2);
-        let all: u64 = self.tables.iter().map(|it| counted(it.reserved)).sum();
-        let others = all - counted(self.tables[usize::from(partition)].reserved);
-        others + counted(bytes) > self.max_arriving_bytes
+        let others = self.arriving - self.tables[usize::from(partition)].arriving;
+        others + bytes.min(self.max_arriving_bytes / 2) > self.max_arriving_bytes
     }
 
     pub fn set_present(&mut self, partition: PartitionId, bytes: u64) {
@@ -77,20 +85,36 @@ impl Sizes {
         let fits = growth <= held / SIZE_PER_DIFFERENCE || self.total + growth <= limit;
         if fits || is_forced {
             self.change(partition, |size| size.reserved = bytes);
+            self.expect(partition, bytes);
         }
         fits || is_forced
     }
 
+    /// Says how large the table's snapshot is, which may be far less than the table.
+    pub fn expect(&mut self, partition: PartitionId, bytes: u64) {
+        let counted = bytes.min(self.max_arriving_bytes / 2);
+        self.change(partition, |size| size.arriving = counted);
+    }
+
+    /// The size that was expected is only the producer's guess.
+    pub fn note_arrived(&mut self, partition: PartitionId, bytes: u64) {
+        if self.awaits_snapshot(partition) {
+            self.expect(partition, bytes.max(self.tables[usize::from(partition)].arriving));
+        }
+    }
+
     /// The reservation stands for the table until its shard next tells its size.
     pub fn note_installed(&mut self, partition: PartitionId) {
-        self.change(partition, |size| *size = Size { present: size.bytes(), reserved: 0 });
+        self.change(partition, |size| *size = Size { present: size.bytes(), ..Size::default() });
     }
 
     fn change(&mut self, partition: PartitionId, change: impl FnOnce(&mut Size)) {
         let size = &mut self.tables[usize::from(partition)];
         self.total -= size.bytes();
         self.reserved -= size.reserved;
+        self.arriving -= size.arriving;
         change(size);
+        self.arriving += size.arriving;
         self.reserved += size.reserved;
         self.total += size.bytes();
     }
@@ -113,6 +137,22 @@ mod tests {
         (1..10).for_each(|it| sizes.note_installed(it));
         sizes.reserve(0, 1 << 40, true);
         assert!(!sizes.is_crowded_out(1, 1 << 40), "one alone keeps out no other");
+    }
+
+    #[test]
+    fn a_partial_snapshot_counts_as_what_was_expected_or_has_come() {
+        let settings = Settings { memory_limit_bytes: 400 << 20, ..Settings::default() };
+        let mut sizes = Sizes::new(128, &settings);
+        for partition in 0..100 {
+            assert!(!sizes.is_crowded_out(partition, 1 << 20));
+            sizes.reserve(partition, 1 << 30, true);
+            sizes.expect(partition, 1 << 20);
+        }
+        assert!(sizes.is_crowded_out(100, 1 << 20));
+        (1..10).for_each(|it| sizes.note_installed(it));
+        assert!(!sizes.is_crowded_out(100, 1 << 20));
+        sizes.note_arrived(0, 10 << 20);
+        assert!(sizes.is_crowded_out(100, 1 << 20));
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use crate::credit::ReceiveWindow;
 use crate::log::Log;
 use crate::outbound::Outbound;
+use crate::overflow::Missed;
 use crate::prefetch::{prefetch, prefetch_all, prefetch_before};
 use crate::replicator::{Mending, RebuildBackOff};
 use crate::sending::Interrupted;
@@ -49,6 +50,7 @@ pub(crate) struct Copy<S: State> {
     pub arrived: Option<(Resume, Millis)>,
     /// The snapshots that it was sending when their streams ended.
     pub interrupted: Vec<Interrupted<S>>,
+    pub missed: Missed,
     pub rebuild_back_off: RebuildBackOff,
     /// The last epoch whose active lacked records that this copy has committed.
     pub diverged_in: Option<Epoch>,
@@ -85,6 +87,8 @@ pub(crate) struct Inbound {
     pub deferred: VecDeque<Deferred>,
     pub deferred_bytes: u64,
     pub snapshots_started: u64,
+    /// Room is set aside for the records up to here.
+    pub reserved_until: Option<Seqno>,
     pub opened_at: Millis,
     pub heard_at: Millis,
 }
@@ -109,7 +113,7 @@ pub(crate) struct Active<S: State> {
     pub is_unconfirmed: bool,
     pub journaled: Seqno,
     pub synced: Seqno,
-    /// A copy that counts, or an observer, has no stream. It is expected back, so its records
+    /// A copy or an observer has no stream. It is expected back, so its records
     /// stay in memory.
     pub misses_a_stream: bool,
     /// When a handover's pause ends by itself.
@@ -196,15 +200,17 @@ impl<S: State> Copy<S> {
         self.stored.promised > 0 || self.stored.needs_repair() || self.stored.log.last() > 0
     }
 
-    /// Whether this is the active, on `own_node`, and a copy that counts has no stream from it.
-    /// A failed active misses the excluded copies too, since it could give them no snapshot.
+    /// Whether this is the active, on `own_node`, and another copy has no stream from it.
     pub fn misses_a_copy(&self, own_node: NodeId) -> bool {
-        let is_awaited = |node| self.stored.state_failed || self.assignment.counts(node);
         self.active().is_some_and(|active| {
-            self.assignment.holders().into_iter().any(|node| {
-                node != own_node && is_awaited(node) && active.stream_to(node).is_none()
-            })
+            let is_missing = |node| node != own_node && active.stream_to(node).is_none();
+            self.assignment.holders().into_iter().any(is_missing)
         })
+    }
+
+    /// Whether it keeps records for a copy that has no stream. One that is idle may be elected next.
+    pub fn keeps_missed(&self, own_node: NodeId) -> bool {
+        matches!(self.role, Role::Idle) || self.misses_a_copy(own_node)
     }
 
     /// Whether the stream goes to one of the copies, and too few of them follow the log of this
@@ -225,8 +231,7 @@ impl<S: State> Copy<S> {
         let Some(active) = self.active() else { return false };
         let base = self.stored.log.tail.base();
         let follows = |node| {
-            node == own_node
-                || active.stream_to(node).is_some_and(|it| !it.has_lost_its_place(base))
+            node == own_node || active.stream_to(node).is_some_and(|it| !it.is_far_behind(base))
         };
         let Assignment { copies, next_copies, .. } = &self.assignment;
         let mut voters = copies.iter().chain(next_copies).filter_map(|&it| active.stream_to(it));

@@ -41,6 +41,12 @@ pub(crate) struct Link {
     pub oversized: VecDeque<QueuedStream>,
     /// Since when `bulk` has waited for nothing but the line.
     pub backlogged_since: Option<Millis>,
+    /// Streams that are behind and wait for their offers, and those that have had theirs.
+    pub unoffered: VecDeque<QueuedStream>,
+    pub offered: Vec<QueuedStream>,
+    pub peer_queues_offers: bool,
+    /// Bulk streams whose missed records wait for the catch-up window.
+    pub paced: Vec<QueuedStream>,
     /// Streams that need a snapshot, served one after another.
     pub catching_up: VecDeque<QueuedStream>,
     /// Streams that owe a commit notice, to be sent at `notices_due`.
@@ -60,7 +66,7 @@ pub(crate) struct Link {
     /// The size of the peer's window, and how much of `send` it has synced or dropped.
     peer_window: u64,
     peer_freed: u64,
-    /// Snapshot messages that the peer has not freed: where each ends in `send`, and its size.
+    /// Catch-up messages that the peer has not freed: where each ends in `send`, and its size.
     catch_up_in_flight: VecDeque<(u64, u64)>,
     pub receive: ReceiveWindow,
     /// The credit limit that the peer was last told.
@@ -116,6 +122,10 @@ impl Link {
             bulk: VecDeque::new(),
             oversized: VecDeque::new(),
             backlogged_since: None,
+            unoffered: VecDeque::new(),
+            offered: Vec::new(),
+            peer_queues_offers: false,
+            paced: Vec::new(),
             catching_up: VecDeque::new(),
             notices: Vec::new(),
             notices_due: 0,
@@ -277,6 +287,20 @@ impl Link {
         self.catch_up_in_flight.push_back((self.send.sent, bytes));
     }
 
+    /// Missed records go among the bulk, and share the snapshots' window.
+    pub fn charge_paced(&mut self, bytes: u64) {
+        self.charge_bulk(bytes);
+        self.catch_up_in_flight.push_back((self.send.sent, bytes));
+    }
+
+    pub fn resume_paced(&mut self) {
+        self.bulk.extend(self.paced.drain(..));
+    }
+
+    pub fn has_streams_behind(&self) -> bool {
+        self.unoffered.len() + self.offered.len() + self.paced.len() + self.catching_up.len() > 0
+    }
+
     pub fn capacity_bytes(&self) -> usize {
         let fragmented = self.fragmented_changes.iter().chain(&self.fragmented_snapshot);
         let outgoing: usize = fragmented.map(|part| part.bytes.capacity()).sum();
@@ -289,5 +313,6 @@ impl Link {
         self.peer_freed = self.peer_freed.max(limit.saturating_sub(self.peer_window));
         let freed = self.peer_freed;
         while self.catch_up_in_flight.pop_front_if(|&mut (end, _)| end <= freed).is_some() {}
+        self.resume_paced();
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::credit::SendWindow;
 use crate::link::Link;
 use crate::log::Log;
-use crate::overflow::Overflow;
+use crate::overflow::{Missed, Overflow};
 use crate::prefetch::prefetch_before;
 use crate::record::for_observer;
 use crate::sending::SendingSnapshot;
@@ -18,9 +18,26 @@ use crate::{
 
 /// Samples kept of a lagging stream. Past this they are thinned out.
 const MAX_LAG_SAMPLES: usize = 32;
-/// A stream that needs less than this fraction of the retained records gets another snapshot in
-/// place of a file, so there are few files.
-const RETAINED_PER_OVERFLOW: usize = 8;
+/// A partial snapshot is taken to be this many times the records that it stands for. It repeats a
+/// value that several keys share, and has whole keys.
+const SNAPSHOT_BYTES_PER_RECORD_BYTE: u64 = 3;
+
+/// How far a stream has got in its link's [queue](crate::replicator) of those that are behind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CatchUp {
+    None,
+    Queued,
+    Offered {
+        is_snapshot: bool,
+        is_needed: bool,
+    },
+    /// Its consumer has taken the offer of a snapshot.
+    Snapshot,
+    /// It is sent what it missed, or what followed its snapshot, until it is in step.
+    Records {
+        is_needed: bool,
+    },
+}
 
 /// How far a consumer whose state has failed, or is unknown, is from its whole snapshot.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,10 +62,11 @@ pub(crate) struct Outbound<T> {
     /// The commit point that the consumer has, or will have once it has read what was sent.
     pub told_commit: Seqno,
     pub window: SendWindow,
-    /// It is in its link's `live` or `catching_up` queue.
+    /// It is in one of its link's queues, or its offer is unanswered.
     pub is_queued: bool,
     pub is_notice_queued: bool,
     pub is_in_step: bool,
+    pub catch_up: CatchUp,
     rebuild: Option<Rebuild>,
     /// A snapshot has begun since it was last in step.
     has_had_snapshot: bool,
@@ -62,6 +80,8 @@ pub(crate) struct Outbound<T> {
     overflow: Option<Box<Overflow>>,
     /// From when the partition's writes have outrun a snapshot, until it is in step.
     throttle: Option<Box<Throttle>>,
+    /// About how large the snapshot is that it has offered, until that is sent.
+    pub snapshot_bytes: u64,
     /// Commit points that the consumer has not reached, and when each was seen.
     lag_samples: VecDeque<(Seqno, Millis)>,
 }
@@ -84,6 +104,8 @@ impl<T: Snapshot> Outbound<T> {
             unacknowledged: None,
             snapshots_started: 0,
             overflow: None,
+            catch_up: CatchUp::None,
+            snapshot_bytes: 0,
             rebuild: None,
             has_had_snapshot: false,
             throttle: None,
@@ -100,6 +122,37 @@ impl<T: Snapshot> Outbound<T> {
     /// needs a snapshot for a rebuild.
     pub fn has_lost_its_place(&self, base: Seqno) -> bool {
         (self.sent < base && !self.is_replaying()) || self.rebuild == Some(Rebuild::Due)
+    }
+
+    /// Whether it cannot confirm a new record until it has caught up.
+    pub fn is_far_behind(&self, base: Seqno) -> bool {
+        !self.may_send_records(base) || self.is_replaying()
+    }
+
+    /// If not, it needs a snapshot, or its consumer's leave to send what that has missed.
+    #[inline]
+    pub fn may_send_records(&self, base: Seqno) -> bool {
+        !self.has_lost_its_place(base)
+            && match self.catch_up {
+                CatchUp::None => !self.is_replaying(),
+                CatchUp::Queued | CatchUp::Offered { .. } => false,
+                CatchUp::Snapshot | CatchUp::Records { .. } => true,
+            }
+    }
+
+    /// Whether its records share the catch-up window, so that they do not crowd out others on the
+    /// consumer's disk.
+    pub fn is_paced(&self) -> bool {
+        self.catch_up == CatchUp::Records { is_needed: false }
+    }
+
+    /// About how large its next snapshot is, if the whole state takes `state_bytes`.
+    pub fn guess_snapshot<S: State>(&self, log: &Log<S>, state_bytes: u64) -> u64 {
+        let is_partial = self.told_commit > 0 && self.rebuild.is_none();
+        let mean = log.tail.mean_record_bytes().filter(|_| is_partial);
+        let missed = log.commit().saturating_sub(self.told_commit);
+        let guess = mean.map(|it| missed.saturating_mul(it * SNAPSHOT_BYTES_PER_RECORD_BYTE));
+        guess.unwrap_or(state_bytes).min(state_bytes).max(1)
     }
 
     pub fn want_whole_snapshot(&mut self) {
@@ -128,8 +181,27 @@ impl<T: Snapshot> Outbound<T> {
         true
     }
 
+    /// Takes it out of step if the records that it needs next have left memory. Returns whether that
+    /// is news.
+    pub fn fall_behind<S: State>(&mut self, log: &Log<S>) -> bool {
+        if self.has_lost_its_place(log.tail.base()) {
+            return self.fall_out_of_step();
+        }
+        self.is_replaying() && {
+            self.step_target = log.last();
+            std::mem::take(&mut self.is_in_step)
+        }
+    }
+
+    pub fn note_in_step(&mut self) {
+        self.is_in_step = true;
+        if let CatchUp::Records { .. } = self.catch_up {
+            self.catch_up = CatchUp::None;
+        }
+    }
+
     /// Notes that only a snapshot can put it in step again. Returns whether it was in step.
-    pub fn fall_out_of_step(&mut self) -> bool {
+    fn fall_out_of_step(&mut self) -> bool {
         self.step_target = Seqno::MAX;
         std::mem::take(&mut self.is_in_step)
     }
@@ -155,39 +227,50 @@ impl<T: Snapshot> Outbound<T> {
     #[inline]
     fn overflow(&self) -> Option<&Overflow> {
         self.overflow.as_deref().filter(|overflow| {
-            overflow.after == self.position() && (self.sending.is_some() || self.rebuild.is_none())
+            overflow.after <= self.position() && (self.sending.is_some() || self.rebuild.is_none())
         })
     }
 
     /// Whether it is being sent records from the disk, and so needs no snapshot.
     #[inline]
     pub fn is_replaying(&self) -> bool {
-        self.sending.is_none() && self.overflow().is_some()
+        self.overflow().is_some_and(|it| it.last() > self.sent) && self.sending.is_none()
     }
 
-    /// The log's committed records are about to leave memory. If this is a copy that has had its
-    /// snapshot, those that it needs go to the disk.
-    pub fn overflow_from<S: State>(&mut self, log: &Log<S>, settings: &Settings) {
-        let is_catching_up = self.has_had_snapshot && self.peer < FIRST_OBSERVER_ID;
-        if !is_catching_up || self.needs_after(log.tail.base()).is_none() {
-            return;
+    /// Takes the records that were kept on disk while its consumer was away, if it can use them.
+    pub fn take_missed(&mut self, missed: &mut Missed) {
+        if self.sending.is_some() || self.rebuild.is_none() {
+            self.overflow = missed.take_after(self.position());
         }
-        if self.overflow().is_none() {
-            let needed_bytes = log.retained_bytes_after(self.position());
-            let is_worth_a_file = needed_bytes > settings.retained_bytes / RETAINED_PER_OVERFLOW;
-            let queue = is_worth_a_file.then(|| log.state.disk_queue()).flatten();
-            self.overflow = queue.map(|queue| Box::new(Overflow::new(queue, self.position())));
-        }
+    }
+
+    /// For the next stream, when this one has ended.
+    pub fn take_overflow(&mut self) -> Option<Box<Overflow>> {
+        let is_of_use = self.overflow().is_some();
+        self.overflow.take().filter(|_| is_of_use)
+    }
+
+    /// The log's committed records are about to leave memory. Those that a copy needs go to the disk.
+    /// After a snapshot they do so whatever their size, since another would leave it behind again.
+    pub fn overflow_from<S: State>(&mut self, log: &Log<S>, link: &Link, settings: &Settings) {
+        let base = log.tail.base();
+        let can_replay = (self.has_had_snapshot || link.peer_queues_offers) && !link.is_observer();
+        let needed = self.needs_after(base).filter(|&after| can_replay && after < log.commit());
+        let Some(after) = needed else { return };
+        let overflow =
+            self.take_overflow().or_else(|| Overflow::after(&log.state, after.max(base)));
+        self.overflow = overflow.filter(|it| self.has_had_snapshot || it.is_worth_extending(log));
         self.overflow.iter_mut().for_each(|overflow| overflow.extend(log, settings.batch_bytes));
     }
 
-    /// Gives up records on disk that cannot be read, or that the consumer does not take. Returns
-    /// whether it has, so that the stream needs a turn.
+    /// Gives up records on disk that cannot be read, or that the consumer has or does not take.
+    /// Returns whether it has, so that the stream needs a turn.
     pub fn review_overflow(&mut self, settings: &Settings, now: Millis) -> bool {
-        let (is_of_use, is_replaying) = (self.overflow().is_some(), self.is_replaying());
+        let is_of_use = self.overflow().is_some_and(|it| it.last() > self.acked);
+        let has_turn = self.is_replaying() && matches!(self.catch_up, CatchUp::Records { .. });
         let given_up = self.overflow.take_if(|it| {
             let is_stalled =
-                is_replaying && now - *it.idle_since.get_or_insert(now) > settings.stall_limit;
+                has_turn && now - *it.idle_since.get_or_insert(now) > settings.stall_limit;
             !is_of_use || is_stalled || it.has_failed()
         });
         given_up.is_some()
@@ -245,7 +328,7 @@ impl<T: Snapshot> Outbound<T> {
         batch_bytes: usize,
     ) -> Option<usize> {
         match (self.is_replaying(), &mut self.overflow) {
-            (true, Some(overflow)) => overflow.next_bytes(),
+            (true, Some(overflow)) => overflow.next_bytes(self.sent),
             _ => Some(log.tail.range(self.sent, log.tail.batch_end(self.sent, batch_bytes)).len()),
         }
     }
@@ -289,6 +372,7 @@ impl<T: Snapshot> Outbound<T> {
             if let Some(throttle) = &mut self.throttle {
                 throttle.note_snapshot(totals);
             }
+            self.overflow = None;
             let since = if self.rebuild.is_some() { 0 } else { self.told_commit };
             let snapshot = match self.peer < FIRST_OBSERVER_ID {
                 true => log.state.snapshot_for_copy(since),
@@ -319,7 +403,10 @@ impl<T: Snapshot> Outbound<T> {
             Some(Data::SnapshotStart { .. }) => self.snapshots_started += 1,
             Some(Data::SnapshotEnd) => {
                 let to = sending.to;
-                self.rebuild = None;
+                (self.rebuild, self.snapshot_bytes) = (None, 0);
+                if self.peer < FIRST_OBSERVER_ID {
+                    self.catch_up = CatchUp::Records { is_needed: false };
+                }
                 (self.sent, self.told_commit, self.step_target) = (to, to, log.last());
                 self.unacknowledged = self.sending.take().filter(|_| self.peer < FIRST_OBSERVER_ID);
             }

@@ -1,12 +1,15 @@
-//! Committed records that memory has no room for, kept on disk for a copy that is catching up.
+//! Committed records that memory has no room for, kept on disk for a copy that is behind or away.
 //!
-//! Without them, a partition that logs more during a snapshot than memory keeps would need one
-//! snapshot after another, and its writes would have to be slowed (rule D1).
+//! Sending them costs the active far less than a snapshot of what they changed, and the copy takes
+//! them like any other records (rule S10). They also let a snapshot be the last, however much its
+//! partition logs meanwhile (rule D1).
 
 use std::collections::VecDeque;
 
+use crate::codec::Reader;
 use crate::log::Log;
-use crate::{Millis, Seqno, State};
+use crate::record::Record;
+use crate::{Millis, Seqno, Settings, State};
 
 /// Byte strings that leave in the order that they came in. No call may wait for the disk.
 pub trait DiskQueue: Send {
@@ -32,21 +35,33 @@ pub(crate) struct Overflow {
     bytes: usize,
     /// The least that it has held since its first batch was taken.
     least_bytes: Option<usize>,
-    /// The first sweep since a batch was last taken, or since the snapshot ended.
+    /// The first sweep at which its stream could have taken a batch, since it last did.
     pub idle_since: Option<Millis>,
 }
 
+/// Where an active has the records that a copy without a stream is missing.
+#[derive(Default)]
+pub(crate) enum Missed {
+    #[default]
+    InMemory,
+    /// Those that follow are in memory.
+    OnDisk(Box<Overflow>),
+    /// The copy will need a snapshot, so no more are kept for it.
+    GivenUp,
+}
+
 impl Overflow {
-    pub fn new(queue: Box<dyn DiskQueue>, after: Seqno) -> Self {
-        Self {
-            queue,
+    /// An empty one, if the state has a disk.
+    pub fn after(state: &impl State, after: Seqno) -> Option<Box<Self>> {
+        Some(Box::new(Self {
+            queue: state.disk_queue()?,
             after,
             batches: VecDeque::new(),
             next: None,
             bytes: 0,
             least_bytes: None,
             idle_since: None,
-        }
+        }))
     }
 
     pub fn last(&self) -> Seqno {
@@ -66,6 +81,13 @@ impl Overflow {
         self.least_bytes.map_or(0, |least| self.bytes - least)
     }
 
+    /// Whether the log's records follow its own, and all together take less than the state does.
+    /// Past that a snapshot is cheaper, as when a few keys are overwritten again and again.
+    pub fn is_worth_extending<S: State>(&self, log: &Log<S>) -> bool {
+        let bytes = self.bytes + log.retained_bytes_after(self.last());
+        self.last() >= log.tail.base() && bytes as u64 <= log.state.memory_bytes()
+    }
+
     /// Takes the log's committed records that follow its own. They must be in memory.
     pub fn extend<S: State>(&mut self, log: &Log<S>, batch_bytes: usize) {
         while self.last() < log.commit() {
@@ -77,10 +99,24 @@ impl Overflow {
         }
     }
 
-    /// The size of the next batch, if that has been read.
-    pub fn next_bytes(&mut self) -> Option<usize> {
-        self.next = self.next.take().or_else(|| self.queue.pop());
-        self.next.as_ref().map(Vec::len)
+    /// The size of the batch that follows `sent`, if that has been read. It drops what comes before.
+    pub fn next_bytes(&mut self, sent: Seqno) -> Option<usize> {
+        loop {
+            self.next = self.next.take().or_else(|| self.queue.pop());
+            let (records, &(last, _)) = self.next.as_mut().zip(self.batches.front())?;
+            if last > sent {
+                let mut unsent = Reader(records);
+                for _ in self.after..sent {
+                    Record::read(&mut unsent).expect("the log has encoded it");
+                }
+                let skipped = records.len() - unsent.0.len();
+                records.drain(..skipped);
+                (self.after, self.bytes) = (sent, self.bytes - skipped);
+                self.least_bytes = self.least_bytes.map(|least| least.min(self.bytes));
+                return Some(records.len());
+            }
+            self.pop();
+        }
     }
 
     /// That batch, with its commit point.
@@ -90,5 +126,57 @@ impl Overflow {
         (self.after, self.idle_since, self.bytes) = (last, None, self.bytes - records.len());
         self.least_bytes = Some(self.bytes.min(self.least_bytes.unwrap_or(usize::MAX)));
         (records, commit)
+    }
+}
+
+impl Missed {
+    /// The seqno after which it wants records kept in memory.
+    pub fn needs_after(&self) -> Seqno {
+        match self {
+            Self::InMemory => 0,
+            Self::OnDisk(overflow) => overflow.last(),
+            Self::GivenUp => Seqno::MAX,
+        }
+    }
+
+    /// The log's committed records are about to leave memory.
+    pub fn overflow_from<S: State>(&mut self, log: &Log<S>, settings: &Settings) {
+        let overflow = match std::mem::replace(self, Self::GivenUp) {
+            Self::InMemory => Overflow::after(&log.state, log.tail.base()),
+            Self::OnDisk(overflow) => Some(overflow),
+            Self::GivenUp => None,
+        };
+        if let Some(mut overflow) = overflow.filter(|it| it.is_worth_extending(log)) {
+            overflow.extend(log, settings.batch_bytes);
+            *self = Self::OnDisk(overflow);
+        }
+    }
+
+    /// Frees the disk of records that cannot all be read.
+    pub fn review(&mut self) {
+        if matches!(self, Self::OnDisk(overflow) if overflow.has_failed()) {
+            *self = Self::GivenUp;
+        }
+    }
+
+    /// A copy's stream has ended. If another copy was away before, that one's records stay.
+    pub fn note_departure(&mut self, overflow: Option<Box<Overflow>>) {
+        if !matches!(self, Self::OnDisk(_)) {
+            *self = overflow.map_or(Self::InMemory, Self::OnDisk);
+        }
+    }
+
+    /// Gives a copy that has returned the records on disk, if the next that it needs is among them.
+    pub fn take_after(&mut self, position: Seqno) -> Option<Box<Overflow>> {
+        match std::mem::take(self) {
+            Self::OnDisk(mut it) if (it.after..it.last()).contains(&position) => {
+                (it.least_bytes, it.idle_since) = (None, None);
+                Some(it)
+            }
+            other => {
+                *self = other;
+                None
+            }
+        }
     }
 }

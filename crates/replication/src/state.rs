@@ -51,7 +51,7 @@ pub trait State: Default + Send + 'static {
         self.snapshot(since)
     }
 
-    /// Where committed records can wait for a copy that is catching up, once memory is full.
+    /// Where committed records can wait for a copy that is behind or away, once memory is full.
     fn disk_queue(&self) -> Option<Box<dyn DiskQueue>> {
         None
     }
@@ -104,16 +104,19 @@ pub trait State: Default + Send + 'static {
         0
     }
 
-    /// Whether a snapshot of this size should wait until others are in. It is offered again soon.
+    /// Whether a snapshot of this size should wait until others are in. It is asked again soon.
     fn postpones_snapshot(&self, _bytes: u64) -> bool {
         false
     }
 
-    /// Sets aside the memory for it to grow to this size by a snapshot, in place of what it had set
+    /// Sets aside the memory for it to grow to this size by a catch-up, in place of what it had set
     /// aside. Returns whether it did, which it must if `is_forced`. If not, the copy stays behind.
     fn reserve(&mut self, _bytes: u64, _is_forced: bool) -> bool {
         true
     }
+
+    /// Follows [`reserve`](Self::reserve): the chunks that are coming take only about this much.
+    fn expect_chunks(&mut self, _bytes: u64) {}
 
     /// A snapshot for a checkpoint at `seqno`. Of a durable state's image nothing is read: it need
     /// only become [ready](Snapshot::is_ready) once the state is synced up to there.

@@ -8,6 +8,8 @@ use crate::record::Record;
 
 /// Most records are shorter, so this much is prefetched for one.
 pub(crate) const USUAL_RECORD_BYTES: usize = 320;
+/// The first record of an epoch is a branch, which says nothing of the others.
+const RECORDS_FOR_A_MEAN: u64 = 8;
 /// A buffer up to this size is kept for reuse, however little it holds.
 const KEPT_CAPACITY: usize = 8 << 10;
 /// One over this size goes as soon as it is empty. Large changes in turn to many partitions would
@@ -24,13 +26,14 @@ pub(crate) struct Tail {
     ends: VecDeque<usize>,
     /// The seqno before the first record.
     base: Seqno,
-    /// The size of all the records that were ever pushed.
+    /// The size of all the records that were ever pushed, and the seqno before them.
     pub pushed_bytes: u64,
+    first_base: Seqno,
 }
 
 impl Tail {
     pub fn after(base: Seqno) -> Self {
-        Self { base, ..Self::default() }
+        Self { base, first_base: base, ..Self::default() }
     }
 
     pub fn base(&self) -> Seqno {
@@ -45,6 +48,12 @@ impl Tail {
     #[inline]
     pub fn has_more_after(&self, seqno: Seqno, bytes: usize) -> bool {
         self.bytes.len() - self.start > bytes && self.bytes.len() - self.end_of(seqno) > bytes
+    }
+
+    /// `None` until a few records have been pushed.
+    pub fn mean_record_bytes(&self) -> Option<u64> {
+        let count = self.last().saturating_sub(self.first_base);
+        (count >= RECORDS_FOR_A_MEAN).then(|| self.pushed_bytes / count)
     }
 
     pub fn capacity_bytes(&self) -> usize {

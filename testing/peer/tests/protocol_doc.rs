@@ -123,7 +123,8 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| LinkMessage::Reading.put(out)),
         frame(|out| {
             let (partition, stream, bytes, is_needed) = (PARTITION, 3, 1_000_000, false);
-            LinkMessage::Offer(Offer { partition, stream, bytes, is_needed }).put(out);
+            LinkMessage::Offer(Offer { partition, stream, bytes, is_needed, transfer: None })
+                .put(out);
         }),
         frame(|out| {
             LinkMessage::Heard(LogMark { incarnation: 7, position: 300 }).put(out);

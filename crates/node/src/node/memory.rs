@@ -32,7 +32,7 @@ impl<T: Table> Node<T> {
     fn exchange_with_store(&mut self, stats: &Stats) {
         let usage = self.usage();
         let Some(store) = &mut self.store else { return };
-        self.outbox.lock().disk_room = store.disk_room();
+        self.outbox.lock().queue_files.set_disk_room(store.disk_room());
         if store.has_fallbacks() && self.replicator.are_all_proven() {
             store.release_fallbacks();
         }
@@ -51,7 +51,7 @@ impl<T: Table> Node<T> {
         store.set_unwritten_bytes(usage.unwritten_bytes);
         store.set_memory_short(self.memory.wants_checkpoint(usage, stats));
         store.set_memory_debt(self.memory.debt(usage, stats));
-        let arriving_bytes = self.outbox.lock().sizes.reserved;
+        let arriving_bytes = self.outbox.lock().sizes.arriving;
         self.memory
             .new_cache_bytes(usage, arriving_bytes)
             .inspect(|&bytes| store.set_cache_bytes(bytes));

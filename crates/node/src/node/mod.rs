@@ -16,7 +16,7 @@ use braidstream_replication::{
     NodeId, PartitionId, Replicator, StoredCopy,
 };
 
-use crate::cluster_version::ClusterVersion;
+use crate::cluster_version::{ClusterVersion, QUEUED_OFFERS_VERSION};
 use crate::gates::{Gates, Review};
 use crate::isolation::{Doubts, Isolation};
 use crate::load_meter::LoadMeter;
@@ -323,6 +323,9 @@ impl<T: Table> Node<T> {
     fn handle_map(&mut self, map: &Map) {
         let older = std::mem::replace(&mut self.map, map.clone());
         self.cluster_version.set(map.cluster_version());
+        if map.cluster_version() >= QUEUED_OFFERS_VERSION {
+            self.replicator.queue_offers();
+        }
         self.time.handle_map(map);
         self.outgrown = map.outgrown();
         self.replicator.set_lineage(map.lineage().map_or(0, |lineage| lineage.id.0));

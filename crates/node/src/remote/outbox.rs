@@ -7,6 +7,7 @@ use braidstream_log::Inlet;
 use braidstream_replication::{Identity, Millis, NodeId, PartitionId};
 use parking_lot::Mutex;
 
+use crate::disk_queue::QueueFiles;
 use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, weight};
 use crate::sizes::Sizes;
 use crate::time::Round;
@@ -26,9 +27,7 @@ pub(crate) struct ShardOutbox<T: Table> {
     pub holds_snapshots: bool,
     /// `None` while the node is loading.
     pub inlet: Option<Inlet>,
-    /// What the store last said, and what records in spools may take of that.
-    pub disk_room: u64,
-    pub spooled_bytes: u64,
+    pub queue_files: Arc<QueueFiles>,
     pressure: Pressure,
     /// A durable table's work waits here for the journal. A table that a crash left ahead of the
     /// journal could not be told from a wrong one.
@@ -93,8 +92,7 @@ impl<T: Table> ShardOutbox<T> {
             sizes,
             holds_snapshots: false,
             inlet: None,
-            disk_room: 0,
-            spooled_bytes: 0,
+            queue_files: QueueFiles::new(settings.replication.retained_bytes),
             pressure,
             unsynced,
             image_seed,

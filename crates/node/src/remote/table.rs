@@ -32,7 +32,8 @@ pub struct RemoteTable<T: Table> {
 enum Absorbed {
     #[default]
     Nothing,
-    Items,
+    /// Chunks of this size together.
+    Items(u64),
     Run(Box<Incoming>),
 }
 
@@ -166,8 +167,7 @@ impl<T: Table> State for RemoteTable<T> {
     }
 
     fn disk_queue(&self) -> Option<Box<dyn DiskQueue>> {
-        let retained_bytes = self.outbox().lock().settings.replication.retained_bytes;
-        Some(Box::new(RemoteQueue::new(self.outbox(), self.partition, retained_bytes)))
+        Some(Box::new(RemoteQueue::new(self.outbox(), self.partition)))
     }
 
     fn image(&self, since: Seqno, seqno: Seqno) -> RemoteSnapshot<T> {
@@ -192,8 +192,10 @@ impl<T: Table> State for RemoteTable<T> {
         let outbox = Arc::clone(self.outbox());
         let mut outbox = outbox.lock();
         match (&self.absorbed, Self::keeps_chunk(chunk)) {
-            (Absorbed::Nothing | Absorbed::Items, false) => {
-                self.absorbed = Absorbed::Items;
+            (Absorbed::Nothing | Absorbed::Items(_), false) => {
+                let before = if let Absorbed::Items(bytes) = self.absorbed { bytes } else { 0 };
+                self.absorbed = Absorbed::Items(before + chunk.len() as u64);
+                outbox.sizes.note_arrived(self.partition, before + chunk.len() as u64);
                 outbox.tables[usize::from(self.partition)].unconfirmed_chunks += 1;
                 outbox.queue(self.partition, Order::Work(Task::Absorb(generation)), chunk);
             }
@@ -245,6 +247,10 @@ impl<T: Table> State for RemoteTable<T> {
     fn reserve(&mut self, bytes: u64, is_forced: bool) -> bool {
         self.is_known_to_have_room = false;
         self.outbox().lock().sizes.reserve(self.partition, bytes, is_forced)
+    }
+
+    fn expect_chunks(&mut self, bytes: u64) {
+        self.outbox().lock().sizes.expect(self.partition, bytes);
     }
 
     fn has_absorbed(&self) -> bool {

@@ -23,8 +23,8 @@ impl<S: State> Replicator<S> {
         log.apply();
         match &copy.role {
             Role::Active(active) => active.trim(log),
-            _ if self.expected_observers == 0 => log.trim(log.commit()),
-            // It may become the active of an observer that is behind. A sweep trims it.
+            Role::Consumer(_) if self.expected_observers == 0 => log.trim(log.commit()),
+            // It may become the active of a copy or an observer that is behind. A sweep trims it.
             _ => {}
         }
         if S::IS_DURABLE {

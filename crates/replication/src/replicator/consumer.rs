@@ -5,6 +5,7 @@ use super::journaling::AfterSync;
 use crate::copy::{Deferred, Inbound, Role};
 use crate::credit::ReceiveWindow;
 use crate::entry::Entry;
+use crate::overflow::Missed;
 use crate::wire::{
     Data, EndReason, Fragment, Open, Part, Resume, SnapshotName, StreamId, ToConsumer, ToProducer,
 };
@@ -34,6 +35,10 @@ impl<S: State> Replicator<S> {
             self.reopens.insert((copy.rebuild_back_off.until, partition));
             return;
         }
+        copy.missed = Missed::default();
+        if self.expected_observers == 0 {
+            copy.stored.log.trim(Seqno::MAX);
+        }
         self.last_stream += 1;
         let (log, window) =
             (&copy.stored.log, ReceiveWindow::new(self.settings.stream_window_bytes));
@@ -60,6 +65,7 @@ impl<S: State> Replicator<S> {
             deferred: Default::default(),
             deferred_bytes: 0,
             snapshots_started: 0,
+            reserved_until: None,
             opened_at: self.now,
             heard_at: self.now,
         });
@@ -178,6 +184,7 @@ impl<S: State> Replicator<S> {
         if copy.is_installing && copy.stored.log.state.has_room() {
             copy.is_installing = false;
             self.note_received(partition, true);
+            self.review_postponed();
         }
         loop {
             let copy = &mut self.copies[usize::from(partition)];
@@ -329,6 +336,9 @@ impl<S: State> Replicator<S> {
         inbound.window.resize(link.stretch() * self.settings.stream_window_bytes);
         let ack = ToProducer::Ack { synced, credit: inbound.window.limit() };
         ack.put(&mut link.control, partition, stream);
+        if inbound.reserved_until.take_if(|&mut to| synced >= to).is_some() {
+            copy.stored.log.state.reserve(0, true);
+        }
         if inbound.log_end.is_some_and(|log_end| synced >= log_end) {
             self.have_proofs_changed |= !copy.is_proven;
             (copy.is_proven, copy.has_caught_up, copy.declined) = (true, true, None);

@@ -1,6 +1,7 @@
 //! One node's copies, streams and links. Each file here adds one side of [`Replicator`].
 
 mod apply;
+mod catch_up_queue;
 mod commit;
 mod consumer;
 mod fullness;
@@ -31,7 +32,7 @@ pub use log_marks::HeardMarks;
 
 use crate::copy::Copy;
 use crate::link::{Link, LinkName};
-use crate::wire::StreamId;
+use crate::wire::{Offer, StreamId};
 use crate::{Event, Identity, LinkId, Millis, NodeId, PartitionId, Report, Settings, State};
 use journaling::Journal;
 pub(crate) use mending::Mending;
@@ -82,6 +83,10 @@ pub struct Replicator<S: State> {
     last_stream: StreamId,
     /// When to open a stream again.
     reopens: BTreeSet<(Millis, PartitionId)>,
+    /// Every member knows the messages by which streams wait for their catch-up.
+    queues_offers: bool,
+    /// The offers that wait for memory, oldest first.
+    postponed: Vec<(LinkId, Offer)>,
 
     /// The round of pings that confirms the reads begun last.
     round: u64,
@@ -141,6 +146,8 @@ impl<S: State> Replicator<S> {
             last_link: 0,
             last_stream: 0,
             reopens: BTreeSet::new(),
+            queues_offers: false,
+            postponed: Vec::new(),
             round: 0,
             is_round_sent: true,
             proposed: Vec::new(),

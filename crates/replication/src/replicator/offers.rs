@@ -1,34 +1,16 @@
-//! A copy takes a snapshot only if its node has the memory for it, or its partition needs it (rule D2).
+//! A copy catches up only if its node has the room for it, or its partition needs it (rule D2).
 //!
 //! A node that is down holds no write back, so its partitions can outgrow it.
 
 use super::Replicator;
 use super::consumer::MAX_BACK_OFF;
-use crate::copy::{Copy, Declined};
-use crate::link::Link;
-use crate::wire::{EndReason, LinkMessage, Offer, StreamId};
-use crate::{LinkId, NodeId, PartitionId, State};
+use crate::copy::Declined;
+use crate::wire::{EndReason, LinkMessage, Offer, Transfer};
+use crate::{LinkId, NodeId, State};
 
 /// A copy without room declines this many needed offers, in about 3 s. A stall may pass by then,
 /// while a node that is over its limit refuses writes to all its partitions until keys are deleted.
 const PATIENT_OFFERS: u32 = 12;
-
-/// Tells a consumer that has lost its place what its copy is about to take. The offer goes
-/// straight into the frame: one that came after its snapshot would set memory aside for good.
-pub(super) fn offer_snapshot<S: State>(
-    copy: &Copy<S>,
-    own_node: NodeId,
-    unreliable: &[NodeId],
-    (id, link): (LinkId, &Link),
-    (partition, stream): (PartitionId, StreamId),
-    out: &mut Vec<u8>,
-) {
-    let bytes = copy.stored.log.state.memory_bytes();
-    if bytes > 0 && !link.is_observer() {
-        let is_needed = copy.awaits_snapshot_without(unreliable, own_node, id, stream);
-        LinkMessage::Offer(Offer { partition, stream, bytes, is_needed }).put(out);
-    }
-}
 
 impl<S: State> Replicator<S> {
     /// Names the nodes, perhaps this one, that have stopped syncing or are about to stop.
@@ -37,14 +19,30 @@ impl<S: State> Replicator<S> {
         self.unreliable = nodes;
     }
 
-    pub(super) fn handle_offer(&mut self, link: LinkId, offer: Offer) {
-        let Offer { partition, stream, bytes, is_needed } = offer;
-        let Some(copy) = self.copies.get_mut(usize::from(partition)) else { return };
-        if copy.inbound(link, stream).is_none() {
-            return;
+    /// Takes the offers for which memory has become free.
+    pub(super) fn review_postponed(&mut self) {
+        for (link, offer) in std::mem::take(&mut self.postponed) {
+            self.handle_offer(link, offer);
         }
-        // A stream that waited open would keep a window of chunks in memory.
-        if !is_needed && copy.stored.log.state.postpones_snapshot(bytes) {
+    }
+
+    pub(super) fn handle_offer(&mut self, link: LinkId, offer: Offer) {
+        let Offer { partition, stream, bytes, is_needed, transfer } = offer;
+        let Some(copy) = self.copies.get_mut(usize::from(partition)) else { return };
+        let Some(inbound) = copy.inbound(link, stream) else { return };
+        let (arriving_bytes, reserved_until) = match transfer {
+            Some(Transfer::Records { to }) => (0, Some(to)),
+            Some(Transfer::Snapshot { bytes }) => (bytes, None),
+            None => (bytes, None),
+        };
+        inbound.reserved_until = reserved_until;
+        self.postponed.retain(|(_, earlier)| earlier.partition != partition);
+        let state = &copy.stored.log.state;
+        if !is_needed && arriving_bytes > 0 && state.postpones_snapshot(arriving_bytes) {
+            if transfer.is_some() {
+                return self.postponed.push((link, offer));
+            }
+            // This producer does not wait, so an open stream would keep a window of chunks in memory.
             copy.failures = (MAX_BACK_OFF / 4).ilog2();
             return self.close_inbound(partition, EndReason::Closed);
         }
@@ -57,6 +55,10 @@ impl<S: State> Replicator<S> {
         let is_forced = is_unproven_witness || declined.needed_offers > PATIENT_OFFERS;
         if copy.stored.log.state.reserve(bytes, is_forced) {
             copy.declined = None;
+            copy.stored.log.state.expect_chunks(arriving_bytes);
+            if transfer.is_some() {
+                LinkMessage::Take(partition, stream).put(&mut self.link(link).control);
+            }
         } else {
             let back_off = if is_needed { MAX_BACK_OFF / 4 } else { MAX_BACK_OFF };
             (copy.declined, copy.failures) = (Some(declined), back_off.ilog2());

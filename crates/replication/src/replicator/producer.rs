@@ -2,7 +2,8 @@
 
 use super::Replicator;
 use crate::copy::Role;
-use crate::outbound::Outbound;
+use crate::outbound::{CatchUp, Outbound};
+use crate::overflow::Missed;
 use crate::sending::Interrupted;
 use crate::wire::{EndReason, Open, Part, StreamId, ToConsumer, ToProducer};
 use crate::{Event, FIRST_OBSERVER_ID, LinkId, NodeId, PartitionId, Seqno, Side, State};
@@ -80,6 +81,13 @@ impl<S: State> Replicator<S> {
                 && open.resume.is_some_and(|resume| snapshot.go_back_to(resume, self.now));
             if is_wanted { stream.sending = Some(snapshot) } else { unwanted.push(snapshot) }
         }
+        if link.peer_queues_offers {
+            stream.take_missed(&mut copy.missed);
+            // It may have been away for so long that its node has no room for what it missed.
+            if !copy.assignment.counts(peer) && open.last < copy.stored.log.commit() {
+                stream.catch_up = CatchUp::Queued;
+            }
+        }
         stream.wake(partition, link);
         link.outbound_streams += 1;
         // A read may have been waiting for this stream.
@@ -148,7 +156,7 @@ impl<S: State> Replicator<S> {
             stream.wake(partition, self.links.get_mut(&link).expect("a message came on it"));
         }
         if !stream.is_in_step && stream.acked >= stream.step_target {
-            stream.is_in_step = true;
+            stream.note_in_step();
             self.unreported.insert(partition);
         }
         self.advance_commit(partition);
@@ -164,7 +172,10 @@ impl<S: State> Replicator<S> {
     ) {
         let Role::Active(active) = &mut self.copies[usize::from(partition)].role else { return };
         let ended: Vec<_> = active.streams.extract_if(.., |stream| matches(stream)).collect();
-        for stream in ended {
+        for mut stream in ended {
+            if stream.peer < FIRST_OBSERVER_ID {
+                self.copies[usize::from(partition)].missed.note_departure(stream.take_overflow());
+            }
             self.link(stream.link).outbound_streams -= 1;
             self.send_end(stream.link, partition, stream.id, reason, 0);
             let incarnation = self.link(stream.link).peer.expect("it had a stream").incarnation;
@@ -201,6 +212,9 @@ impl<S: State> Replicator<S> {
         let misses_a_copy = copy.misses_a_copy(self.identity.node);
         let Role::Active(active) = &mut copy.role else { return };
         active.misses_a_stream = misses_a_copy || misses_an_observer;
+        if !misses_a_copy {
+            copy.missed = Missed::default();
+        }
         self.unreported.insert(partition);
     }
 }

@@ -77,7 +77,7 @@ impl<S: State> Replicator<S> {
             let after = self.needed_by_copies(partition);
             (self.copy(partition).stored.log.retained_bytes_after(after), after, partition)
         }));
-        // The copies that are furthest behind lose their place first.
+        // The records of the copies that are furthest behind leave memory first.
         needs.sort_unstable();
         let mut total = 0;
         for (bytes, after, partition) in needs {
@@ -86,9 +86,15 @@ impl<S: State> Replicator<S> {
             let for_observers = self.needed_by_observers(partition, awaits).map(|(_, after)| after);
             let kept_after = for_observers.fold(for_copies, Seqno::min);
             let copy = &mut self.copies[usize::from(partition)];
-            if let (Role::Active(active), true) = (&mut copy.role, kept_after > after) {
-                for stream in &mut active.streams {
-                    stream.overflow_from(&copy.stored.log, &self.settings);
+            if kept_after > after {
+                if copy.keeps_missed(self.identity.node) {
+                    copy.missed.overflow_from(&copy.stored.log, &self.settings);
+                }
+                if let Role::Active(active) = &mut copy.role {
+                    for stream in &mut active.streams {
+                        let link = &self.links[&stream.link];
+                        stream.overflow_from(&copy.stored.log, link, &self.settings);
+                    }
                 }
             }
             copy.stored.log.trim(kept_after);
@@ -163,13 +169,12 @@ impl<S: State> Replicator<S> {
     /// The seqno after which the holders want an active's records kept.
     fn needed_by_copies(&self, partition: PartitionId) -> Seqno {
         let copy = self.copy(partition);
-        if copy.misses_a_copy(self.identity.node) {
-            return 0;
-        }
+        let absent = copy.keeps_missed(self.identity.node).then(|| copy.missed.needs_after());
         let streams = copy.active().into_iter().flat_map(|active| &active.streams);
         let to_holders = streams.filter(|stream| stream.peer < FIRST_OBSERVER_ID);
         let base = copy.stored.log.tail.base();
-        to_holders.filter_map(|stream| stream.needs_after(base)).min().unwrap_or(Seqno::MAX)
+        let linked = to_holders.filter_map(|stream| stream.needs_after(base));
+        linked.chain(absent).min().unwrap_or(Seqno::MAX)
     }
 
     /// The observers that want records kept, each with the seqno that those follow.

@@ -73,9 +73,10 @@ impl<S: State> Replicator<S> {
             self.give_up_interrupted(partition);
             let copy = &mut self.copies[usize::from(partition)];
             let log = &mut copy.stored.log;
+            copy.missed.review();
             match &copy.role {
                 Role::Idle => {
-                    if self.expected_observers > 0 && log.tail.base() < log.commit() {
+                    if log.tail.base() < log.commit() {
                         keepers.push(partition);
                     }
                 }
@@ -100,7 +101,8 @@ impl<S: State> Replicator<S> {
             }
         }
         self.enforce_retention_budget(&keepers, &replicas);
-        self.put_awaited_snapshots_first();
+        self.put_needed_streams_first();
+        self.review_postponed();
     }
 
     /// Half a snapshot takes memory on both sides, so it is not kept for long, or by a full node.
@@ -134,7 +136,7 @@ impl<S: State> Replicator<S> {
                 let stalled_since = sending.stalled_since(self.links[&stream.link].read_at);
                 self.now - stalled_since > self.settings.stall_limit
             }));
-            if stream.has_lost_its_place(copy.stored.log.tail.base()) && stream.fall_out_of_step() {
+            if stream.fall_behind(&copy.stored.log) {
                 self.unreported.insert(partition);
             }
             stream.review_throttle(&copy.stored.log.tail, &self.settings, self.now);

@@ -1,8 +1,6 @@
 //! Building a frame: control messages, small writes, and then bulk and snapshots in bursts (rule S7).
 
-use std::collections::BTreeSet;
-
-use super::offers::offer_snapshot;
+use super::catch_up_queue::MAX_OFFERED;
 use super::{PREFETCHED, Replicator};
 use crate::copy::{Copy, Role};
 use crate::link::{Link, QueuedStream};
@@ -21,9 +19,7 @@ const SNAPSHOT_LEAD: u64 = 4;
 const NEAR_ROUND_TRIP: Millis = 8;
 /// A snapshot whose state is busy for this long lets the next one go first.
 const BUSY_SNAPSHOT_TIMEOUT: Millis = 100;
-/// How many snapshots that commits wait for are frozen at a time...
-const FROZEN_AHEAD: usize = 16;
-/// ...if their copies lack at most this many records. A state may read each ahead into memory.
+/// A snapshot that commits wait for counts as small if its copy lacks at most this many records.
 const FEW_RECORDS: u64 = 256;
 
 impl<S: State> Replicator<S> {
@@ -55,6 +51,7 @@ impl<S: State> Replicator<S> {
             let full = start + self.settings.frame_bytes;
             self.put_live(id, out, full);
             self.put_burst(id, out, full);
+            self.put_offers(id, out);
             self.put_link_credit(id, out, start);
         }
         if out.len() == start {
@@ -80,6 +77,7 @@ impl<S: State> Replicator<S> {
                 || (link.has_bulk_to_send() && (link.pacer.room() > 0 || link.pacer.may_start()))
                 || link.pacer.due_end().is_some()
                 || !link.catching_up.is_empty()
+                || !link.unoffered.is_empty()
                 || self.is_ping_due(link)
                 || link.is_credit_due()
         })
@@ -121,9 +119,9 @@ impl<S: State> Replicator<S> {
             }
             let Some(queued @ (partition, _)) = link.live.pop_front() else { break };
             let Some((stream, log)) = find_stream(&mut self.copies, id, queued) else { continue };
-            if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
-                let copy = &self.copies[usize::from(partition)];
-                offer_snapshot(copy, self.identity.node, &self.unreliable, (id, link), queued, out);
+            if !stream.may_send_records(log.tail.base()) {
+                self.queue_catch_up(id, queued, out);
+                link = self.links.get_mut(&id).expect("it is being served");
                 continue;
             }
             let is_small = !stream.is_replaying()
@@ -168,7 +166,7 @@ impl<S: State> Replicator<S> {
 
     /// Gives the streams with much to send a batch or a fragment each, in turn.
     fn put_bulk(&mut self, id: LinkId, out: &mut Vec<u8>, full: usize) {
-        let link = self.links.get_mut(&id).expect("it is being served");
+        let mut link = self.links.get_mut(&id).expect("it is being served");
         while out.len() < full && link.has_credit_for_bulk() && link.pacer.room() > 0 {
             let Some(queued @ (partition, _)) = link.bulk.pop_front() else { break };
             let (found, longest) =
@@ -188,9 +186,14 @@ impl<S: State> Replicator<S> {
                 continue;
             }
             let Some((stream, log)) = found else { continue };
-            if !keeps_its_place(partition, stream, log, link, &mut self.unreported) {
-                let copy = &self.copies[usize::from(partition)];
-                offer_snapshot(copy, self.identity.node, &self.unreliable, (id, link), queued, out);
+            if !stream.may_send_records(log.tail.base()) {
+                self.queue_catch_up(id, queued, out);
+                link = self.links.get_mut(&id).expect("it is being served");
+                continue;
+            }
+            let is_paced = stream.is_paced();
+            if is_paced && !has_credit_for_catch_up(&self.settings, stream, log, link) {
+                link.paced.push(queued);
                 continue;
             }
             let turn_bytes = self.settings.batch_bytes.min(room);
@@ -201,7 +204,8 @@ impl<S: State> Replicator<S> {
             self.counters.replay_turns += u64::from(stream.is_replaying());
             if batch_bytes <= longest {
                 if stream.has_news(log) {
-                    link.charge_bulk(stream.put_changes(out, partition, log, turn_bytes));
+                    let bytes = stream.put_changes(out, partition, log, turn_bytes);
+                    if is_paced { link.charge_paced(bytes) } else { link.charge_bulk(bytes) }
                 }
                 end_turn(partition, stream, log, link);
             } else if link.fragmented_changes.is_some() {
@@ -215,28 +219,23 @@ impl<S: State> Replicator<S> {
         }
     }
 
-    /// A snapshot that commits wait for goes before all others, even one that is under way (rule S7).
-    pub(super) fn put_awaited_snapshots_first(&mut self) {
-        for (&id, link) in &mut self.links {
-            link.catching_up.make_contiguous().sort_by_cached_key(|&(partition, stream)| {
-                !self.copies[usize::from(partition)].awaits_snapshot(self.identity.node, id, stream)
-            });
-        }
-    }
-
-    /// After a failover a thousand may be needed, and each would wait for its state's thread in turn.
-    /// Their partitions commit nothing meanwhile, so they pin no old values.
-    fn freeze_awaited_snapshots(&mut self, id: LinkId) {
-        for &(partition, stream_id) in self.links[&id].catching_up.iter().take(FROZEN_AHEAD) {
+    /// Each would otherwise wait for its state's thread in turn, and a thousand may be queued. Only
+    /// small ones are frozen early, since they pin old values and are read ahead into memory.
+    fn freeze_small_snapshots(&mut self, id: LinkId) {
+        for &(partition, stream_id) in self.links[&id].catching_up.iter().take(MAX_OFFERED) {
             let copy = &mut self.copies[usize::from(partition)];
-            if copy.awaits_snapshot(self.identity.node, id, stream_id)
-                && let Role::Active(active) = &mut copy.role
-                && let Some(stream) = active.stream(id, stream_id)
-                && stream.told_commit > 0
-                && stream.told_commit + FEW_RECORDS >= copy.stored.log.commit()
-            {
-                copy.stored.log.apply();
-                stream.prepare_snapshot(&copy.stored.log, self.now);
+            let is_awaited = copy.awaits_snapshot(self.identity.node, id, stream_id);
+            let (Role::Active(active), log) = (&mut copy.role, &mut copy.stored.log) else {
+                continue;
+            };
+            let Some(stream) = active.stream(id, stream_id) else { continue };
+            let lacks_few =
+                stream.told_commit > 0 && stream.told_commit + FEW_RECORDS >= log.commit();
+            let is_small =
+                (1..=self.settings.catch_up_window_bytes).contains(&stream.snapshot_bytes);
+            if is_small || (is_awaited && lacks_few) {
+                log.apply();
+                stream.prepare_snapshot(log, self.now);
             }
         }
     }
@@ -264,11 +263,7 @@ impl<S: State> Replicator<S> {
             };
             copy.stored.log.apply();
             let log = &copy.stored.log;
-            let window = match stream.is_outrun() {
-                true => self.settings.catch_up_window_bytes,
-                false => catch_up_window(&self.settings, log, link.pacer.distance().unwrap_or(0)),
-            };
-            if !link.has_credit_for_catch_up(link.stretch() * window) {
+            if !has_credit_for_catch_up(&self.settings, stream, log, link) {
                 break;
             }
             if let Some(mut part) = link.fragmented_snapshot.take() {
@@ -288,7 +283,7 @@ impl<S: State> Replicator<S> {
                 if self.now - since >= BUSY_SNAPSHOT_TIMEOUT {
                     link.catching_up.rotate_left(1);
                 }
-                return self.freeze_awaited_snapshots(id);
+                return self.freeze_small_snapshots(id);
             }
             let reads = stream.sending.as_ref().is_some_and(|sending| sending.reads_next());
             self.snapshot_steps_left -= u32::from(reads);
@@ -322,29 +317,6 @@ fn find_stream<S: State>(
     Some((active.stream(link, id)?, &copy.stored.log))
 }
 
-/// Whether the records that a queued stream needs are in memory. If not, it queues for a snapshot.
-#[inline]
-fn keeps_its_place<S: State>(
-    partition: PartitionId,
-    stream: &mut Outbound<S::Snapshot>,
-    log: &Log<S>,
-    link: &mut Link,
-    unreported: &mut BTreeSet<PartitionId>,
-) -> bool {
-    if !stream.has_lost_its_place(log.tail.base()) {
-        return true;
-    }
-    if stream.fall_out_of_step() {
-        unreported.insert(partition);
-    }
-    // One that is under way pins memory, and would be given up if it waited for long.
-    match stream.sending {
-        Some(_) => link.catching_up.push_front((partition, stream.id)),
-        None => link.catching_up.push_back((partition, stream.id)),
-    }
-    false
-}
-
 /// A wake-up that came while the stream was sending fragments has found it queued, so look again.
 fn end_turn<S: State>(
     partition: PartitionId,
@@ -356,6 +328,19 @@ fn end_turn<S: State>(
     if stream.is_queued {
         link.bulk.push_back((partition, stream.id));
     }
+}
+
+fn has_credit_for_catch_up<S: State>(
+    settings: &Settings,
+    stream: &Outbound<S::Snapshot>,
+    log: &Log<S>,
+    link: &Link,
+) -> bool {
+    let window = match stream.is_outrun() {
+        true => settings.catch_up_window_bytes,
+        false => catch_up_window(settings, log, link.pacer.distance().unwrap_or(0)),
+    };
+    link.has_credit_for_catch_up(link.stretch() * window)
 }
 
 /// The uncommitted records are about one round trip of the partition's writes. A snapshot that has

@@ -36,6 +36,8 @@ const SNAPSHOT_CHUNK: u8 = 0x32;
 const SNAPSHOT_END: u8 = 0x33;
 pub(super) const FRAGMENT: u8 = 0x34;
 const TIME_PASSED: u8 = 0x40;
+const QUEUES_OFFERS: u8 = 0x43;
+const TAKE: u8 = 0x44;
 
 /// Who a part is for. The high bits of its kind say so, even if the kind is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,6 +123,10 @@ pub enum LinkMessage {
     /// An observer is still working through data whose credit it has not returned.
     Reading,
     Offer(Offer),
+    /// The sender answers an offer that names its [`Transfer`], once it has room for that.
+    QueuesOffers,
+    /// That answer.
+    Take(PartitionId, StreamId),
     /// How far the sender's log is synced.
     Synced(LogMark),
     /// The last such mark that the sender had from the receiver's node.
@@ -141,7 +147,7 @@ impl LogMark {
     }
 }
 
-/// Says that a stream goes on with a snapshot. It is a link's message, which older nodes skip.
+/// Says that a stream is about to catch up. It is a link's message, which older nodes skip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Offer {
     pub partition: PartitionId,
@@ -150,6 +156,27 @@ pub struct Offer {
     pub bytes: u64,
     /// Too few copies follow the log for it to commit.
     pub is_needed: bool,
+    /// What follows a [`Take`](LinkMessage::Take). With `None`, a snapshot follows at once.
+    pub transfer: Option<Transfer>,
+}
+
+/// How a stream is to catch up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transfer {
+    /// By the records that it has missed, which are committed up to this seqno.
+    Records { to: Seqno },
+    /// By a snapshot of about this size.
+    Snapshot { bytes: u64 },
+}
+
+impl Transfer {
+    fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        match (reader.varint()?, reader.varint()?) {
+            (0, to) => Ok(Self::Records { to }),
+            (1, bytes) => Ok(Self::Snapshot { bytes }),
+            _ => Err(Malformed),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -232,9 +259,17 @@ impl LinkMessage {
             Self::Credit(limit) => put(CREDIT, &[limit], &[]),
             Self::TakesFragments => put(TAKES_FRAGMENTS, &[], &[]),
             Self::Reading => put(READING, &[], &[]),
-            Self::Offer(Offer { partition, stream, bytes, is_needed }) => {
-                put(OFFER, &[partition.into(), stream, bytes, is_needed.into()], &[]);
+            Self::Offer(Offer { partition, stream, bytes, is_needed, transfer }) => {
+                let transfer: &[u64] = match transfer {
+                    None => &[],
+                    Some(Transfer::Records { to }) => &[0, to],
+                    Some(Transfer::Snapshot { bytes }) => &[1, bytes],
+                };
+                let fixed = [partition.into(), stream, bytes, is_needed.into()];
+                put(OFFER, &[&fixed, transfer].concat(), &[]);
             }
+            Self::QueuesOffers => put(QUEUES_OFFERS, &[], &[]),
+            Self::Take(partition, stream) => put(TAKE, &[partition.into(), stream], &[]),
             Self::Synced(mark) => put(SYNCED, &[mark.incarnation, mark.position], &[]),
             Self::Heard(mark) => put(HEARD, &[mark.incarnation, mark.position], &[]),
             Self::Window(size) => put(WINDOW, &[size], &[]),
@@ -292,7 +327,10 @@ impl LinkMessage {
                 stream: reader.varint()?,
                 bytes: reader.varint()?,
                 is_needed: reader.varint()? > 0,
+                transfer: (!reader.is_empty()).then(|| Transfer::read(&mut reader)).transpose()?,
             }),
+            QUEUES_OFFERS => Self::QueuesOffers,
+            TAKE => Self::Take(reader.narrow()?, reader.varint()?),
             SYNCED => Self::Synced(LogMark::read(&mut reader)?),
             HEARD => Self::Heard(LogMark::read(&mut reader)?),
             WINDOW => Self::Window(reader.varint()?),

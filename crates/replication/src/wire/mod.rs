@@ -15,8 +15,8 @@ pub use frame::{
 };
 pub use message::{
     Data, Direction, Hello, LinkMessage, LogMark, Offer, Open, Resume, SnapshotName, TimeAnswer,
-    TimeBound, TimeGuess, TimeMessage, TimeQuestion, ToConsumer, ToProducer, WIRE_VERSION,
-    put_data,
+    TimeBound, TimeGuess, TimeMessage, TimeQuestion, ToConsumer, ToProducer, Transfer,
+    WIRE_VERSION, put_data,
 };
 
 pub use crate::record::Record;
