@@ -14,6 +14,7 @@ mod order;
 mod reads;
 mod rebuilds;
 mod resuming;
+mod returning;
 mod rollback;
 mod sharing;
 mod slow_lines;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use braidstream_replication::journal::{self, Image, Replay};
 use braidstream_replication::wire::{EndReason, StreamId};
 use braidstream_replication::{
-    Checkpoint, Event, Identity, LinkId, Millis, PartitionId, Replicator, Report, Seqno, Settings,
-    Side, StoredCopy,
+    Checkpoint, Event, FIRST_OBSERVER_ID, Identity, LinkId, Millis, PartitionId, Replicator,
+    Report, Seqno, Settings, Side, StoredCopy,
 };
 
 use super::Pairs;
@@ -32,8 +32,12 @@ pub struct Node {
 
 impl Node {
     pub fn new(identity: Identity, settings: Settings, now: Millis, disk: Vec<u8>) -> Self {
+        let mut replicator = Replicator::new(identity, settings, now);
+        if identity.node < FIRST_OBSERVER_ID {
+            replicator.queue_offers();
+        }
         Self {
-            replicator: Replicator::new(identity, settings, now),
+            replicator,
             identity,
             is_running: true,
             is_uninformed: false,

@@ -22,11 +22,14 @@ pub struct Pairs {
     pub last_change: Arc<AtomicU64>,
     purged: Seqno,
     pub refuses_chunks: bool,
-    /// What it says that it takes. With 0, its snapshots come with no offer.
+    /// What it says that it takes.
     pub memory_bytes: u64,
     pub lacks_memory: bool,
     /// What it has set aside for a snapshot, until that is installed.
     pub reserved_bytes: u64,
+    pub postpones_snapshots: bool,
+    /// The size that it was last told to expect of a snapshot.
+    pub expected_bytes: u64,
     /// After a snapshot's end it has no room, until the test says so.
     pub is_slow_to_install: bool,
     pub is_installing: bool,
@@ -129,6 +132,14 @@ impl State for Pairs {
             self.reserved_bytes = bytes;
         }
         is_granted
+    }
+
+    fn postpones_snapshot(&self, _: u64) -> bool {
+        self.postpones_snapshots
+    }
+
+    fn expect_chunks(&mut self, bytes: u64) {
+        self.expected_bytes = bytes;
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {

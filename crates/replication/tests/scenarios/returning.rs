@@ -1,0 +1,144 @@
+//! A copy that was away is sent the records that it missed, and waits for its turn on an open stream
+//! (rule S10).
+
+use braidstream_replication::wire::EndReason;
+use braidstream_replication::{NodeId, PartitionId};
+
+use crate::harness::{Cluster, Message};
+
+/// Every state is far larger than what the tests write, and has a disk.
+fn with_disks(partitions: usize) -> Cluster {
+    let mut cluster = Cluster::new(partitions);
+    for (node, partition) in (0..3).flat_map(|node| (0..partitions).map(move |it| (node, it))) {
+        let state = cluster.node(node).replicator.state_mut(partition as PartitionId);
+        (state.memory_bytes, state.disk_bytes) = (1 << 20, Some(1 << 20));
+    }
+    cluster
+}
+
+/// As the controller does: the node is left out, in a new epoch.
+fn kill(cluster: &mut Cluster, node: NodeId, survivors: &[NodeId]) {
+    cluster.crash(node);
+    for partition in cluster.partitions() {
+        cluster.elect(partition, survivors);
+        cluster.edit(partition, |entry| entry.excluded.push(node));
+    }
+}
+
+fn snapshots_to(cluster: &Cluster, node: NodeId) -> usize {
+    (0..3).map(|from| cluster.count(from, node, Message::SnapshotEnd)).sum()
+}
+
+fn closes_of(cluster: &mut Cluster, node: NodeId) -> usize {
+    cluster.node(node).ends.iter().filter(|(_, _, reason)| *reason == EndReason::Closed).count()
+}
+
+#[test]
+fn a_replica_or_an_active_that_died_needs_no_snapshot() {
+    for (dead, survivors) in [(2, [0, 1]), (0, [1, 2])] {
+        let mut cluster = with_disks(40);
+        cluster.partitions().for_each(|partition| _ = cluster.commit(partition, "before=1"));
+        kill(&mut cluster, dead, &survivors);
+        cluster.partitions().for_each(|partition| cluster.overflow_memory(partition));
+        assert!(cluster.on(survivors[0]).retained_bytes() <= 2048, "the rest is on disk");
+        cluster.restart(dead);
+        cluster.settle();
+        assert_eq!((snapshots_to(&cluster, dead), closes_of(&mut cluster, dead)), (0, 0));
+        for partition in cluster.partitions() {
+            assert_eq!(cluster.node(dead).replicator.state_mut(partition).reserved_bytes, 0);
+        }
+    }
+}
+
+#[test]
+fn a_copy_goes_on_from_any_of_the_records_that_were_kept() {
+    for unacknowledged in 0..6 {
+        let mut cluster = with_disks(1);
+        cluster.wire(2, 0).is_delayed = true;
+        for key in 0..unacknowledged {
+            cluster.commit(0, &format!("early{key}={}", "v".repeat(100)));
+        }
+        cluster.run(5);
+        cluster.wire(0, 2).is_delayed = true;
+        cluster.overflow_memory(0);
+        cluster.cut(0, 2);
+        cluster.overflow_memory(0);
+        cluster.connect(0, 2);
+        cluster.settle();
+        assert_eq!(snapshots_to(&cluster, 2), 0, "after {unacknowledged} records");
+    }
+}
+
+#[test]
+fn records_are_given_up_for_a_snapshot_once_they_outweigh_the_state_or_fill_the_disk() {
+    for (memory_bytes, disk_bytes) in [(6_000, 1 << 20), (1 << 20, 6_000)] {
+        let mut cluster = with_disks(1);
+        let state = cluster.node(0).replicator.state_mut(0);
+        (state.memory_bytes, state.disk_bytes) = (memory_bytes, Some(disk_bytes));
+        kill(&mut cluster, 2, &[0, 1]);
+        (0..3).for_each(|_| cluster.overflow_memory(0));
+        cluster.commit(0, "last=1");
+        cluster.run(100);
+        assert_eq!(cluster.on(0).retained_bytes(), 0);
+        cluster.restart(2);
+        cluster.settle();
+        assert_eq!(snapshots_to(&cluster, 2), 1);
+    }
+}
+
+#[test]
+fn a_copy_without_room_is_not_sent_what_it_missed() {
+    for records in [1, 60] {
+        let mut cluster = with_disks(1);
+        kill(&mut cluster, 2, &[0, 1]);
+        (0..records).for_each(|key| _ = cluster.commit(0, &format!("{key}={}", "v".repeat(100))));
+        cluster.run(100);
+        cluster.restart(2);
+        cluster.node(2).replicator.state_mut(0).lacks_memory = true;
+        cluster.run(2_000);
+        assert_eq!(cluster.text(2, 0), "");
+        cluster.node(2).replicator.state_mut(0).lacks_memory = false;
+        cluster.settle();
+        assert_eq!(snapshots_to(&cluster, 2), 0);
+    }
+}
+
+/// Node 2 needs a partial snapshot of each of 40 partitions, and postpones them all.
+fn postponing() -> Cluster {
+    let mut cluster = Cluster::new(40);
+    cluster.partitions().for_each(|partition| _ = cluster.commit(partition, "before=1"));
+    cluster.settle();
+    cluster.cut(0, 2);
+    for partition in cluster.partitions() {
+        cluster.node(0).replicator.state_mut(partition).memory_bytes = 1 << 30;
+        cluster.node(2).replicator.state_mut(partition).postpones_snapshots = true;
+        cluster.overflow_memory(partition);
+    }
+    cluster.connect(0, 2);
+    cluster.run(15_000);
+    assert_eq!((snapshots_to(&cluster, 2), closes_of(&mut cluster, 2)), (0, 0));
+    cluster
+}
+
+#[test]
+fn snapshots_wait_on_open_streams_and_are_expected_at_the_size_of_their_changes() {
+    let mut cluster = postponing();
+    for partition in cluster.partitions() {
+        cluster.node(2).replicator.state_mut(partition).postpones_snapshots = false;
+    }
+    cluster.settle();
+    assert_eq!((snapshots_to(&cluster, 2), closes_of(&mut cluster, 2)), (40, 0));
+    let expected = cluster.node(2).replicator.state_mut(7).expected_bytes;
+    assert!((4_000..16_000).contains(&expected), "{expected}");
+}
+
+#[test]
+fn a_snapshot_that_commits_come_to_need_leaves_the_queue() {
+    let mut cluster = postponing();
+    cluster.crash(1);
+    for partition in [0, 39] {
+        let seqno = cluster.propose(partition, "after=1");
+        (0..3).for_each(|_| cluster.run(3_000));
+        assert!(cluster.on(0).commit(partition) >= seqno);
+    }
+}
