@@ -16,6 +16,8 @@ use crate::{Spools, TableSnapshot};
 /// A shard reads this many chunks ahead of a stream, unless fewer come to this size.
 const CHUNKS_AHEAD: usize = 8;
 const BYTES_AHEAD: usize = 1 << 20;
+/// A thread that may wait for the disk reads this many in one step.
+const CHUNKS_PER_STEP: usize = 4;
 /// About what one job moves to a file.
 const SPOOL_STEP_BYTES: usize = 1 << 20;
 
@@ -47,6 +49,8 @@ struct State {
     reads_disk: bool,
     /// A thread is in [`Frozen::read_asked`], or about to be.
     has_reader: bool,
+    /// See [`Read::cores`](crate::Read::cores).
+    cores: Option<f64>,
 }
 
 /// The spool's chunks come first.
@@ -135,17 +139,27 @@ impl Frozen {
         state.asked > 0 && !std::mem::replace(&mut state.has_reader, true)
     }
 
-    /// Does all the reads that are asked for. Returns whether its stream should look again.
-    pub fn read_asked(&self) -> io::Result<bool> {
+    /// Does a few of the reads that are asked for. Returns whether its stream should look again, and
+    /// whether to call this once more.
+    pub fn read_asked(&self) -> io::Result<(bool, bool)> {
         let mut has_news = false;
-        loop {
+        for _ in 0..CHUNKS_PER_STEP {
             has_news |= self.read_chunk()?;
             let mut state = self.0.state.lock();
             state.has_reader = state.asked > 0;
             if !state.has_reader {
-                return Ok(has_news);
+                return Ok((has_news, false));
             }
         }
+        Ok((has_news, true))
+    }
+
+    pub fn cores(&self) -> Option<f64> {
+        self.0.state.lock().cores
+    }
+
+    pub fn set_cores(&self, cores: Option<f64>) {
+        self.0.state.lock().cores = cores;
     }
 
     pub fn has_chunk(&self) -> bool {

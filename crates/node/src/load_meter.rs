@@ -1,6 +1,6 @@
 //! Measures the load of a node's actives and how long their requests wait, for the balancer (rule H6).
 
-use braidstream_cluster::{Load, LoadReport, VITALS_PER_LOAD_REPORT};
+use braidstream_cluster::{FULL_LOAD, Load, LoadReport, VITALS_PER_LOAD_REPORT};
 use braidstream_replication::{LinkStatus, Millis, NodeId, PartitionId};
 
 use crate::Nanos;
@@ -40,6 +40,11 @@ impl LoadMeter {
             load: 0,
             wait_ms: 0,
         }
+    }
+
+    /// The part of so many threads' time that the load takes.
+    pub fn share_of(&self, threads: usize) -> f64 {
+        self.load as f64 / (FULL_LOAD as f64 * threads as f64)
     }
 
     pub fn note_costs(&mut self, costs: &[(PartitionId, Nanos)]) {

@@ -258,6 +258,11 @@ impl Read {
         !matches!(&self.what, What::Blocks(_, pins) if pins.strong_count() == 0)
     }
 
+    /// If it is upkeep, how many cores' time all such reads together should take.
+    pub fn cores(&self) -> Option<f64> {
+        if let What::Chunk(frozen) = &self.what { frozen.cores() } else { None }
+    }
+
     pub fn run(self) -> ReadDone {
         let (mut has_chunk, mut next) = (false, None);
         match self.what {
@@ -267,7 +272,9 @@ impl Read {
             }
             // Without its last chunk the stream stalls, and starts another.
             What::Chunk(frozen) => match contain(|| frozen.read_asked()) {
-                Ok(Ok(has_news)) => has_chunk = has_news,
+                Ok(Ok((has_news, has_more))) => {
+                    (has_chunk, next) = (has_news, has_more.then_some(What::Chunk(frozen)));
+                }
                 _ => frozen.release(),
             },
             What::Release(frozen) => frozen.release(),

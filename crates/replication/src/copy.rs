@@ -12,7 +12,7 @@ use crate::sending::Interrupted;
 use crate::wire::{Part, Resume, StreamId};
 use crate::{
     Assignment, Epoch, LinkId, Millis, NodeId, PartitionId, Position, Progress, Seqno, State,
-    StoredCopy,
+    StoredCopy, Urgency,
 };
 
 /// A node has one of these for every partition. Those that it does not hold are empty and idle.
@@ -217,6 +217,19 @@ impl<S: State> Copy<S> {
     /// active, on `own_node`, for it to commit.
     pub fn awaits_snapshot(&self, own_node: NodeId, link: LinkId, id: StreamId) -> bool {
         self.awaits_snapshot_without(&[], own_node, link, id)
+    }
+
+    /// That of a snapshot on this stream of the active on `own_node`.
+    pub fn urgency(&self, own_node: NodeId, link: LinkId, id: StreamId) -> Urgency {
+        let is_in_step = |&node: &NodeId| {
+            node == own_node
+                || self.active().and_then(|it| it.stream_to(node)).is_some_and(|it| it.is_in_step)
+        };
+        match self.assignment.copies.iter().all(is_in_step) {
+            _ if self.awaits_snapshot(own_node, link, id) => Urgency::Highest,
+            true => Urgency::Low,
+            false => Urgency::Raised,
+        }
     }
 
     /// Like [`Self::awaits_snapshot`], if the active had to do without the copies on the `left_out`

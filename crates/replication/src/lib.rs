@@ -58,4 +58,5 @@ pub use restore::{CopyImage, StoredCopy};
 pub use settings::{Identity, Settings};
 pub use state::{
     MAX_CHANGE_BYTES, MAX_NOTE_BYTES, MAX_RECORD_BYTES, SNAPSHOT_CHUNK_BYTES, Snapshot, State,
+    Urgency,
 };

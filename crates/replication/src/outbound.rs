@@ -14,6 +14,7 @@ use crate::throttle::{Throttle, Totals};
 use crate::wire::{Data, Open, SnapshotName, StreamId, put_data};
 use crate::{
     FIRST_OBSERVER_ID, LinkId, Millis, NodeId, PartitionId, Seqno, Settings, Snapshot, State,
+    Urgency,
 };
 
 /// Samples kept of a lagging stream. Past this they are thinned out.
@@ -365,7 +366,12 @@ impl<T: Snapshot> Outbound<T> {
     }
 
     /// Freezes a snapshot, if none is under way. Returns whether its next message is ready.
-    pub fn prepare_snapshot<S: State<Snapshot = T>>(&mut self, log: &Log<S>, now: Millis) -> bool {
+    pub fn prepare_snapshot<S: State<Snapshot = T>>(
+        &mut self,
+        log: &Log<S>,
+        urgency: Urgency,
+        now: Millis,
+    ) -> bool {
         self.has_had_snapshot = true;
         let totals = self.totals(&log.tail);
         let sending = self.sending.get_or_insert_with(|| {
@@ -381,6 +387,10 @@ impl<T: Snapshot> Outbound<T> {
             let to = log.commit();
             Box::new(SendingSnapshot::new(snapshot, to, log.history().up_to(to), now))
         });
+        if self.peer < FIRST_OBSERVER_ID {
+            let is_outrun = self.throttle.is_some() || self.overflow.is_some();
+            sending.set_urgency(if is_outrun { Urgency::Highest } else { urgency });
+        }
         sending.is_ready(now)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::wire::{Data, Resume, SnapshotName};
-use crate::{History, Incarnation, Millis, NodeId, Seqno, Snapshot, State};
+use crate::{History, Incarnation, Millis, NodeId, Seqno, Snapshot, State, Urgency};
 
 pub(crate) struct SendingSnapshot<T> {
     pub to: Seqno,
@@ -56,6 +56,10 @@ impl<T: Snapshot> SendingSnapshot<T> {
         matches!(self.stage, Stage::Started(_))
             && self.unread.is_some()
             && self.next == self.chunks_read()
+    }
+
+    pub fn set_urgency(&mut self, urgency: Urgency) {
+        self.unread.iter_mut().for_each(|snapshot| snapshot.set_urgency(urgency));
     }
 
     pub fn is_ready(&mut self, now: Millis) -> bool {

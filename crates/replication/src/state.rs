@@ -128,6 +128,17 @@ pub trait State: Default + Send + 'static {
     fn resume(&mut self, _seqno: Seqno) {}
 }
 
+/// What depends on a snapshot for another copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// Only a move: all the partition's copies are in step.
+    Low,
+    /// The partition is short of a copy.
+    Raised,
+    /// Commits wait for it, or its partition's records pile up behind it.
+    Highest,
+}
+
 /// A state, frozen at one seqno, that is read out in chunks while changes go on.
 pub trait Snapshot: Send + 'static {
     /// Whether the other methods may be called now. One that is read out on another thread says no
@@ -135,6 +146,10 @@ pub trait Snapshot: Send + 'static {
     fn is_ready(&mut self) -> bool {
         true
     }
+
+    /// Precedes [`is_ready`](Self::is_ready) if it is for another copy. One that is not urgent may take
+    /// its time, and so leave more to requests.
+    fn set_urgency(&mut self, _urgency: Urgency) {}
 
     /// The seqno after which it holds every change: the one asked for, or 0 if it is a full image.
     fn since(&self) -> Seqno;

@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::thread;
+use std::time::Instant;
 
+use braidstream_log::{Pacer, Priority};
 use braidstream_node::{Read, ShardInput, Table};
 use parking_lot::{Condvar, Mutex};
 
@@ -11,8 +14,16 @@ use crate::workers::ShardQueue;
 
 /// How many reads a node has at its disk at once. Threads are started as they are needed.
 const MAX_THREADS: usize = 32;
+/// Snapshots that are upkeep have threads of their own, so that no request's read waits while they rest.
+const SENDING_THREADS: usize = 4;
 
 pub struct ReadThreads<T: Table> {
+    reading: Pool<T>,
+    sending: Pool<T>,
+    pacer: Mutex<Pacer>,
+}
+
+struct Pool<T: Table> {
     state: Mutex<State<T>>,
     has_work: Arc<Condvar>,
 }
@@ -46,12 +57,23 @@ impl<R> Lines<R> {
 
 impl<T: Table> ReadThreads<T> {
     pub fn new() -> Arc<Self> {
-        let state = Mutex::new(State { lines: Lines::new(), threads: 0 });
-        Arc::new(Self { state, has_work: sleepers::condvar() })
+        let pool = || Pool {
+            state: Mutex::new(State { lines: Lines::new(), threads: 0 }),
+            has_work: sleepers::condvar(),
+        };
+        let pacer = Mutex::new(Pacer::new(Instant::now()));
+        Arc::new(Self { reading: pool(), sending: pool(), pacer })
+    }
+
+    fn pool(&self, is_upkeep: bool) -> &Pool<T> {
+        if is_upkeep { &self.sending } else { &self.reading }
     }
 
     pub fn start(self: &Arc<Self>, read: Read, shard: Arc<ShardQueue<T>>) {
-        let mut state = self.state.lock();
+        let is_upkeep = read.cores().is_some();
+        let (name, max_threads) =
+            if is_upkeep { ("send", SENDING_THREADS) } else { ("read", MAX_THREADS) };
+        let mut state = self.pool(is_upkeep).state.lock();
         let line = state.lines.line(read.is_background);
         // On a hung disk, the reads of requests that have been refused would pile up.
         if line.len() == line.capacity() {
@@ -60,25 +82,34 @@ impl<T: Table> ReadThreads<T> {
             line.reserve(wanted);
         }
         line.push_back((read, shard));
-        if !self.has_work.notify_one() && state.threads < MAX_THREADS {
+        if !self.pool(is_upkeep).has_work.notify_one() && state.threads < max_threads {
             let this = Arc::clone(self);
-            match std::thread::Builder::new().name("read".into()).spawn(move || this.serve()) {
+            match thread::Builder::new().name(name.into()).spawn(move || this.serve(is_upkeep)) {
                 Ok(_) => state.threads += 1,
                 Err(error) => tracing::warn!(%error, "cannot start a thread to read the disk"),
             }
         }
     }
 
-    fn serve(self: Arc<Self>) {
+    fn serve(self: Arc<Self>, is_upkeep: bool) {
+        if is_upkeep {
+            Priority::Background.apply();
+        }
+        let pool = self.pool(is_upkeep);
         loop {
-            let mut state = self.state.lock();
+            let mut state = pool.state.lock();
             sleepers::give_up_pages(&mut state);
             let Some((read, shard)) = state.lines.pop() else {
-                self.has_work.wait(&mut state);
+                pool.has_work.wait(&mut state);
                 continue;
             };
             drop(state);
+            let pace = read.cores().filter(|_| is_upkeep).map(|cores| (cores, Instant::now()));
             let mut done = read.run();
+            if let Some((cores, began)) = pace {
+                let rest = self.pacer.lock().rest_after(began, Instant::now(), cores);
+                thread::sleep(rest);
+            }
             if let Some(next) = done.next.take() {
                 self.start(next, Arc::clone(&shard));
             }
@@ -89,7 +120,7 @@ impl<T: Table> ReadThreads<T> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, Instant};
+    use std::time::Duration;
 
     use super::*;
     use crate::memory::{release_free_memory, resident_bytes};
@@ -106,7 +137,7 @@ mod tests {
                 let sizes = [12, 14, 16, 20, 24, 28, 32, 40, 48, 56, 64];
                 let blocks = sizes.map(|kib| vec![vec![1u8; kib << 10]; 384 / kib]);
                 cache.send(blocks).unwrap();
-                readers.serve();
+                readers.serve(false);
             });
         }
         drop(Vec::from_iter(cached.iter().take(MAX_THREADS)));

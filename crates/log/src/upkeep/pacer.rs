@@ -20,7 +20,8 @@ impl Pacer {
         Self { paid_at: now }
     }
 
-    /// How long to rest after a step that has just ended. `share` is above 0, and at most 1.
+    /// How long to rest after a step that has just ended. `share` is above 0. It is over 1 only for
+    /// several threads that have this pacer in common.
     pub fn rest_after(&mut self, began: Instant, now: Instant, share: f64) -> Duration {
         let start = self.paid_at.max(began.checked_sub(MAX_SAVED).unwrap_or(began));
         self.paid_at = (start + (now - began).div_f64(share)).min(now + MAX_REST);

@@ -526,6 +526,7 @@ impl<T: Table> Node<T> {
             load: self.load_meter.sample(&links, sent_bytes, delays.process_ms, now),
             delays,
         });
+        self.outbox.lock().request_load = self.load_meter.share_of(self.settings.shards);
     }
 
     /// The marks that no link may have returned to their nodes' present processes (rule F10).

@@ -28,6 +28,8 @@ pub(crate) struct ShardOutbox<T: Table> {
     /// `None` while the node is loading.
     pub inlet: Option<Inlet>,
     pub queue_files: Arc<QueueFiles>,
+    /// The part of the shards' time that requests have lately taken.
+    pub request_load: f64,
     pressure: Pressure,
     /// A durable table's work waits here for the journal. A table that a crash left ahead of the
     /// journal could not be told from a wrong one.
@@ -92,6 +94,7 @@ impl<T: Table> ShardOutbox<T> {
             sizes,
             holds_snapshots: false,
             inlet: None,
+            request_load: 0.0,
             queue_files: QueueFiles::new(settings.replication.retained_bytes),
             pressure,
             unsynced,

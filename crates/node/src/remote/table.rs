@@ -5,9 +5,12 @@ use std::sync::Arc;
 use braidstream_log::Incoming;
 use braidstream_log::run::{Entry, is_transfer};
 use braidstream_replication::wire::Record;
-use braidstream_replication::{Changes, DiskQueue, Malformed, PartitionId, Seqno, Snapshot, State};
+use braidstream_replication::{
+    Changes, DiskQueue, Malformed, PartitionId, Seqno, Snapshot, State, Urgency,
+};
 
 use super::outbox::{Backlog, SharedOutbox};
+use super::pace::cores_for_snapshots;
 use crate::Table;
 use crate::disk_queue::RemoteQueue;
 use crate::frozen::Frozen;
@@ -277,6 +280,11 @@ impl<T: Table> Snapshot for RemoteSnapshot<T> {
             reader.outbox.lock().queue_task(reader.partition, Task::ReadChunk(self.frozen.clone()));
         }
         self.frozen.has_chunk()
+    }
+
+    fn set_urgency(&mut self, urgency: Urgency) {
+        let Some(reader) = &self.reader else { return };
+        self.frozen.set_cores(cores_for_snapshots(urgency, reader.outbox.lock().request_load));
     }
 
     fn since(&self) -> Seqno {

@@ -11,7 +11,7 @@ use crate::tail::USUAL_RECORD_BYTES;
 use crate::wire::{
     FRAME_HEADER_BYTES, Fragmented, Lane, LinkMessage, TimeMessage, begin_frame, finish_frame,
 };
-use crate::{Event, LinkId, Millis, PartitionId, Settings, State};
+use crate::{Event, LinkId, Millis, PartitionId, Settings, State, Urgency};
 
 /// How many times faster than its partition's writes a snapshot may be sent.
 const SNAPSHOT_LEAD: u64 = 4;
@@ -224,7 +224,7 @@ impl<S: State> Replicator<S> {
     fn freeze_small_snapshots(&mut self, id: LinkId) {
         for &(partition, stream_id) in self.links[&id].catching_up.iter().take(MAX_OFFERED) {
             let copy = &mut self.copies[usize::from(partition)];
-            let is_awaited = copy.awaits_snapshot(self.identity.node, id, stream_id);
+            let urgency = copy.urgency(self.identity.node, id, stream_id);
             let (Role::Active(active), log) = (&mut copy.role, &mut copy.stored.log) else {
                 continue;
             };
@@ -233,9 +233,9 @@ impl<S: State> Replicator<S> {
                 stream.told_commit > 0 && stream.told_commit + FEW_RECORDS >= log.commit();
             let is_small =
                 (1..=self.settings.catch_up_window_bytes).contains(&stream.snapshot_bytes);
-            if is_small || (is_awaited && lacks_few) {
+            if is_small || (urgency == Urgency::Highest && lacks_few) {
                 log.apply();
-                stream.prepare_snapshot(log, self.now);
+                stream.prepare_snapshot(log, urgency, self.now);
             }
         }
     }
@@ -251,6 +251,7 @@ impl<S: State> Replicator<S> {
             let queued @ (partition, stream_id) =
                 link.fragmented_snapshot.as_ref().map_or(first, |part| part.name);
             let copy = &mut self.copies[usize::from(partition)];
+            let urgency = copy.urgency(self.identity.node, id, stream_id);
             let stream = match &mut copy.role {
                 Role::Active(active) => active.stream(id, stream_id),
                 _ => None,
@@ -278,7 +279,7 @@ impl<S: State> Replicator<S> {
                 stream.is_queued = false;
                 continue;
             }
-            if !stream.prepare_snapshot(log, self.now) {
+            if !stream.prepare_snapshot(log, urgency, self.now) {
                 let since = stream.sending.as_ref().map_or(self.now, |sending| sending.advanced_at);
                 if self.now - since >= BUSY_SNAPSHOT_TIMEOUT {
                     link.catching_up.rotate_left(1);
