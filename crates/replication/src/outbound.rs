@@ -81,8 +81,8 @@ pub(crate) struct Outbound<T> {
     overflow: Option<Box<Overflow>>,
     /// From when the partition's writes have outrun a snapshot, until it is in step.
     throttle: Option<Box<Throttle>>,
-    /// About how large the snapshot is that it has offered, until that is sent.
-    pub snapshot_bytes: u64,
+    /// About how much it had to send at its last offer.
+    pub offered_bytes: u64,
     /// Commit points that the consumer has not reached, and when each was seen.
     lag_samples: VecDeque<(Seqno, Millis)>,
 }
@@ -106,7 +106,7 @@ impl<T: Snapshot> Outbound<T> {
             snapshots_started: 0,
             overflow: None,
             catch_up: CatchUp::None,
-            snapshot_bytes: 0,
+            offered_bytes: 0,
             rebuild: None,
             has_had_snapshot: false,
             throttle: None,
@@ -145,6 +145,12 @@ impl<T: Snapshot> Outbound<T> {
     /// consumer's disk.
     pub fn is_paced(&self) -> bool {
         self.catch_up == CatchUp::Records { is_needed: false }
+    }
+
+    /// The size of the committed records that it has yet to send.
+    pub fn missed_bytes<S: State>(&self, log: &Log<S>) -> u64 {
+        let (on_disk, after) = self.overflow().map_or((0, 0), |it| (it.bytes(), it.last()));
+        (on_disk + log.retained_bytes_after(after.max(self.sent))) as u64
     }
 
     /// About how large its next snapshot is, if the whole state takes `state_bytes`.
@@ -413,7 +419,7 @@ impl<T: Snapshot> Outbound<T> {
             Some(Data::SnapshotStart { .. }) => self.snapshots_started += 1,
             Some(Data::SnapshotEnd) => {
                 let to = sending.to;
-                (self.rebuild, self.snapshot_bytes) = (None, 0);
+                self.rebuild = None;
                 if self.peer < FIRST_OBSERVER_ID {
                     self.catch_up = CatchUp::Records { is_needed: false };
                 }

@@ -68,6 +68,10 @@ impl Overflow {
         self.batches.back().map_or(self.after, |&(last, _)| last)
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn is_empty(&self) -> bool {
         self.batches.is_empty()
     }

@@ -4,7 +4,7 @@ use braidstream_peer::{frame, parts};
 use braidstream_replication::wire::{
     BadFrame, Data, Direction, EndReason, Fragment, Hello, Lane, LinkMessage, LogMark,
     MAX_FRAME_BYTES, Offer, Open, Record, TimeAnswer, TimeBound, TimeGuess, TimeMessage,
-    TimeQuestion, ToConsumer, ToProducer, put_data, split_frame,
+    TimeQuestion, ToConsumer, ToProducer, Transfer, put_data, split_frame,
 };
 use braidstream_replication::{Branch, Fullness, History, HistoryId, LinkError, Snapshot, State};
 use braidstream_seats::table::{Effect, Entry, Scratch, Table, Value, decode_chunk};
@@ -125,6 +125,15 @@ fn the_example_frames_are_what_the_codec_writes() {
             let (partition, stream, bytes, is_needed) = (PARTITION, 3, 1_000_000, false);
             LinkMessage::Offer(Offer { partition, stream, bytes, is_needed, transfer: None })
                 .put(out);
+        }),
+        frame(|out| {
+            let (partition, stream, bytes, is_needed) = (PARTITION, 3, 1_000_000, false);
+            let transfer = Some(Transfer::Records { to: 40 });
+            LinkMessage::Offer(Offer { partition, stream, bytes, is_needed, transfer }).put(out);
+        }),
+        frame(|out| {
+            LinkMessage::QueuesOffers.put(out);
+            LinkMessage::Take(PARTITION, 3).put(out);
         }),
         frame(|out| {
             LinkMessage::Heard(LogMark { incarnation: 7, position: 300 }).put(out);

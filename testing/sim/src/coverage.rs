@@ -74,6 +74,8 @@ pub enum Reached {
     ChunksOfRuns,
     RunsReceived,
     BatchesReplayedFromDisk,
+    OffersOfRecords,
+    OffersOfSnapshots,
     JobsOnAColdTable,
     ChangesToCollections,
     ChecksOfColdCollections,

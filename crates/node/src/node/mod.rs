@@ -260,9 +260,11 @@ impl<T: Table> Node<T> {
         self.count_syncs();
         // Syncs return credit and admit requests, so holding them back lets the tables catch up.
         let incoming_bytes = self.store.as_ref().map_or(0, Store::incoming_bytes);
-        if self.outbox.lock().backlog() + incoming_bytes < self.settings.backlog_bytes {
+        let backlog = self.outbox.lock().backlog() + incoming_bytes;
+        if backlog < self.settings.backlog_bytes {
             self.replicator.handle_synced(self.last_counted);
         }
+        self.replicator.set_busy(backlog > self.settings.table_backlog_bytes);
         host.receive(&mut self.replicator);
         if self.replicator.is_reverted() {
             return Err(io::Error::other("this machine was reverted to an earlier state"));

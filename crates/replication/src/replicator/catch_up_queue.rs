@@ -13,10 +13,8 @@ use crate::{LinkId, PartitionId, State};
 /// How many of a link's streams catch up at a time, unless commits wait for them. Most are small, and
 /// each takes several round trips.
 pub(super) const MAX_OFFERED: usize = 16;
-/// Snapshots are sent in turn, so no more are offered once this many wait to be sent...
-const MIN_UNSENT_SNAPSHOTS: usize = 2;
-/// ...and they take this many catch-up windows.
-const MAX_UNSENT_WINDOWS: u64 = 4;
+/// Larger ones may together take one catch-up window, and this many always fit.
+const MIN_OFFERED: u64 = 4;
 
 impl<S: State> Replicator<S> {
     /// Says that all members can queue offers, and tells those that are linked.
@@ -80,16 +78,12 @@ impl<S: State> Replicator<S> {
     }
 
     fn may_offer(&self, id: LinkId) -> bool {
-        let offered = &self.links[&id].offered;
-        if offered.len() >= MAX_OFFERED {
-            return false;
-        }
+        let (offered, window) = (&self.links[&id].offered, self.settings.catch_up_window_bytes);
         let streams = offered.iter().filter_map(|&queued| outbound(&self.copies, id, queued));
-        // A snapshot that its consumer does not take must not keep the others out.
-        let unsent = streams.filter(|it| it.snapshot_bytes > 0 && it.window.available() > 0);
-        let (count, bytes) = unsent.fold((0, 0), |(n, sum), it| (n + 1, sum + it.snapshot_bytes));
-        count < MIN_UNSENT_SNAPSHOTS
-            || bytes < MAX_UNSENT_WINDOWS * self.settings.catch_up_window_bytes
+        // One that its consumer has stopped taking must not keep the others out.
+        let moving = streams.filter(|stream| stream.window.available() > 0);
+        offered.len() < MAX_OFFERED
+            && moving.map(|it| it.offered_bytes.min(window / MIN_OFFERED)).sum::<u64>() < window
     }
 
     fn offer(&mut self, id: LinkId, queued @ (partition, stream): QueuedStream, out: &mut Vec<u8>) {
@@ -100,10 +94,12 @@ impl<S: State> Replicator<S> {
         let (bytes, is_snapshot) =
             (log.state.memory_bytes(), outbound.has_lost_its_place(log.tail.base()));
         outbound.catch_up = CatchUp::Offered { is_snapshot, is_needed };
-        outbound.snapshot_bytes = if is_snapshot { outbound.guess_snapshot(log, bytes) } else { 0 };
-        let transfer = Some(match is_snapshot {
-            true => Transfer::Snapshot { bytes: outbound.snapshot_bytes },
-            false => Transfer::Records { to: log.commit() },
+        let transfer = Some(if is_snapshot {
+            outbound.offered_bytes = outbound.guess_snapshot(log, bytes);
+            Transfer::Snapshot { bytes: outbound.offered_bytes }
+        } else {
+            outbound.offered_bytes = outbound.missed_bytes(log);
+            Transfer::Records { to: log.commit() }
         });
         LinkMessage::Offer(Offer { partition, stream, bytes, is_needed, transfer }).put(out);
         let offered = &mut self.link(id).offered;

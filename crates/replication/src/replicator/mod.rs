@@ -85,8 +85,10 @@ pub struct Replicator<S: State> {
     reopens: BTreeSet<(Millis, PartitionId)>,
     /// Every member knows the messages by which streams wait for their catch-up.
     queues_offers: bool,
-    /// The offers that wait for memory, oldest first.
+    /// The offers that wait for memory or for the states, oldest first.
     postponed: Vec<(LinkId, Offer)>,
+    /// Since when they have waited for the states.
+    busy_since: Option<Millis>,
 
     /// The round of pings that confirms the reads begun last.
     round: u64,
@@ -148,6 +150,7 @@ impl<S: State> Replicator<S> {
             reopens: BTreeSet::new(),
             queues_offers: false,
             postponed: Vec::new(),
+            busy_since: None,
             round: 0,
             is_round_sent: true,
             proposed: Vec::new(),

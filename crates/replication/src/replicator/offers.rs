@@ -6,11 +6,13 @@ use super::Replicator;
 use super::consumer::MAX_BACK_OFF;
 use crate::copy::Declined;
 use crate::wire::{EndReason, LinkMessage, Offer, Transfer};
-use crate::{LinkId, NodeId, State};
+use crate::{LinkId, Millis, NodeId, State};
 
 /// A copy without room declines this many needed offers, in about 3 s. A stall may pass by then,
 /// while a node that is over its limit refuses writes to all its partitions until keys are deleted.
 const PATIENT_OFFERS: u32 = 12;
+/// A few slow states may always have much to apply, and must not keep the other copies behind.
+const MAX_BUSY_WAIT: Millis = 500;
 
 impl<S: State> Replicator<S> {
     /// Names the nodes, perhaps this one, that have stopped syncing or are about to stop.
@@ -19,7 +21,17 @@ impl<S: State> Replicator<S> {
         self.unreliable = nodes;
     }
 
-    /// Takes the offers for which memory has become free.
+    /// Says whether the states have much to apply. Catch-ups wait meanwhile, so that requests do not
+    /// queue behind them, and a copy is about ready to serve once it is in step. Call it in every turn.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        let has_waited = |since: &mut Millis| !is_busy || self.now - *since >= MAX_BUSY_WAIT;
+        if self.busy_since.take_if(has_waited).is_some() {
+            self.review_postponed();
+        }
+        self.busy_since = self.busy_since.or(is_busy.then_some(self.now));
+    }
+
+    /// Takes the offers that need wait no longer.
     pub(super) fn review_postponed(&mut self) {
         for (link, offer) in std::mem::take(&mut self.postponed) {
             self.handle_offer(link, offer);
@@ -37,11 +49,12 @@ impl<S: State> Replicator<S> {
         };
         inbound.reserved_until = reserved_until;
         self.postponed.retain(|(_, earlier)| earlier.partition != partition);
-        let state = &copy.stored.log.state;
-        if !is_needed && arriving_bytes > 0 && state.postpones_snapshot(arriving_bytes) {
-            if transfer.is_some() {
-                return self.postponed.push((link, offer));
-            }
+        let is_crowded_out = !is_needed
+            && arriving_bytes > 0
+            && copy.stored.log.state.postpones_snapshot(arriving_bytes);
+        if transfer.is_some() && (is_crowded_out || (!is_needed && self.busy_since.is_some())) {
+            return self.postponed.push((link, offer));
+        } else if is_crowded_out {
             // This producer does not wait, so an open stream would keep a window of chunks in memory.
             copy.failures = (MAX_BACK_OFF / 4).ilog2();
             return self.close_inbound(partition, EndReason::Closed);

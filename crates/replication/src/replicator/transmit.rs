@@ -232,7 +232,7 @@ impl<S: State> Replicator<S> {
             let lacks_few =
                 stream.told_commit > 0 && stream.told_commit + FEW_RECORDS >= log.commit();
             let is_small =
-                (1..=self.settings.catch_up_window_bytes).contains(&stream.snapshot_bytes);
+                (1..=self.settings.catch_up_window_bytes).contains(&stream.offered_bytes);
             if is_small || (urgency == Urgency::Highest && lacks_few) {
                 log.apply();
                 stream.prepare_snapshot(log, urgency, self.now);

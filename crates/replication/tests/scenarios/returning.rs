@@ -103,6 +103,24 @@ fn a_copy_without_room_is_not_sent_what_it_missed() {
     }
 }
 
+#[test]
+fn a_busy_node_catches_up_slowly_and_fast_again_once_it_is_not() {
+    let mut cluster = with_disks(60);
+    kill(&mut cluster, 2, &[0, 1]);
+    cluster.partitions().for_each(|partition| _ = cluster.commit(partition, "missed=1"));
+    cluster.restart(2);
+    let caught_up_after = |cluster: &mut Cluster, time, is_busy| {
+        for _ in 0..time {
+            cluster.node(2).replicator.set_busy(is_busy);
+            cluster.turn();
+        }
+        cluster.partitions().filter(|&it| !cluster.text(2, it).is_empty()).count()
+    };
+    assert_eq!(caught_up_after(&mut cluster, 400, true), 0);
+    assert_eq!(caught_up_after(&mut cluster, 200, true), 16);
+    assert_eq!(caught_up_after(&mut cluster, 50, false), 60);
+}
+
 /// Node 2 needs a partial snapshot of each of 40 partitions, and postpones them all.
 fn postponing() -> Cluster {
     let mut cluster = Cluster::new(40);

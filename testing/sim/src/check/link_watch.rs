@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use anyhow::{Context, Result, ensure};
 use braidstream_replication::codec::Reader;
 use braidstream_replication::wire::{
-    Data, Direction, EndReason, FRAME_HEADER_BYTES, Fragment, Lane, LinkMessage, Part, Reassembly,
-    StreamId, TimeMessage, ToConsumer, ToProducer,
+    Data, Direction, EndReason, FRAME_HEADER_BYTES, Fragment, Lane, LinkMessage, Offer, Part,
+    Reassembly, StreamId, TimeMessage, ToConsumer, ToProducer,
 };
 use braidstream_replication::{
     LinkError, LinkStatus, MAX_STRETCH, Millis, NodeId, Replicator, Settings, Side, State,
@@ -125,7 +125,7 @@ impl LinkWatch {
             let (part, bytes) = part?;
             let checked = match part.direction() {
                 Direction::Link => {
-                    self.check_link_message(side, part, now, &mut contents)?;
+                    self.check_link_message(side, part, now, &mut contents, coverage)?;
                     continue;
                 }
                 Direction::ToProducer => self
@@ -156,6 +156,7 @@ impl LinkWatch {
         part: Part,
         now: Millis,
         contents: &mut Contents,
+        coverage: &mut Coverage,
     ) -> Result<()> {
         let flow = &mut self.flows[1 - side];
         match LinkMessage::read(part)? {
@@ -166,6 +167,13 @@ impl LinkWatch {
                 let largest = MAX_STRETCH * self.settings.link_window_bytes;
                 ensure!(size <= largest, "a link's window is past its bound (S6)");
                 (flow.limit, flow.window) = (flow.limit.max(flow.freed + size), size);
+            }
+            Some(LinkMessage::Offer(Offer { stream, transfer: Some(transfer), .. })) => {
+                let stream = self.flows[side].streams.get_mut(&stream);
+                stream.context("an offer has no stream")?.note_offer(transfer, coverage);
+            }
+            Some(LinkMessage::Take(_, stream)) => {
+                flow.streams.get_mut(&stream).context("a take has no stream")?.takes += 1;
             }
             Some(LinkMessage::Ping(_)) => self.round_trips[side].note_ping(now),
             Some(LinkMessage::Pong(_)) => contents.pongs += 1,

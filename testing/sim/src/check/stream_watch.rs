@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_replication::wire::{
-    Data, EndReason, Open, Resume, SnapshotName, StreamId, ToConsumer, ToProducer,
+    Data, EndReason, Open, Resume, SnapshotName, StreamId, ToConsumer, ToProducer, Transfer,
 };
 use braidstream_replication::{NodeId, PartitionId, Replicator, Seqno, State};
 
@@ -24,6 +24,10 @@ pub struct StreamWatch {
     /// How far the consumer has come in a snapshot, and the name of the next to start.
     arrived: Option<Resume>,
     next_snapshot: SnapshotName,
+    /// Offers with no data between them count as one.
+    offers: u64,
+    is_offered: bool,
+    pub takes: u64,
     spent: u64,
     limit: u64,
     window: u64,
@@ -50,6 +54,9 @@ impl StreamWatch {
             has_sent_records: false,
             arrived: open.resume,
             next_snapshot: SnapshotName { stream, ordinal: 0 },
+            offers: 0,
+            is_offered: false,
+            takes: 0,
             spent: 0,
             limit: open.credit,
             window: open.credit,
@@ -130,6 +137,14 @@ impl StreamWatch {
         Ok(())
     }
 
+    pub fn note_offer(&mut self, transfer: Transfer, coverage: &mut Coverage) {
+        self.offers += u64::from(!std::mem::replace(&mut self.is_offered, true));
+        coverage.count(match transfer {
+            Transfer::Records { .. } => Reached::OffersOfRecords,
+            Transfer::Snapshot { .. } => Reached::OffersOfSnapshots,
+        });
+    }
+
     pub fn check_data(
         &mut self,
         data: &Data,
@@ -139,6 +154,8 @@ impl StreamWatch {
     ) -> Result<()> {
         ensure!(self.is_accepted && !self.is_ended, "data was sent outside its stream (S4)");
         ensure!(self.spent < self.limit, "data was sent without the stream's credit (S6)");
+        ensure!(self.takes >= self.offers, "data was sent before its offer was taken (S10)");
+        self.is_offered = false;
         self.spent += bytes;
         coverage.count_if(self.spent >= self.limit, Reached::CreditStalls);
         match *data {
