@@ -164,7 +164,7 @@ Histories may have over 64 branches at cluster version 3. Their encoding already
 ## The wire, and backups
 
 The replication protocol stays at 1: a peer skips link messages that it does not know. `0x41` is kept for a node's debt of upkeep.
-At cluster version 3, an `offer` gains a last field, with the size of what will be sent.
+At cluster version 3, an `offer` gains two last fields, which say what will be sent, and `0x43` and `0x44` let it [wait in a queue](short-absences.md).
 
 An observer of 0.8.0 sends `0x42`, `takes_version`, with the number 3. It then gets the notes and the state, but for the swept time and the position. **No observer gets sessions**, whose replies hold values that were only read.
 Any other observer gets version 2: changes with their notes cut out, a digest mark in place of one that has no effect, and heads without sizes. A partition that has databases refuses it, as `undecodable`.

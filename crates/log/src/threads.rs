@@ -292,6 +292,8 @@ fn report(shared: &Shared, notify: &Notify) {
 }
 
 fn run_intake(mut intake: Intake, notify: &Notify) -> Result<(), Error> {
+    // The senders set the pace.
+    Priority::Background.apply();
     let shared = Arc::clone(&intake.shared);
     while !shared.has_failed() && !shared.state.lock().stopping {
         if intake.step()? {
