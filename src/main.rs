@@ -12,6 +12,7 @@ mod drain;
 mod flush;
 mod force;
 mod found;
+mod gateway;
 mod hottest;
 mod import;
 mod init;
@@ -55,6 +56,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one node
     Node(braidstream_runtime::NodeArgs),
+    /// Serve plain Redis clients at one address, and apply each write once through any failover
+    Gateway(gateway::Args),
     /// Wait until NTP has brought this machine's clock within 20 ms of its time servers
     WaitForClock,
     /// Write the configs, certificates and passwords of a cluster, or add a node to them
@@ -118,6 +121,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Demo(args) => time_load(|| demo::run(args)),
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),
+        Command::Gateway(args) => gateway::run(args),
         Command::WaitForClock => wait_for_clock::run(),
         Command::Init(args) => init::run(args),
         Command::Found(args) => found::run(args),

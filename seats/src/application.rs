@@ -9,7 +9,8 @@ use braidstream_node::{
 };
 use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
-use crate::commands::{Executor, for_each_key, is_cheap};
+use crate::commands::{Executor, for_each_key, is_cheap, split_header};
+use crate::gateway::header::Header;
 use crate::pubsub::key_events::{Event, KeyEvents};
 use crate::pubsub::{board, courier, messages, unanswered};
 use crate::resp::Protocol;
@@ -91,9 +92,17 @@ impl braidstream_node::Table for Table {
         txn.events = board::wants_key_events().then(KeyEvents::default);
         executor.set_memory_full(call.is_memory_full);
         let (protocol, reply_start) = (Tag::from(call.request.tag).protocol, reply.len());
-        let published = executor.execute(call.body, &mut txn, protocol, reply);
+        let (header, program) = split_header(call.body);
+        let header = match header.map(|it| Header::admitted(it, self, reply)) {
+            Some(None) => return Ok(txn.finish().expect("it is empty")),
+            header => header.flatten(),
+        };
+        let published = executor.execute(program, &mut txn, protocol, reply);
         if !published.is_empty() {
             messages::attach(&published, reply, reply_start);
+        }
+        if let Some(header) = header {
+            header.log(self.sessions(), &reply[reply_start..], call.now, &mut txn);
         }
         self.wait_queues.note_writes(&mut txn);
         call.time.merge(txn.time());

@@ -6,6 +6,7 @@ mod blocking;
 pub mod bulk;
 pub mod commands;
 mod cpu_timer;
+pub mod gateway;
 pub mod port;
 mod pubsub;
 pub mod resp;

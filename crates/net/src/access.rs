@@ -90,6 +90,12 @@ impl ClientAccess {
         self.current().password.is_none().then_some(Login(None))
     }
 
+    /// The clients' and the admins'.
+    pub fn passwords(&self) -> [Option<Passwords>; 2] {
+        let current = self.current();
+        [current.password.clone(), current.admin_password.clone()]
+    }
+
     pub fn has_passwords(&self) -> bool {
         let current = self.current();
         current.password.is_some() || current.admin_password.is_some()

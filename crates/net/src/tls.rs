@@ -71,7 +71,7 @@ impl PortTls {
     pub fn load(files: &ClientTls, host: &str) -> Result<Self, TlsError> {
         let chain = certificates(&files.cert)?;
         let unfit = blame(&files.cert, "the client port's certificate");
-        let own_end = end_of(&chain[0]).map_err(&unfit)?;
+        end_of(&chain[0]).map_err(&unfit)?;
         let Some(name) = served_name(&chain[0], host) else {
             return Err(unfit(format!(
                 "it has the wrong name: clients expect {host}; a node that has moved needs a new \
@@ -85,6 +85,15 @@ impl PortTls {
             let verified = clients.verify_server_cert(own, between, &name, &[], UnixTime::now());
             verified.map_err(|error| unfit(error.to_string()))?;
         }
+        Self::load_for_any_name(files)
+    }
+
+    /// For a port that cannot know what clients call it, as behind a balancer.
+    pub fn load_for_any_name(files: &ClientTls) -> Result<Self, TlsError> {
+        let chain = certificates(&files.cert)?;
+        let unfit = blame(&files.cert, "the client port's certificate");
+        let own_end = end_of(&chain[0]).map_err(&unfit)?;
+        let path = server_path(&chain).map_err(&unfit)?;
         let expires_at = path.iter().filter_map(|it| end_of(it).ok()).fold(own_end, i64::min);
         let server = server_builder()
             .with_no_client_auth()

@@ -85,7 +85,7 @@ pub fn exit_code(result: Result<()>) -> ExitCode {
 
 /// Aborts on any panic that is not [contained](panics::contain). A thread that it ended would leave
 /// its partitions stuck, on a node that still looks well.
-pub(crate) fn handle_panics() {
+pub fn handle_panics() {
     panics::enable();
     let (report, last_reports) = (std::panic::take_hook(), Mutex::new(HashMap::new()));
     std::panic::set_hook(Box::new(move |panic| {
@@ -142,7 +142,7 @@ fn claim_pid_file(path: &Path) -> Result<File> {
 
 /// Raises the open-file limit, and returns how many clients fit under it. Clients must never take
 /// the descriptors that the log needs.
-fn make_room_for_connections(wanted: usize) -> Result<usize> {
+pub fn make_room_for_connections(wanted: usize) -> Result<usize> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("cannot raise the open-file limit")?;

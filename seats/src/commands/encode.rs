@@ -7,7 +7,7 @@ use crate::resp::{Args, key_slot};
 use braidstream_replication::codec::{put_bytes, put_varint};
 
 use crate::acl::Grant;
-use crate::commands::program::{Command, NO_SLOT, Opcode};
+use crate::commands::program::{Command, HEADER, NO_SLOT, Opcode};
 use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Spec};
 
 /// Where a program has to run.
@@ -76,6 +76,14 @@ pub(super) fn next_attempt(waiter: u64, last: &Command, words: Args<'_>, out: &m
     put_waiter(out, waiter);
     put_head(out, last.spec, last.key_count);
     put_words(out, words);
+}
+
+/// Goes before a program. `put_fields` must append under 128 bytes.
+pub(crate) fn header(out: &mut Vec<u8>, put_fields: impl FnOnce(&mut Vec<u8>)) {
+    out.extend_from_slice(&[HEADER, 0]);
+    let start = out.len();
+    put_fields(out);
+    out[start - 1] = (out.len() - start) as u8;
 }
 
 /// A step whose reply is already known.

@@ -8,8 +8,10 @@ use crate::resp::{MAX_REQUEST_BYTES, RequestParser};
 use braidstream_net::{Holdback, LastSend, Stream};
 use braidstream_node::panics::{Panicked, contain};
 use braidstream_node::{Refusal, Reply, Request, Ticket};
+use mio::Registry;
 use mio::event::Event;
 
+use crate::gateway::relay;
 use crate::port::acceptor::Admission;
 use crate::port::arrivals::Arrivals;
 use crate::port::dispatch::{Dispatch, Sink};
@@ -399,6 +401,23 @@ impl Connection {
             let _ = socket.stream.socket().shutdown(Shutdown::Write);
         }
         if socket.ended && matches!(self.phase, Phase::Lingering(_)) {
+            self.close();
+        }
+    }
+
+    /// Gives its socket to the relay, if it has asked to be a gateway's link and is owed no reply.
+    #[inline]
+    pub fn hand_over_if_gateway(&mut self, registry: &Registry, shared: &Shared) {
+        if self.session.gateway_login.is_some()
+            && self.is_idle()
+            && let Some(mut socket) = self.socket.take_if(|it| it.full_since.is_none())
+        {
+            if let Ok(()) = registry.deregister(&mut socket.stream)
+                && let Some((relay, login)) =
+                    shared.relay.as_ref().zip(self.session.gateway_login.take())
+            {
+                relay.send(relay::Message::Link(socket.stream, socket.admission, login));
+            }
             self.close();
         }
     }

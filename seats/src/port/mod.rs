@@ -28,6 +28,10 @@ mod topology;
 mod view;
 mod worker;
 
+pub(crate) use acceptor::Admission;
+pub(crate) use limits::{ANSWER_TIME, STALL_TIMEOUT};
+pub(crate) use shared::{LOST_MESSAGES, Shared};
+
 pub use counters::{Counters, ErrorCounts};
 pub use server::{Config, Port};
 pub use topology::{Member, Placement, Topology, partition_of, slots_of};

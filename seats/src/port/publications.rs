@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 use crate::port::limits::EXCESS_PUBLISHED_BYTES;
 use crate::port::output::Output;
 use crate::port::shared::Shared;
-use crate::pubsub::{courier, messages};
+use crate::pubsub::courier;
+use crate::pubsub::messages::{self, Message};
 
 #[derive(Default)]
 pub(crate) struct Publications {
@@ -44,7 +45,9 @@ impl Publications {
     fn send(&mut self, due: &[u8], shared: &Shared) {
         courier::send_messages(due);
         let mut for_all = Vec::new();
-        messages::read(due).filter(|it| !it.is_sharded).for_each(|it| it.put(&mut for_all));
+        // A gateway has none of a shard's subscribers, so it sends those messages on too.
+        let leaves = |message: &Message| !message.is_sharded || shared.is_gateway();
+        messages::read(due).filter(leaves).for_each(|it| it.put(&mut for_all));
         if !for_all.is_empty() {
             self.excess_bytes += for_all.len();
             shared.gateway.broadcast(for_all);

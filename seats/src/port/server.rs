@@ -8,26 +8,26 @@ use std::time::Duration;
 
 use braidstream_cluster::Map;
 use braidstream_config::{DefaultWatchMode, Listings};
+use braidstream_net::mailbox::Outbox;
 use braidstream_net::{ClientAccess, Door, Poller};
 use braidstream_node::{Answer, Request};
 use braidstream_runtime::admin::ClientActivity;
-use braidstream_runtime::{ClientPort, Gateway, PortContext};
+use braidstream_runtime::{AnyLoop, ClientPort, Gateway, PortContext};
 
 use crate::commands::summarise;
-use crate::port::shared::{Shared, ThreadShare};
+use crate::gateway::relay::{self, Relay};
+use crate::port::shared::{LOST_MESSAGES, Shared, ThreadShare, lock};
 use crate::port::worker::{Message, Worker};
 use crate::port::{Counters, Topology, acceptor};
 use crate::pubsub::courier::{self, Audience, drop_subscribers};
 use crate::pubsub::unanswered;
 
-/// The most that tickets can tell apart.
-const MAX_THREADS: usize = 1 << u8::BITS;
-/// A broadcast with no messages says that its sender has lost some.
-const LOST_MESSAGES: &[u8] = &[];
+/// The most that tickets can tell apart, beside the relay.
+const MAX_THREADS: usize = u8::MAX as usize;
 
 #[derive(Clone)]
 pub struct Config {
-    /// From 1 to 256.
+    /// From 1 to 255.
     pub threads: usize,
     /// Clients past this many are refused with an error. Keep it below the limit on open files.
     pub max_connections: usize,
@@ -70,24 +70,58 @@ impl Port {
         config: Config,
         gateway: Arc<dyn Gateway>,
     ) -> io::Result<Self> {
+        let (relay, poller) = Poller::new()?;
+        let port = Self::with_threads(config, gateway, Some(relay))?;
+        // It has a thread of its own, so that a node with no gateways spends nothing on it.
+        let mut relay = Relay::new(port.shared.clone(), poller);
+        port.spawn("relay".into(), move || relay.run())?;
+        port.accept(listener)?;
+        Ok(port)
+    }
+
+    /// The port of a gateway process, which has yet to [accept](Self::accept) clients.
+    pub(crate) fn of_gateway(config: Config, cluster: Arc<dyn Gateway>) -> io::Result<Self> {
+        Self::with_threads(config, cluster, None)
+    }
+
+    fn with_threads(
+        config: Config,
+        gateway: Arc<dyn Gateway>,
+        relay: Option<Outbox<relay::Message>>,
+    ) -> io::Result<Self> {
         if !(1..=MAX_THREADS).contains(&config.threads) {
             let problem = format!("the client port needs from 1 to {MAX_THREADS} threads");
             return Err(io::Error::new(ErrorKind::InvalidInput, problem));
         }
         let loops = (0..config.threads).map(|_| Poller::new()).collect::<io::Result<Vec<_>>>()?;
         let shares = loops.iter().map(|(outbox, _)| ThreadShare::new(outbox.clone())).collect();
-        let shared = Arc::new(Shared::new(config, gateway, shares)?);
-        let mut port = Self { shared: shared.clone(), running: Mutex::default() };
-        let (door, threads) = port.running.get_mut().expect("it is new");
+        let shared = Arc::new(Shared::new(config, gateway, shares, relay)?);
+        let port = Self { shared: shared.clone(), running: Mutex::default() };
         for (index, (_, poller)) in loops.into_iter().enumerate() {
             let worker = Worker::new(index, shared.clone(), poller);
-            let thread = thread::Builder::new().name(format!("port-{index}"));
             let gateway = shared.gateway.clone();
-            let run = move || gateway.run(Box::new(worker)).expect("cannot poll the clients");
-            threads.push(thread.spawn(run)?);
+            port.spawn(format!("port-{index}"), move || gateway.run(Box::new(worker)))?;
         }
-        *door = Some(acceptor::accept(listener, shared)?);
         Ok(port)
+    }
+
+    fn spawn(
+        &self,
+        name: String,
+        run: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let run = move || run().expect("cannot poll the clients");
+        lock(&self.running).1.push(thread::Builder::new().name(name).spawn(run)?);
+        Ok(())
+    }
+
+    pub(crate) fn accept(&self, listener: TcpListener) -> io::Result<()> {
+        lock(&self.running).0 = Some(acceptor::accept(listener, self.shared.clone())?);
+        Ok(())
+    }
+
+    fn tell_relay(&self, message: relay::Message) {
+        self.shared.relay.as_ref().inspect(|relay| relay.send(message));
     }
 
     /// Replaces what clients are told. It is cheap: replies are encoded on first use.
@@ -106,11 +140,15 @@ impl ClientPort for Port {
             drop_subscribers(Audience::Messages, "a write that published was answered AMBIGUOUS");
             self.shared.gateway.broadcast(LOST_MESSAGES.into());
         }
-        self.shared.threads[thread].outbox.send(Message::Answers(answers));
+        match self.shared.threads.get(thread) {
+            Some(thread) => thread.outbox.send(Message::Answers(answers)),
+            None => self.tell_relay(relay::Message::Answers(answers)),
+        }
     }
 
     fn publish(&self, map: &Map) {
         self.set_topology(Topology::of(map, self.shared.config.node));
+        self.tell_relay(relay::Message::Map(Box::new(map.clone())));
     }
 
     fn set_cut_off_from(&self, members: &[u32]) {
@@ -141,10 +179,11 @@ impl ClientPort for Port {
     }
 
     fn note_slow(&self, Request { ticket, .. }: Request, program: &[u8], time: Duration) {
-        let outbox = &self.shared.threads[usize::from(ticket.thread)].outbox;
         let words = summarise(program);
-        if !words.is_empty() {
-            outbox.send(Message::SlowRequest(ticket, words, time));
+        match self.shared.threads.get(usize::from(ticket.thread)) {
+            _ if words.is_empty() => {}
+            Some(thread) => thread.outbox.send(Message::SlowRequest(ticket, words, time)),
+            None => self.tell_relay(relay::Message::SlowRequest(ticket, words, time)),
         }
     }
 
@@ -165,6 +204,7 @@ impl ClientPort for Port {
         let (door, threads) = std::mem::take(&mut *self.running.lock().expect("a panic aborts"));
         drop(door);
         self.shared.threads.iter().for_each(|thread| thread.outbox.send(Message::Stop));
+        self.tell_relay(relay::Message::Stop);
         for thread in threads {
             if thread.join().is_err() {
                 tracing::error!("a client port thread panicked");

@@ -12,6 +12,7 @@ use braidstream_runtime::admin::ClientActivity;
 
 use crate::acl::Accounts;
 use crate::blocking::SharedLines;
+use crate::gateway::relay;
 use crate::port::budget::Budget;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::{self, HotKeys};
@@ -21,11 +22,17 @@ use crate::port::session::{ClientList, SlowLog};
 use crate::port::topology::Topology;
 use crate::port::view::View;
 use crate::port::worker::Message;
+use crate::pubsub::courier::{self, Audience, drop_subscribers};
+
+/// A broadcast with no messages says that its sender has lost some.
+pub(crate) const LOST_MESSAGES: &[u8] = &[];
 
 pub(crate) struct Shared {
     pub config: Config,
     pub gateway: Arc<dyn Gateway>,
     pub threads: Vec<ThreadShare>,
+    /// The thread that serves gateways. A gateway's own port has none.
+    pub relay: Option<Outbox<relay::Message>>,
     pub started: Instant,
     pub clients: ClientList,
     pub budget: Budget,
@@ -73,6 +80,7 @@ impl Shared {
         config: Config,
         gateway: Arc<dyn Gateway>,
         threads: Vec<ThreadShare>,
+        relay: Option<Outbox<relay::Message>>,
     ) -> io::Result<Self> {
         Ok(Self {
             budget: Budget::new(config.memory_limit),
@@ -80,6 +88,7 @@ impl Shared {
             config,
             gateway,
             threads,
+            relay,
             started: Instant::now(),
             clients: ClientList::start()?,
             accounts: Accounts::default(),
@@ -91,6 +100,25 @@ impl Shared {
             is_fenced: AtomicBool::default(),
             last_client_id: AtomicU64::new(0),
         })
+    }
+
+    /// Whether this port is a gateway's, and not a node's.
+    pub fn is_gateway(&self) -> bool {
+        self.relay.is_none()
+    }
+
+    /// As `HELLO` and `INFO` give it.
+    pub fn mode(&self) -> &'static str {
+        if self.is_gateway() { "standalone" } else { "cluster" }
+    }
+
+    /// Gives a gateway's messages to the subscribers of every node.
+    pub fn publish_everywhere(&self, messages: &[u8]) {
+        match messages {
+            LOST_MESSAGES => drop_subscribers(Audience::Messages, "a gateway has lost messages"),
+            _ => courier::send_messages(messages),
+        }
+        self.gateway.broadcast(messages.into());
     }
 
     pub fn view(&self) -> Arc<View> {

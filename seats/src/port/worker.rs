@@ -429,6 +429,7 @@ impl Worker {
                 _ = entry.connection.guarded(&mut self.dispatch, |connection, dispatch| {
                     connection.read_ahead(&mut self.scratch, dispatch);
                     connection.settle(index, self.stop_by.is_some(), dispatch);
+                    connection.hand_over_if_gateway(self.poller.registry(), &dispatch.shared);
                 });
             }
             self.review(index);

@@ -7,11 +7,13 @@ use braidstream_replication::codec::Reader;
 use braidstream_replication::{Malformed, Seqno};
 
 use crate::table::items::Tally;
-use crate::table::notes::{MAX_SIZE_BYTES, put_numbers};
+use crate::table::notes::{MAX_SIZE_BYTES, put_field, put_numbers};
+use crate::table::sessions::Sessions;
 use crate::table::{Note, Swept, notes};
 
 const SIZE: u8 = 1;
 const SWEPT: u8 = 2;
+const SESSIONS: u8 = 3;
 
 /// As of the last change that was applied or deferred.
 #[derive(Clone, Default)]
@@ -19,6 +21,7 @@ pub struct Metadata {
     /// Of that change, if it had notes.
     seqno: Seqno,
     pub swept: Swept,
+    pub sessions: Sessions,
 }
 
 /// The live keys' number and [size](super::size).
@@ -43,7 +46,7 @@ impl Metadata {
     fn apply(&mut self, note: Note) {
         match note {
             Note::Swept(swept) => self.swept = swept,
-            Note::Session(_) => {}
+            Note::Session(record) => self.sessions.apply_note(record),
         }
     }
 
@@ -52,6 +55,11 @@ impl Metadata {
         let mut out = Vec::new();
         put_numbers(&mut out, SIZE, &[total.count as u64, total.bytes as u64, is_guess.into()]);
         put_numbers(&mut out, SWEPT, &[self.swept.seqno, self.swept.before]);
+        if !self.sessions.is_empty() {
+            let mut sessions = Vec::new();
+            self.sessions.write(&mut sessions);
+            put_field(&mut out, SESSIONS, &sessions);
+        }
         out
     }
 
@@ -62,6 +70,7 @@ impl Metadata {
             match kind {
                 SIZE => size = Some(RecordedSize::read(&mut field)?),
                 SWEPT => metadata.swept = Swept { seqno: field.varint()?, before: field.varint()? },
+                SESSIONS => metadata.sessions = Sessions::read(field.rest())?,
                 _ => return Err(Malformed),
             }
             field.finish()?;

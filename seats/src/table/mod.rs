@@ -53,6 +53,7 @@ mod residency;
 mod row;
 mod scan;
 mod scratch;
+pub mod sessions;
 mod sink;
 mod size;
 mod slot;

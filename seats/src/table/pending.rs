@@ -14,6 +14,7 @@ use crate::table::hasher::Key;
 use crate::table::item::Item;
 use crate::table::large::Body;
 use crate::table::outcome::MAX_COPIED_STRING_BYTES;
+use crate::table::sessions::Sessions;
 use crate::table::slot::Slot;
 
 /// An overlay that a burst grew beyond this gives its memory back once it is empty.
@@ -60,6 +61,8 @@ pub struct Pending {
     /// The seqno of the last change staged.
     pub newest: Seqno,
     item_bytes: usize,
+    /// The table's, with the staged records. `None` until this tenure has staged one.
+    pub sessions: Option<Box<Sessions>>,
 }
 
 impl Pending {

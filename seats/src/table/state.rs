@@ -1,5 +1,6 @@
 //! The table: committed items, with the active's pending changes on top.
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use braidstream_log::run;
@@ -20,11 +21,12 @@ use crate::table::outcome::{Outcome, builds_on_old_value};
 use crate::table::pending::Pending;
 use crate::table::recount::Recount;
 use crate::table::residency::EvictionHand;
+use crate::table::sessions::Sessions;
 use crate::table::snapshot::{Chunk, read_chunk};
 use crate::table::writer::Writer;
 use crate::table::{
-    ChunkItem, Effect, FIRST_VERSION_WITH_NOTES, Scratch, TableSnapshot, Txn, decode_change,
-    put_without_notes,
+    ChunkItem, Effect, FIRST_VERSION_WITH_NOTES, Note, Scratch, TableSnapshot, Txn, decode_change,
+    notes, put_without_notes,
 };
 
 /// Pages that one call of [`Table::purge_tombstones`] sweeps.
@@ -50,14 +52,15 @@ pub struct Table {
     pub(super) cluster_version: ClusterVersion,
 }
 
-/// Tells a table from the others of this process, but not from its forks. A table that replaces another
+/// Tells a table from all others, but not from its forks. A table that replaces another
 /// may have gone back, as after a forced election, so the two tables' seqnos cannot be compared.
 #[derive(Clone, Copy)]
 pub(super) struct HistoryId(pub u64);
 
 impl Default for HistoryId {
     fn default() -> Self {
-        static NEXT: AtomicU64 = AtomicU64::new(0);
+        // A gateway takes a watch along to the next active, whose table must not pass for this one.
+        static NEXT: LazyLock<AtomicU64> = LazyLock::new(|| rand::random::<u64>().into());
         Self(NEXT.fetch_add(1, Ordering::Relaxed))
     }
 }
@@ -101,6 +104,12 @@ impl Table {
     /// discarded. Changes are staged in the order of their seqnos.
     pub fn stage(&mut self, seqno: Seqno, change: &[u8]) {
         self.pending.newest = seqno;
+        for note in notes(change) {
+            if let Note::Session(record) = note {
+                let committed = || Box::new(self.metadata.sessions.clone());
+                self.pending.sessions.get_or_insert_with(committed).apply_note(record);
+            }
+        }
         for_each_effect(change, |effect| {
             let Some(key) = effect.key() else { return };
             if builds_on_old_value(effect) && self.pending.get(self.hasher.key(key)).is_none() {
@@ -125,6 +134,11 @@ impl Table {
         let Self { hasher, items, pending, mark, .. } = self;
         let mut writer = Writer::new(items);
         changes.for_each(|change| apply_change(change, hasher, pending, mark, &mut writer));
+    }
+
+    /// As the staged changes leave them.
+    pub fn sessions(&self) -> &Sessions {
+        self.pending.sessions.as_deref().unwrap_or(&self.metadata.sessions)
     }
 
     /// Forgets every staged change, after an abort or a demotion.
@@ -194,6 +208,7 @@ impl Table {
             + self.items.tombstones.bytes
             + self.index_bytes()
             + self.deferred.memory_bytes()
+            + self.metadata.sessions.memory_bytes()
     }
 
     /// The tombstones' part of that.

@@ -435,6 +435,11 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.scratch.bytes
     }
 
+    /// Whether its change would touch any key.
+    pub fn has_effects(&self) -> bool {
+        !self.scratch.writes().is_empty()
+    }
+
     /// Undoes every write, but keys and fields that were found overdue stay deleted (W7), as many as
     /// fit in one change. [`Self::finish`] then succeeds.
     pub fn rollback(&mut self) {

@@ -11,6 +11,7 @@ use braidstream_cluster::COPIES;
 use braidstream_config::ByteSize;
 use braidstream_local::{Plan, Scratch};
 use braidstream_runtime::admin::Admin;
+use braidstream_seats::gateway::{Gateway, Options};
 use clap::{ValueEnum, value_parser};
 
 use crate::history::Writer;
@@ -54,6 +55,11 @@ struct LabArgs {
     /// Sell this much of other seats first, and keep reading them back
     #[arg(long, value_name = "SIZE", default_value = "0")]
     sold: ByteSize,
+
+    /// Also count through a gateway, and check that each write applies once and in order. In trials
+    /// its clients may see no error
+    #[arg(long)]
+    gateway: bool,
 
     #[command(flatten)]
     scratch: Scratch,
@@ -157,24 +163,57 @@ pub fn run_faults(args: FaultArgs, interrupted: Arc<AtomicBool>) -> Result<()> {
     let kinds = if args.kinds.is_empty() { Kind::value_variants() } else { &args.kinds };
     // A given seed always means the same run.
     let has_five = args.lab.load.seed.is_none() && args.lab.nodes >= 5 && rand::random();
-    in_lab(&args.lab, if has_five { 5 } else { COPIES }, interrupted, |nemesis| {
-        nemesis.cuts = args.cuts;
-        nemesis.run_faults(kinds, args.faults)
-    })
+    in_lab(
+        &args.lab,
+        (if has_five { 5 } else { COPIES }, Faults::Overlapping),
+        interrupted,
+        |nemesis| {
+            nemesis.cuts = args.cuts;
+            nemesis.run_faults(kinds, args.faults)
+        },
+    )
 }
 
 /// Starts a local cluster, times its recoveries under load, and checks the history.
 pub fn run_trials(args: TrialArgs, interrupted: Arc<AtomicBool>) -> Result<()> {
     if args.pairs {
         ensure!(args.lab.nodes >= 5, "--pairs needs five copies, and so at least five nodes");
-        return in_lab(&args.lab, 5, interrupted, Nemesis::run_pair_trials);
+        return in_lab(&args.lab, (5, Faults::OneAtATime), interrupted, Nemesis::run_pair_trials);
     }
-    in_lab(&args.lab, COPIES, interrupted, |nemesis| nemesis.run_trials(args.count))
+    in_lab(&args.lab, (COPIES, Faults::OneAtATime), interrupted, |nemesis| {
+        nemesis.run_trials(args.count)
+    })
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Faults {
+    OneAtATime,
+    Overlapping,
+}
+
+fn count_through_gateway(
+    admin: Admin,
+    faults: Faults,
+    meanwhile: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+    listener.set_nonblocking(true)?;
+    let (access, threads, max_connections) = (Default::default(), 2, 100);
+    let options = Options { admin, access, threads, max_connections, memory_limit: 1 << 30 };
+    let _gateway = Gateway::start(&listener, options)?;
+    let (tally, outcome) = crate::count_through(&listener.local_addr()?.to_string(), meanwhile)?;
+    let crate::Tally { replies, refused, ambiguous } = tally;
+    let text =
+        format!("through the gateway: {replies} replies, {refused} refused, {ambiguous} ambiguous");
+    eprintln!("{text}");
+    let errors = refused + ambiguous;
+    ensure!(replies > errors && (errors == 0 || faults == Faults::Overlapping), text);
+    outcome
 }
 
 fn in_lab(
     args: &LabArgs,
-    default_copies: usize,
+    (default_copies, faults): (usize, Faults),
     interrupted: Arc<AtomicBool>,
     script: impl FnOnce(&mut Nemesis) -> Result<()>,
 ) -> Result<()> {
@@ -197,7 +236,11 @@ fn in_lab(
         folder.path().display()
     );
     crate::record::record(&nemesis.lab.cluster.admin(), load, history, None, || {
-        let outcome = script(&mut nemesis);
+        let admin = nemesis.lab.cluster.admin();
+        let outcome = match args.gateway {
+            true => count_through_gateway(admin, faults, || script(&mut nemesis)),
+            false => script(&mut nemesis),
+        };
         nemesis.read_logs().and(outcome)
     })?;
     drop(nemesis);

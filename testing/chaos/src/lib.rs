@@ -10,7 +10,9 @@ pub mod lab;
 mod nemesis;
 mod record;
 mod sick;
+mod tally;
 
 pub use check::{Findings, Promise, check};
 pub use command::{FaultArgs, RecordArgs, TrialArgs, check_file, record, run_faults, run_trials};
 pub use sick::{SickArgs, run_sick};
+pub use tally::{Tally, count_through};

@@ -1,7 +1,9 @@
 //! Clients that contend for a few keys, and send to the wrong nodes as well as the right ones.
 
 use anyhow::{Result, ensure};
-use braidstream_node::{Answer, Chains, Refusal, Request, RequestBatch, ShardInput, shard_of};
+use braidstream_node::{
+    Answer, Chains, Refusal, Request, RequestBatch, ShardInput, Ticket, shard_of,
+};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use braidstream_seats::Tag;
 use braidstream_seats::commands::{Transaction, encode, lookup};
@@ -13,6 +15,7 @@ use crate::check::{
     is_out_of_memory, members_of, words,
 };
 use crate::coverage::Reached;
+use crate::gateway::RELAY;
 use crate::machine::{Process, ProcessEvent};
 use crate::memory::FILLER_BYTES;
 use crate::scenario::Reply;
@@ -67,7 +70,11 @@ impl<const DURABLE: bool> World<DURABLE> {
             pipeline.push((partition, commands, is_stale));
         }
         let connection = self.dice.index(self.shape.connections);
-        self.send_requests(node, ((connection % 2) as u8, (connection / 2) as u32), pipeline)?;
+        if self.shape.has_gateway && self.dice.percent(50) {
+            self.send_to_gateway(connection as u32, pipeline)?;
+        } else {
+            self.send_requests(node, ((connection % 2) as u8, (connection / 2) as u32), pipeline)?;
+        }
         if actives.contains(&node) && self.dice.percent(self.shape.ambush_percent / 5) {
             let delay = self.dice.up_to(2 * self.shape.network_delay);
             self.schedule(delay, Event::Ambush(partition));
@@ -188,16 +195,10 @@ impl<const DURABLE: bool> World<DURABLE> {
                 let may_write = encode_program(&commands, &mut program);
                 let operation = world.operation((node, client), partition, commands, is_stale);
                 let ticket = world.history.begin(operation);
-                let slot = *slots_of(partition, world.shape.partitions).start();
-                let tag = Tag { slot, protocol: Protocol::Resp2 }.into();
                 let request = Request {
-                    ticket,
-                    partition,
-                    may_write,
                     allows_stale: is_stale,
-                    is_keyless: false,
                     chain: Some(process.chains_of(client).current(partition)),
-                    tag,
+                    ..request_for(ticket, (partition, world.shape.partitions), may_write)
                 };
                 batches[shard_of(partition, process.shards.len())].push(request, &program);
                 trace!(world, "request {}: {:?}", ticket.sequence, world.history.operation(ticket));
@@ -211,7 +212,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         })
     }
 
-    fn operation(
+    pub fn operation(
         &self,
         (node, client): (NodeId, Client),
         partition: PartitionId,
@@ -243,6 +244,10 @@ impl<const DURABLE: bool> World<DURABLE> {
         answers: Vec<Answer>,
     ) -> Result<()> {
         for Answer { request: request @ Request { ticket, .. }, outcome } in answers {
+            if ticket.thread == RELAY {
+                self.relay_answer(process.id.node, &process.map, Answer { request, outcome });
+                continue;
+            }
             if let Err(refusal) = outcome {
                 // A pipeline is started as it arrives, so the port has none of it left to refuse.
                 let chains = process.chains_of((ticket.thread, ticket.connection));
@@ -307,8 +312,26 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 }
 
+pub fn request_for(
+    ticket: Ticket,
+    (partition, partitions): (PartitionId, usize),
+    may_write: bool,
+) -> Request {
+    let slot = *slots_of(partition, partitions).start();
+    let tag = Tag { slot, protocol: Protocol::Resp2 }.into();
+    Request {
+        ticket,
+        partition,
+        may_write,
+        allows_stale: false,
+        is_keyless: false,
+        chain: None,
+        tag,
+    }
+}
+
 /// Several commands make a transaction. Returns whether it may write.
-fn encode_program(commands: &[Command], program: &mut Vec<u8>) -> bool {
+pub fn encode_program(commands: &[Command], program: &mut Vec<u8>) -> bool {
     let mut transaction = Transaction::default();
     for command in commands {
         let words: ArgsBuf = words(command).into_iter().collect();

@@ -101,6 +101,11 @@ pub enum Reached {
     LoadingReplies,
     AmbiguousApplied,
     AmbiguousNotApplied,
+    RepliesThroughAGateway,
+    FencesAfterDoubt,
+    RepliesListedByFences,
+    CallsStoppedByFences,
+    CallsRefusedAsOutOfOrder,
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -26,6 +26,7 @@ mod coverage;
 mod dice;
 mod disk;
 mod faults;
+mod gateway;
 mod hardware;
 mod healing;
 mod machine;

@@ -98,6 +98,8 @@ pub struct Shape {
     pub has_large_values: bool,
     /// Half of the commands go to a hash whose fields expire, a list and a sorted set.
     pub has_collections: bool,
+    /// Half of the requests go through one.
+    pub has_gateway: bool,
     /// A visit to a table sends its changes early, so some runs seldom make one.
     pub visit_percent: u64,
     pub duration: Millis,
@@ -176,6 +178,7 @@ impl Shape {
             only_reads_when_cut_off: false,
             has_large_values: false,
             has_collections: false,
+            has_gateway: false,
             visit_percent: 0,
             duration: 0,
         }
@@ -247,6 +250,7 @@ impl Shape {
             memory_limits,
             node: draw_node_settings(dice, pace, is_mild, is_filling),
             controller: draw_controller_settings(dice, pace, sickness),
+            has_gateway: seed % 5 == 4 && !is_mild && !has_memory_limits && !only_freezes,
             store_options: Options::tiny,
             pace,
             socket_bytes: dice.pick(&[64, 512, 64 << 10]),

@@ -11,6 +11,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use crate::check::FIELDS;
 use crate::coverage::Reached;
+use crate::gateway::RELAY;
 use crate::machine::{Process, ProcessEvent, RETRY_DELAY, Running};
 use crate::shape::Shape;
 use crate::table::WatchedTable;
@@ -219,6 +220,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         request: Request,
         running: Option<&Running<DURABLE>>,
     ) -> Result<()> {
+        if request.ticket.thread == RELAY {
+            return Ok(());
+        }
         let is_redone = self.history.note_evaluation(request.ticket)?;
         if let Some(running) = running {
             self.check_fence(&running.wiring, request)?;

@@ -318,9 +318,10 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         self.seats.forget_before(seqno, is_awaited);
     }
 
-    /// The indexes of runs of four keys would outweigh those, so the ballast stands in for them.
+    /// Sessions, and the indexes of runs, would outweigh four keys. So the ballast stands in for them.
     fn memory_bytes(&self) -> u64 {
-        Table::memory_bytes(&self.seats) - self.seats.index_bytes() as u64 + self.ballast_bytes
+        let left_out = self.seats.index_bytes() + self.seats.metadata.sessions.memory_bytes();
+        Table::memory_bytes(&self.seats) - left_out as u64 + self.ballast_bytes
     }
 
     fn unwritten_bytes(&self) -> u64 {

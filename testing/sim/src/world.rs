@@ -11,6 +11,7 @@ use crate::clock_faults::{RightClocks, Slew, WrongClocks};
 use crate::control::{Control, ControlEvent};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
+use crate::gateway::{Gateway, GatewayEvent};
 use crate::healing::NeedsMending;
 use crate::machine::{Machine, ProcessEvent, ProcessId};
 use crate::memory::MemoryWatch;
@@ -29,6 +30,7 @@ pub struct World<const DURABLE: bool> {
     pub machines: Vec<Machine<DURABLE>>,
     pub network: Network,
     pub control: Control,
+    pub gateway: Option<Gateway>,
     pub wrong_clocks: WrongClocks,
     /// One for each partition.
     pub ledgers: Vec<Ledger>,
@@ -51,6 +53,7 @@ pub enum Event {
     /// Dropped if the process has ended by then.
     Process(ProcessId, ProcessEvent),
     Control(ControlEvent),
+    Gateway(GatewayEvent),
     Requests,
     /// Aimed at a node whose clocks have just gone wrong.
     Holds(NodeId),
@@ -76,6 +79,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             machines: (0..node_count).map(|_| Machine::new(shape.partitions)).collect(),
             network: Network::new(node_count),
             control: Control::new(&shape),
+            gateway: None,
             wrong_clocks: WrongClocks::default(),
             ledgers: (0..shape.partitions).map(|_| Ledger::new(node_count)).collect(),
             history: History::new(shape.first_sequence),
@@ -97,6 +101,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         self.misset_clocks();
         (0..self.shape.members as NodeId).for_each(|node| self.start(node));
         self.schedule(0, Event::Control(ControlEvent::ElectLeader));
+        if self.shape.has_gateway {
+            self.start_gateway();
+        }
     }
 
     pub fn run(&mut self) -> Result<()> {
@@ -137,7 +144,7 @@ impl<const DURABLE: bool> World<DURABLE> {
                 self.count_checkpoints(&process);
             }
         }
-        self.history.finish(&self.ledgers, &mut self.coverage)
+        self.history.finish(&self.ledgers, &mut self.coverage, self.now)
     }
 
     fn begin_storm(&mut self) {
@@ -182,6 +189,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             Event::SetClock(node) => self.set_clock_right(node),
             Event::Process(process, event) => return self.handle_process_event(process, event),
             Event::Control(event) => return self.handle_control_event(event),
+            Event::Gateway(event) => return self.handle_gateway_event(event),
             Event::Requests
             | Event::Holds(_)
             | Event::AbsoluteHolds

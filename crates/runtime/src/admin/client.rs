@@ -203,12 +203,22 @@ impl Admin {
 
     /// Connects to a client port, without logging in. `timeout` also bounds each read and write.
     pub fn open(&self, address: &str, timeout: Duration) -> Result<Stream> {
-        let tls = self.ca.as_deref().map(braidstream_net::trusting).transpose()?;
+        let session = self.tls_session(address)?;
         let plain = braidstream_net::connect_blocking(address, timeout)?;
-        let Some(tls) = tls.or_else(|| self.tls.clone()) else { return Ok(Box::new(plain)) };
-        let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
-        let session = ClientConnection::new(tls, ServerName::try_from(host)?)?;
+        let Some(session) = session else { return Ok(Box::new(plain)) };
         Ok(Box::new(StreamOwned::new(session, plain)))
+    }
+
+    /// For a new connection to this address, if it uses TLS.
+    pub fn tls_session(&self, address: &str) -> Result<Option<ClientConnection>> {
+        let tls = self.ca.as_deref().map(braidstream_net::trusting).transpose()?;
+        let Some(tls) = tls.or_else(|| self.tls.clone()) else { return Ok(None) };
+        let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
+        Ok(Some(ClientConnection::new(tls, ServerName::try_from(host)?)?))
+    }
+
+    pub fn seeds(&self) -> &[String] {
+        &self.seeds
     }
 }
 

@@ -1,10 +1,11 @@
 //! The flat form in which requests cross from a port thread to a table thread.
 //!
-//! Programs never leave the process, so the format has no version. [`Step::decode`] is its only
-//! decoder, so the compiler makes every reader handle every kind of step.
+//! A gateway sends programs to the nodes, so a change of their format raises the number in its
+//! greeting, and a new command goes at the end of the table. [`Step::decode`] is their only decoder,
+//! so the compiler makes every reader handle every kind of step.
 //!
 //! ```text
-//! program := step
+//! program := [HEADER bytes(gateway's header)] step
 //! step    := EXEC bytes(watches) confines count (length step)* | WATCH words | SCAN cursor caller words
 //!          | COUNT | FLUSH cursor | REPLY reply | TIME | ATTEMPT waiter command | command
 //! command := command-id key-count [seed] [slot sha bytes(body) caller] words
@@ -46,6 +47,17 @@ pub(super) enum Opcode {
 }
 
 const MAX_CHEAP_BYTES: usize = 2 << 10;
+
+/// No step starts with it.
+pub(super) const HEADER: u8 = u8::MAX;
+
+/// A gateway's [header](crate::gateway::header), if the program has one, and the rest.
+#[inline(always)]
+pub fn split_header(program: &[u8]) -> (Option<&[u8]>, &[u8]) {
+    let [HEADER, rest @ ..] = program else { return (None, program) };
+    let mut reader = Reader(rest);
+    reader.bytes().map_or((None, program), |header| (Some(header), reader.0))
+}
 
 /// Stands for the slot of a script that declares no key.
 pub(super) const NO_SLOT: u16 = u16::MAX;
@@ -108,7 +120,7 @@ fn decode_caller<'a>(reader: &mut Reader<'a>) -> Result<Caller<'a>, Malformed> {
 impl<'a> Step<'a> {
     #[inline(always)]
     pub fn decode(step: &'a [u8]) -> Result<Self, Malformed> {
-        let mut reader = Reader(step);
+        let mut reader = Reader(split_header(step).1);
         let first = reader.byte()?;
         Ok(match Opcode::from_repr(first) {
             None => Self::Command(Command::decode(first, reader)?),
@@ -248,6 +260,7 @@ impl<'a> Words<'a> {
 /// Whether a program is short, and has only commands that are [cheap](Spec::is_cheap).
 #[inline]
 pub fn is_cheap(program: &[u8]) -> bool {
+    let (_, program) = split_header(program);
     let is_cheap_command = |step: &[u8]| {
         step.first().and_then(|&id| COMMANDS.get(usize::from(id))).is_some_and(|it| it.is_cheap)
     };

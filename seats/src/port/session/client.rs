@@ -238,11 +238,11 @@ pub(super) fn hello(
         Arc::make_mut(&mut session.identity).name = name;
     }
     session.protocol = protocol;
-    greet(session, out);
+    greet(session, dispatch.shared.mode(), out);
     Ok(())
 }
 
-fn greet(session: &Session, out: &mut Vec<u8>) {
+fn greet(session: &Session, mode: &str, out: &mut Vec<u8>) {
     write::map(out, session.protocol, 7);
     for text in ["server", "braidstream", "version", COMPATIBLE_VERSION] {
         write::bulk(out, text);
@@ -252,7 +252,7 @@ fn greet(session: &Session, out: &mut Vec<u8>) {
         write::bulk(out, field);
         write::integer(out, number);
     }
-    for text in ["mode", "cluster", "role", "master", "modules"] {
+    for text in ["mode", mode, "role", "master", "modules"] {
         write::bulk(out, text);
     }
     write::array(out, 0);

@@ -42,9 +42,10 @@ fn command_stats() -> String {
 /// Each section's title, and its fields with a space between them.
 fn usual_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, String); 9] {
     let (shared, counters) = (&dispatch.shared, dispatch.shared.counters());
+    let mode = shared.mode();
     let server = format!(
         "redis_version:{COMPATIBLE_VERSION} server_name:braidstream braidstream_version:{} \
-         redis_mode:cluster server_mode:cluster process_id:{} tcp_port:{} uptime_in_seconds:{}",
+         redis_mode:{mode} server_mode:{mode} process_id:{} tcp_port:{} uptime_in_seconds:{}",
         env!("CARGO_PKG_VERSION"),
         std::process::id(),
         session.local_address.port(),
@@ -82,7 +83,7 @@ fn usual_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, Str
         // Replicas belong to partitions. No node is the replica of another.
         ("Replication", "role:master connected_slaves:0".into()),
         ("CPU", format!("used_cpu_sys:{system:.6} used_cpu_user:{user:.6}")),
-        ("Cluster", "cluster_enabled:1".into()),
+        ("Cluster", format!("cluster_enabled:{}", u8::from(!shared.is_gateway()))),
         // Keys with an expiry are not counted apart, but parsers expect the field.
         ("Keyspace", format!("db0:keys={},expires=-1,avg_ttl=0", usage.keys)),
     ]

@@ -11,7 +11,6 @@ use crate::commands::{MAX_REPLY_BYTES, Route, encode};
 use crate::port::dispatch::Sink;
 use crate::port::limits::{LISTED_KEYS, NAME_BYTES};
 use crate::resp::{Args, ArgsBuf, SLOT_COUNT, parse_unsigned, write};
-use crate::table::scan_cursor_at;
 
 /// How many partitions are asked at once.
 const ROUND_PARTITIONS: usize = 64;
@@ -160,13 +159,13 @@ impl Goal {
             return Ok((cursor != 0).then_some(cursor as u64));
         };
         let mut page = Vec::new();
-        let position = read_page(part, &mut page)?;
+        let cursor = read_page(part, &mut page)?;
         keys.extend(page.into_iter().map(Box::from));
         *bytes += part.len();
         if *bytes > MAX_REPLY_BYTES {
             let text = format!("ERR reply is too large, the limit is {MAX_REPLY_BYTES} bytes");
             return Err(Failure(text));
         }
-        Ok((position != 0).then(|| scan_cursor_at(position)))
+        Ok((cursor != 0).then_some(cursor))
     }
 }

@@ -104,6 +104,8 @@ pub(crate) struct Session {
     identity: Arc<Identity>,
     protocol: Protocol,
     login: Option<Login>,
+    /// Set once it has asked to be a gateway's link. The relay then takes it over, and replies.
+    pub gateway_login: Option<Login>,
     /// `None` for the default user, who has no rules to check.
     user: Option<NamedUser>,
     reads_stale: bool,
@@ -149,6 +151,7 @@ impl Session {
             identity: Arc::default(),
             protocol: Protocol::default(),
             login: shared.config.access.anonymous(),
+            gateway_login: None,
             user: None,
             reads_stale: false,
             is_queueing: false,
@@ -304,6 +307,9 @@ impl Session {
         if self.is_queueing && own.has_flag("no_multi") {
             let name = own.info.name;
             return Err(Failure(format!("ERR Command '{name}' not allowed inside a transaction")));
+        }
+        if sink.dispatch.shared.is_gateway() {
+            own.check_at_gateway()?;
         }
         if own.subscribes() && !sink.dispatch.shared.cut_off_from().is_empty() {
             return self.send_subscriber_away(args, &sink.dispatch.shared);

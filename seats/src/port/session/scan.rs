@@ -1,4 +1,4 @@
-//! `SCAN`, of this node's partitions, and `CLUSTERSCAN`, of all of them in order.
+//! `SCAN`, of this node's partitions or at a gateway of all, and `CLUSTERSCAN`, of all of them in order.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
@@ -55,6 +55,9 @@ enum Scope {
     Node {
         stamp: u64,
     },
+    /// A cursor is the partition's own, times the number of partitions, plus the partition. So it
+    /// names the node's process, and after a move only that partition starts again.
+    Gateway,
     Cluster,
     Slot(u16),
 }
@@ -64,16 +67,21 @@ pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result
     let view = sink.dispatch.shared.view();
     session.check_coverage(&view, sink.dispatch.shared.config.listings)?;
     let stamp = (u64::from(*PROCESS) + view.reshuffles) % (1 << STAMP_BITS);
-    if cursor != 0 && cursor >> STAMP_SHIFT != stamp {
+    let partitions = view.partitions();
+    let (scope, start, cursor) = if sink.dispatch.shared.is_gateway() {
+        (Scope::Gateway, (cursor % partitions as u64) as u16, cursor / partitions as u64)
+    } else if cursor == 0 || cursor >> STAMP_SHIFT == stamp {
+        let own = scan_cursor_at(position(cursor >> PARTITION_BITS));
+        (Scope::Node { stamp }, (cursor % (1 << PARTITION_BITS)) as u16, own)
+    } else {
         return Err(MOVED_MEANWHILE.into());
-    }
+    };
     sink.dispatch.shared.gateway.note_scan();
-    let (start, partitions) = ((cursor % (1 << PARTITION_BITS)) as u16, view.partitions());
     let later = view.my_partitions().filter(|partition| *partition >= start);
     let slots = later.map(|partition| *slots_of(partition, partitions).start());
     let slots = slots.take(STEP_PARTITIONS + 1).collect();
-    let step = Step { scope: Scope::Node { stamp }, slots, partitions, count: count(args) };
-    step.start(session, STEP_PARTITIONS, position(cursor >> PARTITION_BITS), args, sink);
+    let step = Step { scope, slots, partitions, count: count(args) };
+    step.start(session, STEP_PARTITIONS, cursor, args, sink);
     Ok(())
 }
 
@@ -104,7 +112,7 @@ pub(super) fn cluster_scan(
     let here = step.slots.iter().take_while(|slot| view.myself_if_serving(**slot).is_some());
     // If the first partition is elsewhere, its answer is the redirection.
     let most = here.count().max(1);
-    step.start(session, most, position, rest.args(), sink);
+    step.start(session, most, scan_cursor_at(position), rest.args(), sink);
     Ok(())
 }
 
@@ -139,14 +147,15 @@ impl Step {
         mut self,
         session: &mut Session,
         most: usize,
-        position: u64,
+        cursor: u64,
         args: Args,
         sink: &mut Sink,
     ) {
         // A partition that did not fit one reply is likely to fill the next one too.
-        let asked = self.slots.len().min(most).min(if position == 0 { STEP_PARTITIONS } else { 1 });
+        let fitting = if position(cursor) == 0 { STEP_PARTITIONS } else { 1 };
+        let asked = self.slots.len().min(most).min(fitting);
         self.slots.truncate(asked + 1);
-        let (caller, cursor) = (session.grant(), scan_cursor_at(position));
+        let caller = session.grant();
         for slot in &self.slots[..asked] {
             encode::scan_as(caller.as_deref(), cursor, args, &mut sink.dispatch.program);
             session.submit(Route { slot: Some(*slot), writes: false }, sink);
@@ -163,26 +172,30 @@ impl Step {
                 Scope::Cluster if index > 0 && has_moved(part) => break,
                 _ => {}
             }
-            let position = read_page(part, &mut keys)?;
-            next = self.slots.get(index + usize::from(position == 0)).map(|slot| (*slot, position));
-            if position != 0 || keys.len() >= self.count {
+            let cursor = read_page(part, &mut keys)?;
+            next = self.slots.get(index + usize::from(cursor == 0)).map(|slot| (*slot, cursor));
+            if cursor != 0 || keys.len() >= self.count {
                 break;
             }
         }
         if let Scope::Slot(slot) = self.scope {
             keys.retain(|key| key_slot(key) == slot);
         }
-        let cursor = next.map_or("0".into(), |(slot, position)| self.cursor(slot, position));
+        let cursor = next.map_or("0".into(), |(slot, own)| self.cursor(slot, own));
         write_page(out, &cursor, &keys);
         Ok(())
     }
 
-    fn cursor(&self, slot: u16, position: u64) -> String {
-        let Scope::Node { stamp } = self.scope else {
-            return format!("{}-{{{}}}-{position}", *PROCESS, TAGS[usize::from(slot)]);
-        };
-        let partition = u64::from(partition_of(slot, self.partitions));
-        (stamp << STAMP_SHIFT | position << PARTITION_BITS | partition).to_string()
+    /// For the client, from the partition's own.
+    fn cursor(&self, slot: u16, own: u64) -> String {
+        let (partition, position) = (u64::from(partition_of(slot, self.partitions)), position(own));
+        match self.scope {
+            Scope::Node { stamp } => {
+                (stamp << STAMP_SHIFT | position << PARTITION_BITS | partition).to_string()
+            }
+            Scope::Gateway => (own * self.partitions as u64 + partition).to_string(),
+            _ => format!("{}-{{{}}}-{position}", *PROCESS, TAGS[usize::from(slot)]),
+        }
     }
 }
 
@@ -202,7 +215,7 @@ fn count(args: Args) -> usize {
     count.unwrap_or(DEFAULT_COUNT)
 }
 
-/// Adds one partition's keys to `keys`, and returns its position, which is 0 at its end.
+/// Adds one partition's keys to `keys`, and returns its cursor, which is 0 at its end.
 pub(super) fn read_page<'a>(part: &'a [u8], keys: &mut Vec<&'a [u8]>) -> Result<u64, Failure> {
     let reply = decode(part)?;
     let Some([Value::Bulk(cursor), Value::Array(found)]) = reply.as_array() else {
@@ -212,7 +225,7 @@ pub(super) fn read_page<'a>(part: &'a [u8], keys: &mut Vec<&'a [u8]>) -> Result<
         let Value::Bulk(key) = key else { return Err(UNEXPECTED.into()) };
         keys.push(key);
     }
-    Ok(position(number(cursor).ok_or(UNEXPECTED)?))
+    Ok(number(cursor).ok_or(UNEXPECTED)?)
 }
 
 fn write_page(out: &mut Vec<u8>, cursor: &str, keys: &[&[u8]]) {

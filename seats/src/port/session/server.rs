@@ -2,10 +2,12 @@
 
 use braidstream_runtime::SLOW_REQUEST;
 
+use crate::commands::{Route, encode};
 use crate::resp::{Args, MAX_VALUE_BYTES, parse_integer, write};
 
 use super::slow_log::SLOW_LOG_ENTRIES;
 use super::{Failure, Session, Subcommand};
+use crate::gateway::GREETING;
 use crate::port::dispatch::{Dispatch, Sink};
 
 /// The Redis version that clients should assume, as Valkey also reports it.
@@ -17,6 +19,12 @@ pub(super) fn integer(word: &[u8]) -> Result<i64, Failure> {
 }
 
 pub(super) fn admin(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    if &args[1] == GREETING.as_bytes() && !sink.dispatch.shared.is_gateway() {
+        // A gateway checks its clients' rights itself, and learns the passwords.
+        session.require_admin("a gateway", &sink.dispatch.shared.config.access)?;
+        session.gateway_login = session.login.clone();
+        return Ok(());
+    }
     sink.submit_admin(&args[1], session.login.as_ref().ok_or(super::NO_AUTH)?);
     Ok(())
 }
@@ -25,6 +33,11 @@ pub(super) fn time(session: &mut Session, _: Args, sink: &mut Sink) -> Result<()
     if session.is_queueing {
         session.transaction.queue_time()?;
         session.mark_queued(1, sink);
+        return Ok(());
+    }
+    if sink.dispatch.shared.is_gateway() {
+        encode::time(&mut sink.dispatch.program);
+        session.submit(Route { slot: None, writes: false }, sink);
         return Ok(());
     }
     if sink.dispatch.shared.gateway.unix_time() == 0 {
@@ -105,7 +118,7 @@ pub(super) fn config(
     let mut settings = vec![
         ("appendfsync", "always"),
         ("appendonly", "yes"),
-        ("cluster-enabled", "yes"),
+        ("cluster-enabled", if dispatch.shared.is_gateway() { "no" } else { "yes" }),
         ("cluster-require-full-coverage", "no"),
         ("databases", "1"),
         ("maxclients", &max_connections),

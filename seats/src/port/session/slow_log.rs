@@ -60,8 +60,18 @@ impl Entry {
 
 impl Session {
     pub fn log_slow_request(&self, words: Vec<Vec<u8>>, time: Duration, shared: &Shared) {
-        let (address, name) = (self.address, self.identity.name.clone());
-        let (unix_seconds, mut log) = (shared.gateway.unix_time() / 1000, shared.slow_log());
+        shared.log_slow_request((self.address, self.identity.name.clone()), words, time);
+    }
+}
+
+impl Shared {
+    pub fn log_slow_request(
+        &self,
+        (address, name): (SocketAddr, String),
+        words: Vec<Vec<u8>>,
+        time: Duration,
+    ) {
+        let (unix_seconds, mut log) = (self.gateway.unix_time() / 1000, self.slow_log());
         let id = log.total;
         log.total += 1;
         log.entries.truncate(SLOW_LOG_ENTRIES - 1);

@@ -13,6 +13,7 @@ use super::ledger::{Committed, Stamp};
 use super::time_bounds::TimeBounds;
 use super::{Command, Ledger, encoding};
 use crate::coverage::{Coverage, Reached};
+use crate::gateway::GATEWAY;
 
 /// How long a node that was paused has to answer what is overdue.
 const CATCH_UP_TIME: Millis = 250;
@@ -232,8 +233,10 @@ impl History {
                     format!("no committed state explains {reply} for {sequence}: {operation:?}, {window:?}")
                 })?;
                 ledger.committed[place.floor as usize].is_claimed |= place.is_change;
-                let shown = &mut ledger.shown[operation.node as usize];
-                *shown = (*shown).max(place.floor);
+                // A gateway serves no stale reads.
+                if let Some(shown) = ledger.shown.get_mut(operation.node as usize) {
+                    *shown = (*shown).max(place.floor);
+                }
                 *self.writes_answered.entry(operation.partition).or_default() +=
                     u64::from(place.is_change);
                 self.holds.note_reply(&operation, reply, place.floor, now);
@@ -308,7 +311,16 @@ impl History {
     }
 
     /// A change that nothing explains was refused and applied, or applied twice.
-    pub fn finish(&mut self, ledgers: &[Ledger], coverage: &mut Coverage) -> Result<()> {
+    pub fn finish(
+        &mut self,
+        ledgers: &[Ledger],
+        coverage: &mut Coverage,
+        now: Millis,
+    ) -> Result<()> {
+        // A node evaluates nothing that it has given up. A gateway's call may still be on its way.
+        for (operation, window) in self.unknown.values_mut().filter(|it| it.0.node == GATEWAY) {
+            *window = self.times.window(operation.sent_at, now);
+        }
         self.check_refusals()?;
         self.holds.finish(ledgers, coverage)?;
         let mut causes = Causes::default();

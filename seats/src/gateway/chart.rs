@@ -1,0 +1,64 @@
+//! What a gateway needs of the map.
+
+use std::sync::Arc;
+
+use braidstream_cluster::{LineageId, Map, Users};
+use braidstream_replication::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::gateway::Route;
+use crate::port::{Member, Placement, Topology};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chart {
+    pub lineage: LineageId,
+    /// The lineages that recoveries have replaced by this one.
+    pub replaces: Vec<LineageId>,
+    /// Each with its client address.
+    pub members: Vec<(NodeId, String)>,
+    pub routes: Vec<Route>,
+    /// What the gateway's own port needs, which seldom changes.
+    pub front: Front,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Front {
+    cluster_version: u32,
+    /// How many each partition has.
+    copies: Vec<u8>,
+    users: Arc<Users>,
+}
+
+impl Chart {
+    /// `None` until the cluster is founded.
+    pub fn of(map: &Map) -> Option<Self> {
+        let lineage = map.lineage().filter(|_| map.partition_count() > 0)?;
+        let assignments = || map.partitions().map(|(_, partition)| &partition.assignment);
+        Some(Self {
+            lineage: lineage.id,
+            replaces: lineage.replaces.iter().copied().collect(),
+            members: map.members().map(|it| (it.info.id, it.info.client_address.clone())).collect(),
+            routes: assignments().map(Route::of).collect(),
+            front: Front {
+                cluster_version: map.cluster_version(),
+                copies: assignments().map(|it| it.copies.len() as u8).collect(),
+                users: map.users().clone(),
+            },
+        })
+    }
+}
+
+impl Front {
+    /// To the gateway's port, the cluster is one node that serves every partition and never moves.
+    pub fn topology(&self) -> Topology {
+        let placement =
+            |&copies: &u8| Placement { active: Some(0), replicas: (1..copies.into()).collect() };
+        Topology {
+            cluster_version: self.cluster_version,
+            members: vec![Member { id: 0, host: String::new(), port: 0, alive: true }],
+            placements: self.copies.iter().map(placement).collect(),
+            users: self.users.clone(),
+            ..Topology::default()
+        }
+    }
+}

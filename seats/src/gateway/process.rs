@@ -1,0 +1,179 @@
+//! Starts a gateway, and stands where the client port expects its node.
+
+use std::cell::OnceCell;
+use std::io;
+use std::net::TcpListener;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use braidstream_config::Listings;
+use braidstream_net::mailbox::Outbox;
+use braidstream_net::{ClientAccess, Login};
+use braidstream_node::{RequestBatch, UnixMillis};
+use braidstream_replication::Millis;
+use braidstream_runtime::admin::Admin;
+use braidstream_runtime::{AdminAnswer, AnyLoop, ClientPort, Turn, UserEdit};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+
+use crate::gateway::chart::Chart;
+use crate::gateway::dial::dial;
+use crate::gateway::uplinks::{Message, Uplinks};
+use crate::gateway::wire::Logins;
+use crate::port::{Config, Port};
+
+/// A pipeline's replies come from many nodes, and may wait this long to leave together.
+const SEND_PERIOD: Duration = Duration::from_micros(200);
+
+#[derive(Clone)]
+pub struct Options {
+    /// The nodes to ask first, with the admin password.
+    pub admin: Admin,
+    /// The gateway's own certificate. Its passwords become the nodes'.
+    pub access: ClientAccess,
+    pub threads: usize,
+    pub max_connections: usize,
+    /// Clients' buffers may take a twentieth of it, and 128 MiB.
+    pub memory_limit: u64,
+}
+
+/// Dropping it sends the replies that are owed, for 3 s at most.
+pub struct Gateway(Arc<Port>);
+
+/// What a gateway's threads share.
+pub(super) struct Cluster {
+    pub admin: Admin,
+    pub first_chart: Chart,
+    access: ClientAccess,
+    started: Instant,
+    port: OnceLock<Weak<Port>>,
+}
+
+/// The cluster, as the port sees it.
+struct Backend(Arc<Cluster>);
+
+thread_local! {
+    /// Of this port thread's own links.
+    static UPLINKS: OnceCell<Outbox<Message>> = const { OnceCell::new() };
+}
+
+impl Gateway {
+    /// Fails if no node lets it in. From then on it outlasts any outage.
+    pub fn start(listener: &TcpListener, options: Options) -> Result<Self> {
+        let Options { admin, access, threads, max_connections, memory_limit } = options;
+        let mut failures = Vec::new();
+        let ask = |seed: &String| {
+            dial(&admin, seed).map_err(|error| failures.push(format!("{seed}: {error:#}"))).ok()
+        };
+        let (_, welcome) =
+            admin.seeds().iter().find_map(ask).ok_or_else(|| anyhow!(failures.join("; ")))?;
+        let config = Config {
+            threads,
+            max_connections,
+            access: access.clone(),
+            watch: welcome.watch,
+            listings: Listings::Guarded,
+            node: 0,
+            partitions: welcome.chart.routes.len(),
+            memory_limit,
+        };
+        let (first_chart, started, port) = (welcome.chart, Instant::now(), OnceLock::new());
+        let cluster = Arc::new(Cluster { admin, first_chart, access, started, port });
+        cluster.take_logins(&welcome.logins);
+        let port = Arc::new(Port::of_gateway(config, Arc::new(Backend(cluster.clone())))?);
+        port.set_topology(cluster.first_chart.front.topology());
+        cluster.port.get_or_init(|| Arc::downgrade(&port));
+        let gateway = Self(port);
+        gateway.0.accept(listener.try_clone()?)?;
+        Ok(gateway)
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}
+
+impl Cluster {
+    pub fn port(&self) -> Arc<Port> {
+        self.port.wait().upgrade().expect("it outlives its threads")
+    }
+
+    pub fn take_logins(&self, logins: &Logins) {
+        self.access.change(|credentials| logins.apply_to(credentials));
+    }
+
+    pub fn millis(&self, instant: Instant) -> Millis {
+        (instant - self.started).as_millis() as Millis
+    }
+
+    pub fn instant(&self, millis: Millis) -> Instant {
+        self.started + Duration::from_millis(millis)
+    }
+}
+
+fn send(message: Message) {
+    UPLINKS.with(|it| it.get().expect("only port threads send").send(message));
+}
+
+impl braidstream_runtime::Gateway for Backend {
+    fn shards(&self) -> usize {
+        1
+    }
+
+    fn submit(&self, _: usize, batch: RequestBatch) {
+        send(Message::Requests(batch));
+    }
+
+    fn broadcast(&self, note: Vec<u8>) {
+        send(Message::Published(note));
+    }
+
+    fn ask_admin(&self, _: &[u8], _: &Login, answer: AdminAnswer) {
+        answer.send(Err("this is a gateway; send admin commands to a node".into()));
+    }
+
+    fn edit_users(&self, edit: Box<dyn UserEdit>) {
+        edit.finish(Err("this is a gateway; change the users at a node".into()));
+    }
+
+    fn millis(&self, instant: Instant) -> Millis {
+        self.0.millis(instant)
+    }
+
+    fn unix_time(&self) -> UnixMillis {
+        0
+    }
+
+    fn send_period(&self) -> Duration {
+        SEND_PERIOD
+    }
+
+    /// The port and its links take turns on one thread, so a request crosses no other.
+    fn run(&self, mut port: Box<dyn AnyLoop>) -> io::Result<()> {
+        let mut uplinks = Uplinks::new(self.0.clone())?;
+        UPLINKS.with(|it| drop(it.set(uplinks.outbox())));
+        let descriptors = [uplinks.descriptor()?, port.descriptor()?];
+        loop {
+            let now = Instant::now();
+            let until = uplinks.prepare_to_sleep(now).min(port.prepare_to_sleep(now));
+            let timeout = Timespec::try_from(until.saturating_duration_since(now)).ok();
+            let mut polled = descriptors.each_ref().map(|it| PollFd::new(it, PollFlags::IN));
+            match poll(&mut polled, timeout.as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+            uplinks.mark_awake();
+            port.mark_awake();
+            let [has_answers, has_requests] = polled.map(|it| !it.revents().is_empty());
+            _ = uplinks.take(Turn::Whole, has_answers)?;
+            let flow = port.take(Turn::Whole, has_requests)?;
+            _ = uplinks.take(Turn::Whole, false)?;
+            if flow.is_break() {
+                return Ok(());
+            }
+        }
+    }
+}

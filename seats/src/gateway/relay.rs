@@ -1,0 +1,377 @@
+//! A node's end of the gateways' links. To the shards it is one more port thread, on which each of a
+//! gateway's clients is a connection.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use braidstream_cluster::Map;
+use braidstream_net::{Login, Poller, Stream};
+use braidstream_node::{Answer, Request, RequestBatch, Reservation, Ticket, shard_of};
+use braidstream_replication::Malformed;
+use braidstream_runtime::EventLoop;
+use slab::Slab;
+
+use crate::commands::COMMANDS;
+use crate::gateway::CallId;
+use crate::gateway::chart::Chart;
+use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES};
+use crate::gateway::wire::{self, Frame, Logins, Welcome};
+use crate::port::{ANSWER_TIME, Admission, LOST_MESSAGES, STALL_TIMEOUT, Shared};
+use crate::pubsub::messages;
+
+/// Before this, a change can have no record of a session.
+const FIRST_CLUSTER_VERSION: u32 = 3;
+/// A link is not read while it has this many requests open...
+const LINK_REQUESTS: usize = 64 << 10;
+/// ...or while those and its unsent replies take this much.
+const LINK_BYTES: usize = 64 << 20;
+const MAX_CLIENTS: u32 = 1 << 20;
+/// A gateway passes on the messages in a reply within this time.
+const MESSAGE_TIME: Duration = Duration::from_secs(20);
+
+pub enum Message {
+    /// A client that has asked to be a gateway, and has had no reply to that.
+    Link(Stream, Admission, Login),
+    Answers(Vec<Answer>),
+    SlowRequest(Ticket, Vec<Vec<u8>>, Duration),
+    Map(Box<Map>),
+    Stop,
+}
+
+pub struct Relay {
+    poller: Poller<Message>,
+    shared: Arc<Shared>,
+    /// A closed link stays until its requests are answered.
+    peers: Slab<Peer>,
+    /// By the `connection` of their tickets.
+    clients: Slab<Client>,
+    batches: Vec<RequestBatch>,
+    map: Map,
+    /// What the links were last told.
+    chart: Option<Chart>,
+    logins: Logins,
+    scratch: Box<[u8]>,
+    next_beat: Instant,
+    stop_by: Option<Instant>,
+}
+
+struct Peer {
+    link: Option<(Link, Admission)>,
+    address: SocketAddr,
+    login: Login,
+    /// Its clients' keys in `clients`, by the numbers that it gives them.
+    clients: Vec<Option<usize>>,
+    open_requests: usize,
+    open_bytes: usize,
+    /// Each with the count of sent bytes at which its reply has left.
+    reservations: VecDeque<(u64, Box<Reservation>)>,
+    gave_messages_at: Option<Instant>,
+}
+
+struct Client {
+    peer: usize,
+    /// The sequence number of the first of `open`.
+    first: u32,
+    /// Each with its size, until it is answered.
+    open: VecDeque<Option<(CallId, usize)>>,
+}
+
+impl Peer {
+    fn wants_read(&self) -> bool {
+        self.link.as_ref().is_some_and(|(link, _)| {
+            link.is_readable
+                && self.open_requests < LINK_REQUESTS
+                && self.open_bytes + link.unsent_bytes() < LINK_BYTES
+        })
+    }
+}
+
+impl EventLoop for Relay {
+    type Message = Message;
+
+    fn poller(&mut self) -> &mut Poller<Message> {
+        &mut self.poller
+    }
+
+    fn deadlines(&mut self) -> (Instant, Option<Instant>) {
+        let has_input = self.stop_by.is_none() && self.peers.iter().any(|(_, it)| it.wants_read());
+        let pause = if self.peers.is_empty() { STALL_TIMEOUT } else { Duration::ZERO };
+        (if has_input { Instant::now() } else { self.next_beat + pause }, None)
+    }
+
+    fn take_turn(&mut self) -> io::Result<ControlFlow<()>> {
+        let now = Instant::now();
+        for event in self.poller.events() {
+            if let Some(Peer { link: Some((link, _)), .. }) = self.peers.get_mut(event.token().0) {
+                link.handle_event(event);
+            }
+        }
+        while let Some(message) = self.poller.inbox().receive() {
+            match message {
+                Message::Link(stream, admission, login) => self.adopt(stream, admission, login),
+                Message::Answers(answers) => {
+                    answers.into_iter().for_each(|it| self.answer(it, now))
+                }
+                Message::SlowRequest(ticket, words, time) => {
+                    if let Some(client) = self.clients.get(ticket.connection as usize) {
+                        let sender = (self.peers[client.peer].address, "gateway".into());
+                        self.shared.log_slow_request(sender, words, time);
+                    }
+                }
+                Message::Map(map) => self.take_map(*map),
+                Message::Stop => self.stop_by = Some(now + ANSWER_TIME),
+            }
+        }
+        let is_beat = now >= self.next_beat;
+        if is_beat {
+            self.next_beat = now + HEARTBEAT;
+            self.share_logins();
+        }
+        for key in 0..self.peers.capacity() {
+            if let Err(error) = self.serve(key, is_beat, now) {
+                self.close(key, error, now);
+            }
+        }
+        self.submit(now);
+        self.forget_closed();
+        let is_settled = |peer: &Peer| {
+            peer.open_requests == 0 && peer.link.iter().all(|(link, _)| link.unsent_bytes() == 0)
+        };
+        Ok(match self.stop_by {
+            Some(by) if now >= by || self.peers.iter().all(|(_, it)| is_settled(it)) => {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        })
+    }
+}
+
+impl Relay {
+    pub fn new(shared: Arc<Shared>, poller: Poller<Message>) -> Self {
+        Self {
+            poller,
+            peers: Slab::new(),
+            clients: Slab::new(),
+            batches: (0..shared.gateway.shards()).map(|_| RequestBatch::default()).collect(),
+            map: Map::default(),
+            chart: None,
+            logins: Logins::default(),
+            scratch: vec![0; READ_BYTES].into(),
+            next_beat: Instant::now(),
+            stop_by: None,
+            shared,
+        }
+    }
+
+    /// Why it takes no gateway now.
+    fn obstacle(&self) -> Option<&'static str> {
+        if self.shared.is_removed() || self.shared.is_fenced() || self.map.partition_count() == 0 {
+            Some("this node is not serving")
+        } else if !self.shared.cut_off_from().is_empty() {
+            Some("this node does not reach most members")
+        } else if self.map.cluster_version() < FIRST_CLUSTER_VERSION {
+            Some("some node runs a version without gateways; upgrade all nodes first")
+        } else {
+            None
+        }
+    }
+
+    fn adopt(&mut self, mut stream: Stream, admission: Admission, login: Login) {
+        let Some(chart) = Chart::of(&self.map).filter(|_| self.obstacle().is_none()) else {
+            let reason = self.obstacle().unwrap_or("the cluster is not founded");
+            return drop(stream.write(format!("-ERR {reason}\r\n").as_bytes()));
+        };
+        self.share_logins();
+        let Ok(address) = stream.socket().peer_addr() else { return };
+        let Ok(mut link) = Link::new(stream, self.poller.registry(), self.peers.vacant_key())
+        else {
+            return;
+        };
+        tracing::info!(%address, "a gateway has connected");
+        let welcome = Welcome {
+            node: self.shared.config.node,
+            commands: COMMANDS.iter().map(|spec| spec.info.name.into()).collect(),
+            watch: self.shared.config.watch,
+            logins: self.logins.clone(),
+            version: self.map.version(),
+            chart,
+        };
+        link.output.extend_from_slice(b"+OK\r\n");
+        wire::put_welcome(&mut link.output, &welcome);
+        self.chart = Some(welcome.chart);
+        self.peers.insert(Peer {
+            link: Some((link, admission)),
+            address,
+            login,
+            clients: Vec::new(),
+            open_requests: 0,
+            open_bytes: 0,
+            reservations: VecDeque::new(),
+            gave_messages_at: None,
+        });
+    }
+
+    fn tell_all(&mut self, put: impl FnOnce(&mut Vec<u8>)) {
+        let mut frame = Vec::new();
+        put(&mut frame);
+        let links = self.peers.iter_mut().filter_map(|(_, peer)| peer.link.as_mut());
+        links.for_each(|(link, _)| link.output.extend_from_slice(&frame));
+    }
+
+    fn take_map(&mut self, map: Map) {
+        self.map = map;
+        let chart = if self.peers.is_empty() { None } else { Chart::of(&self.map) };
+        if let Some(chart) = chart.filter(|it| self.chart.as_ref() != Some(it)) {
+            let version = self.map.version();
+            self.tell_all(|out| wire::put_chart(out, version, &chart));
+            self.chart = Some(chart);
+        }
+    }
+
+    fn share_logins(&mut self) {
+        let logins = Logins::of(&self.shared.config.access);
+        if logins != self.logins {
+            // A withdrawn password must not earn the one that replaces it.
+            for key in 0..self.peers.capacity() {
+                let admits = |it: &Peer| self.shared.config.access.require_admin(&it.login);
+                if let Some(Err(error)) = self.peers.get(key).map(admits) {
+                    self.close(key, io::Error::other(error), Instant::now());
+                }
+            }
+            self.tell_all(|out| wire::put_logins(out, &logins));
+            self.logins = logins;
+        }
+    }
+
+    fn serve(&mut self, key: usize, is_beat: bool, now: Instant) -> io::Result<()> {
+        if self.stop_by.is_none() && self.peers.get(key).is_some_and(Peer::wants_read) {
+            self.read(key, now)?;
+        }
+        let obstacle = is_beat.then(|| self.obstacle()).flatten();
+        let Some(Peer { link: Some((link, _)), reservations, .. }) = self.peers.get_mut(key) else {
+            return Ok(());
+        };
+        if is_beat {
+            link.beat(now)?;
+        }
+        link.flush()?;
+        while reservations.pop_front_if(|it| it.0 <= link.total_sent).is_some() {}
+        match obstacle {
+            Some(reason) => Err(io::Error::other(reason)),
+            None if now - link.heard_at > STALL_TIMEOUT && link.unsent_bytes() >= READ_BYTES => {
+                Err(io::Error::other("it does not read its replies"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn read(&mut self, key: usize, now: Instant) -> io::Result<()> {
+        let Self { shared, peers, clients, batches, scratch, .. } = self;
+        let Peer { link, clients: keys, open_requests, open_bytes, .. } = &mut peers[key];
+        let (link, _) = link.as_mut().expect("it is readable");
+        link.receive(scratch, now, |frame| {
+            let (id, client, may_write, tag, body) = match frame {
+                Frame::Alive => return Ok(()),
+                Frame::Messages(messages) => {
+                    shared.publish_everywhere(messages);
+                    return Ok(());
+                }
+                Frame::Call { id, client, may_write, tag, body } => {
+                    (id, client, may_write, tag, body)
+                }
+                _ => return Err(Malformed),
+            };
+            let (partition, is_keyless) = (id.partition.unwrap_or(0), id.partition.is_none());
+            if client >= MAX_CLIENTS || usize::from(partition) >= shared.config.partitions {
+                return Err(Malformed);
+            }
+            keys.resize(keys.len().max(client as usize + 1), None);
+            let new = || clients.insert(Client { peer: key, first: 0, open: VecDeque::new() });
+            let connection = *keys[client as usize].get_or_insert_with(new);
+            let Client { first, open, .. } = &mut clients[connection];
+            let (thread, sequence) =
+                (shared.threads.len() as u8, first.wrapping_add(open.len() as u32));
+            open.push_back(Some((id, body.len())));
+            (*open_requests, *open_bytes) = (*open_requests + 1, *open_bytes + body.len());
+            // The partition itself keeps a gateway's order, so its requests need no chain.
+            let request = Request {
+                ticket: Ticket { thread, connection: connection as u32, sequence },
+                partition,
+                may_write: may_write && !is_keyless,
+                allows_stale: false,
+                is_keyless,
+                chain: None,
+                tag,
+            };
+            let shard = shard_of(partition, batches.len());
+            batches[shard].push(request, body);
+            Ok(())
+        })
+    }
+
+    fn submit(&mut self, now: Instant) {
+        for (shard, batch) in self.batches.iter_mut().enumerate().filter(|(_, it)| !it.is_empty()) {
+            let next = batch.of_like_size();
+            batch.arrived_at = self.shared.gateway.millis(now);
+            self.shared.gateway.submit(shard, std::mem::replace(batch, next));
+        }
+    }
+
+    fn answer(
+        &mut self,
+        Answer { request: Request { ticket, .. }, outcome }: Answer,
+        now: Instant,
+    ) {
+        let taken = self.clients.get_mut(ticket.connection as usize).and_then(|client| {
+            let call =
+                client.open.get_mut(ticket.sequence.wrapping_sub(client.first) as usize)?.take()?;
+            while client.open.pop_front_if(|it| it.is_none()).is_some() {
+                client.first = client.first.wrapping_add(1);
+            }
+            Some((client.peer, call))
+        });
+        let Some((key, (id, bytes))) = taken else {
+            return tracing::error!(?ticket, "the node answered a request that nobody sent");
+        };
+        let peer = &mut self.peers[key];
+        (peer.open_requests, peer.open_bytes) = (peer.open_requests - 1, peer.open_bytes - bytes);
+        let reply = outcome.as_ref().map(|reply| &reply.bytes[..]).map_err(|refusal| *refusal);
+        let has_messages = reply.is_ok_and(|it| messages::detach(it).is_some());
+        let Some((link, _)) = &mut peer.link else {
+            if has_messages {
+                self.shared.publish_everywhere(LOST_MESSAGES);
+            }
+            return;
+        };
+        peer.gave_messages_at = if has_messages { Some(now) } else { peer.gave_messages_at };
+        wire::put_answer(&mut link.output, id, reply);
+        let end = link.total_sent + link.unsent_bytes() as u64;
+        peer.reservations.extend(outcome.ok().and_then(|it| it.reservation).map(|it| (end, it)));
+    }
+
+    fn close(&mut self, key: usize, reason: io::Error, now: Instant) {
+        let peer = &mut self.peers[key];
+        if peer.link.take().is_some() {
+            tracing::info!(address = %peer.address, %reason, "a gateway's link has ended");
+            peer.reservations.clear();
+            // The gateway may have died before it passed them on (rule E1).
+            if peer.gave_messages_at.is_some_and(|at| now - at < MESSAGE_TIME) {
+                self.shared.publish_everywhere(LOST_MESSAGES);
+            }
+        }
+    }
+
+    fn forget_closed(&mut self) {
+        self.peers.retain(|_, peer| {
+            let is_over = peer.link.is_none() && peer.open_requests == 0;
+            if is_over {
+                peer.clients.iter().flatten().for_each(|&key| drop(self.clients.remove(key)));
+            }
+            !is_over
+        });
+    }
+}

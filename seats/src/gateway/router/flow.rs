@@ -1,0 +1,207 @@
+//! One client's requests to one partition. They go in *flights*: all that has come is sent at once,
+//! and what comes meanwhile waits until the fate of that is known.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use braidstream_node::{Refusal, Reply, Request};
+use braidstream_replication::{Millis, NodeId};
+
+use super::Context;
+use crate::gateway::header::{Logged, Role};
+use crate::table::sessions::Number;
+
+pub const FLIGHT_REQUESTS: usize = 1024;
+
+pub struct Entry {
+    pub request: Request,
+    pub program: Box<[u8]>,
+    arrived_at: Millis,
+    /// It may be logged, so only the partition can tell whether it has run.
+    pub may_log: bool,
+    fate: Fate,
+}
+
+pub enum Fate {
+    /// It is to be sent, or sent again. The refusal is what its client gets if time runs out.
+    NotApplied(Refusal),
+    Awaited,
+    /// A fence must tell.
+    InDoubt,
+    Settled(Result<Reply, Refusal>),
+}
+
+impl Fate {
+    fn is_known(&self) -> bool {
+        matches!(self, Self::NotApplied(_) | Self::Settled(_))
+    }
+}
+
+#[derive(Default)]
+pub struct Flow {
+    entries: VecDeque<Entry>,
+    pub flight: Option<Flight>,
+    /// Set after a flight that was refused in part. Sending all the rest each time would be quadratic.
+    next_length: Option<usize>,
+}
+
+/// It is the flow's first entries.
+pub struct Flight {
+    pub first: Number,
+    pub node: NodeId,
+    pub sent_at: Millis,
+    /// Whether it has a write, and so names a fence.
+    pub is_in_session: bool,
+    /// The numbers of its entries that the client has yet to be told about.
+    numbers: Range<Number>,
+    /// How many of those have no known fate.
+    unknown: usize,
+}
+
+impl Flow {
+    pub fn push(&mut self, request: Request, program: &[u8], arrived_at: Millis) {
+        // Most flows never have a second.
+        if self.entries.capacity() == 0 {
+            self.entries.reserve_exact(1);
+        }
+        let (program, fate) = (program.into(), Fate::NotApplied(Refusal::Unavailable));
+        self.entries.push_back(Entry { request, program, arrived_at, may_log: false, fate });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn starts_with_write(&self) -> bool {
+        self.entries.front().is_some_and(|it| it.request.may_write)
+    }
+
+    /// Starts a flight, whose numbers begin at `first`, and returns its length. Unless it
+    /// `may_write`, it ends before the first write.
+    ///
+    /// A request that has a write behind it is logged even if it only reads, and its successor runs
+    /// only after that. So it is never run again once that write has applied (rule G3).
+    pub fn launch(
+        &mut self,
+        (node, first, now): (NodeId, Number, Millis),
+        may_write: bool,
+        mut send: impl FnMut(Number, &Entry, Option<Role>),
+    ) -> usize {
+        let sendable = self.entries.iter().take(self.next_length.unwrap_or(FLIGHT_REQUESTS));
+        let length = sendable.take_while(|it| may_write || !it.request.may_write).count();
+        let last_write = self.entries.range(..length).rposition(|it| it.request.may_write);
+        let mut after = 0;
+        for (index, entry) in self.entries.range_mut(..length).enumerate() {
+            let number = first + index as Number;
+            (entry.may_log, entry.fate) = (Some(index) <= last_write, Fate::Awaited);
+            let is_awaited = entry.may_log && index + 1 < length;
+            let role = Role::Request { after, is_awaited, is_repeatable: !entry.may_log };
+            send(number, entry, last_write.map(|_| role));
+            if entry.may_log {
+                after = number;
+            }
+        }
+        let (numbers, is_in_session) = (first..first + length as Number, last_write.is_some());
+        self.flight =
+            Some(Flight { first, node, sent_at: now, is_in_session, numbers, unknown: length });
+        length
+    }
+
+    /// Takes a node's word on a request. Returns whether that leaves it in doubt.
+    pub fn learn(&mut self, number: Number, fate: Fate) -> bool {
+        let Some(flight) = self.flight.as_mut().filter(|it| it.numbers.contains(&number)) else {
+            return false;
+        };
+        let entry = &mut self.entries[(number - flight.numbers.start) as usize];
+        if entry.fate.is_known() {
+            return false;
+        }
+        entry.fate = match fate {
+            Fate::InDoubt if !entry.may_log => Fate::NotApplied(Refusal::Unavailable),
+            fate => fate,
+        };
+        flight.unknown -= usize::from(entry.fate.is_known());
+        !entry.fate.is_known()
+    }
+
+    /// Where the request went, if it is in flight.
+    pub fn node_of(&self, number: Number) -> Option<NodeId> {
+        self.flight.as_ref().filter(|it| it.numbers.contains(&number)).map(|it| it.node)
+    }
+
+    fn numbers(&self) -> Range<Number> {
+        self.flight.as_ref().map_or(0..0, |it| it.numbers.clone())
+    }
+
+    /// Expects no more answers. Returns whether that leaves a request in doubt.
+    pub fn give_up(&mut self) -> bool {
+        self.numbers().filter(|&number| self.learn(number, Fate::InDoubt)).count() > 0
+    }
+
+    /// Takes a fence's list of what is logged, or `None` if the partition cannot tell.
+    pub fn take_account(&mut self, logged: Option<&[Logged]>) {
+        for (index, number) in self.numbers().enumerate() {
+            let find = |list: &[(Number, _)]| list.binary_search_by_key(&number, |it| it.0).ok();
+            let fate = match logged.map(|list| find(list).map(|at| list[at].1)) {
+                Some(Some(Some(reply))) => Fate::Settled(Ok(reply.to_vec().into())),
+                Some(Some(None)) | None if self.entries[index].may_log => {
+                    Fate::Settled(Err(Refusal::Ambiguous))
+                }
+                _ => Fate::NotApplied(Refusal::Unavailable),
+            };
+            self.learn(number, fate);
+        }
+    }
+
+    /// Answers what it can, in order, and returns whether the flight has ended. What is left of it is
+    /// then sent again: the first has not applied, so the others have changed nothing.
+    pub fn settle(&mut self, context: &mut Context) -> bool {
+        let Some(flight) = &mut self.flight else { return false };
+        while let Some(Entry { request, fate: Fate::Settled(outcome), .. }) =
+            self.entries.pop_front_if(|it| matches!(it.fate, Fate::Settled(_)))
+        {
+            flight.numbers.start += 1;
+            context.answer(request, outcome);
+        }
+        let Some(flight) = self.flight.take_if(|it| it.unknown == 0) else { return false };
+        let answered = (flight.numbers.start - flight.first) as usize;
+        if !flight.numbers.is_empty() || self.next_length.is_some() {
+            self.next_length = Some(2 * answered + 2).filter(|&it| it < FLIGHT_REQUESTS);
+        }
+        for entry in self.entries.iter_mut().take(flight.numbers.count()) {
+            if let Fate::Settled(_) = entry.fate {
+                entry.fate = Fate::NotApplied(Refusal::Unavailable);
+            }
+        }
+        true
+    }
+
+    /// Whether its client has waited long enough, and no answer is on its way.
+    pub fn is_overdue(&self, context: &Context) -> bool {
+        self.entries
+            .front()
+            .is_some_and(|it| it.arrived_at + context.timeouts.patience <= context.now)
+            && !self.entries.iter().any(|it| matches!(it.fate, Fate::Awaited))
+    }
+
+    /// Answers all its requests. Those behind a refusal share it (rule W9).
+    pub fn fail(self, context: &mut Context) {
+        let mut shared = None;
+        for Entry { request, fate, .. } in self.entries {
+            let outcome = match (fate, shared) {
+                (_, Some(refusal)) => Err(refusal),
+                (Fate::NotApplied(refusal), _) => Err(*shared.insert(refusal)),
+                (Fate::Settled(outcome), _) => outcome,
+                (Fate::Awaited | Fate::InDoubt, _) => Err(Refusal::Ambiguous),
+            };
+            context.answer(request, outcome);
+        }
+    }
+
+    /// Answers its first request, which must not be in flight.
+    pub fn answer_first(&mut self, outcome: Result<Reply, Refusal>, context: &mut Context) {
+        if let Some(entry) = self.entries.pop_front() {
+            context.answer(entry.request, outcome);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Takes each request to its partition's active, and again after a move or a failover, so that it
+//! applies once and in its client's order. It does no I/O, and reads no clock.
+
+mod flow;
+mod lane;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use braidstream_node::{Answer, Refusal, Reply, Request};
+use braidstream_replication::{Millis, NodeId, PartitionId};
+
+use self::lane::Lane;
+use crate::gateway::header::Header;
+use crate::table::sessions::{GatewayId, Number};
+
+/// How often timeouts are checked, while any request is unanswered.
+const TICK: Millis = 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timeouts {
+    /// A request is tried for this long.
+    pub patience: Millis,
+    /// A node that has not answered by then is taken to have lost the request.
+    pub answer: Millis,
+    /// The same, counted from the news that its partition has another active.
+    pub after_move: Millis,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self { patience: 10_000, answer: 4_000, after_move: 100 }
+    }
+}
+
+/// Names a call until it is answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CallId {
+    /// `None` if it names no key, so that any node may answer.
+    pub partition: Option<PartitionId>,
+    pub number: Number,
+}
+
+/// One sending of a request, or a fence.
+#[derive(Clone, Copy, Debug)]
+pub struct Call<'a> {
+    pub id: CallId,
+    /// The node shares its time by this, and keeps the order of each. A fence's is 0.
+    pub client: u32,
+    pub may_write: bool,
+    pub tag: u32,
+    pub header: Option<Header>,
+    pub program: &'a [u8],
+}
+
+impl Call<'_> {
+    /// Appends what the table evaluates.
+    pub fn write_body(&self, out: &mut Vec<u8>) {
+        self.header.inspect(|header| header.write(out));
+        out.extend_from_slice(self.program);
+    }
+}
+
+/// What the map says about a partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Route {
+    pub active: Option<NodeId>,
+    /// It changes when the partition may have lost writes, as in a forced election or a recovery.
+    pub history: u64,
+}
+
+impl Route {
+    pub fn of(assignment: &braidstream_replication::Assignment) -> Self {
+        let recovered_at = assignment.epoch - assignment.epoch % braidstream_cluster::Lineage::ERA;
+        let active = assignment.active.map(|it| it.node);
+        Self { active, history: assignment.forced_epoch.max(recovered_at) }
+    }
+}
+
+/// It serves one port thread.
+pub struct Router {
+    /// One for each partition, and a last one for requests with no key.
+    lanes: Vec<Lane>,
+    /// The lanes that may have something to send.
+    due: Vec<usize>,
+    context: Context,
+    next_tick: Millis,
+}
+
+/// What all lanes share.
+struct Context {
+    gateway: GatewayId,
+    timeouts: Timeouts,
+    linked: BTreeSet<NodeId>,
+    now: Millis,
+    unanswered: usize,
+    answers: Vec<Answer>,
+}
+
+impl Context {
+    fn answer(&mut self, request: Request, outcome: Result<Reply, Refusal>) {
+        self.unanswered -= 1;
+        self.answers.push(Answer { request, outcome });
+    }
+}
+
+impl Router {
+    /// No other router may ever have had this id.
+    pub fn new(gateway: GatewayId, partitions: usize, timeouts: Timeouts) -> Self {
+        let partitions = (0..partitions).map(|it| Some(it as PartitionId));
+        let (linked, now, unanswered, answers) = Default::default();
+        Self {
+            lanes: partitions.chain([None]).map(Lane::new).collect(),
+            due: Vec::new(),
+            context: Context { gateway, timeouts, linked, now, unanswered, answers },
+            next_tick: 0,
+        }
+    }
+
+    /// Call it before each round of the other calls.
+    pub fn set_time(&mut self, now: Millis) {
+        self.context.now = now;
+    }
+
+    pub fn submit(&mut self, request: Request, program: &[u8]) {
+        let index = self.index_of((!request.is_keyless).then_some(request.partition));
+        self.context.unanswered += 1;
+        self.lanes[index].add(request, program, self.context.now);
+        self.mark_due(index);
+    }
+
+    /// An answer to a call that was given up is dropped.
+    pub fn handle_answer(&mut self, id: CallId, outcome: Result<Reply, Refusal>) {
+        let index = self.index_of(id.partition);
+        if let Some(lane) = self.lanes.get_mut(index) {
+            lane.handle_answer(id.number, outcome, &mut self.context);
+            self.mark_due(index);
+        }
+    }
+
+    /// Give it a node's map before the answers that the node sent after it had that map.
+    pub fn set_route(&mut self, partition: PartitionId, route: Route) {
+        if self.lanes[usize::from(partition)].set_route(route, self.context.now) {
+            self.mark_due(partition.into());
+        }
+    }
+
+    pub fn handle_link_up(&mut self, node: NodeId) {
+        self.context.linked.insert(node);
+        (0..self.lanes.len()).for_each(|index| self.mark_due(index));
+    }
+
+    pub fn handle_link_down(&mut self, node: NodeId) {
+        self.context.linked.remove(&node);
+        for index in 0..self.lanes.len() {
+            self.lanes[index].give_up_on(node, &mut self.context);
+            self.mark_due(index);
+        }
+    }
+
+    /// Applies the timeouts, and sends all that may go. A node's calls must reach it in order.
+    pub fn step(&mut self, mut send: impl FnMut(NodeId, Call)) {
+        if self.deadline().is_some_and(|it| it <= self.context.now) {
+            self.next_tick = self.context.now + TICK;
+            for index in 0..self.lanes.len() {
+                if !self.lanes[index].is_idle() {
+                    self.lanes[index].time_out(&mut self.context);
+                    self.mark_due(index);
+                }
+            }
+        }
+        for index in self.due.drain(..) {
+            self.lanes[index].is_due = false;
+            self.lanes[index].send(&self.context, &mut send);
+        }
+    }
+
+    /// When it needs a step even if nothing happens.
+    pub fn deadline(&self) -> Option<Millis> {
+        (self.context.unanswered > 0).then_some(self.next_tick)
+    }
+
+    /// Every request gets exactly one. Submit all that the port has started before it gets these,
+    /// so that no request passes a refusal (rule W9).
+    pub fn take_answers(&mut self) -> Vec<Answer> {
+        let next = Vec::with_capacity(self.context.answers.len());
+        std::mem::replace(&mut self.context.answers, next)
+    }
+
+    fn index_of(&self, partition: Option<PartitionId>) -> usize {
+        partition.map_or(self.lanes.len() - 1, usize::from)
+    }
+
+    fn mark_due(&mut self, index: usize) {
+        let lane = &mut self.lanes[index];
+        if !lane.is_idle() && !std::mem::replace(&mut lane.is_due, true) {
+            self.due.push(index);
+        }
+    }
+}

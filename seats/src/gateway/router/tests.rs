@@ -1,0 +1,257 @@
+//! A router and real tables, with each call and each commit in the test's hands. The simulator has
+//! the faults that these leave out.
+
+use braidstream_node::{Call as Evaluation, Moment, Ticket};
+use braidstream_replication::{Seqno, State};
+
+use super::*;
+use crate::commands::{encode, lookup};
+use crate::gateway::header::Verdict;
+use crate::resp::ArgsBuf;
+use crate::table::Table;
+
+const GATEWAY: GatewayId = 7;
+
+/// One partition, whose copies are one table.
+struct World {
+    router: Router,
+    table: Table,
+    seqno: Seqno,
+    now: Millis,
+    /// What the router has sent, and no node has got.
+    calls: Vec<Sent>,
+}
+
+struct Sent {
+    id: CallId,
+    body: Vec<u8>,
+}
+
+fn request(may_write: bool) -> Request {
+    let ticket = Ticket { thread: 0, connection: 0, sequence: 0 };
+    let (allows_stale, is_keyless, chain) = Default::default();
+    Request { ticket, partition: 0, may_write, allows_stale, is_keyless, chain, tag: 0 }
+}
+
+impl World {
+    /// Its session is open, and `a` is 1.
+    fn new() -> Self {
+        let mut router = Router::new(GATEWAY, 1, Timeouts::default());
+        router.set_route(0, Route { active: Some(0), history: 0 });
+        router.handle_link_up(0);
+        let mut world =
+            Self { router, table: Table::with_notes(), seqno: 0, now: 0, calls: Vec::new() };
+        world.submit(&["incr a"]);
+        assert_eq!(world.finish(), [":1"]);
+        world
+    }
+
+    fn submit(&mut self, lines: &[&str]) {
+        for line in lines {
+            let (words, mut program) = (ArgsBuf::from_iter(line.split(' ')), Vec::new());
+            let spec = lookup(&words.args()[0]).unwrap();
+            let route = encode::command(spec, words.args(), None, &mut program).unwrap();
+            self.router.submit(request(route.writes), &program);
+        }
+        self.step();
+    }
+
+    fn step(&mut self) {
+        self.router.set_time(self.now);
+        self.router.step(|_, call| {
+            let mut body = Vec::new();
+            call.write_body(&mut body);
+            self.calls.push(Sent { id: call.id, body });
+        });
+    }
+
+    /// Runs a call and commits its change, and tells nobody.
+    fn run(&mut self, call: &Sent) -> Vec<u8> {
+        let (time, mut workspace, mut reply) = (Moment::from(1), Default::default(), Vec::new());
+        let (request, body, is_stale_read, is_memory_full) =
+            (request(true), &call.body, false, false);
+        let call = Evaluation { request, body, now: 1, time: &time, is_stale_read, is_memory_full };
+        let change =
+            braidstream_node::Table::evaluate(&self.table, call, &mut workspace, &mut reply);
+        if let change @ [_, ..] = change.unwrap() {
+            self.seqno += 1;
+            self.table.stage(self.seqno, change);
+            self.table.apply(self.seqno, change);
+        }
+        reply
+    }
+
+    /// Returns the calls that were on their way, of which the first `arrived` have run.
+    fn break_link(&mut self, arrived: usize) -> Vec<Sent> {
+        let mut calls = std::mem::take(&mut self.calls);
+        calls.drain(..arrived).for_each(|call| drop(self.run(&call)));
+        self.router.handle_link_down(0);
+        self.router.handle_link_up(0);
+        self.step();
+        calls
+    }
+
+    fn forget_sessions(&mut self) {
+        self.table.discard_pending();
+        self.table.metadata.sessions = Default::default();
+    }
+
+    /// Lets every call through, and returns what the client gets.
+    fn finish(&mut self) -> Vec<String> {
+        while !self.calls.is_empty() {
+            let call = self.calls.remove(0);
+            let reply = self.run(&call);
+            self.router.handle_answer(call.id, Ok(reply.into()));
+            self.step();
+        }
+        let show = |answer: Answer| match answer.outcome {
+            Ok(reply) => String::from_utf8_lossy(&reply.bytes).lines().last().unwrap().into(),
+            Err(refusal) => format!("{refusal:?}"),
+        };
+        self.router.take_answers().into_iter().map(show).collect()
+    }
+
+    fn call(&mut self, line: &str) -> String {
+        self.submit(&[line]);
+        self.finish().concat()
+    }
+}
+
+#[test]
+fn wherever_a_link_breaks_a_pipeline_has_the_same_replies_and_effects() {
+    let pipeline = ["get a", "incr a", "setnx a 9", "get a", "del a", "get a", "incr a", "get a"];
+    for arrived in 0..=pipeline.len() {
+        let mut world = World::new();
+        world.submit(&pipeline);
+        let late = world.break_link(arrived);
+        assert_eq!(world.finish(), ["1", ":2", ":0", "2", ":1", "$-1", ":1", "1"], "{arrived}");
+        late.iter().for_each(|call| drop(world.run(call)));
+        assert_eq!(world.call("get a"), "1");
+    }
+}
+
+#[test]
+fn a_write_does_not_pass_one_that_was_lost() {
+    let mut world = World::new();
+    world.submit(&["set a 5", "incr a"]);
+    world.calls.remove(0);
+    world.break_link(1);
+    assert_eq!(world.finish(), ["+OK", ":6"]);
+}
+
+#[test]
+fn a_refused_hold_is_not_taken_by_its_first_sending() {
+    let mut world = World::new();
+    world.submit(&["setnx a mine"]);
+    let late = world.break_link(0);
+    assert_eq!([world.finish().concat(), world.call("del a")], [":0", ":1"]);
+    world.run(&late[0]);
+    assert_eq!(world.call("get a"), "$-1");
+}
+
+#[test]
+fn a_fence_whose_reply_is_lost_loses_no_replies() {
+    let mut world = World::new();
+    world.submit(&["incr a"]);
+    (0..3).for_each(|_| drop(world.break_link(1)));
+    assert_eq!([world.finish().concat(), world.call("get a")], [":2", "2"]);
+}
+
+#[test]
+fn a_copy_that_has_forgotten_says_so_however_often_it_is_asked() {
+    for lost_replies in 0..3 {
+        let mut world = World::new();
+        world.submit(&["incr a"]);
+        world.break_link(1);
+        world.forget_sessions();
+        (0..lost_replies).for_each(|_| drop(world.break_link(1)));
+        assert_eq!([world.finish().concat(), world.call("get a")], ["Ambiguous", "2"]);
+    }
+}
+
+#[test]
+fn a_late_fence_does_not_bring_back_a_forgotten_session() {
+    let mut world = World::new();
+    world.submit(&["incr a"]);
+    world.break_link(0);
+    let late_fence = world.break_link(0);
+    assert_eq!(world.finish(), [":2"]);
+    world.submit(&["incr a"]);
+    world.break_link(1);
+    world.forget_sessions();
+    world.run(&late_fence[0]);
+    assert_eq!([world.finish().concat(), world.call("get a")], ["Ambiguous", "3"]);
+}
+
+#[test]
+fn a_late_fence_is_refused() {
+    let mut world = World::new();
+    world.submit(&["incr a"]);
+    world.break_link(0);
+    let late_fence = world.break_link(0);
+    assert_eq!(world.finish(), [":2"]);
+    world.submit(&["incr a"]);
+    assert_eq!(Verdict::of(&world.run(&late_fence[0])), Verdict::NoSession);
+    world.break_link(1);
+    assert_eq!([world.finish().concat(), world.call("get a")], [":3", "3"]);
+}
+
+#[test]
+fn a_session_that_is_forgotten_at_rest_costs_no_error() {
+    let mut world = World::new();
+    world.forget_sessions();
+    assert_eq!(world.call("incr a"), ":2");
+}
+
+#[test]
+fn after_a_forced_election_a_write_in_doubt_is_ambiguous() {
+    let mut world = World::new();
+    let before = world.table.fork();
+    world.submit(&["incr a"]);
+    world.break_link(1);
+    (world.table, world.calls) = (before, Vec::new());
+    world.router.set_route(0, Route { active: Some(0), history: 5 });
+    world.break_link(0);
+    assert_eq!([world.finish().concat(), world.call("get a")], ["Ambiguous", "1"]);
+}
+
+#[test]
+fn a_reply_that_is_too_long_to_keep_is_read_again_or_else_ambiguous() {
+    let (mut world, poster) = (World::new(), "p".repeat(100_000));
+    world.call(&format!("set a {poster}"));
+    world.submit(&["get a", "del a"]);
+    world.break_link(2);
+    assert!(world.finish() == [&poster, ":1"]);
+    world.call(&format!("set a {poster}"));
+    world.submit(&["getdel a"]);
+    world.break_link(1);
+    assert_eq!(world.finish(), ["Ambiguous"]);
+}
+
+#[test]
+fn a_write_that_was_given_up_passes_no_later_one() {
+    let mut world = World::new();
+    world.submit(&["set a old"]);
+    let late = world.break_link(0);
+    world.submit(&["set a behind"]);
+    world.router.handle_link_down(0);
+    (world.now, world.calls) = (Timeouts::default().patience, Vec::new());
+    world.step();
+    assert_eq!(world.finish(), ["Ambiguous", "Unavailable"]);
+    world.router.handle_link_up(0);
+    assert_eq!(world.call("set a new"), "+OK");
+    world.run(&late[0]);
+    assert_eq!(world.call("get a"), "new");
+}
+
+#[test]
+fn acknowledged_replies_are_dropped_and_the_rest_survive_encoding() {
+    let mut world = World::new();
+    (0..100).for_each(|_| drop(world.call("incr a")));
+    world.submit(&["incr a", "incr a"]);
+    world.break_link(2);
+    let (sessions, mut bytes) = (&world.table.metadata.sessions, Vec::new());
+    assert_eq!(sessions.get(GATEWAY).unwrap().requests().len(), 2);
+    sessions.write(&mut bytes);
+    assert_eq!(&crate::table::sessions::Sessions::read(&bytes).unwrap(), sessions);
+}

@@ -1,0 +1,191 @@
+//! The protocol between a gateway and a node.
+//!
+//! The gateway connects to the client port, logs in as an admin, and sends `BRAID` [`GREETING`]. After
+//! the node's `+OK` both send frames: four bytes of length, little-endian, a kind, and its fields.
+//! The node's first is a welcome.
+
+use braidstream_config::{DefaultWatchMode, Passwords, Secret};
+use braidstream_net::{ClientAccess, ClientCredentials};
+use braidstream_node::Refusal;
+use braidstream_replication::codec::{Reader, put_varint};
+use braidstream_replication::{Malformed, NodeId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::gateway::chart::Chart;
+use crate::gateway::{Call, CallId};
+
+/// Raise the number with any change to these frames, or to the format of programs. A command that
+/// is added at the end of the table is none.
+pub const GREETING: &str = "gateway 1";
+pub const LENGTH_BYTES: usize = 4;
+/// More than any request or reply.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+
+const ALIVE: u8 = 0;
+const CALL: u8 = 1;
+const MESSAGES: u8 = 2;
+const ANSWER: u8 = 3;
+const WELCOME: u8 = 4;
+const CHART: u8 = 5;
+const LOGINS: u8 = 6;
+
+/// An answer's code is its refusal's position here plus 1. Any other is sent as the first.
+const REFUSALS: [Refusal; 8] = [
+    Refusal::Unavailable,
+    Refusal::Ambiguous,
+    Refusal::TimeInDoubt,
+    Refusal::Overloaded,
+    Refusal::TooLarge,
+    Refusal::ReadsTooMuch,
+    Refusal::Panicked,
+    Refusal::CopyFailed,
+];
+
+#[derive(Serialize, Deserialize)]
+pub struct Welcome {
+    pub node: NodeId,
+    /// A program names its command by its position in this.
+    pub commands: Vec<String>,
+    pub watch: DefaultWatchMode,
+    pub logins: Logins,
+    pub version: u64,
+    pub chart: Chart,
+}
+
+/// The node's passwords, which the gateway asks of its own clients.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Logins([Option<Vec<Secret>>; 2]);
+
+impl Logins {
+    pub fn of(access: &ClientAccess) -> Self {
+        Self(access.passwords().map(|list| list.map(|it| it.0)))
+    }
+
+    pub fn apply_to(&self, credentials: &mut ClientCredentials) {
+        [credentials.password, credentials.admin_password] =
+            self.0.clone().map(|list| list.map(Passwords));
+    }
+}
+
+pub enum Frame<'a> {
+    /// Either side sends it when it has nothing else.
+    Alive,
+    /// To a node. The body is a program, with its header.
+    Call {
+        id: CallId,
+        client: u32,
+        may_write: bool,
+        tag: u32,
+        body: &'a [u8],
+    },
+    /// To a node, for all subscribers. Empty if some were lost.
+    Messages(&'a [u8]),
+    /// To a gateway, in any order.
+    Answer(CallId, Result<&'a [u8], Refusal>),
+    Welcome(&'a [u8]),
+    /// With its map's version. It comes before any answer that relies on that map.
+    Chart(u64, &'a [u8]),
+    Logins(&'a [u8]),
+}
+
+impl<'a> Frame<'a> {
+    /// It takes what follows the length.
+    #[inline]
+    pub fn read(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        Ok(match reader.byte()? {
+            ALIVE => Self::Alive,
+            CALL => Self::Call {
+                id: read_id(&mut reader)?,
+                client: reader.narrow()?,
+                may_write: reader.byte()? != 0,
+                tag: reader.narrow()?,
+                body: reader.0,
+            },
+            MESSAGES => Self::Messages(reader.0),
+            ANSWER => Self::Answer(
+                read_id(&mut reader)?,
+                match reader.byte()? {
+                    0 => Ok(reader.0),
+                    code => Err(*REFUSALS.get(usize::from(code) - 1).ok_or(Malformed)?),
+                },
+            ),
+            WELCOME => Self::Welcome(reader.0),
+            CHART => Self::Chart(reader.varint()?, reader.0),
+            LOGINS => Self::Logins(reader.0),
+            _ => return Err(Malformed),
+        })
+    }
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(bytes).map_err(|_| Malformed)
+}
+
+pub fn put_alive(out: &mut Vec<u8>) {
+    put_frame(out, ALIVE, |_| {});
+}
+
+pub fn put_call(out: &mut Vec<u8>, call: Call) {
+    put_frame(out, CALL, |out| {
+        put_id(out, call.id);
+        put_varint(out, call.client.into());
+        out.push(call.may_write.into());
+        put_varint(out, call.tag.into());
+        call.write_body(out);
+    });
+}
+
+pub fn put_messages(out: &mut Vec<u8>, messages: &[u8]) {
+    put_frame(out, MESSAGES, |out| out.extend_from_slice(messages));
+}
+
+pub fn put_answer(out: &mut Vec<u8>, id: CallId, outcome: Result<&[u8], Refusal>) {
+    let code = |refusal: Refusal| {
+        let stand_in = if refusal.invites_resend() { 0 } else { 1 };
+        1 + REFUSALS.iter().position(|it| *it == refusal).unwrap_or(stand_in) as u8
+    };
+    put_frame(out, ANSWER, |out| {
+        put_id(out, id);
+        out.push(outcome.err().map_or(0, code));
+        out.extend_from_slice(outcome.unwrap_or_default());
+    });
+}
+
+pub fn put_welcome(out: &mut Vec<u8>, welcome: &Welcome) {
+    put_frame(out, WELCOME, |out| put_value(out, welcome));
+}
+
+pub fn put_chart(out: &mut Vec<u8>, version: u64, chart: &Chart) {
+    put_frame(out, CHART, |out| {
+        put_varint(out, version);
+        put_value(out, chart);
+    });
+}
+
+pub fn put_logins(out: &mut Vec<u8>, logins: &Logins) {
+    put_frame(out, LOGINS, |out| put_value(out, logins));
+}
+
+#[inline]
+fn put_frame(out: &mut Vec<u8>, kind: u8, put_fields: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len() + LENGTH_BYTES;
+    out.extend_from_slice(&[0, 0, 0, 0, kind]);
+    put_fields(out);
+    let length = (out.len() - start) as u32;
+    out[start - LENGTH_BYTES..start].copy_from_slice(&length.to_le_bytes());
+}
+
+fn put_value(out: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, out).expect("it has no part that can fail");
+}
+
+fn put_id(out: &mut Vec<u8>, id: CallId) {
+    put_varint(out, id.partition.map_or(0, |it| u64::from(it) + 1));
+    put_varint(out, id.number);
+}
+
+fn read_id(reader: &mut Reader) -> Result<CallId, Malformed> {
+    Ok(CallId { partition: reader.narrow::<u16>()?.checked_sub(1), number: reader.varint()? })
+}

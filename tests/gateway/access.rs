@@ -1,0 +1,64 @@
+use std::fs::{self, File};
+use std::net::TcpStream;
+
+use braidstream_local::Process;
+use braidstream_rig::{PATIENCE, Setup, assert_says, show, until};
+use braidstream_seats::resp::Connection;
+use rustls::{ClientConnection, StreamOwned};
+
+use crate::support::Gateway;
+
+#[test]
+fn clients_need_the_nodes_passwords_and_keep_to_their_users_rules() {
+    let rig = Setup::nodes(3).partitions(16).init("").start();
+    let gateway = Gateway::start(&rig);
+    let (mut client, mut admin) = (gateway.wire(), rig.wire(0));
+    assert_says(&client.call("get a"), "-NOAUTH");
+    assert_says(&client.call("auth wrong"), "-WRONGPASS");
+    client.0.authenticate(None, &rig.password().unwrap()).unwrap();
+    assert_eq!(client.call("set a 1"), "OK");
+    assert_says(&client.call("flushall"), "-NOPERM");
+
+    admin.0.authenticate(None, rig.read("admin-password").trim()).unwrap();
+    assert_eq!(admin.call("acl setuser shop on >secret ~shop:* +@all"), "OK");
+    until("the gateway knows the user", || client.call("auth shop secret") == "OK");
+    assert_eq!(client.call("set shop:1 1"), "OK");
+    assert_says(&client.call("get a"), "-NOPERM");
+    assert_says(
+        &client.call(r#"eval "return redis.call('get', '{shop:1}')" 1 shop:1"#),
+        "permission",
+    );
+    assert_eq!(admin.call("acl setuser shop -set"), "OK");
+    until("it follows the rules", || client.call("set shop:1 1").starts_with("-NOPERM"));
+}
+
+#[test]
+fn only_an_admin_may_run_a_gateway() {
+    let rig = Setup::nodes(3).partitions(16).init("").start();
+    assert_says(&rig.wire(0).call(r#"braid "gateway 1""#), "-NOPERM");
+    let mut command = rig.unprivileged_command("gateway --listen 127.0.0.1:0");
+    command.stderr(File::create(rig.path("errors")).unwrap());
+    let _process = Process::spawn(command).unwrap();
+    let errors = || fs::read_to_string(rig.path("errors")).unwrap();
+    until("it says why it waits", || errors().contains("needs the admin password"));
+}
+
+#[test]
+fn it_has_tls_on_both_sides() {
+    let rig = Setup::nodes(3).partitions(16).init("--client-tls").start();
+    let files = rig.config(0).client_tls.unwrap();
+    let mut command = rig.command("gateway --listen 127.0.0.1:0");
+    command.arg("--tls-cert").arg(files.cert).arg("--tls-key").arg(files.key);
+    let gateway = Gateway::start_by(command);
+    let trust = braidstream_net::trusting(&rig.path("ca.pem")).unwrap();
+    let session = ClientConnection::new(trust, "localhost".try_into().unwrap()).unwrap();
+    let socket = TcpStream::connect(&gateway.address).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut client = Connection::new(StreamOwned::new(session, socket));
+    client.authenticate(None, &rig.password().unwrap()).unwrap();
+    let value = "v".repeat(900_000);
+    for key in ["a", "b", "c", "d"] {
+        assert_eq!(show(&client.call(&["set", key, &value]).unwrap()), "OK");
+        assert!(show(&client.call(&["get", key]).unwrap()) == value);
+    }
+}

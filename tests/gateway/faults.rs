@@ -1,0 +1,69 @@
+use std::thread::sleep;
+use std::time::Duration;
+
+use braidstream_chaos::count_through;
+use braidstream_cluster::Rebalance;
+use braidstream_rig::{Rig, Setup, assert_says, until};
+use rustix::process::Signal;
+
+use crate::support::Gateway;
+
+#[test]
+fn kills_a_freeze_and_moves_cost_no_error_duplicate_or_reordering() {
+    let mut rig = Setup::nodes(4).partitions(32).start();
+    let gateway = Gateway::start(&rig);
+    let (tally, ()) = count_through(&gateway.address, || {
+        for node in 0..4 {
+            sleep(Duration::from_millis(300));
+            let is_frozen = node == 2;
+            if is_frozen { rig.cluster.pause(node) } else { rig.cluster.kill(node) }.unwrap();
+            sleep(Duration::from_secs(if is_frozen { 4 } else { 1 }));
+            if is_frozen { rig.cluster.resume(node) } else { rig.cluster.start(node) }.unwrap();
+            rig.settle();
+        }
+        until("moves begin", || {
+            rig.cluster.admin().rebalance(Rebalance::Shuffle(16), false).is_ok()
+        });
+        rig.settle();
+    })
+    .unwrap();
+    assert!(tally.replies > 1_000 && tally.refused + tally.ambiguous == 0, "{tally:?}");
+    rig.verify();
+}
+
+#[test]
+fn sessions_outlast_a_restart_of_every_node() {
+    let mut rig = Setup::nodes(3).partitions(16).start();
+    let gateway = Gateway::start(&rig);
+    let (tally, ()) = count_through(&gateway.address, || {
+        sleep(Duration::from_millis(500));
+        rig.cluster.kill_all().unwrap();
+        rig.start_all();
+        sleep(Duration::from_millis(500));
+    })
+    .unwrap();
+    assert!(tally.replies > 100, "{tally:?}");
+}
+
+#[test]
+fn with_no_cluster_it_refuses_and_goes_on() {
+    let mut rig = Rig::start(3);
+    let gateway = Gateway::start(&rig);
+    let mut client = gateway.wire();
+    assert_eq!(client.call("incr sold"), "1");
+    rig.cluster.kill_all().unwrap();
+    assert_says(&client.call("get sold"), "-TRYAGAIN");
+    assert_eq!(client.call("ping"), "PONG");
+    rig.start_all();
+    assert_eq!(client.call("incr sold"), "2");
+}
+
+#[test]
+fn it_stops_cleanly() {
+    let rig = Rig::start(3);
+    let mut gateway = Gateway::start(&rig);
+    assert_eq!(gateway.wire().call("incr sold"), "1");
+    gateway.process.signal(Signal::TERM).unwrap();
+    until("it has ended", || gateway.process.try_wait().unwrap().is_some());
+    assert!(gateway.process.try_wait().unwrap().unwrap().success());
+}

@@ -1,0 +1,6 @@
+//! `braidstream gateway` in front of real nodes.
+
+mod access;
+mod commands;
+mod faults;
+mod support;
