@@ -82,9 +82,10 @@ impl Table {
 
     /// Follows the stack, and begins a pass if none is under way.
     fn prepare_step(&mut self, now: UnixMillis) {
-        let Self { items, deadlines, pass, .. } = self;
+        let Self { items, deadlines, pass, metadata, .. } = self;
         if let Some(disk) = items.residency.cold() {
-            deadlines.follow(disk.stack(), pass.swept);
+            let latest = std::cmp::max_by_key(metadata.swept, pass.swept, |it| it.seqno);
+            deadlines.follow(disk.stack(), latest);
         }
         if !pass.is_unfinished() {
             let before = now.min(items.first_deadline()).min(deadlines.first_due());

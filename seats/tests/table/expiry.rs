@@ -207,6 +207,57 @@ fn a_merged_run_is_not_searched_from_its_start_again() {
     assert_eq!(store.blocks_read, 1);
 }
 
+#[test]
+fn progress_survives_a_restart_and_a_failover_to_a_copy_that_folds() {
+    let (mut store, mut replica) = (Store::new(), Store::new());
+    for (seats, expiry) in
+        [(0..5_000, DUE), (5_000..5_001, LATER + 1_000), (5_001..5_002, LATER + 9_000)]
+    {
+        store.set(seats, Some(expiry));
+    }
+    store.write_out();
+    replica.stack = store.stack.clone();
+    replica.active.table.reopen(replica.stack.clone());
+    for now in [LATER, LATER, LATER + 2_000] {
+        let mut more = true;
+        while more {
+            let change;
+            (change, more) = store.step(now, 256);
+            if !change.is_empty() {
+                store.active.seqno += 1;
+                store.active.table.apply(store.active.seqno, &change);
+                assert!(replica.active.table.defer(store.active.seqno, &change));
+            }
+        }
+    }
+    replica.active.seqno = store.active.seqno;
+    store.write_out();
+    store.active.table.reopen(store.stack.clone());
+    replica.write_out();
+    for mut copy in [store, replica] {
+        copy.blocks_read = 0;
+        copy.assert_expires(LATER + 10_000, [5_001]);
+        assert_eq!(copy.blocks_read, 1);
+    }
+}
+
+#[test]
+fn the_list_gives_the_sizes_of_what_expires() {
+    let mut store = Store::new();
+    store.set([0], None);
+    let size = store.active.table.data_bytes();
+    store.active.commit(|txn| {
+        for length in [0, 1, 255, 256, 70_000] {
+            txn.set(&key(length + 1), &vec![7; length as usize], Some(DUE)).unwrap();
+        }
+        txn.hash_set(b"plans", [(&b"1"[..], &[7; 5_000][..])]).unwrap();
+        txn.set_expiry(b"plans", Some(DUE));
+    });
+    store.write_out();
+    assert_eq!(store.sweep(LATER).len(), 6);
+    assert_eq!((store.active.table.data_bytes(), store.blocks_read), (size, 1));
+}
+
 /// Turns a run with one index block into one of 0.7.0, which has no list and no second filter.
 fn without_lists(mut blocks: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
     let Ok(Block::Footer(footer)) = Block::read(&blocks.pop().unwrap(), &mut Vec::new()) else {
