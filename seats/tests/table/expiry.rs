@@ -127,6 +127,20 @@ fn holds_on_disk_expire_with_one_block_for_a_hundred() {
 }
 
 #[test]
+fn a_hold_whose_sale_is_on_disk_too_is_not_looked_up() {
+    for merged in [None, Some(0..2)] {
+        let mut store = Store::with_holds_on_disk(0..100);
+        for seats in [0..40, 40..80] {
+            store.set(seats, None);
+            store.write_out();
+        }
+        merged.into_iter().for_each(|runs| store.merge(runs));
+        store.assert_expires(LATER, 80..100);
+        assert_eq!(store.blocks_read, 1);
+    }
+}
+
+#[test]
 fn a_pass_that_a_merge_overtakes_deletes_no_sale() {
     let mut store = Store::with_holds_on_disk(0..3_000);
     store.set(1_500..3_000, None);
@@ -158,7 +172,11 @@ fn a_hold_that_is_evicted_after_both_searches_have_seen_it_still_expires() {
     store.active.table.discard_pending();
     let found = deleted_by(&store.step(LATER, 256).0);
     assert_eq!(found, [key(1), key(0)]);
+    let before = store.active.table.memory_bytes();
+    // A table goes through its pages again only once it is given its runs.
+    store.replace_stack(store.stack.clone());
     evict_all(&mut store.active.table);
+    assert!(store.active.table.memory_bytes() < before);
     store.assert_expires(LATER, 0..2);
 }
 
