@@ -332,3 +332,30 @@ fn carried_entries_come_back_once_they_can_be_read_whenever_the_power_is_cut() {
         }
     }
 }
+
+#[test]
+fn a_run_whose_list_and_state_are_bad_keeps_its_keys_and_their_deadlines() {
+    const HOLDS: u64 = 20_000;
+    let mut run = RunWriter::new(FOOTER);
+    run.set_state(b"state");
+    for number in 0..HOLDS {
+        let (key, subkey, deadline) = (&number.to_be_bytes(), None, Some(number));
+        run.push(&Entry { key, subkey, seqno: 9, deadline, kind: 1, value: key, existed: false });
+    }
+    let (disk, layer) = with_image(image_of(run));
+    let sector_of =
+        |text: &[u8]| layer.windows(4).position(|it| it == text).unwrap() / SECTOR_BYTES;
+    assert_eq!(opened_run(&disk).unwrap().state(), Some(&b"state"[..]));
+
+    // The parity would give back one.
+    (0..2).for_each(|at| overwrite(&disk, sector_of(b"BSR\x05") + 1 + at));
+    let Opened { stack, .. } = start(&disk).copies.remove(0);
+    let run = &stack.runs()[0];
+    assert!(run.due_blocks().iter().any(|due| run.read(due.number).is_err()) && run.is_damaged());
+    assert!(stack.find_holes().unwrap().unwrap().is_empty());
+
+    [b"BSR\x06", b"BSR\x08"].into_iter().for_each(|text| overwrite(&disk, sector_of(text)));
+    let run = opened_run(&disk).unwrap();
+    let found = run.due_blocks().into_iter().map(|due| run.read(due.number).unwrap().len() as u64);
+    assert_eq!((found.sum::<u64>(), run.state()), (HOLDS, None));
+}
