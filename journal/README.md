@@ -91,6 +91,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [merges](merges.md), [copies-as-files](copies-as-files.md) | Merging runs, a full disk, and catch-up from files |
 | | [collection-types](collection-types.md) | Sorted sets, sets, lists and streams as rows |
 | | [blocking-reads](blocking-reads.md) | A blocking read is a series of ordinary requests |
+| | [expiry-from-lists](expiry-from-lists.md) | Holds on disk expire with no lookups: lists of deadlines, and a second filter |
 | | [field-expiry](field-expiry.md) | The expiry of a hash's fields |
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
 | | [pipeline-order](pipeline-order.md) | A refusal stops what is behind it, and a pipeline is never told to try again |

@@ -25,7 +25,7 @@ So a change with no note is a change of version 2, and 0.7.0 refuses one with no
 |---|---|
 | Pasts | For each effect on a key that existed, in order: the size of what the key held, and its earliest deadline, as a signed distance from the header's time. One byte can say "unknown", or "as the last". |
 | Rows | For each effect on a collection, what its rows now take, or "unknown" |
-| Swept | After this change, no key or field has a deadline before that time. |
+| Swept | At this seqno, no key or field had a deadline before that time. |
 | Session | A [gateway's record](#gateways) |
 | Position, switchover | See [the standby](#the-standby). |
 | Databases | The partition may have [keys of databases](#databases) from now on. |
@@ -45,53 +45,13 @@ In runs and in chunks of version 3, a collection's head has the size of its rows
 
 ## Expiry from disk
 
-### Options
+[expiry-from-lists](expiry-from-lists.md) has the options, and [storage.md](../docs/storage.md#sorted-runs) the bytes. What is built is simpler than the draft: there are no cancellations.
 
-| | Reads | What a mistake costs |
-|---|---|---|
-| 0.7.0: each block has its earliest deadline | A block each time that one of its holds is due, and a lookup: 1.07 blocks a write | Nothing |
-| One logged time for each partition, and merges drop the keys | None | `expired` events and `tail`'s deletions come minutes late, and `DBSIZE` is wrong until then. To give those in time takes a list in order of deadline, which is the next row. |
-| Lists of deadlines and cancellations, trusted if every newer change carried its past | Sequential | **A sale is deleted** if one path forgets a cancellation, or forgets to say so: a change of 0.7.0, a snapshot, `mend`, a fold. |
-| **Chosen:** the same lists, but only the filters may allow a deletion | Sequential, and a lookup for 1 hold in 65,000 for each newer run | A lookup, or a dead key that stays until it is read |
-
-### The rule
-
-`Run::find` never denies a key that the run has, tombstones and gaps included, and reads nothing. The filter alone does deny a gap's keys.
-Only an active with no deferred changes sweeps. One job judges an entry and stages its deletion, by the stack that the table has then. A cursor whose run has left that stack is dropped, and the new run's starts at the swept time.
-
-For each listed deadline that has come:
-
-1. If a staged change has the key, the entry stays due until that commits or is aborted.
-2. If memory has the key with another seqno, skip it. With the same seqno, delete it.
-3. If no newer run finds the key, the listed entry is its latest state. Delete it, with no read.
-4. If a newer run lists its cancellation, skip it.
-5. Otherwise look it up, and delete it only if it has the listed seqno. This is a filter's false positive, or a change whose past was unknown. A block that is not at hand decides nothing.
-
-So a cancellation can only save a read. We first meant to mark each run as "has all its cancellations", and dropped that when we saw that step 3 needs no trust.
-A listed collection may be due for one field only. Its listed head tells, and such a hash is read and goes the way of field expiry.
-
-### A run
-
-- For a key, bit 3 of an entry's flags now says that the earliest deadline of what it replaces in the runs below follows. So an item in memory keeps the past of its first change since the last image, for up to 8 bytes.
-  A merge keeps the newest value, and the oldest input's replaced deadline. If it has the oldest run, it keeps none.
-- **Both lists are derived from the entries,** like the index. So a merge, the receiver of a run and a repair all get them from the one writer.
-- Block type 5 has deadlines, in order: deadline, key, seqno, kind, and the size, or a collection's whole head. Type 6 has cancellations, in order: deadline, and the key's 64-bit hash.
-  They need no seqno, since any entry in a newer run replaces the listed one.
-- The writer sorts up to 4 MiB of each at a time, about 100,000 holds, and begins a new **segment** after that. Expiry has a cursor in each segment, and so holds one block of it.
-- A segment comes straight after an index block, and ends with a block of type 9, which has each of its blocks' length and first deadline.
-- The footer becomes a series of tagged fields, in a block of type 7. It gains each segment's extent and range of deadlines, and the place of the [table's state](#a-tables-state). A start takes neither for data blocks.
-- A bad block of a list fails no copy, and is no hole for `mend`. That run is searched as in 0.7.0 until a merge rewrites it.
-
-A listed hold takes about 40 bytes beside its 200, and a cancellation 10. So a block of 4 KiB serves 100 holds or 400 cancellations: under 0.02 blocks a write, against the aim of 0.05.
-
-A run of 0.7.0 has no lists. One with deadlines is rewritten by a merge after the upgrade, before others, and searched as in 0.7.0 until then.
-
-### Progress
-
-The **swept** time is table state. The active raises it by a note on its deletions, to the earliest of its cursors, its finished search of memory, and the deadlines that are staged or due.
-Every copy lowers it on taking a change with an earlier deadline, of a key or a field, as `restore` stores them. An active then takes its cursors back, as it does after an abort. A repair sets it to 0.
-
-A new active starts its cursors there. Without it, it would walk 3.6 MB for each partition of the customer's sale, which is 1.8 GB after a failover. One number is enough because of the lowering; progress for each run would have to follow merges, which differ between copies.
+- A run lists its deadlines in blocks of type 5, which follow an index block. A block of type 6 describes them, and has a **second filter**, of the keys that may replace older runs' holds.
+  Both are derived from the entries, so every writer of runs gets them. One that writes on top of other runs names those with `RunWriter::lay_over`, or expiry looks up each hold that it replaces.
+- The footer is of type 7, and ends in tagged fields. They give the places of the blocks of types 3, 6 and 8, so a start takes none of those for data.
+- A run of 0.7.0, or one whose index or directory is lost, is searched by its data blocks. A bad block of a list fails its copy, as any other does, but is no hole for `mend`.
+- The **swept** note says that at some seqno nothing had a deadline before some time. That stays true, so nothing lowers it.
 
 ## A table's state
 
@@ -114,10 +74,10 @@ Digests leave all of it out, but for the switchover.
 
 ### Snapshots that are runs
 
-Their chunks become `BSQ`, which adds `since`, and may carry blocks of type 8. No entry that is sent has bit 3, since it describes the sender's runs.
+Their chunks become `BSQ`, which adds `since`, and may carry blocks of type 8. No row that is sent has bit 3, since it describes the sender's runs.
 
 The receiver of a partial one first writes out its memory, and then drops it, as after a fold. It takes the size from the state, and so reads no key that it replaces.
-It does read the replaced **rows**, to set their bit 3 by its own runs. Its replaced holds have no cancellations, and cost a lookup each if it becomes the active before a merge.
+It does read the replaced **rows**, to set their bit 3 by its own runs.
 
 ## Gateways
 
@@ -202,4 +162,5 @@ The first draft (`3f064636`) had these. Each was found by reading, and none was 
 | Part | State |
 |---|---|
 | Cluster version 3 | Built |
+| Data folder 6, and expiry from disk | Built |
 | The rest | Not built |

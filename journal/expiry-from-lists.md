@@ -1,0 +1,82 @@
+# Expiry from lists, and a second filter
+
+## The problem
+
+The [whole sale](whole-sale.md) collapsed once holds that had left memory came due. A run's blocks are in order of key, so 0.7.0 read a block again each time that one of its holds was due, and then looked each hold up in the newer runs.
+
+We suspected the search of memory too, and the cost of each deletion. A profile of a small sale that had collapsed cleared both:
+
+| Of all the nodes' CPU | % |
+|---|---|
+| The `read` threads | 19 |
+| The table threads, in filters, blocks and the cache | 9 |
+| The table threads, in the kernel | 7 |
+| Both searches' own code | 0.3 |
+
+So the cost is the reads: each wakes a thread, decodes a block, and has a job done twice. They came from the search, and from every copy's learning the size of each key that was replaced. This page is about the first.
+
+## The limit
+
+A hold that has left memory must be named once when it is due: about 30 bytes, in sequence. Three holds in four have been sold or released by then, and that must be told with no read.
+With 128 to a block, and 1.14 holds a write, that is at most **0.009 blocks a write**.
+
+## Options
+
+Only the last was built. The others were weighed on paper.
+
+| How to tell that a listed hold was replaced | Cost | Verdict |
+|---|---|---|
+| Don't: log one time, and let merges drop the keys | No reads | `expired` events come minutes late, and `DBSIZE` is wrong until then. |
+| Look it up if a newer run's filter admits it | A block for each sold hold | Most of the problem stays. |
+| Trust that filter | No reads | One abandoned hold in 65,000 stays, for each newer run. |
+| The same, and check those later at a slow pace | A second cursor, and reads that never end | Those holds' events are late just when the sale is busy. |
+| Lists of cancellations, as [first agreed](formats-of-0.8.0.md) | Each change carries the deadline that it replaces, each item remembers it, and merges carry it along | Changes of 0.7.0, snapshots and `mend` give none, and fall back to lookups. |
+| **A second filter, of the keys that an older run with deadlines may have** | 2.3 to 3 bytes of memory for each replaced hold, until a merge joins the two runs | Kept. |
+
+A cancellation was only ever there to tell a filter's true yes from a false one, and 16 more bits do that too. The run's writer finds those keys in the filters below it, so changes, items and folds know nothing of it.
+Both filters err together for one key in 2³², as often as a checksum does. That leaves a dead key, which no request sees. **No error of either can delete a key**: that takes a filter's no, or a lookup.
+
+The second filter could stay on disk, and go through the cache. But a large partition has hundreds, which are probed at random, and each is 20 times the block that it would spare.
+
+## Progress
+
+An entry is **settled** once a committed change has replaced it, which is for good. So nothing is taken back after an abort, and there are no cursors: a heap has each block by its first unsettled deadline, with a bit for each entry.
+The data blocks of an old run go in the same heap, so there is one search.
+
+The draft had a swept time that every copy lowers when a change stores an earlier deadline. A pair needs no such rule: "at this seqno, nothing was due before that time" stays true. It covers a block whose newest seqno is no later.
+
+## Memory
+
+Each page has its first deadline, so the search reads about one page for each hold that is or was due. It now reads that page once where it did twice, overlaps the misses of eight pages, and shares one change with the search of the runs.
+That was not measured by itself, and the profile leaves it almost nothing to gain. So we built no timing wheel, which would cost every copy something for each hold.
+
+## Results
+
+`scripts/sale` ran 3 nodes of one core, with 96 MiB each and a million sold seats, at 20,000 writes/s for 100 s. These are single runs on a shared machine, without LTO.
+
+| | Writes/s | Lost seconds | Blocks a write |
+|---|---|---|---|
+| Before | 14,925 | 41 | 0.62 |
+| The lists alone | 16,767 | 34 | 0.42 |
+| With sizes that need no reads | 19,994 | 0 | 0.13 |
+
+The last row has all else that had changed by then, such as the workers and the pacing of upkeep. The first two ran side by side while compilers took some of their cores.
+
+A private counter showed what is left in the last row. The search read 33,000 blocks of lists, which is **0.017 a write**, and 0.024 once holds were due. It judged 974,000 listed holds, and looked up 25. Its code took 0.7% of the CPU.
+
+Three nodes with 32 MiB each read 3,783 bytes for each of 300,000 holds that ended within 30 s, and now read 490, merges included. In a folder that 0.7.0 had written, with a tenth of the holds sold, exactly the others went.
+
+## Wrong guesses
+
+- That expiry was the larger half. The lists alone spared a third of the reads, and the sale still collapsed.
+- That a test of 400,000 holds would miss the second filter. Its lookups shared so few blocks that the bound held without it. The mutations showed that, and a test that evicted nothing.
+- The simulator's new check first compared deadlines with wall time, and failed a seed whose lag was 17 years.
+- A first footer gave each field a length. Those 4 bytes made `purged_tombstones_that_hide_nothing_are_waste` fail, with 179% against its 160%. We dropped the lengths, which an unknown tag's being an error makes useless. Why that test is so sensitive is not traced.
+
+## What is left
+
+- Lists are read about three times as often as the limit. Probably a partly due block leaves the cache between passes, and merges write such blocks anew.
+- The other reads, about 0.11 a write, were not attributed. A confirmation or release of an evicted hold must read it, to compare its buyer.
+- A hash on disk with an overdue field is still read: its head, and the rows of its deadlines.
+- Runs of 0.7.0 get no lists until they are merged anyway, and cost what they did until then.
+- A long key is stored twice if it expires.
