@@ -64,7 +64,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [where-the-time-goes](where-the-time-goes.md) | The same on eight servers: each phase, each server, and why the last were last |
 | | [one-pace](one-pace.md) | The roofline, and a pace for nodes that are short of cores, since deleted |
 | | [one-loop](one-loop.md) | One thread for a node with one core, and what makes the tail |
-| | [workers](workers.md) | Like threads take any stage's turn, and help only when one is overdue |
+| | [workers](workers.md) | One loop that spreads its stages over more cores as the load grows |
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
 | | [link-cpu](link-cpu.md) | What a record costs on the links, and why frames are not acknowledged whole |
 | | [early-holds](early-holds.md) | How the allowances for clocks add up, and what can still mistime a hold |

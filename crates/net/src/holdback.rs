@@ -1,4 +1,4 @@
-//! Batches sends by holding them back, without ever sleeping (rule I5).
+//! Batches sends by holding them back, while the thread goes on (rule I5).
 //!
 //! A send costs a system call, a packet and the receiver's wake-up, however little it carries. So a
 //! socket sends once in a period, and what comes up meanwhile leaves together when the period ends.

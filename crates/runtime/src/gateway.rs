@@ -17,12 +17,12 @@ use crate::client_fence::ClientFence;
 use crate::link_thread::Message;
 use crate::timing::{Timing, read_clocks};
 use crate::user_edits::UserEditor;
-use crate::workers::{Loops, ShardQueue};
+use crate::workers::{ShardQueue, Stages};
 use crate::{AdminAnswer, AnyLoop, Gateway, NodeUsage, UserEdit};
 
 pub struct NodeGateway<T: Table> {
     pub shards: Vec<Arc<ShardQueue<T>>>,
-    pub loops: Arc<Loops>,
+    pub stages: Arc<Stages>,
     pub commands: mpsc::Sender<Command>,
     pub link: Outbox<Message<T>>,
     pub control: Control,
@@ -91,7 +91,7 @@ impl<T: Table> Gateway for NodeGateway<T> {
     }
 
     fn run(&self, event_loop: Box<dyn AnyLoop>) -> std::io::Result<()> {
-        self.loops.run_port(event_loop)
+        self.stages.run_port(event_loop)
     }
 
     fn send_period(&self) -> Duration {

@@ -10,14 +10,14 @@ use braidstream_replication::{Millis, NodeId};
 use parking_lot::Mutex;
 
 use crate::admin::{HotPartition, NodeStatus, WorstDelays};
-use crate::workers::{Loops, ShardStage};
+use crate::workers::{ShardStage, Stages};
 
 const READING_INTERVAL: Duration = Duration::from_secs(1);
 /// A usual scrape interval, so that no spike falls between two scrapes.
 const DELAY_SECONDS: u64 = 15;
 
 pub struct Gauges {
-    loops: Arc<Loops>,
+    stages: Arc<Stages>,
     reply_memory: ReplyMemory,
     latest: Mutex<Reading>,
 }
@@ -32,11 +32,11 @@ impl Gauges {
     /// Starts the thread that reads them, so that any number of askers cost the shards the same.
     pub fn start<T: Table>(
         node: NodeId,
-        loops: Arc<Loops>,
+        stages: Arc<Stages>,
         shards: Vec<Arc<ShardStage<T>>>,
         reply_memory: ReplyMemory,
     ) -> anyhow::Result<Arc<Self>> {
-        let gauges = Arc::new(Self { loops, reply_memory, latest: Mutex::default() });
+        let gauges = Arc::new(Self { stages, reply_memory, latest: Mutex::default() });
         let (this, mut since) = (Arc::clone(&gauges), Instant::now());
         std::thread::Builder::new().name("gauges".into()).spawn(move || {
             loop {
@@ -56,7 +56,7 @@ impl Gauges {
 
     pub fn fill(&self, status: &mut NodeStatus) {
         status.usage.reserved_reply_bytes = self.reply_memory.reserved_bytes() as u64;
-        self.loops.times.fill(&mut status.counters);
+        self.stages.times.fill(&mut status.counters);
         let latest = self.latest.lock();
         status.usage.resident_memory_bytes = latest.resident_bytes;
         status.hot_partitions.clone_from(&latest.hot_partitions);

@@ -75,7 +75,7 @@ use crate::timing::Timing;
 pub use crate::usage::NodeUsage;
 pub use crate::vm_generation::VMCLOCK_VARIABLE;
 use crate::vm_generation::VmGeneration;
-use crate::workers::{Loops, ShardStage, Surroundings, Workers};
+use crate::workers::{ShardStage, Stages, Surroundings, Workers};
 
 const VOUCH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -125,8 +125,9 @@ async fn serve<A: Application, P: ClientPort>(
     let control =
         Control::start(&config, A::NAME, transport.clone(), record.clone(), evidence).await?;
     let (settings, timing) = (settings::<A::Table>(&config), Arc::new(Timing::new()));
-    let loops = Loops::new(config.client_threads())?;
-    let shards: Vec<_> = (0..settings.shards).map(|_| loops.shard_queue()).collect();
+    let workers = if config.table_threads() == 0 { 1 } else { cores() };
+    let stages = Stages::new(workers, config.client_threads(), settings.shards)?;
+    let shards: Vec<_> = (0..settings.shards).map(|it| stages.shard_queue(it)).collect();
     let clock = ClusterClock::new(timing::read_clocks());
     let fence = Arc::<ClientFence>::default();
     let usage = Arc::default();
@@ -136,7 +137,7 @@ async fn serve<A: Application, P: ClientPort>(
         users: Arc::new(user_edits::UserEditor::new(control.clone())),
         runtime: tokio::runtime::Handle::current(),
         shards: shards.clone(),
-        loops: loops.clone(),
+        stages: stages.clone(),
         commands: command_sender,
         link: outbox.clone(),
         control: control.clone(),
@@ -152,7 +153,7 @@ async fn serve<A: Application, P: ClientPort>(
     control.on_broadcast(move |note| hearer.hear(note));
     let budgets = Budgets::new(&settings);
     let readers = read_threads::ReadThreads::new();
-    let mut stages = Vec::new();
+    let mut tables = Vec::new();
     for (index, queue) in shards.iter().cloned().enumerate() {
         let shard =
             Shard::new(index, config.partitions as usize, settings, budgets.clone(), clock.clone());
@@ -162,12 +163,11 @@ async fn serve<A: Application, P: ClientPort>(
             port: port.clone(),
             readers: Arc::clone(&readers),
         };
-        stages.push(ShardStage::new(shard, surroundings));
+        tables.push(ShardStage::new(shard, surroundings));
     }
     let (spools, shared) = (storage::spools(&config), budgets.clone());
     let new_workspace = move || Workspace::new(shared.clone(), spools.clone(), &settings);
-    let workers = if config.table_threads() == 0 { 1 } else { cores() };
-    Workers::start(workers, loops.clone(), stages.clone(), timing.clone(), new_workspace)?;
+    Workers::start(stages.clone(), tables.clone(), timing.clone(), new_workspace)?;
     let admin = Arc::new(Admin {
         blank_status: NodeStatus::new(&config, A::NAME),
         credentials,
@@ -175,7 +175,7 @@ async fn serve<A: Application, P: ClientPort>(
         control: control.clone(),
         port: Arc::clone(&port),
         storage: Arc::new(Storage::new(record.clone())),
-        gauges: Gauges::start(config.node_id, loops.clone(), stages, budgets.replies)?,
+        gauges: Gauges::start(config.node_id, stages.clone(), tables, budgets.replies)?,
         digests: digests::Digests::start()?,
     });
 
@@ -184,7 +184,7 @@ async fn serve<A: Application, P: ClientPort>(
     let (sender, result) = tokio::sync::oneshot::channel();
     std::thread::Builder::new()
         .name("link".into())
-        .spawn(move || sender.send(wiring.run(&loops, settings, clock)))?;
+        .spawn(move || sender.send(wiring.run(&stages, settings, clock)))?;
     tasks.spawn(async { result.await?.context("the node must stop") });
     tasks.spawn(Arc::clone(&admin.storage).run(
         folder,

@@ -26,7 +26,7 @@ use crate::event_loop::EventLoop;
 use crate::gauges::RecentDelays;
 use crate::port::{ClientPort, deliver};
 use crate::timing::{Timing, distance_to_most, read_clocks};
-use crate::workers::{Loops, ShardQueue};
+use crate::workers::{ShardQueue, Stages};
 
 type Work<T> = Box<dyn FnOnce(&mut Node<T>, &Wiring<T>) + Send>;
 
@@ -104,7 +104,7 @@ impl<T: Table> Wiring<T> {
     }
 
     /// Runs until [`Message::Exit`].
-    pub fn run(self, loops: &Loops, settings: Settings, clock: ClusterClock) -> io::Result<()> {
+    pub fn run(self, stages: &Stages, settings: Settings, clock: ClusterClock) -> io::Result<()> {
         let first_lineage = self.control.standing().lineage().map(|it| it.id);
         let links = LinkLoop {
             wiring: self,
@@ -114,7 +114,7 @@ impl<T: Table> Wiring<T> {
             first_lineage,
             needs_step: false,
         };
-        loops.run_links(Box::new(links))
+        stages.run_links(Box::new(links))
     }
 
     fn step(&mut self, node: &mut Node<T>) -> io::Result<()> {
@@ -126,6 +126,7 @@ impl<T: Table> Wiring<T> {
         }
         stepped?;
         self.timing.set_confirmation_time(node.confirmation_time(), self.distance);
+        self.timing.set_waiting_replies(node.waiting_replies());
         self.event_log.summarise(now);
         self.event_log.watch_clock(now, || node.clock_status(read_clocks()).problem);
         if node.cut_off_from().ne(self.cut_off_from.iter().copied()) {

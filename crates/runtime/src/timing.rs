@@ -1,9 +1,9 @@
-//! The node's monotonic clock, how long its sockets hold sends back, and how long a scan lasts.
+//! The node's monotonic clock, how long its workers and sockets gather batches, and how long a scan lasts.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use braidstream_node::{Clocks, KernelClocks};
+use braidstream_node::{Clocks, KernelClocks, Nanos};
 use braidstream_replication::{Millis, NodeId};
 use nix::time::ClockId;
 
@@ -24,8 +24,14 @@ pub struct Timing {
     started: Instant,
     send_period_nanos: AtomicU64,
     scanned_until: AtomicU64,
+    cycle_period: AtomicU64,
 }
 
+/// The cycle period grows by this much for each waiting reply past the first few...
+const PERIOD_PER_REPLY: Nanos = 3_000;
+const FEW_REPLIES: u64 = 16;
+/// ...up to this. A write meets about ten periods, so a longer one costs more of the p99 than it saves CPU.
+const MAX_CYCLE_PERIOD: Nanos = 400_000;
 const SENDS_PER_CONFIRMATION: u32 = 8;
 /// Past this, a longer period saves little more.
 const MAX_SEND_PERIOD: Duration = Duration::from_millis(2);
@@ -48,6 +54,7 @@ impl Timing {
             started: Instant::now(),
             send_period_nanos: AtomicU64::new(0),
             scanned_until: AtomicU64::new(0),
+            cycle_period: AtomicU64::new(0),
         }
     }
 
@@ -63,16 +70,24 @@ impl Timing {
         self.started + Duration::from_millis(millis)
     }
 
-    pub fn instant_of_nanos(&self, nanos: u64) -> Instant {
-        self.started + Duration::from_nanos(nanos)
-    }
-
     pub fn note_scan(&self, now: Instant) {
         self.scanned_until.store(self.millis(now) + SCAN_PAUSE, Relaxed);
     }
 
     pub fn is_scanned(&self, now: Instant) -> bool {
         self.millis(now) < self.scanned_until.load(Relaxed)
+    }
+
+    /// A worker begins its cycles no more often than this, so that its batches grow (rule I5).
+    pub fn cycle_period(&self) -> Nanos {
+        self.cycle_period.load(Relaxed)
+    }
+
+    /// Takes how many replies have lately waited for the other copies at a time. With few, a pause
+    /// would gather nothing more, and only slow the clients that await them.
+    pub fn set_waiting_replies(&self, count: u64) {
+        let period = count.saturating_sub(FEW_REPLIES) * PERIOD_PER_REPLY;
+        self.cycle_period.store(period.min(MAX_CYCLE_PERIOD), Relaxed);
     }
 
     pub fn send_period(&self) -> Duration {
@@ -98,6 +113,16 @@ mod tests {
         assert!(!timing.is_scanned(timing.instant(0)));
         timing.note_scan(timing.instant(5_000));
         assert_eq!([14_999, 15_000].map(|it| timing.is_scanned(timing.instant(it))), [true, false]);
+    }
+
+    #[test]
+    fn cycles_are_spaced_only_while_many_replies_wait() {
+        let timing = Timing::new();
+        let periods = [1, 16, 50, 1_000, 0].map(|count| {
+            timing.set_waiting_replies(count);
+            timing.cycle_period() / 1_000
+        });
+        assert_eq!(periods, [0, 0, 102, 400, 0]);
     }
 
     #[test]

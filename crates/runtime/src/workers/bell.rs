@@ -1,41 +1,73 @@
-//! Wakes the leader from its `poll`.
+//! Wakes the worker that has a stage.
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicBool, Ordering, fence};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering, fence};
 
 use rustix::event::{EventfdFlags, eventfd};
 
-/// Ringing it costs no system call while the leader is awake.
+use super::{StageId, WorkerId};
+
+pub struct Bells {
+    /// By worker.
+    bells: Vec<Bell>,
+    /// By stage. Only a stage's owner changes it.
+    owners: Vec<AtomicUsize>,
+}
+
+/// Ringing it costs no system call while its worker is awake.
+#[repr(align(128))]
 pub struct Bell {
     /// Readable once it has been rung.
     pub descriptor: OwnedFd,
     is_awaited: AtomicBool,
 }
 
-impl Bell {
-    pub fn new() -> io::Result<Self> {
-        let descriptor = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
-        Ok(Self { descriptor, is_awaited: AtomicBool::new(false) })
+impl Bells {
+    /// The first worker has all the stages.
+    pub fn new(workers: usize, stages: usize) -> io::Result<Self> {
+        let bell = |_| {
+            let descriptor = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
+            Ok(Bell { descriptor, is_awaited: AtomicBool::new(false) })
+        };
+        let owners = (0..stages).map(|_| AtomicUsize::new(0)).collect();
+        Ok(Self { bells: (0..workers).map(bell).collect::<io::Result<_>>()?, owners })
     }
 
-    /// Call it once the leader could see the news.
-    pub fn ring(&self) {
-        // Pairs with the fence in `listen`: the leader sees the news, or we see it waiting.
+    pub fn workers(&self) -> usize {
+        self.bells.len()
+    }
+
+    pub fn stages_of(&self, worker: WorkerId) -> impl Iterator<Item = StageId> {
+        (0..self.owners.len()).filter(move |&it| self.owners[it].load(Ordering::Acquire) == worker)
+    }
+
+    pub fn hand_over(&self, stage: StageId, worker: WorkerId) {
+        self.owners[stage].store(worker, Ordering::Release);
+        self.ring(stage);
+    }
+
+    /// Call it once the stage's worker could see the news.
+    pub fn ring(&self, stage: StageId) {
+        // Pairs with the fence in `listen`: the worker sees the news, or we see it waiting.
         fence(Ordering::SeqCst);
-        if self.is_awaited.load(Ordering::Relaxed) && self.is_awaited.swap(false, Ordering::Relaxed)
-        {
+        let Bell { descriptor, is_awaited } =
+            &self.bells[self.owners[stage].load(Ordering::Relaxed)];
+        if is_awaited.load(Ordering::Relaxed) && is_awaited.swap(false, Ordering::Relaxed) {
             // It fails only if it has been rung 2^64 times.
-            _ = rustix::io::write(&self.descriptor, &1u64.to_ne_bytes());
+            _ = rustix::io::write(descriptor, &1u64.to_ne_bytes());
         }
     }
 
-    /// Call it before the last look for work.
-    pub fn listen(&self) {
-        self.is_awaited.store(true, Ordering::Relaxed);
+    /// Call it before the worker's last look at its stages.
+    pub fn listen(&self, worker: WorkerId) -> &Bell {
+        self.bells[worker].is_awaited.store(true, Ordering::Relaxed);
         fence(Ordering::SeqCst);
+        &self.bells[worker]
     }
+}
 
+impl Bell {
     pub fn stop_listening(&self, is_readable: bool) {
         self.is_awaited.store(false, Ordering::Relaxed);
         if is_readable {

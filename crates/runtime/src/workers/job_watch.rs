@@ -1,4 +1,4 @@
-//! Shows the other workers whether one is in a slow job (rule I3).
+//! Shows the watchdog whether a thread is in a slow job (rule I3).
 //!
 //! A wait for a core does not count. If it did, a busy machine would make every client look costly,
 //! and more and more threads would take the few cores (rule P4).
@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use braidstream_node::Nanos;
 use parking_lot::Mutex;
 
-use super::schedule::NEVER;
 use crate::cpu_clock::CpuClock;
 
-const SLOW_JOB: Nanos = 5_000_000;
+pub const SLOW_JOB: Nanos = 5_000_000;
+const NEVER: Nanos = Nanos::MAX;
 
 /// It has a cache line to itself, since each job writes it.
 #[repr(align(128))]
@@ -23,9 +23,9 @@ pub struct JobWatch {
 }
 
 impl JobWatch {
-    /// When its job began, if that was long ago.
-    pub fn long_job(&self, now: Nanos) -> Option<Nanos> {
-        Some(self.began.load(Relaxed)).filter(|&began| now.saturating_sub(began) > SLOW_JOB)
+    /// 0 if it has no job.
+    pub fn job_age(&self, now: Nanos) -> Nanos {
+        now.saturating_sub(self.began.load(Relaxed))
     }
 
     /// Whether a long job has only been waiting for a core. It may read a file.
@@ -35,7 +35,7 @@ impl JobWatch {
     }
 }
 
-/// The worker's own side of a [`JobWatch`].
+/// The thread's own side of a [`JobWatch`].
 pub struct JobTimer {
     pub watch: Arc<JobWatch>,
     cpu: CpuClock,

@@ -7,7 +7,6 @@ use std::sync::{OnceLock, mpsc};
 
 use parking_lot::Mutex;
 
-use super::bell::Bell;
 use crate::event_loop::{AnyLoop, Turn};
 
 #[derive(Default)]
@@ -21,27 +20,26 @@ struct Running {
     end: mpsc::Sender<io::Result<()>>,
 }
 
-/// Gives the loop the first empty one of `places`, and waits until it ends. If there is none, the
-/// loop runs on this thread.
-pub fn run(places: &[LoopStage], bell: &Bell, mut event_loop: Box<dyn AnyLoop>) -> io::Result<()> {
-    for place in places {
-        if place.descriptor.set(event_loop.descriptor()?).is_ok() {
-            let (end, result) = mpsc::channel();
-            *place.running.lock() = Some(Running { event_loop, end });
-            bell.ring();
-            return result.recv().expect("the workers never exit");
-        }
-    }
-    event_loop.run()
-}
-
 impl LoopStage {
+    /// False if another loop has the place.
+    pub fn reserve(&self, descriptor: OwnedFd) -> bool {
+        self.descriptor.set(descriptor).is_ok()
+    }
+
+    /// Returns where the loop's result will come.
+    pub fn fill(&self, event_loop: Box<dyn AnyLoop>) -> mpsc::Receiver<io::Result<()>> {
+        let (end, result) = mpsc::channel();
+        *self.running.lock() = Some(Running { event_loop, end });
+        result
+    }
+
     /// Readable while the loop's sockets have events.
     pub fn descriptor(&self) -> Option<&OwnedFd> {
         self.descriptor.get()
     }
 
-    /// `None` if there is no loop, or it is in a turn.
+    /// `None` if there is no loop, or a thread that was replaced is still in its turn. That one rings
+    /// afterwards.
     pub fn with<R>(&self, act: impl FnOnce(&mut dyn AnyLoop) -> R) -> Option<R> {
         self.running.try_lock()?.as_mut().map(|it| act(&mut *it.event_loop))
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use braidstream_net::mailbox::Outbox;
@@ -14,27 +14,32 @@ use braidstream_node::{
 use braidstream_replication::{Millis, PartitionId};
 use parking_lot::Mutex;
 
-use super::bell::Bell;
+use super::StageId;
+use super::bell::Bells;
 use super::job_watch::JobTimer;
 use crate::link_thread::Message;
 use crate::port::{ClientPort, SLOW_REQUEST, deliver};
 use crate::read_threads::ReadThreads;
 use crate::timing::{Timing, read_clocks};
 
+/// With this many of a shard's jobs stuck, its other partitions wait too.
+const MAX_TURNS: usize = 32;
+
 /// What waits for a shard. It needs no bound: the port and the node bound what they send.
 pub struct ShardQueue<T: Table> {
     inputs: Mutex<VecDeque<ShardInput<T>>>,
-    bell: Arc<Bell>,
+    bells: Arc<Bells>,
+    stage: StageId,
 }
 
 impl<T: Table> ShardQueue<T> {
-    pub(super) fn new(bell: Arc<Bell>) -> Arc<Self> {
-        Arc::new(Self { inputs: Mutex::default(), bell })
+    pub(super) fn new(bells: Arc<Bells>, stage: StageId) -> Arc<Self> {
+        Arc::new(Self { inputs: Mutex::default(), bells, stage })
     }
 
     pub fn send(&self, input: ShardInput<T>) {
         self.inputs.lock().push_back(input);
-        self.bell.ring();
+        self.bells.ring(self.stage);
     }
 }
 
@@ -69,16 +74,23 @@ impl<T: Table> ShardHost<T> for &Surroundings<T> {
 }
 
 pub struct ShardStage<T: Table> {
-    /// Locked between jobs, so that another worker can go on while one job is slow.
+    /// Locked between jobs, so that another thread can go on while one job is slow.
     shard: Mutex<Shard<T>>,
     /// When it needs a turn even without input. It is set under that lock.
     deadline: AtomicU64,
+    /// Those that are under way. All but one are in slow jobs.
+    turns: AtomicUsize,
     surroundings: Surroundings<T>,
 }
 
 impl<T: Table> ShardStage<T> {
     pub fn new(shard: Shard<T>, surroundings: Surroundings<T>) -> Arc<Self> {
-        Arc::new(Self { shard: Mutex::new(shard), deadline: AtomicU64::new(0), surroundings })
+        Arc::new(Self {
+            shard: Mutex::new(shard),
+            deadline: AtomicU64::new(0),
+            turns: AtomicUsize::new(0),
+            surroundings,
+        })
     }
 
     pub fn take_loads(&self) -> Vec<(PartitionId, Load)> {
@@ -86,6 +98,9 @@ impl<T: Table> ShardStage<T> {
     }
 
     pub(super) fn deadline(&self) -> Millis {
+        if self.turns.load(Relaxed) >= MAX_TURNS {
+            return Millis::MAX;
+        }
         let has_input = !self.surroundings.queue.inputs.lock().is_empty();
         if has_input { 0 } else { self.deadline.load(Relaxed) }
     }
@@ -99,7 +114,8 @@ impl<T: Table> ShardStage<T> {
         workspace: &mut Workspace<T>,
     ) -> bool {
         let (mut host, mut shard) = (&self.surroundings, self.shard.lock());
-        // If a job is slow, the worker that takes over must look for others.
+        self.turns.fetch_add(1, Relaxed);
+        // If a job is slow, the thread that takes over must look for others.
         self.deadline.store(0, Relaxed);
         while now < end
             && let Some(next) = shard.next_work(now, &mut host)
@@ -128,6 +144,7 @@ impl<T: Table> ShardStage<T> {
         timer.end_jobs();
         self.deadline.store(if now < end { shard.next_deadline() } else { 0 }, Relaxed);
         shard.flush(&mut host);
+        self.turns.fetch_sub(1, Relaxed);
         now >= end
     }
 }
