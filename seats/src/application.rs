@@ -79,6 +79,11 @@ impl braidstream_node::Table for Table {
     }
 
     #[inline]
+    fn expanded_bytes(change: &[u8]) -> u64 {
+        crate::table::notes(change).expanded_bytes()
+    }
+
+    #[inline]
     fn evaluate<'w>(
         &self,
         call: Call,

@@ -252,7 +252,14 @@ pub trait Table: Sized + Send + 'static {
         0
     }
 
-    /// About what this change would add to that. It waits until the node has the room.
+    /// The memory that applying a change can take, if that is far more than its length, and otherwise
+    /// 0. A replica that is behind then takes only a few at a time. It runs on the link thread, before
+    /// [`is_valid_change`](Self::is_valid_change).
+    fn expanded_bytes(_change: &[u8]) -> u64 {
+        0
+    }
+
+    /// About what this change would add to [its staged bytes](Self::staged_bytes). It waits until the node has the room.
     fn bytes_to_stage(_change: &[u8]) -> u64 {
         0
     }

@@ -127,6 +127,8 @@ pub(crate) enum Order<T: Table> {
 pub(crate) enum Task<T: Table> {
     /// The records that follow this seqno.
     Apply(Seqno),
+    /// It does nothing, and weighs what the changes before it [expand](Table::expanded_bytes) to.
+    Expanded(u64),
     DiscardStaged,
     Forget {
         before: Seqno,
@@ -163,6 +165,14 @@ pub(crate) enum Task<T: Table> {
     AbsorbStack(Stack),
     Install(Seqno),
     DropSuccessor,
+}
+
+impl<T: Table> Task<T> {
+    /// What it adds to a backlog, if it comes with this many bytes.
+    #[inline]
+    pub fn weight(&self, bytes: usize) -> u64 {
+        weight(bytes) + if let Self::Expanded(expanded) = self { *expanded } else { 0 }
+    }
 }
 
 /// Whom a table is frozen for.

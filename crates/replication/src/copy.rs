@@ -97,6 +97,8 @@ pub(crate) struct Deferred {
     pub kind: u8,
     pub body: Vec<u8>,
     pub wire_bytes: u64,
+    /// See [`State::expanded_bytes`].
+    pub expanded_bytes: u64,
 }
 
 impl Deferred {

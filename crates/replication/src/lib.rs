@@ -21,6 +21,7 @@ mod credit;
 #[allow(missing_docs, reason = "it is public only for tools that inspect a journal")]
 mod entry;
 mod event;
+mod expansion;
 mod history;
 mod ids;
 pub mod journal;

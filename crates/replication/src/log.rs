@@ -284,6 +284,23 @@ impl<S: State> Log<S> {
         Ok(())
     }
 
+    /// Shows `look` the log as it would be with these records, if it could take them.
+    pub fn try_changes<R>(
+        &mut self,
+        after: Seqno,
+        commit: Seqno,
+        records: &[u8],
+        epoch: Epoch,
+        look: impl FnOnce(&Self) -> R,
+    ) -> Result<R, EndReason> {
+        if after != self.last() {
+            return Err(EndReason::OutOfOrder);
+        }
+        let seen = self.append_checked(records, commit, epoch).map(|()| look(self));
+        self.roll_back(after).expect("nothing of the batch was committed");
+        seen
+    }
+
     #[inline(always)]
     fn append_checked(
         &mut self,

@@ -94,6 +94,20 @@ pub trait State: Default + Send + 'static {
         true
     }
 
+    /// The memory that applying a change can take, if that is far more than its length, and otherwise
+    /// 0. The change may be invalid.
+    fn expanded_bytes(_change: &[u8]) -> u64 {
+        0
+    }
+
+    /// Like [`has_room`](Self::has_room), for such changes.
+    fn has_room_to_expand(&self) -> bool {
+        true
+    }
+
+    /// Its log has taken some, and it has been given those that are committed.
+    fn note_expanded(&mut self, _bytes: u64) {}
+
     /// Whether every chunk so far is known to be good. A snapshot's end waits for that likewise.
     fn has_absorbed(&self) -> bool {
         true

@@ -59,6 +59,8 @@ pub(super) const UNVOUCHED: UnixMillis = MAX_TIME;
 const VERSION_1: u64 = 0b10;
 const VERSION_2: u64 = 0b11;
 
+/// A change has a note if the values that it leaves take over this many times its length.
+const MAX_UNNOTED_EXPANSION: usize = 16;
 /// Only keys this short share prefixes, so that decoding needs no allocation.
 const MAX_SHARING_KEY_BYTES: usize = 255;
 /// More than an effect takes beside its key and body. A change near the limit of its size has
@@ -170,6 +172,8 @@ pub struct Encoder<'a, 'out> {
     /// `None` once an effect's is unknown.
     growth: Option<i64>,
     replaces_keys: bool,
+    /// Of the values that its effects leave, even if it does not repeat them.
+    pub value_bytes: usize,
     time: UnixMillis,
     key: &'a [u8],
     body: Option<&'a [u8]>,
@@ -186,6 +190,7 @@ impl<'a, 'out> Encoder<'a, 'out> {
             writes_notes,
             growth: Some(0),
             replaces_keys: false,
+            value_bytes: 0,
             time,
             key: &[],
             body: None,
@@ -206,6 +211,9 @@ impl<'a, 'out> Encoder<'a, 'out> {
         let ChangeBuffer { bytes, notes } = self.out;
         if let Some(growth) = self.growth.filter(|_| self.writes_notes && self.replaces_keys) {
             notes.push_growth(growth);
+        }
+        if self.writes_notes && self.value_bytes > MAX_UNNOTED_EXPANSION * bytes.len() {
+            notes.push_expansion(self.value_bytes);
         }
         if let notes @ [_, ..] = notes.finish() {
             if bytes.is_empty() {

@@ -15,6 +15,7 @@ const GROWTH: u8 = 1;
 const ROW_BYTES: u8 = 2;
 const SWEPT: u8 = 3;
 const SESSION: u8 = 4;
+const EXPANSION: u8 = 5;
 
 /// The list of collections' sizes ends here, so that most of the notes' room is left to the rest.
 const MAX_LIST_BYTES: usize = 256 << 10;
@@ -94,6 +95,10 @@ impl NoteWriter {
         put_numbers(&mut self.bytes, GROWTH, &[(bytes << 1 ^ bytes >> 63) as u64]);
     }
 
+    pub fn push_expansion(&mut self, bytes: usize) {
+        put_numbers(&mut self.bytes, EXPANSION, &[bytes as u64]);
+    }
+
     /// For each effect that edits rows. Returns whether there was room.
     pub fn push_row_bytes(&mut self, bytes: Option<u64>) -> bool {
         let has_room = self.row_bytes.len() < MAX_LIST_BYTES;
@@ -126,6 +131,14 @@ impl<'a> Notes<'a> {
         Ok(note)
     }
 
+    /// What the values that the change leaves take, if that is far more than the change. Otherwise 0.
+    #[inline]
+    pub fn expanded_bytes(mut self) -> u64 {
+        let mut fields = std::iter::from_fn(|| self.next_field().ok());
+        let note = fields.find(|&(kind, _)| kind == EXPANSION);
+        note.and_then(|(_, bytes)| Reader(bytes).varint().ok()).unwrap_or(0)
+    }
+
     /// Checks them all, and returns those about sizes.
     #[inline]
     pub(super) fn sizes(mut self) -> Result<SizeNotes<'a>, Malformed> {
@@ -141,6 +154,7 @@ impl<'a> Notes<'a> {
                     sizes.growth = Some((zigzag >> 1 ^ (zigzag & 1).wrapping_neg()) as i64);
                 }
                 (ROW_BYTES, bytes) => sizes.row_bytes = bytes,
+                (EXPANSION, _) => {}
                 (kind, bytes) => _ = Note::read(kind, bytes)?,
             }
         }
@@ -155,7 +169,7 @@ impl<'a> Iterator for Notes<'a> {
     fn next(&mut self) -> Option<Note<'a>> {
         loop {
             match self.next_field().ok()? {
-                (GROWTH | ROW_BYTES, _) => {}
+                (GROWTH | ROW_BYTES | EXPANSION, _) => {}
                 (kind, bytes) => return Note::read(kind, bytes).ok(),
             }
         }

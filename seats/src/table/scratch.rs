@@ -137,7 +137,9 @@ impl Scratch {
         let mut encoder = Encoder::new(&mut self.change, time, writes_notes);
         for write in writes.iter() {
             let old = before(write.key()).map(|entry| entry.value);
-            let growth = growth(&write.key, old, write.draft.value(|| old));
+            let new = write.draft.value(|| old);
+            let growth = growth(&write.key, old, new);
+            encoder.value_bytes += new.map_or(0, |value| value.bytes().len());
             let effect = write.draft.effect(&write.key, write.expires_at);
             encoder.push(effect, old.is_some(), write.had_expired, growth);
         }

@@ -157,6 +157,11 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         self.seats.follow_cluster_version(version);
     }
 
+    /// Its values are small, so some changes only claim to expand.
+    fn expanded_bytes(change: &[u8]) -> u64 {
+        if change.len() % 5 == 0 { 100_000 } else { SeatTable::expanded_bytes(change) }
+    }
+
     fn is_valid_change(change: &[u8]) -> bool {
         SeatTable::is_valid_change(change)
     }

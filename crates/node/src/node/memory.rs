@@ -82,6 +82,7 @@ impl<T: Table> Node<T> {
         self.memory.is_needed = self.memory.awaits_disk && self.stands_in_for_the_dead();
         self.memory.review(self.usage(), &stats, self.now);
         self.review_snapshots();
+        self.review_expanding_changes();
         self.replicator.set_fullness(self.memory.fullness);
         // A node that is away cannot say that it is full, so the map does.
         let outgrown = self.outgrown.iter().map(|&node| (node, Fullness::Full));
@@ -127,6 +128,16 @@ impl<T: Table> Node<T> {
             let held = Vec::from_iter(partitions.filter(|&it| outbox.sizes.awaits_snapshot(it)));
             drop(outbox);
             held.into_iter().for_each(|partition| self.replicator.handle_state_ready(partition));
+        }
+    }
+
+    fn review_expanding_changes(&mut self) {
+        let mut outbox = self.outbox.lock();
+        outbox.is_overrun = self.memory.is_overrun;
+        if !outbox.awaiting_room.is_empty() && outbox.has_room_to_expand() {
+            let waiting = std::mem::take(&mut outbox.awaiting_room);
+            drop(outbox);
+            waiting.into_iter().for_each(|partition| self.replicator.handle_state_ready(partition));
         }
     }
 

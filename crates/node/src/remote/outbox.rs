@@ -1,6 +1,6 @@
 //! Batches the link thread's tasks for the shards, and counts how far behind each table is (rule I2).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use braidstream_log::Inlet;
@@ -8,13 +8,15 @@ use braidstream_replication::{Identity, Millis, NodeId, PartitionId};
 use parking_lot::Mutex;
 
 use crate::disk_queue::QueueFiles;
-use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, weight};
+use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks};
 use crate::sizes::Sizes;
 use crate::time::Round;
 use crate::{Settings, Table, shard_of};
 
 /// Changes to apply leave early once there are this many bytes of them.
 const FULL_BATCH_BYTES: usize = 256 << 10;
+/// Changes that expand wait from this fraction of the backlog at which credit is withheld.
+const BACKLOG_PER_EXPANDING: u64 = 8;
 
 /// The tasks that have yet to leave for the shards, and how far behind those are. Only the node's
 /// thread takes the lock. It is there because a [`State`] is given no context.
@@ -25,6 +27,10 @@ pub(crate) struct ShardOutbox<T: Table> {
     pub sizes: Sizes,
     /// No snapshot may begin to arrive.
     pub holds_snapshots: bool,
+    /// The node takes no more from its peers until a checkpoint has freed memory.
+    pub is_overrun: bool,
+    /// The partitions that found no [room to expand](Self::has_room_to_expand).
+    pub awaiting_room: BTreeSet<PartitionId>,
     /// `None` while the node is loading.
     pub inlet: Option<Inlet>,
     pub queue_files: Arc<QueueFiles>,
@@ -93,6 +99,8 @@ impl<T: Table> ShardOutbox<T> {
             tables,
             sizes,
             holds_snapshots: false,
+            is_overrun: false,
+            awaiting_room: BTreeSet::new(),
             inlet: None,
             request_load: 0.0,
             queue_files: QueueFiles::new(settings.replication.retained_bytes),
@@ -104,10 +112,10 @@ impl<T: Table> ShardOutbox<T> {
 
     #[inline]
     pub fn queue(&mut self, partition: PartitionId, order: Order<T>, bytes: &[u8]) {
-        if let Order::Work(_) = order {
+        if let Order::Work(task) = &order {
             let shard = &mut self.shards[shard_of(partition, self.settings.shards)];
-            shard.weight_queued += weight(bytes.len());
-            self.tables[usize::from(partition)].weight_queued += weight(bytes.len());
+            shard.weight_queued += task.weight(bytes.len());
+            self.tables[usize::from(partition)].weight_queued += task.weight(bytes.len());
             if T::IS_DURABLE {
                 return self.push_after_sync(partition, order, bytes);
             }
@@ -230,6 +238,11 @@ impl<T: Table> ShardOutbox<T> {
             && !is_held
             && table.weight_queued - table.weight_done + incoming_bytes
                 < self.settings.table_backlog_bytes
+    }
+
+    /// Withholding credit stops other changes soon enough, but not those that expand.
+    pub fn has_room_to_expand(&self) -> bool {
+        !self.is_overrun && self.backlog() <= self.settings.backlog_bytes / BACKLOG_PER_EXPANDING
     }
 
     pub fn note_stuck(&mut self, shard: usize, partitions: Vec<PartitionId>) {

@@ -18,6 +18,11 @@ use crate::messages::{Generation, Order, Purpose, Task};
 use crate::panics::contain;
 use crate::run_snapshot::{Mend, RunPolicy};
 
+/// A task for less would only keep a table from joining the changes around it.
+const MIN_EXPANDED_BYTES: u64 = 64 << 10;
+/// The size is a peer's claim.
+const MAX_EXPANDED_BYTES: u64 = 1 << 30;
+
 /// Stands for a table in the replicator. `Default` stands for one that is not loaded yet.
 pub struct RemoteTable<T: Table> {
     outbox: Option<SharedOutbox<T>>,
@@ -28,6 +33,8 @@ pub struct RemoteTable<T: Table> {
     /// It had room after its last changes, and no snapshot has been offered or installed since.
     /// This spares each record that arrives the outbox's lock, and a cache miss behind it.
     is_known_to_have_room: bool,
+    /// What its changes have expanded to, and its backlog does not show yet.
+    expanded_bytes: u64,
 }
 
 /// What a successor has been given.
@@ -48,6 +55,7 @@ impl<T: Table> Default for RemoteTable<T> {
             generation: None,
             absorbed: Absorbed::Nothing,
             is_known_to_have_room: false,
+            expanded_bytes: 0,
         }
     }
 }
@@ -60,6 +68,7 @@ impl<T: Table> RemoteTable<T> {
             generation: None,
             absorbed: Absorbed::Nothing,
             is_known_to_have_room: false,
+            expanded_bytes: 0,
         }
     }
 
@@ -84,6 +93,7 @@ impl<T: Table> RemoteTable<T> {
             generation: Some(table.generation),
             absorbed: Absorbed::Nothing,
             is_known_to_have_room: false,
+            expanded_bytes: 0,
         }
     }
 
@@ -237,6 +247,27 @@ impl<T: Table> State for RemoteTable<T> {
     fn has_room(&self) -> bool {
         self.is_known_to_have_room
             || self.outbox().lock().has_room(self.partition, self.incoming_bytes())
+    }
+
+    #[inline]
+    fn expanded_bytes(change: &[u8]) -> u64 {
+        contain(|| T::expanded_bytes(change)).unwrap_or(0)
+    }
+
+    fn has_room_to_expand(&self) -> bool {
+        let mut outbox = self.outbox().lock();
+        let has_room = outbox.has_room_to_expand();
+        outbox.awaiting_room.extend((!has_room).then_some(self.partition));
+        has_room
+    }
+
+    fn note_expanded(&mut self, bytes: u64) {
+        self.expanded_bytes += bytes.min(MAX_EXPANDED_BYTES);
+        if self.expanded_bytes >= MIN_EXPANDED_BYTES {
+            let task = Task::Expanded(std::mem::take(&mut self.expanded_bytes));
+            self.outbox().lock().queue_task(self.partition, task);
+            self.is_known_to_have_room = false;
+        }
     }
 
     fn memory_bytes(&self) -> u64 {

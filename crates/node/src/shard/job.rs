@@ -239,7 +239,7 @@ impl<T: Table> Job<T> {
                 postpone(work, lack)
             }
             Work::Task(TaskWithBytes { task, buffer, bytes }) => {
-                let (weight, mark) = (weight(bytes.len()), &mut workspace.mark);
+                let (weight, mark) = (task.weight(bytes.len()), &mut workspace.mark);
                 mark.clear();
                 let effect = tables.run(task, &buffer[bytes], mark, &workspace.spools);
                 let change = if position.is_some() { &mark[..] } else { &[] };

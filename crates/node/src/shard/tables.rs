@@ -93,9 +93,11 @@ impl<T: Table> Task<T> {
 
     fn access(&self) -> Access {
         match self {
-            Self::ReadChunk(_) | Self::Spool(_) | Self::Release(_) | Self::DropSuccessor => {
-                Access::None
-            }
+            Self::ReadChunk(_)
+            | Self::Expanded(_)
+            | Self::Spool(_)
+            | Self::Release(_)
+            | Self::DropSuccessor => Access::None,
             Self::Mark { .. }
             | Self::DropMark
             | Self::Visit(_)
@@ -344,7 +346,7 @@ impl<T: Table> Tables<T> {
                 *effect = Effect::HandedOff(What::Release(frozen));
             }
             Task::ReadChunk(frozen) if frozen.read_chunk()? => *effect = Effect::ChunkRead,
-            Task::ReadChunk(_) => {}
+            Task::ReadChunk(_) | Task::Expanded(_) => {}
             Task::Release(frozen) => frozen.release(),
             Task::Spool(queue) => {
                 *effect = Effect::HandedOff(What::Spool(queue, Box::new(spools.clone())))

@@ -5,6 +5,7 @@ use super::journaling::AfterSync;
 use crate::copy::{Deferred, Inbound, Role};
 use crate::credit::ReceiveWindow;
 use crate::entry::Entry;
+use crate::expansion;
 use crate::overflow::Missed;
 use crate::wire::{
     Data, EndReason, Fragment, Open, Part, Resume, SnapshotName, StreamId, ToConsumer, ToProducer,
@@ -14,6 +15,8 @@ use crate::{Event, FIRST_OBSERVER_ID, LinkId, Millis, PartitionId, Seqno, Side, 
 /// The wait before reopening starts at 1 ms, because the usual cause is a map that has not yet
 /// reached the producer, and doubles up to this. A stream that lasts this long resets it.
 pub(super) const MAX_BACK_OFF: Millis = 1 << 10;
+/// Changes that [expand](crate::expansion) are taken in pieces of this fraction of a stream's window.
+const PIECES_PER_WINDOW: u64 = 4;
 
 impl<S: State> Replicator<S> {
     /// Opens a stream to the active, if this copy needs one and the link is up.
@@ -162,17 +165,17 @@ impl<S: State> Replicator<S> {
         wire_bytes: u64,
     ) -> Result<(), EndReason> {
         let copy = &mut self.copies[usize::from(part.partition)];
+        let expanded_bytes = expansion::expanded_bytes::<S>(part);
         if let Role::Consumer(inbound) = &mut copy.role
-            && !(inbound.deferred.is_empty() && copy.stored.log.is_ready_for(part))
+            && !(expanded_bytes == 0
+                && inbound.deferred.is_empty()
+                && copy.stored.log.is_ready_for(part))
         {
             Data::read(part.kind, part.body)?;
             inbound.deferred_bytes += wire_bytes;
-            inbound.deferred.push_back(Deferred {
-                kind: part.kind,
-                body: part.body.into(),
-                wire_bytes,
-            });
-            return Ok(());
+            let (kind, body) = (part.kind, part.body.into());
+            inbound.deferred.push_back(Deferred { kind, body, wire_bytes, expanded_bytes });
+            return if expanded_bytes > 0 { self.take_deferred(part.partition) } else { Ok(()) };
         }
         self.take_data(part, log_end, wire_bytes)
     }
@@ -186,17 +189,34 @@ impl<S: State> Replicator<S> {
             self.note_received(partition, true);
             self.review_postponed();
         }
+        if let Err(reason) = self.take_deferred(partition) {
+            self.close_inbound(partition, reason);
+        }
+    }
+
+    /// Takes the data that waits, as far as the state is ready for it.
+    fn take_deferred(&mut self, partition: PartitionId) -> Result<(), EndReason> {
+        let max_bytes = self.settings.stream_window_bytes / PIECES_PER_WINDOW;
         loop {
             let copy = &mut self.copies[usize::from(partition)];
-            let Role::Consumer(inbound) = &mut copy.role else { return };
-            let (log, stream) = (&copy.stored.log, inbound.id);
-            let is_ready = |it: &mut Deferred| log.is_ready_for(it.part(partition, stream));
-            let Some(next) = inbound.deferred.pop_front_if(is_ready) else { return };
+            let Role::Consumer(inbound) = &mut copy.role else { return Ok(()) };
+            let (log, stream) = (&mut copy.stored.log, inbound.id);
+            let is_ready = |it: &mut Deferred| {
+                log.is_ready_for(it.part(partition, stream))
+                    && (it.expanded_bytes == 0 || log.state.has_room_to_expand())
+            };
+            let Some(mut next) = inbound.deferred.pop_front_if(is_ready) else { return Ok(()) };
+            if next.expanded_bytes > max_bytes {
+                let pieces = expansion::split(log, &next, copy.stored.promised, max_bytes)?;
+                pieces.into_iter().rev().for_each(|piece| inbound.deferred.push_front(piece));
+                next = inbound.deferred.pop_front().expect("the batch had a change");
+            }
             inbound.deferred_bytes -= next.wire_bytes;
             let log_end = inbound.log_end.expect("data follows the accept");
-            let part = next.part(partition, stream);
-            if let Err(reason) = self.take_data(part, log_end, next.wire_bytes) {
-                self.close_inbound(partition, reason);
+            self.take_data(next.part(partition, stream), log_end, next.wire_bytes)?;
+            if next.expanded_bytes > 0 {
+                self.apply(partition);
+                self.state_mut(partition).note_expanded(next.expanded_bytes);
             }
         }
     }

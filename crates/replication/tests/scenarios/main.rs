@@ -4,6 +4,7 @@
 mod credit;
 mod durability;
 mod ending;
+mod expansion;
 mod fragments;
 mod harness;
 mod isolation;

@@ -27,6 +27,8 @@ pub struct Pairs {
     pub lacks_memory: bool,
     /// What it has set aside for a snapshot, until that is installed.
     pub reserved_bytes: u64,
+    pub expanded_bytes: u64,
+    pub expansion_limit: Option<u64>,
     pub postpones_snapshots: bool,
     /// The size that it was last told to expect of a snapshot.
     pub expected_bytes: u64,
@@ -132,6 +134,19 @@ impl State for Pairs {
             self.reserved_bytes = bytes;
         }
         is_granted
+    }
+
+    /// A value that starts with `!` is taken to be large.
+    fn expanded_bytes(change: &[u8]) -> u64 {
+        split(change).filter(|(_, value)| value.starts_with('!')).map_or(0, |_| 1_000)
+    }
+
+    fn has_room_to_expand(&self) -> bool {
+        self.expansion_limit.is_none_or(|limit| self.expanded_bytes < limit)
+    }
+
+    fn note_expanded(&mut self, bytes: u64) {
+        self.expanded_bytes += bytes;
     }
 
     fn postpones_snapshot(&self, _: u64) -> bool {
