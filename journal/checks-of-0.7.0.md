@@ -8,7 +8,7 @@ The final code is `02238e62`. [The simulators' runs](seeds-of-0.7.0.md) and [the
 A tester who wrote none of the code recorded clients' requests under faults, and checked them against the promises with its own checkers. We ran its programs again on the final code, with new seeds.
 No write was lost, and no answer was wrong. Two promises were broken:
 
-- A paused replica took 702 MiB, against a bound of 678. [That bug](bugs/new-small-changes-load-large-values.md) is open.
+- A paused replica took 702 MiB, against a bound of 678. [That bug](bugs/new-small-changes-load-large-values.md) was open.
 - In one round with three slow disks, a cut and a kill of all nodes, 13 answers missed the limit of 2 s. The longest that we saw took 2.3 s. That is not traced.
 
 ## Upgrades

@@ -113,7 +113,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
 | 1 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |
 | 3 | Fixed | [Merges, checkpoints and scrubbers kept large buffers that nothing counted](new-storage-keeps-large-buffers.md) |
-| 3 | Open | [Small changes to large values on disk take a lagging replica past its memory bound](new-small-changes-load-large-values.md) |
+| 3 | Fixed | [Small changes to large values on disk took a lagging replica past its memory bound](new-small-changes-load-large-values.md) |
 | 3 | Partly fixed | [Identity tests failed on slow starts in CI](new-slow-starts-in-ci.md) |
 | 3 | Fixed | [An old, blank disk took the votes of a recovered cluster](new-runs-of-another-lineage.md) |
 | 3 | Fixed | [The recorder gives up a scan that is getting on](new-recorder-gives-up-its-scan.md) |
