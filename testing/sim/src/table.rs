@@ -157,9 +157,10 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         self.seats.follow_cluster_version(version);
     }
 
-    /// Its values are small, so some changes only claim to expand.
+    /// The seeds' values are too small to expand, so some of their changes only claim to.
     fn expanded_bytes(change: &[u8]) -> u64 {
-        if change.len() % 5 == 0 { 100_000 } else { SeatTable::expanded_bytes(change) }
+        let pretends = change.len() < 1_000 && change.len().is_multiple_of(5);
+        if pretends { 100_000 } else { SeatTable::expanded_bytes(change) }
     }
 
     fn is_valid_change(change: &[u8]) -> bool {
