@@ -272,9 +272,7 @@ impl<S: State> Log<S> {
         records: &[u8],
         epoch: Epoch,
     ) -> Result<(), EndReason> {
-        if after != self.last() {
-            return Err(EndReason::OutOfOrder);
-        }
+        self.check_follows(after)?;
         if let Err(reason) = self.append_checked(records, commit, epoch) {
             self.roll_back(after).expect("nothing of the batch was committed");
             return Err(reason);
@@ -293,12 +291,18 @@ impl<S: State> Log<S> {
         epoch: Epoch,
         look: impl FnOnce(&Self) -> R,
     ) -> Result<R, EndReason> {
-        if after != self.last() {
-            return Err(EndReason::OutOfOrder);
-        }
+        self.check_follows(after)?;
         let seen = self.append_checked(records, commit, epoch).map(|()| look(self));
         self.roll_back(after).expect("nothing of the batch was committed");
         seen
+    }
+
+    #[inline(always)]
+    fn check_follows(&self, after: Seqno) -> Result<(), EndReason> {
+        if after != self.last() {
+            return Err(EndReason::OutOfOrder);
+        }
+        Ok(())
     }
 
     #[inline(always)]
