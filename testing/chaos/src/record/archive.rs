@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use braidstream_bench::client::Client;
-use braidstream_seats::resp::{OwnedReply, Value};
+use braidstream_seats::port::partition_of;
+use braidstream_seats::resp::{OwnedReply, Value, key_slot};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -17,7 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use super::keys::refusal;
 use super::probe::PROBE_INTERVAL;
 use super::{HEALING_TIME, Run, join, show};
-use crate::history::{Node, Note};
+use crate::history::Note;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const SEATS_PER_ROW: usize = 100;
@@ -81,18 +82,20 @@ impl Run {
         failure.map_or(Ok(()), |text| self.history.note(&Note::Failure(text)))
     }
 
-    /// Says what is wrong, if a hold stays. It sends stale reads, since any other would delete the hold.
+    /// Says what is wrong, if a hold stays. It asks replicas, since a read at the active would delete the hold.
     fn await_expiries(&self, rows: Range<u64>) -> Option<String> {
         let (mut client, began) = (self.client(TIMEOUT), Instant::now());
         for row in rows {
             let keys = Vec::from_iter(abandoned_of(row));
             let words = Vec::from_iter(["EXISTS"].into_iter().chain(keys.iter().map(|it| &it[..])));
+            let slot = key_slot(keys[0].as_bytes());
+            let partition = usize::from(partition_of(slot, self.keys.partitions()));
             let mut is_gone_at = |node| {
                 let node = self.routes.nodes.name(node);
                 client.call(&node, &["READONLY", "STALE"]).is_ok()
                     && matches!(client.call(&node, &words), Ok(Value::Integer(0)))
             };
-            while !(0..self.routes.nodes.count() as Node).any(&mut is_gone_at) {
+            while !self.routes.copies()[partition].iter().copied().skip(1).any(&mut is_gone_at) {
                 if began.elapsed() > HEALING_TIME {
                     return Some(format!("nothing has deleted the overdue holds of row {row}"));
                 }
