@@ -56,7 +56,7 @@ That was not measured by itself, and the profile leaves it almost nothing to gai
 
 | | Writes/s | Lost seconds | Blocks a write |
 |---|---|---|---|
-| Before | 14,925 | 41 | 0.62 |
+| Before | 14,925, and 13,550 on quiet cores | 41, 50 | 0.62, 0.72 |
 | The lists alone | 16,767 | 34 | 0.42 |
 | With sizes that need no reads | 19,994 | 0 | 0.13 |
 
@@ -66,16 +66,22 @@ A private counter showed what is left in the last row. The search read 33,000 bl
 
 Three nodes with 32 MiB each read 3,783 bytes for each of 300,000 holds that ended within 30 s, and now read 490, merges included. In a folder that 0.7.0 had written, with a tenth of the holds sold, exactly the others went.
 
+The whole sale itself, for 100 s with no faults and no rest after its fill, **still misses**: 245,000 writes/s of 350,000, and 68 lost seconds. It was behind from its first second.
+All its lookups and lists together read 0.012 blocks a write, and 0.03 in its worst ten seconds. The lists were 0.004 of that, and 123 of 17 million listed holds were looked up.
+
 ## Wrong guesses
 
 - That expiry was the larger half. The lists alone spared a third of the reads, and the sale still collapsed.
 - That a test of 400,000 holds would miss the second filter. Its lookups shared so few blocks that the bound held without it. The mutations showed that, and a test that evicted nothing.
+- That a stale read deletes nothing. At the active it does, so `chaos` passed a build that never searched its runs. It now asks the replicas.
 - The simulator's new check first compared deadlines with wall time, and failed a seed whose lag was 17 years.
 - A first footer gave each field a length. Those 4 bytes made `purged_tombstones_that_hide_nothing_are_waste` fail, with 179% against its 160%. We dropped the lengths, which an unknown tag's being an error makes useless. Why that test is so sensitive is not traced.
 
 ## What is left
 
-- Lists are read about three times as often as the limit. Probably a partly due block leaves the cache between passes, and merges write such blocks anew.
+- In the whole sale a write took 31 µs before any expiry, and 57 µs later, of which the `read` threads had 2 and the workers' growth was 18. Its late buyers left 0.5 expiries a write, twice as many as planned.
+  That run was not profiled, so the deletions' share of the growth is not known. Each is a write on three copies, with a tombstone in a run.
+- In the small sale, lists are read about three times as often as the limit. Probably a partly due block leaves the cache between passes, and merges write such blocks anew.
 - The other reads, about 0.11 a write, were not attributed. A confirmation or release of an evicted hold must read it, to compare its buyer.
 - A hash on disk with an overdue field is still read: its head, and the rows of its deadlines.
 - Runs of 0.7.0 get no lists until they are merged anyway, and cost what they did until then.
