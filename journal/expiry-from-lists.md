@@ -73,7 +73,6 @@ All its lookups and lists together read 0.012 blocks a write, and 0.03 in its wo
 
 - That expiry was the larger half. The lists alone spared a third of the reads, and the sale still collapsed.
 - That a test of 400,000 holds would miss the second filter. Its lookups shared so few blocks that the bound held without it. The mutations showed that, and a test that evicted nothing.
-- That a stale read deletes nothing. At the active it does, so `chaos` passed a build that never searched its runs. It now asks the replicas.
 - The simulator's new check first compared deadlines with wall time, and failed a seed whose lag was 17 years.
 - A first footer gave each field a length. Those 4 bytes made `purged_tombstones_that_hide_nothing_are_waste` fail, with 179% against its 160%. We dropped the lengths, which an unknown tag's being an error makes useless. Why that test is so sensitive is not traced.
 
@@ -83,6 +82,7 @@ All its lookups and lists together read 0.012 blocks a write, and 0.03 in its wo
   That run was not profiled, so the deletions' share of the growth is not known. Each is a write on three copies, with a tombstone in a run.
 - In the small sale, lists are read about three times as often as the limit. Probably a partly due block leaves the cache between passes, and merges write such blocks anew.
 - The other reads, about 0.11 a write, were not attributed. A confirmation or release of an evicted hold must read it, to compare its buyer.
+- **The check of abandoned holds in `chaos` has not been seen to fail.** It missed a build that never searched its runs, also once it asked only replicas. The holds may end before they leave memory. The simulator catches that build.
 - A hash on disk with an overdue field is still read: its head, and the rows of its deadlines.
 - Runs of 0.7.0 get no lists until they are merged anyway, and cost what they did until then.
 - A long key is stored twice if it expires.
