@@ -7,9 +7,10 @@ use crate::pubsub::messages;
 use crate::resp::{MAX_REQUEST_BYTES, RequestParser};
 use braidstream_net::{Holdback, LastSend, Stream};
 use braidstream_node::panics::{Panicked, contain};
-use braidstream_node::{Refusal, Reply, Request, Ticket};
+use braidstream_node::{Answer, Refusal, Reply, Request, Ticket};
 use mio::Registry;
 use mio::event::Event;
+use smallvec::SmallVec;
 
 use crate::gateway::relay;
 use crate::port::acceptor::Admission;
@@ -63,8 +64,10 @@ pub(crate) struct Connection {
     reply_estimate: usize,
     /// What [`Output::shortages`] was at the last check of a stall.
     shortages: Option<u64>,
-    /// How many requests it may have open.
+    /// How many requests it may have at the node.
     window: usize,
+    /// The node has refused one of them for waiting too long, and all since have waited in the port.
+    is_overloaded: bool,
     /// How many bytes it may have outstanding, while the port is short of memory.
     ration: Option<usize>,
     arrivals: Arrivals,
@@ -88,6 +91,7 @@ impl Connection {
             reply_estimate: FIRST_REPLY_ESTIMATE,
             shortages: None,
             window: CONNECTION_REQUESTS,
+            is_overloaded: false,
             ration: None,
             arrivals: Arrivals::default(),
             last_send: LastSend::default(),
@@ -140,6 +144,16 @@ impl Connection {
         shared: &Shared,
     ) -> Reply {
         self.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
+        self.reply_for(request, outcome, shared)
+    }
+
+    #[inline]
+    fn reply_for(
+        &mut self,
+        request: Request,
+        outcome: Result<Reply, Refusal>,
+        shared: &Shared,
+    ) -> Reply {
         let has_input = self.consumed < self.input.len();
         self.session.order.note_answer(request, outcome.as_ref().err().copied(), has_input);
         outcome.unwrap_or_else(|refusal| {
@@ -158,8 +172,9 @@ impl Connection {
     /// Requests that only wait to be refused would take the places of other connections' requests.
     /// So each one whose turn did not come narrows the window, and any other widens it.
     fn adapt_window(&mut self, was_crowded_out: bool) {
+        self.is_overloaded |= was_crowded_out;
         let window = match was_crowded_out {
-            true => self.window.min(self.output.open_requests()).saturating_sub(1),
+            true => self.window.min(self.output.awaited_requests()).saturating_sub(1),
             false => self.window + 1,
         };
         self.window = window.clamp(MIN_WINDOW, CONNECTION_REQUESTS);
@@ -562,7 +577,8 @@ impl Connection {
 
     fn may_start_request(&self) -> bool {
         let open = self.output.open_requests();
-        open < self.window
+        open < CONNECTION_REQUESTS
+            && self.output.awaited_requests() < self.window
             && open * self.reply_estimate + self.output.awaited_bytes() < CONNECTION_FLIGHT_BYTES
             && !self.is_output_full()
             && !self.session.is_waiting()
@@ -602,16 +618,35 @@ impl Connection {
             dispatch.counters.requests += 1;
             self.session.usage.requests += 1;
             self.session.usage.last_request = dispatch.now;
+            self.is_overloaded &= dispatch.wait().is_some();
+            self.session.order.is_late =
+                self.is_overloaded && dispatch.wait() >= Some(PORT_PATIENCE);
+            let earlier_refusals = dispatch.refused.len();
             let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
             self.session.look_ahead(request.args, &self.input[self.consumed..]);
             let place = &mut socket.admission.place;
             if self.session.handle(request.args, place, &mut sink) == Flow::Close {
                 self.phase = Phase::Closing;
             }
+            self.session.order.is_late = false;
+            if dispatch.refused.len() > earlier_refusals {
+                self.take_refusals(earlier_refusals, dispatch);
+            }
         }
         if is_long {
             self.long_place = None;
             self.shrink_input(KEPT_BUFFER_BYTES);
+        }
+    }
+
+    /// Answers at once what the port has refused of the request that was just started. If those took
+    /// their turn in the window, a narrow one would keep a deep pipeline's requests late for ever.
+    #[inline(never)]
+    fn take_refusals(&mut self, from: usize, dispatch: &mut Dispatch) {
+        let refused = SmallVec::<[_; 1]>::from_iter(dispatch.refused.drain(from..));
+        for Answer { request, outcome } in refused {
+            let reply = self.reply_for(request, outcome, &dispatch.shared);
+            self.handle_reply(request.ticket, reply, dispatch);
         }
     }
 

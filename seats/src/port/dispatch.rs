@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::commands::Route;
 use crate::resp::{Protocol, write};
@@ -35,6 +35,8 @@ pub(crate) struct Dispatch {
     pub program: Vec<u8>,
     /// Of the blocked commands, each with its waiter's number.
     pub timeouts: BTreeMap<(Instant, u64), Arc<Waiter>>,
+    /// What the port has refused by itself, and no connection has taken yet.
+    pub refused: Vec<Answer>,
     thread: usize,
     pub holdback: Holdback,
     /// One for each shard.
@@ -57,6 +59,7 @@ impl Dispatch {
             now: Instant::now(),
             program: Vec::new(),
             timeouts: BTreeMap::new(),
+            refused: Vec::new(),
             thread,
             holdback: Holdback::default(),
             batched: 0,
@@ -99,6 +102,12 @@ impl Dispatch {
         }
     }
 
+    /// How long the request that is being started has waited in the port, unless that is negligible.
+    #[inline]
+    pub fn wait(&self) -> Option<Duration> {
+        self.arrival.map(|it| self.now - it)
+    }
+
     /// When the request that is being started arrived.
     pub fn arrival(&self) -> Instant {
         self.arrival.unwrap_or_else(Instant::now)
@@ -120,11 +129,18 @@ impl Dispatch {
         }
     }
 
-    /// In place of [`Self::send`]: the answer comes as the node's own would.
+    /// In place of [`Self::send`].
     pub fn refuse(&mut self, request: Request, refusal: Refusal) {
         self.program.clear();
-        let answers = vec![Answer { request, outcome: Err(refusal) }];
-        self.shared.threads[self.thread].outbox.send(Message::Answers(answers));
+        self.refused.push(Answer { request, outcome: Err(refusal) });
+    }
+
+    /// The refusals that no connection has taken at once come as the node's own would.
+    pub fn send_refusals(&mut self) {
+        if !self.refused.is_empty() {
+            let answers = Message::Answers(mem::take(&mut self.refused));
+            self.shared.threads[self.thread].outbox.send(answers);
+        }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {

@@ -21,8 +21,11 @@ pub const CONNECTION_FLIGHT_BYTES: usize = 32 << 20;
 /// ...or while this much waits for it to read. Many clients write a whole pipeline before they
 /// read any of it, and a small bound would deadlock them.
 pub const CONNECTION_UNSENT_BYTES: usize = 64 << 20;
-/// The fewest that it may have open, after many have been refused for waiting too long.
+/// The fewest that it may have at the node, after many have been refused there for waiting too long.
 pub const MIN_WINDOW: usize = 16;
+/// From then until it has caught up, the port itself refuses its requests that have waited this long.
+/// That is cheaper, and those that do go on have a third of their time left.
+pub const PORT_PATIENCE: Duration = Duration::from_secs(1);
 /// What a reply is taken to weigh until a connection has had some.
 pub const FIRST_REPLY_ESTIMATE: usize = 128 << 10;
 /// How long a connection that is closing, or past [`CONNECTION_UNSENT_BYTES`], may read nothing.

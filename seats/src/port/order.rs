@@ -16,6 +16,8 @@ pub(crate) struct Order {
     /// A write may have applied since it last had all its replies.
     has_written: bool,
     is_sent_away: bool,
+    /// The request that is being started has waited too long in the port.
+    pub is_late: bool,
 }
 
 /// How a connection that is sent away ends.
@@ -28,8 +30,9 @@ pub(crate) enum Parting {
 
 impl Order {
     pub fn new(connection: u64) -> Self {
-        let (position, has_pipelined, has_written, is_sent_away) = Default::default();
-        Self { chains: Chains::new(connection), position, has_pipelined, has_written, is_sent_away }
+        let (position, has_pipelined, has_written, is_sent_away, is_late) = Default::default();
+        let chains = Chains::new(connection);
+        Self { chains, position, has_pipelined, has_written, is_sent_away, is_late }
     }
 
     #[inline]

@@ -29,7 +29,8 @@ pub(crate) struct Output {
     /// The sequence number of the first of `places`, which is always awaited.
     first: u32,
     places: VecDeque<PendingReply>,
-    /// The size of the awaited requests.
+    /// The number and the size of the awaited requests.
+    awaited: usize,
     awaited_bytes: usize,
     parked: Vec<u8>,
     /// How much of `parked` is still referred to.
@@ -65,7 +66,7 @@ impl Output {
     pub fn reserve(&mut self, request_bytes: usize) -> u32 {
         let sequence = self.next_sequence();
         self.places.push_back(PendingReply::Awaited(request_bytes));
-        self.awaited_bytes += request_bytes;
+        (self.awaited, self.awaited_bytes) = (self.awaited + 1, self.awaited_bytes + request_bytes);
         sequence
     }
 
@@ -107,7 +108,7 @@ impl Output {
         let offset = sequence.wrapping_sub(self.first) as usize;
         let place = self.places.get_mut(offset)?;
         let PendingReply::Awaited(request_bytes) = *place else { return None };
-        self.awaited_bytes -= request_bytes;
+        (self.awaited, self.awaited_bytes) = (self.awaited - 1, self.awaited_bytes - request_bytes);
         if offset == 0 {
             self.set_full_buffer_aside();
             self.ordered.extend_from_slice(reply);
@@ -125,7 +126,7 @@ impl Output {
     pub fn fill_whole(&mut self, sequence: u32, reply: Vec<u8>) -> Option<usize> {
         let place = self.places.get_mut(sequence.wrapping_sub(self.first) as usize)?;
         let PendingReply::Awaited(request_bytes) = *place else { return None };
-        self.awaited_bytes -= request_bytes;
+        (self.awaited, self.awaited_bytes) = (self.awaited - 1, self.awaited_bytes - request_bytes);
         self.whole_bytes += reply.len();
         *place = PendingReply::Whole(reply);
         self.release_parked();
@@ -159,6 +160,11 @@ impl Output {
     /// Requests whose replies are awaited, or wait behind one that is.
     pub fn open_requests(&self) -> usize {
         self.places.len()
+    }
+
+    /// Those of them that the node has.
+    pub fn awaited_requests(&self) -> usize {
+        self.awaited
     }
 
     pub fn awaited_bytes(&self) -> usize {

@@ -159,6 +159,7 @@ impl EventLoop for Worker {
             self.check_stalls();
         }
         self.settle_touched();
+        self.dispatch.send_refusals();
         self.dispatch.report();
         Ok(match self.stop_by {
             Some(by) if self.dispatch.now >= by || self.entries.is_empty() => {

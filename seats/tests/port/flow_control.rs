@@ -4,6 +4,7 @@ use std::io::Write;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use braidstream_node::Refusal;
 use braidstream_seats::port::Config;
 
 use crate::node::{Client, Node};
@@ -67,6 +68,26 @@ fn requests_that_were_held_back_are_dated_from_when_they_came() {
     assert!(*node.engine.last_arrival.lock().unwrap() < Some(resumed_at));
     client.call("incr n");
     assert!(*node.engine.last_arrival.lock().unwrap() > Some(resumed_at));
+}
+
+/// Passed on a few at a time, they would keep all that is behind them late too.
+#[test]
+fn after_an_overdue_request_the_port_refuses_a_late_backlog_by_itself() {
+    const REQUESTS: usize = 20_000;
+    let node = Node::start();
+    let mut client = node.connect();
+    client.call("get refused");
+    let partition = node.engine.last_request.lock().unwrap().unwrap().partition;
+    node.engine.refusing.lock().unwrap().push((partition, Refusal::Overloaded));
+    node.set_paused(true);
+    client.send(&format!("get refused\n{}", ["incr n"; REQUESTS].join("\n")));
+    let at_the_node = node.settled().requests_in_flight as usize;
+    thread::sleep(Duration::from_secs(1));
+    node.set_paused(false);
+    assert!(client.receive().contains("UNAVAILABLE"));
+    (1..at_the_node).for_each(|n| assert_eq!(client.receive(), n.to_string()));
+    (at_the_node..=REQUESTS).for_each(|_| assert!(client.receive().contains("UNAVAILABLE")));
+    assert_eq!(client.call("incr n"), at_the_node.to_string());
 }
 
 /// Sockets do not hold this much, and what waits in the sender's cannot be dated.

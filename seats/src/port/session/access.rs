@@ -67,6 +67,8 @@ impl Session {
         if let Some(refusal) = self.order.inherited_refusal(request) {
             // With no chain it breaks none, so the requests that arrive later are served.
             dispatch.refuse(Request { chain: None, ..request }, refusal);
+        } else if self.order.is_late {
+            dispatch.refuse(request, braidstream_node::Refusal::Overloaded);
         } else if self.has_doubtful_rules(&dispatch.shared) {
             dispatch.refuse(request, braidstream_node::Refusal::Unavailable);
         } else {
