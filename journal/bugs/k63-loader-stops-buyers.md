@@ -28,4 +28,4 @@ A write to a partition that the loader also uses waits for the loader's earlier 
 
 **Tests.** `a_loader_that_outruns_the_links_delays_only_itself` in `tests/sick_nodes/slow_lines.rs`, on real nodes, fails on 0.3.0.
 `a_small_write_does_not_wait_for_every_other_partitions_large_one` is no longer expected to fail. The test of admission moved from the replicator to
-`crates/node/src/write_budget`, where the fix is.
+`crates/node/src/admission/write_budget`, where the fix is.

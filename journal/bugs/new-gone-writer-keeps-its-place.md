@@ -10,4 +10,4 @@ For up to 200 ms after an overload, a node with nothing to do could answer a lar
 
 **Fix.** A place lasts a seventh of `hold_limit` at most. With the default of 1.5 s it is 200 ms, as before. The other way, to have the simulator wait longer before its last writes, would have eased its check.
 
-**Test.** `a_writer_that_has_gone_loses_its_place_before_the_next_is_refused`, in `crates/node/src/write_budget/mod.rs`, fails without the fix.
+**Test.** `a_writer_that_has_gone_loses_its_place_before_the_next_is_refused`, in `crates/node/src/admission/write_budget/mod.rs`, fails without the fix.

@@ -22,7 +22,7 @@ While a loader fills most nodes' disks of about 40 MB/s or less, other clients' 
 
 **What is left.** A full disk's queue counts as waiting for disks, so it keeps the longer period: a small write's median was 0.8 s, against 0.5 s with the shorter one. Mending that needs a measure of a disk's delay apart from its bandwidth.
 
-**Tests.** In `crates/node/src/write_budget`, `a_loaders_first_writes_leave_slow_disks_time_for_others` checks the start at 5 MB/s. At the reported 4 MB/s a write waits 1,875 ms, so
+**Tests.** In `crates/node/src/admission/write_budget`, `a_loaders_first_writes_leave_slow_disks_time_for_others` checks the start at 5 MB/s. At the reported 4 MB/s a write waits 1,875 ms, so
 `a_loaders_first_writes_leave_even_slower_disks_time_for_others` is expected to fail. So is `a_full_disk_has_no_longer_a_queue_than_a_full_line`.
 
 [Grants from the disk's own node](../write-credit.md) were tried as a fix, and not kept.

@@ -42,7 +42,7 @@ None had an error, and the loader's rate was the same.
 **What is left.** The pace still cannot tell a late disk from a full one. It only gives both longer. A write may wait for two periods on a full disk, so more than 750 ms
 would let [a loader stop buyers](k63-loader-stops-buyers.md) again. Each node would have to measure its disk's delay apart from its bandwidth, and tell its peers.
 
-**Tests.** `late_disks_take_several_large_writes_at_once` in `tests/sick_nodes/slow_lines.rs`, on real nodes, fails without the fix. In `crates/node/src/write_budget`,
+**Tests.** `late_disks_take_several_large_writes_at_once` in `tests/sick_nodes/slow_lines.rs`, on real nodes, fails without the fix. In `crates/node/src/admission/write_budget`,
 `the_pace_grows_when_commits_are_late_but_not_short_of_bandwidth` now passes, and `disks_that_are_very_late_get_all_that_they_could_take` is expected to fail.
 From the lower start the pace does not grow. `disks_that_are_very_late_keep_the_pace_that_they_start_with` holds it to its 145 writes, and
 `disks_that_are_very_late_get_most_of_what_they_could_take` is expected to fail at the 400 that the higher start passed.

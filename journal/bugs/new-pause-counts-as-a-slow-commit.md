@@ -12,4 +12,4 @@ After a node was paused, clients that wrote large values to it got needless `TRY
 
 **Cost.** A commit that really took over 1.5 s is forgotten as soon.
 
-**Test.** `a_pause_is_forgotten_as_soon_as_the_slowest_commit_is`, in `crates/node/src/shard/commit_time.rs`.
+**Test.** `a_pause_is_forgotten_as_soon_as_the_slowest_commit_is`, in `crates/node/src/admission/commit_time.rs`.

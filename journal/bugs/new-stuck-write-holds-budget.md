@@ -15,4 +15,4 @@ cut that budget to 1 MiB on a quiet node, and grows only with commits. The 2 MB 
 still holds the pace, and other large writes wait or get `TRYAGAIN`. Given-up writes of 128 MiB in all, or of less near the memory limit, still fill the memory budget.
 
 **Tests.** `a_large_write_that_is_stuck_does_not_stop_large_writes_to_other_partitions` in `tests/isolation/dead_nodes.rs`, on real nodes, fails without the fix.
-`what_was_given_up_takes_memory_and_none_of_the_pace` in `crates/node/src/write_budget` keeps the bound on memory.
+`what_was_given_up_takes_memory_and_none_of_the_pace` in `crates/node/src/admission/write_budget` keeps the bound on memory.

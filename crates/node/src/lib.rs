@@ -11,6 +11,7 @@
 //!
 //! `braidstream-runtime` drives these on threads, and the simulator drives them on fake hardware.
 
+mod admission;
 mod application;
 mod arrival;
 mod chains;
@@ -29,7 +30,6 @@ mod proofs;
 mod reads;
 mod redirects;
 mod remote;
-mod reply_memory;
 mod request;
 mod restore;
 mod run_snapshot;
@@ -42,8 +42,8 @@ mod stalls;
 mod time;
 mod tombstones;
 mod waiters;
-mod write_budget;
 
+pub use admission::{Refusals, ReplyMemory, Reservation, WriteBudget};
 pub use application::{
     Application, Call, Digest, Eviction, Expired, Table, TableSnapshot, Upcoming,
 };
@@ -55,7 +55,6 @@ pub use node::{Counters, Host, Input, Node};
 pub use proofs::Proofs;
 pub use reads::{Lack, PinBudget, Pins, Progress, Read, ReadDone, Reads};
 pub use remote::RemoteTable;
-pub use reply_memory::{ReplyMemory, Reservation};
 pub use request::{Answer, Refusal, Replies, Reply, Request, RequestBatch, Ticket};
 pub use restore::Restored;
 pub use set_aside::{SetAside, copies_gone_back};
@@ -67,7 +66,6 @@ pub use spool::{SpoolFile, Spools};
 pub use time::{
     ClockStatus, Clocks, ClusterClock, KernelClocks, Moment, ResetRefusal, SavedClock, TimeReply,
 };
-pub use write_budget::WriteBudget;
 
 /// Milliseconds since the Unix epoch, by cluster time.
 pub type UnixMillis = u64;

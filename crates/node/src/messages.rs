@@ -12,7 +12,7 @@ use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
 use crate::run_snapshot::{Mend, RunPolicy};
 use crate::time::{Round, Wanted};
-use crate::{Eviction, Moment, Nanos, Refusal, Reply, Request, RequestBatch, Table};
+use crate::{Eviction, Moment, Nanos, Refusal, Refusals, Reply, Request, RequestBatch, Table};
 
 /// What applying a change is taken to cost beside its bytes, so that a backlog of small ones counts.
 const TASK_WEIGHT: u64 = 256;
@@ -332,4 +332,5 @@ pub struct Usage {
     pub keys: u64,
     pub stale_reads: u64,
     pub expiries: u64,
+    pub refusals: Refusals,
 }

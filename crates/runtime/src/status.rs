@@ -117,6 +117,7 @@ fn fill_links<T: Table>(node: &Node<T>, status: &mut NodeStatus) {
 fn fill_counters<T: Table>(node: &Node<T>, wiring: &Wiring<T>, status: &mut NodeStatus) {
     let (requests, streams) = (node.counters(), node.replicator().counters());
     let ends = |reason| wiring.event_log.stream_ends.get(reason).copied().unwrap_or(0);
+    let refusals = node.usage().refusals.by_cause();
     status.counters = crate::admin::Counters {
         links_opened: streams.links_opened,
         catch_up_bytes_received: streams.catch_up_bytes_received,
@@ -131,6 +132,7 @@ fn fill_counters<T: Table>(node: &Node<T>, wiring: &Wiring<T>, status: &mut Node
         rollbacks: wiring.event_log.rollbacks,
         snapshots: wiring.event_log.snapshots,
         stream_ends: EndReason::ALL.iter().map(|it| (it.to_string(), ends(it))).collect(),
+        refusals: refusals.map(|(cause, count)| (cause.into(), count)).collect(),
         ..Default::default()
     };
     let buffer_bytes = node.replicator().buffer_bytes() + wiring.sockets.buffer_bytes();

@@ -16,6 +16,7 @@ use braidstream_replication::{
     NodeId, PartitionId, Replicator, StoredCopy,
 };
 
+use crate::admission::round_bytes_at_disks;
 use crate::cluster_version::{ClusterVersion, QUEUED_OFFERS_VERSION};
 use crate::gates::{Gates, Review};
 use crate::isolation::{Doubts, Isolation};
@@ -32,7 +33,6 @@ use crate::stalls::Progress;
 use crate::time::{Queries, Round, Timekeeper};
 use crate::tombstones::Tombstones;
 use crate::waiters::Waiters;
-use crate::write_budget::round_bytes_at_disks;
 use crate::{
     ClockStatus, Clocks, ClusterClock, Proofs, RemoteTable, Replies, ResetRefusal, Results,
     SavedClock, Settings, Table, Tasks, TimeReply, Usage,
@@ -59,6 +59,7 @@ pub trait Host<T: Table> {
     fn set_vitals(&mut self, vitals: Vitals);
 }
 
+#[expect(clippy::large_enum_variant, reason = "the largest is also the commonest")]
 pub enum Input<T: Table> {
     /// Versions may be skipped, but never go backwards.
     Map(Map),
@@ -661,6 +662,7 @@ impl<T: Table> Node<T> {
             keys: sum.keys + shard.keys,
             stale_reads: sum.stale_reads + shard.stale_reads,
             expiries: sum.expiries + shard.expiries,
+            refusals: sum.refusals.plus(shard.refusals),
         })
     }
 }

@@ -11,8 +11,8 @@ use super::flows::FlowId;
 use super::job::{Job, Outcome, Workspace, run_request};
 use super::lanes::Lane;
 use super::schedule::{QUICK_REQUESTS, Turn};
-use super::slot::Verdict;
 use super::{Nanos, Shard};
+use crate::admission::Verdict;
 use crate::messages::Queued;
 use crate::time::Moments;
 use crate::{Request, Table, Ticket};
@@ -98,9 +98,9 @@ impl<T: Table> Shard<T> {
         let Queued { batch, index, .. } = self.flows[id].requests.front()?;
         let (request, body) = batch.get(*index);
         let slot = &self.slots[self.slot_of(request.partition)];
-        let verdict =
-            slot.judge(request, batch.arrived_at, self.pressure, &self.settings, self.millis());
+        let verdict = slot.judge(request, self.pressure, &self.settings, self.millis());
         let is_plain = verdict == Verdict::Run { is_stale_read: false }
+            && self.millis() < batch.arrived_at + self.settings.hold_limit
             && !request.allows_stale
             && slot.round_for(batch) <= self.time.answered()
             && slot.kept_times.is_empty()

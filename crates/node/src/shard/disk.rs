@@ -3,8 +3,8 @@
 use braidstream_replication::PartitionId;
 
 use super::Shard;
-use super::flows::Blocker;
 use super::job::Work;
+use crate::admission::Wait;
 use crate::messages::Report;
 use crate::{Eviction, Lack, Pins, Read, ReadDone, Table};
 
@@ -33,7 +33,7 @@ impl<T: Table> Shard<T> {
         self.reads.extend(reads.into_iter().map(|read| Read { is_background, ..read }));
         let slot = &mut self.slots[index];
         match work {
-            Work::Request { queued, .. } => self.put_off(queued, Blocker::Blocks(pins)),
+            Work::Request { queued, .. } => self.put_off(queued, Wait::Blocks).pins = Some(pins),
             Work::Task(task) => {
                 slot.put_back(task);
                 slot.task_pins = Some(pins);

@@ -4,13 +4,12 @@ use std::io;
 
 use braidstream_replication::{PartitionId, Seqno};
 
-use super::flows::Blocker;
 use super::job::{Evaluated, Finished, Outcome};
 use super::tables::{Effect, Tables};
 use super::{Nanos, Running, Shard};
+use crate::admission::{Holdings, Wait};
 use crate::messages::{Evaluation, Gate, Report, TableCondition, Tenure, weight};
-use crate::write_budget::Holdings;
-use crate::{Read, Refusal, Reply, Table, UnixMillis};
+use crate::{Read, Reply, Table, UnixMillis};
 
 /// Where some work has staged a change, that change, and the time that the work went by.
 type Staged<'a> = (Option<(Tenure, Seqno)>, &'a [u8], UnixMillis);
@@ -104,18 +103,18 @@ impl<T: Table> Shard<T> {
             Ok(Outcome::InDoubt { queued, shortfall })
                 if self.time.timeline.is_hopeless(shortfall, self.settings.hold_limit) =>
             {
-                self.refuse(queued.request(), Refusal::TimeInDoubt);
+                self.give_up(queued.request(), Wait::Clocks(self.time.version()));
             }
             Ok(Outcome::InDoubt { queued, .. }) => {
                 self.time.ask_all();
-                self.put_off(queued, Blocker::Time(self.time.version()));
+                self.put_off(queued, Wait::Clocks(self.time.version()));
             }
-            Ok(Outcome::BehindReplies(queued)) => self.put_off(queued, Blocker::EarlierReplies),
+            Ok(Outcome::BehindReplies(queued)) => _ = self.put_off(queued, Wait::EarlierReplies),
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {
-                self.put_off(queued, Blocker::ReplyMemory(bytes));
+                self.put_off(queued, Wait::ReplyMemory(bytes));
             }
             Ok(Outcome::NoRoomForChange { queued, bytes }) => {
-                self.put_off(queued, Blocker::WriteBudget(bytes));
+                self.put_off(queued, Wait::WriteBudget(bytes));
             }
             Ok(Outcome::LacksBlocks(job)) => self.await_blocks(partition, *job),
             Ok(Outcome::BadBlock(queued)) => drop(self.set_aside(queued)),

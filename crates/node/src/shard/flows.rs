@@ -16,6 +16,7 @@ use foldhash::HashMap;
 
 use super::lanes::Lane;
 use super::slot_of;
+use crate::admission::Wait;
 use crate::messages::Queued;
 use crate::request::ClientId;
 use crate::time::Round;
@@ -35,23 +36,11 @@ pub(super) struct Flow {
     /// The partition of all its requests, if they were set aside.
     pub aside: Option<PartitionId>,
     pub requests: VecDeque<Queued>,
-    pub awaits: Option<Blocker>,
+    /// What kept the first request's last result from being used, and the blocks that it has needed.
+    pub awaits: Option<Wait>,
+    pub pins: Option<Pins>,
     /// When it last waited for earlier changes to commit.
     pub held_back_at: Option<Millis>,
-}
-
-/// What kept the first request's last result from being used.
-pub(super) enum Blocker {
-    /// Room for a reply of this size.
-    ReplyMemory(usize),
-    /// Its client, to read some of its earlier replies.
-    EarlierReplies,
-    /// Room for a change that takes this much.
-    WriteBudget(u64),
-    /// A later version of cluster time than this.
-    Time(u64),
-    /// Blocks that are being read from disk.
-    Blocks(Pins),
 }
 
 pub(super) struct Flows {

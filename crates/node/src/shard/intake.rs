@@ -1,4 +1,4 @@
-//! Takes in what the port and the node have sent, and refuses the requests that are overdue.
+//! Takes in what the port and the node have sent.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,26 +6,19 @@ use std::sync::Arc;
 use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
 
-use super::flows::{Blocker, Flow, FlowId};
+use super::flows::Flow;
 use super::job::TaskWithBytes;
-use super::slot::{Slot, Verdict};
+use super::slot::Slot;
 use super::tables::Tables;
 use super::{NANOS_PER_MILLI, Shard, ShardHost, ShardInput};
+use crate::admission::Verdict;
 use crate::messages::{Admission, Gate, Order, Queued, Report};
 use crate::time::Round;
-use crate::{Refusal, Request, RequestBatch, Table, Tasks};
+use crate::{RequestBatch, Table, Tasks};
 
 /// No further input is taken past this many requests and tasks, until some jobs have run.
 const MAX_ITEMS: usize = 2048;
 const PREFETCHED_ORDERS: usize = 16;
-/// How often waiting requests are checked for being overdue, or for being able to go on.
-const SWEEP_INTERVAL: Millis = 10;
-/// That is a millisecond longer for each this many flows, so it takes a small part of the time...
-const FLOWS_PER_MILLI: usize = 500;
-/// ...but never so long that a refusal is late.
-const MAX_SWEEP_INTERVAL: Millis = 100;
-/// A write that was held back is run only if this many commits fit in the rest of its time.
-const COMMIT_MARGIN: Millis = 4;
 
 impl<T: Table> Shard<T> {
     pub(super) fn take_inputs(&mut self, host: &mut impl ShardHost<T>) {
@@ -57,12 +50,6 @@ impl<T: Table> Shard<T> {
         self.breaks.forget_old(self.settings.answer_limit, self.millis(), |_| Millis::MAX);
     }
 
-    /// Every refusal of the shard passes here, so that it stops the rest of its chain (rule W9).
-    pub(super) fn refuse(&mut self, request: Request, refusal: Refusal) {
-        self.breaks.note_refusal(request, refusal, self.millis());
-        self.replies.push(request, Err(refusal));
-    }
-
     /// One that is refused does not wait for its connection's earlier ones (rule H3).
     fn take_requests(&mut self, mut batch: RequestBatch) {
         batch.prefetch();
@@ -77,15 +64,11 @@ impl<T: Table> Shard<T> {
             if !batch.repeats_tickets {
                 self.lanes.note_arrival(request.ticket);
             }
-            match self.judge(request, batch.arrived_at, batch.round) {
-                Verdict::Refuse(refusal) => self.refuse(request, refusal),
-                verdict => {
-                    if verdict != (Verdict::Run { is_stale_read: true }) || request.is_keyless {
-                        self.time.want(batch.round, request.partition);
-                    }
-                    self.flows.add(queued, || self.lanes.lane_of(request.ticket.client()));
-                }
+            let Some(verdict) = self.admit(&queued) else { continue };
+            if verdict != (Verdict::Run { is_stale_read: true }) || request.is_keyless {
+                self.time.want(batch.round, request.partition);
             }
+            self.flows.add(queued, || self.lanes.lane_of(request.ticket.client()));
         }
     }
 
@@ -97,7 +80,7 @@ impl<T: Table> Shard<T> {
         good.map_or(named, |index| self.partition_in(index))
     }
 
-    fn release_through(&mut self, round: Round) {
+    pub(super) fn release_through(&mut self, round: Round) {
         self.flows.release_through(round, |client| self.lanes.lane_of(client));
     }
 
@@ -197,145 +180,12 @@ impl<T: Table> Shard<T> {
         self.unblock(index);
     }
 
-    /// Has the blocked flows tried again as soon as that is cheap.
-    pub(super) fn sweep_soon(&mut self) {
-        self.sweep_due = self.sweep_due.min(self.swept_at + 1 + self.sweep_cost());
-    }
-
-    fn sweep_cost(&self) -> Millis {
-        (self.flows.ids().len() / FLOWS_PER_MILLI) as Millis
-    }
-
-    /// A request is answered on time, even if its turn does not come or its job does not end.
-    fn sweep(&mut self) {
-        self.swept_at = self.millis();
-        self.sweep_due = self.swept_at + MAX_SWEEP_INTERVAL.min(SWEEP_INTERVAL + self.sweep_cost());
-        for job in 0..self.running.len() {
-            let is_overdue =
-                |it: &mut (_, Millis)| self.swept_at >= it.1 + self.settings.hold_limit;
-            if let Some((request, _)) = self.running[job].unanswered.take_if(is_overdue) {
-                let refusal =
-                    if request.may_write { Refusal::Ambiguous } else { Refusal::Overloaded };
-                self.refuse(request, refusal);
-            }
-        }
-        let mut has_refused = false;
-        for id in self.flows.ids() {
-            let waiting = self.flows[id].requests.len();
-            self.judge_first(id);
-            has_refused |= self.flows[id].requests.len() < waiting;
-        }
-        // What followed a refused request may need no round, and the round may never be answered.
-        if has_refused {
-            self.release_through(Round::MAX);
-        }
-        (0..self.slots.len()).for_each(|index| self.unblock(index));
-    }
-
-    #[inline(always)]
-    fn judge(&mut self, request: Request, arrived_at: Millis, round: Round) -> Verdict {
-        let slot = &self.slots[self.slot_of(request.partition)];
-        match slot.judge(request, arrived_at, self.pressure, &self.settings, self.millis()) {
-            Verdict::Refuse(Refusal::Moved(active)) => {
-                self.redirect(request, active, arrived_at, round)
-            }
-            own @ Verdict::Refuse(_) => own,
-            own => self.breaks.refusal_of(request).map_or(own, Verdict::Refuse),
-        }
-    }
-
-    /// A request waits until the active has shown that it is alive. The rest of its chain follows it
-    /// to the same node (rule W9).
-    #[cold]
-    fn redirect(
-        &mut self,
-        request: Request,
-        active: NodeId,
-        arrived_at: Millis,
-        round: Round,
-    ) -> Verdict {
-        if let Some(refusal) = self.breaks.refusal_of(request) {
-            Verdict::Refuse(refusal)
-        } else if self.targets.confirm(active, round) {
-            Verdict::Refuse(Refusal::Moved(active))
-        } else if self.millis() < arrived_at + self.settings.hold_limit {
-            Verdict::Wait
-        } else {
-            Verdict::Refuse(Refusal::Unavailable)
-        }
-    }
-
     fn take_answer(&mut self, peer: NodeId, round: Round) {
         self.targets.note_answer(peer, round);
         for index in 0..self.slots.len() {
             if self.slots[index].gate.admission == Admission::Moved(peer) {
                 self.unblock(index);
             }
-        }
-    }
-
-    #[inline]
-    fn awaits_commits(&self, flow: &Flow) -> bool {
-        let is_full = |it| self.slots[self.slot_of(it)].charge >= self.settings.table_backlog_bytes;
-        matches!(flow.awaits, Some(Blocker::WriteBudget(_))) || flow.aside.is_some_and(is_full)
-    }
-
-    /// A write that has waited for room will wait again, behind what was admitted before it. If
-    /// it then ran out of time, its abort would take its partition's other writes along.
-    #[inline]
-    fn would_commit_late(&self, queued: &Queued, held_back_at: Option<Millis>) -> bool {
-        let (arrived_at, now, limit) =
-            (queued.batch.arrived_at, self.millis(), self.settings.hold_limit);
-        let patience = || {
-            // A write that has hardly waited is worth trying, however long commits take.
-            let least = if self.passes_large_writes(queued) { limit / 2 } else { limit / 6 };
-            limit.saturating_sub(COMMIT_MARGIN * self.commit_time.lately(now)).max(least)
-        };
-        held_back_at.is_some_and(|at| arrived_at <= at)
-            && queued.request().may_write
-            && now >= arrived_at + patience()
-    }
-
-    /// The links send it first, so the large writes' commits say less of its own.
-    fn passes_large_writes(&self, queued: &Queued) -> bool {
-        let (request, body) = queued.batch.get(queued.index);
-        let bytes = self.slots[self.slot_of(request.partition)].charge + body.len() as u64;
-        bytes <= self.settings.replication.small_write_bytes() as u64
-    }
-
-    /// Refuses a flow's first requests for as long as that is the verdict, and returns the next.
-    #[inline(always)]
-    pub(super) fn judge_first(&mut self, id: FlowId) -> Option<Verdict> {
-        if self.awaits_commits(&self.flows[id]) {
-            self.flows[id].held_back_at = Some(self.millis());
-        }
-        loop {
-            let first = self.flows[id].requests.front()?;
-            let verdict = self.judge(first.request(), first.batch.arrived_at, first.batch.round);
-            let first = &self.flows[id].requests[0];
-            let verdict = match verdict {
-                Verdict::Run { .. }
-                    if self.would_commit_late(first, self.flows[id].held_back_at) =>
-                {
-                    Verdict::Refuse(Refusal::Overloaded)
-                }
-                verdict => verdict,
-            };
-            match verdict {
-                Verdict::Refuse(refusal) => {
-                    let is_unanswered =
-                        first.batch.round > self.time.answered() && !first.request().allows_stale;
-                    let refusal = match (refusal, &self.flows[id].awaits) {
-                        (Refusal::Overloaded, Some(Blocker::Time(_))) => Refusal::TimeInDoubt,
-                        (Refusal::Overloaded, _) if is_unanswered => Refusal::Unavailable,
-                        _ => refusal,
-                    };
-                    self.refuse(first.request(), refusal);
-                }
-                verdict => return Some(verdict),
-            }
-            self.flows[id].requests.pop_front();
-            self.flows[id].awaits = None;
         }
     }
 }

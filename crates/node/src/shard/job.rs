@@ -12,10 +12,10 @@ use braidstream_replication::{Changes, PartitionId, Seqno};
 use smallvec::SmallVec;
 
 use super::tables::{Effect, Tables};
+use crate::admission::{Conditions, Permit};
 use crate::messages::{EarlierTime, Queued, Task, Tenure, weight};
 use crate::panics::{Panicked, contain};
 use crate::reads::{Lack, Pins, Progress};
-use crate::write_budget::{Conditions, Permit};
 use crate::{
     Budgets, Call, Eviction, Moment, Refusal, Reply, Request, Settings, Spools, Table, UnixMillis,
 };

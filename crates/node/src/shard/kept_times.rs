@@ -7,18 +7,21 @@
 use braidstream_replication::PartitionId;
 
 use super::Shard;
-use super::flows::{Blocker, FlowId};
+use super::flows::{Flow, FlowId};
+use crate::admission::Wait;
 use crate::messages::{EarlierTime, Queued};
 use crate::{Request, Table, UnixMillis};
 
 impl<T: Table> Shard<T> {
     /// Sets aside a request whose result was dropped.
-    pub(super) fn put_off(&mut self, queued: Queued, blocker: Blocker) {
+    pub(super) fn put_off(&mut self, queued: Queued, wait: Wait) -> &mut Flow {
         let Request { partition, ticket, .. } = queued.request();
-        self.set_aside(queued).awaits = Some(blocker);
+        let flow = self.set_aside(queued);
+        (flow.awaits, flow.pins) = (Some(wait), None);
         let id = self.flows.aside_of(partition, ticket.client()).expect("it was set aside");
         let (index, limit) = (self.slot_of(partition), self.limit_of(partition, id));
         self.slots[index].kept_times.extend(limit.map(|limit| (limit, id)));
+        &mut self.flows[id]
     }
 
     /// The latest time that a result on this partition may go by now, if there is any such limit.

@@ -7,7 +7,6 @@
 //! Requests wait in flows, and flows take turns in lanes, which share the shard's time (rule I3).
 
 mod batch;
-mod commit_time;
 mod compaction;
 mod deferral;
 mod disk;
@@ -24,6 +23,7 @@ mod slot;
 mod tables;
 mod time;
 mod upkeep;
+mod waits;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -35,14 +35,13 @@ use self::lanes::{Lane, Lanes};
 pub use self::load::Load;
 pub use self::schedule::Next;
 use self::{
-    batch::Batch, commit_time::CommitTime, compaction::Compaction, deferral::Traffic,
-    disk::EvictionHand, expiry::Expiry, flows::Flows, schedule::Turn, slot::Slot, time::ShardTime,
-    upkeep::Upkeep,
+    batch::Batch, compaction::Compaction, deferral::Traffic, disk::EvictionHand, expiry::Expiry,
+    flows::Flows, schedule::Turn, slot::Slot, time::ShardTime, upkeep::Upkeep,
 };
+use crate::admission::{CommitTime, ForgottenAt, Holdings};
 use crate::chains::Breaks;
 use crate::messages::{Pressure, Report};
 use crate::redirects::Targets;
-use crate::write_budget::Holdings;
 use crate::{
     Clocks, ClusterClock, PinBudget, Read, ReadDone, Replies, ReplyMemory, Request, RequestBatch,
     Results, Settings, Table, Tasks, Ticket, Usage, WriteBudget,
@@ -101,7 +100,7 @@ pub struct Budgets {
     pub replies: ReplyMemory,
     pub writes: WriteBudget,
     pins: PinBudget,
-    commits_forgotten_at: commit_time::ForgottenAt,
+    commits_forgotten_at: ForgottenAt,
 }
 
 impl Budgets {

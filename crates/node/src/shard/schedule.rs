@@ -4,14 +4,14 @@ use arrayvec::ArrayVec;
 use braidstream_replication::PartitionId;
 use braidstream_replication::prefetch::{prefetch_all, prefetch_slice};
 
-use super::flows::{Blocker, FlowId};
+use super::flows::FlowId;
 use super::job::{Job, TaskWithBytes, Work};
 use super::lanes::Lane;
-use super::slot::Verdict;
 use super::{NANOS_PER_MILLI, Nanos, Running, Shard, ShardHost};
+use crate::admission::{Verdict, Wait};
 use crate::messages::Task;
 use crate::panics::contain;
-use crate::{Pins, Progress, Request, Table, Upcoming};
+use crate::{Pins, Request, Table, Upcoming};
 
 /// Quick requests are chosen this many at a time, so that their cache misses can overlap...
 pub(super) const QUICK_REQUESTS: usize = 32;
@@ -159,7 +159,7 @@ impl<T: Table> Shard<T> {
         let mut chosen = ArrayVec::<_, QUICK_REQUESTS>::new();
         // A write that has waited for the budget is likely to wait on.
         let may_run =
-            |turn: &&Turn| !matches!(self.flows[turn.flow].awaits, Some(Blocker::WriteBudget(_)));
+            |turn: &&Turn| !matches!(self.flows[turn.flow].awaits, Some(Wait::WriteBudget(_)));
         for turn in self.turns.iter().filter(may_run) {
             for queued in self.flows[turn.flow].requests.iter().take(turn.requests) {
                 let (request, body) = queued.batch.get(queued.index);
@@ -212,10 +212,7 @@ impl<T: Table> Shard<T> {
                 && (is_stale_read || !self.is_past_kept_time(partition, id))
             {
                 let flow = &mut self.flows[id];
-                let pins = match flow.awaits.take() {
-                    Some(Blocker::Blocks(pins)) => Some(pins),
-                    _ => None,
-                };
+                let pins = flow.awaits.take().and(flow.pins.take());
                 let queued = flow.requests.pop_front()?;
                 // Others may have waited for it to use its time.
                 if queued.earlier_time.is_some() {
@@ -235,37 +232,6 @@ impl<T: Table> Shard<T> {
         }
         self.flows.requeue(id, lane_now);
         None
-    }
-
-    #[inline]
-    fn has_what_it_awaits(&mut self, id: FlowId) -> bool {
-        let flow = &self.flows[id];
-        match flow.awaits {
-            None => true,
-            Some(Blocker::Blocks(ref pins)) => pins.progress() != Progress::Reading,
-            Some(Blocker::ReplyMemory(bytes)) => {
-                let ticket = flow.requests[0].request().ticket;
-                self.budgets.replies.has_room(ticket, bytes, self.lanes.is_latest(ticket))
-            }
-            Some(Blocker::EarlierReplies) => {
-                !self.budgets.replies.is_backed_up(flow.requests[0].request().ticket)
-            }
-            Some(Blocker::WriteBudget(bytes)) => {
-                let first = &flow.requests[0];
-                let slot = &self.slots[self.slot_of(first.request().partition)];
-                let mut conditions = slot.conditions(self.pressure, self.millis());
-                conditions.has_had_turn =
-                    first.earlier_time.as_ref().is_some_and(|it| it.time.has_told_clock());
-                let has_room = self.budgets.writes.has_room(flow.client, bytes, conditions);
-                // Another shard may make the room, and tells nobody.
-                self.sweep_soon();
-                has_room
-            }
-            Some(Blocker::Time(version)) => {
-                self.sweep_soon();
-                version != self.time.version()
-            }
-        }
     }
 
     pub(super) fn unblock(&mut self, index: usize) {

@@ -12,12 +12,10 @@ use super::flows::FlowId;
 use super::job::TaskWithBytes;
 use super::load::{Cost, Load};
 use super::tables::Tables;
-use crate::messages::{Admission, Gate, Pressure, StaleReads, Task, Tenure};
+use crate::admission::{Conditions, Partition, Permit, TableState, Verdict, judge};
+use crate::messages::{Gate, Pressure, Task, Tenure};
 use crate::time::Round;
-use crate::write_budget::{Conditions, Permit};
-use crate::{
-    Eviction, Pins, Progress, Refusal, Request, RequestBatch, Settings, Table, UnixMillis,
-};
+use crate::{Eviction, Pins, Progress, Request, RequestBatch, Settings, Table, UnixMillis};
 
 /// Once its tenure has ended, a change has this many times fewer copies in memory.
 const COPIES_WHILE_OPEN: u64 = 4;
@@ -94,14 +92,6 @@ pub(super) struct Slot<T: Table> {
 #[inline]
 pub(super) fn is_reading(pins: &Option<Pins>) -> bool {
     pins.as_ref().is_some_and(|pins| pins.progress() == Progress::Reading)
-}
-
-/// What becomes of a request now.
-#[derive(PartialEq, Eq)]
-pub(super) enum Verdict {
-    Run { is_stale_read: bool },
-    Wait,
-    Refuse(Refusal),
 }
 
 impl<T: Table> Slot<T> {
@@ -297,55 +287,34 @@ impl<T: Table> Slot<T> {
         }
     }
 
-    /// A request is held only while its answer is on the way (rule H3).
-    #[inline]
+    #[inline(always)]
+    fn table_state(&self, settings: &Settings, now: Millis) -> TableState {
+        match self.failed_at {
+            Some(since) => TableState::Failed { since },
+            None if self.is_current() && self.deferred_bytes == 0 => TableState::Ready,
+            None if self.is_current() => TableState::Deferring,
+            None if !self.is_loaded => TableState::Loading,
+            None if self.is_stuck(settings, now) => TableState::Stuck,
+            None => TableState::Busy,
+        }
+    }
+
+    #[inline(always)]
     pub fn judge(
         &self,
         request: Request,
-        arrived_at: Millis,
         pressure: Pressure,
         settings: &Settings,
         now: Millis,
     ) -> Verdict {
-        if let Some(failed_at) = self.failed_at {
-            return match self.gate.admission {
-                Admission::Moved(active) if !request.is_keyless => {
-                    Verdict::Refuse(Refusal::Moved(active))
-                }
-                // A handover or a rebuild should be on its way.
-                _ if now < failed_at.min(arrived_at) + settings.hold_limit => Verdict::Wait,
-                _ => Verdict::Refuse(Refusal::CopyFailed),
-            };
-        }
-        let is_stale_read = match self.gate.stale_reads {
-            _ if request.is_keyless => true,
-            StaleReads::Loading if request.allows_stale => {
-                return Verdict::Refuse(Refusal::Loading);
-            }
-            StaleReads::Serve => request.allows_stale,
-            StaleReads::Loading | StaleReads::LikeOthers => false,
+        let partition = Partition {
+            gate: self.gate,
+            table: self.table_state(settings, now),
+            is_backlogged: self.backlog() >= settings.table_backlog_bytes,
+            is_throttled: self.is_throttled,
+            fullness: self.fullness(pressure),
+            log_holds_until: pressure.hold_until,
         };
-        let hold_until = match self.gate.admission {
-            _ if request.is_keyless && !self.is_loaded => Some(0),
-            _ if is_stale_read => None,
-            Admission::Moved(active) => return Verdict::Refuse(Refusal::Moved(active)),
-            Admission::HoldUntil(until) => Some(until),
-            Admission::Open { .. } => pressure.hold_until,
-        };
-        let is_overdue = now >= arrived_at + settings.hold_limit;
-        let is_full = !is_stale_read && self.backlog() >= settings.table_backlog_bytes;
-        let awaits_memory = request.may_write && self.fullness(pressure) == Fullness::MakingRoom;
-        match hold_until {
-            Some(until) if !is_overdue && now < until => Verdict::Wait,
-            Some(_) if self.is_loaded => Verdict::Refuse(Refusal::Unavailable),
-            Some(_) => Verdict::Refuse(Refusal::Loading),
-            None if is_overdue || self.is_stuck(settings, now) => {
-                Verdict::Refuse(Refusal::Overloaded)
-            }
-            None if is_full || awaits_memory || !self.is_current() => Verdict::Wait,
-            None if self.deferred_bytes > 0 && !request.is_keyless => Verdict::Wait,
-            None if self.is_throttled && request.may_write => Verdict::Wait,
-            None => Verdict::Run { is_stale_read },
-        }
+        judge(partition, request)
     }
 }

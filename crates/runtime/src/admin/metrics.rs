@@ -47,6 +47,8 @@ pub fn metrics(status: &NodeStatus) -> String {
     registry.register("stage_turns", "Turns that the workers have taken", turns);
     let times = labelled("stage", &status.counters.stage_micros);
     registry.register("stage_microseconds", "Time spent in those turns", times);
+    let refusals = labelled("cause", &status.counters.refusals);
+    registry.register("refusals", "Requests refused, by what they waited for", refusals);
     let errors = labelled("kind", &status.clients.error_replies);
     registry.register("error_replies", "Errors sent to clients", errors);
     register_times(&mut registry, status);

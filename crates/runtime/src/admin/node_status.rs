@@ -179,6 +179,8 @@ pub struct Counters {
     pub writes: u64,
     pub reads: u64,
     pub expiries: u64,
+    /// Requests that were refused because a wait was too long, by what they waited for.
+    pub refusals: BTreeMap<String, u64>,
     pub aborts: u64,
     pub rollbacks: u64,
     /// Panics that the node has contained.

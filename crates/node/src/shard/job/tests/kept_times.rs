@@ -2,9 +2,9 @@
 
 use super::waiting::Host;
 use super::*;
+use crate::admission::Wait;
 use crate::messages::{Admission, Order};
 use crate::shard::NANOS_PER_MILLI;
-use crate::shard::flows::Blocker;
 use crate::{ClusterClock, Reservation, Shard, ShardInput, Tasks};
 
 const COLD: &[u8] = b"";
@@ -148,7 +148,7 @@ fn it_keeps_its_time_while_it_waits_for_memory() {
     let mut scene = Scene::with_a_waiting_script();
     let client = Ticket { thread: 0, connection: 0, sequence: 0 }.client();
     let script = scene.shard.flows.aside_of(0, client).unwrap();
-    let blocks = scene.shard.flows[script].awaits.replace(Blocker::ReplyMemory(1 << 40));
+    let blocks = scene.shard.flows[script].awaits.replace(Wait::ReplyMemory(1 << 40));
     scene.run_at(1_300);
     scene.send(1, HOT);
     scene.shard.flows[script].awaits = blocks;

@@ -8,12 +8,15 @@ use braidstream_replication::{Millis, Seqno};
 /// A long time is forgotten this many times more slowly than time passes.
 const MEMORY: Millis = 4;
 
+/// A write that was held back is run only if this many commits fit in the rest of its time.
+const COMMIT_MARGIN: Millis = 4;
+
 /// When the longest commit of any shard will have been forgotten. The shards share the links and
 /// the disks, so one that has had no commit of its own lately must go by the others'.
-pub(super) type ForgottenAt = Arc<AtomicU64>;
+pub(crate) type ForgottenAt = Arc<AtomicU64>;
 
 /// A shard's. It times one change at a time.
-pub(super) struct CommitTime {
+pub(crate) struct CommitTime {
     timed: Option<Timed>,
     forgotten_at: ForgottenAt,
     /// No change counts for longer, or a pause of the node would be remembered long after it.
@@ -49,7 +52,18 @@ impl CommitTime {
         }
     }
 
-    pub fn lately(&self, now: Millis) -> Millis {
+    /// How long after its arrival a write may start that has waited for earlier ones to commit. It will
+    /// wait again, behind those. If it then ran out of time, its abort would take its partition's other
+    /// writes along.
+    ///
+    /// The links send a small write first, so the large ones' commits say less of its own.
+    pub fn patience(&self, is_small: bool, now: Millis) -> Millis {
+        // A write that has hardly waited is worth trying, however long commits take.
+        let least = if is_small { self.limit / 2 } else { self.limit / 6 };
+        self.limit.saturating_sub(COMMIT_MARGIN * self.lately(now)).max(least)
+    }
+
+    fn lately(&self, now: Millis) -> Millis {
         self.forgotten_at.load(Relaxed).saturating_sub(now) / MEMORY
     }
 }
