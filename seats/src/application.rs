@@ -251,8 +251,11 @@ impl braidstream_node::Table for Table {
     fn prefetch<'a>(work: impl Iterator<Item = (&'a Self, Upcoming<'a>)>) {
         let mut prefetcher = Prefetcher::default();
         for (table, upcoming) in work {
-            if let Upcoming::Request(program) = upcoming {
-                for_each_key(program, |key| prefetcher.add(table, key));
+            match upcoming {
+                Upcoming::Request(program) => {
+                    for_each_key(program, |key| prefetcher.add(table, key))
+                }
+                Upcoming::Change(change) => prefetcher.add_change(table, change),
             }
         }
         prefetcher.load();

@@ -9,6 +9,7 @@ use std::mem::take;
 use braidstream_log::run::Footer;
 use braidstream_replication::Seqno;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
+use braidstream_replication::prefetch::prefetch_at;
 use triomphe::Arc;
 
 use crate::table::Table;
@@ -98,6 +99,13 @@ impl Deferred {
         self.open.last = seqno;
         self.open.summary.add(summary, 1);
         self.total.add(summary, 1);
+    }
+
+    /// Starts to load the place of the next changes. Returns whether there are earlier ones.
+    #[inline]
+    pub fn prefetch_end(&self) -> bool {
+        prefetch_at(self.open.bytes.as_ptr_range().end.cast::<[u8; 256]>());
+        self.total.held_bytes > 0
     }
 
     fn seal(&mut self) {

@@ -14,6 +14,7 @@ use crate::table::hasher::Key;
 use crate::table::item::Item;
 use crate::table::large::Body;
 use crate::table::outcome::MAX_COPIED_STRING_BYTES;
+use crate::table::raw::prefetch;
 use crate::table::sessions::Sessions;
 use crate::table::slot::Slot;
 
@@ -103,6 +104,19 @@ impl Pending {
     #[inline]
     pub fn touch(&self, hash: u32) -> u64 {
         self.chains.get(self.chain(hash)).copied().unwrap_or(0)
+    }
+
+    /// The effect that is retired after so many others.
+    #[inline]
+    pub fn upcoming(&self, index: usize) -> Option<&Slot> {
+        self.queue.get(index).map(|staged| &staged.slot)
+    }
+
+    /// Starts to load the place of the next effect.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        let (front, back) = self.queue.as_slices();
+        prefetch(if back.is_empty() { front } else { back }.as_ptr_range().end);
     }
 
     /// Takes the key's slot out, for a later effect to replace it.

@@ -11,6 +11,9 @@ use arrayvec::ArrayVec;
 use crate::table::Table;
 use crate::table::page::{Page, ProbePosition};
 use crate::table::pending::Pending;
+use crate::table::raw::prefetch;
+use crate::table::slot::Slot;
+use crate::table::state::for_each_effect;
 
 /// Keys beyond this many are ignored: their lines would be evicted before they are used.
 const MAX_KEYS: usize = 128;
@@ -19,7 +22,11 @@ const MAX_KEYS: usize = 128;
 #[derive(Default)]
 pub struct Prefetcher<'a> {
     lookups: ArrayVec<(&'a Page, u32), MAX_KEYS>,
-    overlays: ArrayVec<&'a Pending, MAX_KEYS>,
+    overlays: ArrayVec<(&'a Pending, u32), MAX_KEYS>,
+    /// The effects that are about to be committed.
+    staged: ArrayVec<(&'a Table, &'a Slot), MAX_KEYS>,
+    /// How many changes of this table have been named.
+    changes: Option<(&'a Table, usize)>,
 }
 
 impl<'a> Prefetcher<'a> {
@@ -31,14 +38,36 @@ impl<'a> Prefetcher<'a> {
         }
         let hash = table.hasher.key(key).hash;
         self.lookups.push((table.items.page(hash), hash));
-        self.overlays.push(&table.pending);
+        self.overlays.push((&table.pending, hash));
+        table.pending.prefetch_end();
         ControlFlow::Continue(())
     }
 
+    /// Names the next committed change of a table. Most have one effect, which an active has staged.
     #[inline]
-    pub fn load(&self) {
-        let both = self.lookups.iter().zip(&self.overlays);
-        touch(both.map(|((page, hash), overlay)| page.newest ^ overlay.touch(*hash)));
+    pub fn add_change(&mut self, table: &'a Table, change: &[u8]) {
+        let earlier = self.changes.filter(|it| std::ptr::eq(it.0, table)).map_or(0, |it| it.1);
+        self.changes = Some((table, earlier + 1));
+        if let Some(slot) = table.pending.upcoming(earlier) {
+            prefetch(slot);
+            _ = self.staged.try_push((table, slot));
+        } else if !table.deferred.prefetch_end() {
+            for_each_effect(change, |effect| {
+                let hash = effect.key().map(|key| table.hasher.key(key).hash);
+                hash.map(|hash| self.lookups.try_push((table.items.page(hash), hash)));
+            });
+        }
+    }
+
+    #[inline]
+    pub fn load(&mut self) {
+        for (table, slot) in self.staged.drain(..).filter(|(_, slot)| !slot.is_empty()) {
+            slot.item().inspect(|item| item.prefetch());
+            _ = self.lookups.try_push((table.items.page(slot.hash()), slot.hash()));
+        }
+        self.lookups.iter().for_each(|(page, _)| prefetch(*page));
+        touch(self.overlays.iter().map(|(overlay, hash)| overlay.touch(*hash)));
+        touch(self.lookups.iter().map(|(page, _)| page.newest));
         load_items(&self.lookups, |_| {});
     }
 }

@@ -4,8 +4,8 @@
 //! is not plain. So the order of a connection's requests, and of a table's tasks, is the same both ways.
 
 use arrayvec::ArrayVec;
-use braidstream_replication::PartitionId;
 use braidstream_replication::prefetch::{prefetch_all, prefetch_slice};
+use braidstream_replication::{Changes, PartitionId};
 
 use super::flows::FlowId;
 use super::job::{Job, Outcome, Workspace, run_request};
@@ -14,13 +14,16 @@ use super::schedule::{QUICK_REQUESTS, Turn};
 use super::{Nanos, Shard};
 use crate::admission::Verdict;
 use crate::messages::Queued;
+use crate::panics::contain;
 use crate::time::Moments;
-use crate::{Request, Table, Ticket};
+use crate::{Request, Table, Ticket, Upcoming};
 
 /// So many tables take their changes in one batch...
 const TABLES: usize = 32;
 /// ...until those come to this. Expiry and eviction get their turns in between.
 const CHANGE_BYTES: usize = 32 << 10;
+/// A table with more changes than this overlaps their cache misses by itself.
+const PREFETCHED_CHANGES: usize = 6;
 /// A batch that takes longer than this, plus the next for each request, held one that was not cheap.
 const SLOW_BATCH: Nanos = 200_000;
 const SLOW_REQUEST: Nanos = 25_000;
@@ -208,6 +211,14 @@ impl<T: Table> Shard<T> {
     ) {
         self.batch.lane = Some(Lane::Upkeep);
         let slots = self.batch.slots.take();
+        let upcoming = slots.iter().flat_map(|&index| {
+            let slot = &self.slots[index];
+            let count = if slot.may_defer(&self.traffic) { 1 } else { PREFETCHED_CHANGES };
+            let changes = Changes { after: 0, records: slot.cheap_changes().unwrap_or_default() };
+            let table = &slot.tables.as_ref().expect("it is at hand").current;
+            changes.take(count).map(move |(_, change)| (table, Upcoming::Change(change)))
+        });
+        _ = contain(|| T::prefetch(upcoming));
         for index in slots {
             self.slots[index].has_offered_tasks = false;
             let work = self.take_task(index).expect("it has changes");
