@@ -88,6 +88,7 @@ impl<T: Table> Shard<T> {
         let flow = &self.flows[flow];
         lane.is_quick()
             && flow.aside.is_none()
+            && flow.awaits.is_none()
             && self.lanes.is_trusted(flow.client)
             && !self
                 .running
@@ -109,7 +110,9 @@ impl<T: Table> Shard<T> {
             && slot.kept_times.is_empty()
             && !self.flows.is_behind_others(id, request.partition)
             && self.breaks.refusal_of(request).is_none()
-            && T::is_cheap(body);
+            && T::is_cheap(body)
+            && !self.would_commit_late(&self.flows[id])
+            && self.lack_of_budget(request, body).is_none();
         is_plain.then_some(request)
     }
 

@@ -206,6 +206,10 @@ impl<T: Table> Shard<T> {
                 self.flows.await_round(id, round);
                 return None;
             }
+            if matches!(verdict, Verdict::Run { .. }) && self.waits_in_place(id) {
+                self.flows.block(id, self.slot_of(partition));
+                return None;
+            }
             if let Verdict::Run { is_stale_read } = verdict
                 && !self.flows.is_behind_others(id, partition)
                 && self.has_what_it_awaits(id)
@@ -227,6 +231,7 @@ impl<T: Table> Shard<T> {
                 self.flows.block(id, self.slot_of(partition));
                 return None;
             }
+            self.flows[id].awaits = None;
             let queued = self.flows[id].requests.pop_front()?;
             self.flows.set_aside(queued, lane_now);
         }

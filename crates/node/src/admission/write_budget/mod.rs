@@ -163,9 +163,7 @@ impl WriteBudget {
         conditions: Conditions,
     ) -> Option<Permit> {
         let shared = &*self.0;
-        let paced = shared.open_limit.load(Relaxed).max(self.unpaced(bytes));
-        let open_limit = self.limit(conditions).min(paced);
-        if bytes <= shared.limit / STEPS && shared.unapplied.load(Relaxed) < open_limit {
+        if self.is_open(bytes, conditions) {
             return Some(Permit::default());
         }
         let part = self.with_state(|state| {
@@ -183,9 +181,18 @@ impl WriteBudget {
         Some(Permit(Some(Box::new(Claim { budget: self.clone(), bytes, client }))))
     }
 
+    /// Whether a change is short, and finds room with no lock and no turn in the line.
+    #[inline]
+    fn is_open(&self, bytes: u64, conditions: Conditions) -> bool {
+        let Shared { limit, unapplied, open_limit, .. } = &*self.0;
+        let paced = open_limit.load(Relaxed).max(self.unpaced(bytes));
+        bytes <= limit / STEPS && unapplied.load(Relaxed) < self.limit(conditions).min(paced)
+    }
+
     /// Whether to try a change again. Asking keeps the connection's place in the line.
+    #[inline]
     pub(crate) fn has_room(&self, client: ClientId, bytes: u64, conditions: Conditions) -> bool {
-        self.0.unapplied.load(Relaxed) < self.limit(conditions).min(self.unpaced(bytes))
+        self.is_open(bytes, conditions)
             || self.with_state(|state| self.find_room(state, client, bytes, conditions).is_some())
     }
 
