@@ -4,7 +4,6 @@
 //! the chain, and the rest of it gets that refusal too. The port starts a new chain with the input
 //! that arrives after it has heard of the break. [`Chains`] is the port's half, and [`Breaks`] the node's.
 
-use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
 use braidstream_replication::{Millis, PartitionId};
@@ -23,7 +22,7 @@ pub struct Chains {
     /// Of the partitions that are not in `restarts`.
     usual: Chain,
     latest: Chain,
-    restarts: BTreeMap<PartitionId, Restart>,
+    restarts: HashMap<PartitionId, Restart>,
     /// The partitions whose restart has no position yet.
     unplaced: Vec<PartitionId>,
 }
@@ -40,7 +39,7 @@ impl Chains {
     /// `connection` counts the port's connections, since their tickets are reused.
     pub fn new(connection: u64) -> Self {
         let first = Chain(NonZeroU64::MIN.saturating_add(connection << 32));
-        Self { usual: first, latest: first, restarts: BTreeMap::new(), unplaced: Vec::new() }
+        Self { usual: first, latest: first, restarts: HashMap::default(), unplaced: Vec::new() }
     }
 
     /// The chain that the partition's next request joins.
@@ -79,12 +78,13 @@ impl Chains {
     pub fn note_idle(&mut self) {
         if !self.restarts.is_empty() {
             self.usual = Chain(self.latest.0.saturating_add(1));
-            (self.latest, self.restarts, self.unplaced) = (self.usual, BTreeMap::new(), Vec::new());
+            (self.latest, self.restarts, self.unplaced) =
+                (self.usual, HashMap::default(), Vec::new());
         }
     }
 
     pub fn allocated_bytes(&self) -> usize {
-        2 * self.restarts.len() * size_of::<Restart>()
+        self.restarts.capacity() * size_of::<(PartitionId, Restart)>()
     }
 }
 

@@ -287,6 +287,11 @@ impl Connection {
         }
     }
 
+    /// Whether it has read more than it has started.
+    pub fn has_backlog(&self) -> bool {
+        !self.needs_input
+    }
+
     /// Whether its thread lets it have one more request open.
     pub fn has_share(&self, dispatch: &Dispatch) -> bool {
         dispatch.has_room()

@@ -39,6 +39,22 @@ pub(crate) enum Message {
 
 type Debtors = BinaryHeap<Reverse<(Duration, usize)>>;
 
+/// Connections that want a turn.
+#[derive(Default)]
+struct Ready {
+    /// Each of these gets one in the next round.
+    caught_up: VecDeque<usize>,
+    /// These share [`BACKLOG_TIME`] of each round. With more, an overloaded node would take requests
+    /// in, and refuse them, in the time that it needs to serve them.
+    backlogged: VecDeque<usize>,
+}
+
+impl Ready {
+    fn is_empty(&self) -> bool {
+        self.caught_up.is_empty() && self.backlogged.is_empty()
+    }
+}
+
 struct Entry {
     connection: Connection,
     /// It is in `ready`, `starved` or `overspent`, or waits in `long_requests`.
@@ -53,6 +69,8 @@ struct Entry {
     buffer_bytes: usize,
     /// Its part of the port's budget.
     charge: usize,
+    /// Whether its last turn left requests that it had read.
+    has_backlog: bool,
     /// Whether its last turn took more than [`TURN_TIME`].
     has_overspent: bool,
     /// The time of such turns, halved at each sweep.
@@ -66,17 +84,13 @@ impl Entry {
         }
     }
 
-    fn queue_if_ready(
-        &mut self,
-        index: usize,
-        ready: &mut VecDeque<usize>,
-        overspent: &mut Debtors,
-    ) {
+    fn queue_if_ready(&mut self, index: usize, ready: &mut Ready, overspent: &mut Debtors) {
         if !self.is_queued && self.connection.wants_turn() {
             self.is_queued = true;
             match self.has_overspent {
                 true => overspent.push(Reverse((self.debt, index))),
-                false => ready.push_back(index),
+                false if self.has_backlog => ready.backlogged.push_back(index),
+                false => ready.caught_up.push_back(index),
             }
         }
     }
@@ -87,8 +101,7 @@ pub(crate) struct Worker {
     dispatch: Dispatch,
     /// An index is a connection's token and part of its tickets, so it is kept until all are back.
     entries: Slab<Entry>,
-    /// Connections that want a turn.
-    ready: VecDeque<usize>,
+    ready: Ready,
     /// Connections that wanted a turn while the node had no room, longest wait first.
     starved: BTreeMap<u64, usize>,
     starvations: u64,
@@ -177,7 +190,7 @@ impl Worker {
             held: Vec::new(),
             dispatch: Dispatch::new(thread, shared),
             entries: Slab::new(),
-            ready: VecDeque::new(),
+            ready: Ready::default(),
             starved: BTreeMap::new(),
             starvations: 0,
             overspent: BinaryHeap::new(),
@@ -288,6 +301,7 @@ impl Worker {
             is_held: false,
             buffer_bytes: 0,
             charge: 0,
+            has_backlog: false,
             has_overspent: false,
             debt: Duration::ZERO,
         });
@@ -299,14 +313,23 @@ impl Worker {
             return;
         }
         self.cpu = CpuTimer::start();
+        let until = Instant::now() + BACKLOG_TIME;
         while self.dispatch.has_room()
+            && Instant::now() < until
             && let Some((_, index)) = self.starved.pop_first()
         {
             self.give_turn(index);
         }
         // One turn can queue megabytes of scripts, so connections are closed before any more come.
         while !self.is_overdrawn()
-            && let Some(index) = self.ready.pop_front()
+            && let Some(index) = self.ready.caught_up.pop_front()
+        {
+            self.offer_turn(index);
+        }
+        let until = Instant::now() + BACKLOG_TIME;
+        while !self.is_overdrawn()
+            && Instant::now() < until
+            && let Some(index) = self.ready.backlogged.pop_front()
         {
             self.offer_turn(index);
         }
@@ -356,6 +379,7 @@ impl Worker {
             time = time.min(std::mem::replace(&mut self.cpu, CpuTimer::start()).elapsed());
         }
         entry.has_overspent = time > TURN_TIME;
+        entry.has_backlog = entry.connection.has_backlog();
         if entry.has_overspent {
             entry.debt += time;
             self.next_long_turn = started + 2 * time;
