@@ -24,6 +24,9 @@ const TABLES: usize = 32;
 const CHANGE_BYTES: usize = 32 << 10;
 /// A table with more changes than this overlaps their cache misses by itself.
 const PREFETCHED_CHANGES: usize = 6;
+/// Committed changes get this many lanes' shares of the time. A node that took new requests in their
+/// place would fall behind as a replica, first in its hot partitions, whose writes would be given up.
+const CHANGES_SHARES: Nanos = 4;
 /// A batch that takes longer than this, plus the next for each request, held one that was not cheap.
 const SLOW_BATCH: Nanos = 200_000;
 const SLOW_REQUEST: Nanos = 25_000;
@@ -66,7 +69,8 @@ impl<T: Table> Shard<T> {
         self.now = self.now.max(now);
         let Batch { lane, began, ran, usual_cost, .. } = &mut self.batch;
         let time = (self.now - *began).min(cpu_time.unwrap_or(Nanos::MAX));
-        self.lanes.charge(lane.take().expect("a batch has run"), time);
+        let lane = lane.take().expect("a batch has run");
+        self.lanes.charge(lane, if lane == Lane::Upkeep { time / CHANGES_SHARES } else { time });
         let requests = ran.iter().map(|&(_, count)| Nanos::from(count)).sum::<Nanos>();
         if time > SLOW_BATCH + requests * SLOW_REQUEST {
             // Nobody knows whose request it was, so each connection is timed by itself for a while.
