@@ -103,8 +103,9 @@ impl Queued {
 
 /// What a node asks of a shard. Those for one partition take effect in order.
 pub(crate) enum Order<T: Table> {
+    /// In a box, or every order would be as large as a table.
     Load {
-        table: T,
+        table: Box<T>,
         has_failed: bool,
     },
     Gate {

@@ -360,7 +360,11 @@ impl<T: Table> Node<T> {
             self.usage[shard].memory_bytes += memory_bytes;
             self.usage[shard].data_bytes += bytes;
             self.outbox.lock().sizes.set_present(partition, bytes);
-            self.outbox.lock().queue(partition, Order::Load { table, has_failed }, &[]);
+            self.outbox.lock().queue(
+                partition,
+                Order::Load { table: Box::new(table), has_failed },
+                &[],
+            );
             copy.map_state(|()| RemoteTable::new(&self.outbox, partition))
         });
         self.outbox.lock().inlet = Some(store.inlet());

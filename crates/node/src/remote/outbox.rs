@@ -8,7 +8,7 @@ use braidstream_replication::{Identity, Millis, NodeId, PartitionId};
 use parking_lot::Mutex;
 
 use crate::disk_queue::QueueFiles;
-use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks};
+use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, of_like_size};
 use crate::sizes::Sizes;
 use crate::time::Round;
 use crate::{Settings, Table, shard_of};
@@ -207,8 +207,8 @@ impl<T: Table> ShardOutbox<T> {
             || (!open.orders.is_empty()
                 && now >= *due.get_or_insert(now + self.settings.apply_delay));
         is_due.then(|| {
-            let orders = Vec::with_capacity(open.orders.len());
-            let bytes = Vec::with_capacity(open.bytes.len().min(FULL_BATCH_BYTES));
+            let orders = of_like_size(&open.orders);
+            let bytes = Vec::with_capacity((2 * open.bytes.len()).min(FULL_BATCH_BYTES));
             (*due, open.pressure) = (None, self.pressure);
             std::mem::replace(open, Tasks { orders, bytes, ..Tasks::default() })
         })

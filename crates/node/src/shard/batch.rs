@@ -22,6 +22,9 @@ use crate::{Request, Table, Ticket, Upcoming};
 const TABLES: usize = 32;
 /// ...until those come to this. Expiry and eviction get their turns in between.
 const CHANGE_BYTES: usize = 32 << 10;
+/// A table that is behind runs this many tasks. With one, a hot table could not keep up among
+/// thousands that each get a turn.
+const TASKS_PER_TABLE: usize = 8;
 /// A table with more changes than this overlaps their cache misses by itself.
 const PREFETCHED_CHANGES: usize = 6;
 /// Committed changes get this many lanes' shares of the time. A node that took new requests in their
@@ -228,19 +231,29 @@ impl<T: Table> Shard<T> {
         _ = contain(|| T::prefetch(upcoming));
         for index in slots {
             self.slots[index].has_offered_tasks = false;
-            let work = self.take_task(index).expect("it has changes");
-            let (partition, slot) = (self.partition_in(index), &mut self.slots[index]);
-            watch(partition, None);
-            let job = Job {
-                partition,
-                tables: slot.tables.take().expect("it is at hand"),
-                work,
-                position: None,
-                time: self.time.unvouched(),
-                conditions: slot.conditions(self.pressure, 0),
-                pins: None,
-            };
-            self.take_back(job.run(workspace), 0, false);
+            watch(self.partition_in(index), None);
+            for _ in 0..TASKS_PER_TABLE {
+                self.apply_in_place(index, workspace);
+                if self.slots[index].cheap_changes().is_none() {
+                    break;
+                }
+            }
         }
+    }
+
+    #[inline(always)]
+    fn apply_in_place(&mut self, index: usize, workspace: &mut Workspace<T>) {
+        let work = self.take_task(index).expect("it has changes");
+        let (partition, slot) = (self.partition_in(index), &mut self.slots[index]);
+        let job = Job {
+            partition,
+            tables: slot.tables.take().expect("it is at hand"),
+            work,
+            position: None,
+            time: self.time.unvouched(),
+            conditions: slot.conditions(self.pressure, 0),
+            pins: None,
+        };
+        self.take_back(job.run(workspace), 0, false);
     }
 }

@@ -51,7 +51,7 @@ pub(super) struct Flows {
     aside: HashMap<(PartitionId, ClientId), FlowId>,
     rings: [Ring; Lane::ALL.len()],
     /// By slot.
-    blocked: Vec<Vec<FlowId>>,
+    blocked: BTreeMap<usize, Vec<FlowId>>,
     unanswered: BTreeMap<Round, Vec<FlowId>>,
 }
 
@@ -64,8 +64,8 @@ struct Ring {
 impl Flows {
     pub fn new(slots: usize, shards: usize) -> Self {
         let ring = |_| Ring { slots: VecDeque::new(), flows: vec![VecDeque::new(); slots] };
-        let (flows, unused, of_clients, aside, unanswered) = Default::default();
-        let (rings, blocked) = (Lane::ALL.map(ring), vec![Vec::new(); slots]);
+        let (flows, unused, of_clients, aside, blocked, unanswered) = Default::default();
+        let rings = Lane::ALL.map(ring);
         Self { shards, flows, unused, of_clients, aside, rings, blocked, unanswered }
     }
 
@@ -195,11 +195,18 @@ impl Flows {
 
     /// Keeps the flow until that slot is unblocked.
     pub fn block(&mut self, id: FlowId, slot: usize) {
-        self.blocked[slot].push(id);
+        self.blocked.entry(slot).or_default().push(id);
     }
 
+    #[inline]
     pub fn unblock(&mut self, slot: usize, lane_of: impl Fn(ClientId) -> Lane) {
-        for id in std::mem::take(&mut self.blocked[slot]) {
+        for id in self.blocked.remove(&slot).unwrap_or_default() {
+            self.requeue(id, lane_of(self.flows[id].client));
+        }
+    }
+
+    pub fn unblock_all(&mut self, lane_of: impl Fn(ClientId) -> Lane) {
+        for id in std::mem::take(&mut self.blocked).into_values().flatten() {
             self.requeue(id, lane_of(self.flows[id].client));
         }
     }
@@ -225,8 +232,9 @@ impl Flows {
 
     /// Gives back the memory of a crowd that has gone.
     pub fn shrink_if_idle(&mut self) {
-        if self.is_empty() && self.flows.len() > self.blocked.len().max(1 << 10) {
-            *self = Self::new(self.blocked.len(), self.shards);
+        let slots = self.rings[0].flows.len();
+        if self.is_empty() && self.flows.len() > slots.max(1 << 10) {
+            *self = Self::new(slots, self.shards);
         }
     }
 }

@@ -131,7 +131,7 @@ impl<T: Table> Shard<T> {
                 self.add_task(index, TaskWithBytes { task, buffer, bytes });
             }
             Order::Load { table, has_failed } => {
-                slot.tables = Some(Tables::loaded(table, has_failed));
+                slot.tables = Some(Tables::loaded(*table, has_failed));
                 slot.failed_at = has_failed.then_some(self.now / NANOS_PER_MILLI);
                 slot.is_loaded = true;
                 self.count_usage(index);

@@ -213,6 +213,6 @@ impl<T: Table> Shard<T> {
         if has_refused {
             self.release_through(Round::MAX);
         }
-        (0..self.slots.len()).for_each(|index| self.unblock(index));
+        self.flows.unblock_all(|client| self.lanes.lane_of(client));
     }
 }

@@ -16,7 +16,7 @@ fn shard_behind_by(
 ) -> Shard<ColdClock> {
     let (mut shard, mut tasks) = (shard(), Tasks::default());
     let table = ColdClock { stack: Stack::default(), reads: Reads::default() };
-    tasks.orders.push((0, Order::Load { table, has_failed: false }, 0..0));
+    tasks.orders.push((0, Order::Load { table: Box::new(table), has_failed: false }, 0..0));
     for seqno in seqnos {
         let start = tasks.bytes.len();
         Record::Prepare(&vec![0; change_bytes]).put(&mut tasks.bytes);

@@ -12,7 +12,7 @@ fn defers_ten_seconds_after(odd_change: &[u8]) -> bool {
     let (mut shard, mut tasks, settings) = (shard(), Tasks::default(), Settings::default());
     let mut workspace = Workspace::new(Budgets::new(&settings), Spools::in_memory(0), &settings);
     let table = ColdClock { stack: Stack::default(), reads: Reads::default() };
-    tasks.orders.push((0, Order::Load { table, has_failed: false }, 0..0));
+    tasks.orders.push((0, Order::Load { table: Box::new(table), has_failed: false }, 0..0));
     let mut last_deferred = 0;
     for seqno in 1..=110 {
         Record::Prepare(if seqno == 10 { odd_change } else { b"hold" }).put(&mut tasks.bytes);

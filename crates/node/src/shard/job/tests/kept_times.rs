@@ -32,7 +32,7 @@ impl Scene {
         let budgets = Budgets::new(&settings);
         let mut shard = Shard::new(0, 1, settings, budgets.clone(), clock.clone());
         let table = ColdClock { stack: stack_with_one_block(), reads: Reads::default() };
-        tasks.orders.push((0, Order::Load { table, has_failed: false }, 0..0));
+        tasks.orders.push((0, Order::Load { table: Box::new(table), has_failed: false }, 0..0));
         shard.slots[0].gate.admission = Admission::Open { tenure: 1, after: 0 };
         let host = Host { input: Some(ShardInput::Tasks(tasks)), ..Host::default() };
         let (now, told, expiries, doubt) = Default::default();

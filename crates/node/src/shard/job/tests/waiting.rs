@@ -99,7 +99,11 @@ fn place_on_a_busy_shard(last: Task<ColdClock>, is_wanted: fn(&Work<ColdClock>) 
     (tasks.pressure.is_memory_short, tasks.pressure.eviction) = (true, Some(Eviction::All));
     for partition in 0..PARTITIONS {
         let table = ColdClock { stack: Stack::default(), reads: Reads::default() };
-        tasks.orders.push((partition, Order::Load { table, has_failed: false }, 0..0));
+        tasks.orders.push((
+            partition,
+            Order::Load { table: Box::new(table), has_failed: false },
+            0..0,
+        ));
         tasks.orders.extend((0..3).map(|_| (partition, Order::Work(Task::DiscardStaged), 0..0)));
         shard.slots[usize::from(partition)].gate.admission =
             Admission::Open { tenure: 1, after: 0 };
