@@ -124,10 +124,10 @@ impl<T: Table> Node<T> {
             && !(outbox.sizes.reserved > 0 && self.replicator.has_failed_copy());
         outbox.sizes.capacity = self.memory.capacity;
         if std::mem::replace(&mut outbox.holds_snapshots, holds) && !holds {
-            let partitions = (0..self.identity.partitions).map(|it| it as PartitionId);
-            let held = Vec::from_iter(partitions.filter(|&it| outbox.sizes.awaits_snapshot(it)));
             drop(outbox);
-            held.into_iter().for_each(|partition| self.replicator.handle_state_ready(partition));
+            // Also those whose reservation has ended since their streams were held.
+            let partitions = (0..self.identity.partitions).map(|it| it as PartitionId);
+            partitions.for_each(|partition| self.replicator.handle_state_ready(partition));
         }
     }
 
