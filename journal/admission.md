@@ -26,8 +26,6 @@ Flat out, these builds (without LTO) took about 160,000. Each row is one run on 
 | With the first change | 163,000, 111,000, 52,000, and in another run 128,000, 93,000, 74,000 | 79 ms, and 119 | Over 8 s |
 | With the first three | 180,000, 157,000, 78,000 | 57 ms | 5 to 6 s |
 
-BOX
-
 **A wrong guess** was that the window was the whole story. Mending it alone only moved the collapse: the port now refused 150,000 requests a second, in time that the shard needed.
 
 The last third is partly the load's own doing. Its backlog is then 10 s old and holds last 5 to 10 s, so many confirmations are rightly refused, and count as no write. Expiry and the first checkpoint begin then too.

@@ -38,8 +38,6 @@ Builds kept the machine at a load of 70 to 100, so only the ratios mean anything
 | `many-connections` | 0.95 |
 | `varied-sale` | 1.00. Both were overloaded, and the parent lost connections. |
 
-BOX
-
 ## What stands in the way
 
 The profile is flat again. No function of the shard has over about 2%, and the rest is the replicator, applying on three copies, the kernel's sockets, the log and checkpoints.
