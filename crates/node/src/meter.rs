@@ -26,8 +26,8 @@ pub(crate) struct Meter {
     confirmed: (u32, Millis),
     queueing: Queueing,
     pub confirmation_time: Duration,
-    /// The sum that it is the mean of.
-    pub confirmation_waits: Millis,
+    /// How many replies that is the mean of.
+    pub confirmations: u32,
     requests_reported: u64,
 }
 
@@ -41,7 +41,7 @@ impl Meter {
             confirmed,
             queueing: Queueing::new(),
             confirmation_time,
-            confirmation_waits: 0,
+            confirmations: 0,
             requests_reported: 0,
         }
     }
@@ -99,7 +99,7 @@ impl Meter {
         self.note_oldest_unsynced(now);
         let (count, waits) = std::mem::take(&mut self.confirmed);
         self.confirmation_time = Duration::from_millis(waits) / count.max(1);
-        self.confirmation_waits = waits;
+        self.confirmations = count;
         Delays {
             distances_ms: links.iter().filter_map(|it| Some((it.peer, it.distance?))).collect(),
             queue_ms: self.queueing.take_median(),

@@ -126,7 +126,7 @@ impl<T: Table> Wiring<T> {
         }
         stepped?;
         self.timing.set_confirmation_time(node.confirmation_time(), self.distance);
-        self.timing.set_waiting_replies(node.waiting_replies());
+        self.timing.set_reply_rate(node.replies_per_milli(), node.confirmation_time());
         self.event_log.summarise(now);
         self.event_log.watch_clock(now, || node.clock_status(read_clocks()).problem);
         if node.cut_off_from().ne(self.cut_off_from.iter().copied()) {

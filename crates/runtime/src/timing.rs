@@ -28,8 +28,10 @@ pub struct Timing {
 }
 
 /// The cycle period grows by this much for each waiting reply past the first few...
-const PERIOD_PER_REPLY: Nanos = 3_000;
-const FEW_REPLIES: u64 = 16;
+const PERIOD_PER_REPLY: Nanos = 6_000;
+const FEW_REPLIES: u64 = 24;
+/// ...and for each thousand replies a second, whichever is less...
+const PERIOD_PER_RATE: Nanos = 5_000;
 /// ...up to this. A write meets about ten periods, so a longer one costs more of the p99 than it saves CPU.
 const MAX_CYCLE_PERIOD: Nanos = 400_000;
 const SENDS_PER_CONFIRMATION: u32 = 8;
@@ -83,10 +85,12 @@ impl Timing {
         self.cycle_period.load(Relaxed)
     }
 
-    /// Takes how many replies have lately waited for the other copies at a time. With few, a pause
-    /// would gather nothing more, and only slow the clients that await them.
-    pub fn set_waiting_replies(&self, count: u64) {
-        let period = count.saturating_sub(FEW_REPLIES) * PERIOD_PER_REPLY;
+    /// Takes the recent replies of a millisecond, and how long they waited for the other copies. If few
+    /// wait at a time, a pause would only slow the clients that await them. At a low rate it saves little.
+    pub fn set_reply_rate(&self, per_milli: u64, wait: Duration) {
+        let waiting = per_milli * wait.as_micros() as u64 / 1_000;
+        let period = (waiting.saturating_sub(FEW_REPLIES) * PERIOD_PER_REPLY)
+            .min(per_milli * PERIOD_PER_RATE);
         self.cycle_period.store(period.min(MAX_CYCLE_PERIOD), Relaxed);
     }
 
@@ -116,13 +120,14 @@ mod tests {
     }
 
     #[test]
-    fn cycles_are_spaced_only_while_many_replies_wait() {
+    fn cycles_are_spaced_only_while_many_replies_wait_and_the_rate_is_high() {
         let timing = Timing::new();
-        let periods = [1, 16, 50, 1_000, 0].map(|count| {
-            timing.set_waiting_replies(count);
+        let loads = [(30, 400), (60, 700), (90, 1_500), (10, 50_000), (0, 0)];
+        let periods = loads.map(|(per_milli, wait_micros)| {
+            timing.set_reply_rate(per_milli, Duration::from_micros(wait_micros));
             timing.cycle_period() / 1_000
         });
-        assert_eq!(periods, [0, 0, 102, 400, 0]);
+        assert_eq!(periods, [0, 108, 400, 50, 0]);
     }
 
     #[test]

@@ -603,9 +603,9 @@ impl<T: Table> Node<T> {
         self.meter.confirmation_time
     }
 
-    /// How many of them have waited at a time, on average.
-    pub fn waiting_replies(&self) -> u64 {
-        self.meter.confirmation_waits / self.settings.vitals_interval.max(1)
+    /// How many of those there were.
+    pub fn replies_per_milli(&self) -> u64 {
+        u64::from(self.meter.confirmations) / self.settings.vitals_interval.max(1)
     }
 
     /// Tells the time once most members have answered a question from after this call. A step must
