@@ -53,6 +53,8 @@ pub struct State {
     /// By stage, since the last review.
     spent: Vec<Nanos>,
     reviewed_at: Nanos,
+    /// How many stages it had after that.
+    stage_count: usize,
 }
 
 impl Post {
@@ -124,7 +126,12 @@ impl<T: Table> Workers<T> {
             |stage| (stage, (100 * std::mem::take(&mut state.spent[stage]) / interval) as u32);
         let mut placement = self.placement.lock();
         let loads = Vec::from_iter(self.stages.bells.stages_of(id).map(load));
+        // A stage that has come since has no load here yet, and would make the worker look idle.
+        if std::mem::replace(&mut state.stage_count, loads.len()) < loads.len() {
+            return;
+        }
         for (stage, worker) in placement.review(id, &loads) {
+            state.stage_count -= 1;
             tracing::debug!(stage, worker, ?loads, "a stage moves");
             self.stages.bells.hand_over(stage, worker);
         }
