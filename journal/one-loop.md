@@ -1,6 +1,6 @@
 # One loop for a node with one core
 
-[docs/architecture.md](../docs/architecture.md#threads) describes the result. Models did all of this work.
+Every node now starts out this way, and [spreads over its cores](workers.md) when it must. Models did all of this work.
 
 ## The problem
 
