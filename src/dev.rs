@@ -1,5 +1,6 @@
 //! `braidstream dev`: a local cluster in the foreground.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use braidstream_runtime::admin::ClusterStatus;
 use crate::redundancy::parse_copies;
 use crate::terminal::{interrupt_flag, print, warn};
 
+const GATEWAY_OFFSET: u16 = 800;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often to say what a slow start is waiting for.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
@@ -35,7 +37,7 @@ pub struct Args {
     dir: PathBuf,
 
     /// Node i listens on PORT+i for clients, PORT+200+i for replication, PORT+400+i for Raft and
-    /// PORT+600+i for metrics. PORT+999 is held to keep a second cluster out. All are on 127.0.0.1
+    /// PORT+600+i for metrics. A gateway listens on PORT+800, and PORT+999 is held to keep a second cluster out. All are on 127.0.0.1
     /// [default: 7000, or what the folder has]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
@@ -70,7 +72,7 @@ pub fn run(args: Args) -> Result<()> {
     cluster.found()?;
 
     let admin = cluster.admin();
-    let (mut is_ready, mut reminded) = (false, Instant::now());
+    let (mut is_ready, mut reminded, mut gateway) = (false, Instant::now(), None);
     while !interrupted.load(Ordering::Relaxed) {
         std::thread::sleep(POLL_INTERVAL);
         report_exits(&mut cluster, is_ready)?;
@@ -83,7 +85,10 @@ pub fn run(args: Args) -> Result<()> {
         match admin.status() {
             Ok(status) if status.healthy => {
                 is_ready = true;
-                print(&ready_line(&cluster, &status))?;
+                let address = (Ipv4Addr::LOCALHOST, cluster.base_port() + GATEWAY_OFFSET).into();
+                let started = crate::gateway::start_local(address, admin.clone());
+                gateway = started.inspect_err(|it| warn(&format!("no gateway: {it:#}"))).ok();
+                print(&ready_line(&cluster, &status, gateway.as_ref().map(|_| address)))?;
             }
             status if reminded.elapsed() > REMINDER_INTERVAL => {
                 reminded = Instant::now();
@@ -93,6 +98,7 @@ pub fn run(args: Args) -> Result<()> {
             _ => {}
         }
     }
+    drop(gateway);
     // Whatever was acknowledged is synced, and there is nobody left to hand over to.
     cluster.kill_all()
 }
@@ -109,9 +115,10 @@ fn report_exits(cluster: &mut Cluster, is_ready: bool) -> Result<()> {
     Ok(())
 }
 
-fn ready_line(cluster: &Cluster, status: &ClusterStatus) -> String {
+fn ready_line(cluster: &Cluster, status: &ClusterStatus, gateway: Option<SocketAddr>) -> String {
+    let gateway = gateway.map(|it| format!("; plain clients use {it}")).unwrap_or_default();
     format!(
-        "ready: {} nodes and {} partitions at 127.0.0.1:{}, with files in {}; Ctrl-C stops them",
+        "ready: {} nodes and {} partitions at 127.0.0.1:{}, with files in {}{gateway}; Ctrl-C stops them",
         status.nodes.len(),
         status.partitions,
         cluster.base_port(),

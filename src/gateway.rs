@@ -1,7 +1,7 @@
 //! `braidstream gateway`: one address for plain Redis clients.
 
 use std::io::Write;
-use std::net::{TcpListener, ToSocketAddrs};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use braidstream_config::{ClientTls, LogFormat};
 use braidstream_net::{ClientAccess, ClientCredentials, PortTls};
+use braidstream_runtime::admin::Admin;
 use braidstream_runtime::logging;
 use braidstream_seats::gateway::{Gateway, Options};
 
@@ -51,13 +52,8 @@ pub fn run(args: Args) -> Result<()> {
     let files = args.tls_cert.zip(args.tls_key).map(|(cert, key)| ClientTls { cert, key });
     let tls = files.map(|files| PortTls::load_for_any_name(&files)).transpose()?;
     let (has_tls, cores) = (tls.is_some(), std::thread::available_parallelism()?.get());
-    let options = Options {
-        admin: args.target.admin()?,
-        access: ClientAccess::new(ClientCredentials { tls, ..ClientCredentials::default() }),
-        threads: args.threads.map_or(cores.min(MAX_DEFAULT_THREADS), usize::from),
-        max_connections: braidstream_runtime::make_room_for_connections(MAX_CONNECTIONS)?,
-        memory_limit: braidstream_config::default_memory_limit(),
-    };
+    let threads = args.threads.map_or(cores.min(MAX_DEFAULT_THREADS), usize::from);
+    let options = options(args.target.admin()?, tls, threads)?;
     let address = args.listen.to_socket_addrs().context("--listen needs HOST:PORT")?.next();
     let listener = braidstream_net::bind(address.context("--listen names no address")?)?;
 
@@ -81,6 +77,21 @@ pub fn run(args: Args) -> Result<()> {
         std::thread::sleep(POLL_INTERVAL);
     }
     Ok(())
+}
+
+/// For `dev`, whose cluster is up.
+pub fn start_local(address: SocketAddr, admin: Admin) -> Result<Gateway> {
+    Gateway::start(&braidstream_net::bind(address)?, options(admin, None, 1)?)
+}
+
+fn options(admin: Admin, tls: Option<PortTls>, threads: usize) -> Result<Options> {
+    Ok(Options {
+        admin,
+        access: ClientAccess::new(ClientCredentials { tls, ..ClientCredentials::default() }),
+        threads,
+        max_connections: braidstream_runtime::make_room_for_connections(MAX_CONNECTIONS)?,
+        memory_limit: braidstream_config::default_memory_limit(),
+    })
 }
 
 /// Until it has the nodes' passwords, it can let nobody in.

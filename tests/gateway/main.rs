@@ -4,3 +4,4 @@ mod access;
 mod commands;
 mod faults;
 mod support;
+mod waiting;

@@ -9,6 +9,8 @@ use braidstream_replication::codec::{put_bytes, put_varint};
 use crate::acl::Grant;
 use crate::commands::program::{Command, HEADER, NO_SLOT, Opcode};
 use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Spec};
+use crate::pubsub::Kind;
+use crate::pubsub::lister::Question;
 
 /// Where a program has to run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,6 +135,18 @@ fn put_caller(out: &mut Vec<u8>, caller: Option<&Grant>) {
 pub(crate) fn flush(cursor: u64, out: &mut Vec<u8>) {
     out.push(Opcode::Flush as u8);
     put_varint(out, cursor);
+}
+
+/// A question about the subscribers that a node knows. `words` follow the subcommand.
+pub(crate) fn census(
+    (question, kind): (Question, Kind),
+    caller: Option<&Grant>,
+    words: Args<'_>,
+    out: &mut Vec<u8>,
+) {
+    out.extend_from_slice(&[Opcode::Census as u8, question as u8, (kind == Kind::Shard).into()]);
+    put_caller(out, caller);
+    put_words(out, words);
 }
 
 /// Counts one partition's keys. The reply is an integer.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::pubsub::{Kind, lister};
 use crate::resp::{Args, Protocol, Span, write};
 use crate::stats::Timing;
 use crate::table::{Txn, WriteError, take_compared_bytes};
@@ -116,6 +117,12 @@ impl Executor {
                 keys::scan(call, cursor, permissions, options.index(&mut self.spans)?)?;
             }
             Step::Flush { cursor } => keys::flush(call, cursor)?,
+            Step::Census { question, is_sharded, caller, words } => {
+                let kind = if is_sharded { Kind::Shard } else { Kind::Channel };
+                let words = words.index(&mut self.spans)?;
+                lister::answer((question, kind), caller, words, call.out)
+                    .map_err(|text| Failure::Program(text.into()))?;
+            }
             Step::Watch(keys) => watch(call, keys.index(&mut self.spans)?),
             Step::Exec { watches, confines_scripts, steps } => {
                 call.limits.writable_keys = confines_scripts.then(BTreeSet::new);

@@ -32,6 +32,7 @@ impl Summary {
             Step::Time => self.push(b"TIME"),
             Step::Reply(_) => {}
             Step::Flush { .. } => self.push(b"FLUSHALL"),
+            Step::Census { words, .. } => self.push_all(&[b"PUBSUB"], words),
             Step::Count => self.push(b"DBSIZE"),
             Step::Scan { cursor, options, .. } => {
                 self.push_all(&[b"SCAN", cursor.to_string().as_bytes()], options);

@@ -16,6 +16,7 @@ pub struct Chart {
     pub replaces: Vec<LineageId>,
     /// Each with its client address.
     pub members: Vec<(NodeId, String)>,
+    pub live: Vec<NodeId>,
     pub routes: Vec<Route>,
     /// What the gateway's own port needs, which seldom changes.
     pub front: Front,
@@ -38,6 +39,7 @@ impl Chart {
             lineage: lineage.id,
             replaces: lineage.replaces.iter().copied().collect(),
             members: map.members().map(|it| (it.info.id, it.info.client_address.clone())).collect(),
+            live: map.members().map(|it| it.info.id).filter(|&id| map.is_alive(id)).collect(),
             routes: assignments().map(Route::of).collect(),
             front: Front {
                 cluster_version: map.cluster_version(),

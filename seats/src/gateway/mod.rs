@@ -10,7 +10,7 @@ mod link;
 mod process;
 pub(crate) mod relay;
 mod router;
-mod uplinks;
+pub(crate) mod uplinks;
 mod wire;
 
 pub use process::{Gateway, Options};

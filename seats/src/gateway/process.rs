@@ -14,6 +14,7 @@ use braidstream_node::{RequestBatch, UnixMillis};
 use braidstream_replication::Millis;
 use braidstream_runtime::admin::Admin;
 use braidstream_runtime::{AdminAnswer, AnyLoop, ClientPort, Turn, UserEdit};
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
@@ -51,7 +52,13 @@ pub(super) struct Cluster {
 }
 
 /// The cluster, as the port sees it.
-struct Backend(Arc<Cluster>);
+struct Backend {
+    cluster: Arc<Cluster>,
+    /// Each port thread takes one as it starts.
+    spare: Mutex<Vec<Uplinks>>,
+    /// Each port thread's, once it has sent a request. Another thread may send a waiter's next attempt.
+    by_thread: Vec<OnceLock<Outbox<Message>>>,
+}
 
 thread_local! {
     /// Of this port thread's own links.
@@ -81,7 +88,12 @@ impl Gateway {
         let (first_chart, started, port) = (welcome.chart, Instant::now(), OnceLock::new());
         let cluster = Arc::new(Cluster { admin, first_chart, access, started, port });
         cluster.take_logins(&welcome.logins);
-        let port = Arc::new(Port::of_gateway(config, Arc::new(Backend(cluster.clone())))?);
+        let spare = (0..threads).map(|index| Uplinks::new(cluster.clone(), index == 0));
+        let spare = spare.collect::<io::Result<Vec<_>>>()?;
+        let listener_thread = spare.first().ok_or_else(|| anyhow!("it needs a thread"))?.outbox();
+        let by_thread = (0..threads).map(|_| OnceLock::new()).collect();
+        let backend = Backend { cluster: cluster.clone(), spare: spare.into(), by_thread };
+        let port = Arc::new(Port::of_gateway(config, Arc::new(backend), listener_thread)?);
         port.set_topology(cluster.first_chart.front.topology());
         cluster.port.get_or_init(|| Arc::downgrade(&port));
         let gateway = Self(port);
@@ -114,8 +126,8 @@ impl Cluster {
     }
 }
 
-fn send(message: Message) {
-    UPLINKS.with(|it| it.get().expect("only port threads send").send(message));
+fn own_uplinks() -> Outbox<Message> {
+    UPLINKS.with(|it| it.get().expect("this is a port thread").clone())
 }
 
 impl braidstream_runtime::Gateway for Backend {
@@ -124,11 +136,12 @@ impl braidstream_runtime::Gateway for Backend {
     }
 
     fn submit(&self, _: usize, batch: RequestBatch) {
-        send(Message::Requests(batch));
+        let thread = usize::from(batch.get(0).0.ticket.thread);
+        self.by_thread[thread].get_or_init(own_uplinks).send(Message::Requests(batch));
     }
 
     fn broadcast(&self, note: Vec<u8>) {
-        send(Message::Published(note));
+        own_uplinks().send(Message::Published(note));
     }
 
     fn ask_admin(&self, _: &[u8], _: &Login, answer: AdminAnswer) {
@@ -140,7 +153,7 @@ impl braidstream_runtime::Gateway for Backend {
     }
 
     fn millis(&self, instant: Instant) -> Millis {
-        self.0.millis(instant)
+        self.cluster.millis(instant)
     }
 
     fn unix_time(&self) -> UnixMillis {
@@ -153,7 +166,7 @@ impl braidstream_runtime::Gateway for Backend {
 
     /// The port and its links take turns on one thread, so a request crosses no other.
     fn run(&self, mut port: Box<dyn AnyLoop>) -> io::Result<()> {
-        let mut uplinks = Uplinks::new(self.0.clone())?;
+        let mut uplinks = self.spare.lock().pop().expect("each thread has one");
         UPLINKS.with(|it| drop(it.set(uplinks.outbox())));
         let descriptors = [uplinks.descriptor()?, port.descriptor()?];
         loop {

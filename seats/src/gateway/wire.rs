@@ -7,13 +7,14 @@
 use braidstream_config::{DefaultWatchMode, Passwords, Secret};
 use braidstream_net::{ClientAccess, ClientCredentials};
 use braidstream_node::Refusal;
-use braidstream_replication::codec::{Reader, put_varint};
+use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 use braidstream_replication::{Malformed, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::gateway::chart::Chart;
 use crate::gateway::{Call, CallId};
+use crate::pubsub::Kind;
 
 /// Raise the number with any change to these frames, or to the format of programs. A command that
 /// is added at the end of the table is none.
@@ -29,6 +30,11 @@ const ANSWER: u8 = 3;
 const WELCOME: u8 = 4;
 const CHART: u8 = 5;
 const LOGINS: u8 = 6;
+const WAKE: u8 = 7;
+const LEAVE: u8 = 8;
+const LISTEN: u8 = 9;
+const ECHO: u8 = 10;
+const MAIL: u8 = 11;
 
 /// An answer's code is its refusal's position here plus 1. Any other is sent as the first.
 const REFUSALS: [Refusal; 8] = [
@@ -87,6 +93,16 @@ pub enum Frame<'a> {
     /// With its map's version. It comes before any answer that relies on that map.
     Chart(u64, &'a [u8]),
     Logins(&'a [u8]),
+    /// To a gateway: the waiter with this number should send another attempt.
+    Wake(u64),
+    /// To a node: it will send none.
+    Leave(u64),
+    /// To a node, how many clients have this topic. From one, with 0, that it refuses the topic.
+    Listen(Kind, &'a [u8], usize),
+    /// A node sends it back.
+    Echo(u64),
+    /// To a gateway, from its mailbox. Empty if some was lost, which ends all its subscriptions there.
+    Mail(&'a [u8]),
 }
 
 impl<'a> Frame<'a> {
@@ -114,6 +130,14 @@ impl<'a> Frame<'a> {
             WELCOME => Self::Welcome(reader.0),
             CHART => Self::Chart(reader.varint()?, reader.0),
             LOGINS => Self::Logins(reader.0),
+            WAKE => Self::Wake(reader.varint()?),
+            LEAVE => Self::Leave(reader.varint()?),
+            LISTEN => {
+                let kind = *Kind::ALL.get(usize::from(reader.byte()?)).ok_or(Malformed)?;
+                Self::Listen(kind, reader.bytes()?, reader.narrow::<u32>()? as usize)
+            }
+            ECHO => Self::Echo(reader.varint()?),
+            MAIL => Self::Mail(reader.0),
             _ => return Err(Malformed),
         })
     }
@@ -166,6 +190,30 @@ pub fn put_chart(out: &mut Vec<u8>, version: u64, chart: &Chart) {
 
 pub fn put_logins(out: &mut Vec<u8>, logins: &Logins) {
     put_frame(out, LOGINS, |out| put_value(out, logins));
+}
+
+pub fn put_wake(out: &mut Vec<u8>, waiter: u64) {
+    put_frame(out, WAKE, |out| put_varint(out, waiter));
+}
+
+pub fn put_leave(out: &mut Vec<u8>, waiter: u64) {
+    put_frame(out, LEAVE, |out| put_varint(out, waiter));
+}
+
+pub fn put_listen(out: &mut Vec<u8>, kind: Kind, name: &[u8], clients: usize) {
+    put_frame(out, LISTEN, |out| {
+        out.push(kind as u8);
+        put_bytes(out, name);
+        put_varint(out, clients as u64);
+    });
+}
+
+pub fn put_echo(out: &mut Vec<u8>, round: u64) {
+    put_frame(out, ECHO, |out| put_varint(out, round));
+}
+
+pub fn put_mail(out: &mut Vec<u8>, mail: &[u8]) {
+    put_frame(out, MAIL, |out| out.extend_from_slice(mail));
 }
 
 #[inline]

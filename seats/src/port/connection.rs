@@ -433,8 +433,7 @@ impl Connection {
             && let Some(mut socket) = self.socket.take_if(|it| it.full_since.is_none())
         {
             if let Ok(()) = registry.deregister(&mut socket.stream)
-                && let Some((relay, login)) =
-                    shared.relay.as_ref().zip(self.session.gateway_login.take())
+                && let Some((relay, login)) = shared.relay().zip(self.session.gateway_login.take())
             {
                 relay.send(relay::Message::Link(socket.stream, socket.admission, login));
             }

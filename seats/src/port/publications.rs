@@ -6,8 +6,6 @@ use std::collections::VecDeque;
 use crate::port::limits::EXCESS_PUBLISHED_BYTES;
 use crate::port::output::Output;
 use crate::port::shared::Shared;
-use crate::pubsub::courier;
-use crate::pubsub::messages::{self, Message};
 
 #[derive(Default)]
 pub(crate) struct Publications {
@@ -43,14 +41,8 @@ impl Publications {
     }
 
     fn send(&mut self, due: &[u8], shared: &Shared) {
-        courier::send_messages(due);
-        let mut for_all = Vec::new();
-        // A gateway has none of a shard's subscribers, so it sends those messages on too.
-        let leaves = |message: &Message| !message.is_sharded || shared.is_gateway();
-        messages::read(due).filter(leaves).for_each(|it| it.put(&mut for_all));
-        if !for_all.is_empty() {
-            self.excess_bytes += for_all.len();
-            shared.gateway.broadcast(for_all);
+        if let bytes @ 1.. = shared.send_messages(due) {
+            self.excess_bytes += bytes;
             if !shared.gateway.are_broadcasts_behind() {
                 self.note_caught_up();
             }

@@ -16,7 +16,8 @@ use braidstream_runtime::{AnyLoop, ClientPort, Gateway, PortContext};
 
 use crate::commands::summarise;
 use crate::gateway::relay::{self, Relay};
-use crate::port::shared::{LOST_MESSAGES, Shared, ThreadShare, lock};
+use crate::gateway::uplinks;
+use crate::port::shared::{LOST_MESSAGES, Role, Shared, ThreadShare, lock};
 use crate::port::worker::{Message, Worker};
 use crate::port::{Counters, Topology, acceptor};
 use crate::pubsub::courier::{self, Audience, drop_subscribers};
@@ -71,7 +72,7 @@ impl Port {
         gateway: Arc<dyn Gateway>,
     ) -> io::Result<Self> {
         let (relay, poller) = Poller::new()?;
-        let port = Self::with_threads(config, gateway, Some(relay))?;
+        let port = Self::with_threads(config, gateway, Role::Node(relay))?;
         // It has a thread of its own, so that a node with no gateways spends nothing on it.
         let mut relay = Relay::new(port.shared.clone(), poller);
         port.spawn("relay".into(), move || relay.run())?;
@@ -80,22 +81,22 @@ impl Port {
     }
 
     /// The port of a gateway process, which has yet to [accept](Self::accept) clients.
-    pub(crate) fn of_gateway(config: Config, cluster: Arc<dyn Gateway>) -> io::Result<Self> {
-        Self::with_threads(config, cluster, None)
+    pub(crate) fn of_gateway(
+        config: Config,
+        cluster: Arc<dyn Gateway>,
+        listener: Outbox<uplinks::Message>,
+    ) -> io::Result<Self> {
+        Self::with_threads(config, cluster, Role::Gateway(listener))
     }
 
-    fn with_threads(
-        config: Config,
-        gateway: Arc<dyn Gateway>,
-        relay: Option<Outbox<relay::Message>>,
-    ) -> io::Result<Self> {
+    fn with_threads(config: Config, gateway: Arc<dyn Gateway>, role: Role) -> io::Result<Self> {
         if !(1..=MAX_THREADS).contains(&config.threads) {
             let problem = format!("the client port needs from 1 to {MAX_THREADS} threads");
             return Err(io::Error::new(ErrorKind::InvalidInput, problem));
         }
         let loops = (0..config.threads).map(|_| Poller::new()).collect::<io::Result<Vec<_>>>()?;
         let shares = loops.iter().map(|(outbox, _)| ThreadShare::new(outbox.clone())).collect();
-        let shared = Arc::new(Shared::new(config, gateway, shares, relay)?);
+        let shared = Arc::new(Shared::new(config, gateway, shares, role)?);
         let port = Self { shared: shared.clone(), running: Mutex::default() };
         for (index, (_, poller)) in loops.into_iter().enumerate() {
             let worker = Worker::new(index, shared.clone(), poller);
@@ -121,7 +122,7 @@ impl Port {
     }
 
     fn tell_relay(&self, message: relay::Message) {
-        self.shared.relay.as_ref().inspect(|relay| relay.send(message));
+        self.shared.relay().inspect(|relay| relay.send(message));
     }
 
     /// Replaces what clients are told. It is cheap: replies are encoded on first use.
@@ -137,8 +138,7 @@ impl Port {
 impl ClientPort for Port {
     fn deliver(&self, thread: usize, answers: Vec<Answer>) {
         if unanswered::settle(&answers) {
-            drop_subscribers(Audience::Messages, "a write that published was answered AMBIGUOUS");
-            self.shared.gateway.broadcast(LOST_MESSAGES.into());
+            self.shared.declare_messages_lost("a write that published was answered AMBIGUOUS");
         }
         match self.shared.threads.get(thread) {
             Some(thread) => thread.outbox.send(Message::Answers(answers)),
@@ -190,7 +190,7 @@ impl ClientPort for Port {
     fn hear(&self, messages: &[u8]) {
         match messages {
             LOST_MESSAGES => drop_subscribers(Audience::Broadcasts, "another node lost messages"),
-            _ => courier::send_messages(messages),
+            _ => courier::send_heard(messages),
         }
     }
 

@@ -12,7 +12,7 @@ use braidstream_runtime::admin::ClientActivity;
 
 use crate::acl::Accounts;
 use crate::blocking::SharedLines;
-use crate::gateway::relay;
+use crate::gateway::{relay, uplinks};
 use crate::port::budget::Budget;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::{self, HotKeys};
@@ -23,16 +23,24 @@ use crate::port::topology::Topology;
 use crate::port::view::View;
 use crate::port::worker::Message;
 use crate::pubsub::courier::{self, Audience, drop_subscribers};
+use crate::pubsub::messages;
 
 /// A broadcast with no messages says that its sender has lost some.
 pub(crate) const LOST_MESSAGES: &[u8] = &[];
+
+/// Whose port it is.
+pub(crate) enum Role {
+    /// With the thread that serves gateways.
+    Node(Outbox<relay::Message>),
+    /// With the thread that keeps it subscribed at the nodes.
+    Gateway(Outbox<uplinks::Message>),
+}
 
 pub(crate) struct Shared {
     pub config: Config,
     pub gateway: Arc<dyn Gateway>,
     pub threads: Vec<ThreadShare>,
-    /// The thread that serves gateways. A gateway's own port has none.
-    pub relay: Option<Outbox<relay::Message>>,
+    pub role: Role,
     pub started: Instant,
     pub clients: ClientList,
     pub budget: Budget,
@@ -80,7 +88,7 @@ impl Shared {
         config: Config,
         gateway: Arc<dyn Gateway>,
         threads: Vec<ThreadShare>,
-        relay: Option<Outbox<relay::Message>>,
+        role: Role,
     ) -> io::Result<Self> {
         Ok(Self {
             budget: Budget::new(config.memory_limit),
@@ -88,7 +96,7 @@ impl Shared {
             config,
             gateway,
             threads,
-            relay,
+            role,
             started: Instant::now(),
             clients: ClientList::start()?,
             accounts: Accounts::default(),
@@ -104,7 +112,11 @@ impl Shared {
 
     /// Whether this port is a gateway's, and not a node's.
     pub fn is_gateway(&self) -> bool {
-        self.relay.is_none()
+        self.relay().is_none()
+    }
+
+    pub fn relay(&self) -> Option<&Outbox<relay::Message>> {
+        if let Role::Node(relay) = &self.role { Some(relay) } else { None }
     }
 
     /// As `HELLO` and `INFO` give it.
@@ -112,13 +124,29 @@ impl Shared {
         if self.is_gateway() { "standalone" } else { "cluster" }
     }
 
-    /// Gives a gateway's messages to the subscribers of every node.
-    pub fn publish_everywhere(&self, messages: &[u8]) {
-        match messages {
-            LOST_MESSAGES => drop_subscribers(Audience::Messages, "a gateway has lost messages"),
-            _ => courier::send_messages(messages),
+    /// Gives messages to their subscribers, here and elsewhere. Returns how many bytes it has sent on.
+    pub fn send_messages(&self, messages: &[u8]) -> usize {
+        let mut leaving = Vec::new();
+        if self.is_gateway() {
+            // Its own subscribers get them back from a node.
+            leaving = messages.to_vec();
+        } else {
+            courier::send_messages(messages);
+            messages::read(messages)
+                .filter(|it| !it.is_sharded)
+                .for_each(|it| it.put(&mut leaving));
         }
-        self.gateway.broadcast(messages.into());
+        let bytes = leaving.len();
+        if bytes > 0 {
+            self.gateway.broadcast(leaving);
+        }
+        bytes
+    }
+
+    /// Disconnects all who could have heard some messages of this node's (rule E1).
+    pub fn declare_messages_lost(&self, reason: &str) {
+        drop_subscribers(Audience::Messages, reason);
+        self.gateway.broadcast(LOST_MESSAGES.into());
     }
 
     pub fn view(&self) -> Arc<View> {

@@ -1,6 +1,6 @@
 //! Who has subscribed to what, on this node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
@@ -30,6 +30,11 @@ pub struct Topic {
 }
 
 impl Topic {
+    /// With those behind gateways.
+    pub fn clients(&self) -> usize {
+        self.subscribers.iter().map(|it| it.clients.load(Relaxed)).sum()
+    }
+
     pub fn can_hear_events(&self) -> bool {
         can_hear_events(self.kind, fixed_start(self.kind, &self.name))
     }
@@ -41,6 +46,7 @@ struct Board {
     topics: [HashMap<Vec<u8>, Vec<Arc<Topic>>>; 3],
     /// How many patterns have a fixed start of each length.
     start_lengths: BTreeMap<usize, usize>,
+    changes: Option<BTreeSet<(Kind, Vec<u8>)>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,7 +65,8 @@ pub fn wants_key_events() -> bool {
 
 /// The mailbox must not have this subscription yet.
 pub fn subscribe(kind: Kind, name: &[u8], mailbox: &Arc<Mailbox>) -> Result<(), PatternRefused> {
-    let Board { topics, start_lengths } = &mut *BOARD.write();
+    let Board { topics, start_lengths, changes } = &mut *BOARD.write();
+    changes.iter_mut().for_each(|it| _ = it.insert((kind, name.to_vec())));
     let (topics, start) = (&mut topics[kind as usize], fixed_start(kind, name));
     if let Some(topic) = topics.get_mut(start).into_iter().flatten().find(|it| it.name == name) {
         Arc::make_mut(topic).subscribers.push(Subscriber::new(mailbox));
@@ -79,7 +86,8 @@ pub fn subscribe(kind: Kind, name: &[u8], mailbox: &Arc<Mailbox>) -> Result<(), 
 
 /// No message of the topic enters the mailbox after its next [`Mailbox::take`].
 pub fn unsubscribe(kind: Kind, name: &[u8], mailbox: &Arc<Mailbox>) {
-    let Board { topics, start_lengths } = &mut *BOARD.write();
+    let Board { topics, start_lengths, changes } = &mut *BOARD.write();
+    changes.iter_mut().for_each(|it| _ = it.insert((kind, name.to_vec())));
     let (topics, start) = (&mut topics[kind as usize], fixed_start(kind, name));
     let Some(alike) = topics.get_mut(start) else { return };
     let Some(at) = alike.iter().position(|topic| topic.name == name) else { return };
@@ -125,15 +133,22 @@ pub fn topics_of(kind: Kind) -> Vec<Arc<Topic>> {
     BOARD.read().topics[kind as usize].values().flatten().cloned().collect()
 }
 
-/// Of a channel, which is its own fixed start.
-pub fn subscriber_count(kind: Kind, channel: &[u8]) -> usize {
+pub fn find_topic(kind: Kind, name: &[u8]) -> Option<Arc<Topic>> {
     let board = BOARD.read();
-    board.topics[kind as usize]
-        .get(channel)
-        .into_iter()
-        .flatten()
-        .map(|it| it.subscribers.len())
-        .sum()
+    let mut alike = board.topics[kind as usize].get(fixed_start(kind, name))?.iter();
+    alike.find(|topic| topic.name == name).cloned()
+}
+
+/// Says for how many of a gateway's clients its mailbox has this subscription.
+pub fn set_clients(kind: Kind, name: &[u8], mailbox: &Arc<Mailbox>, clients: usize) {
+    let Some(topic) = find_topic(kind, name) else { return };
+    let subscribers = topic.subscribers.iter().filter(|it| Arc::ptr_eq(&it.mailbox, mailbox));
+    subscribers.for_each(|it| it.clients.store(clients, Relaxed));
+}
+
+/// The topics whose subscribers have changed since the last call. They are noted only after the first.
+pub fn take_changes() -> BTreeSet<(Kind, Vec<u8>)> {
+    BOARD.write().changes.replace(BTreeSet::new()).unwrap_or_default()
 }
 
 /// What every channel of a topic starts with.

@@ -11,7 +11,7 @@ use braidstream_node::panics::contain;
 use super::Kind;
 use super::board::{self, Topic};
 use super::key_events::{self, KeyEvents};
-use super::mailbox::{Mailbox, waiting_bytes};
+use super::mailbox::{Mailbox, read_mail, waiting_bytes};
 use super::messages::{self, Message};
 use crate::commands::glob;
 
@@ -27,7 +27,19 @@ const LONGEST_ROUND: Duration = Duration::from_millis(50);
 
 enum Parcel {
     Messages(Vec<u8>),
+    /// Another node's messages.
+    Heard(Vec<u8>),
     Events(KeyEvents),
+    /// At a gateway: what a node has put in its mailbox there.
+    Mail(Vec<u8>),
+}
+
+/// Which of a message's subscribers get it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach<'a> {
+    All,
+    NoGateways,
+    Topic(Kind, &'a [u8]),
 }
 
 static QUEUE: LazyLock<mpsc::Sender<Parcel>> = LazyLock::new(|| {
@@ -43,6 +55,16 @@ pub fn send_messages(messages: &[u8]) {
     if board::has_subscribers() {
         send(Parcel::Messages(messages.to_vec()));
     }
+}
+
+pub fn send_heard(messages: &[u8]) {
+    if board::has_subscribers() {
+        send(Parcel::Heard(messages.to_vec()));
+    }
+}
+
+pub fn send_mail(mail: &[u8]) {
+    send(Parcel::Mail(mail.to_vec()));
 }
 
 /// Tells of committed changes.
@@ -64,16 +86,20 @@ fn send(parcel: Parcel) {
 impl Parcel {
     fn bytes(&self) -> usize {
         let contents = match self {
-            Self::Messages(bytes) => bytes.capacity(),
+            Self::Messages(bytes) | Self::Heard(bytes) | Self::Mail(bytes) => bytes.capacity(),
             Self::Events(events) => events.memory_bytes(),
         };
         size_of::<Self>() + contents
     }
 
-    fn for_each(&self, channel: &mut Vec<u8>, visit: impl FnMut(Message)) {
+    fn for_each(&self, channel: &mut Vec<u8>, mut visit: impl FnMut(Message, Reach)) {
         match self {
-            Self::Messages(bytes) => messages::read(bytes).for_each(visit),
-            Self::Events(events) => events.for_each_message(channel, visit),
+            Self::Messages(bytes) => messages::read(bytes).for_each(|it| visit(it, Reach::All)),
+            Self::Heard(bytes) => messages::read(bytes).for_each(|it| visit(it, Reach::NoGateways)),
+            Self::Events(events) => events.for_each_message(channel, |it| visit(it, Reach::All)),
+            Self::Mail(mail) => {
+                read_mail(mail, |it, (kind, name)| visit(it, Reach::Topic(kind, name)))
+            }
         }
     }
 }
@@ -88,7 +114,8 @@ fn run(parcels: &mpsc::Receiver<Parcel>) {
                 give_up(parcels);
                 break;
             }
-            if contain(|| parcel.for_each(&mut channel, |message| round.deliver(message))).is_err()
+            if contain(|| parcel.for_each(&mut channel, |it, reach| round.deliver(it, reach)))
+                .is_err()
             {
                 drop_subscribers(Audience::All, "delivering a message caused a panic");
             }
@@ -137,8 +164,11 @@ impl Audience {
 pub fn drop_subscribers(audience: Audience, reason: impl Display) {
     let mut closed = 0;
     for topic in board::all_topics().iter().filter(|topic| audience.includes(topic)) {
-        for subscriber in topic.subscribers.iter().filter(|it| it.mailbox.close()) {
-            subscriber.mailbox.wake();
+        let mailboxes = topic.subscribers.iter().map(|it| &it.mailbox);
+        let reached =
+            mailboxes.filter(|it| !(it.is_gateway && matches!(audience, Audience::Broadcasts)));
+        for mailbox in reached.filter(|it| it.close()) {
+            mailbox.wake();
             closed += 1;
         }
     }
@@ -155,15 +185,21 @@ struct Round {
 }
 
 impl Round {
-    fn deliver(&mut self, message: Message) {
-        board::find(message, &mut self.topics, |pattern| glob::is_match(pattern, message.channel));
+    fn deliver(&mut self, message: Message, reach: Reach) {
+        if let Reach::Topic(kind, name) = reach {
+            self.topics.clear();
+            self.topics.extend(board::find_topic(kind, name));
+        } else {
+            board::find(message, &mut self.topics, |it| glob::is_match(it, message.channel));
+        }
         for topic in &self.topics {
             for subscriber in &topic.subscribers {
                 while waiting_bytes() > MAX_WAITING_BYTES {
                     wake(&mut self.filled);
                     thread::sleep(Duration::from_millis(1));
                 }
-                if subscriber.put(topic, message) {
+                let is_reached = reach != Reach::NoGateways || !subscriber.mailbox.is_gateway;
+                if is_reached && subscriber.put(topic, message) {
                     self.filled.push(subscriber.mailbox.clone());
                 }
             }

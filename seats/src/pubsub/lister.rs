@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use super::Kind;
 use super::board::{self, Topic};
 use super::key_events::key_in;
-use crate::acl::{Grant, NameChecks};
+use crate::acl::{Denial, Grant, NameChecks, Permissions};
 use crate::commands::{MAX_REPLY_BYTES, glob};
+use crate::resp::Args;
 use crate::resp::write;
 
 const TURN: Duration = Duration::from_millis(5);
@@ -46,15 +47,55 @@ pub fn list_for_user(request: Request) {
 }
 
 /// Writes the names that match, or gives an error's text.
-pub fn list(topics: &[Arc<Topic>], pattern: &[u8], out: &mut Vec<u8>) -> Result<(), &'static str> {
+fn list(topics: &[Arc<Topic>], pattern: &[u8], out: &mut Vec<u8>) -> Result<(), &'static str> {
     let names = glob::filter(pattern, topics.iter().map(|topic| &topic.name[..]))
         .filter(|names| names.iter().map(|it| it.len()).sum::<usize>() <= MAX_REPLY_BYTES);
     write::request(out, &names.ok_or("ERR there are too many channels to list")?);
     Ok(())
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, strum::FromRepr)]
+#[repr(u8)]
+pub enum Question {
+    /// A named user's goes to [`list_for_user`].
+    Channels,
+    Subscribers,
+    Patterns,
+}
+
+/// Appends the reply to `PUBSUB`, or nothing if it fails. `words` follow the subcommand.
+pub fn answer(
+    (question, kind): (Question, Kind),
+    caller: Option<(&[u8], Permissions)>,
+    words: Args,
+    out: &mut Vec<u8>,
+) -> Result<(), String> {
+    let (mut checks, start) = (caller.map(|(_, it)| it.name_checks()), out.len());
+    match question {
+        Question::Channels => list(&board::topics_of(kind), words.get(0).unwrap_or(b"*"), out)?,
+        Question::Patterns => write::integer(out, board::topics_of(Kind::Pattern).len() as i64),
+        Question::Subscribers => {
+            write::array(out, 2 * words.len());
+            for channel in words.iter() {
+                let is_shown = checks.as_mut().is_none_or(|it| may_know(it, kind, channel));
+                let topic = board::find_topic(kind, channel).filter(|_| is_shown);
+                write::bulk(out, channel);
+                write::integer(out, topic.map_or(0, |it| it.clients()) as i64);
+            }
+        }
+    }
+    if let Some((user, _)) = caller.filter(|_| checks.is_some_and(|it| it.is_spent())) {
+        out.truncate(start);
+        return Err(format!(
+            "NOPERM {}",
+            Denial::TooMuchWork.describe(&String::from_utf8_lossy(user))
+        ));
+    }
+    Ok(())
+}
+
 /// A channel's name may hold a key's.
-pub fn may_know(checks: &mut NameChecks, kind: Kind, name: &[u8]) -> bool {
+fn may_know(checks: &mut NameChecks, kind: Kind, name: &[u8]) -> bool {
     checks.may_subscribe(kind, name) && key_in(name, None).is_none_or(|key| checks.may_read(key))
 }
 

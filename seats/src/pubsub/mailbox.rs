@@ -10,16 +10,35 @@ use super::board::Topic;
 use super::key_events::key_in;
 use super::messages::Message;
 use crate::acl::{Account, Permissions};
-use crate::resp::{Protocol, write};
+use crate::resp::{Protocol, Value, parse_reply, write};
 
 /// In all the mailboxes.
 static WAITING_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// What a message is called, for each kind.
+const PUSHES: [&str; 3] = ["message", "pmessage", "smessage"];
+
+/// Visits the messages that were taken from a mailbox, each with its topic's kind and name.
+pub fn read_mail(mut mail: &[u8], mut visit: impl FnMut(Message, (Kind, &[u8]))) {
+    while let Ok(Some((Value::Array(words), length))) = parse_reply(mail) {
+        mail = &mail[length..];
+        let words = Vec::from_iter(words.iter().filter_map(Value::as_bytes));
+        if let ([push, name, ..], [.., channel, payload]) = (&words[..], &words[..])
+            && let Some(kind) =
+                Kind::ALL.into_iter().find(|&it| PUSHES[it as usize].as_bytes() == *push)
+        {
+            visit(Message { is_sharded: kind == Kind::Shard, channel, payload }, (kind, name));
+        }
+    }
+}
 
 pub fn waiting_bytes() -> usize {
     WAITING_BYTES.load(Relaxed)
 }
 
 pub struct Mailbox {
+    /// A gateway listens at every node, so it is given only what begins at this one.
+    pub is_gateway: bool,
     protocol: Protocol,
     /// Set if its owner is a named user.
     account: Option<Arc<Account>>,
@@ -48,7 +67,12 @@ impl Mailbox {
         account: Option<Arc<Account>>,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Self {
-        Self { protocol, account, mail: Mutex::new(Some(Mail::default())), wake: Box::new(wake) }
+        let mail = Mutex::new(Some(Mail::default()));
+        Self { is_gateway: false, protocol, account, mail, wake: Box::new(wake) }
+    }
+
+    pub fn of_gateway(wake: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { is_gateway: true, ..Self::new(Protocol::Resp3, None, wake) }
     }
 
     pub fn wake(&self) {
@@ -70,12 +94,18 @@ impl Mailbox {
 /// A mailbox's subscription to one topic. The courier may still hold it after it has ended.
 pub struct Subscriber {
     pub mailbox: Arc<Mailbox>,
+    /// How many it stands for.
+    pub(super) clients: AtomicUsize,
     has_left: AtomicBool,
 }
 
 impl Subscriber {
     pub(super) fn new(mailbox: &Arc<Mailbox>) -> Arc<Self> {
-        Arc::new(Self { mailbox: mailbox.clone(), has_left: AtomicBool::new(false) })
+        Arc::new(Self {
+            mailbox: mailbox.clone(),
+            clients: 1.into(),
+            has_left: AtomicBool::new(false),
+        })
     }
 
     pub(super) fn leave(&self) {
@@ -100,7 +130,7 @@ impl Subscriber {
         }
         let (before, is_pattern) = (mail.len(), topic.kind == Kind::Pattern);
         write::push(mail, self.mailbox.protocol, 3 + usize::from(is_pattern));
-        write::bulk(mail, ["message", "pmessage", "smessage"][topic.kind as usize]);
+        write::bulk(mail, PUSHES[topic.kind as usize]);
         if is_pattern {
             write::bulk(mail, &topic.name);
         }

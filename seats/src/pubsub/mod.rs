@@ -16,7 +16,7 @@ pub(crate) mod messages;
 pub(crate) mod unanswered;
 
 /// What a subscription names.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
     Channel,
     Pattern,

@@ -29,5 +29,5 @@ fn send(call: &mut Call, message: Message) -> Outcome {
         matches!(outcome, Ok(true))
     });
     outcome?;
-    call.reply_count(topics.iter().map(|topic| topic.subscribers.len()).sum())
+    call.reply_count(topics.iter().map(|topic| topic.clients()).sum())
 }

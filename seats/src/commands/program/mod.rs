@@ -8,6 +8,7 @@
 //! program := [HEADER bytes(gateway's header)] step
 //! step    := EXEC bytes(watches) confines count (length step)* | WATCH words | SCAN cursor caller words
 //!          | COUNT | FLUSH cursor | REPLY reply | TIME | ATTEMPT waiter command | command
+//!          | CENSUS question is-sharded caller words
 //! command := command-id key-count [seed] [slot sha bytes(body) caller] words
 //! caller  := bytes(user) [bytes(permissions)]
 //! words   := bytes(word)*
@@ -25,10 +26,11 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use braidstream_replication::Malformed;
-use braidstream_replication::codec::Reader;
+use braidstream_replication::codec::{Reader, put_varint};
 
 use crate::acl::Permissions;
 use crate::commands::{COMMANDS, Sha, Spec};
+use crate::pubsub::lister::Question;
 use crate::resp::{Args, Span};
 
 /// The first byte of a step, unless that is a command's position in [`COMMANDS`].
@@ -44,6 +46,7 @@ pub(super) enum Opcode {
     Exec,
     Attempt,
     Flush,
+    Census,
 }
 
 const MAX_CHEAP_BYTES: usize = 2 << 10;
@@ -57,6 +60,26 @@ pub fn split_header(program: &[u8]) -> (Option<&[u8]>, &[u8]) {
     let [HEADER, rest @ ..] = program else { return (None, program) };
     let mut reader = Reader(rest);
     reader.bytes().map_or((None, program), |header| (Some(header), reader.0))
+}
+
+/// The number of its waiter, if the program is an attempt.
+#[inline]
+pub(crate) fn waiter_of(program: &[u8]) -> Option<u64> {
+    Reader(split_header(program).1.strip_prefix(&[Opcode::Attempt as u8])?).varint().ok()
+}
+
+/// The same program, for another waiter if it is an attempt.
+pub(crate) fn renumber_attempt(program: &[u8], waiter: u64) -> Vec<u8> {
+    let Some(mut reader) =
+        split_header(program).1.strip_prefix(&[Opcode::Attempt as u8]).map(Reader)
+    else {
+        return program.to_vec();
+    };
+    let mut out = program[..program.len() - reader.0.len()].to_vec();
+    put_varint(&mut out, waiter);
+    _ = reader.varint();
+    out.extend_from_slice(reader.0);
+    out
 }
 
 /// Stands for the slot of a script that declares no key.
@@ -79,6 +102,13 @@ pub(super) enum Step<'a> {
     /// One step of `FLUSHALL`.
     Flush {
         cursor: u64,
+    },
+    /// `PUBSUB`, from a gateway. Every node knows every gateway's subscribers.
+    Census {
+        question: Question,
+        is_sharded: bool,
+        caller: Caller<'a>,
+        words: Words<'a>,
     },
     Watch(Words<'a>),
     Exec {
@@ -136,6 +166,12 @@ impl<'a> Step<'a> {
                 options: Words(reader.0),
             },
             Some(Opcode::Flush) => Self::Flush { cursor: reader.varint()? },
+            Some(Opcode::Census) => Self::Census {
+                question: Question::from_repr(reader.byte()?).ok_or(Malformed)?,
+                is_sharded: reader.byte()? != 0,
+                caller: decode_caller(&mut reader)?,
+                words: Words(reader.0),
+            },
             Some(Opcode::Watch) => Self::Watch(Words(reader.0)),
             Some(Opcode::Exec) => Self::Exec {
                 watches: reader.bytes()?,

@@ -27,6 +27,7 @@ enum Request {
     Time,
     Count,
     Flush,
+    Census,
     Scan(Words),
     Watch(Words),
     Exec(Vec<Request>),
@@ -39,6 +40,7 @@ fn requests_with(opcode: Opcode) -> BoxedStrategy<Request> {
         Opcode::Time => Just(Request::Time).boxed(),
         Opcode::Reply => Just(Request::UnknownScript).boxed(),
         Opcode::Flush => Just(Request::Flush).boxed(),
+        Opcode::Census => Just(Request::Census).boxed(),
         Opcode::Count => Just(Request::Count).boxed(),
         Opcode::Scan => (any::<u64>(), vec(word(), 0..4))
             .prop_map(move |(at, rest)| {
@@ -123,6 +125,10 @@ impl Request {
             Self::Ping => encode::reply(b"+PONG\r\n", out),
             Self::Time => encode::time(out),
             Self::Flush => encode::flush(0, out),
+            Self::Census => {
+                let question = (super::Question::Subscribers, crate::pubsub::Kind::Channel);
+                encode::census(question, None, ArgsBuf::from_iter(["news"]).args(), out);
+            }
             Self::Count => encode::key_count(out),
             Self::Scan(words) => encode::scan(words[1].parse().unwrap(), args(words).args(), out),
             Self::Watch(words) => _ = encode::watch(args(words).args(), out).unwrap(),
@@ -160,6 +166,7 @@ impl Request {
             Self::UnknownScript | Self::Ping => Vec::new(),
             Self::Time => vec!["TIME".into()],
             Self::Flush => vec!["FLUSHALL".into()],
+            Self::Census => vec!["PUBSUB".into(), "news".into()],
             Self::Count => vec!["DBSIZE".into()],
             Self::Exec(requests) => {
                 let lines = requests.iter().map(|request| request.summary().join(" "));

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use super::{Failure, Session, Subcommand};
-use crate::acl::Denial;
+use crate::commands::{Route, encode};
 use crate::port::dispatch::{Dispatch, Sink};
-use crate::pubsub::{Kind, board, lister};
+use crate::pubsub::Kind;
+use crate::pubsub::lister::{self, Question};
 use crate::resp::{Args, write};
 
 const HELP: [&str; 5] = [
@@ -20,6 +21,11 @@ const MAX_WAITING_PATTERN_BYTES: usize = 1 << 10;
 
 pub(super) fn pubsub(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let subcommand = Subcommand::of(args);
+    if sink.dispatch.shared.is_gateway()
+        && let Some(question) = question_of(&subcommand)?
+    {
+        return ask_node(session, args, question, sink);
+    }
     let lists = matches!((subcommand.name(), args.len()), ("channels" | "shardchannels", 2 | 3));
     let Some(grant) = session.grant().filter(|_| lists) else {
         return session.reply(describe, args, sink);
@@ -51,41 +57,45 @@ fn describe(
     _: &mut Dispatch,
     out: &mut Vec<u8>,
 ) -> Result<(), Failure> {
-    let subcommand = Subcommand::of(args);
-    let kind = kind_of(&subcommand);
-    let (grant, start) = (session.grant(), out.len());
-    let mut checks = grant.as_ref().map(|grant| grant.permissions().name_checks());
-    let mut may_know =
-        |name: &[u8]| checks.as_mut().is_none_or(|it| lister::may_know(it, kind, name));
-    match (subcommand.name(), args.len()) {
-        ("channels" | "shardchannels", 2 | 3) => {
-            lister::list(&board::topics_of(kind), args.get(2).unwrap_or(b"*"), out)?;
-        }
-        ("numsub" | "shardnumsub", _) => {
-            write::array(out, 2 * (args.len() - 2));
-            for channel in args.skip(2).iter() {
-                write::bulk(out, channel);
-                let count =
-                    if may_know(channel) { board::subscriber_count(kind, channel) } else { 0 };
-                write::integer(out, count as i64);
-            }
-        }
-        ("numpat", 2) => write::integer(out, board::topics_of(Kind::Pattern).len() as i64),
-        ("help", 2) => {
-            write::array(out, HELP.len());
-            HELP.iter().for_each(|line| write::simple(out, line));
-        }
+    let (subcommand, grant) = (Subcommand::of(args), session.grant());
+    let Some(question) = question_of(&subcommand)? else {
+        write::array(out, HELP.len());
+        HELP.iter().for_each(|line| write::simple(out, line));
+        return Ok(());
+    };
+    let caller = grant.as_ref().map(|grant| (grant.name.as_bytes(), grant.permissions()));
+    lister::answer((question, kind_of(&subcommand)), caller, args.skip(2), out).map_err(Failure)
+}
+
+/// `None` for `HELP`.
+fn question_of(subcommand: &Subcommand) -> Result<Option<Question>, Failure> {
+    Ok(Some(match (subcommand.name(), subcommand.args.len()) {
+        ("channels" | "shardchannels", 2 | 3) => Question::Channels,
+        ("numsub" | "shardnumsub", _) => Question::Subscribers,
+        ("numpat", 2) => Question::Patterns,
+        ("help", 2) => return Ok(None),
         ("channels" | "shardchannels" | "numpat" | "help", _) => {
             return Err(subcommand.wrong_arity());
         }
         _ => return Err(subcommand.unknown()),
+    }))
+}
+
+/// Any node knows the subscribers of all gateways.
+fn ask_node(
+    session: &mut Session,
+    args: Args,
+    question: Question,
+    sink: &mut Sink,
+) -> Result<(), Failure> {
+    let grant = session.grant();
+    if session.is_queueing {
+        return Err("ERR a gateway cannot describe subscribers inside a transaction".into());
+    } else if grant.is_some() && question == Question::Channels {
+        return Err("ERR a gateway cannot list channels for a named user".into());
     }
-    if checks.is_some_and(|it| it.is_spent()) {
-        out.truncate(start);
-        return Err(Failure(format!(
-            "NOPERM {}",
-            Denial::TooMuchWork.describe(session.user_name())
-        )));
-    }
+    let question = (question, kind_of(&Subcommand::of(args)));
+    encode::census(question, grant.as_deref(), args.skip(2), &mut sink.dispatch.program);
+    session.submit(Route { slot: None, writes: false }, sink);
     Ok(())
 }

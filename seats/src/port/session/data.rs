@@ -9,7 +9,7 @@ use crate::commands::{Route, Spec, encode};
 use crate::resp::{Args, key_slot, write};
 
 use super::watches::ExecVerdict;
-use super::{Failure, Session, own, script};
+use super::{Failure, Session, script};
 use crate::port::dispatch::{Dispatch, Sink};
 
 impl Session {
@@ -35,9 +35,6 @@ impl Session {
         }
         self.check_plain_command(spec, args)?;
         if let Some(timeout) = spec.blocking.and_then(|it| it.timeout(args.skip(1))) {
-            if sink.dispatch.shared.is_gateway() {
-                return Err(own::not_at_gateway(spec.info.name));
-            }
             return self.start_wait(spec, args, timeout, sink);
         }
         let mut route = encode::command(spec, args, script.as_deref(), &mut sink.dispatch.program)?;

@@ -308,8 +308,9 @@ impl Session {
             let name = own.info.name;
             return Err(Failure(format!("ERR Command '{name}' not allowed inside a transaction")));
         }
-        if sink.dispatch.shared.is_gateway() {
-            own.check_at_gateway()?;
+        if sink.dispatch.shared.is_gateway() && own.is_for_clusters() {
+            // Libraries that try the cluster first fall back on these very words.
+            return Err("ERR This instance has cluster support disabled".into());
         }
         if own.subscribes() && !sink.dispatch.shared.cut_off_from().is_empty() {
             return self.send_subscriber_away(args, &sink.dispatch.shared);

@@ -39,27 +39,14 @@ impl Own {
         self.info.flags.contains(&flag)
     }
 
-    pub fn check_at_gateway(&self) -> Result<(), Failure> {
-        match self.info.name {
-            // Libraries that try the cluster first fall back on these very words.
-            "cluster" | "asking" | "clusterscan" => {
-                Err("ERR This instance has cluster support disabled".into())
-            }
-            "pubsub" | "subscribe" | "psubscribe" | "ssubscribe" => {
-                Err(not_at_gateway(self.info.name))
-            }
-            _ => Ok(()),
-        }
+    pub fn is_for_clusters(&self) -> bool {
+        matches!(self.info.name, "cluster" | "asking" | "clusterscan")
     }
 
     pub fn changes_connection(&self) -> bool {
         matches!(self.info.name, "client" | "auth" | "hello" | "reset" | "readonly" | "readwrite")
             || self.has_flag("pubsub")
     }
-}
-
-pub(super) fn not_at_gateway(name: &str) -> Failure {
-    Failure(format!("ERR a gateway does not support '{name}' yet; send it to a node"))
 }
 
 type Flags = &'static [&'static str];

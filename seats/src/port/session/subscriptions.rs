@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use braidstream_net::mailbox::Outbox;
+
 use super::{Failure, Flow, Session, quoted};
 use crate::commands::Refusal;
+use crate::gateway::uplinks;
 use crate::port::dispatch::Sink;
 use crate::port::limits::{SUBSCRIPTION_BYTES, SUBSCRIPTION_OVERHEAD_BYTES};
 use crate::port::output::Output;
 use crate::port::refusal::CUT_OFF;
-use crate::port::shared::Shared;
+use crate::port::shared::{Role, Shared};
 use crate::port::topology::Member;
 use crate::pubsub::mailbox::Mailbox;
 use crate::pubsub::{Kind, board};
@@ -77,7 +80,7 @@ pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> R
     } else if sink.dispatch.shared.is_fenced() {
         return Err("CLUSTERDOWN this node is fenced, so subscribe at another".into());
     }
-    let account = session.account().cloned();
+    let (account, _turn) = (session.account().cloned(), ConfirmationTurn::reserve(sink));
     let outcome = args.skip(1).iter().try_for_each(|name| {
         let subscriptions = session.subscriptions.get_or_insert_with(|| {
             let mailbox = Arc::new(Mailbox::new(session.protocol, account.clone(), sink.waker()));
@@ -89,6 +92,26 @@ pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> R
     });
     session.subscriptions.take_if(|it| it.bytes == 0);
     outcome
+}
+
+/// At a gateway, this holds back the replies behind it, until the nodes know all the subscriptions
+/// that there are when it is dropped.
+struct ConfirmationTurn(Option<(Outbox<uplinks::Message>, uplinks::Confirm)>);
+
+impl ConfirmationTurn {
+    fn reserve(sink: &mut Sink) -> Self {
+        let Role::Gateway(listener) = &sink.dispatch.shared.role else { return Self(None) };
+        let (listener, respond) = (listener.clone(), sink.defer());
+        Self(Some((listener, Box::new(|| respond(Vec::new())))))
+    }
+}
+
+impl Drop for ConfirmationTurn {
+    fn drop(&mut self) {
+        if let Some((listener, confirm)) = self.0.take() {
+            listener.send(uplinks::Message::Subscribed(confirm));
+        }
+    }
 }
 
 fn check_slot(channels: Args, shared: &Shared) -> Result<(), Failure> {
@@ -117,6 +140,7 @@ pub(super) fn unsubscribe(
         Some(it) if args.len() == 1 => it.names[kind as usize].iter().cloned().collect(),
         _ => args.skip(1).iter().map(<[u8]>::to_vec).collect(),
     };
+    let _turn = ConfirmationTurn::reserve(sink);
     if names.is_empty() {
         session.confirm(kind, "unsubscribe", None, sink.output);
     }

@@ -1,6 +1,9 @@
 //! A node's end of the gateways' links. To the shards it is one more port thread, on which each of a
 //! gateway's clients is a connection.
 
+mod listener;
+mod waiters;
+
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::net::SocketAddr;
@@ -15,6 +18,8 @@ use braidstream_replication::Malformed;
 use braidstream_runtime::EventLoop;
 use slab::Slab;
 
+use self::listener::Listener;
+use self::waiters::Waiters;
 use crate::commands::COMMANDS;
 use crate::gateway::CallId;
 use crate::gateway::chart::Chart;
@@ -33,11 +38,17 @@ const MAX_CLIENTS: u32 = 1 << 20;
 /// A gateway passes on the messages in a reply within this time.
 const MESSAGE_TIME: Duration = Duration::from_secs(20);
 
+const GATEWAY_LOST: &str = "a gateway may have lost messages";
+
 pub enum Message {
     /// A client that has asked to be a gateway, and has had no reply to that.
     Link(Stream, Admission, Login),
     Answers(Vec<Answer>),
     SlowRequest(Ticket, Vec<Vec<u8>>, Duration),
+    /// The gateway with this key must send another attempt for this waiter.
+    Wake(usize, u64),
+    /// It may have messages to collect.
+    Mail(usize),
     Map(Box<Map>),
     Stop,
 }
@@ -70,17 +81,38 @@ struct Peer {
     /// Each with the count of sent bytes at which its reply has left.
     reservations: VecDeque<(u64, Box<Reservation>)>,
     gave_messages_at: Option<Instant>,
+    waiters: Waiters,
+    listener: Option<Listener>,
 }
 
 struct Client {
     peer: usize,
     /// The sequence number of the first of `open`.
     first: u32,
-    /// Each with its size, until it is answered.
-    open: VecDeque<Option<(CallId, usize)>>,
+    /// `None` once it is answered.
+    open: VecDeque<Option<OpenCall>>,
+}
+
+struct OpenCall {
+    id: CallId,
+    bytes: usize,
+    /// The gateway's number for it, if the call is an attempt.
+    waiter: Option<u64>,
 }
 
 impl Peer {
+    fn collect_mail(&mut self) {
+        let (Some((link, _)), Some(listener)) = (&mut self.link, &self.listener) else { return };
+        match listener.take_mail().filter(|_| link.unsent_bytes() < LINK_BYTES) {
+            Some(mail) if mail.is_empty() => {}
+            Some(mail) => wire::put_mail(&mut link.output, &mail),
+            None => {
+                wire::put_mail(&mut link.output, &[]);
+                self.listener = None;
+            }
+        }
+    }
+
     fn wants_read(&self) -> bool {
         self.link.as_ref().is_some_and(|(link, _)| {
             link.is_readable
@@ -121,6 +153,14 @@ impl EventLoop for Relay {
                         let sender = (self.peers[client.peer].address, "gateway".into());
                         self.shared.log_slow_request(sender, words, time);
                     }
+                }
+                Message::Wake(key, waiter) => {
+                    if let Some(Peer { link: Some((link, _)), .. }) = self.peers.get_mut(key) {
+                        wire::put_wake(&mut link.output, waiter);
+                    }
+                }
+                Message::Mail(key) => {
+                    self.peers.get_mut(key).into_iter().for_each(Peer::collect_mail)
                 }
                 Message::Map(map) => self.take_map(*map),
                 Message::Stop => self.stop_by = Some(now + ANSWER_TIME),
@@ -212,6 +252,8 @@ impl Relay {
             open_bytes: 0,
             reservations: VecDeque::new(),
             gave_messages_at: None,
+            waiters: Waiters::default(),
+            listener: None,
         });
     }
 
@@ -271,19 +313,13 @@ impl Relay {
 
     fn read(&mut self, key: usize, now: Instant) -> io::Result<()> {
         let Self { shared, peers, clients, batches, scratch, .. } = self;
-        let Peer { link, clients: keys, open_requests, open_bytes, .. } = &mut peers[key];
+        let Peer { link, clients: keys, open_requests, open_bytes, waiters, listener, .. } =
+            &mut peers[key];
+        let mut responses = Vec::new();
         let (link, _) = link.as_mut().expect("it is readable");
-        link.receive(scratch, now, |frame| {
-            let (id, client, may_write, tag, body) = match frame {
-                Frame::Alive => return Ok(()),
-                Frame::Messages(messages) => {
-                    shared.publish_everywhere(messages);
-                    return Ok(());
-                }
-                Frame::Call { id, client, may_write, tag, body } => {
-                    (id, client, may_write, tag, body)
-                }
-                _ => return Err(Malformed),
+        let result = link.receive(scratch, now, |frame| {
+            let Frame::Call { id, client, may_write, tag, body } = frame else {
+                return take_notice(frame, (key, waiters, listener), shared, &mut responses);
             };
             let (partition, is_keyless) = (id.partition.unwrap_or(0), id.partition.is_none());
             if client >= MAX_CLIENTS || usize::from(partition) >= shared.config.partitions {
@@ -295,7 +331,9 @@ impl Relay {
             let Client { first, open, .. } = &mut clients[connection];
             let (thread, sequence) =
                 (shared.threads.len() as u8, first.wrapping_add(open.len() as u32));
-            open.push_back(Some((id, body.len())));
+            let attempt = waiters.take_call((key, id), body, shared);
+            let waiter = attempt.as_ref().map(|it| it.0);
+            open.push_back(Some(OpenCall { id, bytes: body.len(), waiter }));
             (*open_requests, *open_bytes) = (*open_requests + 1, *open_bytes + body.len());
             // The partition itself keeps a gateway's order, so its requests need no chain.
             let request = Request {
@@ -308,9 +346,11 @@ impl Relay {
                 tag,
             };
             let shard = shard_of(partition, batches.len());
-            batches[shard].push(request, body);
+            batches[shard].push(request, attempt.as_ref().map_or(body, |it| &it.1));
             Ok(())
-        })
+        });
+        link.output.append(&mut responses);
+        result
     }
 
     fn submit(&mut self, now: Instant) {
@@ -334,7 +374,7 @@ impl Relay {
             }
             Some((client.peer, call))
         });
-        let Some((key, (id, bytes))) = taken else {
+        let Some((key, OpenCall { id, bytes, waiter })) = taken else {
             return tracing::error!(?ticket, "the node answered a request that nobody sent");
         };
         let peer = &mut self.peers[key];
@@ -343,11 +383,14 @@ impl Relay {
         let has_messages = reply.is_ok_and(|it| messages::detach(it).is_some());
         let Some((link, _)) = &mut peer.link else {
             if has_messages {
-                self.shared.publish_everywhere(LOST_MESSAGES);
+                self.shared.declare_messages_lost(GATEWAY_LOST);
             }
             return;
         };
         peer.gave_messages_at = if has_messages { Some(now) } else { peer.gave_messages_at };
+        if let Some(waiter) = waiter.filter(|&it| peer.waiters.take_answer(it, id, reply)) {
+            wire::put_wake(&mut link.output, waiter);
+        }
         wire::put_answer(&mut link.output, id, reply);
         let end = link.total_sent + link.unsent_bytes() as u64;
         peer.reservations.extend(outcome.ok().and_then(|it| it.reservation).map(|it| (end, it)));
@@ -357,10 +400,10 @@ impl Relay {
         let peer = &mut self.peers[key];
         if peer.link.take().is_some() {
             tracing::info!(address = %peer.address, %reason, "a gateway's link has ended");
-            peer.reservations.clear();
+            (peer.reservations, peer.waiters, peer.listener) = Default::default();
             // The gateway may have died before it passed them on (rule E1).
             if peer.gave_messages_at.is_some_and(|at| now - at < MESSAGE_TIME) {
-                self.shared.publish_everywhere(LOST_MESSAGES);
+                self.shared.declare_messages_lost(GATEWAY_LOST);
             }
         }
     }
@@ -374,4 +417,29 @@ impl Relay {
             !is_over
         });
     }
+}
+
+/// Acts on any frame of a gateway's but a call.
+fn take_notice(
+    frame: Frame,
+    (peer, waiters, listener): (usize, &mut Waiters, &mut Option<Listener>),
+    shared: &Shared,
+    out: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    match frame {
+        Frame::Alive => {}
+        Frame::Messages(LOST_MESSAGES) => shared.declare_messages_lost(GATEWAY_LOST),
+        Frame::Messages(messages) => _ = shared.send_messages(messages),
+        Frame::Leave(waiter) => waiters.leave(waiter),
+        Frame::Listen(kind, name, clients) => {
+            let relay = shared.relay().ok_or(Malformed)?.clone();
+            let new = || Listener::new(move || relay.send(Message::Mail(peer)));
+            if !listener.get_or_insert_with(new).set(kind, name, clients) {
+                wire::put_listen(out, kind, name, 0);
+            }
+        }
+        Frame::Echo(round) => wire::put_echo(out, round),
+        _ => return Err(Malformed),
+    }
+    Ok(())
 }

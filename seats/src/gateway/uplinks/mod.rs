@@ -1,5 +1,8 @@
 //! One gateway thread's links to the nodes, which carry its router's calls.
 
+mod subscriptions;
+mod waits;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
@@ -14,17 +17,26 @@ use braidstream_replication::{Malformed, NodeId};
 use braidstream_runtime::{ClientPort, EventLoop};
 use smallvec::SmallVec;
 
+pub use self::subscriptions::Confirm;
+use self::subscriptions::Subscriptions;
+use self::waits::Waits;
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES, SILENCE};
 use crate::gateway::process::Cluster;
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
-use crate::gateway::{Router, Timeouts};
-use crate::port::LOST_MESSAGES;
+use crate::gateway::{Call, Router, Timeouts};
+use crate::port::{LOST_MESSAGES, partition_of};
+use crate::pubsub::{board, courier, messages};
+use crate::resp::key_slot;
+
+type Links = BTreeMap<NodeId, Link>;
 
 pub enum Message {
     Requests(RequestBatch),
     Published(Vec<u8>),
+    /// A client has changed its subscriptions.
+    Subscribed(Confirm),
     Dialed(String, Result<Box<(Stream, Welcome)>>),
 }
 
@@ -33,7 +45,9 @@ pub struct Uplinks {
     outbox: Outbox<Message>,
     cluster: Arc<Cluster>,
     atlas: Atlas,
-    links: BTreeMap<NodeId, Link>,
+    links: Links,
+    waits: Waits,
+    subscriptions: Option<Subscriptions>,
     /// By address.
     attempts: BTreeMap<String, Attempt>,
     /// The link that carries its clients' messages, which keeps their order, and when it last did.
@@ -99,17 +113,23 @@ impl EventLoop for Uplinks {
         }
         self.handle_messages(now);
         self.receive(now);
-        if now >= self.next_beat {
+        let is_beat = now >= self.next_beat;
+        if is_beat {
             self.next_beat = now + HEARTBEAT;
             self.with_each_link(|link| link.beat(now));
             self.dial_missing();
+            self.waits.follow_moves(|it| self.atlas.chart.routes[usize::from(it)].active);
         }
-        let links = &mut self.links;
-        self.atlas.router.step(|node, call| {
+        let Self { links, waits, atlas, subscriptions, .. } = self;
+        subscriptions.iter_mut().for_each(|it| it.step(links, &atlas.chart.live, is_beat, now));
+        atlas.router.step(|node, call| {
+            let substitute = waits.note_call(node, call, links);
+            let call = Call { program: substitute.as_deref().unwrap_or(call.program), ..call };
             wire::put_call(&mut links.get_mut(&node).expect("it is linked").output, call);
         });
+        let mut answers = atlas.router.take_answers();
+        waits.note_answers(&mut answers, links);
         self.with_each_link(Link::flush);
-        let answers = self.atlas.router.take_answers();
         if let Some(thread) = answers.first().map(|it| it.request.ticket.thread) {
             self.cluster.port().deliver(thread.into(), answers);
         }
@@ -118,7 +138,7 @@ impl EventLoop for Uplinks {
 }
 
 impl Uplinks {
-    pub fn new(cluster: Arc<Cluster>) -> io::Result<Self> {
+    pub(super) fn new(cluster: Arc<Cluster>, has_subscriptions: bool) -> io::Result<Self> {
         let (outbox, poller) = Poller::new()?;
         let chart = cluster.first_chart.clone();
         let router = Router::new(rand::random(), chart.routes.len(), Timeouts::default());
@@ -128,6 +148,8 @@ impl Uplinks {
             cluster,
             atlas: Atlas { router, version: 0, chart },
             links: BTreeMap::new(),
+            waits: Waits::default(),
+            subscriptions: has_subscriptions.then(Subscriptions::new),
             attempts: BTreeMap::new(),
             publisher: None,
             has_lost_messages: false,
@@ -144,11 +166,17 @@ impl Uplinks {
         while let Some(message) = self.poller.inbox().receive() {
             match message {
                 Message::Requests(batch) => {
-                    batch
-                        .iter()
-                        .for_each(|(request, body)| self.atlas.router.submit(request, body));
+                    for (request, program) in batch.iter() {
+                        self.waits.note_request(request, program);
+                        self.atlas.router.submit(request, program);
+                    }
                 }
-                Message::Published(messages) => self.publish(&messages, now),
+                Message::Published(messages) => self.route_messages(&messages, now),
+                Message::Subscribed(confirm) => {
+                    let subscriptions =
+                        self.subscriptions.as_mut().expect("it was sent to that thread");
+                    subscriptions.confirm_soon(confirm, now);
+                }
                 Message::Dialed(address, outcome) => {
                     let failure = outcome.and_then(|it| self.adopt(it.0, it.1)).err();
                     let failure = failure.map(|error| format!("{error:#}")).unwrap_or_default();
@@ -166,6 +194,26 @@ impl Uplinks {
         }
     }
 
+    /// A sharded message is heard only at its slot's node.
+    fn route_messages(&mut self, all: &[u8], now: Instant) {
+        let (routes, mut others) = (&self.atlas.chart.routes, Vec::new());
+        for message in messages::read(all) {
+            let route =
+                || routes[usize::from(partition_of(key_slot(message.channel), routes.len()))];
+            let node = message.is_sharded.then(route).and_then(|it| it.active);
+            if let Some(link) = node.and_then(|node| self.links.get_mut(&node)) {
+                let mut one = Vec::new();
+                message.put(&mut one);
+                wire::put_messages(&mut link.output, &one);
+            } else {
+                message.put(&mut others);
+            }
+        }
+        if !others.is_empty() || all == LOST_MESSAGES {
+            self.publish(&others, now);
+        }
+    }
+
     fn publish(&mut self, messages: &[u8], now: Instant) {
         let node = self.publisher.map(|it| it.0).or(self.links.keys().next().copied());
         match node.and_then(|node| self.links.get_mut(&node)) {
@@ -179,7 +227,9 @@ impl Uplinks {
         let Welcome { node, logins, version, chart, .. } = welcome;
         self.atlas.follow(version, chart, &self.cluster)?;
         if !self.links.contains_key(&node) {
-            self.links.insert(node, Link::new(stream, self.poller.registry(), node as usize)?);
+            let mut link = Link::new(stream, self.poller.registry(), node as usize)?;
+            self.subscriptions.iter_mut().for_each(|it| it.handle_link_up(&mut link));
+            self.links.insert(node, link);
             self.cluster.take_logins(&logins);
             self.atlas.router.handle_link_up(node);
             tracing::info!(node, "linked to a node");
@@ -188,7 +238,7 @@ impl Uplinks {
     }
 
     fn receive(&mut self, now: Instant) {
-        let Self { links, atlas, cluster, scratch, .. } = self;
+        let Self { links, atlas, cluster, scratch, subscriptions, .. } = self;
         let mut failures = Vec::new();
         for (&node, link) in links.iter_mut().filter(|(_, link)| link.is_readable) {
             let result = link.receive(scratch, now, |frame| {
@@ -204,6 +254,22 @@ impl Uplinks {
                             .map_err(|_| Malformed)?;
                     }
                     Frame::Logins(logins) => cluster.take_logins(&wire::decode::<Logins>(logins)?),
+                    Frame::Wake(waiter) => waits::try_again(waiter),
+                    Frame::Echo(round) => {
+                        subscriptions.as_mut().ok_or(Malformed)?.handle_echo(node, round)
+                    }
+                    Frame::Mail([]) => subscriptions
+                        .as_mut()
+                        .ok_or(Malformed)?
+                        .drop_all("a node has lost messages"),
+                    Frame::Mail(mail) => courier::send_mail(mail),
+                    Frame::Listen(kind, name, _) => {
+                        let topic = board::find_topic(kind, name);
+                        let subscribers = topic.iter().flat_map(|it| &it.subscribers);
+                        subscribers
+                            .filter(|it| it.mailbox.close())
+                            .for_each(|it| it.mailbox.wake());
+                    }
                     Frame::Alive | Frame::Chart(..) => {}
                     _ => return Err(Malformed),
                 }
@@ -225,6 +291,8 @@ impl Uplinks {
             tracing::warn!(node, %reason, "the link to a node has ended");
             self.links.remove(&node);
             self.atlas.router.handle_link_down(node);
+            self.waits.handle_link_down(node);
+            self.subscriptions.iter_mut().for_each(|it| it.handle_link_down(node));
             // Subscribers must learn that they may have missed some (rule E1).
             if let Some((_, at)) = self.publisher.take_if(|it| it.0 == node) {
                 self.has_lost_messages |= at.elapsed() < 2 * SILENCE;

@@ -1,0 +1,104 @@
+use std::thread::sleep;
+use std::time::Duration;
+
+use braidstream_rig::{Rig, Wire, assert_says, until};
+
+use crate::support::Gateway;
+
+fn until_blocked(observer: &mut Wire, clients: usize) {
+    let field = format!("blocked_clients:{clients}\r");
+    until("they are blocked", || observer.call("info clients").contains(&field));
+}
+
+#[test]
+fn blocked_clients_are_served_in_turn_and_one_that_has_gone_takes_nothing() {
+    let rig = Rig::start(3);
+    let gateway = Gateway::start(&rig);
+    let mut producer = gateway.wire();
+    let [mut first, gone, mut last] = [1, 2, 3].map(|blocked| {
+        let mut worker = gateway.wire();
+        worker.send("blpop jobs 0");
+        until_blocked(&mut producer, blocked);
+        worker
+    });
+    drop(gone);
+    until_blocked(&mut producer, 2);
+    assert_eq!(producer.call("rpush jobs a b c"), "3");
+    assert_eq!([first.receive(), last.receive()], ["jobs a", "jobs b"]);
+    assert_eq!(rig.say("blpop jobs 1"), "jobs c");
+    assert_eq!(first.call("blpop jobs 0.05"), "Null");
+}
+
+#[test]
+fn blocked_clients_follow_a_kill_and_a_freeze() {
+    let mut rig = Rig::start(3);
+    let gateway = Gateway::start(&rig);
+    let [mut producer, mut worker, mut reader] = [(); 3].map(|()| gateway.wire());
+    for round in 1..=2 {
+        worker.send("blpop {q}jobs 0");
+        reader.send("xread block 0 streams {q}log $");
+        until_blocked(&mut producer, 2);
+        let active = rig.active_of("q");
+        if round == 1 { rig.cluster.kill(active) } else { rig.cluster.pause(active) }.unwrap();
+        assert_eq!(producer.call("rpush {q}jobs a"), "1");
+        producer.call(&format!("xadd {{q}}log {round}-1 seat 7"));
+        assert_eq!(worker.receive(), "{q}jobs a");
+        assert_says(&reader.receive(), &format!("{round}-1 seat 7"));
+        if round == 1 { rig.cluster.start(active) } else { rig.cluster.resume(active) }.unwrap();
+        rig.settle();
+    }
+}
+
+fn subscribe(gateway: &Gateway, line: &str) -> Wire {
+    let mut subscriber = gateway.wire();
+    assert_says(&subscriber.call(line), "subscribe");
+    subscriber
+}
+
+#[test]
+fn subscribers_hear_each_message_and_event_of_the_cluster_once() {
+    let rig = Rig::start(3);
+    let [one, other] = [(); 2].map(|()| Gateway::start(&rig));
+    let mut subscribers =
+        [&one, &one, &other].map(|gateway| subscribe(gateway, "subscribe released"));
+    let (mut publisher, mut direct) = (one.wire(), rig.wire(2));
+    assert_eq!(publisher.call("pubsub numsub released"), "released 3");
+    assert_eq!(other.wire().call("pubsub channels"), "released");
+    assert_says(&direct.call("subscribe released"), "subscribe");
+    (0..50).for_each(|n| publisher.send(&format!("publish released {n}")));
+    (0..50).for_each(|_| assert!(["3", "4"].contains(&&publisher.receive()[..])));
+    for subscriber in subscribers.iter_mut().chain([&mut direct]) {
+        (0..50).for_each(|n| assert_eq!(subscriber.receive(), format!("message released {n}")));
+    }
+    for node in 0..3 {
+        rig.wire(node).call(&format!("publish released from-{node}"));
+        assert_eq!(subscribers[2].receive(), format!("message released from-{node}"));
+    }
+
+    let mut watcher = subscribe(&other, "psubscribe __keyspace@0__:seat:*");
+    let mut shards = Vec::from_iter((0..8).map(|n| subscribe(&other, &format!("ssubscribe s{n}"))));
+    for (n, shard) in shards.iter_mut().enumerate() {
+        publisher.call(&format!("set seat:{n} held"));
+        assert_says(&watcher.receive(), &format!("seat:{n} set"));
+        assert_eq!(publisher.call(&format!("spublish s{n} sold")), "1");
+        assert_eq!(shard.receive(), format!("smessage s{n} sold"));
+    }
+    sleep(Duration::from_millis(100));
+    assert_eq!(subscribers[2].call("unsubscribe"), "unsubscribe released 0");
+    assert_eq!(publisher.call("pubsub numpat"), "1");
+}
+
+#[test]
+fn a_subscriber_that_may_have_missed_a_message_is_disconnected_and_can_return() {
+    let mut rig = Rig::start(3);
+    let gateway = Gateway::start(&rig);
+    let mut subscriber = subscribe(&gateway, "subscribe released");
+    rig.cluster.kill(1).unwrap();
+    assert!(braidstream_rig::was_closed(&subscriber.0.receive()));
+    until("it hears again", || {
+        let mut subscriber = gateway.wire().0;
+        subscriber.call(&["subscribe", "released"]).is_ok()
+            && gateway.wire().call("publish released 7") != "0"
+            && subscriber.receive().is_ok()
+    });
+}
