@@ -1,0 +1,79 @@
+# One address, and no write applied twice
+
+## The problem
+
+Of 11 programs that use a plain Redis client, one Valkey server ran all and we ran none. And through four kills, ioredis on its defaults counted 12 sales twice and refused 18 buyers their own seat.
+The write survives its node, its reply does not, and the library resends. Stock clients send no request id, so only a process between them and the nodes can end that.
+
+## The gateway is the client port
+
+A gateway is `Port` with a router where a node has its shards. So the parser, sessions, users, transactions, script cache and push-back are the node's own, and the port gained about 100 lines.
+Its port is told that one node serves every partition, which made `KEYS`, `DBSIZE` and the flushes cover the cluster with no new code.
+
+| Option | Outcome |
+|---|---|
+| **Chosen:** the gateway sends programs, and the node trusts them | A node parses nothing twice. But a gateway needs the admin password, and the programs' format now has a version. |
+| It sends RESP, and the node keeps a session for each of its clients | Not built. It needs no trust, but a transaction, a watch and a login would live on a node that can die. |
+| Nodes forward to each other | Not built. The entry node's death loses the reply all the same. |
+
+## Exactly once: a fence, and no resends
+
+[The design on paper](formats-of-0.8.0.md#gateways) resent a request under its number, and had the partition answer it from memory. That needs a lookup for every request, a floor that refuses old numbers, the epoch in each request,
+and a second memory, in the active, of the requests that logged nothing. That last must follow evaluations that are dropped and redone, which a table does not hear of.
+
+Writing it down showed a shorter way. **No number is sent twice.** A gateway in doubt logs a fence, and its reply lists what ran before it. Each request names its fence, so all that is still on its way is dead, on every node and in every later epoch.
+That deletes all four mechanisms. The floor only frees memory. It costs one more commit for each partition that had a write in doubt, and one for a partition's first write.
+
+| Case from the review on paper | Now | Test |
+|---|---|---|
+| A `SET NX` that failed logs nothing, and its first sending succeeds later | The fence stops it. | `a_refused_hold_is_not_taken_by_its_first_sending` |
+| One copy forgets a session, and an old one is valid again elsewhere | A fence is logged, and ends the old one on every copy. | `a_late_fence_is_refused` |
+| A session is known, and one of its numbers is not | State is lost only whole. Each copy knows since which fence it has missed nothing. | `a_copy_that_has_forgotten_says_so_however_often_it_is_asked` |
+| The active dies before it closes sessions after a forced election | The gateway drops its own fence when the map's `forced_epoch` changes. A node sends its map before its answers. | `after_a_forced_election_a_write_in_doubt_is_ambiguous` |
+| Observers get replies | They get no notes. | `an_observer_gets_the_very_bytes_of_version_2` |
+
+**Wrong guess:** that a fence could trust any session that it finds. A late fence can open a forgotten session anew, with an empty list, and the next would conclude that nothing had run.
+So a fence names the one that its doubts are about, and that must lie within what the copy has seen.
+
+## Order
+
+| Option | Why not |
+|---|---|
+| One request at a time for each client and partition | A pipeline on one hash tag would get one request through for each commit. |
+| A client's queued requests as one program | A script's error, or a limit, would undo the others. |
+| The node's chains (rule W9) | `AMBIGUOUS` breaks no chain, so a write can run behind one that is then aborted. |
+| A write carries the replies of the earlier requests that logged nothing | It needs that second memory. |
+| **Chosen:** flights, in which a request with a write behind it is logged, even a read | See below. |
+
+A request that comes while its client's last flight to that partition is out waits for it, which can double its latency. A read with a write behind it costs a change. An unpipelined client pays for neither.
+
+## What the simulator found
+
+About one seed of six has a gateway. In 1,500 seeds it gave 44,353 replies, and 3,745 fences after a doubt listed 12,370 replies and stopped 2,037 late calls. No seed showed a wrong answer.
+
+| Seed then | Finding |
+|---|---|
+| 884 | A flight that was refused left again at once, so the timer never found it idle, and a request outlived its 10 s. It also showed 130 requests being sent again for each few that ran. A flight's length now follows the last one's success. |
+| 359 | The check assumed that a request is evaluated before it is given up. A dead gateway's call can be later, so its window of time now runs to the end. |
+| 49 and 7 more | Sessions outweighed the few hundred bytes that these seeds' nodes have. The simulator leaves them out, as it does the indexes. |
+
+MUTATIONS
+
+## Blocking reads and subscribers
+
+A blocked client's attempts are ordinary calls, so a pop is exactly once too. The node keeps only its place in line, and says when to try again.
+Waking by keyspace events would need nothing on the node, but they come 50 ms after the commit, and keep no order among waiters.
+
+A gateway subscribes at **every** node, and each sends only what begins there. So keyspace events cover the cluster, sharded channels need not be followed, and any node can count all gateways' subscribers, which socket.io relies on.
+One home node would have been less to send, but misses the other nodes' events. The price is that any node's stop or return disconnects the gateway's subscribers.
+
+## Speed
+
+SPEED
+
+## What stands in the way
+
+- If the gateway itself dies, its clients are where they were without it.
+- It has the admin password. For a node to trust it less, the node must check programs, and logins must go to a node.
+- A gateway reserves no memory for replies. A client that turns to huge ones is closed by the port's budget, after they have arrived.
+- All of a gateway's `PUBLISH`es go through one node, and are not slowed when that node's peers fall behind.
