@@ -27,9 +27,8 @@ use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES};
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
 use crate::port::{ANSWER_TIME, Admission, LOST_MESSAGES, STALL_TIMEOUT, Shared};
 use crate::pubsub::messages;
+use crate::table::FIRST_VERSION_WITH_NOTES;
 
-/// Before this, a change can have no record of a session.
-const FIRST_CLUSTER_VERSION: u32 = 3;
 /// A link is not read while it has this many requests open...
 const LINK_REQUESTS: usize = 64 << 10;
 /// ...or while those and its unsent replies take this much.
@@ -213,7 +212,7 @@ impl Relay {
             Some("this node is not serving")
         } else if !self.shared.cut_off_from().is_empty() {
             Some("this node does not reach most members")
-        } else if self.map.cluster_version() < FIRST_CLUSTER_VERSION {
+        } else if self.map.cluster_version() < FIRST_VERSION_WITH_NOTES {
             Some("some node runs a version without gateways; upgrade all nodes first")
         } else {
             None
