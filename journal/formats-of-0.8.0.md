@@ -81,6 +81,8 @@ It does read the replaced **rows**, to set their bit 3 by its own runs.
 
 ## Gateways
 
+**This part was replaced when it was built.** [The gateway](gateway.md) logs a fence, and resends no number.
+
 A **session** is one gateway process's dealings with one partition. Its name is the gateway's random id and a count that the gateway raises for each attempt to open one. Records name it by the seqno of its opening.
 
 | Record | Has |
@@ -163,4 +165,5 @@ The first draft (`3f064636`) had these. Each was found by reading, and none was 
 |---|---|
 | Cluster version 3 | Built |
 | Data folder 6, and expiry from disk | Built |
+| Gateways | Built, with other records |
 | The rest | Not built |

@@ -57,7 +57,14 @@ About one seed of six has a gateway. In 1,500 seeds it gave 44,353 replies, and 
 | 359 | The check assumed that a request is evaluated before it is given up. A dead gateway's call can be later, so its window of time now runs to the end. |
 | 49 and 7 more | Sessions outweighed the few hundred bytes that these seeds' nodes have. The simulator leaves them out, as it does the indexes. |
 
-MUTATIONS
+All 14 mutations are noticed: seven by the simulator, by seeds 14 to 304, and seven by the router's own tests. The simulator has no copy that forgets a session at will, and no forced election, so only those tests cover them.
+
+On real processes, with 4 nodes on a busy machine:
+
+| Run | Result |
+|---|---|
+| 100 ioredis buyers who count and hold, through 112 kills and 28 freezes of 2.5 s, one at a time | 460,164 sales. No error, none counted twice or lost, and no buyer refused their own seat. |
+| `chaos --gateway`, 40 faults of any kind | 505,258 replies, all right, and none an error |
 
 ## Blocking reads and subscribers
 
@@ -69,7 +76,27 @@ One home node would have been less to send, but misses the other nodes' events. 
 
 ## Speed
 
-SPEED
+One gateway thread, three nodes on three cores with their files in memory, 1,024 partitions, and `valkey-benchmark` on one core with random keys. The build had no LTO, and builds shared the hyperthreads,
+which makes this machine about 1.5 times slower. Three runs; a fourth under `perf` was 5 to 30% worse than these.
+
+| Load | Requests/s | The gateway's CPU a request, µs | The nodes' |
+|---|---|---|---|
+| 500 clients, unpipelined `SET` | 36k, 41k, 39k | 25, 23, 25 | 63, 42, 45 |
+| The same, directly (one run) | 38k | | 52 |
+| 50 pipelines of 64 `SET` | 177k, 164k, 150k | 3.8, 4.1, 4.7 | 12, 14, 14 |
+| 51 such, directly, with the tool's own hash tags (one run) | 399k | | 5.6 |
+| 50 pipelines of 64 `GET` | 441k, 289k, 333k | 2.1, 3.4, 2.9 | 3.9, 5.1, 4.6 |
+| 4 pipelines of 256 `INCR` on one partition | 201k, 184k, 185k | 1.7, 2.2, 2.0 | 8.7, 10.4, 9.5 |
+
+One idle client's median `SET` took 0.75, 0.66 and 0.83 ms, against 0.52, 0.43 and 0.38 directly.
+
+**The aims are missed:** a core should pass 80,000 unpipelined requests a second or 400,000 pipelined, and add at most 0.3 ms. This one passes about 40,000 and 250,000 writes, and added 0.23, 0.23 and 0.46 ms.
+
+- Unpipelined, 65% of the time is the kernel's, for one read and one write on loopback. That alone is 16 µs here, so 62,000 a second is this machine's limit.
+- Pipelined, the router's maps miss the cache: two B-trees and a queue for each partition, and two allocations a request. Flows in one slab, found by a ring of numbers, are the next step.
+- About 15% went on looking for timeouts in every flow each 10 ms. A partition now looks each 100 ms. The table is from before that, and its gain was not measured.
+- Sessions are about 7% of a node's profile, and the relay 6%. The rest of the gap to direct pipelines is not traced. We guess that the tool's tags put each pipeline on one partition.
+- A direct client pays one comparison for each program, and a look for notes in each change. That was not timed.
 
 ## What stands in the way
 

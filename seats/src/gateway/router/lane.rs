@@ -16,6 +16,8 @@ use crate::table::sessions::{MAX_REMEMBERED, Number};
 
 /// The pause after a refusal doubles, from the first to the second.
 const PAUSES: [Millis; 2] = [5, 160];
+/// Looking for timeouts goes through every flow, so it is done only this often.
+const REVIEW_INTERVAL: Millis = 100;
 /// No write is sent further than this above the floor.
 const WINDOW: Number = (MAX_REMEMBERED - FLIGHT_REQUESTS) as Number;
 
@@ -27,6 +29,7 @@ pub struct Lane {
     pub is_due: bool,
     route: Route,
     moved_at: Millis,
+    reviewed_at: Millis,
     flows: BTreeMap<Client, Flow>,
     /// The flows that have no flight.
     ready: VecDeque<Client>,
@@ -58,6 +61,7 @@ impl Lane {
             is_due: false,
             route: Route::default(),
             moved_at: 0,
+            reviewed_at: 0,
             flows: BTreeMap::new(),
             ready: VecDeque::new(),
             flights: BTreeMap::new(),
@@ -259,6 +263,10 @@ impl Lane {
 
     pub fn time_out(&mut self, context: &mut Context) {
         let (now, timeouts) = (context.now, context.timeouts);
+        if now < self.reviewed_at + REVIEW_INTERVAL {
+            return;
+        }
+        self.reviewed_at = now;
         let successor = self.route.active.filter(|_| now >= self.moved_at + timeouts.after_move);
         let is_lost = |node, sent_at| {
             now >= sent_at + timeouts.answer || successor.is_some_and(|it| it != node)
