@@ -43,7 +43,7 @@ pub use map::{
     Provenance, Registrations, UserChanges, UserRecord, Users,
 };
 pub use member::{Member, MemberState, NodeInfo};
-pub use partition::{Move, Partition, Placement, Step, is_majority};
+pub use partition::{Move, Partition, Phase, Placement, Step, is_majority};
 pub use placement::{
     Plan, PlanError, Rebalance, Room, first_layout, plan_rebalance, plan_rebalance_within,
 };

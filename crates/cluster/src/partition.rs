@@ -41,10 +41,9 @@ pub struct Partition {
     /// branch has lost something.
     #[serde(with = "established")]
     pub established: Epoch,
-    /// Its election cannot be decided until a copy returns or an operator forces it, so nodes hold
-    /// no request for it (H3). A new epoch leaves this set, since a returning copy may not be enough.
+    /// See [`Phase::Stopped`]. A new epoch leaves this set, since a returning copy may not be enough.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_stopped: bool,
+    pub(crate) is_stopped: bool,
     /// The node for which the current election was called.
     pub(crate) successor: Option<NodeId>,
     pub(crate) witnesses: Witnesses,
@@ -53,6 +52,28 @@ pub struct Partition {
     /// That election comes from a recovery that left nobody out, so no copy may discard itself.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) keeps_commits: bool,
+}
+
+/// What a partition is doing, as far as the map knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// It has an active, but serves nothing until the map knows that all its copies exist (F8).
+    New {
+        active: NodeId,
+    },
+    Serving {
+        active: NodeId,
+    },
+    /// The active takes no requests until the successor has its whole log (M2).
+    HandingOver {
+        active: NodeId,
+        successor: NodeId,
+    },
+    /// It has no active, and its copies are answering.
+    Electing,
+    /// Its election cannot be decided until a copy returns or an operator forces it, so nodes hold
+    /// no request for it (H3).
+    Stopped,
 }
 
 /// Earlier releases had a flag here. It is stored as 0 or 1, which are true as epochs too. The map's
@@ -145,6 +166,16 @@ impl Partition {
 
     pub fn active(&self) -> Option<NodeId> {
         self.assignment.active.map(|appointment| appointment.node)
+    }
+
+    pub fn phase(&self) -> Phase {
+        match (self.active(), self.assignment.handover_to) {
+            (None, _) if self.is_stopped => Phase::Stopped,
+            (None, _) => Phase::Electing,
+            (Some(active), Some(successor)) => Phase::HandingOver { active, successor },
+            (Some(active), None) if self.is_new() => Phase::New { active },
+            (Some(active), None) => Phase::Serving { active },
+        }
     }
 
     pub fn preferred_active(&self) -> NodeId {
@@ -253,7 +284,7 @@ impl Partition {
                         && excluded.iter().all(|node| all.contains(node))
                         && self.has_majority(|node| !excluded.contains(&node))
                 }
-                Step::MarkStopped => !self.is_stopped,
+                Step::MarkStopped => self.phase() == Phase::Electing,
                 Step::UndoJoint => self.is_joint(),
                 Step::Force { copies } => !copies.is_empty(),
                 _ => false,

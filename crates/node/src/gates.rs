@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_cluster::Map;
+use braidstream_cluster::{Map, Phase};
 use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{self as replication, Millis, NodeId, PartitionId, Replicator};
 
@@ -168,7 +168,7 @@ impl Gates {
             || self.lacks_majority(&assignment.copies)
             || self.lacks_majority(&assignment.next_copies);
         let is_stuck = lacks_majority
-            || map.partition(partition).is_some_and(|it| it.is_stopped)
+            || map.partition(partition).is_some_and(|it| it.phase() == Phase::Stopped)
             || (is_cut_off && !replicator.streams_to_majority(partition));
         let redirection = match replicator.admission(partition) {
             // A redirection waits for the active's answer, and here nothing may wait (rule H3).

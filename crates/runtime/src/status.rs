@@ -1,6 +1,7 @@
 //! The data path's part of a node's status.
 
 use crate::admin::{LinkStatus, NodeState, NodeStatus, PartitionStatus, Role};
+use braidstream_cluster::Phase;
 use braidstream_replication::wire::EndReason;
 use braidstream_replication::{FIRST_OBSERVER_ID, PartitionId};
 
@@ -37,7 +38,7 @@ pub fn fill_status<T: Table>(
     fill_links(node, status);
     fill_counters(node, wiring, status);
     for (partition, entry) in node.map().partitions() {
-        status.stopped_partitions += usize::from(entry.is_stopped);
+        status.stopped_partitions += usize::from(entry.phase() == Phase::Stopped);
         let Some(copy) = partition_status(node, partition) else { continue };
         status.without_room += u32::from(replicator.copy_status(partition).lacks_room);
         status.diverged += u32::from(replicator.copy_status(partition).has_diverged);

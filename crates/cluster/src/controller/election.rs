@@ -6,8 +6,8 @@ use braidstream_replication::{Millis, NodeId};
 
 use super::reconciler::{Decision, Reconciler};
 use super::votes::Votes;
-use crate::Step;
 use crate::partition::{is_majority, nodes_where};
+use crate::{Phase, Step};
 
 impl Reconciler<'_> {
     pub(super) fn decide_election(&mut self) -> Decision {
@@ -17,7 +17,8 @@ impl Reconciler<'_> {
         }
         let mut votes = Votes::collect(view, self.id, partition);
         if !votes.is_decisive() {
-            let has_just_stopped = !partition.is_stopped && !self.may_become_decisive(&votes);
+            let has_just_stopped =
+                partition.phase() == Phase::Electing && !self.may_become_decisive(&votes);
             return if has_just_stopped {
                 Decision::Urgent(Step::MarkStopped)
             } else {

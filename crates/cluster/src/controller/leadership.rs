@@ -14,9 +14,6 @@ impl Reconciler<'_> {
         let Reconciler { view, id, partition, .. } = *self;
         let assignment = &partition.assignment;
         let in_step = view.in_step(id, partition);
-        if let Some(successor) = assignment.handover_to {
-            return self.follow_handover(active, successor, &in_step);
-        }
         if self.can_evict(active) {
             return self.evict(active, &in_step);
         }
@@ -186,13 +183,9 @@ impl Reconciler<'_> {
         self.view.settings.relief_timeout + 2 * commit_ms
     }
 
-    fn follow_handover(
-        &mut self,
-        active: NodeId,
-        successor: NodeId,
-        in_step: &[NodeId],
-    ) -> Decision {
+    pub(super) fn follow_handover(&mut self, active: NodeId, successor: NodeId) -> Decision {
         let Reconciler { view, id, partition, .. } = *self;
+        let in_step = &view.in_step(id, partition);
         let is_drained = view.progress(id, partition).is_some_and(|p| p.drained_at.is_some());
         let is_relief = view.is_relieving(partition);
         let weight = view.map.low_weight(active).filter(|_| is_relief);

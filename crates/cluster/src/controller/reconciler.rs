@@ -3,7 +3,7 @@
 use braidstream_replication::{Epoch, Millis, PartitionId};
 
 use super::view::View;
-use crate::{Partition, Step};
+use crate::{Partition, Phase, Step};
 
 pub(super) enum Decision {
     /// Nothing, until a report, a node or the map changes.
@@ -63,9 +63,10 @@ impl Reconciler<'_> {
             return Decision::Requeue;
         }
         self.timers.proposal = None;
-        match self.partition.active() {
-            None => self.decide_election(),
-            Some(active) => self.decide_with_active(active),
+        match self.partition.phase() {
+            Phase::Electing | Phase::Stopped => self.decide_election(),
+            Phase::HandingOver { active, successor } => self.follow_handover(active, successor),
+            Phase::New { active } | Phase::Serving { active } => self.decide_with_active(active),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use braidstream_replication::{NodeId, PartitionId};
 
 use super::view::View;
-use crate::{Capacity, Command, Partition, SizeChanges, Vitals};
+use crate::{Capacity, Command, Partition, Phase, SizeChanges, Vitals};
 
 /// All the sizes together may be wrong by this fraction of the smallest capacity.
 const CAPACITY_PER_DRIFT: u64 = 100;
@@ -38,7 +38,7 @@ pub(super) fn capacity_jumps(before: &Vitals, now: &Vitals) -> bool {
 fn capacities_have_drifted(view: &View, reported: &BTreeMap<NodeId, Capacity>) -> bool {
     let assigned = view.map.assigned_bytes();
     let is_room_wanted =
-        view.map.partitions().any(|(_, it)| it.movement.is_some() || it.is_stopped);
+        view.map.partitions().any(|(_, it)| it.movement.is_some() || it.phase() == Phase::Stopped);
     reported.iter().any(|(node, now)| {
         let Some(before) = view.map.capacity(*node) else { return true };
         let free = if is_room_wanted { 0 } else { before.bytes.saturating_sub(assigned[node]) };
@@ -50,7 +50,7 @@ fn capacities_have_drifted(view: &View, reported: &BTreeMap<NodeId, Capacity>) -
 /// The largest of the copies that are in step, since one that has just been filled reports late.
 fn reported_size(view: &View, id: PartitionId, partition: &Partition) -> Option<u64> {
     let largest = |nodes: &[NodeId]| nodes.iter().filter_map(|&node| view.size(id, node)).max();
-    if partition.is_stopped {
+    if partition.phase() == Phase::Stopped {
         // The copies that are left may be old or empty, so they can only raise it.
         largest(&partition.assignment.holders()).filter(|&bytes| bytes > view.map.size(id))
     } else {

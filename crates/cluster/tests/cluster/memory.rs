@@ -635,7 +635,7 @@ fn an_emptied_copy_does_not_lower_the_size_of_a_partition_that_waits() {
         world.start(node);
     }
     world.run(3000);
-    assert!(world.partition(0).is_stopped);
+    assert_eq!(world.partition(0).phase(), braidstream_cluster::Phase::Stopped);
     assert_eq!(world.map.size(0), 1000);
 }
 

@@ -7,7 +7,7 @@ mod mending;
 use std::collections::BTreeSet;
 use std::io;
 
-use braidstream_cluster::{Map, MemberState, Vitals};
+use braidstream_cluster::{Map, MemberState, Phase, Vitals};
 use braidstream_log::{Offer, Store, Wanted};
 use braidstream_replication::journal::Entry;
 use braidstream_replication::wire::LogMark;
@@ -343,7 +343,7 @@ impl<T: Table> Node<T> {
             self.review_gate(partition);
             self.waiters.watch(partition);
             // A reply that waits holds up all those behind it on its connection (rule H3).
-            if entry.is_stopped {
+            if entry.phase() == Phase::Stopped {
                 self.give_up(partition, usize::MAX);
             }
         }
