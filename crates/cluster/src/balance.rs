@@ -66,8 +66,9 @@ pub struct Loads {
     pub partitions: Vec<PartitionLoad>,
     /// A home of full weight gets all its actives back if it then has less load than this.
     pub light_load: Load,
-    /// A move would end a client's scan, so a home of full weight waits for its actives.
-    pub is_scanned: bool,
+    /// A move would end a client's scan, or add to an overload. So a home of full weight waits for
+    /// its actives.
+    pub returns_wait: bool,
 }
 
 impl Loads {
@@ -195,7 +196,7 @@ impl<'a> Draft<'a> {
     }
 
     fn give_back(&mut self, home: NodeId) {
-        if self.given.is_scanned && self.given.nodes[&home].weight == FULL_WEIGHT {
+        if self.given.returns_wait && self.given.nodes[&home].weight == FULL_WEIGHT {
             return;
         }
         let find_lent = |draft: &Self| {

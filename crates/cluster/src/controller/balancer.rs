@@ -86,7 +86,7 @@ impl Balancer {
             partitions: partitions.collect(),
             nodes,
             light_load: view.settings.busy_load / 2,
-            is_scanned: is_scanned(view),
+            returns_wait: is_scanned(view),
         }
     }
 
@@ -95,11 +95,9 @@ impl Balancer {
         let is_overloaded =
             |&&node: &&NodeId| self.trends.entry(node).or_default().note_overload(view, node);
         let overloaded = loads.nodes.keys().filter(is_overloaded).count();
-        // An overloaded node has nowhere to shed if most of its peers are so too (H4).
-        if 2 * overloaded > loads.nodes.len() + 1 {
-            self.trends.values_mut().for_each(Trend::forget_rounds);
-            return Vec::new();
-        }
+        // Moves would then add to the load, so only a node that stays far behind is relieved (H4).
+        let are_most_overloaded = 2 * overloaded > loads.nodes.len() + 1;
+        loads.returns_wait |= are_most_overloaded;
         // A new leader would take the partitions of a node that it has yet to hear for idle.
         if loads.nodes.keys().any(|node| view.nodes[node].load.is_none()) {
             return Vec::new();
@@ -109,7 +107,7 @@ impl Balancer {
         for (node, standing) in loads.standings() {
             let Some(waits) = Waits::measure(view, node, &serving) else { continue };
             let trend = self.trends.entry(node).or_default();
-            let (low, role) = trend.review(view, node, waits, standing);
+            let (low, role) = trend.review(view, node, waits, standing, are_most_overloaded);
             if low != view.map.low_weight(node) {
                 commands.push(Command::SetWeight { node, low });
             }

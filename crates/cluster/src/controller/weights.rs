@@ -19,13 +19,14 @@ const BUSY_RATIO: f64 = 1.6;
 const NARROW_RATIO: f64 = 1.2;
 /// Peers whose own requests wait this long have little room, so the difference must be larger.
 const CROWDED_WAIT_MS: Millis = 30;
-const CROWDED_RATIO: f64 = 10.0;
+const CROWDED_RATIO: f64 = 5.0;
 /// For how many rounds a node must be behind, or busy, before it sheds. Queues on the network hardly
 /// come about by chance, and soon cost clients errors.
 const NETWORK_ROUNDS: u32 = 2;
 const OTHER_ROUNDS: u32 = 6;
-/// In an overload the long queues wander from node to node. So a node whose requests have waited
-/// this long counts as overloaded for a while.
+/// In an overload the long queues wander from node to node, so only one that stays means anything.
+const OVERLOAD_ROUNDS: u32 = 20;
+/// A node whose requests wait this long takes no load, and counts as overloaded for a while.
 const OVERLOAD_WAIT_MS: Millis = 100;
 const OVERLOAD_MEMORY_ROUNDS: u32 = 20;
 /// A node with this many times its share waits longer than its peers even if it is as strong. So only
@@ -36,6 +37,11 @@ const FALLS: [(Millis, f64); 3] =
     [(LowWeight::URGENT_WAIT_MS, 0.0), (100, STEEP_FALL), (0, GENTLE_FALL)];
 const STEEP_FALL: f64 = 0.3;
 const GENTLE_FALL: f64 = 0.7;
+/// A node that lacks CPU carries what it can, however long its queue. If it shed much more than its
+/// excess, it would stand idle and overload its peers.
+const STEEPEST_CPU_FALL: f64 = 0.55;
+/// A node whose wait shrinks to this part in a round is working off a backlog, and needs no help.
+const DRAINING: f64 = 0.85;
 /// A weight rises by this in every other round, so that each rise shows before the next.
 const RISE: u8 = 5;
 
@@ -48,6 +54,8 @@ pub(super) struct Trend {
     busy_rounds: u32,
     /// For how many rounds in a row its wait has been short.
     calm_rounds: u64,
+    /// Its wait in the last round.
+    wait_ms: Millis,
     overloaded_rounds_left: u32,
     shed_at: Option<Millis>,
     /// How many times in a row it had to shed again soon after it could take load.
@@ -151,6 +159,7 @@ impl Trend {
         node: NodeId,
         waits: Waits,
         mut standing: Standing,
+        are_most_overloaded: bool,
     ) -> (Option<LowWeight>, LoadRole) {
         let (weight, settings) = (view.map.low_weight(node), &view.settings);
         if settings.pin_actives {
@@ -165,7 +174,11 @@ impl Trend {
         let is_excused =
             weight.is_none() && standing.level >= HEAVY_LEVEL && waits.own_ms < OVERLOAD_WAIT_MS;
         let is_behind = waits.is_long() && is_loaded && !is_excused && standing.movable > 0;
-        let is_busy = !waits.is_crowded()
+        let last_wait_ms = std::mem::replace(&mut self.wait_ms, waits.own_ms);
+        let is_draining = waits.cause == WeightCause::Requests
+            && waits.own_ms >= CROWDED_WAIT_MS
+            && (waits.own_ms as f64) < DRAINING * last_wait_ms as f64;
+        let is_busy = !(waits.is_crowded() || are_most_overloaded)
             && standing.level > UNEVEN
             && standing.movable >= settings.busy_load;
         self.behind_rounds =
@@ -181,11 +194,12 @@ impl Trend {
             && waits.own_ms >= OVERLOAD_WAIT_MS
             && self.shed_at.is_some_and(|at| (view.now - at) / settings.load_interval() == 2);
         let rounds_needed = match waits.cause {
+            _ if are_most_overloaded => OVERLOAD_ROUNDS,
             WeightCause::Network if has_fallen_too_little => 1,
             WeightCause::Requests if weight.is_none() => OTHER_ROUNDS,
             _ => NETWORK_ROUNDS,
         };
-        if is_behind && self.behind_rounds >= rounds_needed {
+        if is_behind && !is_draining && self.behind_rounds >= rounds_needed {
             // The next report is mostly from before the handovers.
             self.behind_rounds = 0;
             self.note_shedding(view, node);
@@ -195,9 +209,9 @@ impl Trend {
             (weight, LoadRole::Sheds)
         } else if is_behind && weight.is_some() {
             (weight, LoadRole::Sheds)
-        } else if self.is_resting(view, node) || is_behind {
+        } else if self.is_resting(view, node) || is_behind || waits.own_ms >= OVERLOAD_WAIT_MS {
             (weight, LoadRole::Keeps)
-        } else if is_calm && self.calm_rounds.is_multiple_of(2) {
+        } else if is_calm && !are_most_overloaded && self.calm_rounds.is_multiple_of(2) {
             (weight.and_then(raised), LoadRole::Takes)
         } else {
             (weight, if weight.is_some() { LoadRole::Keeps } else { LoadRole::Takes })
@@ -211,11 +225,6 @@ impl Trend {
             _ => self.overloaded_rounds_left.saturating_sub(1),
         };
         self.overloaded_rounds_left > 0 || view.is_overloaded(node)
-    }
-
-    /// An overload shows in only some rounds, and explains the others too.
-    pub fn forget_rounds(&mut self) {
-        (self.behind_rounds, self.busy_rounds) = (0, 0);
     }
 
     /// A node that has shed takes nothing for as long as one that was slow. One that was only busy, and
@@ -250,6 +259,7 @@ fn lowered(weight: Option<LowWeight>, waits: Waits, standing: Standing) -> LowWe
         true => GENTLE_FALL,
         false => fall,
     };
+    let fall = if cause == WeightCause::Requests { fall.max(STEEPEST_CPU_FALL) } else { fall };
     let percent = (before.min(standing.fitting_weight) * fall) as u8;
     LowWeight { percent, cause, wait_ms: own_ms, peers_ms }
 }

@@ -73,7 +73,6 @@ fn waits_under_a_light_load_move_nothing_and_nor_do_waits_that_all_nodes_have() 
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_narrow_node_sheds_to_peers_that_have_room_though_their_requests_wait_too() {
     let sheds_beside_waits_of = |wait: Millis| {
         let mut world = evenly_loaded(4, 256, BUSY);
@@ -85,7 +84,7 @@ fn a_narrow_node_sheds_to_peers_that_have_room_though_their_requests_wait_too() 
         lent(&world) > 0
     };
     assert!(sheds_beside_waits_of(18));
-    assert!(sheds_beside_waits_of(34), "known bug: it must wait ten times as long as they do");
+    assert!(sheds_beside_waits_of(34));
 }
 
 #[test]
@@ -198,6 +197,41 @@ fn a_weak_node_is_relieved_once_and_for_all() {
         kept,
         "known bug: its weight falls too far, and rises again"
     );
+}
+
+#[test]
+fn a_node_that_is_a_little_short_of_cpu_keeps_half_of_its_load() {
+    let mut world = evenly_loaded(4, 128, BUSY);
+    world.capacities.insert(WEAK, (BUSY - BUSY / 20, WeightCause::Requests));
+    for _ in 0..100 {
+        world.run(100);
+        assert!(world.load_on(WEAK) >= BUSY / 2, "at {} ms", world.now);
+    }
+    assert!(world.wait_on(WEAK) < 20);
+}
+
+#[test]
+fn a_node_that_is_working_off_a_backlog_keeps_its_actives() {
+    let mut world = evenly_loaded(4, 32, BUSY);
+    for wait in [200, 200, 200, 160, 130, 100, 80, 60, 45, 35, 2] {
+        world.capacities.insert(WEAK, (BUSY + 2 * BUSY / (wait - 1), WeightCause::Requests));
+        assert_nothing_moves(&mut world, 500);
+    }
+}
+
+#[test]
+fn in_an_overload_only_a_node_that_stays_far_behind_is_relieved() {
+    let mut world = evenly_loaded(5, 160, BUSY);
+    for node in 0..5 {
+        let delays = world.delays.entry(node).or_default();
+        (delays.queue_ms, delays.requests) = (10, 10_000);
+    }
+    for node in (0..5).cycle().take(10) {
+        world.capacities = [(node, (BUSY, WeightCause::Requests))].into();
+        assert_nothing_moves(&mut world, 4_000);
+    }
+    world.capacities = [(WEAK, (BUSY, WeightCause::Requests))].into();
+    world.run_until(12_000, |world| world.wait_on(WEAK) < 10);
 }
 
 #[test]
@@ -319,7 +353,7 @@ fn full_size(seed: u64, weight: u8, tier_of: fn(NodeId) -> usize) -> Loads {
         candidates: it.assignment.copies.clone(),
     });
     let nodes = (0..8).map(|id| (id, node(id))).collect();
-    Loads { nodes, partitions: partitions.collect(), light_load: 0, is_scanned: false }
+    Loads { nodes, partitions: partitions.collect(), light_load: 0, returns_wait: false }
 }
 
 #[test]
