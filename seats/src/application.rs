@@ -173,13 +173,6 @@ impl braidstream_node::Table for Table {
 
     #[inline]
     fn defer(&mut self, seqno: Seqno, change: &[u8]) -> bool {
-        static JOURNAL: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("X_JOURNAL").is_ok());
-        if *JOURNAL {
-            self.apply_all([(seqno, &[][..])].into_iter().filter(|_| false));
-            self.items.seqno = seqno;
-            return true;
-        }
         Table::defer(self, seqno, change)
     }
 

@@ -235,13 +235,7 @@ async fn serve<A: Application, P: ClientPort>(
 fn settings<T: Table>(config: &Config) -> Settings {
     // A table on disk is slower than the network throughout a catch-up, so its backlog fills up.
     const DURABLE_BACKLOG_BYTES: u64 = 16 << 20;
-    let mut defaults = Settings::default();
-    if let Ok(mb) = std::env::var("X_DEFER") {
-        match mb.parse::<u64>().unwrap() {
-            0 => defaults.busy_changes_per_second = u64::MAX,
-            mb => (defaults.deferred_bytes, defaults.busy_changes_per_second) = (mb << 20, 2000),
-        }
-    }
+    let defaults = Settings::default();
     let backlog_bytes = if T::IS_DURABLE { DURABLE_BACKLOG_BYTES } else { defaults.backlog_bytes };
     let (shards, memory_limit_bytes) = (config.table_threads().max(1), config.memory_limit());
     let data_limit_bytes = config.data_limit.map_or(u64::MAX, |limit| limit.as_u64());

@@ -182,18 +182,7 @@ impl Map {
             return Err(CommandError::Stale);
         }
         if member.state.is_alive() && !to.is_alive() {
-            if std::env::var("X_NORAISE").is_ok() {
-                Arc::make_mut(&mut self.behind).insert(node);
-                self.change_where(
-                    |it| it.depends_on(node),
-                    |it| match it.active() {
-                        Some(active) if active != node => it.assignment.excluded.push(node),
-                        _ => it.raise(),
-                    },
-                );
-            } else {
-                self.raise_epochs_of(node);
-            }
+            self.raise_epochs_of(node);
         }
         self.change_state(node, to).map(drop)
     }
