@@ -171,21 +171,6 @@ impl braidstream_node::Table for Table {
         Ok(())
     }
 
-    #[inline]
-    fn defer(&mut self, seqno: Seqno, change: &[u8]) -> bool {
-        Table::defer(self, seqno, change)
-    }
-
-    #[inline]
-    fn deferred_bytes(&self) -> u64 {
-        Table::deferred_bytes(self) as u64
-    }
-
-    fn catch_up(&mut self) -> io::Result<()> {
-        Table::catch_up(self);
-        Ok(())
-    }
-
     fn snapshot(&self, since: Seqno) -> io::Result<TableSnapshot> {
         Ok(State::snapshot(self, since))
     }

@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use braidstream_config::Config;
 use braidstream_rig::{Rig, within};
 
-use crate::limits::{MIB, TIMEOUT, limited, usage};
+use crate::limits::{MIB, TIMEOUT, limited};
 use crate::model::Model;
 use crate::writer::{Request, Writer};
 
@@ -15,21 +15,12 @@ const LIMIT: u64 = 32 * MIB;
 const BALLAST_PARTITION: u16 = 3;
 
 #[test]
-fn a_replica_that_has_folded_takes_over_on_a_node_with_several_shards() {
+fn nodes_with_several_shards_keep_every_type_through_a_kill() {
     let (rig, mut models) = start(3, |config| config.table_threads = Some(2));
     let mut writer = Writer::new(rig.address(0));
-    let (mut ballast, mut has_deleted) = (0.., false);
-    // A write to a collection would end the deferring for a minute, so only the later load has any.
-    within(TIMEOUT, "both replicas fold", || {
-        send(&mut writer, &models[0].sell());
-        if usage(&rig).iter().any(|it| it.deferred_bytes > 0) {
-            if !std::mem::replace(&mut has_deleted, true) {
-                send(&mut writer, &models[0].delete_some());
-            }
-            add_ballast(&rig, ballast.next().unwrap());
-        }
-        (0..3).filter(|&node| rig.log(node).contains("folded deferred changes")).count() >= 2
-    });
+    send(&mut writer, &models[0].sell());
+    send(&mut writer, &models[0].delete_some());
+    (0..8).for_each(|step| add_ballast(&rig, step));
     kill_under_load(rig, models, 1);
 }
 
@@ -52,12 +43,6 @@ fn start(nodes: u32, edit: impl Fn(&mut Config)) -> (Rig, Vec<Model>) {
     let setup = limited(nodes, u32::from(BALLAST_PARTITION) + 1, LIMIT);
     let mut rig = setup.edit(|config| config.data_limit = None).open();
     rig.edit_configs(edit);
-    for node in 0..nodes {
-        rig.cluster
-            .env(node)
-            .unwrap()
-            .insert("BRAIDSTREAM_LOG".into(), "info,openraft=off,braidstream_seats=debug".into());
-    }
     rig.start_all();
     let mut models = Vec::from_iter((0..BALLAST_PARTITION).map(|it| Model::new(&rig, it)));
     for model in &mut models {

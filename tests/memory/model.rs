@@ -49,7 +49,7 @@ impl Model {
         Self { rng, tag, edits: 0, seats: BTreeMap::new(), collections: BTreeMap::new() }
     }
 
-    /// Writes that a replica can fold. Each has its own key, so their order does not matter.
+    /// Writes of seats. Each has its own key, so their order does not matter.
     pub fn sell(&mut self) -> Vec<Request> {
         let mut requests = Vec::new();
         for seat in 0..SEATS {
@@ -65,7 +65,7 @@ impl Model {
         requests
     }
 
-    /// Deletes one collection of each kind. A replica can fold that too.
+    /// Deletes one collection of each kind.
     pub fn delete_some(&mut self) -> Vec<Request> {
         Vec::from(KINDS.map(|kind| {
             self.collections.insert((kind, 0), BTreeMap::new());

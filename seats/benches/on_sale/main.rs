@@ -2,7 +2,7 @@
 //! `cargo bench -p braidstream-seats --bench on_sale -- [SECONDS [ROUND_SECONDS]] [lua]`.
 //!
 //! The shard holds all three copies of its partitions, which is as much work as a real one's share
-//! of actives and replicas. One replica applies its changes and the other folds them, so both meet the same machine.
+//! of actives and replicas.
 
 mod buyers;
 
@@ -67,7 +67,7 @@ type Port = (RequestParser, Transaction);
 
 #[derive(Default)]
 struct Partition {
-    /// The first is the active, and the last defers its changes.
+    /// The first is the active.
     copies: [Seats; 3],
     stacks: [Stack; 3],
     seqno: Seqno,
@@ -97,13 +97,6 @@ impl Partition {
     fn apply(&mut self, copy: usize) {
         let changes = self.changes.iter().map(|(seqno, at)| (*seqno, &self.bytes[at.clone()]));
         Seats::apply_all(&mut self.copies[copy], changes);
-    }
-
-    #[inline(never)]
-    fn defer(&mut self) {
-        for (seqno, at) in &self.changes {
-            assert!(self.copies[2].defer(*seqno, &self.bytes[at.clone()]));
-        }
     }
 
     /// Adds a run to a copy, and returns its size. Only making its blocks is timed.
@@ -216,7 +209,7 @@ fn main() {
     let (mut input, mut port, mut programs) = (Vec::new(), Port::default(), Programs::default());
     let [mut parsing, mut checks, mut requests, mut tidying, mut active, mut replica] =
         [Duration::ZERO; _];
-    let (mut deferring, mut images, mut run_bytes) = (Duration::ZERO, [Duration::ZERO; 3], 0);
+    let (mut images, mut run_bytes) = ([Duration::ZERO; 3], 0);
 
     for (elapsed, sent) in turns.zip(inputs) {
         // As a read from a socket would, this brings it into the cache.
@@ -229,8 +222,9 @@ fn main() {
             .retain(|(at, it)| it.changes.len() >= GROUP_CHANGES || is_due(*at, elapsed, GROUP_MS));
         timed(&mut checks, || (0..2).for_each(|_| ready.iter().for_each(|(_, it)| it.check())));
         timed(&mut active, || ready.iter_mut().for_each(|(_, it)| it.apply(0)));
-        timed(&mut replica, || ready.iter_mut().for_each(|(_, it)| it.apply(1)));
-        timed(&mut deferring, || ready.iter_mut().for_each(|(_, it)| it.defer()));
+        for copy in [1, 2] {
+            timed(&mut replica, || ready.iter_mut().for_each(|(_, it)| it.apply(copy)));
+        }
         for (_, partition) in ready {
             partition.bytes.clear();
             partition.changes.clear();
@@ -251,8 +245,7 @@ fn main() {
         "active: requests {requests}, expiry {tidying}, applying {active}, images {}",
         ns(images[0])
     );
-    println!("replica: applying {}, images {}", ns(replica), ns(images[1]));
-    println!("replica: deferring {}, folds {}", ns(deferring), ns(images[2]));
+    println!("replica: applying {}, images {}", ns(replica / 2), ns(images[1]));
     println!("bytes of runs a write: {}", run_bytes as usize / (seconds * 1_000 * WRITES_PER_MS));
     // Freeing the tables would take seconds.
     std::mem::forget(shard);

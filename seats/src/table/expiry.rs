@@ -49,7 +49,7 @@ impl Table {
     /// It finds each from at most 256 ms after its expiry, and takes constant time when none is due.
     ///
     /// `budget` bounds the keys, and the search counts against it. Keys whose deletion is not
-    /// staged, or is discarded, are found again. The table must have no deferred changes.
+    /// staged, or is discarded, are found again.
     pub fn expire_due<'a>(
         &mut self,
         now: UnixMillis,

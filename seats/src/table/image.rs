@@ -1,15 +1,11 @@
 //! A table's image for a checkpoint, which is a [sorted run](braidstream_log::run), and loading one.
 
-use std::cmp::Ordering;
-
 use braidstream_log::run::{Block, Entries, Entry, Footer, Outgoing, Run, RunWriter, Stack};
 use braidstream_replication::{Malformed, Seqno, Snapshot};
 
-use crate::table::deferred::Deferred;
-use crate::table::fold::Fold;
 use crate::table::hasher::KeyHasher;
 use crate::table::item::{Item, RawRecord};
-use crate::table::items::{Items, Tally};
+use crate::table::items::Items;
 use crate::table::large::Rows;
 use crate::table::outcome::Outcome;
 use crate::table::snapshot::FrozenPages;
@@ -21,9 +17,6 @@ use crate::table::{Effect, Row};
 pub struct TableImage {
     footer: Footer,
     whole_bytes: u64,
-    /// The live keys without the deferred changes, and those changes.
-    applied: Tally,
-    fold: Fold,
     /// See [`Self::new`].
     restarts_collections: bool,
     /// `None` once it has been sorted.
@@ -50,8 +43,6 @@ impl TableImage {
         Self {
             footer,
             whole_bytes: items.live_encoded_bytes(),
-            applied: items.total,
-            fold: Fold::default(),
             restarts_collections: residency.imaged > Some(since),
             unsorted: Some(snapshot),
             items: Vec::new(),
@@ -59,15 +50,6 @@ impl TableImage {
             writer: RunWriter::new(footer),
             is_finished: false,
         }
-    }
-
-    /// Lays the table's deferred changes over it.
-    pub(crate) fn folding(self, deferred: &mut Deferred) -> Self {
-        let (chunks, keys) = (deferred.share(), deferred.keys_after(self.applied));
-        let Some(seqno) = chunks.last().map(|chunk| chunk.last) else { return self };
-        let footer = Footer { seqno, key_count: keys.count as u64, ..self.footer };
-        let (fold, writer) = (Fold::new(chunks), RunWriter::new(footer));
-        Self { footer, whole_bytes: keys.encoded_bytes(), fold, writer, ..self }
     }
 
     /// See [`RunWriter::lay_over`].
@@ -97,16 +79,6 @@ impl TableImage {
     /// Writes the next item, or as many of its rows as complete a block.
     #[inline]
     fn write_some(&mut self) {
-        if let Some(folded) = self.fold.peek() {
-            match self.items.last().map_or(Ordering::Less, |(_, item)| folded.key.cmp(item.key())) {
-                Ordering::Less => {
-                    self.writer.push(&entry_of(folded));
-                    return self.fold.advance();
-                }
-                Ordering::Equal => return drop(self.items.pop()),
-                Ordering::Greater => {}
-            }
-        }
         let Some((_, item)) = self.items.last() else {
             self.is_finished = true;
             return self.writer.finish();
@@ -142,7 +114,6 @@ impl Snapshot for TableImage {
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
         if let Some(snapshot) = self.unsorted.take() {
             self.items = sorted_backwards(snapshot);
-            self.fold.sort();
         }
         while !self.writer.has_block() && !self.is_finished {
             self.write_some();

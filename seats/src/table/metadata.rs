@@ -15,7 +15,7 @@ const SIZE: u8 = 1;
 const SWEPT: u8 = 2;
 const SESSIONS: u8 = 3;
 
-/// As of the last change that was applied or deferred.
+/// As of the last change that was applied.
 #[derive(Clone, Default)]
 pub struct Metadata {
     /// Of that change, if it had notes.
@@ -32,8 +32,7 @@ pub struct RecordedSize {
 }
 
 impl Metadata {
-    /// Takes a committed change's notes. A deferred change comes again when it is applied, and is
-    /// then skipped.
+    /// Takes a committed change's notes.
     #[inline]
     pub(super) fn follow(&mut self, seqno: Seqno, change: &[u8]) {
         let mut notes = notes(change).peekable();

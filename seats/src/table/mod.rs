@@ -23,14 +23,12 @@
 mod change;
 mod cold;
 mod collection;
-mod deferred;
 mod digest;
 mod disk;
 mod draft;
 mod expiry;
 mod field_expiry;
 mod fields;
-mod fold;
 mod free;
 mod hash;
 mod hasher;

@@ -51,7 +51,7 @@ impl<'a> Prefetcher<'a> {
         if let Some(slot) = table.pending.upcoming(earlier) {
             prefetch(slot);
             _ = self.staged.try_push((table, slot));
-        } else if !table.deferred.prefetch_end() {
+        } else {
             for_each_effect(change, |effect| {
                 let hash = effect.key().map(|key| table.hasher.key(key).hash);
                 hash.map(|hash| self.lookups.try_push((table.items.page(hash), hash)));

@@ -3,9 +3,6 @@
 //! A key that is in memory is there in its newest version. Every key that has changed since the newest
 //! run is in memory, if only as a tombstone. Any other item may be evicted. A table is **cold** once
 //! memory may lack a key. Until then no lookup goes to the runs.
-//!
-//! All this describes the changes that have been applied. [Deferred](super::deferred) ones are newer
-//! still.
 
 use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -166,7 +163,6 @@ impl Table {
             // Its next image is whole, and replaces them.
             return self.items.disown_runs();
         }
-        self.skip_folded(footer);
         if self.is_cold() {
             self.items.purge_heavy_runs(runs);
         }

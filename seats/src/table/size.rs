@@ -1,7 +1,7 @@
 //! The size of a table's data. It is the same on every copy, whether a key is in memory or on disk.
 
 use crate::table::change::decode_change_with_growth;
-use crate::table::outcome::{builds_on_old_value, replacement};
+use crate::table::outcome::builds_on_old_value;
 use crate::table::{Effect, ITEM_OVERHEAD_BYTES, Value};
 
 /// About what an item's tag and seqno take.
@@ -34,10 +34,6 @@ pub struct Outline {
     pub growth: Option<Growth>,
     /// Whether it cannot be applied without some key's old value.
     pub needs_old_values: bool,
-    /// Whether some effect is more than a key's next item.
-    pub has_edits: bool,
-    /// Of the items and tombstones that it stores whole.
-    pub item_bytes: usize,
 }
 
 impl Outline {
@@ -46,7 +42,7 @@ impl Outline {
         let (mut outline, mut keys, mut created_bytes) = (Self::default(), Some(0), Some(0));
         let noted = decode_change_with_growth(change, |effect, prior| {
             let (key, value_bytes) = match effect {
-                Effect::DigestMark { .. } => return outline.has_edits = true,
+                Effect::DigestMark { .. } => return,
                 Effect::Put { key, entry } => (key, entry.value.size()),
                 Effect::EditRows { key, edits, .. } => (key, edits.row_bytes.map(|it| it as usize)),
                 Effect::Delete { key }
@@ -60,8 +56,6 @@ impl Outline {
                 .filter(|_| prior.existed == Some(false))
                 .map(|(sum, size)| sum + if exists { size as i64 } else { 0 });
             outline.needs_old_values |= builds_on_old_value(effect);
-            outline.has_edits |= replacement(effect).is_none();
-            outline.item_bytes += size.unwrap_or(0);
         });
         let bytes = noted.ok().and_then(|noted| noted.or(created_bytes));
         Self { growth: keys.zip(bytes).map(|(keys, bytes)| Growth { keys, bytes }), ..outline }

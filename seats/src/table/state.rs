@@ -10,7 +10,6 @@ use braidstream_replication::{Malformed, Seqno, State};
 use crate::blocking::WaitQueues;
 use crate::pubsub::key_events::StagedEvents;
 use crate::table::change::is_valid;
-use crate::table::deferred::Deferred;
 use crate::table::disk::Deadlines;
 use crate::table::expiry::Pass;
 use crate::table::hasher::{KeyHasher, OwnedKey};
@@ -47,7 +46,6 @@ pub struct Table {
     /// The hashes in which that has found a field to be due.
     pub(super) due_hashes: Vec<OwnedKey>,
     pub(super) hand: EvictionHand,
-    pub(super) deferred: Deferred,
     pub(super) history: HistoryId,
     pub(super) cluster_version: ClusterVersion,
 }
@@ -163,10 +161,9 @@ impl Table {
         self.items.spares_tombstones = is_spared;
     }
 
-    /// Freezes what its runs lack as one more, or everything if it has none. That includes the
-    /// deferred changes.
+    /// Freezes what its runs lack as one more, or everything if it has none.
     pub fn sorted_run(&mut self, seed: u64) -> TableImage {
-        let mut image = TableImage::new(&self.items, seed).folding(&mut self.deferred);
+        let mut image = TableImage::new(&self.items, seed);
         image.lay_over(self.items.residency.runs());
         image.set_state(&self.state());
         let bytes = self.data_bytes();
@@ -176,9 +173,9 @@ impl Table {
         image
     }
 
-    /// Its [metadata](super::metadata) and size, with the deferred changes.
+    /// Its [metadata](super::metadata) and size.
     pub(super) fn state(&self) -> Vec<u8> {
-        let total = self.deferred.keys_after(self.items.total);
+        let total = self.items.total;
         self.metadata.encode(RecordedSize { total, is_guess: !self.has_exact_size() })
     }
 
@@ -201,13 +198,11 @@ impl Table {
         self.len() == 0
     }
 
-    /// An estimate of the memory that committed items and tombstones take, with the runs' indexes
-    /// and the deferred changes.
+    /// An estimate of the memory that committed items and tombstones take, with the runs' indexes.
     pub fn memory_bytes(&self) -> usize {
         self.items.live.bytes
             + self.items.tombstones.bytes
             + self.index_bytes()
-            + self.deferred.memory_bytes()
             + self.metadata.sessions.memory_bytes()
     }
 
@@ -223,13 +218,13 @@ impl Table {
 
     /// The live keys' records and rows, plus a fixed amount for each key, in memory or not.
     pub fn data_bytes(&self) -> usize {
-        self.deferred.keys_after(self.items.total).bytes
+        self.items.total.bytes
     }
 
     /// About what checkpoints have yet to write of it. That can be far more than was logged.
     #[inline]
     pub fn unwritten_bytes(&self) -> usize {
-        self.items.unwritten_bytes() + self.deferred_bytes()
+        self.items.unwritten_bytes()
     }
 
     /// An empty table to take this one's place.

@@ -109,10 +109,9 @@ enum Step {
         is_active: bool,
         step: StoreStep,
     },
-    /// A step of the store of a third copy, which defers whatever it can.
-    Fold(StoreStep),
-    /// That copy takes this many steps to catch up.
-    CatchUp(usize),
+    /// A step of the store of a third copy, which never takes a snapshot.
+    StoreThird(StoreStep),
+    CheckThird,
     /// The replica is loaded from its runs and half of its log, and catches up by a snapshot from this far before them.
     Restart(u64),
 }
@@ -178,7 +177,7 @@ fn field_value(number: u8) -> Vec<u8> {
     vec![number; [16, 16, 16, 0, 127][usize::from(number)]]
 }
 
-/// Mostly those that a replica can defer.
+/// Mostly those that a replica applies without reading a key.
 fn blind_op() -> impl Strategy<Value = Op> {
     let (key, run) = (|| prop_oneof![9 => 0..20u16, 1 => 896..900u16], || 1..5u16);
     let ttl = proptest::option::of(0..3_000u64);
@@ -207,8 +206,8 @@ fn step(op: impl Strategy<Value = Op> + 'static, store_weight: u32) -> impl Stra
         1 => Just(Step::Swap),
         store_weight => (any::<bool>(), store_step()).prop_map(|(is_active, step)| Step::Store { is_active, step }),
         1 => (0..4u64).prop_map(Step::Restart),
-        store_weight => store_step().prop_map(Step::Fold),
-        1 => (1..4usize).prop_map(Step::CatchUp),
+        store_weight => store_step().prop_map(Step::StoreThird),
+        1 => Just(Step::CheckThird),
     ]
 }
 
@@ -323,14 +322,6 @@ fn check_rows(effect: Effect, before: Option<&Stored>) {
     }
 }
 
-/// Returns whether nothing is deferred after at most so many steps.
-fn catch_up(table: &mut Table, steps: usize) -> bool {
-    (0..steps).any(|_| {
-        table.catch_up();
-        table.deferred_bytes() == 0
-    })
-}
-
 #[derive(Default)]
 struct World {
     active: Table,
@@ -349,8 +340,8 @@ struct World {
     log: Vec<(Seqno, Vec<u8>)>,
     active_runs: Runs,
     runs: Runs,
-    folder: Table,
-    folder_runs: Runs,
+    third: Table,
+    third_runs: Runs,
     version: ClusterVersion,
     /// Every change was of version 3, so no copy may have guessed a size.
     is_exact: bool,
@@ -407,14 +398,8 @@ impl World {
 
     fn commit(&mut self, count: usize) {
         let group = Vec::from_iter(self.pending.drain(..count.min(self.pending.len())));
-        for table in [&mut self.active, &mut self.replica] {
+        for table in [&mut self.active, &mut self.replica, &mut self.third] {
             table.apply_all(group.iter().map(|(seqno, change, _)| (*seqno, &change[..])));
-        }
-        for (seqno, change, _) in &group {
-            if !self.folder.defer(*seqno, change) {
-                catch_up(&mut self.folder, usize::MAX);
-                self.folder.apply(*seqno, change);
-            }
         }
         self.log.extend(group.iter().map(|(seqno, change, _)| (*seqno, change.clone())));
         if let Some((seqno, _, model)) = group.into_iter().next_back() {
@@ -507,30 +492,27 @@ impl World {
         assert_eq!(table.len(), self.committed.len());
     }
 
-    fn fold(&mut self, step: StoreStep) {
-        let (table, runs) = (&mut self.folder, &mut self.folder_runs);
+    fn store_third(&mut self, step: StoreStep) {
+        let (table, runs) = (&mut self.third, &mut self.third_runs);
         match step {
-            StoreStep::Freeze => runs.freeze_as(self.active.snapshot(0).digest().unwrap(), table),
+            StoreStep::Freeze => runs.freeze(table),
             StoreStep::Publish => runs.publish(table),
             StoreStep::Checkpoint => {
-                self.fold(StoreStep::Freeze);
-                self.fold(StoreStep::Publish);
+                self.store_third(StoreStep::Freeze);
+                self.store_third(StoreStep::Publish);
             }
             StoreStep::Merge(first, more) => runs.merge(table, (first, more)),
             StoreStep::Evict(eviction) => while table.evict(eviction) {},
         }
     }
 
-    /// Once it has caught up, it must have each key and tombstone at the seqno of its last change.
-    fn catch_up(&mut self, steps: usize) {
-        if !catch_up(&mut self.folder, steps) {
-            return;
-        }
+    /// It must have each key and tombstone at the seqno of its last change.
+    fn check_third(&mut self) {
         assert_eq!(
-            (&contents(&self.folder), self.folder.len()),
+            (&contents(&self.third), self.third.len()),
             (&self.committed, self.committed.len())
         );
-        let (mut snapshot, mut found) = (self.folder.snapshot(self.applied / 2), BTreeMap::new());
+        let (mut snapshot, mut found) = (self.third.snapshot(self.applied / 2), BTreeMap::new());
         let (mut since, mut has_more, mut expected) = (snapshot.since(), true, BTreeMap::new());
         while has_more {
             let mut chunk = Vec::new();
@@ -549,20 +531,20 @@ impl World {
     }
 
     /// If the third copy took over, its search would find every key that has a deadline.
-    fn expire_all_in_folder(&mut self) {
+    fn expire_all_in_third(&mut self) {
         let mut left = self.committed.clone();
         // A search of the runs follows one of memory, which may have been under way.
         for _ in 0..2 {
             let mut more = true;
             while more {
-                let expired = self.folder.expire_due(self.now + 60_000, 1_000, &mut self.scratch);
+                let expired = self.third.expire_due(self.now + 60_000, 1_000, &mut self.scratch);
                 let change = expired.change.to_vec();
                 more = expired.more;
                 if decode_change(&change, |it| drop(left.remove(it.key().unwrap()).unwrap()))
                     .is_ok()
                 {
                     self.seqno += 1;
-                    self.folder.apply(self.seqno, &change);
+                    self.third.apply(self.seqno, &change);
                 }
             }
         }
@@ -588,7 +570,7 @@ impl World {
         };
         let size = self.committed.iter().map(|(key, (held, _))| key.len() + value_bytes(held) + 46);
         let size: usize = size.sum();
-        for table in [&self.active, &self.replica, &self.folder] {
+        for table in [&self.active, &self.replica, &self.third] {
             assert!(table.has_exact_size() || !self.is_exact);
             // Version 2 records no size for a collection.
             if table.has_exact_size() && (self.is_exact || !self.has_had_rows) {
@@ -622,8 +604,8 @@ impl World {
             Step::Upgrade => self.version.set(3),
             Step::Swap => self.swap(),
             Step::Store { is_active, step } => self.store(is_active, step),
-            Step::Fold(step) => self.fold(step),
-            Step::CatchUp(steps) => self.catch_up(steps),
+            Step::StoreThird(step) => self.store_third(step),
+            Step::CheckThird => self.check_third(),
             Step::Restart(back) => self.restart(back),
         }
         self.check_sizes();
@@ -649,7 +631,7 @@ proptest! {
     }
 
     #[test]
-    fn a_copy_that_folds_its_changes_agrees_with_those_that_apply_them(
+    fn they_agree_on_writes_that_read_no_key(
         steps in vec(step(blind_op(), 6), 1..160),
     ) {
         run_history(&steps);
@@ -660,7 +642,7 @@ fn run_history(steps: &[Step]) {
     // The deadline 1 marks a key that was stored overdue, so no clock may be that early.
     let mut world = World { now: 2, is_exact: steps.len().is_multiple_of(2), ..World::default() };
     world.version.set(2 + u32::from(world.is_exact));
-    for table in [&mut world.active, &mut world.replica, &mut world.folder] {
+    for table in [&mut world.active, &mut world.replica, &mut world.third] {
         table.follow_cluster_version(world.version.clone());
     }
     for step in steps.iter().chain(&[Step::Commit(usize::MAX), Step::Freeze(0), Step::Absorb]) {
@@ -670,6 +652,6 @@ fn run_history(steps: &[Step]) {
         world.active.snapshot(0).digest().unwrap(),
         world.replica.snapshot(0).digest().unwrap()
     );
-    world.catch_up(usize::MAX);
-    world.expire_all_in_folder();
+    world.check_third();
+    world.expire_all_in_third();
 }

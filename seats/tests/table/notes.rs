@@ -126,23 +126,19 @@ fn metadata_follows_only_what_is_committed() {
 }
 
 #[test]
-fn metadata_follows_deferred_changes_folds_and_restarts() {
+fn metadata_follows_images_merges_and_restarts() {
     let (mut active, mut replica, mut runs) =
         (Active::default(), Table::with_notes(), Runs::default());
-    let mut defer = |replica: &mut Table, before| {
+    let mut apply = |replica: &mut Table, before| {
         let (change, swept) = note_swept(&mut active, before);
-        assert!(replica.defer(active.seqno, &change));
-        (swept, active.digest())
+        replica.apply(active.seqno, &change);
+        swept
     };
-    let (folded, digest) = defer(&mut replica, 5);
-    runs.freeze_as(digest, &mut replica);
-    let latest = (6..2_000).map(|before| defer(&mut replica, before).0).fold(folded, |_, it| it);
+    let frozen = apply(&mut replica, 5);
+    runs.freeze(&mut replica);
+    let latest = apply(&mut replica, 6);
     runs.publish(&mut replica);
-    assert_eq!(runs.restart().metadata.swept, folded);
-    while replica.deferred_bytes() > 0 {
-        replica.catch_up();
-        assert_eq!(replica.metadata.swept, latest);
-    }
+    assert_eq!((runs.restart().metadata.swept, replica.metadata.swept), (frozen, latest));
     runs.add(&mut replica);
     runs.merge(&mut replica, (0, 1));
     assert_eq!(runs.restart().metadata.swept, latest);

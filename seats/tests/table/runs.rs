@@ -30,11 +30,7 @@ impl Runs {
 
     /// It drops any image that has not been published.
     pub fn freeze(&mut self, table: &mut Table) {
-        self.freeze_as(table.snapshot(0).digest().unwrap(), table);
-    }
-
-    /// The same for a table that would have this digest if it applied its deferred changes.
-    pub fn freeze_as(&mut self, digest: u64, table: &mut Table) {
+        let digest = table.snapshot(0).digest().unwrap();
         let since = table.snapshot(1).since();
         self.frozen = Some((table.sorted_run(7), digest, since));
     }

@@ -13,7 +13,6 @@ struct Pair {
     active: Active,
     replica: Table,
     stack: Stack,
-    defers: bool,
 }
 
 impl Pair {
@@ -34,7 +33,7 @@ impl Pair {
         }
         let sizes = |table: &Table| (table.data_bytes(), table.has_exact_size());
         assert_eq!(sizes(&self.replica), sizes(&self.active.table));
-        assert!(self.replica.deferred_bytes() > 0 || self.replica.len() == self.active.table.len());
+        assert_eq!(self.replica.len(), self.active.table.len());
         assert!(self.stack.with_count_of(&self.stack).is_none(), "it has asked for a count");
     }
 
@@ -47,13 +46,8 @@ impl Pair {
 
     fn commit(&mut self, write: impl Fn(&mut Txn)) {
         let change = self.active.commit(|txn| write(txn));
-        match self.defers {
-            true => assert!(self.replica.defer(self.active.seqno, &change)),
-            false => {
-                self.replica.read_for_change(&change);
-                self.replica.apply(self.active.seqno, &change);
-            }
-        }
+        self.replica.read_for_change(&change);
+        self.replica.apply(self.active.seqno, &change);
     }
 
     fn set(&mut self, suffix: &str, length: usize) {
@@ -68,12 +62,6 @@ impl Pair {
             });
             added.unwrap();
         });
-    }
-
-    fn catch_up(&mut self) {
-        while self.replica.deferred_bytes() > 0 {
-            self.replica.catch_up();
-        }
     }
 
     fn write(&mut self) {
@@ -107,31 +95,24 @@ impl Pair {
 
 #[test]
 fn no_copy_reads_a_key_for_its_size() {
-    for defers in [false, true] {
-        let mut pair = Pair::default();
-        pair.set("order", 2_000);
-        pair.add_members(0);
-        pair.defers = defers;
-        let steps: [fn(&mut Pair); 6] = [
-            |pair| pair.set("hold", 5),
-            |pair| pair.set("hold", 2_000),
-            |pair| pair.set("order", 7),
-            |pair| pair.for_each("fans", |txn, key| _ = txn.delete(key)),
-            |pair| pair.for_each("hold", |txn, key| _ = txn.delete(key)),
-            |pair| pair.set("hold", 200),
-        ];
-        for (number, step) in steps.into_iter().enumerate() {
-            pair.write_and_evict();
-            if number % 3 == 2 {
-                pair.replica.reopen(pair.stack.clone());
-            }
-            step(&mut pair);
-            pair.assert_exact_with_no_read();
-            if number % 2 == 1 {
-                pair.catch_up();
-                pair.assert_exact_with_no_read();
-            }
+    let mut pair = Pair::default();
+    pair.set("order", 2_000);
+    pair.add_members(0);
+    let steps: [fn(&mut Pair); 6] = [
+        |pair| pair.set("hold", 5),
+        |pair| pair.set("hold", 2_000),
+        |pair| pair.set("order", 7),
+        |pair| pair.for_each("fans", |txn, key| _ = txn.delete(key)),
+        |pair| pair.for_each("hold", |txn, key| _ = txn.delete(key)),
+        |pair| pair.set("hold", 200),
+    ];
+    for (number, step) in steps.into_iter().enumerate() {
+        pair.write_and_evict();
+        if number % 3 == 2 {
+            pair.replica.reopen(pair.stack.clone());
         }
+        step(&mut pair);
+        pair.assert_exact_with_no_read();
     }
 }
 

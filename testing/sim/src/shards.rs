@@ -302,7 +302,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         let has_collections = ledger.latest_state()[FIELDS.start..].iter().any(Option::is_some);
         self.coverage
             .count_if(table.seats.is_cold() && has_collections, Reached::ChecksOfColdCollections);
-        (table.visited_at.take().into_iter().chain([table.readable()]))
+        (table.visited_at.take().into_iter().chain([table.applied]))
             .try_for_each(|seqno| ledger.check_keys(&table.seats, seqno, &disk))
             .with_context(|| format!("partition {partition}"))
     }

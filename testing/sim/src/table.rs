@@ -17,7 +17,6 @@ use crate::split::SplitSnapshot;
 
 pub struct WatchedTable<const DURABLE: bool> {
     pub seats: SeatTable,
-    /// The seqno that it stands at with its deferred changes.
     pub applied: Seqno,
     /// What the latest job did that the coverage counts.
     pub reached: Cell<Option<Reached>>,
@@ -101,18 +100,6 @@ impl<const DURABLE: bool> WatchedTable<DURABLE> {
         }
     }
 
-    /// The seqno that its keys stand at.
-    pub fn readable(&self) -> Seqno {
-        if self.deferred_bytes() > 0 { self.seats.applied_seqno() } else { self.applied }
-    }
-
-    fn check_caught_up(&self) -> io::Result<()> {
-        match self.deferred_bytes() {
-            0 => Ok(()),
-            _ => Err(io::Error::other("a table is used without its deferred changes (P5)")),
-        }
-    }
-
     /// What counts against the data limit: its size, or that of a larger snapshot that is arriving.
     pub fn held_bytes(&self) -> u64 {
         let arriving = self.successor_bytes.borrow().upgrade().map_or(0, |bytes| *bytes.lock());
@@ -123,7 +110,6 @@ impl<const DURABLE: bool> WatchedTable<DURABLE> {
         &mut self,
         changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone,
     ) -> io::Result<()> {
-        self.check_caught_up()?;
         let mut last = self.applied;
         for (seqno, _) in changes.clone() {
             if seqno <= last {
@@ -173,9 +159,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         workspace: &'w mut Self::Workspace,
         reply: &mut Vec<u8>,
     ) -> io::Result<&'w [u8]> {
-        if !call.request.is_keyless {
-            self.check_caught_up()?;
-        }
+        if !call.request.is_keyless {}
         self.seats.evaluate(call, workspace, reply)
     }
 
@@ -186,7 +170,6 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     const HAS_CHEAP_CHANGES: bool = !DURABLE;
 
     fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
-        self.check_caught_up()?;
         Table::stage(&mut self.seats, seqno, change)
     }
 
@@ -209,27 +192,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         }
     }
 
-    fn defer(&mut self, seqno: Seqno, change: &[u8]) -> bool {
-        // Applying one that is out of order reports that.
-        let is_deferred =
-            !DURABLE && self.has_runs && seqno > self.applied && self.seats.defer(seqno, change);
-        if is_deferred {
-            self.applied = seqno;
-        }
-        is_deferred
-    }
-
-    fn deferred_bytes(&self) -> u64 {
-        Table::deferred_bytes(&self.seats)
-    }
-
-    fn catch_up(&mut self) -> io::Result<()> {
-        self.reached.set(Some(Reached::StepsOfCatchingUp));
-        Table::catch_up(&mut self.seats)
-    }
-
     fn snapshot(&self, since: Seqno) -> io::Result<Self::Snapshot> {
-        self.check_caught_up()?;
         Ok(SplitSnapshot::new(self.seats.snapshot(since)?, self.applied % 2 == 1))
     }
 
@@ -241,7 +204,6 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         if !self.has_runs {
             return Ok(Box::new(self.snapshot(since)?));
         }
-        self.reached.set((self.deferred_bytes() > 0).then_some(Reached::FoldsBegun));
         Table::image(&mut self.seats, since, seed)
     }
 
@@ -258,9 +220,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     }
 
     fn take_stack(&mut self, stack: Stack) {
-        let before = self.seats.applied_seqno();
         self.seats.take_stack(stack);
-        self.reached.set((self.seats.applied_seqno() > before).then_some(Reached::FoldsPublished));
     }
 
     fn reads(&mut self) -> Option<&mut Reads> {

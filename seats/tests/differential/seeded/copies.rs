@@ -32,7 +32,6 @@ pub struct Copies {
     may_be_overdue: bool,
     /// The commands that have succeeded while there was data on disk.
     pub worked: BTreeSet<&'static str>,
-    pub folds: usize,
 }
 
 impl Copies {
@@ -55,7 +54,6 @@ impl Copies {
             replica_runs: Stack::default(),
             may_be_overdue: false,
             worked: BTreeSet::new(),
-            folds: 0,
         }
     }
 
@@ -67,7 +65,6 @@ impl Copies {
             checkpoint(&mut self.active.table, &mut self.active_runs, &mut self.rng);
         }
         if self.rng.random_ratio(1, self.requests_per_checkpoint) {
-            self.folds += usize::from(self.replica.deferred_bytes() > 0);
             checkpoint(&mut self.replica, &mut self.replica_runs, &mut self.rng);
         }
         match self.rng.random_range(0..400) {
@@ -91,7 +88,6 @@ impl Copies {
     /// All three must hold the same.
     pub fn compare(&mut self) {
         self.settle();
-        catch_up(&mut self.replica);
         let contents = |table: &Table| (table.len(), table.snapshot(0).digest().unwrap());
         let expected = contents(&self.in_memory.table);
         assert_eq!(contents(&self.active.table), expected, "the active's keys and digest");
@@ -157,10 +153,7 @@ impl Copies {
 
     /// Gives the replica the change that memory got last.
     fn replicate(&mut self, change: &[u8]) {
-        if !self.replica.defer(self.in_memory.seqno, change) {
-            catch_up(&mut self.replica);
-            self.replica.apply(self.in_memory.seqno, change);
-        }
+        self.replica.apply(self.in_memory.seqno, change);
     }
 
     fn settle(&mut self) {
@@ -217,12 +210,6 @@ fn evict(table: &mut Table, rng: &mut ChaCha8Rng) {
     let evictions = [Eviction::All, Eviction::All, Eviction::WithoutDeadlines];
     if let Some(&eviction) = evictions.get(rng.random_range(0..4)) {
         while table.evict(eviction) {}
-    }
-}
-
-fn catch_up(table: &mut Table) {
-    while table.deferred_bytes() > 0 {
-        table.catch_up();
     }
 }
 

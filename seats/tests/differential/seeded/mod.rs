@@ -20,13 +20,12 @@ use workload::Workload;
 
 #[test]
 fn every_command_does_the_same_in_memory_and_on_disk() {
-    let (mut worked, mut dropped_attempts, mut folds) = (BTreeSet::new(), 0, 0);
+    let (mut worked, mut dropped_attempts) = (BTreeSet::new(), 0);
     let seeds = for_each_seed(8, |seed| {
         let (mut workload, mut copies) = (Workload::new(seed), Copies::new(seed));
         (0..4_000).for_each(|_| copies.run(&workload.requests()));
         copies.compare();
         dropped_attempts += copies.dropped_attempts();
-        folds += copies.folds;
         worked.extend(copies.worked);
     });
     if seeds >= 8 {
@@ -35,7 +34,7 @@ fn every_command_does_the_same_in_memory_and_on_disk() {
         let names = commands.map(|it| it.info.name);
         let missed = Vec::from_iter(names.filter(|name| !worked.contains(name)));
         assert!(missed.is_empty(), "never worked on a table with data on disk: {missed:?}");
-        assert!(dropped_attempts > 1_000 && folds > 10, "{dropped_attempts} and {folds}");
+        assert!(dropped_attempts > 1_000, "{dropped_attempts}");
     }
 }
 

@@ -129,7 +129,7 @@ fn check_size(table: &Table) -> Result<()> {
     }
     ensure!(table.len() == count, "it counts {} keys, not {count}", table.len());
     let (counted, is_exact) =
-        (table.data_bytes(), table.has_exact_size() && table.deferred_bytes() == 0);
+        (table.data_bytes(), table.has_exact_size());
     ensure!(
         size.is_none_or(|it| it == counted || !is_exact),
         "it counts {counted} bytes, not {size:?}"
