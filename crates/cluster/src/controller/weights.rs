@@ -24,8 +24,10 @@ const CROWDED_RATIO: f64 = 5.0;
 /// come about by chance, and soon cost clients errors.
 const NETWORK_ROUNDS: u32 = 2;
 const OTHER_ROUNDS: u32 = 6;
-/// In an overload the long queues wander from node to node, so only one that stays means anything.
-const OVERLOAD_ROUNDS: u32 = 20;
+/// In an overload the long queues wander from node to node, and a checkpoint makes requests wait a
+/// little for some seconds. Either means something only if it lasts.
+const LASTING_ROUNDS: u32 = 20;
+const MILD_WAIT_MS: Millis = 50;
 /// A node whose requests wait this long takes no load, and counts as overloaded for a while.
 const OVERLOAD_WAIT_MS: Millis = 100;
 const OVERLOAD_MEMORY_ROUNDS: u32 = 20;
@@ -124,9 +126,8 @@ impl Waits {
     }
 }
 
-/// A request takes one round trip to learn the time, and one to commit. Those are no wait.
 fn wait_of(view: &View, node: NodeId) -> Option<Millis> {
-    Some(view.load(node)?.wait_ms.saturating_sub(2 * view.distances.longest_from(node)))
+    Some(view.without_travel(node, view.load(node)?.wait_ms))
 }
 
 /// The part of its links on which changes queue, one way or the other.
@@ -193,9 +194,11 @@ impl Trend {
         let has_fallen_too_little = weight.is_some()
             && waits.own_ms >= OVERLOAD_WAIT_MS
             && self.shed_at.is_some_and(|at| (view.now - at) / settings.load_interval() == 2);
+        let is_mild = waits.own_ms < MILD_WAIT_MS;
         let rounds_needed = match waits.cause {
-            _ if are_most_overloaded => OVERLOAD_ROUNDS,
+            _ if are_most_overloaded => LASTING_ROUNDS,
             WeightCause::Network if has_fallen_too_little => 1,
+            WeightCause::Requests if weight.is_none() && is_mild => LASTING_ROUNDS,
             WeightCause::Requests if weight.is_none() => OTHER_ROUNDS,
             _ => NETWORK_ROUNDS,
         };

@@ -128,8 +128,7 @@ fn check_size(table: &Table) -> Result<()> {
         size = size.zip(value_bytes).map(|(sum, bytes)| sum + key.len() + bytes + 46);
     }
     ensure!(table.len() == count, "it counts {} keys, not {count}", table.len());
-    let (counted, is_exact) =
-        (table.data_bytes(), table.has_exact_size());
+    let (counted, is_exact) = (table.data_bytes(), table.has_exact_size());
     ensure!(
         size.is_none_or(|it| it == counted || !is_exact),
         "it counts {counted} bytes, not {size:?}"
