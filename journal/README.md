@@ -151,7 +151,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | [Separate machines](../docs/scale.md) | `ff51c59e`, against `7b301d6` |
 | [Subscribers](../docs/events.md#what-subscribers-cost) and [loading](../docs/storage.md#speed) | About `1f1e705` |
 | [Tail](../docs/tail.md#measured), and [backup and restore](../docs/backup.md#speed) | Between `3e201bd` and `39d09c9` |
-| [Sick nodes](../docs/health.md#results) | `1493f1c` |
+| [Sick nodes](sick-nodes.md#the-later-trials) | `1493f1c` |
 
 ## Targets still missed
 

@@ -95,7 +95,7 @@ impl Balancer {
         let is_overloaded =
             |&&node: &&NodeId| self.trends.entry(node).or_default().note_overload(view, node);
         let overloaded = loads.nodes.keys().filter(is_overloaded).count();
-        // Moves would then add to the load, so only a node that stays far behind is relieved (H4).
+        // Moves would then add to the load, so only a node that is much slower is relieved (H4).
         let are_most_overloaded = 2 * overloaded > loads.nodes.len() + 1;
         loads.returns_wait |= are_most_overloaded;
         // A new leader would take the partitions of a node that it has yet to hear for idle.

@@ -34,6 +34,9 @@ const OVERLOAD_MEMORY_ROUNDS: u32 = 20;
 /// A node with this many times its share waits longer than its peers even if it is as strong. So only
 /// an overload counts against it.
 const HEAVY_LEVEL: f64 = 1.5;
+/// In an overload the queue forms at the busiest node, however strong it is. One that has the queue
+/// while it carries less than this part of its share is weak.
+const WEAK_LEVEL: f64 = 0.8;
 /// What is left of a weight after a fall, by the wait from which that applies.
 const FALLS: [(Millis, f64); 3] =
     [(LowWeight::URGENT_WAIT_MS, 0.0), (100, STEEP_FALL), (0, GENTLE_FALL)];
@@ -172,8 +175,9 @@ impl Trend {
         // Under a light load, waits are the machine's noise, and less load would not shorten them.
         let is_loaded = waits.cause == WeightCause::Network
             || view.load(node).map_or(0, LoadReport::total) >= settings.noticeable_load;
+        let is_heavy = standing.level >= HEAVY_LEVEL && waits.own_ms < OVERLOAD_WAIT_MS;
         let is_excused =
-            weight.is_none() && standing.level >= HEAVY_LEVEL && waits.own_ms < OVERLOAD_WAIT_MS;
+            (weight.is_none() && is_heavy) || (are_most_overloaded && standing.level > WEAK_LEVEL);
         let is_behind = waits.is_long() && is_loaded && !is_excused && standing.movable > 0;
         let last_wait_ms = std::mem::replace(&mut self.wait_ms, waits.own_ms);
         let is_draining = waits.cause == WeightCause::Requests

@@ -220,17 +220,18 @@ fn a_node_that_is_working_off_a_backlog_keeps_its_actives() {
 }
 
 #[test]
-fn in_an_overload_only_a_node_that_stays_far_behind_is_relieved() {
+fn in_an_overload_only_a_node_that_carries_less_and_stays_far_behind_is_relieved() {
     let mut world = evenly_loaded(5, 160, BUSY);
+    world.loads.extend(world.actives_of(WEAK).into_iter().map(|id| (id, BUSY / 64)));
     for node in 0..5 {
         let delays = world.delays.entry(node).or_default();
         (delays.queue_ms, delays.requests) = (10, 10_000);
     }
-    for node in (0..5).cycle().take(10) {
-        world.capacities = [(node, (BUSY, WeightCause::Requests))].into();
-        assert_nothing_moves(&mut world, 4_000);
+    for (node, time) in [(WEAK, 6_000), (1, 30_000)] {
+        world.capacities = [(node, (world.load_on(node), WeightCause::Requests))].into();
+        assert_nothing_moves(&mut world, time);
     }
-    world.capacities = [(WEAK, (BUSY, WeightCause::Requests))].into();
+    world.capacities = [(WEAK, (world.load_on(WEAK), WeightCause::Requests))].into();
     world.run_until(12_000, |world| world.wait_on(WEAK) < 10);
 }
 
