@@ -7,7 +7,7 @@ clearing new pages 5%, and checkpoints 4 to 9%. Most of it is wasted: a key is w
 
 ## The design
 
-[memory.md](../docs/memory.md#busy-replicas) has the rules. A replica appends its changes to chunks, and its items stay as they were. An image lays each key's last effect over the unwritten items.
+**This design has been [deleted](warm-replicas.md).** A replica appends its changes to chunks, and its items stay as they were. An image lays each key's last effect over the unwritten items.
 Once that run is published, the table drops the chunks and all its items, and is what a restart would have made it. The run is an ordinary one, so no format changed, and a power cut in a fold is one in a round.
 
 These options were weighed on paper, and not built:

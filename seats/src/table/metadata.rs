@@ -3,8 +3,8 @@
 //!
 //! A copy may lose its state, but only whole. Each field's default must therefore be safe.
 
+use braidstream_replication::Malformed;
 use braidstream_replication::codec::Reader;
-use braidstream_replication::{Malformed, Seqno};
 
 use crate::table::items::Tally;
 use crate::table::notes::{MAX_SIZE_BYTES, put_field, put_numbers};
@@ -18,8 +18,6 @@ const SESSIONS: u8 = 3;
 /// As of the last change that was applied.
 #[derive(Clone, Default)]
 pub struct Metadata {
-    /// Of that change, if it had notes.
-    seqno: Seqno,
     pub swept: Swept,
     pub sessions: Sessions,
 }
@@ -34,12 +32,8 @@ pub struct RecordedSize {
 impl Metadata {
     /// Takes a committed change's notes.
     #[inline]
-    pub(super) fn follow(&mut self, seqno: Seqno, change: &[u8]) {
-        let mut notes = notes(change).peekable();
-        if notes.peek().is_some() && seqno > self.seqno {
-            self.seqno = seqno;
-            notes.for_each(|note| self.apply(note));
-        }
+    pub(super) fn follow(&mut self, change: &[u8]) {
+        notes(change).for_each(|note| self.apply(note));
     }
 
     fn apply(&mut self, note: Note) {

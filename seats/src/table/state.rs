@@ -125,7 +125,7 @@ impl Table {
     /// Applies committed changes, whose cache misses then overlap. Any that were staged must come
     /// in that order.
     pub fn apply_all<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone) {
-        changes.clone().for_each(|(seqno, change)| self.metadata.follow(seqno, change));
+        changes.clone().for_each(|(_, change)| self.metadata.follow(change));
         if self.is_cold() {
             return self.apply_over_runs(changes);
         }

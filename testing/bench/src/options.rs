@@ -128,7 +128,7 @@ pub struct Options {
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub sold_seats: u64,
 
-    /// Do not measure the replicas' lag. Its stale reads keep busy replicas from deferring changes
+    /// Do not measure the replicas' lag. That takes stale reads
     #[arg(long)]
     pub no_lag_probes: bool,
 
