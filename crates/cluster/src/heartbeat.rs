@@ -59,9 +59,6 @@ pub struct Delays {
     /// The usual time from a request's arrival to its evaluation. It follows the load, which moves
     /// with the actives, so it shows overload and is never held against the node.
     pub queue_ms: Millis,
-    /// The longest that any request waited for its answer. It paces the handovers to this node.
-    #[serde(default)]
-    pub longest_wait_ms: Millis,
     /// The most by which the link thread ran later than it meant to.
     pub process_ms: Millis,
     /// For each peer with a link, the longest wait for the answer to a ping.

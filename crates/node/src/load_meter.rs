@@ -58,11 +58,6 @@ impl LoadMeter {
         *longest = u16::try_from(wait + 1).unwrap_or(u16::MAX).max(*longest);
     }
 
-    /// Since the last [sample](Self::sample).
-    pub fn longest_wait(&self) -> Millis {
-        self.waits.iter().max().map_or(0, |longest| longest.saturating_sub(1).into())
-    }
-
     /// Call it at each vitals. `sent_bytes` is a running total. While the process stalled for
     /// `stall_ms`, requests waited in their sockets, where nothing timed them.
     pub fn sample(

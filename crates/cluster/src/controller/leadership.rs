@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 
 use braidstream_replication::{Millis, NodeId};
 
-use super::pace::is_strained;
 use super::reconciler::{Decision, Reconciler};
 use super::view::backed_off;
 use crate::partition::nodes_where;
@@ -145,8 +144,8 @@ impl Reconciler<'_> {
             && self.view.reaches_majority(self.partition, node)
     }
 
-    /// The partition's borrower or future home if possible, or else the best tier and the most
-    /// room. A drained node is the last resort.
+    /// The partition's borrower or future home if possible, or else the best tier and the highest
+    /// weight. A drained node is the last resort.
     pub(super) fn successor_among(
         &self,
         candidates: &[NodeId],
@@ -156,8 +155,7 @@ impl Reconciler<'_> {
         let home = partition.lent_to.unwrap_or(partition.destination().home);
         let fit = candidates.iter().copied().filter(|&node| self.can_take_over(node, in_step));
         fit.min_by_key(|&node| {
-            let room = (Reverse(map.weight(node)), is_strained(self.view, node));
-            (map.is_drained(node), node != home, map.tier(node), room)
+            (map.is_drained(node), node != home, map.tier(node), Reverse(map.weight(node)))
         })
     }
 

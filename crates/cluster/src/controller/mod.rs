@@ -13,7 +13,6 @@ mod leadership;
 mod liveness;
 mod moves;
 mod outliers;
-mod pace;
 mod reconciler;
 mod risk;
 mod sizes;
@@ -34,7 +33,6 @@ use force_wait::ForceWait;
 pub use health::{Health, WaitReason, Waiting, name_nodes};
 use moves::Throttle;
 use outliers::OutlierDetector;
-use pace::HandoverPace;
 use reconciler::{Decision, Reconciler, Timers};
 pub use risk::{Risk, no_write_is_lost_unless};
 use view::View;
@@ -50,7 +48,6 @@ pub struct Controller {
     view: View,
     outliers: OutlierDetector,
     balancer: Balancer,
-    handover_pace: HandoverPace,
     wall_clocks: WallClocks,
     timers: Vec<Timers>,
     /// The nodes that had no room for a move in the last batch.
@@ -88,7 +85,6 @@ impl Controller {
             },
             outliers: OutlierDetector::new(now),
             balancer: Balancer::default(),
-            handover_pace: HandoverPace::default(),
             wall_clocks: WallClocks::default(),
             timers: Vec::new(),
             lacking_room: BTreeSet::new(),
@@ -314,11 +310,6 @@ impl Controller {
                 Decision::Batched(Step::StartMove) if !admission.may_start(id, partition) => {
                     continue;
                 }
-                Decision::Batched(Step::HandOver(Some(to)))
-                    if !self.handover_pace.has_room(view, partition, to) =>
-                {
-                    continue;
-                }
                 Decision::Batched(step)
                     if limits.as_mut().is_some_and(|r| r.admit(partition, &step)) =>
                 {
@@ -326,10 +317,8 @@ impl Controller {
                 }
                 _ => continue,
             };
-            match step {
-                Step::StartMove => admission.note_start(id, partition),
-                Step::HandOver(Some(to)) => self.handover_pace.count(view, to),
-                _ => {}
+            if step == Step::StartMove {
+                admission.note_start(id, partition);
             }
             timers.proposal = Some((view.now, step.clone()));
             steps.push(PartitionStep { partition: id, epoch: partition.assignment.epoch, step });

@@ -323,11 +323,6 @@ impl View {
             .then_some(report)
     }
 
-    /// A request takes one round trip to learn the time, and one to commit. Those are no wait.
-    pub fn without_travel(&self, node: NodeId, wait: Millis) -> Millis {
-        wait.saturating_sub(2 * self.distances.longest_from(node))
-    }
-
     pub fn is_overloaded(&self, node: NodeId) -> bool {
         self.vitals(node).is_some_and(|vitals| vitals.delays.overload().is_some())
     }

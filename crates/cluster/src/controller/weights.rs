@@ -129,8 +129,9 @@ impl Waits {
     }
 }
 
+/// A request takes one round trip to learn the time, and one to commit. Those are no wait.
 fn wait_of(view: &View, node: NodeId) -> Option<Millis> {
-    Some(view.without_travel(node, view.load(node)?.wait_ms))
+    Some(view.load(node)?.wait_ms.saturating_sub(2 * view.distances.longest_from(node)))
 }
 
 /// The part of its links on which changes queue, one way or the other.

@@ -339,35 +339,6 @@ fn a_weak_node_and_a_borrower_can_each_be_removed() {
     }
 }
 
-/// Returns how long the node takes to get its 200 actives back.
-fn return_time(load: Load, longest_wait_ms: Millis) -> Millis {
-    let mut world = evenly_loaded(3, 600, load);
-    world.apply(Command::SetDrained { node: 0, drained: true });
-    world.run_until(5_000, |world| world.actives_of(0).is_empty() && world.all_serve());
-    world.run(1_000);
-    world.delays.entry(0).or_default().longest_wait_ms = longest_wait_ms;
-    world.apply(Command::SetDrained { node: 0, drained: false });
-    world.run_until(10_000, is_all_home)
-}
-
-#[test]
-fn a_node_gets_actives_as_quickly_as_its_requests_bear_it() {
-    let [idle, calm, waiting] =
-        [(0, 100), (FULL_LOAD / 10, 10), (FULL_LOAD / 10, 100)].map(|it| return_time(it.0, it.1));
-    assert!(idle < 500 && (800..1_500).contains(&calm), "{idle} and {calm}");
-    assert!((4_500..6_000).contains(&waiting), "{waiting}");
-}
-
-#[test]
-fn a_drain_passes_over_a_copy_whose_requests_wait() {
-    let mut world = evenly_loaded(3, 60, FULL_LOAD / 100);
-    world.delays.entry(1).or_default().longest_wait_ms = 100;
-    world.run(200);
-    world.apply(Command::SetDrained { node: 0, drained: true });
-    world.run_until(2_000, |world| world.actives_of(0).is_empty() && world.all_serve());
-    assert_eq!(world.actives_of(1).len(), 20);
-}
-
 #[test]
 fn a_mild_wait_moves_actives_only_if_it_outlasts_a_checkpoint() {
     let mut world = evenly_loaded(4, 128, BUSY);

@@ -519,7 +519,6 @@ impl<T: Table> Node<T> {
         for (partition, waiter) in self.waiters.firsts() {
             self.load_meter.note_wait(partition, now.saturating_sub(waiter.arrived_at));
         }
-        delays.longest_wait_ms = self.load_meter.longest_wait();
         host.set_vitals(Vitals {
             loaded: self.replicator.is_loaded(),
             stopping: self.is_stopping,
