@@ -72,7 +72,7 @@ pub trait Table: Sized + Send + 'static {
         false
     }
 
-    /// The same for applying or deferring some kilobytes of changes.
+    /// The same for applying some kilobytes of changes.
     const HAS_CHEAP_CHANGES: bool = false;
 
     /// Follows an `evaluate` whose result is kept, on the same thread. It is the place to count it.
@@ -94,24 +94,6 @@ pub trait Table: Sized + Send + 'static {
     ) -> io::Result<()> {
         Self::prefetch(changes.clone().map(|(_, change)| (&*self, Upcoming::Change(change))));
         changes.try_for_each(|(seqno, change)| self.apply(seqno, change))
-    }
-
-    /// Offered a committed change in place of `apply`, on a busy replica. A table that returns true
-    /// keeps the change unapplied, and its next [image](Self::image) must include it. Before anything
-    /// else reads its keys or is applied, it is told to [catch up](Self::catch_up) (rule P5).
-    fn defer(&mut self, _seqno: Seqno, _change: &[u8]) -> bool {
-        false
-    }
-
-    /// The most that applying the deferred changes could add to `memory_bytes`, which also stands for
-    /// the time that it takes. It must be as quick, and 0 only if none is deferred.
-    fn deferred_bytes(&self) -> u64 {
-        0
-    }
-
-    /// Applies the first few of the deferred changes. It is not given blocks of its runs for that.
-    fn catch_up(&mut self) -> io::Result<()> {
-        Ok(())
     }
 
     /// Freezes what was applied after `since`. Freezing everything is always right.

@@ -323,8 +323,6 @@ pub struct Usage {
     /// See [`Table::data_bytes`].
     pub data_bytes: u64,
     pub tombstone_bytes: u64,
-    /// See [`Table::deferred_bytes`].
-    pub deferred_bytes: u64,
     /// See [`Table::unwritten_bytes`].
     pub unwritten_bytes: u64,
     /// The last compaction that is finished.

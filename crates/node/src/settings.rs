@@ -27,14 +27,6 @@ pub struct Settings {
     pub vitals_interval: Millis,
     /// How long groups of changes wait for others that go to the same shard. No reply waits for it.
     pub apply_delay: Millis,
-    /// A shard whose replicas get more changes than this has them [deferred](crate::Table::defer).
-    pub busy_changes_per_second: u64,
-    /// The most [deferred bytes](crate::Table::deferred_bytes) in a shard's replicas of one node's
-    /// actives. It bounds the work when that node dies.
-    pub deferred_bytes: u64,
-    /// A table defers nothing for this long after a stale read, a change that it could not defer, or
-    /// passing a bound.
-    pub deferral_pause: Millis,
     /// Every table is searched for overdue keys once in this time.
     pub expiry_interval: Millis,
     /// Tombstones are kept for one to two times this, and for as long as a copy is away.
@@ -77,9 +69,6 @@ impl Default for Settings {
             clock_correction_ppm: 100,
             vitals_interval: 100,
             apply_delay: 2,
-            busy_changes_per_second: 20_000,
-            deferred_bytes: 64 << 20,
-            deferral_pause: 60_000,
             expiry_interval: 1_000,
             tombstone_age: 30_000,
             memory_limit_bytes: u64::MAX,

@@ -140,7 +140,6 @@ fn fill_counters<T: Table>(node: &Node<T>, wiring: &Wiring<T>, status: &mut Node
     status.usage.replication_buffer_bytes = buffer_bytes as u64;
     status.usage.keys = node.usage().keys;
     status.usage.memory_bytes = node.usage().memory_bytes;
-    status.usage.deferred_bytes = node.usage().deferred_bytes;
     status.usage.data_bytes = node.usage().data_bytes;
     status.usage.data_capacity_bytes = node.capacity();
     status.usage.is_full = node.is_full();

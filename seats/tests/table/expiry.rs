@@ -226,7 +226,7 @@ fn a_merged_run_is_not_searched_from_its_start_again() {
 }
 
 #[test]
-fn progress_survives_a_restart_and_a_failover_to_a_copy_that_folds() {
+fn progress_survives_a_restart_and_a_failover() {
     let (mut store, mut replica) = (Store::new(), Store::new());
     for (seats, expiry) in
         [(0..5_000, DUE), (5_000..5_001, LATER + 1_000), (5_001..5_002, LATER + 9_000)]
@@ -244,7 +244,7 @@ fn progress_survives_a_restart_and_a_failover_to_a_copy_that_folds() {
             if !change.is_empty() {
                 store.active.seqno += 1;
                 store.active.table.apply(store.active.seqno, &change);
-                assert!(replica.active.table.defer(store.active.seqno, &change));
+                replica.active.table.apply(store.active.seqno, &change);
             }
         }
     }

@@ -405,9 +405,6 @@ fn draw_node_settings(
         apply_delay: dice.pick(&[0, 2, 20]),
         hold_limit: usual.hold_limit / haste,
         answer_limit: usual.answer_limit / haste,
-        busy_changes_per_second: dice.pick(&[0, 0, 20, usual.busy_changes_per_second]),
-        deferred_bytes: dice.pick(&[8 << 10, usual.deferred_bytes]),
-        deferral_pause: dice.pick(&[0, 0, 200]),
         tombstone_age: dice.pick(&[50, 500, 30_000]),
         run_snapshot_bytes: if is_mild { usual.run_snapshot_bytes } else { 0 },
         ..usual

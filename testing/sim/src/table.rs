@@ -159,7 +159,6 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         workspace: &'w mut Self::Workspace,
         reply: &mut Vec<u8>,
     ) -> io::Result<&'w [u8]> {
-        if !call.request.is_keyless {}
         self.seats.evaluate(call, workspace, reply)
     }
 

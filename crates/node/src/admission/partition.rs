@@ -17,8 +17,6 @@ pub(crate) enum TableState {
     Stuck,
     /// A job has it, or it has tasks from before its gate.
     Busy,
-    /// It must apply the changes that it has deferred, before any key is read (rule P5).
-    Deferring,
     Ready,
 }
 
@@ -44,7 +42,7 @@ pub(crate) enum Verdict {
 
 #[inline(always)]
 pub(crate) fn judge(partition: Partition, request: Request) -> Verdict {
-    use TableState::{Busy, Deferring, Failed, Loading, Stuck};
+    use TableState::{Busy, Failed, Loading, Stuck};
     let Partition { gate, table, is_backlogged, is_throttled, fullness, log_holds_until } =
         partition;
     // A request with no key only borrows the table, so the gate means nothing to it.
@@ -68,7 +66,6 @@ pub(crate) fn judge(partition: Partition, request: Request) -> Verdict {
         _ if is_backlogged && !is_stale_read => Wait::Backlog,
         _ if fullness == Fullness::MakingRoom && request.may_write => Wait::Memory,
         (Loading | Busy, _) => Wait::Table,
-        (Deferring, _) if !request.is_keyless => Wait::Table,
         _ if is_throttled && request.may_write => Wait::SlowCopy,
         _ => return Verdict::Run { is_stale_read },
     })

@@ -660,7 +660,6 @@ impl<T: Table> Node<T> {
             memory_bytes: sum.memory_bytes + shard.memory_bytes,
             data_bytes: sum.data_bytes + shard.data_bytes,
             tombstone_bytes: sum.tombstone_bytes + shard.tombstone_bytes,
-            deferred_bytes: sum.deferred_bytes + shard.deferred_bytes,
             unwritten_bytes: sum.unwritten_bytes + shard.unwritten_bytes,
             compacted: sum.compacted.min(shard.compacted),
             keys: sum.keys + shard.keys,

@@ -223,10 +223,11 @@ impl<T: Table> Shard<T> {
         let slots = self.batch.slots.take();
         let upcoming = slots.iter().flat_map(|&index| {
             let slot = &self.slots[index];
-            let count = if slot.may_defer(&self.traffic) { 1 } else { PREFETCHED_CHANGES };
             let changes = Changes { after: 0, records: slot.cheap_changes().unwrap_or_default() };
             let table = &slot.tables.as_ref().expect("it is at hand").current;
-            changes.take(count).map(move |(_, change)| (table, Upcoming::Change(change)))
+            changes
+                .take(PREFETCHED_CHANGES)
+                .map(move |(_, change)| (table, Upcoming::Change(change)))
         });
         _ = contain(|| T::prefetch(upcoming));
         for index in slots {

@@ -42,7 +42,7 @@ impl<T: Table> Shard<T> {
                 slot.expiry_pins = Some(pins);
                 self.expiry.come_back_to(index);
             }
-            Work::Compact | Work::Evict(_) | Work::Defer(_) | Work::CatchUp => {
+            Work::Compact | Work::Evict(_) => {
                 unreachable!("it reads nothing")
             }
         }

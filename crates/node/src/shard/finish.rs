@@ -61,7 +61,7 @@ impl<T: Table> Shard<T> {
         self.expiry.note_new_keys(self.slots[index].keys.saturating_sub(keys_before));
         // The tenure may have ended while the job ran. What it staged is then discarded by a task.
         let position = position.filter(|_| position == self.slots[index].position());
-        let is_task = matches!(outcome, Ok(Outcome::TaskDone { .. } | Outcome::CaughtUpSome));
+        let is_task = matches!(outcome, Ok(Outcome::TaskDone { .. }));
         if let Ok(
             Outcome::Evaluated(Evaluated { is_stale_read: false, .. }) | Outcome::Expired { .. },
         ) = outcome
@@ -136,12 +136,6 @@ impl<T: Table> Shard<T> {
                     self.propose(partition, position, change, None);
                 }
             }
-            Ok(Outcome::NotDeferred(task, deferred_bytes)) => {
-                self.slots[index].put_back(task);
-                self.finish_task(partition, deferred_bytes, Effect::None);
-                self.stop_deferring(index, self.settings.deferral_pause);
-            }
-            Ok(Outcome::CaughtUpSome) => {}
             Err(error) => self.report(partition, Report::Failed(error)),
         }
         self.charge_budget(index);
@@ -246,7 +240,7 @@ impl<T: Table> Shard<T> {
         let slot = &mut self.slots[index];
         self.weight_done += weight;
         slot.weight_done += weight;
-        if let Effect::Applied { last, weight, .. } = effect
+        if let Effect::Applied { last, weight } = effect
             && last > slot.applied
         {
             (slot.applied, slot.staged_weight) = (last, slot.staged_weight.saturating_sub(weight));
@@ -273,10 +267,6 @@ impl<T: Table> Shard<T> {
             }
             Effect::HandedOff(what) => self.reads.push(Read::new(partition, what)),
             Effect::ChunkRead => self.report(partition, Report::ChunkRead),
-            Effect::Applied { count, .. } if self.slots[index].gate.tenure().is_none() => {
-                self.traffic.changes += count;
-                self.bound_deferred(index);
-            }
             Effect::Applied { .. } | Effect::None => {}
         }
     }
@@ -306,9 +296,6 @@ impl<T: Table> Shard<T> {
         let (memory_bytes, data_bytes, tombstone_bytes, staged_bytes, keys) =
             sizes.unwrap_or((slot.memory_bytes + slot.tombstone_bytes, slot.data_bytes, 0, 0, 0));
         slot.staged_bytes = staged_bytes;
-        let deferred_bytes = tables.if_following(|it| it.current.deferred_bytes()).unwrap_or(0);
-        self.usage.deferred_bytes += deferred_bytes;
-        self.usage.deferred_bytes -= std::mem::replace(&mut slot.deferred_bytes, deferred_bytes);
         let unwritten_bytes = match T::READS_RUNS {
             true => tables.unless_failed(|it| it.current.unwritten_bytes()).unwrap_or(0),
             false => 0,

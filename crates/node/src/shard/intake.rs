@@ -95,9 +95,6 @@ impl<T: Table> Shard<T> {
             self.sweep_soon();
         }
         self.compaction.request(tasks.pressure.compaction, self.slots.len());
-        if tasks.is_ping {
-            self.review_deferred();
-        }
         tasks.answers.into_iter().for_each(|(peer, round)| self.take_answer(peer, round));
         let buffer = Arc::new(tasks.bytes);
         let mut orders = tasks.orders.into_iter();

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use braidstream_replication::{Changes, PartitionId, Seqno};
+use braidstream_replication::{PartitionId, Seqno};
 use smallvec::SmallVec;
 
 use super::tables::{Effect, Tables};
@@ -75,18 +75,11 @@ pub struct Job<T: Table> {
 }
 
 pub(super) enum Work<T: Table> {
-    Request {
-        queued: Queued,
-        is_stale_read: bool,
-        is_latest: bool,
-    },
+    Request { queued: Queued, is_stale_read: bool, is_latest: bool },
     Expire,
     Compact,
     Evict(Eviction),
     Task(TaskWithBytes<T>),
-    /// Changes to apply, which the table may keep for later.
-    Defer(TaskWithBytes<T>),
-    CatchUp,
 }
 
 pub(super) struct TaskWithBytes<T: Table> {
@@ -152,9 +145,6 @@ pub(super) enum Outcome<T: Table> {
         eviction: Eviction,
         more: bool,
     },
-    /// The table deferred only so many bytes of the task, which now has the rest.
-    NotDeferred(TaskWithBytes<T>, u64),
-    CaughtUpSome,
     TaskDone {
         weight: u64,
         effect: Effect,
@@ -225,11 +215,6 @@ impl<T: Table> Job<T> {
                 let more =
                     tables.unless_failed(|it| it.compact(&workspace.spools)).unwrap_or(Ok(false));
                 more.map(|more| (Outcome::Compacted { more }, &[][..]))
-            }
-            Work::Defer(task) => Ok((defer(&mut tables, task), &[][..])),
-            Work::CatchUp => {
-                let done = tables.if_following(|it| it.current.catch_up()).unwrap_or(Ok(()));
-                done.map(|()| (Outcome::CaughtUpSome, &[][..]))
             }
             // Upkeep cannot be refused. If it has no room to pin its blocks, it waits for each in turn.
             Work::Task(ref it)
@@ -339,21 +324,6 @@ impl<T: Table> Outcome<T> {
             // Another search would find the same. The next round may, too.
             Self::Expired { .. } => Self::Expired { keys: 0, more: false },
             other => other,
-        }
-    }
-}
-
-#[inline(never)]
-fn defer<T: Table>(tables: &mut Tables<T>, mut task: TaskWithBytes<T>) -> Outcome<T> {
-    let Task::Apply(after) = task.task else { unreachable!("only changes are deferred") };
-    let all = Changes { after, records: &task.buffer[task.bytes.clone()] };
-    let effect = Effect::of_applying(all.clone());
-    match tables.defer(all) {
-        None => Outcome::TaskDone { weight: weight(task.bytes.len()), effect },
-        Some(Changes { after, records }) => {
-            let deferred = task.bytes.len() - records.len();
-            (task.task, task.bytes.start) = (Task::Apply(after), task.bytes.start + deferred);
-            Outcome::NotDeferred(task, deferred as u64)
         }
     }
 }

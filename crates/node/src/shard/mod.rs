@@ -8,7 +8,6 @@
 
 mod batch;
 mod compaction;
-mod deferral;
 mod disk;
 mod expiry;
 mod finish;
@@ -35,8 +34,8 @@ use self::lanes::{Lane, Lanes};
 pub use self::load::Load;
 pub use self::schedule::Next;
 use self::{
-    batch::Batch, compaction::Compaction, deferral::Traffic, disk::EvictionHand, expiry::Expiry,
-    flows::Flows, schedule::Turn, slot::Slot, time::ShardTime, upkeep::Upkeep,
+    batch::Batch, compaction::Compaction, disk::EvictionHand, expiry::Expiry, flows::Flows,
+    schedule::Turn, slot::Slot, time::ShardTime, upkeep::Upkeep,
 };
 use crate::admission::{CommitTime, ForgottenAt, Holdings};
 use crate::chains::Breaks;
@@ -143,7 +142,6 @@ pub struct Shard<T: Table> {
     expiry: Expiry,
     compaction: Compaction,
     eviction: EvictionHand,
-    traffic: Traffic,
     running: Vec<Running>,
 
     results: Results,
@@ -187,7 +185,6 @@ impl<T: Table> Shard<T> {
             expiry: Expiry::new(slots.len(), &settings),
             compaction: Compaction::default(),
             eviction: EvictionHand::default(),
-            traffic: Traffic::default(),
             flows: Flows::new(slots.len(), settings.shards),
             breaks: Breaks::default(),
             targets: Targets::default(),

@@ -192,10 +192,7 @@ impl<T: Table> Shard<T> {
                 self.flows.block(id, self.slot_of(job.partition));
                 return None;
             }
-            let Request { partition, allows_stale, .. } = self.flows[id].requests[0].request();
-            if allows_stale {
-                self.stop_deferring(self.slot_of(partition), self.settings.deferral_pause);
-            }
+            let partition = self.flows[id].requests[0].request().partition;
             let first = &self.flows[id].requests[0];
             let slot = &self.slots[self.slot_of(partition)];
             let round = slot.round_for(&first.batch);

@@ -53,8 +53,6 @@ pub(super) struct Slot<T: Table> {
     pub given_up: u64,
     /// How many of its tasks came before the gate. Requests wait for them, and may pass the others.
     tasks_before_gate: usize,
-    /// See [`Table::deferred_bytes`]. No request with a key is run until it is 0.
-    pub deferred_bytes: u64,
     pub load: Load,
     pub cost: Cost,
 
@@ -72,8 +70,6 @@ pub(super) struct Slot<T: Table> {
     /// The blocks that the first task waits for, and those that the search for overdue keys does.
     pub task_pins: Option<Pins>,
     pub expiry_pins: Option<Pins>,
-    /// It must catch up, and may defer nothing before this time.
-    pub applies_until: Option<Millis>,
     /// It has nothing more to evict at this level.
     pub evicted: Option<Eviction>,
     /// The weight of the tasks that are done, and how much of that the node knows of.
@@ -120,8 +116,6 @@ impl<T: Table> Slot<T> {
             has_offered_tasks: false,
             task_pins: None,
             expiry_pins: None,
-            deferred_bytes: 0,
-            applies_until: None,
             evicted: None,
             weight_done: 0,
             weight_reported: 0,
@@ -149,8 +143,7 @@ impl<T: Table> Slot<T> {
             && matches!(task, Task::Apply(_))
             && bytes.len() <= MAX_JOINED_BYTES
             && self.tables.as_ref().is_some_and(|it| !it.has_failed)
-            && self.task_pins.is_none()
-            && !self.must_catch_up();
+            && self.task_pins.is_none();
         is_cheap.then(|| &buffer[bytes.clone()])
     }
 
@@ -276,7 +269,6 @@ impl<T: Table> Slot<T> {
         {
             Readiness::NotActive
         } else if self.is_current()
-            && self.deferred_bytes == 0
             && has_room
             && !is_reading(&self.expiry_pins)
             && self.opened_before <= answered
@@ -291,8 +283,7 @@ impl<T: Table> Slot<T> {
     fn table_state(&self, settings: &Settings, now: Millis) -> TableState {
         match self.failed_at {
             Some(since) => TableState::Failed { since },
-            None if self.is_current() && self.deferred_bytes == 0 => TableState::Ready,
-            None if self.is_current() => TableState::Deferring,
+            None if self.is_current() => TableState::Ready,
             None if !self.is_loaded => TableState::Loading,
             None if self.is_stuck(settings, now) => TableState::Stuck,
             None => TableState::Busy,

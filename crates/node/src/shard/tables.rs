@@ -34,9 +34,8 @@ pub(super) struct Tables<T> {
 /// What the shard must know of a task.
 pub(super) enum Effect {
     None,
-    /// So many changes up to this one, which weighed this much when they were staged.
+    /// The changes up to this one, which weighed this much when they were staged.
     Applied {
-        count: u64,
         last: Seqno,
         weight: u64,
     },
@@ -55,11 +54,9 @@ impl Effect {
     #[inline]
     pub fn of_applying(changes: Changes) -> Self {
         prefetch_slice(changes.records);
-        let add = |(count, _, sum), (seqno, change): (_, &[u8])| {
-            (count + 1, seqno, sum + weight(change.len()))
-        };
-        let (count, last, weight) = changes.fold((0, 0, 0), add);
-        Self::Applied { count, last, weight }
+        let add = |(_, sum), (seqno, change): (_, &[u8])| (seqno, sum + weight(change.len()));
+        let (last, weight) = changes.fold((0, 0), add);
+        Self::Applied { last, weight }
     }
 }
 
@@ -78,16 +75,6 @@ impl<T: Table> Task<T> {
             Self::Freeze { purpose: Purpose::Copy(_), .. } => !is_tainted,
             Self::Freeze { purpose, .. } => matches!(purpose, Purpose::Mend(_)),
             _ => matches!(self, Self::Apply(_) | Self::LendRuns(_)),
-        }
-    }
-
-    /// Whether the table must first apply the changes that it has deferred.
-    pub(super) fn reads_keys(&self) -> bool {
-        match self {
-            Self::Freeze { purpose, .. } => !matches!(purpose, Purpose::Checkpoint(_)),
-            Self::BeginSuccessor { is_partial } => *is_partial,
-            Self::LendRuns(_) => true,
-            _ => matches!(self, Self::Mark { .. } | Self::Visit(_) | Self::Sync { .. }),
         }
     }
 
@@ -175,7 +162,7 @@ impl<T: Table> Tables<T> {
 
     /// Like [`Self::unless_failed`], but also runs on a failed table that is kept for salvage, since
     /// that must miss no change.
-    pub fn if_following<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> Option<R> {
+    fn if_following<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> Option<R> {
         if !self.follows_log() {
             return None;
         }
@@ -233,20 +220,6 @@ impl<T: Table> Tables<T> {
             self.is_salvageable = follows_log;
         }
         has_failed
-    }
-
-    /// Offers the table each change in turn. Returns the first that it refuses, with those that follow.
-    #[inline]
-    pub fn defer<'a>(&mut self, mut changes: Changes<'a>) -> Option<Changes<'a>> {
-        self.if_following(|tables| {
-            loop {
-                let rest = changes.clone();
-                let (seqno, change) = changes.next()?;
-                if !tables.current.defer(seqno, change) {
-                    return Some(rest);
-                }
-            }
-        })?
     }
 
     /// Snapshots go first, since they keep old values and what they share cannot move. A durable

@@ -57,8 +57,7 @@ impl<T: Table> Shard<T> {
     #[inline]
     pub(super) fn offer_tasks(&mut self, index: usize) {
         let slot = &mut self.slots[index];
-        let has_work = !slot.tasks.is_empty() || slot.must_catch_up();
-        if has_work && !std::mem::replace(&mut slot.has_offered_tasks, true) {
+        if !slot.tasks.is_empty() && !std::mem::replace(&mut slot.has_offered_tasks, true) {
             self.upkeep.with_tasks.push_back(index);
         }
     }
@@ -127,8 +126,6 @@ impl<T: Table> Shard<T> {
         let slot = &mut self.slots[index];
         if slot.tables.is_none() || is_reading(&slot.task_pins) {
             return None;
-        } else if slot.must_catch_up() {
-            return Some(Work::CatchUp);
         }
         let mut task = slot.take_task()?;
         // One that has waited for its blocks must not go on to lack others.
@@ -142,8 +139,6 @@ impl<T: Table> Shard<T> {
         {
             self.upkeep.awaited.remove(place);
         }
-        let defers =
-            matches!(task.task, Task::Apply(_)) && self.slots[index].may_defer(&self.traffic);
-        Some(if defers { Work::Defer(task) } else { Work::Task(task) })
+        Some(Work::Task(task))
     }
 }

@@ -158,7 +158,6 @@ fn gauges(status: &NodeStatus) -> Vec<Row<u64>> {
         ("memory_limit_bytes", "Memory above which writes are refused", usage.memory_limit_bytes),
         ("data_bytes", "Data in memory and on disk", usage.data_bytes),
         ("data_capacity_bytes", "Data above which writes are refused", usage.data_capacity_bytes),
-        ("deferred_bytes", "Changes that replicas have yet to apply or fold", usage.deferred_bytes),
         ("resident_memory_bytes", "Memory that the process holds", usage.resident_memory_bytes),
         ("reserved_reply_bytes", "Large replies not yet sent", usage.reserved_reply_bytes),
         ("keys", "Keys in the partitions that are active here", usage.keys),

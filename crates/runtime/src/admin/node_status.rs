@@ -216,8 +216,6 @@ pub struct Usage {
     pub data_bytes: u64,
     /// What that may come to, by the node's limits and the room on its disk.
     pub data_capacity_bytes: u64,
-    /// What its replicas have yet to apply or fold, as items in memory.
-    pub deferred_bytes: u64,
     /// The partitions that have a copy here refuse to grow.
     pub is_full: bool,
     /// All that the process holds.

@@ -1,7 +1,6 @@
 //! What the attempts of one request are told of the time.
 
 mod backlogs;
-mod deferring;
 mod images;
 mod kept_times;
 mod redirects;
@@ -73,10 +72,6 @@ impl Table for ColdClock {
 
     fn digest_mark(token: u64) -> Option<Vec<u8>> {
         Some([&b"mark"[..], &token.to_le_bytes()].concat())
-    }
-
-    fn defer(&mut self, _: Seqno, change: &[u8]) -> bool {
-        !change.starts_with(b"mark")
     }
 
     fn snapshot(&self, _: Seqno) -> io::Result<NoSnapshot> {

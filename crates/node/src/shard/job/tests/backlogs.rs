@@ -1,5 +1,6 @@
 //! How a table gets through the changes that have queued for it.
 
+use braidstream_replication::Changes;
 use braidstream_replication::wire::Record;
 
 use super::waiting::{Host, lack_of, shard};
