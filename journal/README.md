@@ -67,6 +67,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [one-loop](one-loop.md) | One thread for a node with one core, and what makes the tail |
 | | [workers](workers.md) | One loop that spreads its stages over more cores as the load grows |
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
+| | [warm-replicas](warm-replicas.md) | Why folding was deleted, why handovers are not paced, and gentler lending |
 | | [link-cpu](link-cpu.md) | What a record costs on the links, and why frames are not acknowledged whole |
 | | [early-holds](early-holds.md) | How the allowances for clocks add up, and what can still mistime a hold |
 | | [witnesses](witnesses.md) | Asking fewer members for the time, and reads in one round trip |
