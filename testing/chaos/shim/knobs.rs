@@ -48,6 +48,6 @@ pub enum Knob {
     SlewStartMicros,
     /// What they will have added when it ends.
     SlewToMicros,
-    /// The link thread's writes to the boot record wait until this is off again.
+    /// The workers' writes to the boot record wait until this is off again.
     BootRecordStalled,
 }

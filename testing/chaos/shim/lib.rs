@@ -211,7 +211,7 @@ fn sync(descriptor: c_int, original: SyncFile) -> c_int {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const u8, len: usize, at: i64) -> isize {
     if is_boot_record(descriptor) {
-        wait_while(|| knob(Knob::BootRecordStalled) != 0 && thread_name() == b"link\n");
+        wait_while(|| knob(Knob::BootRecordStalled) != 0 && thread_name() == b"worker\n");
         // SAFETY: the caller's arguments are passed on.
         return unsafe { PWRITE(descriptor, bytes, len, at) };
     }
