@@ -13,7 +13,7 @@ And a full disk stopped the node, which was bearable only while memory filled fi
 |---|---|---|---|
 | All, whenever there are 8 | About 4 | About 25 | Not built. |
 | Levels, each ten times the last | About 4 | About 13 | Not built. The on-sale is already over its budget of disk bytes. |
-| **Six of one size at a time** | About 8 | About 3 | Kept. Six was not tuned. |
+| **Six of one size at a time** | About 8 | About 3 | Kept, until [levels](upkeep.md#merges) replaced sizes. |
 | None during a peak, with one index over 64 young runs | About 5, plus that index | About 2 | Not built. It is a second index of up to 4 GB, and needs a notion of a quiet node. |
 
 - **Merges go in bounded steps**, so the fake disk can cut the power between any two operations. They shared the checkpoint thread [at first](#a-fill-of-30-gb).
