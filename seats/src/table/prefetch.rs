@@ -1,5 +1,4 @@
-//! Overlaps the cache misses of many lookups. Each has three in a row: page, slot and item. A key
-//! that memory lacks has three more in the filter of each run.
+//! Overlaps the cache misses of many lookups. Each has three in a row: page, slot and item.
 //!
 //! Every step has a short loop of its own, since the processor overlaps only the misses that it
 //! sees at once. The loops really read, because a hint may be dropped when many are outstanding.
@@ -8,7 +7,6 @@ use std::hint::black_box;
 use std::ops::ControlFlow;
 
 use arrayvec::ArrayVec;
-use braidstream_log::run::Stack;
 
 use crate::table::Table;
 use crate::table::page::{Page, ProbePosition};
@@ -29,8 +27,6 @@ pub struct Prefetcher<'a> {
     staged: ArrayVec<(&'a Table, &'a Slot), MAX_KEYS>,
     /// How many changes of this table have been named.
     changes: Option<(&'a Table, usize)>,
-    /// For tables with keys only on disk: a key's place in `lookups`, the runs, and its hash in their filters.
-    stacks: ArrayVec<(usize, &'a Stack, u64), MAX_KEYS>,
 }
 
 impl<'a> Prefetcher<'a> {
@@ -44,9 +40,6 @@ impl<'a> Prefetcher<'a> {
         self.lookups.push((table.items.page(hash), hash));
         self.overlays.push((&table.pending, hash));
         table.pending.prefetch_end();
-        if let Some(disk) = table.items.residency.cold() {
-            self.stacks.push((self.lookups.len() - 1, disk.stack(), disk.hash(key)));
-        }
         ControlFlow::Continue(())
     }
 
@@ -75,23 +68,18 @@ impl<'a> Prefetcher<'a> {
         self.lookups.iter().for_each(|(page, _)| prefetch(*page));
         touch(self.overlays.iter().map(|(overlay, hash)| overlay.touch(*hash)));
         touch(self.lookups.iter().map(|(page, _)| page.newest));
-        let mut present = ArrayVec::<bool, MAX_KEYS>::new();
-        load_items(&self.lookups, |_, is_present| present.push(is_present));
-        self.stacks.retain(|it| !present[it.0]);
-        self.stacks.iter().for_each(|it| it.1.prefetch());
-        touch(self.stacks.iter().map(|it| it.1.touch_filters(it.2)));
+        load_items(&self.lookups, |_| {});
     }
 }
 
-/// Loads the items that have these hashes in these pages, and tells in turn each one's place, and
-/// whether an item is there.
+/// Loads the items that have these hashes in these pages, and tells each one's place in turn.
 #[inline(always)]
-pub(super) fn load_items(lookups: &[(&Page, u32)], mut found: impl FnMut(ProbePosition, bool)) {
+pub(super) fn load_items(lookups: &[(&Page, u32)], mut found: impl FnMut(ProbePosition)) {
     touch(lookups.iter().map(|(page, hash)| page.touch(*hash)));
     let mut items = ArrayVec::<_, MAX_KEYS>::new();
     for (page, hash) in lookups {
         let (place, item) = page.locate(*hash);
-        found(place, item.is_some());
+        found(place);
         items.extend(item.inspect(|item| item.prefetch()));
     }
     items.iter().for_each(|item| item.load());

@@ -3,9 +3,6 @@
 //! The `xorf` crate builds it. The probe is written out here because it is part of the format:
 //! filters on disk must keep their meaning whatever a new version of that crate does.
 
-use std::fmt;
-use std::sync::Arc;
-
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_varint};
 use xorf::BinaryFuse16;
@@ -30,13 +27,13 @@ pub(super) fn second_hash(key_hash: u64) -> u64 {
 }
 
 /// The default admits everything.
-#[derive(Clone, Default)]
-pub(crate) struct Filter {
+#[derive(Default)]
+pub(super) struct Filter {
     seed: u64,
     segment_length: u32,
     /// How many slots a hash's first one is chosen from.
     first_slots: u32,
-    fingerprints: Arc<[[u8; 2]]>,
+    fingerprints: Box<[[u8; 2]]>,
 }
 
 impl Filter {
@@ -88,12 +85,6 @@ impl Filter {
 
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&*self.fingerprints)
-    }
-}
-
-impl fmt::Debug for Filter {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Filter").field(&self.fingerprints.len()).finish()
     }
 }
 

@@ -121,14 +121,6 @@ impl Index {
         self.filters[at].1.admits(hash).then_some(at)
     }
 
-    /// A filter that admits every name which the run may have. With several or with gaps, it admits all.
-    pub fn whole_filter(&self) -> Filter {
-        match (&self.filters[..], &self.gaps[..]) {
-            ([(_, filter)], []) => filter.clone(),
-            _ => Filter::default(),
-        }
-    }
-
     pub fn section_count(&self) -> usize {
         self.filters.len()
     }

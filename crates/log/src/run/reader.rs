@@ -11,7 +11,6 @@ use braidstream_replication::{Malformed, Seqno};
 use parking_lot::Mutex;
 
 use super::deadlines::{Directory, listed_value_bytes};
-use super::filter::Filter;
 use super::footer::{Layout, Section};
 use super::index::Index;
 use super::salvage::salvage;
@@ -237,10 +236,6 @@ impl Run {
     pub fn find(&self, key: &[u8], subkey: Option<&[u8]>, hash: u64) -> Option<usize> {
         let sound = || self.index.admitting((key, subkey), hash).map(|_| self.seek(key, subkey));
         self.index.gap_of(key).or_else(sound)
-    }
-
-    pub(super) fn whole_filter(&self) -> Filter {
-        self.index.whole_filter()
     }
 
     /// Whether it has an entry for the key, if its filters can tell. A no is certain, and a yes is

@@ -3,9 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use braidstream_replication::prefetch::prefetch_slice;
-
-use super::filter::Filter;
 use super::{Counted, MergedRun, Run};
 use crate::files::Files;
 use crate::image_file::ImageWriter;
@@ -15,43 +12,13 @@ use crate::{FakeDisk, Options};
 #[derive(Clone, Debug, Default)]
 pub struct Stack {
     pub(crate) runs: Arc<[Arc<Run>]>,
-    /// One for each run. A new key must ask them all, and here that takes two cache misses fewer for each.
-    pub(crate) filters: Arc<[Filter]>,
     pub(crate) whole_bytes: u64,
     pub(crate) counted: Option<Box<Counted>>,
 }
 
 impl Stack {
     pub(crate) fn new(runs: Arc<[Arc<Run>]>, whole_bytes: u64) -> Self {
-        let filters = runs.iter().map(|run| run.whole_filter()).collect();
-        Self { runs, filters, whole_bytes, counted: None }
-    }
-
-    /// The runs that may have the entry, newest first, each with its place and what [`Run::find`] gives.
-    #[inline]
-    pub fn find(
-        &self,
-        key: &[u8],
-        subkey: Option<&[u8]>,
-        hash: u64,
-    ) -> impl Iterator<Item = (usize, &Arc<Run>, usize)> {
-        let admitted = (0..self.filters.len()).filter(move |&it| self.filters[it].admits(hash));
-        admitted.filter_map(move |place| {
-            let run = &self.runs[place];
-            Some((place, run, run.find(key, subkey, hash)?))
-        })
-    }
-
-    /// Starts to load what [`Self::touch_filters`] reads first.
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch_slice(&self.filters);
-    }
-
-    /// Brings into the cache what [`Self::find`] reads for an absent key. No read waits for another.
-    #[inline]
-    pub fn touch_filters(&self, hash: u64) -> u64 {
-        self.filters.iter().map(|filter| u64::from(filter.admits(hash))).sum()
+        Self { runs, whole_bytes, counted: None }
     }
 
     /// Newest first. The last has everything from seqno 0 on.
@@ -79,8 +46,7 @@ impl Stack {
         let run = on_fake_disk(blocks);
         let below = if run.footer().since == 0 { &[] } else { self.runs() };
         let runs: Arc<[_]> = [&[run], below].concat().into();
-        let whole_bytes = runs.iter().map(|run| run.loaded_bytes()).sum();
-        Self::new(runs, whole_bytes)
+        Self { whole_bytes: runs.iter().map(|run| run.loaded_bytes()).sum(), runs, counted: None }
     }
 
     /// For tests: the same runs, with another size on record.

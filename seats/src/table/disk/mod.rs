@@ -9,7 +9,9 @@ mod rows;
 mod scan;
 mod snapshot;
 
-use braidstream_log::run::{Entry, Footer, Stack, key_hash, row_hash};
+use std::sync::Arc;
+
+use braidstream_log::run::{Entry, Footer, Run, Stack, key_hash, row_hash};
 use braidstream_node::Reads;
 use braidstream_replication::Seqno;
 
@@ -59,12 +61,6 @@ impl Disk {
         &self.stack
     }
 
-    /// What the runs' filters hold for the key.
-    #[inline]
-    pub fn hash(&self, key: &[u8]) -> u64 {
-        key_hash(key, self.footer.seed)
-    }
-
     /// The runs have every change up to here.
     #[inline]
     pub fn seqno(&self) -> Seqno {
@@ -89,8 +85,8 @@ impl Disk {
     /// About how much a lookup of the key reads, from the indexes alone.
     pub fn lookup_bytes(&self, key: &[u8]) -> usize {
         let hash = key_hash(key, self.footer.seed);
-        let first = self.stack.find(key, None, hash).next();
-        first.map_or(0, |(_, run, at)| run.line(at).stored_bytes as usize)
+        let in_run = |run: &Arc<Run>| Some(run.line(run.find(key, None, hash)?).stored_bytes);
+        self.stack.runs().iter().find_map(in_run).unwrap_or(0) as usize
     }
 
     /// What the cached blocks say of a live key's size. It reads none, so a bad one fails nothing.
@@ -131,8 +127,10 @@ impl Disk {
     ) -> impl Iterator<Item = (usize, Entry<'a>)> {
         let hash = key_hash(key, self.footer.seed);
         let hash = subkey.map_or(hash, |subkey| row_hash(subkey, hash));
+        let locate =
+            move |(depth, run): (_, &'a Arc<Run>)| Some((depth, run, run.find(key, subkey, hash)?));
         // A filter is seldom wrong, so the runs below a block that is missing are not worth reading.
-        let blocks = self.stack.find(key, subkey, hash);
+        let blocks = self.stack.runs().iter().enumerate().filter_map(locate);
         let blocks = blocks.filter(move |&(depth, ..)| is_wanted(depth));
         let blocks = blocks.map_while(|(depth, run, at)| Some((depth, self.reads.block(run, at)?)));
         blocks.filter_map(move |(depth, block)| {
