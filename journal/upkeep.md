@@ -72,8 +72,15 @@ The second run fell behind in its last 10 s, while other programs took a third o
 
 A pass of merges now frees a dozen files at once, of which two were kept for reuse. Up to 2 GiB are now, within 1.5 times the data (`639a3c3f`). New pages of files had been a sixth of these threads' profile. We did not time that change by itself.
 
+## On a disk
+
+Three nodes on four cores shared one ext4 disk, with 6 million sold seats and 50,000 writes/s for 70 s. These are single runs on a machine with a load average over 100, and expiry and the threads had changed too.
+Before, merges went on for 10 s after the fill, and 21 seconds were lost. After, they went on for 2 s, and 5 were lost. But only 9 seconds were within 20 ms, against 28. Hardly any merge fell in either sale, so **the pace is not yet judged on a disk.**
+
 ## Wrong guesses
 
+- **That a new hold's filters were worth prefetching.** They had up to a seventh of the table thread's profile, but replicas then read each key that they replaced too. We kept a stack's filters side by side, and probed them for a whole batch at once.
+  All of the runs above had the first part, and all but the last had the second. Tables took 11 µs a write either way, at 5 to 10 runs, so both were taken out. The commit is "Overlap the cache misses of the filters that a new key must ask".
 - **That the many small runs made the merges dear.** It was the few large ones.
 - **That checkpoints could come near 173 bytes.** In the model, rounds of 8, 16 and 32 s write 518, 444 and 362. The last would need a log four times as long, and so was not built.
 
