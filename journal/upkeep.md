@@ -72,6 +72,21 @@ The second run fell behind in its last 10 s, while other programs took a third o
 
 A pass of merges now frees a dozen files at once, of which two were kept for reuse. Up to 2 GiB are now, within 1.5 times the data (`639a3c3f`). New pages of files had been a sixth of these threads' profile. We did not time that change by itself.
 
+## The whole sale
+
+One run each of `1b07ce68` on the quiet machine, at 350,000 writes/s with no faults. That commit also has the new expiry, batches and workers. No answer was wrong.
+
+| | Seconds within 20 ms | p99, ms | CPU a write, µs | Tables | Checkpoints | Merges | Reads |
+|---|---|---|---|---|---|---|---|
+| Holds of 5 to 10 s on an empty store | 29 of 30 | 8.4 | 24.5 | 8.6 | 1.5 | 0 | 0 |
+| The whole sale | **70 of 180** | 133 | 29.5 | 16 | 4.0 | 1.7 | 1.4 |
+
+It took all that was offered, and lost 2.6 s. **The aim of 95% of the seconds is missed.** That of 1.25 times the CPU is met, at 1.20, but a busier node also has larger batches.
+A write had 442 bytes of checkpoints and 242 of merges, which were still behind at the end. The fill's merges took 10 s, where they had taken 45 to 85.
+
+The misses begin with the first expiries, when the nodes have 11 of their 12 cores busy. Most of the added time is the tables', and was not profiled.
+On the node that we watched, the debt of checkpoints was at most 81% and the brake off. Its deepest stack grew by a run in each round, to 16, so merges may start too gently.
+
 ## On a disk
 
 Three nodes on four cores shared one ext4 disk, with 6 million sold seats and 50,000 writes/s for 70 s. These are single runs on a machine with a load average over 100, and expiry and the threads had changed too.
