@@ -320,11 +320,13 @@ pub enum Upcoming<'a> {
     Change(&'a [u8]),
 }
 
-/// Which keys to evict.
+/// Which keys to evict. Each level includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Eviction {
-    /// A key with a deadline will soon be wanted again, if only to delete it.
+    /// The unused keys that have no deadline. One with a deadline will soon be wanted again.
     WithoutDeadlines,
+    /// Those that have not been used lately.
+    Unused,
     All,
 }
 

@@ -22,12 +22,14 @@ const TIME_TO_MAKE_ROOM: Millis = 750;
 /// Buffers that were in use during a compaction are likely to be free this much later.
 const LATE_RELEASE_AFTER: Millis = 3_000;
 
-/// In sixteenths of the limit: from where tables evict keys without a deadline, and all keys. What is
-/// left then is unwritten, so next a checkpoint is hurried, and last, snapshots wait to begin.
+/// In sixteenths of the limit: from where tables evict what is cheap to lose, and anything else while
+/// that takes half of the limit. Next a checkpoint is hurried, and last, snapshots wait to begin.
 const EVICT_AT: u64 = 8;
 const EVICT_ALL_AT: u64 = 10;
 const CHECKPOINT_AT: u64 = 11;
 const HOLD_SNAPSHOTS_AT: u64 = 13;
+/// If memory is still crowded this long after a whole round, every key goes that can.
+const EVICT_ALL_AFTER: Millis = 500;
 /// A round's [debt](Debt) is 0, 1 and 2 at these.
 const DEBT_AT: [u64; 3] = [EVICT_ALL_AT, HOLD_SNAPSHOTS_AT, 16];
 /// The block cache gets what the tables leave of this many sixteenths, and at least one.
@@ -62,6 +64,8 @@ pub(crate) struct Memory {
     /// While writes wait for a checkpoint, and while snapshots should wait.
     over: Option<Shortage>,
     crowded: Option<Shortage>,
+    /// See [`EVICT_ALL_AFTER`].
+    is_stuck_crowded: bool,
     /// Since when writes have waited for merges.
     merging_since: Option<Millis>,
     /// Until when waste that fills the disk is taken to be on its way out.
@@ -148,6 +152,7 @@ impl Memory {
             cache_bytes: 0,
             over: None,
             crowded: None,
+            is_stuck_crowded: false,
             merging_since: None,
             waste_leaves_by: 0,
             files_when_filled: None,
@@ -182,6 +187,8 @@ impl Memory {
         let is_full = usage.data_bytes >= self.capacity || (is_over && !self.can_evict);
         let is_crowded = self.has_reached(HOLD_SNAPSHOTS_AT, usage);
         self.crowded = is_crowded.then(|| Shortage::after(self.crowded, false, store, now));
+        self.is_stuck_crowded =
+            self.crowded.is_some_and(|it| now >= it.checkpointed_at + EVICT_ALL_AFTER);
         if is_full {
             self.filled_at.get_or_insert(now);
         } else if held < nearly(self.limit) && usage.data_bytes < nearly(self.capacity) {
@@ -267,7 +274,11 @@ impl Memory {
     }
 
     pub fn eviction(&self, usage: Usage) -> Option<Eviction> {
-        if self.has_reached(if self.is_at_ceiling() { 0 } else { EVICT_ALL_AT }, usage) {
+        // A checkpoint soon frees what is unwritten, so that alone pushes out no key that will be missed.
+        let written = self.held(usage).saturating_sub(usage.unwritten_bytes);
+        let has_excess = written >= self.limit / 16 * EVICT_AT && !usage.has_cheap_evictions;
+        let is_short = has_excess && self.has_reached(EVICT_ALL_AT, usage);
+        if is_short || (self.can_evict && (self.is_stuck_crowded || self.is_at_ceiling())) {
             return Some(Eviction::All);
         }
         self.has_reached(EVICT_AT, usage).then_some(Eviction::WithoutDeadlines)
@@ -358,6 +369,29 @@ mod tests {
 
     fn data(memory_bytes: u64) -> Usage {
         Usage { memory_bytes, data_bytes: memory_bytes, compacted: u32::MAX, ..Usage::default() }
+    }
+
+    #[test]
+    fn keys_in_use_stay_while_unwritten_or_unused_ones_fill_the_memory() {
+        let memory = Memory::new(16 * GIB, u64::MAX, true);
+        let evicts_all = |held, unwritten, has_cheap_evictions| {
+            let usage =
+                Usage { unwritten_bytes: unwritten * GIB, has_cheap_evictions, ..data(held * GIB) };
+            memory.eviction(usage) == Some(Eviction::All)
+        };
+        assert!(evicts_all(10, 2, false));
+        assert!(!evicts_all(9, 0, false) && !evicts_all(16, 9, false) && !evicts_all(14, 0, true));
+    }
+
+    #[test]
+    fn keys_in_use_go_too_if_no_round_makes_room() {
+        let (mut memory, store) = (Memory::new(16 * GIB, u64::MAX, true), Stats::default());
+        let usage = Usage { unwritten_bytes: 9 * GIB, ..data(14 * GIB) };
+        let evictions = [0, EVICT_ALL_AFTER].map(|now| {
+            memory.review(usage, &store, now);
+            memory.eviction(usage)
+        });
+        assert_eq!(evictions, [Eviction::WithoutDeadlines, Eviction::All].map(Some));
     }
 
     #[test]

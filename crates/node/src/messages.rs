@@ -325,6 +325,8 @@ pub struct Usage {
     pub tombstone_bytes: u64,
     /// See [`Table::unwritten_bytes`].
     pub unwritten_bytes: u64,
+    /// Some table may yet evict keys that no request will miss.
+    pub has_cheap_evictions: bool,
     /// The last compaction that is finished.
     pub compacted: u32,
     /// In the partitions that are open to requests.

@@ -1,8 +1,9 @@
 //! One shard's CPU time for an on-sale write, with tables that fit no cache:
-//! `cargo bench -p braidstream-seats --bench on_sale -- [SECONDS [ROUND_SECONDS]] [lua]`.
+//! `cargo bench -p braidstream-seats --bench on_sale -- [SECONDS [ROUND_SECONDS]] [lua] [evict]`.
 //!
 //! The shard holds all three copies of its partitions, which is as much work as a real one's share
 //! of actives and replicas.
+//! With `evict`, sold seats leave memory after each round, so that a new hold must ask the runs' filters.
 
 mod buyers;
 
@@ -12,7 +13,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
 use braidstream_log::run::Stack;
-use braidstream_node::{Call, Request, Table, Ticket, Upcoming};
+use braidstream_node::{Call, Eviction, Request, Table, Ticket, Upcoming};
 use braidstream_replication::{Seqno, Snapshot};
 use braidstream_seats::commands::{Script, Transaction, encode, lookup};
 use braidstream_seats::resp::RequestParser;
@@ -96,6 +97,9 @@ impl Partition {
     #[inline(never)]
     fn apply(&mut self, copy: usize) {
         let changes = self.changes.iter().map(|(seqno, at)| (*seqno, &self.bytes[at.clone()]));
+        if self.copies[copy].is_cold() {
+            changes.clone().for_each(|(_, change)| self.copies[copy].read_for_change(change));
+        }
         Seats::apply_all(&mut self.copies[copy], changes);
     }
 
@@ -147,6 +151,7 @@ impl Shard {
                 let change =
                     partition.copies[0].evaluate(call, &mut self.workspace, &mut self.reply);
                 partition.propose(change.unwrap());
+                partition.copies[0].reads().into_iter().for_each(|reads| reads.release());
                 assert!(!self.reply.starts_with(b"-"), "{}", self.reply.escape_ascii());
             }
         }
@@ -204,11 +209,15 @@ fn main() {
     let script = script.map(|body| Script::new(body.as_bytes()).unwrap());
     let turns = (0..seconds * 1_000).step_by(TURN_MS);
     let inputs = spawn_buyers(Buyers::new(script.as_ref()), turns.clone());
-    let partitions = (0..PARTITIONS).map(|_| Partition::default()).collect();
+    let evicts = std::env::args().any(|word| word == "evict");
+    let copies = || [(); 3].map(|()| Seats::with_notes());
+    let partitions =
+        (0..PARTITIONS).map(|_| Partition { copies: copies(), ..Partition::default() }).collect();
     let mut shard = Shard { partitions, workspace: Default::default(), reply: Vec::new() };
     let (mut input, mut port, mut programs) = (Vec::new(), Port::default(), Programs::default());
     let [mut parsing, mut checks, mut requests, mut tidying, mut active, mut replica] =
         [Duration::ZERO; _];
+    let mut evicting = Duration::ZERO;
     let (mut images, mut run_bytes) = ([Duration::ZERO; 3], 0);
 
     for (elapsed, sent) in turns.zip(inputs) {
@@ -233,6 +242,11 @@ fn main() {
             for partition in &mut shard.partitions {
                 run_bytes +=
                     (0..3).map(|copy| partition.checkpoint(copy, &mut images[copy])).sum::<u64>();
+                let active = &mut partition.copies[0];
+                timed(
+                    &mut evicting,
+                    || while evicts && active.evict(Eviction::WithoutDeadlines) {},
+                );
             }
         }
     }
@@ -242,8 +256,9 @@ fn main() {
     println!("ns a write: parsing {}, checks {}; {keys} keys", ns(parsing), ns(checks));
     let [requests, tidying, active] = [requests, tidying, active].map(ns);
     println!(
-        "active: requests {requests}, expiry {tidying}, applying {active}, images {}",
-        ns(images[0])
+        "active: requests {requests}, expiry {tidying}, applying {active}, images {}, evicting {}",
+        ns(images[0]),
+        ns(evicting)
     );
     println!("replica: applying {}, images {}", ns(replica / 2), ns(images[1]));
     println!("bytes of runs a write: {}", run_bytes as usize / (seconds * 1_000 * WRITES_PER_MS));

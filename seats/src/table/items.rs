@@ -11,6 +11,7 @@ use crate::table::hasher::{Key, OwnedKey};
 use crate::table::item::Item;
 use crate::table::large::{Body, Large, Rows};
 use crate::table::page::{Page, ProbePosition};
+use crate::table::recency::Recency;
 use crate::table::residency::Residency;
 use crate::table::size::Growth;
 use crate::table::slot::{NEVER, Slot, Tick};
@@ -75,6 +76,7 @@ pub struct Items {
     /// Tombstones up to here count as gone, whether or not they have been swept.
     pub purged: Seqno,
     pub residency: Residency,
+    pub recency: Recency,
     /// What has changed since the last image, and what that image has if it is not yet on disk.
     unimaged_bytes: usize,
     imaged_bytes: usize,
@@ -104,6 +106,7 @@ impl Default for Items {
             seqno: 0,
             purged: 0,
             residency: Residency::default(),
+            recency: Recency::default(),
             unimaged_bytes: 0,
             imaged_bytes: 0,
             spares_tombstones: false,
@@ -140,6 +143,11 @@ impl Items {
     #[inline(always)]
     pub fn get(&self, key: Key) -> Option<&Item> {
         self.page(key.hash).get(key)?.item()
+    }
+
+    #[inline]
+    pub fn note_use(&self, key: Key) {
+        self.recency.note_use(key.hash, self.live.count);
     }
 
     /// Call [`Self::rearrange`] after a few of these. That voids every place.
@@ -359,21 +367,28 @@ impl Items {
         true
     }
 
-    /// Has each of the page's collections drop the rows that are on disk, if it can.
-    pub fn shed_rows_in(&mut self, page: usize) {
-        let collections =
-            self.pages[page].select(|slot| slot.item().and_then(Item::rows).is_some());
+    /// Drops the page's spare items. Of a collection that is needed, it drops the rows that are on disk.
+    ///
+    /// `is_spare` must go by the slot alone, so that the other items are not read.
+    pub fn evict_from(
+        &mut self,
+        page: usize,
+        is_spare: impl Fn(&Self, &Slot) -> bool,
+        mut is_needed: impl FnMut(&Slot) -> bool,
+    ) {
+        let spare = || self.pages[page].select(|slot| is_spare(self, slot));
+        spare().filter_map(Slot::item).for_each(Item::prefetch);
+        if spare().next().is_none() {
+            return;
+        }
+        let collections = spare().filter(|slot| slot.item().and_then(Item::rows).is_some());
         for key in Vec::from_iter(collections.filter_map(Slot::key).map(OwnedKey::from)) {
             let (imaged, written) = (self.residency.imaged, self.residency.written());
             self.edit_rows(key.as_key(), |rows| rows.shed(imaged, written));
         }
-    }
-
-    pub fn evict_from(&mut self, page: usize, mut is_evicted: impl FnMut(&Slot) -> bool) {
-        self.pages[page].prefetch_items();
         let total = self.total;
         self.rebuild_page(page, |items, slot| {
-            if !is_evicted(&slot) {
+            if !is_spare(items, &slot) || is_needed(&slot) {
                 return Some(slot);
             }
             items.forget(&slot);

@@ -26,6 +26,7 @@ mod collection;
 mod digest;
 mod disk;
 mod draft;
+mod eviction;
 mod expiry;
 mod field_expiry;
 mod fields;
@@ -46,6 +47,7 @@ mod pending;
 mod prefetch;
 #[allow(unsafe_code)]
 mod raw;
+mod recency;
 mod recount;
 mod residency;
 mod row;

@@ -73,7 +73,13 @@ impl Outcome<'_> {
         match (pending.retire(self.seqno).filter(is_whole), replacement(effect)) {
             (Some(staged), _) => staged,
             (None, Some(entry)) => self.replaced(entry),
-            (None, None) => self.commit(effect, pending, writer.flush()),
+            (None, None) => {
+                // A replica reads nothing, but should have a busy collection if it takes over.
+                if matches!(effect, Effect::EditRows { edits, .. } if !edits.is_new()) {
+                    writer.items().note_use(self.key);
+                }
+                self.commit(effect, pending, writer.flush())
+            }
         }
     }
 

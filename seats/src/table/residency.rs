@@ -8,7 +8,7 @@ use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use braidstream_log::run::{Outgoing, Run, Stack};
-use braidstream_node::{Eviction, Reads};
+use braidstream_node::Reads;
 use braidstream_replication::Seqno;
 use triomphe::Arc;
 
@@ -16,11 +16,7 @@ use crate::table::disk::Disk;
 use crate::table::items::Tally;
 use crate::table::metadata::{Metadata, RecordedSize};
 use crate::table::recount::Recount;
-use crate::table::slot::NEVER;
 use crate::table::{ITEM_OVERHEAD_BYTES, Table, TableImage};
-
-/// How many pages one step of an eviction goes through.
-const PAGES_PER_EVICTION_STEP: usize = 8;
 
 #[derive(Clone)]
 pub struct Residency {
@@ -37,19 +33,11 @@ pub struct Residency {
     pub imaged: Option<Seqno>,
     /// The next image may have to follow this seqno, and then needs every later tombstone.
     pub tombstones_kept_after: Seqno,
-    /// Memory has been short since the last image.
-    has_evicted: bool,
+    /// Since the last image, memory has been too short even for the keys in use.
+    pub evicts_used_keys: bool,
     /// It was so before that image. A collection that is always being written then starts a new tree,
     /// or none of it could ever be evicted.
     pub sheds_rows: bool,
-}
-
-/// Goes round a table's pages, and stops once it has seen them all since anything became evictable.
-#[derive(Clone, Copy, Default)]
-pub struct EvictionHand {
-    page: usize,
-    pages_seen: usize,
-    eviction: Option<Eviction>,
 }
 
 impl Default for Residency {
@@ -63,7 +51,7 @@ impl Default for Residency {
             last_table_id: Arc::new(1.into()),
             imaged: None,
             tombstones_kept_after: Seqno::MAX,
-            has_evicted: false,
+            evicts_used_keys: false,
             sheds_rows: false,
         }
     }
@@ -112,7 +100,7 @@ impl Residency {
     }
 
     pub fn note_image(&mut self, seqno: Seqno) {
-        (self.imaged, self.sheds_rows) = (Some(seqno), take(&mut self.has_evicted));
+        (self.imaged, self.sheds_rows) = (Some(seqno), take(&mut self.evicts_used_keys));
         if self.written() == 0 {
             self.tombstones_kept_after = seqno;
         }
@@ -201,43 +189,5 @@ impl Table {
     pub fn reads(&mut self) -> Option<&mut Reads> {
         let Residency { is_cold, disk, .. } = &mut self.items.residency;
         disk.as_mut().filter(|_| *is_cold).map(|disk| &mut disk.reads)
-    }
-
-    /// Drops a few of the items that the runs have too. Returns whether others may be left.
-    pub fn evict(&mut self, eviction: Eviction) -> bool {
-        let residency = &mut self.items.residency;
-        if residency.written() == 0 {
-            return false;
-        }
-        (residency.is_cold, residency.has_evicted) = (true, true);
-        if self.hand.eviction.replace(eviction) < Some(eviction) {
-            self.hand.pages_seen = 0;
-        }
-        let pages = self.items.pages.len();
-        for _ in 0..pages.saturating_sub(self.hand.pages_seen).min(PAGES_PER_EVICTION_STEP) {
-            self.hand.page = (self.hand.page + 1) % pages;
-            self.hand.pages_seen += 1;
-            self.evict_from(self.hand.page, eviction);
-        }
-        self.hand.pages_seen < pages
-    }
-
-    fn evict_from(&mut self, page: usize, eviction: Eviction) {
-        let Self { items, pending, deadlines, .. } = self;
-        let written = items.residency.written();
-        items.shed_rows_in(page);
-        items.evict_from(page, |slot| {
-            let (item, has_deadline) = (slot.item().expect("a full slot"), slot.due() != NEVER);
-            if has_deadline && eviction == Eviction::WithoutDeadlines {
-                return false;
-            }
-            // Staged rows lie on the committed item.
-            let seqno = item.raw().seqno;
-            let is_needed = seqno > written || slot.key().and_then(|it| pending.get(it)).is_some();
-            if has_deadline && !is_needed {
-                deadlines.note_evicted(seqno);
-            }
-            !is_needed
-        });
     }
 }

@@ -9,8 +9,9 @@ use braidstream_replication::{Malformed, Seqno, State};
 
 use crate::blocking::WaitQueues;
 use crate::pubsub::key_events::StagedEvents;
-use crate::table::change::is_valid;
+use crate::table::change::{change_time, is_valid};
 use crate::table::disk::Deadlines;
+use crate::table::eviction::EvictionHand;
 use crate::table::expiry::Pass;
 use crate::table::hasher::{KeyHasher, OwnedKey};
 use crate::table::image::{TableImage, absorb_block};
@@ -19,7 +20,6 @@ use crate::table::metadata::{Metadata, RecordedSize};
 use crate::table::outcome::{Outcome, builds_on_old_value};
 use crate::table::pending::Pending;
 use crate::table::recount::Recount;
-use crate::table::residency::EvictionHand;
 use crate::table::sessions::Sessions;
 use crate::table::snapshot::{Chunk, read_chunk};
 use crate::table::writer::Writer;
@@ -126,6 +126,9 @@ impl Table {
     /// in that order.
     pub fn apply_all<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone) {
         changes.clone().for_each(|(_, change)| self.metadata.follow(change));
+        if let Some(time) = changes.clone().next().and_then(|(_, change)| change_time(change)) {
+            self.items.recency.advance(time);
+        }
         if self.is_cold() {
             return self.apply_over_runs(changes);
         }

@@ -95,10 +95,13 @@ impl<'a> Base<'a> {
     #[inline(always)]
     fn record(self, key: Key) -> Option<Record<'a>> {
         let items = &self.table.items;
-        match self.item(key) {
-            Some(item) => Some(item.record_over(|| items.get(key), items.residency.cold())),
-            None => items.residency.cold()?.record(key.bytes),
+        let Some(item) = self.item(key) else { return items.residency.cold()?.record(key.bytes) };
+        let record = item.record_over(|| items.get(key), items.residency.cold());
+        // A hold is read to be sold, and the sold seat must not pass for a key in use.
+        if record.entry.is_some_and(|it| it.expires_at.is_none() || item.as_large().is_some()) {
+            items.note_use(key);
         }
+        Some(record)
     }
 
     #[inline]

@@ -1,6 +1,7 @@
 //! One table, by examples and against a model.
 
 mod behaviour;
+mod eviction;
 mod expiry;
 mod model;
 mod notes;

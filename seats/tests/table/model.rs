@@ -133,6 +133,7 @@ fn store_step() -> impl Strategy<Value = StoreStep> {
         4 => Just(StoreStep::Checkpoint),
         2 => (0..3usize, 0..4usize).prop_map(|(first, more)| StoreStep::Merge(first, more)),
         1 => Just(StoreStep::Evict(Eviction::WithoutDeadlines)),
+        1 => Just(StoreStep::Evict(Eviction::Unused)),
         3 => Just(StoreStep::Evict(Eviction::All)),
     ]
 }

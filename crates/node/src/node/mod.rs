@@ -661,6 +661,7 @@ impl<T: Table> Node<T> {
             data_bytes: sum.data_bytes + shard.data_bytes,
             tombstone_bytes: sum.tombstone_bytes + shard.tombstone_bytes,
             unwritten_bytes: sum.unwritten_bytes + shard.unwritten_bytes,
+            has_cheap_evictions: sum.has_cheap_evictions || shard.has_cheap_evictions,
             compacted: sum.compacted.min(shard.compacted),
             keys: sum.keys + shard.keys,
             stale_reads: sum.stale_reads + shard.stale_reads,

@@ -1,4 +1,4 @@
-//! Sets a job aside while its blocks are read (rule D4), and has tables evict what is on disk (rule D2).
+//! Sets a job aside while its blocks are read (rule D4).
 
 use braidstream_replication::PartitionId;
 
@@ -6,18 +6,10 @@ use super::Shard;
 use super::job::Work;
 use crate::admission::Wait;
 use crate::messages::Report;
-use crate::{Eviction, Lack, Pins, Read, ReadDone, Table};
+use crate::{Lack, Pins, Read, ReadDone, Table};
 
 /// A job's other reads start as these end, so a small job never waits for all of a large one's.
 const READS_PER_JOB: usize = 32;
-
-/// Goes round the tables, which take one step each.
-#[derive(Default)]
-pub(super) struct EvictionHand {
-    slot: usize,
-    /// No table has anything more to evict at this level.
-    pub exhausted: Option<Eviction>,
-}
 
 impl<T: Table> Shard<T> {
     #[cold]
@@ -56,22 +48,5 @@ impl<T: Table> Shard<T> {
         }
         self.offer_tasks(index);
         self.unblock(index);
-    }
-
-    pub(super) fn next_eviction(&mut self) -> Option<(usize, Work<T>)> {
-        let wanted = self.pressure.eviction.filter(|&it| Some(it) > self.eviction.exhausted)?;
-        let mut indexes = (self.eviction.slot + 1..self.slots.len()).chain(0..=self.eviction.slot);
-        let is_due = |&index: &usize| {
-            self.slots.get(index).is_some_and(|it| it.tables.is_some() && it.evicted < Some(wanted))
-        };
-        let Some(index) = indexes.find(is_due) else {
-            // A table that is in a job is looked at again when that has ended.
-            if self.running.is_empty() {
-                self.eviction.exhausted = Some(wanted);
-            }
-            return None;
-        };
-        self.eviction.slot = index;
-        Some((index, Work::Evict(wanted)))
     }
 }

@@ -128,7 +128,7 @@ impl<T: Table> Shard<T> {
                 }
             }
             Ok(Outcome::Evicted { more: true, .. }) => {}
-            Ok(Outcome::Evicted { eviction, .. }) => self.slots[index].evicted = Some(eviction),
+            Ok(Outcome::Evicted { eviction, .. }) => self.note_exhausted(index, eviction),
             Ok(Outcome::Compacted { more }) => self.compaction.note_step(index, more),
             Ok(Outcome::TaskDone { weight, effect }) => {
                 self.finish_task(partition, weight, effect);
@@ -259,12 +259,10 @@ impl<T: Table> Shard<T> {
             }
             Effect::Installed => {
                 self.slots[index].reported_bytes = None;
-                (self.slots[index].evicted, self.eviction.exhausted) = (None, None);
+                self.evictions.restart(index);
                 self.report(partition, Report::Installed);
             }
-            Effect::TookStack => {
-                (self.slots[index].evicted, self.eviction.exhausted) = (None, None)
-            }
+            Effect::TookStack => self.evictions.restart(index),
             Effect::HandedOff(what) => self.reads.push(Read::new(partition, what)),
             Effect::ChunkRead => self.report(partition, Report::ChunkRead),
             Effect::Applied { .. } | Effect::None => {}

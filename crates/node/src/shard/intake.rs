@@ -131,6 +131,7 @@ impl<T: Table> Shard<T> {
                 slot.tables = Some(Tables::loaded(*table, has_failed));
                 slot.failed_at = has_failed.then_some(self.now / NANOS_PER_MILLI);
                 slot.is_loaded = true;
+                self.evictions.restart(index);
                 self.count_usage(index);
                 self.charge_budget(index);
                 self.offer_tasks(index);

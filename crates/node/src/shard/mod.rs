@@ -9,6 +9,7 @@
 mod batch;
 mod compaction;
 mod disk;
+mod eviction;
 mod expiry;
 mod finish;
 mod flows;
@@ -34,7 +35,7 @@ use self::lanes::{Lane, Lanes};
 pub use self::load::Load;
 pub use self::schedule::Next;
 use self::{
-    batch::Batch, compaction::Compaction, disk::EvictionHand, expiry::Expiry, flows::Flows,
+    batch::Batch, compaction::Compaction, eviction::Evictions, expiry::Expiry, flows::Flows,
     schedule::Turn, slot::Slot, time::ShardTime, upkeep::Upkeep,
 };
 use crate::admission::{CommitTime, ForgottenAt, Holdings};
@@ -141,7 +142,7 @@ pub struct Shard<T: Table> {
     upkeep: Upkeep,
     expiry: Expiry,
     compaction: Compaction,
-    eviction: EvictionHand,
+    evictions: Evictions,
     running: Vec<Running>,
 
     results: Results,
@@ -184,7 +185,7 @@ impl<T: Table> Shard<T> {
             settings,
             expiry: Expiry::new(slots.len(), &settings),
             compaction: Compaction::default(),
-            eviction: EvictionHand::default(),
+            evictions: Evictions::default(),
             flows: Flows::new(slots.len(), settings.shards),
             breaks: Breaks::default(),
             targets: Targets::default(),
@@ -277,7 +278,9 @@ impl<T: Table> Shard<T> {
         let results = std::mem::replace(&mut self.results, next);
         (self.weight_reported, self.reported_memory_bytes) =
             (self.weight_done, self.usage.memory_bytes);
-        let usage = Usage { compacted: self.compaction.finished(), ..self.usage };
+        let (compacted, has_cheap_evictions) =
+            (self.compaction.finished(), self.evictions.has_cheap_ones());
+        let usage = Usage { compacted, has_cheap_evictions, ..self.usage };
         let (shard, weight_done) = (self.index, self.weight_done);
         let is_loaded = self.slots.iter().any(|slot| slot.is_loaded);
         host.send_results(Results { shard, weight_done, is_loaded, usage, ..results });

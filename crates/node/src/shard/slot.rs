@@ -15,7 +15,7 @@ use super::tables::Tables;
 use crate::admission::{Conditions, Partition, Permit, TableState, Verdict, judge};
 use crate::messages::{Gate, Pressure, Task, Tenure};
 use crate::time::Round;
-use crate::{Eviction, Pins, Progress, Request, RequestBatch, Settings, Table, UnixMillis};
+use crate::{Pins, Progress, Request, RequestBatch, Settings, Table, UnixMillis};
 
 /// Once its tenure has ended, a change has this many times fewer copies in memory.
 const COPIES_WHILE_OPEN: u64 = 4;
@@ -70,8 +70,6 @@ pub(super) struct Slot<T: Table> {
     /// The blocks that the first task waits for, and those that the search for overdue keys does.
     pub task_pins: Option<Pins>,
     pub expiry_pins: Option<Pins>,
-    /// It has nothing more to evict at this level.
-    pub evicted: Option<Eviction>,
     /// The weight of the tasks that are done, and how much of that the node knows of.
     pub weight_done: u64,
     pub weight_reported: u64,
@@ -116,7 +114,6 @@ impl<T: Table> Slot<T> {
             has_offered_tasks: false,
             task_pins: None,
             expiry_pins: None,
-            evicted: None,
             weight_done: 0,
             weight_reported: 0,
             load: Load::default(),

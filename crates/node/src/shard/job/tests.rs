@@ -1,6 +1,7 @@
 //! What the attempts of one request are told of the time.
 
 mod backlogs;
+mod evicting;
 mod images;
 mod kept_times;
 mod redirects;

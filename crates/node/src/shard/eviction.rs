@@ -1,0 +1,71 @@
+//! Has tables evict what is on disk, in the order of what it would cost to miss it (rule D2).
+
+use std::collections::BTreeSet;
+
+use super::Shard;
+use super::job::Work;
+use crate::Eviction::{self, All, Unused, WithoutDeadlines};
+use crate::Table;
+
+/// What actives and what replicas evict. Every table finishes a stage before any begins the next. So
+/// sold seats go first, then replicas' holds, then actives' holds, and last the keys in use.
+const STAGES: [[Eviction; 2]; 5] = [
+    [WithoutDeadlines, WithoutDeadlines],
+    [WithoutDeadlines, Unused],
+    [Unused, Unused],
+    [Unused, All],
+    [All, All],
+];
+/// The first stage that takes from actives what they will miss.
+const FIRST_COSTLY_STAGE: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Evictions {
+    /// The slots whose tables are at each stage.
+    at_stage: [BTreeSet<usize>; STAGES.len()],
+    /// Those of one stage take a step each in turn.
+    last_slot: usize,
+}
+
+impl Evictions {
+    /// For a table that has new runs, and so may have more to evict.
+    pub fn restart(&mut self, slot: usize) {
+        self.at_stage.iter_mut().for_each(|slots| _ = slots.remove(&slot));
+        self.at_stage[0].insert(slot);
+    }
+
+    pub fn has_cheap_ones(&self) -> bool {
+        self.at_stage[..FIRST_COSTLY_STAGE].iter().any(|slots| !slots.is_empty())
+    }
+}
+
+impl<T: Table> Shard<T> {
+    fn eviction_at(&self, stage: usize, index: usize) -> Eviction {
+        STAGES[stage][usize::from(!self.slots[index].gate.is_committing())]
+    }
+
+    /// A table that is in a job holds up no other.
+    pub(super) fn next_eviction(&mut self) -> Option<(usize, Work<T>)> {
+        let (allowed, after) = (self.pressure.eviction?, self.evictions.last_slot + 1);
+        let stages = (0..STAGES.len()).take_while(|&stage| STAGES[stage][0] <= allowed);
+        let mut waiting = stages.flat_map(|stage| {
+            let slots = &self.evictions.at_stage[stage];
+            slots.range(after..).chain(slots.range(..after)).map(move |&index| (stage, index))
+        });
+        let (stage, index) = waiting.find(|&(_, index)| self.slots[index].tables.is_some())?;
+        self.evictions.last_slot = index;
+        Some((index, Work::Evict(self.eviction_at(stage, index))))
+    }
+
+    /// Moves a table past the stages that ask for no more than it has evicted.
+    pub(super) fn note_exhausted(&mut self, index: usize, eviction: Eviction) {
+        for stage in 0..STAGES.len() {
+            if self.eviction_at(stage, index) <= eviction
+                && self.evictions.at_stage[stage].remove(&index)
+                && let Some(next) = self.evictions.at_stage.get_mut(stage + 1)
+            {
+                next.insert(index);
+            }
+        }
+    }
+}

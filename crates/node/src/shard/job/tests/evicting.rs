@@ -1,0 +1,41 @@
+//! The order in which actives and replicas give up memory.
+
+use super::waiting::{Host, shard};
+use super::*;
+use crate::Eviction::{All, Unused, WithoutDeadlines};
+use crate::messages::{Admission, Gate, Order, Pressure};
+use crate::{ShardInput, Tasks};
+
+const ACTIVE: PartitionId = 0;
+const REPLICA: PartitionId = 1;
+
+#[test]
+fn an_active_keeps_its_holds_until_replicas_have_none() {
+    let (mut shard, mut orders, settings) = (shard(), Vec::new(), Settings::default());
+    let mut workspace = Workspace::new(Budgets::new(&settings), Spools::in_memory(0), &settings);
+    for partition in [ACTIVE, REPLICA] {
+        let table = ColdClock { stack: Stack::default(), reads: Reads::default() };
+        orders.push((partition, Order::Load { table, has_failed: false }, 0..0));
+    }
+    let gate = Gate { admission: Admission::Open { tenure: 1, after: 0 }, ..Gate::closed(0) };
+    orders.push((ACTIVE, Order::Gate { gate, ends_tenure: false }, 0..0));
+    let mut evictions_up_to = |allowed, orders| {
+        let pressure = Pressure { eviction: Some(allowed), ..Pressure::default() };
+        let input = Some(ShardInput::Tasks(Tasks { orders, pressure, ..Tasks::default() }));
+        let (mut host, mut evictions) = (Host { input, ..Host::default() }, Vec::new());
+        while let Some(job) = shard.next_job(0, &mut host) {
+            if let Work::Evict(eviction) = job.work {
+                evictions.push((job.partition, eviction));
+            }
+            shard.finish(job.run(&mut workspace), 0, None);
+        }
+        assert!(!shard.evictions.has_cheap_ones());
+        evictions
+    };
+    let cheap = [(REPLICA, WithoutDeadlines), (ACTIVE, WithoutDeadlines), (REPLICA, Unused)];
+    assert_eq!(evictions_up_to(WithoutDeadlines, orders), cheap);
+    assert_eq!(evictions_up_to(All, Vec::new()), [(ACTIVE, Unused), (REPLICA, All), (ACTIVE, All)]);
+    let new_runs = vec![(REPLICA, Order::Work(Task::TakeStack(Stack::default())), 0..0)];
+    let again = [WithoutDeadlines, Unused].map(|eviction| (REPLICA, eviction));
+    assert_eq!(evictions_up_to(WithoutDeadlines, new_runs), again);
+}

@@ -1,0 +1,59 @@
+//! Chooses what leaves memory, among the items that the runs have too.
+
+use braidstream_node::Eviction;
+
+use crate::table::Table;
+use crate::table::items::Items;
+use crate::table::slot::{NEVER, Slot};
+
+/// How many pages one step of an eviction goes through.
+const PAGES_PER_STEP: usize = 8;
+
+/// Goes round a table's pages, and stops once it has seen them all since anything became evictable.
+#[derive(Clone, Copy, Default)]
+pub struct EvictionHand {
+    page: usize,
+    pub pages_seen: usize,
+    eviction: Option<Eviction>,
+}
+
+impl Table {
+    /// Drops a few of the items that the runs have too. Returns whether others may be left.
+    pub fn evict(&mut self, eviction: Eviction) -> bool {
+        let residency = &mut self.items.residency;
+        if residency.written() == 0 {
+            return false;
+        }
+        residency.is_cold = true;
+        residency.evicts_used_keys |= eviction == Eviction::All;
+        if self.hand.eviction.replace(eviction) < Some(eviction) {
+            self.hand.pages_seen = 0;
+        }
+        let pages = self.items.pages.len();
+        for _ in 0..pages.saturating_sub(self.hand.pages_seen).min(PAGES_PER_STEP) {
+            self.hand.page = (self.hand.page + 1) % pages;
+            self.hand.pages_seen += 1;
+            self.evict_from(self.hand.page, eviction);
+        }
+        self.hand.pages_seen < pages
+    }
+
+    fn evict_from(&mut self, page: usize, eviction: Eviction) {
+        let Self { items, pending, deadlines, .. } = self;
+        let written = items.residency.written();
+        let is_spare = |items: &Items, slot: &Slot| match eviction {
+            Eviction::WithoutDeadlines if slot.due() != NEVER => false,
+            Eviction::All => true,
+            _ => slot.is_tombstone() || !items.recency.is_used(slot.hash()),
+        };
+        items.evict_from(page, is_spare, |slot| {
+            // Staged rows lie on the committed item.
+            let seqno = slot.item().expect("a full slot").raw().seqno;
+            let is_needed = seqno > written || slot.key().and_then(|it| pending.get(it)).is_some();
+            if slot.due() != NEVER && !is_needed {
+                deadlines.note_evicted(seqno);
+            }
+            is_needed
+        });
+    }
+}
