@@ -1,6 +1,6 @@
 # Guessed sizes added up for good
 
-Rank 2. Fixed, but for the time until a count. Found by a tester, a model.
+Rank 2. Found by a tester, a model. This fix left the time until a count. Since then, [changes say how the data grows](../sizes.md), and it is needed only for older data.
 
 **How it showed.** After repeated kills a node counted 154% of its data, where 0.6.0 counted 97%. Folds and deleted collections could make it count too little, and a size that 0.6.0 saved too low stayed so.
 
