@@ -23,17 +23,16 @@ So a change with no note is a change of version 2, and 0.7.0 refuses one with no
 
 | Note | Says |
 |---|---|
-| Pasts | For each effect on a key that existed, in order: the size of what the key held, and its earliest deadline, as a signed distance from the header's time. One byte can say "unknown", or "as the last". |
+| Growth | How much the change adds to the size of the data. It took the place of each replaced key's size and deadline: see [sizes](sizes.md). |
 | Rows | For each effect on a collection, what its rows now take, or "unknown" |
 | Swept | At this seqno, no key or field had a deadline before that time. |
 | Session | A [gateway's record](#gateways) |
 | Position, switchover | See [the standby](#the-standby). |
 | Databases | The partition may have [keys of databases](#databases) from now on. |
 
-A size is that of the value alone. For a collection it is that of its head and rows. An unknown past is handled as in 0.7.0.
-A hold's creation costs nothing more. Its sale, release or expiry costs about 10 bytes, and 1 for each further seat.
+A hold's creation costs nothing more. Its sale, release or expiry costs 5 or 6 bytes, however many seats it has.
 
-The effects keep their limit of 16 MiB. The notes may take 1 MiB more, so a record's limit becomes 17 MiB, in a frame of 18. Pasts that do not fit are left out.
+The effects keep their limit of 16 MiB. The notes may take 1 MiB more, so a record's limit becomes 17 MiB, in a frame of 18. Collections' sizes that do not fit are left out.
 
 In runs and in chunks of version 3, a collection's head has the size of its rows, marked by 64 in its kind. One from before version 3 has none, and stays estimated until it is made anew. Digests leave it out.
 
@@ -41,7 +40,6 @@ In runs and in chunks of version 3, a collection's head has the size of its rows
 |---|---|
 | A new header | Both of its free patterns are used, so it needs an escape byte on every change, and a second decoder. |
 | A note before each effect, as the byte 6 is | It saves 4 bytes, but taking the notes out for an observer means decoding every change. |
-| The replaced key's seqno too | 3 or 4 bytes, and the design below has no use for it. |
 
 ## Expiry from disk
 
@@ -59,7 +57,7 @@ This is what a table has beside its keys, as tagged fields, with the seqno at wh
 
 | Field | If it is lost |
 |---|---|
-| The size of the data, and whether that is exact. One unknown past makes it a guess. | A merge of the whole stack counts it, and the table corrects itself by the difference at that seqno. That replaces the scrubber's recount. |
+| The size of the data, and whether that is exact. A change of version 2 can make it a guess. | The scrubber counts it, and the table corrects itself by the difference at that seqno. |
 | Each database's number of keys | The same |
 | The swept time | It is 0. |
 | Gateways' sessions | They are all forgotten. |
@@ -69,15 +67,13 @@ This is what a table has beside its keys, as tagged fields, with the seqno at wh
 Every run has it whole, in blocks of type 8, and a merge takes its newest input's. **Only the newest run's counts.** If that is bad, an older one is never used.
 A deferred change's notes are applied when it is deferred, so a fold's run has them. Notes up to the state's seqno are skipped later.
 
-A snapshot of a table that has state is of version 3, and has it in further chunks at its end. Any snapshot replaces the receiver's state whole, and one of version 2 empties it. `mend` keeps only what the footer has.
+A snapshot of a table that has state is of version 3, and has it at the end of its last chunk. Any snapshot replaces the receiver's state whole, and one of version 2 empties it. `mend` empties it.
 Digests leave all of it out, but for the switchover.
 
 ### Snapshots that are runs
 
-Their chunks become `BSQ`, which adds `since`, and may carry blocks of type 8. No row that is sent has bit 3, since it describes the sender's runs.
-
-The receiver of a partial one first writes out its memory, and then drops it, as after a fold. It takes the size from the state, and so reads no key that it replaces.
-It does read the replaced **rows**, to set their bit 3 by its own runs.
+The first chunk starts with `BSQ`, and has the state. Only whole snapshots are sent as runs.
+The receiver of a partial one takes the size from the state, and so reads no key that it replaces. It does read the replaced **rows**, to learn which of them its own runs have.
 
 ## Gateways
 
@@ -116,7 +112,7 @@ A database number in every entry would cost a flag that runs do not have, and a 
 
 ## The standby
 
-Its position is a note on each change that it makes. It keeps the source's pasts, with their deadlines converted. The map has its source and its mode.
+Its position is a note on each change that it makes. The map has its source and its mode.
 
 A switchover's record names the switch, and says that writes are closed or open again. While they are closed, nothing else is logged: no expiry, and no session.
 The source's map says so first, and an active refuses writes if either does. So a forced election that loses the record opens nothing.
@@ -165,5 +161,6 @@ The first draft (`3f064636`) had these. Each was found by reading, and none was 
 |---|---|
 | Cluster version 3 | Built |
 | Data folder 6, and expiry from disk | Built |
+| Version 3 of a change and of a chunk, and a table's state | Built. Every observer gets version 2: `takes_version` is not built. |
 | Gateways | Built, with other records |
 | The rest | Not built |

@@ -139,6 +139,10 @@ impl Table {
 
     /// Asks for the blocks that applying this change takes.
     pub fn read_for_change(&self, change: &[u8]) {
+        // Changes commit in order, so it is staged, and staging has loaded what it builds on.
+        if self.pending.memory_bytes() > 0 && self.writes_notes() {
+            return;
+        }
         let Outline { growth, needs_old_values, .. } = Outline::of(change);
         if growth.is_some() && !needs_old_values {
             return;
