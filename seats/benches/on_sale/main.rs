@@ -3,7 +3,8 @@
 //!
 //! The shard holds all three copies of its partitions, which is as much work as a real one's share
 //! of actives and replicas.
-//! With `evict`, sold seats leave memory after each round, so that a new hold must ask the runs' filters.
+//! With `evict`, the actives begin with 11 million seats on disk, and sold ones leave memory after each round. So
+//! a new hold must ask filters that fit no cache.
 
 mod buyers;
 
@@ -17,7 +18,7 @@ use braidstream_node::{Call, Eviction, Request, Table, Ticket, Upcoming};
 use braidstream_replication::{Seqno, Snapshot};
 use braidstream_seats::commands::{Script, Transaction, encode, lookup};
 use braidstream_seats::resp::RequestParser;
-use braidstream_seats::table::Table as Seats;
+use braidstream_seats::table::{Scratch, Table as Seats};
 use buyers::{Buyers, HOLD_SCRIPT, PARTITIONS, partition_of};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -34,6 +35,8 @@ const GROUP_MS: usize = 50;
 const EXPIRY_INTERVAL_MS: usize = 1_000;
 /// A third of a node's, so that a short run purges too.
 const TOMBSTONE_AGE_MS: usize = 10_000;
+const OLD_RUNS: u16 = 4;
+const SEATS_PER_OLD_RUN: u16 = 7_500;
 
 #[derive(Default)]
 struct Programs {
@@ -101,6 +104,21 @@ impl Partition {
             changes.clone().for_each(|(_, change)| self.copies[copy].read_for_change(change));
         }
         Seats::apply_all(&mut self.copies[copy], changes);
+    }
+
+    /// Gives the active some runs of seats that no buyer asks for.
+    fn age(&mut self) {
+        let mut scratch = Scratch::default();
+        for run in 0..OLD_RUNS {
+            let mut txn = self.copies[0].begin(START_MS, &mut scratch);
+            for seat in 0..SEATS_PER_OLD_RUN {
+                txn.set(&[run, seat].map(u16::to_be_bytes).concat(), b"", None).unwrap();
+            }
+            self.seqno += 1;
+            Table::apply(&mut self.copies[0], self.seqno, txn.finish().unwrap()).unwrap();
+            self.checkpoint(0, &mut Duration::default());
+            while self.copies[0].evict(Eviction::All) {}
+        }
     }
 
     /// Adds a run to a copy, and returns its size. Only making its blocks is timed.
@@ -214,6 +232,7 @@ fn main() {
     let partitions =
         (0..PARTITIONS).map(|_| Partition { copies: copies(), ..Partition::default() }).collect();
     let mut shard = Shard { partitions, workspace: Default::default(), reply: Vec::new() };
+    shard.partitions.iter_mut().filter(|_| evicts).for_each(Partition::age);
     let (mut input, mut port, mut programs) = (Vec::new(), Port::default(), Programs::default());
     let [mut parsing, mut checks, mut requests, mut tidying, mut active, mut replica] =
         [Duration::ZERO; _];

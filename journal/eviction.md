@@ -1,0 +1,54 @@
+# What leaves memory first
+
+## The problem
+
+Eviction knew only whether a key had a deadline. So a sale's sold seats pushed a busy waiting room to disk, where it never returned from, and answered about 20 times slower.
+And from 5/8 of the limit everything went, holds included. A busy node passes 5/8 before each checkpoint, since unwritten changes count too. So an active lost its live holds in every round, and read them back to sell them.
+
+The aim: a waiting room keeps half of its speed while three times the memory is sold beside it.
+
+## The design
+
+[memory.md](../docs/memory.md#what-stays-in-memory) has the rules. There are three parts.
+
+- **A table remembers uses**, in two sets of bits that a key's hash chooses, for 30 to 60 s. They take at most 2 bytes for each key in memory, and none until the first use.
+  Reading a string that has a deadline is no use. Otherwise every sold seat would pass for a hot key, since its sale reads the hold.
+- **A shard goes through stages**, each over all its tables: unused keys with no deadline, replicas' unused keys, actives' unused keys, and then the keys in use, first on replicas.
+  A replica keeps a collection that is being written, so that it is warm after a failover.
+- **The node allows the costly stages only when written keys take half of the limit**, and no shard has a cheap stage left. Unwritten changes are a checkpoint's business.
+
+| Option | Why not |
+|---|---|
+| A bit in each slot, as in CLOCK | Snapshots share the slots, and a request has only a shared reference to its table. |
+| Bits in a page's header, which a lookup loads anyway | It has 8 bytes to spare, for 128 items and two periods. |
+| Forget uses at each checkpoint | Rounds come every few seconds in a sale. A room that paused that long would go to disk for good. |
+| Bring a key back into memory when it is read | Right for strings, which the block cache serves meanwhile. A collection's rows would need a loader. Not built. |
+
+## Measured
+
+Three nodes and the load shared 5 cores, with 256 partitions and 256 MiB each. The room was a sorted set of 625,000 members, which took 41 MiB.
+Then 3.6 million seats were sold flat out, about three times the limit, and an on-sale ran at 20,000 writes/s. The room had a `ZADD` and a `ZRANK` twice a second throughout.
+One `valkey-benchmark` connection sent `ZRANK` of random members, 64 at a time. These are single runs on a busy machine, in thousands a second, with three samples beside the sale.
+
+| | Alone | Beside the sale | Once the sale has ended |
+|---|---|---|---|
+| Before | 58 | 3.1, 3.6, 3.1 | 3.9 |
+| First version | 85 | 3.5 | 4.2, 4.7 |
+| Now | 118 | 29, 23, 27 | 83 |
+| Now, with 4 GiB, so that nothing is evicted | 99 | 38, 41, 38 | 91 |
+
+So the room stays in memory. Beside the sale it has two thirds of the speed that it has with unlimited memory, where it had 8%.
+**Against its speed alone, that is only a quarter, so the aim is missed on these cores.** The last row shows that most of the rest is lost to sharing them with the sale. The full size, of 5 million members, was not run.
+
+## Wrong guesses
+
+- **That everything should go at 15/16 of the limit, as a last resort.** That was the first version, and it gained nothing: a bulk load reaches the limit before its checkpoint ends, and one moment there loses the room for good.
+  The last resort is now memory that stays crowded for half a second after a whole round.
+
+## Limits
+
+- Evicted rows never return, so one shortage, or a minute without use, leaves a collection on disk until it is made anew. So does a restart.
+- The last stage takes keys in the order of their hashes, however hot. So does the one that takes holds, however young.
+- A string with a deadline is never in use, so a hot cache entry goes with the holds.
+- Written memory is computed from the unwritten records' length, without what arranges them. With tiny keys it is overstated, and the costly stages come early.
+- The three parts were not measured apart, nor was the number of holds that a whole sale now reads back.
