@@ -182,6 +182,28 @@ Not built:
 - One copy of a value for all the seats of a hold. It would cut the heap's growth by about a third.
 - Lua. A scripted hold's profile is flat: no function of the interpreter's has over 2%.
 
+## On a store that has evicted
+
+`on_sale -- 16 2 evict` evicts sold seats after each round of 2 s. These are ns a write, in three runs of a build without LTO on a very busy machine, so use only their proportions.
+The store then began empty. It now begins with 11 million seats, and has not been timed so.
+
+| | Measured | Cache lines that it must miss, for two seats |
+|---|---|---|
+| Evaluate and stage | 3,090 to 3,540 | About 12. A new hold adds 6 for each run's filter. |
+| Apply, on each copy | 860 to 990 | About 8, and 8 more to write the items on a replica |
+| Image, on each copy | 770 to 1,060 | About 8 |
+| Evict | 270 to 330 | About 3 |
+
+At about 15 ns for a miss that overlaps others, and with six runs, that arithmetic gives about 1.5 µs over three copies. The measured sum is about 9.
+The profile is flat. The filters had 5.3% of the benchmark, storing slots 3.3%, and allocation about 7%. In a small cluster on two cores, the table's own functions had 18% of all samples, allocation 6%, and the kernel 25%. None of the table's had over 1.6%.
+
+| Tried | Gain, relative to the images' time in the same run | |
+|---|---|---|
+| An active does not decode a staged change again to look for blocks | About 10% of its applying, in each of three pairs | Kept |
+| Prefetch each run's three filter lines, for a key that has no item | 1, 3 and 10% of evaluating, which is within the noise | Left out. Those filters took 3 MB. Try it again on the aged store. |
+
+What is left, largest first: images, which cost as much as applying; a cold replica decodes each change three times; a new hold asks the filters two or three times; and pages regrow in steps of a quarter after each eviction.
+
 ## Smaller choices
 
 - A transaction emits one effect per key.
