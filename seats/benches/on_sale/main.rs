@@ -115,7 +115,8 @@ impl Partition {
                 txn.set(&[run, seat].map(u16::to_be_bytes).concat(), b"", None).unwrap();
             }
             self.seqno += 1;
-            Table::apply(&mut self.copies[0], self.seqno, txn.finish().unwrap()).unwrap();
+            let change = txn.finish().unwrap();
+            Table::apply(&mut self.copies[0], self.seqno, change).unwrap();
             self.checkpoint(0, &mut Duration::default());
             while self.copies[0].evict(Eviction::All) {}
         }

@@ -15,7 +15,7 @@ fn an_active_keeps_its_holds_until_replicas_have_none() {
     let mut workspace = Workspace::new(Budgets::new(&settings), Spools::in_memory(0), &settings);
     for partition in [ACTIVE, REPLICA] {
         let table = ColdClock { stack: Stack::default(), reads: Reads::default() };
-        orders.push((partition, Order::Load { table, has_failed: false }, 0..0));
+        orders.push((partition, Order::Load { table: Box::new(table), has_failed: false }, 0..0));
     }
     let gate = Gate { admission: Admission::Open { tenure: 1, after: 0 }, ..Gate::closed(0) };
     orders.push((ACTIVE, Order::Gate { gate, ends_tenure: false }, 0..0));
