@@ -36,7 +36,7 @@ The tally of evicted keys, a fold's own arithmetic of sizes, and the mode in whi
 These are counts from `seats/tests/table/sizes.rs`. The simulator compares each table's size with its keys, and one seed in 16 starts at cluster version 2.
 Its effect on the whole sale was not measured apart from that of the lists of deadlines, which came at the same time.
 
-While a cluster is still at version 2, a replica defers no change that replaces a key, so it hardly folds.
+Folding was deleted soon afterwards, for other reasons.
 
 ## Wrong guesses
 
