@@ -65,6 +65,7 @@ On real processes, with 4 nodes on a busy machine:
 |---|---|
 | 100 ioredis buyers who count and hold, through 112 kills and 28 freezes of 2.5 s, one at a time | 460,164 sales. No error, none counted twice or lost, and no buyer refused their own seat. |
 | `chaos --gateway`, 40 faults of any kind | 505,258 replies, all right, and none an error |
+| `chaos trials --gateway`: 10 kills, 10 silent failures and a rolling restart | 409,102 replies, the same |
 
 ## Blocking reads and subscribers
 
