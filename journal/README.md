@@ -16,6 +16,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [write-budget](write-budget.md), [write-pace](write-pace.md) | One budget for a node's unapplied writes, which follows the pace of its commits |
 | | [write-credit](write-credit.md) | Grants from the disk's own node, which lost to that pace |
 | | [catch-up](catch-up.md) | Send changed items and tombstones, not the log |
+| | [short-absences](short-absences.md) | Send the missed records first, from files on the active, and queue the streams that wait |
 | | [embedding](embedding.md) | An application is a table and a router, and a table on disk follows the log |
 | | [gateway](gateway.md) | One address, and a logged fence in place of resends, so that no write applies twice |
 | | [formats-of-0.8.0](formats-of-0.8.0.md) | What changes, runs and snapshots need for cheap upkeep, gateways and a standby |

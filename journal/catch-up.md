@@ -1,5 +1,7 @@
 # Catching up
 
+Snapshots are now the fallback: a short absence [is sent its records](short-absences.md).
+
 A copy that was away must be sent what it missed, not its whole partition (rule S10). The target:
 after 60 s down, under 700,000 writes/s, a node receives at most 1.5 times the log bytes that it
 missed, whatever its data's size, and is in step within 15 s of loading.

@@ -9,14 +9,14 @@ Reading the code gave five causes, and a return in a small sale showed their cos
 |---|---|
 | A dead node is excluded at the next election, and no records were kept for excluded copies. An idle copy also dropped its records during that election. | Not even the 32 MiB in memory were used. Every absence cost one snapshot a partition. |
 | A snapshot has whole items, and a hold's seats share one value in a record. | It was larger than what it stood for. |
-| The receiver forked each table, and read the keys that the items replaced. | 22,000 block reads for 119 MB |
+| The receiver forked each table, and read the keys that the items replaced. | 22,000 block reads for 112 MB |
 | All of a link's streams were offered at once, each at its partition's whole size, though a link sent one at a time. | The room went to streams that were not being sent. The rest closed, and opened again every 256 ms. |
 | Each snapshot was frozen only when the last had been sent. | Several trips between threads for each partition, in turn |
 
 ## The limit
 
 In the whole sale a node takes 260,000 changes a second, or 50 MB. So 5 s away, and the time to load, miss 300 to 400 MB.
-The senders need only copy those bytes, which takes each of the three well under a second of one core. The receiver must log and apply them, at 2 to 3 µs a change. That is 4 to 6 core-seconds, so **about 2 s on its three cores**, and the senders' buyers need not notice.
+The senders need only copy those bytes, which takes each of the three well under a second of one core. The receiver must log and apply them, at an estimated 2 to 3 µs a change. That is 4 to 6 core-seconds, so **about 2 s on its three cores**, and the senders' buyers need not notice.
 
 Loading comes first, and replays up to a GB of log at the same cost a change. So the least for the whole return is about 5 s.
 
@@ -24,7 +24,7 @@ Loading comes first, and replays up to a GB of log at the same cost a change. So
 
 | | Sender | Receiver | Bytes | Verdict |
 |---|---|---|---|---|
-| Items newer than a seqno, as in 0.7.0 | Visits every item in memory, and merges the newer runs | Forks, absorbs, and logs them | About 1.3 times the records, for 10 s of this sale | Kept for when the records outweigh the partition |
+| Items newer than a seqno, as in 0.7.0 | Visits every item in memory, and merges the newer runs | Forks, absorbs, and logs them | 112 MB, where another run's records were 94 | Kept for when the records outweigh the partition |
 | The newer runs as files | Writes out its memory first, or merges it in | Writes out and drops its own memory, so it is cold | The same, or whole runs of 10 s each | Not built. It suits absences of many minutes. |
 | Reading the sender's log back | Reads and decompresses all three roles' records to find a quarter of them, and must keep its log | The live path | The records | [Tried before](catch-up.md). No partition may hold back the log. |
 | **Records that overflow to files of their own** | One copy to a file, and one back | The live path | The records | **Chosen.** The mechanism existed for [snapshots that are outrun](copies-as-files.md). |
@@ -44,4 +44,34 @@ We first meant to do without `take`, and only to offer late. But a consumer with
 
 ## What it gains
 
-RESULTS
+The small sale has 4 nodes of one core, 1,024 partitions, a limit of 448 MiB, 3 or 4 million sold seats, and 60,000 writes/s with holds of 10 to 20 s. Each row is one run, of a build without LTO, on a machine that was busy with builds.
+The later builds also have other changes, among them expiry from lists and exact sizes, so only the second row is near to this change by itself. Lost seconds are those from the return on, and include the handover of the node's actives.
+
+| Build | Away, s | From its start to healthy, s | Snapshots | Lost seconds |
+|---|---|---|---|---|
+| Before | 10 | 7.8 | Not counted | 3.8 |
+| Records and the queue, with no pacing | 10 | 2.9, of which 1.7 to load | 0 | 1.5 |
+| `ea633cf3` | 7 | 4.5, 5.0 | 124, 62 | 0.03, 0.18 |
+| Before, after 75 moves | 5 | Over 15 | 407 by then | 10.2, but it was overloaded from the moves on |
+| `ea633cf3`, after 75 moves | 5 | 5.3, 7.2, 10.5 | 0, 0, 153 | 0.24, 1.7, 2.1 |
+
+The 75 moves took 3.9 s before, and the time from them to the kill lost 12.5 s. They now took 1.5, 2.2 and 4.4 s, and it lost 0.03, 0.54 and 0.84. Their worst second's p99 was over 100 ms even in the best run, so **the aim of 20 ms is missed** on nodes of one core.
+What the pacing gains by itself was not measured, on either side.
+
+An idle node of one core was refilled with 1.1 GB in 4.7 s before snapshots were paced, and in 4.9 s after. That is 210 to 320 MB/s, with the receiver's core full: 55% in checking and indexing the run, and 26% in the link. No disk or network was the limit, since the files were in memory.
+
+One run of the whole sale, cut to 80 s, had collapsed before its kill on that busy machine. The node was away for 5 s, **loaded for 7.8 s**, and was in step 9 s after that, with 266 MB of records and no snapshot.
+
+## What stands in the way
+
+- **Loading is now half of a return.** It replays the log one change at a time, across all partitions, so that no cache misses overlap. Applying them in groups is the next thing to try.
+- **A sender whose core is full can tip into overload.** In three of the six runs of the new builds, one survivor's slots had no answer for about 4 s, from when the records began to flow. In the one that we traced, that node had been at 100% before, and stayed at a tenth of its rate after its last record had left.
+  Senders do not pace records by their own load. These builds did not yet refuse late requests early.
+- **Only the active has the records.** A handover while a copy is away costs that copy a snapshot. So does an active that died with its own log behind its replicas'.
+- A long absence still sends items through the receiver's memory, and visits every item of the sender's.
+- A sender that is overloaded takes about 240 ms over each turn of its queue, since a turn passes through its table's thread.
+
+## Wrong guesses
+
+- We expected the pace of the window to protect the receiver. It protects its log, but records are acknowledged when they are synced, and so outran its tables.
+- A copy that caught up by records gave up its reservation while its node held catch-ups back, and nothing then woke its stream. 2,500 seeds had passed, and the simulator found it once other changes had reshuffled them (`0241a71f`).

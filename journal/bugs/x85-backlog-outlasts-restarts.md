@@ -23,6 +23,8 @@ Each copy reads the block of a key that it deletes, for [its size](x42-holds-shr
 It needs no restart. On 0.7.0, three nodes with a limit of 768 MiB carried 32,000 writes/s of long holds, which took 1.7 times that limit. They collapsed 29 s and 91 s after the first holds came due, in two clusters, and neither recovered.
 Block reads rose from 0.3 or 0.5 a write to over 1.3. These are single runs on a crowded host.
 
+With expiry from lists and no reads for sizes (`ea633cf3`), one run at 44,000 writes/s still took only 19,000, and ended with a backlog of 472,000. A node read at most 3,800 blocks a second. Builds were using the same physical cores, and we did not profile it.
+
 **What failed.** We expected the fixes of [X84](x84-overload-gives-oom.md) to end it. At 44,000 writes/s the backlog was 443,000 to 558,000 with them (`8df7b4b2`), and 189,000 to 447,000 on 0.6.0, in three runs each.
 
 **Tests.** Those in `crates/node/src/shard/job/tests/backlogs.rs`, and `the_search_for_overdue_keys_looks_up_a_confirmed_hold_only_once`.
