@@ -77,7 +77,8 @@ On that slower machine, at 350,000 writes/s, in single runs of 5 s:
 The spacing grows with the replies that wait for commits, so a few clients that await theirs are not slowed, as [a pace by rate](pacing.md) slowed them. But it lengthens that very wait, by about 2.5 spacings.
 With 3 µs for each reply, the feedback settled at 0.2 ms on the quick machine, and saved nothing against the threads. With 5 µs it ran up to its bound, as it should at 87,500 writes/s a node.
 So it is now 6 µs for each reply past 24. It is also bounded by the rate, since on a slow network many replies wait at rates that need no saving.
-These last settings were chosen from that model, and were not timed on the idle machine.
+These last settings were chosen from that model, and were not timed on the idle machine. On the slower one, where both reach the bound, they showed no change:
+20.9 against 19.7 µs a write at 350,000, and 125,000 and 126,000 against 129,000 and 86,000 for 128 unpipelined clients a node. The median there was 8 ms with either, in a busier hour.
 
 ## What else was tried
 
