@@ -67,7 +67,7 @@ One run of the whole sale, cut to 80 s, had collapsed before its kill on that bu
 - **Loading is now half of a return.** It replays the log one change at a time, across all partitions, so that no cache misses overlap. Applying them in groups is the next thing to try.
 - **A sender whose core is full can tip into overload.** In three of the six runs of the new builds, one survivor's slots had no answer for about 4 s, from when the records began to flow. In the one that we traced, that node had been at 100% before, and stayed at a tenth of its rate after its last record had left.
   Senders do not pace records by their own load. These builds did not yet refuse late requests early.
-- **Only the active has the records.** A handover while a copy is away costs that copy a snapshot. So does an active that died with its own log behind its replicas'.
+- **Only the active has the records.** A handover while a copy is away costs that copy a snapshot. So does an active that died with its own log behind its replicas'. We did not trace which of these, or the bound on a partition's records, caused the 62 to 153 snapshots above.
 - A long absence still sends items through the receiver's memory, and visits every item of the sender's.
 - A sender that is overloaded takes about 240 ms over each turn of its queue, since a turn passes through its table's thread.
 
