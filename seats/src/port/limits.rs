@@ -8,11 +8,8 @@ pub const READ_BYTES: usize = 64 << 10;
 pub const TURN_REQUESTS: usize = 256;
 /// A turn ends after this long. The connection then gets its next one behind those that were quick.
 pub const TURN_TIME: Duration = Duration::from_millis(1);
-/// A round gives the connections that are behind this fraction of the time since the last one, within
-/// these bounds. With a fixed time, long rounds would leave a deep pipeline's requests late for ever.
-pub const BACKLOG_FRACTION: u32 = 3;
-pub const MIN_BACKLOG_TIME: Duration = Duration::from_micros(500);
-pub const MAX_BACKLOG_TIME: Duration = Duration::from_millis(4);
+/// How long a round goes on giving turns to connections that are behind.
+pub const BACKLOG_TIME: Duration = Duration::from_micros(500);
 /// A batch leaves at this size, so that the node works while the port reads on.
 pub const BATCH_REQUESTS: usize = 1024;
 

@@ -44,7 +44,7 @@ type Debtors = BinaryHeap<Reverse<(Duration, usize)>>;
 struct Ready {
     /// Each of these gets one in the next round.
     caught_up: VecDeque<usize>,
-    /// These share [a part](BACKLOG_FRACTION) of each round. With more, an overloaded node would take requests
+    /// These share [`BACKLOG_TIME`] of each round. With more, an overloaded node would take requests
     /// in, and refuse them, in the time that it needs to serve them.
     backlogged: VecDeque<usize>,
 }
@@ -109,8 +109,6 @@ pub(crate) struct Worker {
     /// one long turn, however many connections have them.
     overspent: Debtors,
     long_requests: LongRequests,
-    /// When connections last had their turns.
-    round_ended: Instant,
     /// After a long turn, the other connections get as much time, until this.
     next_long_turn: Instant,
     /// Started before this round's turns, and again after each long one.
@@ -197,7 +195,6 @@ impl Worker {
             starvations: 0,
             overspent: BinaryHeap::new(),
             long_requests: LongRequests::default(),
-            round_ended: Instant::now(),
             next_long_turn: Instant::now(),
             cpu: CpuTimer::start(),
             touched: Vec::new(),
@@ -316,9 +313,7 @@ impl Worker {
             return;
         }
         self.cpu = CpuTimer::start();
-        let pause = self.dispatch.now.saturating_duration_since(self.round_ended);
-        let backlog_time = (pause / BACKLOG_FRACTION).clamp(MIN_BACKLOG_TIME, MAX_BACKLOG_TIME);
-        let until = Instant::now() + backlog_time;
+        let until = Instant::now() + BACKLOG_TIME;
         while self.dispatch.has_room()
             && Instant::now() < until
             && let Some((_, index)) = self.starved.pop_first()
@@ -331,7 +326,7 @@ impl Worker {
         {
             self.offer_turn(index);
         }
-        let until = Instant::now() + backlog_time;
+        let until = Instant::now() + BACKLOG_TIME;
         while !self.is_overdrawn()
             && Instant::now() < until
             && let Some(index) = self.ready.backlogged.pop_front()
@@ -339,8 +334,7 @@ impl Worker {
             self.offer_turn(index);
         }
         // Many of these turns are quick after all.
-        self.round_ended = Instant::now();
-        let until = self.round_ended + TURN_TIME;
+        let until = Instant::now() + TURN_TIME;
         while (self.next_long_turn..until).contains(&Instant::now())
             && let Some(Reverse((_, index))) = self.overspent.pop()
         {
