@@ -34,9 +34,21 @@ Builds kept the machine at a load of 70 to 100, so only the ratios mean anything
 |---|---|
 | `on-sale` | 0.86, 0.79 |
 | `mostly-reads` | 0.78 |
+| `large-values` | 0.81 |
+| `plain` | 0.84 |
+| `varied-sale` | 1.00, 0.82, 0.94. Both clusters were overloaded, and refused requests. |
 | `lua` | 0.88 |
-| `many-connections` | 0.95 |
-| `varied-sale` | 1.00. Both were overloaded, and the parent lost connections. |
+| `counter` | 0.98, 0.86 |
+| `many-connections`, which does not pipeline | 0.95 |
+
+A write on an idle cluster had a p50 of 1.47 and 1.48 ms before, and of 1.67 and 1.50 ms after, in runs of 5 s in turns. That is too noisy to show or rule out 5%.
+
+| Later change | Its own gain |
+|---|---|
+| The look-ahead into changes (`5c712752`) | **None that could be measured:** 1.00, 0.95 and 1.04 on the on-sale. Busy replicas then deferred their changes, so only a third of the copies could gain. It has not been timed since they apply them. If it gains nothing there either, remove it. |
+| Small orders, and no walk over all slots (`e340143c`) | Not timed alone. The walk had 0.3 to 1.4% of the samples. |
+
+With all that had changed in the node by `6fed417f`, one such pair gave 0.80 of the CPU of `090d671d`. So the aim of 0.55 is missed by far. None of this was timed on a quiet machine, on 8 nodes, or at a p99 of 20 ms.
 
 ## What stands in the way
 
