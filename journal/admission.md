@@ -35,7 +35,7 @@ No write ended `AMBIGUOUS`, and nearly all of the shards' refusals were for `tur
 With `plain`, whose requests do not go stale, and pipelines of 1,024, the same burst got 371,000, 237,000 and 235,000 writes/s. The steady client had no error, and was under 20 ms after 2 s.
 
 A closed loop of 393,216 requests in flight, on 32 connections a node, kept its rate before and after, also through 4 s in which the nodes were stopped 85% of the time.
-It now gets more refusals: about 85,000 a second after those stops, against 50,000.
+It now gets more refusals: about 80,000 a second after those stops, against 50,000.
 
 **A wrong guess** was that the window was the whole story. Mending it alone only moved the collapse: the port now refused 150,000 requests a second, in time that the shard needed.
 
