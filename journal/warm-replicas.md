@@ -13,7 +13,7 @@ A drain showed it best: all its handovers were over in 0.3 s, and the next secon
 
 The *small sale* is `scripts/sale --nodes 4 --cores 4 --partitions 1024 --memory-limit '512 MiB' --sold-seats 1000000 --rate 60000 --hold-seconds 10..20 --moves 75 --duration 75`.
 Its steps were edited to come sooner: moves at 20 s, a kill at 35 s, the return at 45 s and a drain at 65 s. Actives were pinned unless a row says otherwise.
-The builds had no LTO, and the machine was compiling meanwhile, so its cores' speed varied by half. Each row is one run. The commit "Try replicas that always apply or only journal" has the switches.
+The builds had no LTO, and the machine was compiling meanwhile, so its cores' speed varied by half. Each row is one run. `2e0cc5dd` has the switches.
 
 ## Deferring against applying
 
@@ -58,14 +58,14 @@ So deferring holds that p99 through a crash only while the survivors are under h
 ## A replica's death without an election: dropped
 
 A replica's death raises the epoch of each of its partitions, so three times as many pause as lost their active.
-To bound the gain, that commit can exclude the dead copy within the epoch. That is unsafe, since rule F7's witnesses would need the active's word that the exclusion has taken effect.
+To bound the gain, `2e0cc5dd` can exclude the dead copy within the epoch. That is unsafe, since rule F7's witnesses would need the active's word that the exclusion has taken effect.
 
 The kill lost 0.003 s either way, and its second had a p99 of 52 ms in both runs. The elections share their Raft commits and syncs, and a client's connection waits for the slowest anyway. So F7 stays as it is.
 This was four nodes on one machine. With many nodes, most connections would be spared the pause.
 
 ## Pacing handovers: dropped
 
-The commit "Pace the handovers to a node" gave a node four actives in its first 100 ms, four more in each round in which no request waited 40 ms, and half as many otherwise. We guessed that a returning node, whose keys are on disk, needs that.
+`e2061315` gave a node four actives in its first 100 ms, four more in each round in which no request waited 40 ms, and half as many otherwise. We guessed that a returning node, whose keys are on disk, needs that.
 
 | Lost seconds in the return and the drain | Runs | A drain took |
 |---|---|---|
