@@ -24,6 +24,8 @@ The builds had no LTO, and the machine was compiling meanwhile, so its cores' sp
 | | Apply | 0.66 | 0.11 | **0.02** | 0.14 | 0.38 | 84 |
 | With workers, lists and sizes (`fed7ea12`) | Defer | 0.77 | 0.00 | 0.24 | 0.29 | 0.24 | 105 |
 | | Apply, on quieter cores | 0.003 | 0.00 | **0.003** | 0.00 | 0.00 | 10 |
+| As kept (`6a39ba14`), with lending on | Apply | 0.026 | 0.02 | **0.003** | 0.00 | 0.00 | 28 |
+| | Apply | 0.26 | 0.01 | **0.005** | 0.05 | 0.20 | 33 |
 
 In eight more runs of applying replicas, the kill lost 0.002 to 0.013 s in six, and 0.09 and 0.18 s in two that also lost time with no fault.
 
