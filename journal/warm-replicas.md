@@ -91,7 +91,8 @@ From 400 ms a weight could fall to 0, so a node that was a little short of CPU c
 | Beside peers that wait too, five times their wait is enough, not ten | On [eight servers](where-the-time-goes.md), the slow ones waited 400 to 600 ms against 45 to 130. |
 | While most nodes are overloaded, one is relieved after 10 s, if it carries under 80% of its share | Nothing moved then. The busiest node is left alone, since a closed loop's queue always forms there. |
 
-These have tests in the controller's model, and pass the simulator's scenarios. **Their own gains are not measured on real nodes**, nor tried again on those servers.
+That sale now loses 0.16 s, with a p99 of 39 ms, in one run that has all the other speed work too.
+These changes have tests in the controller's model, and pass the simulator's scenarios. **Their own gains are not measured on real nodes**, nor tried again on those servers.
 
 ## What stands in the way
 
