@@ -1,6 +1,6 @@
 # A small step of all clocks was not followed, and `TIME` stayed refused
 
-Rank 2. Fixed for steady clocks that are up to 30 ms apart.
+Rank 2. Fixed if all clocks are ahead, and the steady clocks are up to 30 ms apart.
 
 **Found by** the data simulator, in seed 386, after a change had redrawn the seeds. It was not shown on real nodes.
 
@@ -14,4 +14,8 @@ Rank 2. Fixed for steady clocks that are up to 30 ms apart.
 
 **Left.** Slower links can hide more. The refusals then last until the steady clocks have made up the excess, at 100 ppm.
 
-**Test.** `a_small_step_of_all_is_followed_though_the_steady_clocks_differ`.
+It takes no step either. In seed 2934 of `8228252d`, freezes and power cuts left two steady clocks of four 29 ms behind that of the earliest wall clock, over links of up to 30 ms. The leads were −5, 59 to 80, 83 and 83 ms.
+A node refused `TIME`, since most leads were over 60 ms. The leader saw no step, since one was not over 10 ms. Drift closes that gap in 80 s, and the simulator allows 3. The clocks' rules had not changed: other changes had redrawn the seed.
+Dropping the leader's condition would let one wrong clock raise the lag beside any right clocks that are 70 to 90 ms apart. That was not tried.
+
+**Tests.** `a_small_step_of_all_is_followed_though_the_steady_clocks_differ`. `steady_clocks_that_lag_beside_one_that_does_not_are_followed` is expected to fail.

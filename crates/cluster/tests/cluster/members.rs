@@ -105,6 +105,16 @@ fn a_small_step_of_all_is_followed_though_the_steady_clocks_differ() {
     );
 }
 
+/// The wall clocks are right, and 59 ms apart. Two steady clocks are 29 ms behind that of the earliest.
+/// Most leads are too large for `TIME`, and that one's passes for a clock that has not moved.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn steady_clocks_that_lag_beside_one_that_does_not_are_followed() {
+    let step = |earliest| braidstream_cluster::step_forward(&[earliest, 69, 83, 83], 4, 88);
+    assert_eq!(step(24), Some(69));
+    assert!(step(-5).is_some(), "known bug: the lag stays, and `TIME` is refused");
+}
+
 #[test]
 fn one_clock_that_passes_another_that_was_always_ahead_raises_no_lag() {
     let mut world = World::running(3, 3);
