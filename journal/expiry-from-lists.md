@@ -76,13 +76,30 @@ All its lookups and lists together read 0.012 blocks a write, and 0.03 in its wo
 - The simulator's new check first compared deadlines with wall time, and failed a seed whose lag was 17 years.
 - A first footer gave each field a length. Those 4 bytes made `purged_tombstones_that_hide_nothing_are_waste` fail, with 179% against its 160%. We dropped the lengths, which an unknown tag's being an error makes useless. Why that test is so sensitive is not traced.
 
+## Checks by another hand
+
+**`chaos`** failed a build that never searches its runs in 2 runs of 2, on quiet cores where the fill took 5 to 6 s. Holds of 500 bytes caught nothing more, so they stay small.
+
+**Real nodes.** Four nodes with 2 to 64 MiB each held keys of every type, and hashes with expiring fields. Two thirds were then sold, extended, shortened, persisted, renamed or deleted, some within 3% of their deadline.
+At the end every key that should stay was read back, the actives' count of keys had to be exact, and `verify` had to pass. Two more connections checked the order of pipelines that mixed cheap and costly requests.
+
+| Faults | Runs | Keys that had to stay | Lost, wrong or left over |
+|---|---|---|---|
+| Kills of one or all, pauses, moves, emptied disks | 3 | 81,150 | 0 |
+| The same during an upgrade from 0.7.0, with its `tail` and `backup` | 3 | 91,542 | 0 |
+| Bad blocks, hung reads, steps of one wall clock or all | 1 | 15,935 | 0 |
+| Returns that missed 215 MB, one with a kill of the copy and one with a pause of an active | 1 | 50,789 | 0 |
+
+All but the last were then restored from their backups, with the same result. These builds still folded. The build that never searches left 163 keys, and 10,810 after its restore.
+Steps back of all clocks, `mend`, and the content of `tail`'s output were not checked.
+
 ## What is left
 
 - In the whole sale a write took 31 µs before any expiry, and 57 µs later, of which the `read` threads had 2 and the workers' growth was 18. Its late buyers left 0.5 expiries a write, twice as many as planned.
   That run was not profiled, so the deletions' share of the growth is not known. Each is a write on three copies, with a tombstone in a run.
 - In the small sale, lists are read about three times as often as the limit. Probably a partly due block leaves the cache between passes, and merges write such blocks anew.
 - The other reads, about 0.11 a write, were not attributed. A confirmation or release of an evicted hold must read it, to compare its buyer.
-- **The check of abandoned holds in `chaos` has not been seen to fail.** It missed a build that never searched its runs, also once it asked only replicas. The holds may end before they leave memory. The simulator catches that build.
+- The check of abandoned holds in `chaos` needs holds that are still alive at a restart, or that memory has no room for. They last 5 to 30 s, so a slow fill can outlast them. That is probably why it first missed a build that never searched its runs.
 - A hash on disk with an overdue field is still read: its head, and the rows of its deadlines.
 - Runs of 0.7.0 get no lists until they are merged anyway, and cost what they did until then.
 - A long key is stored twice if it expires.
