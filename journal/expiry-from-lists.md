@@ -88,10 +88,11 @@ At the end every key that should stay was read back, the actives' count of keys 
 | Kills of one or all, pauses, moves, emptied disks | 3 | 81,150 | 0 |
 | The same during an upgrade from 0.7.0, with its `tail` and `backup` | 3 | 91,542 | 0 |
 | Bad blocks, hung reads, steps of one wall clock or all | 1 | 15,935 | 0 |
-| Returns that missed 215 MB, one with a kill of the copy and one with a pause of an active | 1 | 50,789 | 0 |
+| Returns after 215 MB of writes, one with a kill of the copy and one with a pause of an active | 1 | 50,789 | 0 |
 
 All but the last were then restored from their backups, with the same result. These builds still folded. The build that never searches left 163 keys, and 10,810 after its restore.
-Steps back of all clocks, `mend`, and the content of `tail`'s output were not checked.
+Five more runs on `5734dc25`, two of them upgrades, kept all of 40,425 keys. One count was short, since it was taken while actives moved. Three outputs of `tail` were replayed, and gave the same keys.
+The data's size was within 0.3% of the restored cluster's. Steps back of all clocks, and `mend`, were not tried.
 
 ## What is left
 
