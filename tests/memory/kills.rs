@@ -49,9 +49,14 @@ fn start(nodes: u32, edit: impl Fn(&mut Config)) -> (Rig, Vec<Model>) {
         send(&mut Writer::new(rig.address(0)), &model.edit(500));
         model.check(&rig);
     }
-    let block_reads = || (0..nodes).map(|it| rig.node_status(it).counters.block_reads).sum::<u64>();
     within(TIMEOUT, "the collections leave memory", || {
+        // Keys in use stay in memory. Once they are checkpointed, a restart forgets their use.
         (0..8).for_each(|step| add_ballast(&rig, step));
+        rig.cluster.kill_all().unwrap();
+        rig.start_all();
+        (0..8).for_each(|step| add_ballast(&rig, step));
+        let block_reads =
+            || (0..nodes).map(|it| rig.node_status(it).counters.block_reads).sum::<u64>();
         let before = block_reads();
         models.iter().for_each(|model| model.check(&rig));
         block_reads() > before + 100
