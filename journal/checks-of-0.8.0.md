@@ -162,3 +162,36 @@ On `3f7c596e` we ran each of the 190 mutations that name a test, one at a time, 
 | F5, a change leaves a sole voter | Not traced. |
 
 Of the 215 others, we ran 11 on `b8e49661`, and a simulator noticed each within 600 seeds. The rest were not run.
+
+## The gateway
+
+A model that wrote none of it tested a debug build from just before it landed. Two gateways and four or five nodes shared two cores of a crowded machine. It saw no loss and no wrong answer.
+
+Three runs, of 305 s in all, had 24 kills, 10 pauses, 7 clean stops, 5 drains and one pause of two nodes for 11.5 s. A gateway was paused 13 times, five of them across a kill.
+
+| Check | Of |
+|---|---|
+| In pipelines of up to 1,500, with transactions and scripts, each reply agrees with a model or with the final lists. A spoilt record fails this. | 917,210 requests |
+| An item is popped once, and in order | 2,009 |
+| `BLMOVE` loses and repeats nothing, while 3,833 blocked clients leave | 1,378 items |
+| A subscriber hears each message once and in order, or is closed. In two runs scripts sent them. | 5,843 |
+| `SCAN`, `KEYS` and `DBSIZE` miss no key | 138 rounds |
+
+One run had errors only from the pause of two nodes, by our reading, and one had none. In the third, single faults cost 5,685 `UNAVAILABLE` and 153 `AMBIGUOUS`, each of them truthful.
+The machine's load was then about 500, and a node of another run took 13 s to start. We did not trace them further.
+
+| Trial | Result |
+|---|---|
+| A blocked client leaves just after its node is killed or paused, or its gateway is paused | The next item stays in the list. |
+| 23 commands from two limited users, and with no login | No right was gained. Withdrawn rights stop a blocked client and a subscriber. |
+| Two nodes of five die, and 20 clients flood a stuck partition | A client of another partition got no error, and waited 0.46 s at most. |
+| Then six elections are forced | All 15,889 replies held. Of 21 `AMBIGUOUS` writes 6 had applied, once and in order. No acknowledged write happened to be lost, so that case is untested. |
+| A gateway is paused across a kill, while 1,152 other sessions push out its own; twice | 578 writes were `AMBIGUOUS`, and none of them had applied. The other 23,072 were right. |
+| Pipelines of 100 writes, each behind a read of 30 kB, through 16 kills | Every count was right. One pipeline's end was refused, at that load of 500. |
+| A client asks for an 8 MiB value 200 times, and reads nothing | **The gateway grew from 70 MB to 1,050 MB**, where a node did not grow. Eight clients with 1,000 requests each took it to 2,120 MB. |
+| Ten such clients | Another client of their partition got 5 answers in 4 s through the gateway, and 386 directly. It took 6 to 8 s to recover after they left. A client of another node waited 0.06 s at most. |
+
+A node holds a large reply's memory until the reply has left. A gateway reads its links regardless, so that frees the node to make the next. Not tried: TLS, network cuts, keyspace events, flushes, and a gateway's own death.
+
+**The simulator's two allowances** loosen no check of direct clients. A table with no sessions has none to leave out of its memory, and only a gateway's writes of unknown outcome get the longer window of time.
+Each of those still explains at most one change. But no seed counts sessions against a memory limit, and none checks that an `AMBIGUOUS` write stays ahead of its connection's later ones.
