@@ -84,7 +84,7 @@ One run each of `1b07ce68` on the quiet machine, at 350,000 writes/s with no fau
 It took all that was offered, and lost 2.6 s. **The aim of 95% of the seconds is missed.** That of 1.25 times the CPU is met, at 1.20, but a busier node also has larger batches.
 A write had 442 bytes of checkpoints and 242 of merges, which were still behind at the end. The fill's merges took 10 s, where they had taken 45 to 85.
 
-The misses begin with the first expiries, when the nodes have 11 of their 12 cores busy. Most of the added time is the tables', and was not profiled.
+The misses begin with the first expiries, when the nodes have 11 of their 12 cores busy. Most of the added time is the tables', and was [profiled later](whole-sale.md#why-the-tables-grow-dearer).
 On the node that we watched, the debt of checkpoints was at most 81% and the brake off. Its deepest stack grew by a run in each round, to 16, so merges may start too gently.
 
 ## On a disk

@@ -62,6 +62,45 @@ What to fix, in this order:
 A `perf` profile of a smaller sale (3 nodes of one core, with a table thread, at 45,000 writes/s) was flat before the expiries. In the table thread, `TableThreads::lead` had 10%, `read_for_key` and `read_for_change` 10%, the kernel 14%, and no other function over 6%.
 Once holds expired, the `read` threads took 23% of all time, and the table thread's share of the kernel rose to 39%, mostly in switching tasks. That sale held its rate for 48 s and then collapsed too.
 
+## Why the tables grow dearer
+
+With [upkeep paced](upkeep.md#the-whole-sale), the sale held its rate, but missed its p99 from the first expiries on. The table stage then took 16 µs a write, against 8.6 with short holds. We suspected expiry. **Most of it is memory's filling up, which comes at the same time.**
+
+`perf record` watched `6a39ba14`, without LTO, in a sale of `--rate 160000 --memory-limit '940 MiB' --sold-seats 10000000 --duration 80 --faults none`. That commit has no [eviction by stages](eviction.md) yet.
+It is one run, which kept its rate, but with a p99 of 283 ms. Other programs took about two of the twelve cores, and a write cost nearly twice what it does on a quiet machine. So trust the shares. Functions are grouped by name, without their callers.
+
+| The workers' user time, µs a write | 3 to 13 s | 18 to 30 s: eviction | 58 to 79 s: 0.27 expiries a write | Growth |
+|---|---|---|---|---|
+| The allocator: `mi_wmalloc_small`, `mi_page_thread_collect_to_local`, `mi_free_small_nonnull` | 2.7 | 3.8 | 5.1 | **2.4** |
+| Filters: `Index::admitting` | 0.8 | 1.0 | 2.0 | **1.2** |
+| Copying and rebuilding pages: `Page::prefetch_items` | 0.5 | 1.4 | 1.2 | 0.7 |
+| Searching for overdue keys, nearly all `Deadlines::search` | 0 | 0 | 0.6 | 0.6 |
+| Blocks and their cache | 0.2 | 0.3 | 0.7 | 0.5 |
+| Prefetching for lookups | 3.4 | 3.5 | 3.9 | 0.5 |
+| `memmove` and `memcmp` | 1.4 | 1.4 | 1.9 | 0.4 |
+| The shard's jobs, lanes and batches | 2.7 | 2.6 | 2.9 | 0.3 |
+| All else, with the links and the port | 15.8 | 16.8 | 16.9 | 1.1 |
+| **All** | 27.6 | 30.8 | 35.2 | **7.6** |
+| The table stage, by the clock | 24.9 | 25.6 | 39.1 | 14.2 |
+| Checkpoint, merge and `read` threads, with their kernel time | 0.8 | 3.7 | 7.1 | 6.3 |
+
+- **A stage's time includes its waits for a core.** It grew twice as much as the workers' code did, and their kernel time fell. Some of that is the other programs', but upkeep and reads grew by nearly as much as the workers.
+- **Expiry is cheap.** On nodes of one core, where rounds are far apart, the stage took 18 µs with neither expiries nor a round, 21 with 0.26 expiries a write, and 30 to 32 in a round with eviction. Every second that missed 20 ms lay in such a round. The first round, with little to evict, cost about 1 µs, and 6 in its last two seconds.
+- **So batching the deletions has little to gain.** A visit to a partition, once a second, already deletes up to 256 keys in one change, and the shard's own code grew by 0.3 µs.
+- The allocator's growth follows eviction. Probably that frees items at random into full pages, which mimalloc has abandoned. Each such free touches the page's previous free block, and each later allocation misses the cache.
+
+| Tried, in one run each | Result |
+|---|---|
+| `MIMALLOC_PAGE_FULL_RETAIN=-1`, so that no full page is abandoned. Three nodes of one core, side by side. | The allocator took 2.6 µs for 3.3, and a write's whole CPU was the same. Peak memory was 0.52 GiB for 0.47. Not kept. |
+| `table_threads = 3`, since two shards are 70% busy at 16 µs. At 240,000 writes/s. | Both runs were overloaded, and lost 39 s with it and 30 s without. It needs a quiet machine. |
+
+No code was changed. What stands in the way, largest first:
+
+1. A round, its eviction and the reads of what was just evicted all come together, on cores that are nearly full.
+2. Each item is allocated and freed by itself. Items that leave memory together could share one allocation.
+3. Each new key asks every run's filter, so its cost grows with the stack. [Prefetching them](upkeep.md#wrong-guesses) gained nothing at 5 to 10 runs, and was not tried at 16.
+4. Each new stack starts a table's eviction anew, even after a merge, which makes nothing evictable. That was read from the code, and not timed.
+
 ## Decisions about the measure
 
 | Question | Choice | Why |
