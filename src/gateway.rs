@@ -89,7 +89,11 @@ fn options(admin: Admin, tls: Option<PortTls>, threads: usize) -> Result<Options
         admin,
         access: ClientAccess::new(ClientCredentials { tls, ..ClientCredentials::default() }),
         threads,
-        max_connections: braidstream_runtime::make_room_for_connections(MAX_CONNECTIONS)?,
+        max_connections: braidstream_runtime::make_room_for_connections(
+            MAX_CONNECTIONS,
+            threads,
+            0,
+        )?,
         memory_limit: braidstream_config::default_memory_limit(),
     })
 }

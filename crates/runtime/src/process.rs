@@ -15,8 +15,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{ClientPort, Credentials, PortContext, logging, owner, storage};
 
-/// Files and sockets other than clients' connections.
+/// Files and sockets other than clients' connections and the threads' own descriptors.
 const OWN_FILES: u64 = 1024;
+/// Three for its poller, three for that of its handshakes, and two by which a worker waits for it.
+const FILES_PER_CLIENT_THREAD: usize = 8;
 /// Clients can repeat a panic at any rate, so each place in the code is logged at most this often.
 const PANIC_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -55,7 +57,9 @@ impl NodeArgs {
         }
         logging::subscribe(&self.log, config.log_format)?;
         let _pid_file = config.pid_file.as_deref().map(claim_pid_file).transpose()?;
-        config.max_connections = make_room_for_connections(config.max_connections)?;
+        let (client_threads, table_threads) = (config.client_threads(), config.table_threads());
+        config.max_connections =
+            make_room_for_connections(config.max_connections, client_threads, table_threads)?;
         sync_settings(&self.config, &config);
         owner::check(&config.data_dir, A::NAME)?;
         // The application may write to the folder, so one that is foreign or in use is refused first.
@@ -142,11 +146,18 @@ fn claim_pid_file(path: &Path) -> Result<File> {
 
 /// Raises the open-file limit, and returns how many clients fit under it. Clients must never take
 /// the descriptors that the log needs.
-pub fn make_room_for_connections(wanted: usize) -> Result<usize> {
+pub fn make_room_for_connections(
+    wanted: usize,
+    client_threads: usize,
+    table_threads: usize,
+) -> Result<usize> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("cannot raise the open-file limit")?;
+    // A table thread has only its worker's bell.
+    let for_threads = (client_threads * FILES_PER_CLIENT_THREAD + table_threads) as u64;
     let room = maximum.map_or(u64::MAX, |files| files - OWN_FILES.min(files / 2));
+    let room = room.saturating_sub(for_threads).max(1);
     if room < wanted as u64 && wanted != DEFAULT_MAX_CONNECTIONS {
         tracing::warn!(wanted, room, "the open-file limit lowers max_connections");
     }
