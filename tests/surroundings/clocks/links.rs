@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_rig::{PATIENCE, Rig, eventually};
+use braidstream_seats::resp::OwnedReply;
 
 use super::seats::{SEAT, Seats, assert_refused};
 use super::{TEN_MINUTES, TOLERANCE_MS, set_clock, time_error, wait_for_time};
@@ -115,8 +116,27 @@ fn two_nodes_of_five_serve_only_stale_reads_though_they_have_most_copies() {
 
     rig.network.heal();
     for key in &seats.keys {
-        assert_eq!(rig.ask_until_served(&["SET", key, "cy", "GET"]).as_str(), Some("ada"));
+        assert_eq!(rig.ask_until_served(&["GET", key]).as_str(), Some("ada"));
+        assert_sold_on(&rig, key, "ada");
     }
+}
+
+/// Writes over the seat until a try is served. Each try has its own buyer, so that one may find an
+/// earlier try's only if the outcome of that was unknown.
+fn assert_sold_on(rig: &Rig, key: &str, holder: &str) {
+    let mut possible = vec![holder.to_owned()];
+    let mut tries = rig.cluster.ids().into_iter().cycle().enumerate();
+    let found = eventually("a write is served", || {
+        let (number, node) = tries.next()?;
+        let buyer = format!("cy{number}");
+        match rig.ask(node, &["SET", key, &buyer, "GET"]) {
+            Some(OwnedReply::Error(text)) if !text.starts_with(b"AMBIGUOUS") => {}
+            Some(OwnedReply::Error(_)) | None => possible.push(buyer),
+            served => return served,
+        }
+        None
+    });
+    assert!(possible.iter().any(|it| found.as_str() == Some(it)), "{found:?}, not {possible:?}");
 }
 
 #[test]
