@@ -74,20 +74,28 @@ fn requests_that_were_held_back_are_dated_from_when_they_came() {
 #[test]
 fn after_an_overdue_request_the_port_refuses_a_late_backlog_by_itself() {
     const REQUESTS: usize = 20_000;
+    const WINDOW: usize = 4096;
     let node = Node::start();
     let mut client = node.connect();
-    client.call("get refused");
+    // Small replies open its window to the full, so it is known how many go to the node.
+    let (opening, backlog) = (["get refused"; 100].join("\n"), ["incr n"; REQUESTS].join("\n"));
+    client.call(&opening);
     let partition = node.engine.last_request.lock().unwrap().unwrap().partition;
     node.engine.refusing.lock().unwrap().push((partition, Refusal::Overloaded));
     node.set_paused(true);
-    client.send(&format!("get refused\n{}", ["incr n"; REQUESTS].join("\n")));
-    let at_the_node = node.settled().requests_in_flight as usize;
+    // In a batch of its own, so that it is answered first.
+    client.send("get refused");
+    node.wait_for(|it| it.requests == 101);
+    client.send(&backlog);
+    let sent = format!("{opening}\nget refused\n{backlog}\n").len() as u64;
+    node.wait_for(|it| it.bytes_read == sent && it.requests_in_flight == WINDOW as u64);
     thread::sleep(Duration::from_secs(1));
+    assert_eq!(node.connect().call("ping"), "PONG", "the port has read its clock since");
     node.set_paused(false);
     assert!(client.receive().contains("UNAVAILABLE"));
-    (1..at_the_node).for_each(|n| assert_eq!(client.receive(), n.to_string()));
-    (at_the_node..=REQUESTS).for_each(|_| assert!(client.receive().contains("UNAVAILABLE")));
-    assert_eq!(client.call("incr n"), at_the_node.to_string());
+    (1..WINDOW).for_each(|n| assert_eq!(client.receive(), n.to_string()));
+    (WINDOW..=REQUESTS).for_each(|_| assert!(client.receive().contains("UNAVAILABLE")));
+    assert_eq!(client.call("incr n"), WINDOW.to_string());
 }
 
 /// Sockets do not hold this much, and what waits in the sender's cannot be dated.
