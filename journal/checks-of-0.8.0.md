@@ -179,6 +179,7 @@ Three runs, of 305 s in all, had 24 kills, 10 pauses, 7 clean stops, 5 drains an
 
 One run had errors only from the pause of two nodes, by our reading, and one had none. In the third, single faults cost 5,685 `UNAVAILABLE` and 153 `AMBIGUOUS`, each of them truthful.
 The machine's load was then about 500, and a node of another run took 13 s to start. We did not trace them further.
+A fourth run, on a build of `724a2239`, checked 714,468 more requests through 38 faults, and found none wrong. It had 534 errors, and one pause of two nodes.
 
 | Trial | Result |
 |---|---|
@@ -186,12 +187,12 @@ The machine's load was then about 500, and a node of another run took 13 s to st
 | 23 commands from two limited users, and with no login | No right was gained. Withdrawn rights stop a blocked client and a subscriber. |
 | Two nodes of five die, and 20 clients flood a stuck partition | A client of another partition got no error, and waited 0.46 s at most. |
 | Then six elections are forced | All 15,889 replies held. Of 21 `AMBIGUOUS` writes 6 had applied, once and in order. No acknowledged write happened to be lost, so that case is untested. |
-| A gateway is paused across a kill, while 1,152 other sessions push out its own; twice | 578 writes were `AMBIGUOUS`, and none of them had applied. The other 23,072 were right. |
+| A gateway is paused across a kill, while 1,152 other gateway threads write, which should push out its session; twice | 578 writes were `AMBIGUOUS`, and none of them had applied. The other 23,072 were right. |
 | Pipelines of 100 writes, each behind a read of 30 kB, through 16 kills | Every count was right. One pipeline's end was refused, at that load of 500. |
 | A client asks for an 8 MiB value 200 times, and reads nothing | **The gateway grew from 70 MB to 1,050 MB**, where a node did not grow. Eight clients with 1,000 requests each took it to 2,120 MB. |
 | Ten such clients | Another client of their partition got 5 answers in 4 s through the gateway, and 386 directly. It took 6 to 8 s to recover after they left. A client of another node waited 0.06 s at most. |
 
-A node holds a large reply's memory until the reply has left. A gateway reads its links regardless, so that frees the node to make the next. Not tried: TLS, network cuts, keyspace events, flushes, and a gateway's own death.
+A node holds a large reply's memory until the reply has left. By our reading a gateway takes replies from its links regardless, which frees the node to make the next. Not tried: TLS, network cuts, keyspace events, flushes, and a gateway's own death.
 
 **The simulator's two allowances** loosen no check of direct clients. A table with no sessions has none to leave out of its memory, and only a gateway's writes of unknown outcome get the longer window of time.
 Each of those still explains at most one change. But no seed counts sessions against a memory limit, and none checks that an `AMBIGUOUS` write stays ahead of its connection's later ones.
