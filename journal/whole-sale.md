@@ -85,19 +85,30 @@ It is one run, which kept its rate, but with a p99 of 283 ms. Other programs too
 | Checkpoint, merge and `read` threads, with their kernel time | 0.8 | 3.7 | 7.1 | 6.3 |
 
 - **A stage's time includes its waits for a core.** It grew twice as much as the workers' code did, and their kernel time fell. Some of that is the other programs', but upkeep and reads grew by nearly as much as the workers.
-- **Expiry is cheap.** On nodes of one core, where rounds are far apart, the stage took 18 µs with neither expiries nor a round, 21 with 0.26 expiries a write, and 30 to 32 in a round with eviction. Every second that missed 20 ms lay in such a round. The first round, with little to evict, cost about 1 µs, and 6 in its last two seconds.
+- **Expiry is cheap.** In one run on nodes of one core, where rounds are far apart, the stage took 18 µs with neither expiries nor a round, 21 with 0.26 expiries a write, and 30 to 32 in a round with eviction. Every second that missed 20 ms lay in such a round. The first round, with little to evict, cost about 1 µs, and 6 in its last two seconds.
 - **So batching the deletions has little to gain.** A visit to a partition, once a second, already deletes up to 256 keys in one change, and the shard's own code grew by 0.3 µs.
 - The allocator's growth follows eviction. Probably that frees items at random into full pages, which mimalloc has abandoned. Each such free touches the page's previous free block, and each later allocation misses the cache.
 
-| Tried, in one run each | Result |
+**Eviction by stages removes most of the reads.** The same sale ran once more, on `724a2239`, while the machine grew quieter. So trust the count of blocks more than the times.
+
+| From 58 to 79 s | `6a39ba14` | `724a2239` |
+|---|---|---|
+| Blocks a write | 0.041 | 0.008 |
+| `read` threads, µs a write | 2.9 | 0.8 |
+| Growth of the workers' user time | 7.6 | 5.5 |
+| Of that: allocator, filters, search for overdue keys | 2.4, 1.2, 0.6 | 2.5, 0.9, 0.2 |
+| Growth of the table stage, by the clock | 14.2 | 5.6 |
+| The whole run's p99, and its seconds within 20 ms, of 80 | 283 ms, 14 | 35 ms, 13 |
+
+| Tried on `6a39ba14`, in one run each | Result |
 |---|---|
 | `MIMALLOC_PAGE_FULL_RETAIN=-1`, so that no full page is abandoned. Three nodes of one core, side by side. | The allocator took 2.6 µs for 3.3, and a write's whole CPU was the same. Peak memory was 0.52 GiB for 0.47. Not kept. |
 | `table_threads = 3`, since two shards are 70% busy at 16 µs. At 240,000 writes/s. | Both runs were overloaded, and lost 39 s with it and 30 s without. It needs a quiet machine. |
 
 No code was changed. What stands in the way, largest first:
 
-1. A round, its eviction and the reads of what was just evicted all come together, on cores that are nearly full.
-2. Each item is allocated and freed by itself. Items that leave memory together could share one allocation.
+1. A round and its eviction come together, on cores that are nearly full.
+2. Each item is allocated and freed by itself, which is nearly half of the growth that is left. Items that leave memory together could share one allocation.
 3. Each new key asks every run's filter, so its cost grows with the stack. [Prefetching them](upkeep.md#wrong-guesses) gained nothing at 5 to 10 runs, and was not tried at 16.
 4. Each new stack starts a table's eviction anew, even after a merge, which makes nothing evictable. That was read from the code, and not timed.
 
