@@ -74,3 +74,7 @@ Each server, over the whole sale:
 4. **Merges** made the fill's tail: its servers settled after 113 to 143 s.
 
 No request thread was over half busy on any server. So the order of work is: admission, expiry without reads, fewer wake-ups for a write, and then moving work off slow servers.
+
+## After the first speed work: `d61ff3ba`
+
+The question, written before borrowing: with expiry from lists, admission, workers and catch-up by records, is the self-feeding refusal gone, and what is the limit now? That refusal has never been reproduced on one machine.
