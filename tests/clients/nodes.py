@@ -16,7 +16,7 @@ from processes import PATIENCE_S, process, run, wait_until
 HOST = "127.0.0.1"
 NODES, PARTITIONS = 4, 256
 # `dev` takes ports below this, counted from its base.
-RELAY_PORTS = 800
+RELAY_PORTS = 850
 HEAD_START_S = 3
 
 
