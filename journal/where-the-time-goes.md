@@ -9,7 +9,7 @@ This is [the whole sale](whole-sale.md) twice over: 4,096 partitions, 60 million
 300 partitions move at 70 s. Server 1 is killed at 100 s and starts 10 s later, and server 2 is drained at 150 s. Eight 4-core machines send the load, as in [scale.md](../docs/scale.md#the-on-sale).
 
 **The data is not at full size.** The servers had 24 GB of free disk, where the customer has 200 GB of data a node. So `memory_limit` is 2 GiB, and each ends with 8 to 13 GB.
-They are AMD EPYC virtual machines on shared hosts, and their network is tunnels that run on their own cores.
+They are in racks of 3, 3 and 2, so servers 2 and 5 have half again as many copies as the others. They are AMD EPYC virtual machines on shared hosts, and their network is tunnels that run on their own cores.
 
 `scripts/time-spent` samples each server's kernel counters, threads and metrics every second, and makes the tables.
 
@@ -78,3 +78,52 @@ No request thread was over half busy on any server. So the order of work is: adm
 ## After the first speed work: `d61ff3ba`
 
 The question, written before borrowing: with expiry from lists, admission, workers and catch-up by records, is the self-feeding refusal gone, and what is the limit now? That refusal has never been reproduced on one machine.
+
+One run, on other machines, whose hosts stole far less: 9% on average, against 27%. So it is no fair pair with the first.
+It took **698,500 of the 700,000 writes/s, and lost 38 seconds.** No answer was wrong, with 1% of the keys read back. The median request took 46 ms, against a limit of about 7, and a write 33 to 42 µs of CPU, against 6 to 8.
+
+| | fill, 170 s | first, 30 s | expiry, 40 s | moves, 30 s | kill, 50 s | drain, 30 s |
+|---|---|---|---|---|---|---|
+| Settled after, s: half / 90% / last | 26 / 42 / 42 | 26 / 29 / 29 | 31 / 38 / 38 | 26 / 29 / 29 | 49 / 49 / 49 | 29 / 29 / 29 |
+| The last server | 5 | 7 | 7 | 1 | 1 | 0 |
+| Cores, %: computing / kernel / network and others / stolen / idle | 21 / 7 / 9 / 3 / 60 | 28 / 8 / 14 / 15 / 36 | 33 / 9 / 15 / 13 / 30 | 36 / 10 / 17 / 7 / 30 | 34 / 10 / 14 / 6 / 37 | 34 / 10 / 15 / 4 / 37 |
+| Threads waiting for a core, cores | 1.2 | 2.0 | 2.9 | 3.7 | 3.3 | 3.4 |
+| The node's CPU for a write, µs | 202 | 33 | 38 | 42 | 40 | 39 |
+| Disk busy, % | 19 | 36 | 40 | 40 | 40 | 40 |
+| Disk written, MB/s | 158 | 66 | 89 | 97 | 104 | 101 |
+| Links sent, MB/s | 57 | 32 | 33 | 37 | 28 | 27 |
+| Mean sync, ms | 1.3 | 0.8 | 0.9 | 0.9 | 0.9 | 0.8 |
+| A link's worst round trip in 15 s, median, ms | 67 | 32 | 64 | 41 | 33 | 30 |
+| Mean wait in the node, ms | 168 | 42 | 42 | 69 | 118 | 52 |
+| Thousand writes/s |  | 698 | 699 | 699 | 698 | 699 |
+| Answers: p50 / p99, ms |  | 41 / 440 | 38 / 270 | 44 / 717 | 73 / 8454 | 44 / 354 |
+| Lost seconds |  | 4.13 | 3.38 | 5.87 | 21.10 | 4.01 |
+
+Each server, over the whole sale:
+
+| | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|---|
+| Thousand writes/s | 67 | 113 | 60 | 140 | 137 | 28 | 140 | 11 |
+| Busiest thread, % of a core | checkpoint 29 | worker 27 | worker 31 | worker 37 | worker 47 | worker 43 | worker 49 | checkpoint 28 |
+| Cores, %: computing / kernel / network and others / stolen / idle | 33 / 10 / 16 / 12 / 30 | 36 / 11 / 17 / 2 / 33 | 33 / 7 / 12 / 2 / 46 | 35 / 10 / 15 / 1 / 39 | 38 / 10 / 18 / 2 / 31 | 33 / 8 / 14 / 11 / 35 | 38 / 10 / 17 / 2 / 33 | 20 / 8 / 10 / 39 / 24 |
+| Threads waiting for a core, cores | 3.5 | 4.1 | 2.3 | 2.7 | 3.8 | 2.6 | 3.5 | 2.1 |
+| The node's CPU for a write, µs | 50 | 33 | 53 | 25 | 28 | 116 | 27 | 195 |
+| Disk busy, % | 43 | 39 | 30 | 39 | 42 | 35 | 41 | 45 |
+| Disk written, MB/s | 78 | 83 | 112 | 95 | 88 | 121 | 91 | 74 |
+| Links sent, MB/s | 24 | 40 | 24 | 48 | 48 | 12 | 49 | 6 |
+| Mean sync, ms | 1.1 | 0.8 | 1.5 | 0.5 | 0.7 | 1.7 | 0.6 | 2.1 |
+| A link's worst round trip in 15 s, median, ms | 35 | 29 | 42 | 30 | 27 | 49 | 32 | 70 |
+| Mean wait in the node, ms | 106 | 77 | 77 | 63 | 46 | 64 | 68 | 113 |
+
+### Why the last were last
+
+No server shut itself, expiry no longer shows at the disks, and the fill's merges ended after 42 s.
+
+1. **The kill is over half of the loss.** The failover was agreed within 0.1 s. But for six seconds the cluster took half of the load, and servers 0, 3 and 6 fell to as few as 9,000 to 31,000 writes/s. Some slots had no write for 21 s.
+   Partitions that had lost server 1 could commit only through server 2 or 5, and server 2's brake was at 40 to 70%. That is the suspect, and no experiment has shown it.
+2. **Slower machines are now relieved, but too much and too often.** Server 7, with 39% stolen, had no actives after 10 s. Servers 0, 2 and 5 went up and down by hundreds, so three others carried 1.6 times their share. No phase under load settled, the calm ones included.
+3. **The cluster was not in step at the end.** The returned server was by 121 s. But servers 2 and 5 then fell 40 to 80 s behind, so about a third of the partitions ran on two copies.
+   Those two are the small rack, with 2,048 copies each against 1,365. Their one checkpoint thread wrote 40 to 50 MB/s, while it waited for a core a third of the time, and their brakes came on.
+   **Then upkeep itself stalled.** From 168 s, server 2 had its brake fully on and a log of 2.9 GB, yet its checkpoint thread was 6% busy and its disk 1%. So a round waits for something that the brake or the memory limit holds back. That is not traced.
+4. **In calm seconds, requests mostly wait.** A third of the cores is idle and no worker is over half busy, yet a request spends 42 ms in its node, and two or three threads are waiting for a core. A link's worst round trips are 30 to 60 ms.
+   The tunnels take a seventh of the cores. The bare path was not timed beside it, so we cannot say how much of that wait is the network's.
