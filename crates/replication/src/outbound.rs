@@ -79,6 +79,8 @@ pub(crate) struct Outbound<T> {
     snapshots_started: u64,
     /// The records that it needs next, if memory had no room for them.
     overflow: Option<Box<Overflow>>,
+    /// What it has been sent from the disk since it was last in step.
+    replayed_bytes: u64,
     /// From when the partition's writes have outrun a snapshot, until it is in step.
     throttle: Option<Box<Throttle>>,
     /// About how much it had to send at its last offer.
@@ -105,6 +107,7 @@ impl<T: Snapshot> Outbound<T> {
             unacknowledged: None,
             snapshots_started: 0,
             overflow: None,
+            replayed_bytes: 0,
             catch_up: CatchUp::None,
             offered_bytes: 0,
             rebuild: None,
@@ -201,7 +204,7 @@ impl<T: Snapshot> Outbound<T> {
     }
 
     pub fn note_in_step(&mut self) {
-        self.is_in_step = true;
+        (self.is_in_step, self.replayed_bytes) = (true, 0);
         if let CatchUp::Records { .. } = self.catch_up {
             self.catch_up = CatchUp::None;
         }
@@ -301,6 +304,12 @@ impl<T: Snapshot> Outbound<T> {
         self.throttle.is_some()
     }
 
+    /// Whether it is in a race with its partition's writes. With only a part of the catch-up window
+    /// it might just keep up with them, and so neither get in step nor count as outrun.
+    pub fn needs_whole_window(&self, settings: &Settings) -> bool {
+        self.is_outrun() || self.replayed_bytes > settings.catch_up_window_bytes
+    }
+
     pub fn holds_up_writes(&self, tail: &Tail) -> bool {
         let is_closed = |throttle: &Throttle| throttle.is_closed(self.totals(tail));
         !self.is_in_step && self.throttle.as_deref().is_some_and(is_closed)
@@ -353,6 +362,7 @@ impl<T: Snapshot> Outbound<T> {
         let (end, commit, records) = match (self.is_replaying(), &mut self.overflow) {
             (true, Some(overflow)) => {
                 (replayed, self.step_target) = (overflow.pop(), log.last());
+                self.replayed_bytes += replayed.0.len() as u64;
                 (overflow.after, replayed.1, &replayed.0[..])
             }
             _ => {

@@ -337,7 +337,7 @@ fn has_credit_for_catch_up<S: State>(
     log: &Log<S>,
     link: &Link,
 ) -> bool {
-    let window = match stream.is_outrun() {
+    let window = match stream.needs_whole_window(settings) {
         true => settings.catch_up_window_bytes,
         false => catch_up_window(settings, log, link.pacer.distance().unwrap_or(0)),
     };
