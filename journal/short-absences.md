@@ -74,4 +74,6 @@ One run of the whole sale, cut to 80 s, had collapsed before its kill on that bu
 ## Wrong guesses
 
 - We expected the pace of the window to protect the receiver. It protects its log, but records are acknowledged when they are synced, and so outran its tables.
+- We kept records to the snapshots' window, which starts at 512 KiB. Behind syncs of 50 ms that is about 16 MiB/s, so a copy of a partition with that many writes neither gained nor counted as outrun.
+  On two crowded cores, one stayed 5 to 8 s behind for a minute. A stream that has replayed 4 MiB now gets the whole window. A copy that only just keeps up with that can still stay behind.
 - A copy that caught up by records gave up its reservation while its node held catch-ups back, and nothing then woke its stream. 2,500 seeds had passed, and the simulator found it once other changes had reshuffled them (`0241a71f`).

@@ -11,6 +11,10 @@ use crate::log::Log;
 use crate::record::Record;
 use crate::{Millis, Seqno, Settings, State};
 
+/// A copy must gain a byte on the writes for this many that it takes. One that only keeps up with
+/// them would never get in step, as when its link is as full as those that limit the writes.
+const TAKEN_PER_GAINED: usize = 4;
+
 /// Byte strings that leave in the order that they came in. No call may wait for the disk.
 pub trait DiskQueue: Send {
     /// It may fail, now or later, as when there is no room.
@@ -33,8 +37,9 @@ pub(crate) struct Overflow {
     /// The first of them, once it has left the queue.
     next: Option<Vec<u8>>,
     bytes: usize,
-    /// The least that it has held since its first batch was taken.
-    least_bytes: Option<usize>,
+    taken_bytes: usize,
+    /// The least [deficit](Self::deficit) since its first batch was taken.
+    least_deficit: Option<usize>,
     /// The first sweep at which its stream could have taken a batch, since it last did.
     pub idle_since: Option<Millis>,
 }
@@ -59,7 +64,8 @@ impl Overflow {
             batches: VecDeque::new(),
             next: None,
             bytes: 0,
-            least_bytes: None,
+            taken_bytes: 0,
+            least_deficit: None,
             idle_since: None,
         }))
     }
@@ -80,9 +86,14 @@ impl Overflow {
         self.queue.has_failed()
     }
 
-    /// How far the copy has fallen back since it began to take these records.
+    /// How far the copy has fallen short of its due gain since it began to take these records.
     pub fn lost_bytes(&self) -> usize {
-        self.least_bytes.map_or(0, |least| self.bytes - least)
+        self.least_deficit.map_or(0, |least| self.deficit() - least)
+    }
+
+    /// What it holds, plus what the copy should have gained. It grows only if that gains too slowly.
+    fn deficit(&self) -> usize {
+        self.bytes + self.taken_bytes / TAKEN_PER_GAINED
     }
 
     /// Whether the log's records follow its own, and all together take less than the state does.
@@ -116,8 +127,9 @@ impl Overflow {
                 let skipped = records.len() - unsent.0.len();
                 records.drain(..skipped);
                 (self.after, self.bytes) = (sent, self.bytes - skipped);
-                self.least_bytes = self.least_bytes.map(|least| least.min(self.bytes));
-                return Some(records.len());
+                let length = records.len();
+                self.least_deficit = self.least_deficit.map(|least| least.min(self.deficit()));
+                return Some(length);
             }
             self.pop();
         }
@@ -128,7 +140,8 @@ impl Overflow {
         let records = self.next.take().expect("it has been read");
         let (last, commit) = self.batches.pop_front().expect("it was pushed");
         (self.after, self.idle_since, self.bytes) = (last, None, self.bytes - records.len());
-        self.least_bytes = Some(self.bytes.min(self.least_bytes.unwrap_or(usize::MAX)));
+        self.taken_bytes += records.len();
+        self.least_deficit = Some(self.deficit().min(self.least_deficit.unwrap_or(usize::MAX)));
         (records, commit)
     }
 }
@@ -174,7 +187,7 @@ impl Missed {
     pub fn take_after(&mut self, position: Seqno) -> Option<Box<Overflow>> {
         match std::mem::take(self) {
             Self::OnDisk(mut it) if (it.after..it.last()).contains(&position) => {
-                (it.least_bytes, it.idle_since) = (None, None);
+                (it.least_deficit, it.idle_since) = (None, None);
                 Some(it)
             }
             other => {

@@ -2,9 +2,9 @@
 //! (rule S10).
 
 use braidstream_replication::wire::EndReason;
-use braidstream_replication::{NodeId, PartitionId};
+use braidstream_replication::{NodeId, PartitionId, Settings};
 
-use crate::harness::{Cluster, Message};
+use crate::harness::{Cluster, Message, small_settings};
 
 /// Every state is far larger than what the tests write, and has a disk.
 fn with_disks(partitions: usize) -> Cluster {
@@ -84,6 +84,49 @@ fn records_are_given_up_for_a_snapshot_once_they_outweigh_the_state_or_fill_the_
         cluster.settle();
         assert_eq!(snapshots_to(&cluster, 2), 1);
     }
+}
+
+#[test]
+fn a_copy_gets_a_snapshot_if_its_records_are_given_up_while_they_are_being_read() {
+    let mut cluster = with_disks(1);
+    cluster.node(0).replicator.state_mut(0).do_reads_hang = true;
+    kill(&mut cluster, 2, &[0, 1]);
+    cluster.overflow_memory(0);
+    cluster.restart(2);
+    cluster.run(100);
+    // Together these overflow the memory, but only after they have given the stream its last turn.
+    cluster.node(0).replicator.state_mut(0).memory_bytes = 1;
+    cluster.node(1).is_disk_stalled = true;
+    (0..40).for_each(|key| _ = cluster.propose(0, &format!("{key}={}", "v".repeat(100))));
+    cluster.run(10);
+    cluster.node(1).is_disk_stalled = false;
+    cluster.settle();
+    assert_eq!(snapshots_to(&cluster, 2), 1);
+}
+
+#[test]
+fn a_long_replay_gets_the_whole_catch_up_window() {
+    const WINDOW: u64 = 4096;
+    let settings = Settings {
+        link_window_bytes: 4 * WINDOW,
+        stream_window_bytes: 2 * WINDOW,
+        catch_up_window_bytes: WINDOW,
+        ..small_settings()
+    };
+    let mut cluster = Cluster::with_settings(1, settings);
+    let state = cluster.node(0).replicator.state_mut(0);
+    (state.memory_bytes, state.disk_bytes) = (1 << 20, Some(1 << 20));
+    kill(&mut cluster, 2, &[0, 1]);
+    // About 20 windows, which take over 100 syncs at an eighth each.
+    (0..20).for_each(|_| cluster.overflow_memory(0));
+    cluster.commit(0, "last=1");
+    cluster.restart(2);
+    for _ in 0..60 * 20 {
+        cluster.node(2).is_disk_stalled = !cluster.now.is_multiple_of(20);
+        cluster.turn();
+    }
+    assert_eq!(snapshots_to(&cluster, 2), 0);
+    assert_eq!(cluster.on(2).last_seqno(0), cluster.on(0).last_seqno(0));
 }
 
 #[test]

@@ -107,6 +107,29 @@ fn a_copy_that_falls_further_behind_the_records_on_disk_is_waited_for() {
 }
 
 #[test]
+fn a_copy_that_only_keeps_up_with_the_writes_gets_in_step() {
+    let mut cluster = with_node_2_behind();
+    cluster.node(0).replicator.state_mut(0).disk_bytes = Some(usize::MAX);
+    for key in 0..500 {
+        cluster.commit(0, &format!("cold{key}={}", "v".repeat(100)));
+    }
+    while cluster.count(0, 2, Message::SnapshotEnd) == 0 {
+        write_beside_a_slow_copy(&mut cluster, 1, 1);
+    }
+    let lag = |cluster: &Cluster| cluster.on(0).last_seqno(0) - cluster.on(2).last_seqno(0);
+    cluster.run_until(|cluster| cluster.on(2).last_seqno(0) > 500);
+    let first_lag = lag(&cluster);
+    assert!(first_lag > 100, "memory would have been enough for {first_lag} records");
+    while !cluster.progress(0).in_step.contains(&2) {
+        while lag(&cluster) < first_lag && cluster.on(0).throttled().next().is_none() {
+            cluster.propose(0, &format!("hot={:0100}", cluster.now));
+        }
+        cluster.turn();
+        assert!(cluster.now < 30_000, "it never gets in step");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug:")]
 fn a_copy_that_is_slower_than_the_writes_does_not_slow_two_good_ones() {
     let mut cluster = with_node_2_behind();

@@ -39,11 +39,14 @@ pub struct Pairs {
     pub freeze_time: Millis,
     /// How many bytes of records a stream may put on disk.
     pub disk_bytes: Option<usize>,
+    /// The records that it puts on disk from now on are never read back.
+    pub do_reads_hang: bool,
 }
 
 struct Queue {
     batches: VecDeque<Vec<u8>>,
     room: Option<usize>,
+    hangs: bool,
 }
 
 impl DiskQueue for Queue {
@@ -53,7 +56,7 @@ impl DiskQueue for Queue {
     }
 
     fn pop(&mut self) -> Option<Vec<u8>> {
-        self.batches.pop_front()
+        self.batches.pop_front_if(|_| !self.hangs)
     }
 
     fn has_failed(&self) -> bool {
@@ -99,7 +102,8 @@ impl State for Pairs {
     }
 
     fn disk_queue(&self) -> Option<Box<dyn DiskQueue>> {
-        Some(Box::new(Queue { batches: VecDeque::new(), room: Some(self.disk_bytes?) }))
+        let (room, hangs) = (Some(self.disk_bytes?), self.do_reads_hang);
+        Some(Box::new(Queue { batches: VecDeque::new(), room, hangs }))
     }
 
     fn snapshot(&self, since: Seqno) -> Frozen {
