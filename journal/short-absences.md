@@ -78,5 +78,6 @@ One run of the whole sale, cut to 80 s, had collapsed before its kill on that bu
   We first blamed the replay's window, which starts at 512 KiB. A stream that has replayed 4 MiB now gets all of it. That only raised both rates, on a machine that was also quieter. Now a copy must also gain one byte for every four that it takes.
   The test `a_hot_partition_is_moved_to_a_slow_node`, on two cores beside eight busy loops and other work, moved its copy in 76 s before, in 98 s with the window alone, and in 30 and 53 s with both. Each is one run.
   The slowed partition's longest wait rose from 0.4 s to 1.6 and 2.1 s. A node that is marked slow still slows nobody, so a move to it can go on for as long as the writes do.
-- A stream that waited for a read of its records slept for good if they were given up meanwhile and no write followed. The simulator found it, and each sweep now wakes any stream that has lost its place.
+- A stream that waited for a read of its records slept for good if they were given up meanwhile and no write followed. The simulator found it (seed 411).
+  We had woken streams at each event that could end such a wait, and missed one. Now each sweep wakes every stream that has committed records to send, also if they are still in memory for an observer.
 - A copy that caught up by records gave up its reservation while its node held catch-ups back, and nothing then woke its stream. 2,500 seeds had passed, and the simulator found it once other changes had reshuffled them (`0241a71f`).

@@ -274,16 +274,14 @@ impl<T: Snapshot> Outbound<T> {
     }
 
     /// Gives up records on disk that cannot be read, or that the consumer has or does not take.
-    /// Returns whether it has, so that the stream needs a turn.
-    pub fn review_overflow(&mut self, settings: &Settings, now: Millis) -> bool {
+    pub fn review_overflow(&mut self, settings: &Settings, now: Millis) {
         let is_of_use = self.overflow().is_some_and(|it| it.last() > self.acked);
         let has_turn = self.is_replaying() && matches!(self.catch_up, CatchUp::Records { .. });
-        let given_up = self.overflow.take_if(|it| {
+        self.overflow.take_if(|it| {
             let is_stalled =
                 has_turn && now - *it.idle_since.get_or_insert(now) > settings.stall_limit;
             !is_of_use || is_stalled || it.has_failed()
         });
-        given_up.is_some()
     }
 
     /// Starts, judges or ends the slowing of its partition. An observer slows nobody.

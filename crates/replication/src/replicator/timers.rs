@@ -126,11 +126,10 @@ impl<S: State> Replicator<S> {
         let mut stalled = Vec::new();
         let can_rebuild = active.is_established(&copy.stored.log) && !copy.stored.state_failed;
         for stream in &mut active.streams {
-            let has_lost_records = stream.review_overflow(&self.settings, self.now);
+            stream.review_overflow(&self.settings, self.now);
             // If it was waiting for a read of records that have been dropped, nothing else wakes it.
-            let needs_turn =
-                has_lost_records || stream.has_lost_its_place(copy.stored.log.tail.base());
-            if stream.review_rebuild(&copy.stored.log, can_rebuild) || needs_turn {
+            let is_behind = stream.sent < copy.stored.log.commit();
+            if stream.review_rebuild(&copy.stored.log, can_rebuild) || is_behind {
                 stream.wake(partition, self.links.get_mut(&stream.link).expect("it has a link"));
             }
             stream.sample_lag(copy.stored.log.commit(), self.now);

@@ -89,7 +89,7 @@ fn records_are_given_up_for_a_snapshot_once_they_outweigh_the_state_or_fill_the_
 #[test]
 fn a_copy_gets_a_snapshot_if_its_records_are_given_up_while_they_are_being_read() {
     let mut cluster = with_disks(1);
-    cluster.node(0).replicator.state_mut(0).do_reads_hang = true;
+    cluster.node(0).replicator.state_mut(0).unready_reads = usize::MAX;
     kill(&mut cluster, 2, &[0, 1]);
     cluster.overflow_memory(0);
     cluster.restart(2);
@@ -102,6 +102,17 @@ fn a_copy_gets_a_snapshot_if_its_records_are_given_up_while_they_are_being_read(
     cluster.node(1).is_disk_stalled = false;
     cluster.settle();
     assert_eq!(snapshots_to(&cluster, 2), 1);
+}
+
+#[test]
+fn a_copy_takes_its_records_even_if_nothing_says_that_they_have_been_read() {
+    let mut cluster = with_disks(1);
+    cluster.node(0).replicator.state_mut(0).unready_reads = 3;
+    kill(&mut cluster, 2, &[0, 1]);
+    cluster.overflow_memory(0);
+    cluster.restart(2);
+    cluster.settle();
+    assert_eq!(snapshots_to(&cluster, 2), 0);
 }
 
 #[test]

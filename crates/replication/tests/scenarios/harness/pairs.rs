@@ -39,14 +39,14 @@ pub struct Pairs {
     pub freeze_time: Millis,
     /// How many bytes of records a stream may put on disk.
     pub disk_bytes: Option<usize>,
-    /// The records that it puts on disk from now on are never read back.
-    pub do_reads_hang: bool,
+    /// How many times each new queue on disk is asked in vain for its first records.
+    pub unready_reads: usize,
 }
 
 struct Queue {
     batches: VecDeque<Vec<u8>>,
     room: Option<usize>,
-    hangs: bool,
+    unready_reads: usize,
 }
 
 impl DiskQueue for Queue {
@@ -56,7 +56,9 @@ impl DiskQueue for Queue {
     }
 
     fn pop(&mut self) -> Option<Vec<u8>> {
-        self.batches.pop_front_if(|_| !self.hangs)
+        let is_ready = self.unready_reads == 0;
+        self.unready_reads = self.unready_reads.saturating_sub(1);
+        self.batches.pop_front_if(|_| is_ready)
     }
 
     fn has_failed(&self) -> bool {
@@ -102,8 +104,8 @@ impl State for Pairs {
     }
 
     fn disk_queue(&self) -> Option<Box<dyn DiskQueue>> {
-        let (room, hangs) = (Some(self.disk_bytes?), self.do_reads_hang);
-        Some(Box::new(Queue { batches: VecDeque::new(), room, hangs }))
+        let (room, unready_reads) = (Some(self.disk_bytes?), self.unready_reads);
+        Some(Box::new(Queue { batches: VecDeque::new(), room, unready_reads }))
     }
 
     fn snapshot(&self, since: Seqno) -> Frozen {
