@@ -206,3 +206,20 @@ Another model, which wrote none of them, read these.
 ### CI
 
 By reading, `.ci/run` still runs every test. Its three filters cover all long tests, `cargo test` skips only those names, each new ignored test has `valkey` in its name, and both chaos runs have their old seed and load. We did not run it for this check.
+
+## With the speed work of 0.8.0
+
+Models that wrote none of these read them, and ran none.
+
+| Change | Verdict |
+|---|---|
+| The ballast of `deletions_are_taken_with_a_few_mib_free` waits for a round (`f7c58b0d`) | As strict. Only its set-up changed. |
+| The tests of `found` give a token, those of folding went with it, and one no longer looks for a thread's name | As strict |
+| A minority's resent write (`849e321f`), and a late backlog (`33bc594e`) | As strict. A refused write that showed would still fail the first. |
+| The simulator's allowances for gateways | They loosen no check of direct clients. |
+| `a_replica_stops_loading_values_near_its_limit` must pass | Stricter |
+| The sizes of tables (`fed7ea12`) | As strict, but for two. A deletion may be 8 bytes longer, for its note. No test pins the wrong size of 0.7.0's collections. |
+| `a_snapshot_ends_though_the_copy_beneath_it_fills_the_memory` has a new set-up (`2f4f5966`) | **Unproven.** Nobody has seen it fail without its rule. |
+| The pacer's four tests gave way to a model of upkeep (`1309e097`) | **Weaker**, by their names. None covers a round beside writes that compress well. |
+| `kills.rs` gets its collections onto disk by a restart (`4e21bfb3`) | **Weaker.** The assertions are the same, but no collection is evicted. Neither a minute without use nor ballast that was in use made them leave memory, and we did not find out why. |
+| `d8a1b48f` dropped one assertion about a size after expiry, from a test that was itself new | **Weaker** |
