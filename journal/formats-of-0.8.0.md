@@ -1,6 +1,6 @@
 # The formats of 0.8.0
 
-**This is a design on paper.** [The last table](#what-is-built) says which parts are built. Sizes are arithmetic, not measurements.
+**This began as a design on paper.** [The last table](#what-is-built) says which parts are built. Sizes are arithmetic, not measurements.
 A second model read the first draft against the code, and [broke it in many places](#wrong-guesses). Nobody has reviewed the repairs, so give each of those cases a test.
 
 ## The problem

@@ -2,7 +2,7 @@
 
 Our figures came from holds of 5 to 10 s on an empty store, mostly for 15 s. Such a run hardly meets a checkpoint, a merge or an expiry from disk.
 With holds of minutes, a cluster collapsed with no fault. So `scripts/sale` runs half of a large customer's cluster on one machine, and later work on speed is judged by it.
-[performance.md](../docs/performance.md#the-whole-sale) has the method and 0.7.0's figures.
+[performance.md](../docs/performance.md#the-whole-sale) has the method and the latest figures.
 
 ## What a write must cost
 
@@ -28,6 +28,25 @@ The live holds fit in memory, but only just. A hold lives 16 s on average, so 6.
 The indexes add about 0.2 GiB, and keys with an expiry are evicted from 1.25 GiB.
 
 0.7.0's column is of a cluster that took half of what it was offered. Its buyers came late, so somewhat more holds expired than should. In the few seconds that met the bound it used 10 to 11 cores, which is about 30 µs a write.
+
+## 0.7.0's figures
+
+The host stole at most 0.3% of the time.
+
+| 0.7.0 | Without faults | With faults |
+|---|---|---|
+| Thousand writes/s | 168, 183, 159 | 153, 176, 170 |
+| p99 | Timeouts, at 10 s | The same |
+| Seconds with a p99 within 20 ms, of 180 | 2, 2, 1 | 2, 6, 0 |
+| Lost seconds | 144, 143, 150 | 147, 149, 152 |
+| Of those, before the first fault | | 51, 44, 50 |
+| CPU a write (µs) | 58, 55, 60 | 60, 53, 54 |
+| Blocks read a write | 0.06, 0.05, 0.08 | 0.10, 0.06, 0.10 |
+| Bytes a write in logs | 885, 829, 904 | 856, 803, 849 |
+| In checkpoints | 429, 436, 439 | 423, 429, 425 |
+| In merges | 964, 954, 958 | 639, 876, 1,008 |
+| A node's peak memory (GiB) | 2.4, 2.4, 2.4 | 2.4, 2.4, 2.4 |
+| The most that the load fell behind (ms) | 21, 16, 26 | 27, 22, 17 |
 
 ## Where the time goes
 
@@ -61,6 +80,27 @@ What to fix, in this order:
 
 A `perf` profile of a smaller sale (3 nodes of one core, with a table thread, at 45,000 writes/s) was flat before the expiries. In the table thread, `TableThreads::lead` had 10%, `read_for_key` and `read_for_change` 10%, the kernel 14%, and no other function over 6%.
 Once holds expired, the `read` threads took 23% of all time, and the table thread's share of the kernel rose to 39%, mostly in switching tasks. That sale held its rate for 48 s and then collapsed too.
+
+## After the first speed work
+
+`4947a4a1` has [lists](expiry-from-lists.md), [batches](batches.md), [workers](workers.md), [paced upkeep](upkeep.md), [catch-up by records](short-absences.md) and [warm replicas](warm-replicas.md), but no [eviction by stages](eviction.md).
+It doubles the rate and halves the loss, and [still misses by far](../docs/performance.md#the-whole-sale): the aim is half a lost second.
+
+| Three runs | |
+|---|---|
+| Lost seconds from the moves on | 27, 4.5, 14 |
+| From the kill | 8.6, 5.7, 8.5 |
+| From the return | 33, 25, 30 |
+| From the drain | 26, 30, 19 |
+| Workers, µs a write | 26, 23, 22 |
+| Checkpoints | 4.1, 3.4, 3.2 |
+| Reads | 2.2, 1.8, 1.9 |
+| Merges | 1.6, 1.7, 1.7 |
+| Blocks read a write | 0.045, 0.040, 0.046 |
+| Bytes a write in logs, checkpoints and merges | 613, about 450, and 221 to 303 |
+
+**What stands in the way is CPU, at four times its floor.** Seconds that met the bound used 8.9 of the 12 cores, and the others 11. A kill leaves 9 cores, and a drain puts every active on 9, so both overload the cluster at 31 µs a write.
+We guess that the faults need a write to cost about 20 µs.
 
 ## Why the tables grow dearer
 
