@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
-use super::job_watch::{JobTimer, JobWatch};
+use super::job_watch::{JobTimer, JobWatch, SLOW_JOB};
 use super::times::Kind;
 use super::{LINKS, StageId, WorkerId, Workers};
 use crate::event_loop::Turn;
@@ -91,7 +91,13 @@ impl<T: Table> Workers<T> {
                 state.current = stage;
                 let job_time = time_for_jobs(state.last_loop_time);
                 let (time, has_backlog) = MutexGuard::unlocked(&mut state, || {
-                    self.take_turn(stage, turn, is_readable, job_time, timer, workspace)
+                    let taken =
+                        self.take_turn(stage, turn, is_readable, job_time, timer, workspace);
+                    // A thread that has replaced this one sleeps with the state locked.
+                    if taken.0 >= SLOW_JOB {
+                        self.stages.bells.ring(stage);
+                    }
+                    taken
                 });
                 if !state.thread.as_ref().is_some_and(|it| Arc::ptr_eq(it, &timer.watch)) {
                     return self.stages.bells.ring(stage);
