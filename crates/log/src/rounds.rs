@@ -20,7 +20,7 @@ use crate::plan::plan_round;
 use crate::run::{Footer, Run};
 use crate::space::Space;
 use crate::store::{Request, Shared, Supplied};
-use crate::{Disk, FileName, Options, Wanted};
+use crate::{Debt, Disk, FileName, Options, Wanted};
 
 /// A round starts when the log has reached the floor, or the data's size divided by this...
 const DATA_PER_LOG: u64 = 16;
@@ -32,6 +32,8 @@ const MAX_FLOORS_BESIDE_RUNS: u64 = 2;
 /// replaced, and a longer round writes fewer of them (`journal/folding.md`).
 const FLOORS_FOR_SHORT_LIVES: u64 = MAX_FLOORS_BESIDE_RUNS;
 const MAX_TRANSFERS_PER_WRITE: usize = 8;
+/// A round that is behind asks ahead for one more image for each this many that it writes.
+const IMAGES_PER_EXTRA: usize = 64;
 /// Only a published run frees memory. While that is short, files are this many times smaller.
 const SHORT_FILES_PER_FILE: u64 = 16;
 /// While memory or the disk is full the log hardly grows, so waits are counted in steps: this many
@@ -92,6 +94,8 @@ pub(crate) struct Rounds {
     owe_whole: BTreeSet<PartitionId>,
     /// How many images this round has yet to write, or `None` between rounds.
     outstanding: Option<usize>,
+    /// How many it began with.
+    planned: usize,
     writer: ImageWriter,
     /// How much the next write waits for.
     write_bytes: usize,
@@ -125,6 +129,7 @@ impl Rounds {
             trial: Trial::default(),
             owe_whole: BTreeSet::new(),
             outstanding: None,
+            planned: 0,
             writer: ImageWriter::new(files),
             write_bytes: options.transfer_bytes,
             current: None,
@@ -247,6 +252,8 @@ impl Rounds {
     /// for until the log has aged by a quarter of a round.
     fn next_origin(&mut self, shared: &Shared) -> io::Result<Option<Origin>> {
         let mut state = shared.state.lock();
+        let urgency = shared.stats(&state).debts.checkpoints.urgency();
+        state.extra_images = (urgency * (self.planned / IMAGES_PER_EXTRA) as f64) as usize;
         let (age, synced, patience) = (state.age(), state.synced, self.segment_limit / 4);
         let is_ready = |it: &mut Supplied| {
             it.image.as_mut().is_none_or(|image| image.is_ready())
@@ -369,6 +376,7 @@ impl Rounds {
                         < horizon.min(shared.last_entry[index].load(Relaxed))
             });
         (self.catalog.manifest.round_cut, self.outstanding) = (Some(cut), Some(wanted.len()));
+        self.planned = wanted.len();
         self.earlier_peak_bytes = self.peak_data_bytes.max(self.catalog.manifest.whole_bytes());
         (self.peak_data_bytes, self.stalled_at) = (shared.data_bytes.load(Relaxed), None);
         let mut state = shared.state.lock();
@@ -498,12 +506,15 @@ impl Rounds {
         let logged_before = shared.state.lock().stats.log_written_bytes;
         let length = self.writer.write()?;
         let mut state = shared.state.lock();
+        let slows_writers = shared.stats(&state).debts.checkpoints > Debt::URGENT;
         let stats = &mut state.stats;
         stats.checkpoint_written_bytes += length;
         // A saturated disk serves writers in turn, so only writes as large as the log's keep up.
         let logged = (stats.log_written_bytes - logged_before) as usize;
         let transfer_bytes = self.options.transfer_bytes;
-        self.write_bytes = logged.clamp(transfer_bytes, MAX_TRANSFERS_PER_WRITE * transfer_bytes);
+        let most = MAX_TRANSFERS_PER_WRITE * transfer_bytes;
+        // Nothing is encoded during a write, and a small one takes nearly as long as a large one.
+        self.write_bytes = if slows_writers { most } else { logged.clamp(transfer_bytes, most) };
         Ok(())
     }
 

@@ -18,7 +18,8 @@ use crate::run::Stack;
 use crate::space::{Backlog, Space, Supply};
 use crate::{Debt, Debts, Position};
 
-/// Each frozen image pins copy-on-write memory, so only this many wait to be written.
+/// Each frozen image pins copy-on-write memory, so only this many wait to be written, unless the
+/// round [hurries](State::extra_images).
 const MAX_QUEUED_IMAGES: usize = 3;
 
 /// A request for an image.
@@ -158,8 +159,15 @@ pub(crate) struct State {
     /// If the round does not fit on the disk, what was free once it had given up its file.
     pub suspended_at: Option<u64>,
     pub supplied: VecDeque<Supplied>,
+    /// How many more of those may be asked for ahead. A busy table takes long to answer, and a round
+    /// that is behind cannot wait for that every few images.
+    pub extra_images: usize,
     /// How far the log must be synced before the images so far can be published.
     pub imaged: Position,
+    /// What that was when the round last had to wait. The log commits so far even if it rests or is full.
+    pub awaited: Position,
+    /// The log's last rest under the [brake](crate::upkeep::Brake).
+    pub last_pause: Duration,
     /// The most data, in memory or as whole images, that the log has been written beside. A
     /// deletion must not lower the limits under a log that is already there.
     pub peak_data_bytes: u64,
@@ -200,7 +208,7 @@ pub(crate) struct State {
 impl State {
     pub fn wanted_image(&self) -> Option<Wanted> {
         // A table's image lies on the last stack that it was given, so that must be the newest.
-        let may_ask = self.supplied.len() < MAX_QUEUED_IMAGES
+        let may_ask = self.supplied.len() < MAX_QUEUED_IMAGES + self.extra_images
             && self.stacks.is_empty()
             && self.suspended_at.is_none();
         self.wanted.front().map(|it| it.wanted).filter(|_| may_ask)
@@ -234,6 +242,7 @@ pub(crate) struct Shared {
     pub data_bytes: AtomicU64,
     pub unwritten_bytes: AtomicU64,
     pub is_log_full: AtomicBool,
+    pub last_counted: AtomicU64,
     pub is_memory_short: AtomicBool,
     pub disk_room: AtomicU64,
     failed: AtomicBool,
@@ -254,6 +263,7 @@ impl Shared {
             data_bytes: 0.into(),
             unwritten_bytes: 0.into(),
             is_log_full: false.into(),
+            last_counted: u64::MAX.into(),
             is_memory_short: false.into(),
             disk_room: 0.into(),
             failed: false.into(),
@@ -401,6 +411,12 @@ impl Store {
     /// what their images need. The host must not let those syncs bring in more (rule D1).
     pub fn is_log_full(&self) -> bool {
         self.shared.is_log_full.load(Relaxed)
+    }
+
+    /// The host must not let the sync of a later token bring in more yet. The brake would have put
+    /// that off, but a round needed it (rule D1).
+    pub fn last_counted(&self) -> u64 {
+        self.shared.last_counted.load(Relaxed)
     }
 
     /// The image that the store wants now, until [`Store::supply_image`] answers.

@@ -12,7 +12,7 @@ use crate::merges::Merger;
 use crate::priority::Priority;
 use crate::scrubber::Scrubber;
 use crate::store::{Shared, State};
-use crate::upkeep::LogBounds;
+use crate::upkeep::{Brake, LogBounds};
 use crate::{Checkpointer, Damage, Debt, Debts, Error, Intake, Log, Pacer, Stats, SyncMark};
 
 /// Each waits for the disk about half the time, and several peers send at once.
@@ -21,11 +21,11 @@ const INTAKE_THREADS: usize = 4;
 const IDLE_WAIT: Duration = Duration::from_millis(200);
 /// After this long with no commit and no lookup on disk, upkeep has nobody to yield to.
 const QUIET_AFTER: Duration = Duration::from_millis(20);
-/// The first wait for a table to freeze an image. A round waits once for every few partitions.
+/// The first wait for a table to freeze an image, or for the log to sync past it.
 const FIRST_IMAGE_WAIT: Duration = Duration::from_micros(50);
 const LONGEST_IMAGE_WAIT: Duration = Duration::from_millis(2);
-/// How often a full log looks whether a round needs a commit, or has freed some of it.
-const FULL_WAIT: Duration = Duration::from_millis(5);
+/// How often a log that rests or is full looks whether a round needs a commit, or has freed some of it.
+const RESTING_WAIT: Duration = Duration::from_millis(5);
 /// The scrubber checks up to one transfer in this time, which comes to 200 GB in about a day.
 const SCRUB_INTERVAL: Duration = Duration::from_millis(190);
 /// The same for the log, of which a quiet node keeps about ten minutes' worth.
@@ -109,7 +109,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
     Priority::Log.apply();
     let shared = Arc::clone(&log.shared);
     let (mut state, mut looked_at) = (shared.state.lock(), Instant::now());
-    let (mut measured_at, mut last_pause) = (0, Duration::ZERO);
+    let (mut measured_at, mut brake) = (0, Brake::new(looked_at));
     while !state.stopping && !shared.has_failed() {
         let written = state.stats.log_written_bytes;
         if written - measured_at >= log.options().transfer_bytes as u64
@@ -128,10 +128,14 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
         }
         if is_full {
             state.full_time += looked_at - last_look;
-            if state.synced >= state.imaged {
-                MutexGuard::unlocked(&mut state, || thread::sleep(FULL_WAIT));
-                continue;
-            }
+        }
+        if release_commits(&mut brake, &mut state, &shared, looked_at) {
+            MutexGuard::unlocked(&mut state, || notify(Event::ImageWanted));
+        }
+        let rest = if is_full { RESTING_WAIT } else { brake.rest_left(looked_at) };
+        if !rest.is_zero() && state.synced >= state.awaited {
+            MutexGuard::unlocked(&mut state, || thread::sleep(rest.min(RESTING_WAIT)));
+            continue;
         } else if state.batches.is_empty() {
             shared.log_has_work.wait_while(&mut state, |it| it.batches.is_empty() && !it.stopping);
             continue;
@@ -140,29 +144,39 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
         drop(state);
         let started = Instant::now();
         log.write()?;
-        if let Some(token) = log.sync()? {
-            log.time_disk();
-            notify(Event::Synced(token, log.sync_mark()));
-            notify(Event::CommitTook(started.elapsed()));
-        }
-        let micros = started.elapsed().as_micros() as u64;
+        let (token, ended) = (log.sync()?, Instant::now());
+        log.time_disk();
         state = shared.state.lock();
         if state.stats.syncs > syncs {
-            state.stats.sync_micros += micros;
+            state.stats.sync_micros += (ended - started).as_micros() as u64;
         }
-        let written_bytes = state.stats.log_written_bytes - log_written_bytes;
-        let pause = shared.stats(&state).debts.log_pause(written_bytes, log.options());
-        let longer = pause.max(std::mem::replace(&mut last_pause, pause));
-        state.stats.log_pause_millis = longer.as_millis() as u64;
-        if !pause.is_zero() {
-            MutexGuard::unlocked(&mut state, || thread::sleep(pause));
+        if let Some(token) = token {
+            brake.note_commit(token, state.stats.log_written_bytes - log_written_bytes);
+            release_commits(&mut brake, &mut state, &shared, ended);
+            MutexGuard::unlocked(&mut state, || {
+                notify(Event::Synced(token, log.sync_mark()));
+                notify(Event::CommitTook(ended - started));
+            });
         }
     }
+    shared.last_counted.store(u64::MAX, Relaxed);
     drop(state);
     if let Some(token) = log.close()? {
         notify(Event::Synced(token, log.sync_mark()));
     }
     Ok(())
+}
+
+/// Returns whether more commits count for the host now.
+fn release_commits(brake: &mut Brake, state: &mut State, shared: &Shared, now: Instant) -> bool {
+    let has_released = brake.release(now, |written_bytes| {
+        let pause = shared.stats(state).debts.log_pause(written_bytes, &shared.files.options);
+        let last_pause = std::mem::replace(&mut state.last_pause, pause);
+        state.stats.log_pause_millis = pause.max(last_pause).as_millis() as u64;
+        pause
+    });
+    shared.last_counted.store(brake.last_counted(), Relaxed);
+    has_released
 }
 
 /// The log does this itself, since it must keep its bounds when the checkpointer hangs.
@@ -219,7 +233,7 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
     let mut image_wait = FIRST_IMAGE_WAIT;
     let mut looked_at = Instant::now();
     while !shared.has_failed() {
-        let began = Instant::now();
+        let (synced, began) = (shared.state.lock().synced, Instant::now());
         let worked = checkpointer.step()?;
         report(&shared, notify);
         if worked {
@@ -233,8 +247,10 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
         if worked {
             image_wait = FIRST_IMAGE_WAIT;
         } else if !state.stopping {
-            // An image that came since the step has already sent its wake-up.
-            let wait = if state.supplied.is_empty() { IDLE_WAIT } else { image_wait };
+            state.awaited = state.imaged;
+            // Nobody wakes it for a sync, or for an image that has come already.
+            let is_waiting = synced < state.awaited || !state.supplied.is_empty();
+            let wait = if is_waiting { image_wait } else { IDLE_WAIT };
             image_wait = LONGEST_IMAGE_WAIT.min(2 * image_wait);
             shared.checkpointer_has_work.wait_for(&mut state, wait);
         }

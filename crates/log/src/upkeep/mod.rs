@@ -5,6 +5,7 @@
 //! share settles at what the load needs, on any hardware. Only when all of the time is not enough are
 //! writers slowed. `journal/upkeep.md` has the measurements.
 
+mod brake;
 mod log_bounds;
 mod pacer;
 #[cfg(test)]
@@ -12,6 +13,7 @@ mod tests;
 
 use std::time::Duration;
 
+pub(crate) use self::brake::Brake;
 pub(crate) use self::log_bounds::LogBounds;
 pub use self::pacer::Pacer;
 use crate::{Options, Stats};
@@ -55,9 +57,14 @@ impl Debt {
         self.0
     }
 
+    /// From 0 to 1.
+    pub(crate) fn urgency(self) -> f64 {
+        self.0.min(1.0)
+    }
+
     /// The part of the time in which the work may run.
     pub fn share(self) -> f64 {
-        LEAST_SHARE + (1.0 - LEAST_SHARE) * self.0.min(1.0)
+        LEAST_SHARE + (1.0 - LEAST_SHARE) * self.urgency()
     }
 
     fn urgent_if(is_urgent: bool) -> Self {

@@ -3,7 +3,7 @@
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
-use braidstream_log::{Event, FakeDisk, Loaded, Offer, Options, Store, Threads};
+use braidstream_log::{Debt, Event, FakeDisk, Loaded, Offer, Options, Store, Threads};
 use braidstream_replication::journal::{Image, Replay, put_entry};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -39,14 +39,18 @@ impl Host {
         Self { disk, store, threads, synced, states, token: 0, partitions: PARTITIONS }
     }
 
-    /// Returns whether the write was confirmed. If not, it waits for the full log.
-    fn write(&mut self, bytes: usize) -> bool {
+    fn append(&mut self, bytes: usize) {
         self.token += 1;
         let (partition, mut batch) = (self.token as usize % self.partitions, Vec::new());
         let change = entry(kind::CHANGE, self.token, bytes);
         put_entry(&mut batch, partition as u16, &change);
         self.states[partition].replay(&change).unwrap();
         self.store.append(batch, self.token);
+    }
+
+    /// Returns whether the write was confirmed. If not, it waits for the full log.
+    fn write(&mut self, bytes: usize) -> bool {
+        self.append(bytes);
         let began = Instant::now();
         while self.synced.recv_timeout(POLL_INTERVAL).is_err() {
             assert!(began.elapsed() < PATIENCE, "the log has stopped");
@@ -106,6 +110,31 @@ fn disk_use_levels_off_when_rounds_are_slower_than_the_writes() {
     assert!(early.max(late) <= allowed_bytes(), "late rounds took the folder to {early}, {late}");
     assert!(late <= early + 1024, "{early} grew to {late}");
     assert!(host.rounds() > 2, "nothing was done");
+}
+
+/// Each image is ahead of the synced log, as on a replica whose peers have more for it.
+#[test]
+fn rounds_do_not_wait_for_the_brake_and_give_writers_nothing() {
+    let (mut host, began) = (Host { partitions: 1, ..Host::start() }, Instant::now());
+    host.store.set_memory_short(true);
+    host.store.set_memory_debt(Debt::of(2, &[0, 1, 2]));
+    assert!(host.write(40));
+    let mut counted = 0;
+    while host.rounds() < counted + 10 {
+        assert!(began.elapsed() < PATIENCE, "{} rounds, for {counted} commits", host.rounds());
+        if host.store.wanted_image().is_some() {
+            host.append(40);
+            host.supply(|| None);
+            host.append(40);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+        counted = host.token.min(host.store.last_counted());
+    }
+    host.store.set_memory_debt(Debt::default());
+    while host.store.last_counted() < host.token {
+        assert!(began.elapsed() < 2 * PATIENCE, "the commits never count");
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }
 
 fn check_a_round_that_stands_still(first: fn() -> Option<Offer>) {

@@ -105,7 +105,7 @@ pub struct Node<T: Table> {
     last_synced: u64,
     /// The log's length after that batch. The store's own count can be ahead of the boot record.
     synced_position: u64,
-    /// The last batch whose sync counts. It stands still while the log is full, or memory overrun.
+    /// The last batch whose sync counts. It stands still while the log rests or is full, or memory is overrun.
     last_counted: u64,
     /// Until when requests wait for the disk, if it is too far behind.
     disk_hold: Option<Millis>,
@@ -313,13 +313,14 @@ impl<T: Table> Node<T> {
     /// peers get no credit, its clients are refused, and its actives leave (rule D1).
     fn count_syncs(&mut self) {
         let is_log_full = self.store.as_ref().is_some_and(Store::is_log_full);
-        if self.last_counted == self.last_synced || is_log_full {
+        let synced = self.last_synced.min(self.store.as_ref().map_or(0, Store::last_counted));
+        if synced <= self.last_counted || is_log_full {
             return;
         }
-        self.meter.note_synced(self.last_synced, self.now);
+        self.meter.note_synced(synced, self.now);
         // Without credit it falls behind, like any slow replica, and its memory keeps its bound.
         if !self.memory.is_overrun {
-            self.last_counted = self.last_synced;
+            self.last_counted = synced;
         }
     }
 
