@@ -6,7 +6,7 @@ use std::thread;
 use braidstream_seats::port::{Config, partition_of};
 use braidstream_seats::resp::key_slot;
 
-use crate::node::{Client, Node, PARTITIONS, topology};
+use crate::node::{Client, Node, PARTITIONS, keep_subscribers, topology};
 
 #[test]
 fn pipelines_on_several_threads_get_their_replies_in_order() {
@@ -59,6 +59,7 @@ fn bad_commands_get_errors_and_leave_the_connection_open() {
 
 #[test]
 fn every_command_survives_any_short_list_of_arguments() {
+    let _turn = keep_subscribers();
     let node = Node::start();
     let mut client = node.connect();
     let names = client.call("command list");

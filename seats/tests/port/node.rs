@@ -2,7 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Condvar, Mutex, Weak, mpsc};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -74,6 +74,13 @@ impl Gateway for Queues {
     }
 }
 
+/// A process has one set of subscribers, so a port that is cut off closes those of every test.
+/// That waits while another test holds this.
+pub fn keep_subscribers() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 pub fn config() -> Config {
     let access = Default::default();
     Config {
@@ -115,6 +122,11 @@ impl Node {
 
     pub fn connect(&self) -> Client {
         Client(Connection::connect(self.address, PATIENCE).unwrap())
+    }
+
+    pub fn set_cut_off_from(&self, members: &[u32]) {
+        let _turn = keep_subscribers();
+        self.port.set_cut_off_from(members);
     }
 
     pub fn set_paused(&self, paused: bool) {

@@ -70,7 +70,7 @@ fn what_waits_in_the_port_is_refused_with_the_request_ahead_of_it() {
 fn a_library_that_leaves_only_for_a_redirection_gets_one_for_its_whole_pipeline() {
     let node = Node::start();
     refuse_jobs(&node, Some(Refusal::Unavailable));
-    node.port.set_cut_off_from(&[2]);
+    node.set_cut_off_from(&[2]);
     for (name, port) in [("node-redis", 7000), ("GlidePy", 7002)] {
         let replies =
             node.connect().call(&format!("client setinfo lib-name {name}\ndel jobs\ndel jobs"));
@@ -84,7 +84,7 @@ fn a_library_is_sent_away_in_silence_only_if_it_would_resend_no_write() {
     for (refusal, cut_off_from) in [(Refusal::Unavailable, &[1, 2][..]), (Refusal::Fenced, &[])] {
         let node = Node::start();
         refuse_jobs(&node, Some(refusal));
-        node.port.set_cut_off_from(cut_off_from);
+        node.set_cut_off_from(cut_off_from);
         let [mut refused, mut half_served] = [(); 2].map(|()| library(&node));
         refused.send("lrange jobs 0 -1\ndel jobs");
         assert!(refused.0.receive().is_err());

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use braidstream_cluster::{UserRecord, Users};
-use braidstream_runtime::ClientPort;
 use braidstream_seats::port::Topology;
 use braidstream_seats::table::MAX_KEY_BYTES;
 
-use crate::node::{Client, Node, PARTITIONS, topology};
+use crate::node::{Client, Node, PARTITIONS, keep_subscribers, topology};
 
 fn allow_keys(node: &Node, revision: u64, keys: &str) {
     let rules = format!("on nopass +@all {keys}").split(' ').map(String::from).collect();
@@ -73,6 +72,7 @@ fn all_the_patterns_of_a_request_share_one_limit_on_work() {
 
 #[test]
 fn hidden_channels_do_not_change_a_users_list_of_channels() {
+    let _turn = keep_subscribers();
     let node = Node::start();
     let rules = Vec::from_iter((0..200).map(|tour| format!("&*{{tour:{tour}}}*")));
     allow_keys(&node, 1, &rules.join(" "));
@@ -108,7 +108,7 @@ fn a_node_that_is_cut_off_honours_no_rules_that_may_be_old() {
     allow_keys(&node, 1, "~*");
     let mut user = worker(&node);
     assert_eq!(user.call("readonly stale\nrpush jobs secret"), "OK | 1");
-    node.port.set_cut_off_from(&[1]);
+    node.set_cut_off_from(&[1]);
     for request in ["lindex jobs 0", "blpop jobs 0", "del jobs", "scan 0", "keys *", "slowlog get"]
     {
         let reply = user.call(request);
@@ -118,7 +118,7 @@ fn a_node_that_is_cut_off_honours_no_rules_that_may_be_old() {
     assert_eq!(library.call("client setinfo lib-name ioredis"), "OK");
     assert!(library.0.call(&["LLEN", "jobs"]).is_err(), "it is sent away");
     assert_eq!(node.connect().call("llen jobs"), "1");
-    node.port.set_cut_off_from(&[]);
+    node.set_cut_off_from(&[]);
     assert_eq!(user.call("blpop jobs 0"), "[jobs secret]");
 }
 
