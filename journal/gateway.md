@@ -75,6 +75,21 @@ Waking by keyspace events would need nothing on the node, but they come 50 ms af
 A gateway subscribes at **every** node, and each sends only what begins there. So keyspace events cover the cluster, sharded channels need not be followed, and any node can count all gateways' subscribers, which socket.io relies on.
 One home node would have been less to send, but misses the other nodes' events. The price is that any node's stop or return disconnects the gateway's subscribers.
 
+## Rights behind a cut
+
+A node that is cut off refuses named users. A gateway did not, and it queues requests. A tester cut its links, deleted a user, and 7 s later sent that user's `GET` and `SET`.
+Both ran when the cut ended, and the `GET` showed a value from after the deletion.
+
+| Option | Outcome |
+|---|---|
+| Tell the port that it is cut off, as a node does | Not built. That also sends libraries away, some with `MOVED`, and a gateway's clients have nowhere to go. |
+| Trust the rules while any link is up | Not built. After a pause, heartbeats that have waited in the socket make a dead link look alive. |
+| Check the rights again as a request leaves the queue | Not built. Named users could then wait out any outage, but the queue holds programs, and the check needs the words. |
+| **Chosen:** trust them for 3 s from the sending of a ping that some node has answered | A node's chart comes before its answer, and a node that is cut off closes its links. It costs a named user's request one reading of the clock, which was not timed. |
+
+So named users get `TRYAGAIN` when all nodes are away for over 3 s, or just after the gateway was paused for that long. Other logins wait, as before.
+A request that came in those first 3 s can still run under the old rules, up to 10 s later.
+
 ## Speed
 
 One gateway thread, three nodes on three cores with their files in memory, 1,024 partitions, and `valkey-benchmark` on one core with random keys. The build had no LTO, and builds shared the hyperthreads,

@@ -1,5 +1,7 @@
 use std::fs::{self, File};
 use std::net::TcpStream;
+use std::thread::sleep;
+use std::time::Duration;
 
 use braidstream_local::Process;
 use braidstream_rig::{PATIENCE, Setup, assert_says, show, until};
@@ -33,9 +35,31 @@ fn clients_need_the_nodes_passwords_and_keep_to_their_users_rules() {
 }
 
 #[test]
+fn a_gateway_that_hears_no_node_honours_no_rules_that_may_be_old() {
+    let mut rig = Setup::nodes(3).partitions(16).init("").start();
+    let gateway = Gateway::start(&rig);
+    let (mut shop, mut unnamed, mut admin) = (gateway.wire(), gateway.wire(), rig.wire(0));
+    unnamed.0.authenticate(None, &rig.password().unwrap()).unwrap();
+    admin.0.authenticate(None, rig.read("admin-password").trim()).unwrap();
+    assert_eq!(admin.call("acl setuser shop on >secret ~* +@all"), "OK");
+    until("the gateway knows the user", || shop.call("auth shop secret") == "OK");
+
+    // The gateway cannot tell this from a cut, behind which the user may have been deleted.
+    (0..3).for_each(|node| rig.cluster.pause(node).unwrap());
+    sleep(Duration::from_secs(4));
+    shop.0.send(&["incrby", "sold", "100"]).unwrap();
+    unnamed.0.send(&["incr", "sold"]).unwrap();
+    sleep(Duration::from_secs(1));
+    (0..3).for_each(|node| rig.cluster.resume(node).unwrap());
+    assert_says(&show(&shop.0.receive().unwrap()), "nothing was applied");
+    assert_eq!(show(&unnamed.0.receive().unwrap()), "1");
+    until("it serves the user again", || shop.call("get sold") == "1");
+}
+
+#[test]
 fn only_an_admin_may_run_a_gateway() {
     let rig = Setup::nodes(3).partitions(16).init("").start();
-    assert_says(&rig.wire(0).call(r#"braid "gateway 1""#), "-NOPERM");
+    assert_says(&rig.wire(0).call(r#"braid "gateway 2""#), "-NOPERM");
     let mut command = rig.unprivileged_command("gateway --listen 127.0.0.1:0");
     command.stderr(File::create(rig.path("errors")).unwrap());
     let _process = Process::spawn(command).unwrap();

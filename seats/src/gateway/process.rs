@@ -20,6 +20,7 @@ use rustix::io::Errno;
 
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
+use crate::gateway::link::SILENCE;
 use crate::gateway::uplinks::{Message, Uplinks};
 use crate::gateway::wire::Logins;
 use crate::port::{Config, Port};
@@ -96,6 +97,7 @@ impl Gateway {
         let port = Arc::new(Port::of_gateway(config, Arc::new(backend), listener_thread)?);
         port.set_topology(cluster.first_chart.front.topology());
         cluster.port.get_or_init(|| Arc::downgrade(&port));
+        cluster.confirm_rules(0);
         let gateway = Self(port);
         gateway.0.accept(listener.try_clone()?)?;
         Ok(gateway)
@@ -115,6 +117,12 @@ impl Cluster {
 
     pub fn take_logins(&self, logins: &Logins) {
         self.access.change(|credentials| logins.apply_to(credentials));
+    }
+
+    /// A node has sent all that it knew of the users at some time after `asked_at`. The time of the
+    /// answer would prove nothing, since that may have waited out a pause of this process.
+    pub fn confirm_rules(&self, asked_at: Millis) {
+        self.port().trust_rules_until(self.instant(asked_at) + SILENCE);
     }
 
     pub fn millis(&self, instant: Instant) -> Millis {

@@ -8,7 +8,7 @@ use braidstream_config::{DefaultWatchMode, Passwords, Secret};
 use braidstream_net::{ClientAccess, ClientCredentials};
 use braidstream_node::Refusal;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
-use braidstream_replication::{Malformed, NodeId};
+use braidstream_replication::{Malformed, Millis, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ use crate::pubsub::Kind;
 
 /// Raise the number with any change to these frames, or to the format of programs. A command that
 /// is added at the end of the table is none.
-pub const GREETING: &str = "gateway 1";
+pub const GREETING: &str = "gateway 2";
 pub const LENGTH_BYTES: usize = 4;
 /// More than any request or reply.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -35,6 +35,7 @@ const LEAVE: u8 = 8;
 const LISTEN: u8 = 9;
 const ECHO: u8 = 10;
 const MAIL: u8 = 11;
+const PING: u8 = 12;
 
 /// An answer's code is its refusal's position here plus 1. Any other is sent as the first.
 const REFUSALS: [Refusal; 8] = [
@@ -103,6 +104,8 @@ pub enum Frame<'a> {
     Echo(u64),
     /// To a gateway, from its mailbox. Empty if some was lost, which ends all its subscriptions there.
     Mail(&'a [u8]),
+    /// With the gateway's time. A node sends it back, behind the last chart that it has.
+    Ping(Millis),
 }
 
 impl<'a> Frame<'a> {
@@ -138,6 +141,7 @@ impl<'a> Frame<'a> {
             }
             ECHO => Self::Echo(reader.varint()?),
             MAIL => Self::Mail(reader.0),
+            PING => Self::Ping(reader.varint()?),
             _ => return Err(Malformed),
         })
     }
@@ -214,6 +218,10 @@ pub fn put_echo(out: &mut Vec<u8>, round: u64) {
 
 pub fn put_mail(out: &mut Vec<u8>, mail: &[u8]) {
     put_frame(out, MAIL, |out| out.extend_from_slice(mail));
+}
+
+pub fn put_ping(out: &mut Vec<u8>, sent_at: Millis) {
+    put_frame(out, PING, |out| put_varint(out, sent_at));
 }
 
 #[inline]

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use braidstream_cluster::Map;
 use braidstream_config::{DefaultWatchMode, Listings};
@@ -128,6 +128,11 @@ impl Port {
     /// Replaces what clients are told. It is cheap: replies are encoded on first use.
     pub fn set_topology(&self, topology: Topology) {
         self.shared.publish(topology);
+    }
+
+    /// A gateway refuses named users past the latest time that it has given here.
+    pub(crate) fn trust_rules_until(&self, time: Instant) {
+        self.shared.trust_rules_until(time);
     }
 
     pub fn counters(&self) -> Counters {

@@ -51,6 +51,8 @@ pub(crate) struct Shared {
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
     cut_off_from: Mutex<Vec<u32>>,
+    /// At a gateway: when its users' rules come into doubt, in milliseconds since `started`.
+    rules_expire_at: AtomicU64,
     is_removed: AtomicBool,
     is_fenced: AtomicBool,
     last_client_id: AtomicU64,
@@ -104,6 +106,7 @@ impl Shared {
             scripts: Mutex::default(),
             view: Mutex::default(),
             cut_off_from: Mutex::default(),
+            rules_expire_at: AtomicU64::new(0),
             is_removed: AtomicBool::default(),
             is_fenced: AtomicBool::default(),
             last_client_id: AtomicU64::new(0),
@@ -164,6 +167,20 @@ impl Shared {
     /// The members out of reach. Empty unless the node is cut off.
     pub fn cut_off_from(&self) -> MutexGuard<'_, Vec<u32>> {
         lock(&self.cut_off_from)
+    }
+
+    pub fn trust_rules_until(&self, time: Instant) {
+        self.rules_expire_at.fetch_max((time - self.started).as_millis() as u64, Ordering::Release);
+    }
+
+    /// Whether it would not have heard that a user has lost its rights.
+    pub fn may_have_old_rules(&self) -> bool {
+        if self.is_gateway() {
+            self.started.elapsed().as_millis() as u64
+                >= self.rules_expire_at.load(Ordering::Acquire)
+        } else {
+            !self.cut_off_from().is_empty()
+        }
     }
 
     pub fn note_removed(&self) {

@@ -438,6 +438,7 @@ fn take_notice(
             }
         }
         Frame::Echo(round) => wire::put_echo(out, round),
+        Frame::Ping(sent_at) => wire::put_ping(out, sent_at),
         _ => return Err(Malformed),
     }
     Ok(())

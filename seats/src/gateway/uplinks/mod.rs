@@ -116,6 +116,8 @@ impl EventLoop for Uplinks {
         let is_beat = now >= self.next_beat;
         if is_beat {
             self.next_beat = now + HEARTBEAT;
+            let sent_at = self.cluster.millis(now);
+            self.links.values_mut().for_each(|link| wire::put_ping(&mut link.output, sent_at));
             self.with_each_link(|link| link.beat(now));
             self.dial_missing();
             self.waits.follow_moves(|it| self.atlas.chart.routes[usize::from(it)].active);
@@ -229,6 +231,7 @@ impl Uplinks {
         if !self.links.contains_key(&node) {
             let mut link = Link::new(stream, self.poller.registry(), node as usize)?;
             self.subscriptions.iter_mut().for_each(|it| it.handle_link_up(&mut link));
+            wire::put_ping(&mut link.output, self.cluster.millis(Instant::now()));
             self.links.insert(node, link);
             self.cluster.take_logins(&logins);
             self.atlas.router.handle_link_up(node);
@@ -254,6 +257,7 @@ impl Uplinks {
                             .map_err(|_| Malformed)?;
                     }
                     Frame::Logins(logins) => cluster.take_logins(&wire::decode::<Logins>(logins)?),
+                    Frame::Ping(sent_at) => cluster.confirm_rules(sent_at),
                     Frame::Wake(waiter) => waits::try_again(waiter),
                     Frame::Echo(round) => {
                         subscriptions.as_mut().ok_or(Malformed)?.handle_echo(node, round)

@@ -57,9 +57,8 @@ impl Session {
         Err(Failure(text))
     }
 
-    /// A node that is cut off would not hear that the user has lost its rights.
     fn has_doubtful_rules(&self, shared: &Shared) -> bool {
-        self.user.is_some() && !shared.cut_off_from().is_empty()
+        self.user.is_some() && shared.may_have_old_rules()
     }
 
     #[inline]
