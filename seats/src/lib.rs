@@ -9,6 +9,7 @@ mod cpu_timer;
 pub mod gateway;
 pub mod port;
 mod pubsub;
+pub mod rdb;
 pub mod resp;
 mod stats;
 pub mod table;

@@ -27,6 +27,8 @@ pub(super) enum Needs {
     KeysByOptions(fn(Args) -> Rights),
     /// It reaches or shows keys that it does not name.
     EveryKey(Rights),
+    /// Like `SORT`, which reads its key, may store in another, and may read any by a pattern.
+    Sorts,
     /// Word 1.
     Channel,
     /// Every word after the name.
@@ -34,7 +36,7 @@ pub(super) enum Needs {
     ChannelPatterns,
 }
 
-use Needs::{Channel, ChannelPatterns, Channels, EveryKey, Keys, KeysByOptions, Nothing};
+use Needs::{Channel, ChannelPatterns, Channels, EveryKey, Keys, KeysByOptions, Nothing, Sorts};
 
 /// It tells something about a key, but gives none of its contents.
 const PEEKS: Needs = Keys(0, 0);
@@ -49,7 +51,7 @@ const STORES: Needs = Keys(WRITE, READ);
 const GROUPS: &[(&str, Needs, &str)] = &[
     ("read string fast", READS, "get mget"),
     ("read string fast", PEEKS, "strlen"),
-    ("read string slow", READS, "getrange"),
+    ("read string slow", READS, "getrange substr"),
     ("write string slow", KeysByOptions(set_rights), "set"),
     ("write string slow", WRITES, "setex psetex mset msetnx msetex setrange"),
     ("write string fast", WRITES, "setnx delifeq append"),
@@ -58,8 +60,24 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("read bitmap slow", READS, "bitcount bitpos"),
     ("write bitmap slow", UPDATES, "setbit"),
     ("write bitmap slow", KeysByOptions(bitfield_rights), "bitfield"),
+    ("write bitmap slow", STORES, "bitop"),
+    ("write hyperloglog fast", WRITES, "pfadd"),
+    ("read hyperloglog slow", READS, "pfcount"),
+    ("write hyperloglog slow", Keys(BOTH, READ), "pfmerge"),
 
-    ("keyspace read fast", PEEKS, "exists type"),
+    ("write geo slow", WRITES, "geoadd"),
+    ("read geo slow", READS, "geopos geohash geodist geosearch georadius_ro georadiusbymember_ro"),
+    ("write geo slow", STORES, "geosearchstore"),
+    ("write geo slow", Keys(READ, WRITE), "georadius georadiusbymember"),
+
+    ("keyspace read fast", PEEKS, "exists type touch"),
+    ("keyspace read slow", PEEKS, "object|encoding object|refcount object|idletime object|freq"),
+    ("read slow", PEEKS, "memory|usage"),
+    ("slow", Nothing, "object|help memory|help"),
+    ("keyspace read slow", READS, "dump"),
+    ("keyspace write slow dangerous", WRITES, "restore"),
+    ("write set sortedset list slow dangerous", Sorts, "sort"),
+    ("read set sortedset list slow dangerous", Sorts, "sort_ro"),
     ("keyspace read fast", READS, "ttl pttl expiretime pexpiretime"),
     ("keyspace read fast", Nothing, "dbsize"),
     ("keyspace read slow", Nothing, "scan clusterscan"),
@@ -155,17 +173,16 @@ const GROUPS: &[(&str, Needs, &str)] = &[
 ];
 
 /// Valkey's commands that this store lacks. A rule may name them, so that rules can be carried over.
-const ABSENT: &str = "bgrewriteaof bgsave bitop commandlog debug dump failover fcall fcall_ro \
-    function geoadd geodist geohash geopos georadius georadius_ro georadiusbymember \
-    georadiusbymember_ro geosearch geosearchstore lastsave latency lcs lolwut memory migrate module \
-    monitor move object pfadd pfcount pfdebug pfmerge pfselftest psync randomkey replconf replicaof \
-    restore restore-asking role save shutdown slaveof sort sort_ro substr swapdb sync touch acl|load \
-    acl|log acl|save client|capa client|getredir client|help client|no-evict client|no-touch \
-    client|pause client|reply client|trackinginfo client|unpause cluster|addslots \
-    cluster|countkeysinslot cluster|delslots cluster|failover cluster|forget cluster|getkeysinslot \
-    cluster|help cluster|links cluster|meet cluster|replicas cluster|replicate cluster|reset \
-    cluster|setslot cluster|slaves command|getkeysandflags command|help config|help \
-    config|resetstat config|rewrite script|debug script|help script|kill script|show";
+const ABSENT: &str = "bgrewriteaof bgsave commandlog debug failover fcall fcall_ro function \
+    lastsave latency lcs lolwut migrate module monitor move pfdebug pfselftest psync randomkey \
+    replconf replicaof restore-asking role save shutdown slaveof swapdb sync acl|load acl|log \
+    acl|save client|capa client|getredir client|help client|no-evict client|no-touch client|pause \
+    client|reply client|trackinginfo client|unpause cluster|addslots cluster|countkeysinslot \
+    cluster|delslots cluster|failover cluster|forget cluster|getkeysinslot cluster|help \
+    cluster|links cluster|meet cluster|replicas cluster|replicate cluster|reset cluster|setslot \
+    cluster|slaves command|getkeysandflags command|help config|help config|resetstat \
+    config|rewrite script|debug script|help script|kill script|show memory|doctor \
+    memory|malloc-stats memory|purge memory|stats";
 
 pub struct Entry {
     /// Its position in [`entries`].
@@ -235,4 +252,11 @@ fn set_rights(args: Args) -> Rights {
 fn bitfield_rights(args: Args) -> Rights {
     let writes = |it: &[u8]| it.eq_ignore_ascii_case(b"set") || it.eq_ignore_ascii_case(b"incrby");
     if args.skip(2).iter().any(writes) { BOTH } else { READ }
+}
+
+/// Whether `SORT` may be given a pattern, after `BY` or `GET`, that names other keys.
+pub(super) fn has_key_pattern(args: Args) -> bool {
+    let is_option = |it: &[u8]| it.eq_ignore_ascii_case(b"by") || it.eq_ignore_ascii_case(b"get");
+    let mut pairs = args.skip(2).iter().zip(args.skip(3).iter());
+    pairs.any(|(option, value)| is_option(option) && value.contains(&b'*'))
 }

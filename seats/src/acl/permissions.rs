@@ -159,13 +159,18 @@ impl FlatSelector<'_> {
         }
         // A request whose keys cannot be found is refused for that before it runs.
         let keys = || info.keys(args).into_iter().flatten();
+        let has_every_key = |rights| self.key_patterns(rights).any(|it| it == b"*");
         let denial = match entry.needs {
             Needs::Nothing => None,
             Needs::Keys(first, others) => self.denied_key(keys(), [first, others], matcher),
             Needs::KeysByOptions(rights) => {
                 self.denied_key(keys(), [rights(args), catalog::BOTH], matcher)
             }
-            Needs::EveryKey(rights) if self.key_patterns(rights).any(|it| it == b"*") => None,
+            Needs::Sorts if catalog::has_key_pattern(args) && !has_every_key(READ) => {
+                Some(Denial::EveryKey(entry.name))
+            }
+            Needs::Sorts => self.denied_key(keys(), [READ, catalog::WRITE], matcher),
+            Needs::EveryKey(rights) if has_every_key(rights) => None,
             Needs::EveryKey(_) => Some(Denial::EveryKey(entry.name)),
             Needs::Channel => self.denied_channel(args.skip(1).take(1), false, matcher),
             Needs::Channels => self.denied_channel(args.skip(1), false, matcher),

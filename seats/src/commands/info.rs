@@ -45,15 +45,19 @@ pub enum Keys {
     OneAndListed,
     /// The first half of the words after `STREAMS`.
     Streams,
+    /// Word 1, and the word after the last option `STORE` or `STOREDIST`, if there is one.
+    OneAndStored {
+        options_at: u8,
+    },
 }
 
 impl Keys {
-    /// Which word the key with this index is. `words` counts the words of the request.
+    /// Which word the key with this index is. `landmark` gives [`Self::landmark`].
     #[inline]
     pub(crate) fn position(
         self,
         (index, keys): (usize, usize),
-        words: impl FnOnce() -> usize,
+        landmark: impl FnOnce() -> usize,
     ) -> usize {
         match self {
             Self::None | Self::One => 1,
@@ -62,8 +66,27 @@ impl Keys {
             Self::Range { first, .. } => usize::from(first) + index,
             Self::Listed { at } => usize::from(at) + 1 + index,
             Self::OneAndListed => index + if index == 0 { 1 } else { 2 },
-            Self::Streams => words().saturating_sub(2 * keys) + index,
+            Self::Streams => landmark().saturating_sub(2 * keys) + index,
+            Self::OneAndStored { .. } if index == 0 => 1,
+            Self::OneAndStored { .. } => landmark(),
         }
+    }
+
+    /// The position that some keys are found by: that of a destination, or else the request's end.
+    /// It is 0 if there is no destination. `words` follow the command's name.
+    pub(crate) fn landmark<'a>(self, words: impl Iterator<Item = &'a [u8]>) -> usize {
+        let Self::OneAndStored { options_at } = self else { return 1 + words.count() };
+        let (mut words, mut destination) = ((1..).zip(words).skip(usize::from(options_at) - 1), 0);
+        while let Some((_, word)) = words.next() {
+            let is = |option| is_option(word, option);
+            if is("store") || is("storedist") {
+                destination = words.next().map_or(destination, |(at, _)| at);
+            } else if is("by") || is("get") {
+                // A pattern may be the word `store`.
+                words.next();
+            }
+        }
+        destination
     }
 
     /// Whether a client has to read the request to find them.
@@ -92,6 +115,7 @@ impl Keys {
             Self::Listed { at } => listed(at.into()),
             Self::OneAndListed => 1 + listed(2),
             Self::Streams => stream_count(args.skip(1)),
+            Self::OneAndStored { .. } => 1 + usize::from(self.landmark(args.skip(1).iter()) > 0),
         })
     }
 }
@@ -112,8 +136,12 @@ impl CommandInfo {
     ) -> Result<impl ExactSizeIterator<Item = &'a [u8]> + use<'a>, Refusal> {
         self.check_arity(args.len())?;
         let (keys, count) = (self.keys, self.keys.count(args)?);
+        let landmark = move || match keys {
+            Keys::Streams => args.len(),
+            _ => keys.landmark(args.skip(1).iter()),
+        };
         Ok((0..count).map(move |index| {
-            args.get(keys.position((index, count), || args.len())).unwrap_or_default()
+            args.get(keys.position((index, count), landmark)).unwrap_or_default()
         }))
     }
 
@@ -125,7 +153,7 @@ impl CommandInfo {
         write::set(out, protocol, self.flags.len());
         self.flags.iter().for_each(|flag| write::simple(out, flag));
         let first_last_step = match self.keys {
-            Keys::One => [1, 1, 1],
+            Keys::One | Keys::OneAndStored { .. } => [1, 1, 1],
             Keys::All { step } => [1, -1, step.into()],
             Keys::Range { first, last } => [first.into(), last.into(), 1],
             _ => [0, 0, 0],

@@ -59,6 +59,12 @@ impl Listing<'_> {
         members.try_for_each(|member| self.bulk(member))
     }
 
+    pub fn help(&mut self, lines: &[&str]) -> Outcome {
+        self.array(lines.len())?;
+        lines.iter().for_each(|line| write::simple(self.out, line));
+        Ok(())
+    }
+
     pub fn score(&mut self, score: Option<f64>) {
         match score {
             Some(score) => {

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use crate::commands::blocking::Blocking::{self, Move, MultiPop, Pop, Streams};
 use crate::commands::call::Handler;
 use crate::commands::handlers::{
-    bit_fields, bits, bulk, expiry, field_expiry, float_counters, hashes, keys, lists, publish,
-    ranges, renaming, sets, sorted_sets, streams, strings,
+    bit_fields, bits, bulk, dump, expiry, field_expiry, float_counters, geo, hashes, hyperloglog,
+    keys, lists, objects, publish, ranges, renaming, sets, sort, sorted_sets, streams, strings,
 };
 use crate::commands::{CommandInfo, Keys};
 use crate::resp::Args;
@@ -327,6 +327,33 @@ pub static COMMANDS: &[Spec] = &[
     script("evalsha", ScriptSource::Sha, true),
     script("eval_ro", ScriptSource::Body, false),
     script("evalsha_ro", ScriptSource::Sha, false),
+    read("substr", 4, KEY, ranges::getrange),
+    read("touch", -2, KEYS, keys::exists).cheap(),
+    read("object", -2, AFTER_SUBCOMMAND, objects::object),
+    read("memory", -2, AFTER_SUBCOMMAND, objects::memory),
+    read("dump", 2, KEY, dump::dump),
+    grow("restore", -4, KEY, dump::restore),
+    grow("bitop", -4, Keys::Range { first: 2, last: -1 }, bits::bitop),
+    grow("pfadd", -2, KEY, hyperloglog::pfadd),
+    read("pfcount", -2, KEYS, hyperloglog::pfcount),
+    grow("pfmerge", -2, KEYS, hyperloglog::pfmerge),
+    grow("sort", -2, Keys::OneAndStored { options_at: 2 }, sort::sort),
+    read("sort_ro", -2, KEY, sort::sort_ro),
+    grow("geoadd", -5, KEY, geo::geoadd),
+    read("geopos", -2, KEY, geo::geopos),
+    read("geohash", -2, KEY, geo::geohash),
+    read("geodist", -4, KEY, geo::geodist),
+    read("geosearch", -7, KEY, geo::search::geosearch),
+    grow("geosearchstore", -8, TWO_KEYS, geo::search::geosearchstore),
+    grow("georadius", -6, Keys::OneAndStored { options_at: 6 }, geo::search::georadius),
+    read("georadius_ro", -6, KEY, geo::search::georadius_ro),
+    grow(
+        "georadiusbymember",
+        -5,
+        Keys::OneAndStored { options_at: 5 },
+        geo::search::georadiusbymember,
+    ),
+    read("georadiusbymember_ro", -5, KEY, geo::search::georadiusbymember_ro),
 ];
 
 const LOOKUP_BUCKETS: usize = 1024;

@@ -84,8 +84,8 @@ fn scripts_still_run_after_the_cache_has_overflowed() {
 
 #[test]
 fn an_unknown_command_is_named() {
-    let reply = Session::default().eval("return redis.call('pfadd')", "0");
-    assert_error(&reply, "ERR Unknown command called from script: 'pfadd'");
+    let reply = Session::default().eval("return redis.call('lolwut')", "0");
+    assert_error(&reply, "ERR Unknown command called from script: 'lolwut'");
 }
 
 #[test]

@@ -229,3 +229,61 @@ pub const NUMBERS: Family = Family {
         ("mode", "WRAP|SAT|SAT|FAIL|fail|NOPE"),
     ],
 };
+
+#[rustfmt::skip]
+pub const SKETCHES: Family = Family {
+    templates: &[
+        "PFADD key", "PFADD key numbered", "PFADD key many", "PFADD key many-new", "PFCOUNT key",
+        "PFCOUNT key", "PFCOUNT key key key", "PFMERGE key key key", "PFMERGE key",
+    ],
+    loose: &[],
+    placeholders: &[],
+};
+
+#[rustfmt::skip]
+pub const SORTS: Family = Family {
+    templates: &[
+        "RPUSH key element element element", "SADD key element element", "ZADD key small element",
+        "SORT key", "SORT key how", "SORT key how how how", "SORT_RO key how how", "DEL key",
+        "SORT key how STORE key", "SORT key STORE key how", "SORT key BY nosort STORE key how",
+        "LRANGE key 0 -1", "SET key element", "HSET key a element", "TOUCH key key",
+        "SORT key ALPHA GET other GET # how", "BITOP operation key key key", "BITOP NOT key key",
+        "SET key value", "GET key", "SUBSTR key index index",
+    ],
+    loose: &[],
+    placeholders: &[
+        ("element", "small|small|small|small|small|small|small|small|1.5|1e1|-inf|odd-element"),
+        ("odd-element", "a|b|c||nan| 7"),
+        ("how", "ASC|DESC|desc|ALPHA|ALPHA|LIMIT index count|LIMIT 1 3|GET #|GET nothing|LIMIT 1|NO"),
+        ("other", "{differential}*|{differential}*->a|{differential}*->"),
+        ("operation", "AND|OR|xor|NOT|NAND"),
+    ],
+};
+
+/// Each search is sorted, since the order is unspecified otherwise.
+#[rustfmt::skip]
+pub const PLACES: Family = Family {
+    templates: &[
+        "GEOADD key point member", "GEOADD key flag point member point member", "GEOADD key many-places",
+        "GEOPOS key member member", "GEOHASH key member member", "GEODIST key member member",
+        "GEODIST key member member length", "GEOSEARCH key from area order",
+        "GEOSEARCH key area from order with with", "GEOSEARCH key order with from area",
+        "GEOSEARCHSTORE key key from area order with", "GEOSEARCHSTORE key key from area",
+        "GEORADIUS key point size length order with", "GEORADIUS_RO key point size length order with",
+        "GEORADIUS key point size length STORE key", "GEORADIUSBYMEMBER key member size length order",
+        "GEORADIUSBYMEMBER_RO key member size length order with", "ZCARD key", "ZSCORE key member",
+    ],
+    loose: &[],
+    placeholders: &[
+        ("member", "a|b|c|numbered"),
+        ("point", "lon lat|lon lat|lon lat|lon lat|lon lat|lon lat|lon lat|odd-point"),
+        ("odd-point", "181 0|0 86|x 1|lon -85"),
+        ("flag", "NX|XX|CH|ch|NX XX|XX CH"),
+        ("length", "m|km|KM|km|km|mi|ft|yards"),
+        ("size", "10|200|500|3000|9000|50000|0|-1|x"),
+        ("from", "FROMMEMBER member|FROMLONLAT point|FROMLONLAT point"),
+        ("area", "BYRADIUS size length|BYBOX size size length"),
+        ("order", "ASC ASC|ASC DESC|ASC COUNT count|DESC COUNT 3"),
+        ("with", "WITHDIST|WITHHASH|WITHCOORD|ASC|ASC|ASC ASC|BOGUS"),
+    ],
+};

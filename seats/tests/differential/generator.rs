@@ -133,6 +133,12 @@ impl Generator {
         }
     }
 
+    /// The same, without what shows that Valkey's `PFCOUNT` writes its estimate into the sketch.
+    pub fn requests_for_sketches(&mut self) -> Vec<Request> {
+        let shows = |word: &String| ["WATCH", "GET", "EVAL_RO"].contains(&&*word.to_uppercase());
+        self.requests().into_iter().filter(|request| !request.iter().any(shows)).collect()
+    }
+
     /// A script that gives a random Lua pattern to each function that takes one.
     pub fn pattern_script(&mut self) -> Request {
         let text = self.pieces(&["a", "b", "1", " ", "(", ")", ".", "ab"], 8);
@@ -223,6 +229,11 @@ impl Generator {
             // Enough for Valkey's large encodings, and for a tree of several levels.
             "many" => return self.repeat("numbered"),
             "many-scored" => return self.repeat("small numbered"),
+            "many-new" => return self.repeat("new"),
+            "many-places" => return self.repeat("lon lat numbered"),
+            "new" => self.rng.random::<u32>().to_string(),
+            "lon" => self.rng.random_range(-180.0..180.0).to_string(),
+            "lat" => self.rng.random_range(-80.0..80.0).to_string(),
             "key" => self.pick(&KEYS).into(),
             "value" => self.pick(VALUES).into(),
             "field" => self.pick(&["a", "b", "ab", "ba-", "]"]).into(),

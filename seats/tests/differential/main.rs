@@ -7,6 +7,7 @@
 //! Add `--test-threads 1` then, because the tests share their keys. A node sends events after the
 //! reply, so those are compared in `tests/events` instead.
 
+mod dumps;
 mod events;
 mod families;
 mod generator;
@@ -80,6 +81,24 @@ fn the_expiry_of_fields_behaves_as_in_valkey() {
 fn renames_and_small_jobs_behave_as_in_valkey() {
     compare_family(&families::RENAMES);
     compare_family(&families::NUMBERS);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn sketches_give_valkeys_estimates() {
+    compare_drawn(&families::SKETCHES, Generator::requests_for_sketches);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn sorts_and_bit_operations_behave_as_in_valkey() {
+    compare_family(&families::SORTS);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn places_behave_as_in_valkey() {
+    compare_family(&families::PLACES);
 }
 
 #[test]

@@ -42,7 +42,7 @@ fn bad_commands_get_errors_and_leave_the_connection_open() {
     let node = Node::start();
     let mut client = node.connect();
     for (command, error) in [
-        ("pfadd a b", "-ERR unknown command 'pfadd', with args beginning with: 'a' 'b' "),
+        ("lolwut a b", "-ERR unknown command 'lolwut', with args beginning with: 'a' 'b' "),
         ("get", "-ERR wrong number of arguments for 'get' command"),
         ("eval", "-ERR wrong number of arguments for 'eval' command"),
         ("cluster keyslot", "-ERR wrong number of arguments for 'cluster|keyslot' command"),

@@ -5,9 +5,9 @@ use std::ops::Range;
 use crate::Event;
 use crate::resp::{Args, parse_integer};
 
-use super::SYNTAX;
 use super::ranges::{clamp, clamp_forwards, edit};
 use super::strings::string;
+use super::{SYNTAX, ensure, keys};
 use crate::commands::call::{Call, Failure, Outcome, integer, is_option};
 
 pub(super) const BAD_OFFSET: Failure =
@@ -106,4 +106,37 @@ fn masks(bits: Range<usize>) -> impl Iterator<Item = (usize, u8)> {
             (bits.start.saturating_sub(8 * at), (8 * at + 8).saturating_sub(bits.end));
         (at, (0xff >> before) & (0xff << after))
     })
+}
+
+/// Shorter strings count as padded with zeros.
+pub fn bitop(call: &mut Call, args: Args) -> Outcome {
+    let operation = ["and", "or", "xor", "not"].into_iter().find(|it| is_option(&args[0], it));
+    let (operation, destination, sources) = (operation.ok_or(SYNTAX)?, &args[1], args.skip(2));
+    let error = "ERR BITOP NOT must be called with a single source key.";
+    ensure(operation != "not" || sources.len() == 1, error)?;
+    let sources = call.txn.get_all(sources.iter()).into_iter().map(string);
+    let sources = sources.map(|it| Ok(it?.unwrap_or_default())).collect::<Outcome<Vec<_>>>()?;
+    call.limits.charge(sources.iter().map(|it| it.len()).sum())?;
+    let length = sources.iter().map(|it| it.len()).max().unwrap_or(0);
+    let mut result = vec![if matches!(operation, "and" | "not") { 0xff } else { 0 }; length];
+    for source in sources {
+        let pairs = result.iter_mut().zip(source);
+        match operation {
+            "and" => {
+                pairs.for_each(|(byte, other)| *byte &= other);
+                result.truncate(source.len());
+            }
+            "or" => pairs.for_each(|(byte, other)| *byte |= other),
+            _ => pairs.for_each(|(byte, other)| *byte ^= other),
+        }
+    }
+    result.resize(length, 0);
+    if length == 0 {
+        keys::delete(call.txn, destination);
+    } else {
+        call.txn.expire_before_overwrite(destination);
+        call.txn.set(destination, &result, None)?;
+        call.txn.notify(Event::Set, destination);
+    }
+    call.reply_count(length)
 }

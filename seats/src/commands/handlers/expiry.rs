@@ -61,7 +61,7 @@ impl Unit {
     }
 
     #[inline]
-    fn deadline(self, amount: i64, now: &Moment, command: &str) -> Outcome<Deadline> {
+    pub fn deadline(self, amount: i64, now: &Moment, command: &str) -> Outcome<Deadline> {
         let deadline = amount.checked_mul(self.millis.into()).and_then(|millis| match millis {
             ..=0 => Some(millis),
             _ if self.from_now => millis.checked_add_unsigned(now.start()),

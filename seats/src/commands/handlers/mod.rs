@@ -5,12 +5,16 @@ pub(crate) mod bit_fields;
 pub(crate) mod bits;
 pub(crate) mod bulk;
 pub(crate) mod collections;
+pub(crate) mod dump;
 pub(crate) mod expiry;
 pub(crate) mod field_expiry;
 pub(crate) mod float_counters;
+pub(crate) mod geo;
 pub(crate) mod hashes;
+pub(crate) mod hyperloglog;
 pub(crate) mod keys;
 pub(crate) mod lists;
+pub(crate) mod objects;
 pub(crate) mod publish;
 pub(crate) mod ranges;
 pub(crate) mod renaming;
@@ -18,6 +22,7 @@ mod sampling;
 mod scan_options;
 mod set_options;
 pub(crate) mod sets;
+pub(crate) mod sort;
 pub(crate) mod sorted_sets;
 pub(crate) mod streams;
 pub(crate) mod strings;
@@ -25,7 +30,7 @@ pub(crate) mod strings;
 use crate::resp::Args;
 
 use crate::commands::Refusal;
-use crate::commands::call::{Failure, Outcome};
+use crate::commands::call::{Failure, Outcome, is_option, quoted};
 
 const SYNTAX: Failure = Failure::text(crate::commands::refusal::SYNTAX);
 const OVERFLOW: Failure = Failure::text("ERR increment or decrement would overflow");
@@ -44,4 +49,21 @@ fn pairs<'a>(
         return Err(Refusal::Arity(command).into());
     }
     Ok((0..words.len()).step_by(2).filter_map(move |at| words.get(at).zip(words.get(at + 1))))
+}
+
+/// Finds the first word among a command's subcommands, each of which has the least and the most words.
+fn subcommand(
+    command: &str,
+    args: Args,
+    all: &[(&'static str, usize, usize)],
+) -> Outcome<&'static str> {
+    let text = match all.iter().find(|it| is_option(&args[0], it.0)) {
+        Some(&(name, least, most)) if (least..=most).contains(&args.len()) => return Ok(name),
+        Some((name, ..)) => format!("ERR wrong number of arguments for '{command}|{name}' command"),
+        None => {
+            let command = command.to_uppercase();
+            format!("ERR unknown subcommand '{}'. Try {command} HELP.", quoted(&args[0]))
+        }
+    };
+    Err(Failure::of(text))
 }

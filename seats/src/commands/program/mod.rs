@@ -203,9 +203,9 @@ impl<'a> Command<'a> {
     #[inline]
     pub fn keys(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let (keys, mut words) = (self.spec.info.keys, self.words.iter());
-        let (all, count, length) = (self.words, self.key_count, OnceCell::new());
+        let (all, count, landmark) = (self.words, self.key_count, OnceCell::new());
         let position = move |index| {
-            keys.position((index, count), || *length.get_or_init(|| 1 + all.iter().count()))
+            keys.position((index, count), || *landmark.get_or_init(|| keys.landmark(all.iter())))
         };
         // The position in the request of the word that comes next.
         let mut next = if self.script.is_some() { position(0) } else { 1 };

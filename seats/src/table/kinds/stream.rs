@@ -51,7 +51,7 @@ impl Id {
         (self.0 >> 64) as u64
     }
 
-    fn sequence(self) -> u64 {
+    pub fn sequence(self) -> u64 {
         self.0 as u64
     }
 

@@ -221,7 +221,7 @@ fn changes_of(session: &mut Session) -> Vec<Vec<u8>> {
 fn assert_only_declared_keys(change: &[u8], requests: &[Request]) {
     let mut declared = BTreeSet::new();
     for request in requests {
-        let is_script = request[0].starts_with("EVAL");
+        let is_script = request[0].to_uppercase().starts_with("EVAL");
         let key_count = request.get(2).and_then(|it| it.parse::<u16>().ok()).filter(|_| is_script);
         let start = key_count.map_or(0, |count| 3 + usize::from(count));
         let words = ArgsBuf::from_iter(request.iter().skip(start));

@@ -21,14 +21,14 @@ use workload::Workload;
 #[test]
 fn every_command_does_the_same_in_memory_and_on_disk() {
     let (mut worked, mut dropped_attempts) = (BTreeSet::new(), 0);
-    let seeds = for_each_seed(8, |seed| {
+    let seeds = for_each_seed(10, |seed| {
         let (mut workload, mut copies) = (Workload::new(seed), Copies::new(seed));
         (0..4_000).for_each(|_| copies.run(&workload.requests()));
         copies.compare();
         dropped_attempts += copies.dropped_attempts();
         worked.extend(copies.worked);
     });
-    if seeds >= 8 {
+    if seeds >= 10 {
         // The port turns a script's hash into its text.
         let commands = COMMANDS.iter().filter(|it| it.script != Some(ScriptSource::Sha));
         let names = commands.map(|it| it.info.name);
@@ -40,7 +40,7 @@ fn every_command_does_the_same_in_memory_and_on_disk() {
 
 #[test]
 fn mangled_commands_do_the_same_in_memory_and_on_disk() {
-    for_each_seed(4, |seed| {
+    for_each_seed(5, |seed| {
         let (mut workload, mut copies) = (Workload::new(seed), Copies::new(seed));
         (0..4_000).for_each(|_| copies.run(&workload.mangled_requests()));
         copies.compare();

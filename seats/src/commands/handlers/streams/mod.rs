@@ -8,9 +8,10 @@ mod progress;
 pub mod reads;
 
 use super::collections::{self, LOOKUP_WORK};
-use crate::commands::call::{Call, Failure, Outcome, integer, is_option, quoted};
+use super::subcommand;
+use crate::commands::call::{Call, Failure, Outcome, integer};
 use crate::commands::listing::Listing;
-use crate::resp::{Args, before_nul, write};
+use crate::resp::{before_nul, write};
 use crate::table::stream::{Id, Name, Stream, decode_entry};
 use crate::table::{Kind, Stretch, Txn};
 
@@ -86,23 +87,6 @@ fn no_group(key: &[u8], group: &[u8]) -> Failure {
     )
 }
 
-/// Finds the first word among a command's subcommands, each of which has the least and the most words.
-fn subcommand(
-    command: &str,
-    args: Args,
-    all: &[(&'static str, usize, usize)],
-) -> Outcome<&'static str> {
-    let text = match all.iter().find(|it| is_option(&args[0], it.0)) {
-        Some(&(name, least, most)) if (least..=most).contains(&args.len()) => return Ok(name),
-        Some((name, ..)) => format!("ERR wrong number of arguments for '{command}|{name}' command"),
-        None => {
-            let command = command.to_uppercase();
-            format!("ERR unknown subcommand '{}'. Try {command} HELP.", quoted(&args[0]))
-        }
-    };
-    Err(Failure::of(text))
-}
-
 impl Listing<'_> {
     fn id(&mut self, id: Id) -> Outcome {
         self.bulk(id.to_string().as_bytes())
@@ -127,11 +111,5 @@ impl Listing<'_> {
 
     fn number(&mut self, number: impl TryInto<i64>) {
         write::integer(self.out, number.try_into().unwrap_or(i64::MAX));
-    }
-
-    fn help(&mut self, lines: &[&str]) -> Outcome {
-        self.array(lines.len())?;
-        lines.iter().for_each(|line| write::simple(self.out, line));
-        Ok(())
     }
 }
