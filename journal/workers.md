@@ -111,3 +111,11 @@ With owners:
 - **From six cores a node, the links are the limit.** They take 2.2 µs a write over three copies, so a node tops out near 420,000 writes/s. That is almost five times the sale's rate.
   Their own code was not changed. The profile is flat, except for copying, which is 6 to 8% of the workers' time.
 - **Not measured:** five or seven cores, separate servers, real disks, TLS, reads, and one hot key. Whole sales were not compared.
+
+## An outside reading
+
+After the lost wake-up of `98330402`, we looked for others, in bells, hand-overs, dismissals and vacancies, and found none. That is by reading, and no proof.
+
+- **A worker woke too soon.** One that had a shard rounded its wait down to a whole millisecond, and then polled without sleeping until its loop's deadline. It now rounds up.
+  In debug builds on a busy machine, at 20 writes/s, 856 and 661 polls in 2 s found nothing, and now 571 and 572. At 1,500 writes/s there was no difference, and none in CPU at either rate.
+- **Left as it is:** a replaced thread becomes a spare only once its successor takes a turn. If that worker has given all its stages away, the thread and its buffers wait until it gets one.

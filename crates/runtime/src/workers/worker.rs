@@ -164,7 +164,8 @@ impl<T: Table> Workers<T> {
         let mut shards = Vec::new();
         for stage in self.stages.bells.stages_of(id) {
             let Some(event_loop) = self.stages.loops.get(stage) else {
-                let deadline = self.shard(stage).deadline().min(self.timing.millis(until));
+                // Rounded down, a loop's deadline would seem to have come, and the worker would spin.
+                let deadline = self.shard(stage).deadline().min(self.timing.millis(until) + 1);
                 until = until.min(self.timing.instant(deadline));
                 shards.push((stage, Turn::Whole, false));
                 continue;
