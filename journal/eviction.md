@@ -44,9 +44,15 @@ So the room stays in memory. Beside the sale it has two thirds of the speed that
 
 - **That everything should go at 15/16 of the limit, as a last resort.** That was the first version, and it gained nothing: a bulk load reaches the limit before its checkpoint ends, and one moment there loses the room for good.
   The last resort is now memory that stays crowded for half a second after a whole round.
+- **That a table which takes no change needs no room.** Only a change aged its uses, and only a new run made its shard ask it again. But the memory is the node's.
+  So the keys of a sale that had ended stayed in use for good, and the live holds of the next sale were evicted before them. An active that became a replica kept its holds too, until its next run.
+  Now an eviction ages the uses as well, and while memory is short, every table begins the stages anew each 10 s. We found it by asking why a test's collections stayed through a minute without use. Its cost to a sale was not measured.
+- **That ballast in use pushes out other keys in use.** It does not if it is a string in another partition. Its replicas never see the reads, so two of three nodes drop it cheaply, and the third first empties its replicas.
+  The ballast must be a collection that is being written, in the same partition.
 
 ## Limits
 
+- A table that takes no change ages its uses only while memory is short. So its old uses still count for the first 30 to 40 s of a shortage.
 - Evicted rows never return, so one shortage, or a minute without use, leaves a collection on disk until it is made anew. So does a restart.
 - The last stage takes keys in the order of their hashes, however hot. So does the one that takes holds, however young.
 - A string with a deadline is never in use, so a hot cache entry goes with the holds.

@@ -217,7 +217,8 @@ impl braidstream_node::Table for Table {
         Table::read_for_chunk(self, chunk);
     }
 
-    fn evict(&mut self, eviction: Eviction) -> bool {
+    fn evict(&mut self, eviction: Eviction, now: UnixMillis) -> bool {
+        self.age_uses(now);
         Table::evict(self, eviction)
     }
 

@@ -146,8 +146,9 @@ pub trait Table: Sized + Send + 'static {
     fn read_for_chunk(&self, _chunk: &[u8]) {}
 
     /// Drops from memory a little of what its runs have too. Returns whether more may be left. If not,
-    /// it is asked again only after its next stack, or to evict more.
-    fn evict(&mut self, _eviction: Eviction) -> bool {
+    /// it is asked again after its next stack, to evict more, or some seconds later. `now` is this node's
+    /// own opinion of the cluster time, which is good enough to tell what has long been unused.
+    fn evict(&mut self, _eviction: Eviction, _now: UnixMillis) -> bool {
         false
     }
 

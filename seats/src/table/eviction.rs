@@ -2,9 +2,9 @@
 
 use braidstream_node::Eviction;
 
-use crate::table::Table;
 use crate::table::items::Items;
 use crate::table::slot::{NEVER, Slot};
+use crate::table::{Table, UnixMillis};
 
 /// How many pages one step of an eviction goes through.
 const PAGES_PER_STEP: usize = 8;
@@ -18,6 +18,14 @@ pub struct EvictionHand {
 }
 
 impl Table {
+    /// Forgets the uses that are old by now, so that their keys can be evicted.
+    #[inline]
+    pub fn age_uses(&mut self, now: UnixMillis) {
+        if self.items.recency.advance(now) {
+            self.hand.pages_seen = 0;
+        }
+    }
+
     /// Drops a few of the items that the runs have too. Returns whether others may be left.
     pub fn evict(&mut self, eviction: Eviction) -> bool {
         let residency = &mut self.items.residency;

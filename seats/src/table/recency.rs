@@ -4,7 +4,7 @@
 //! A key that shares its bit with a used one only stays in memory for longer.
 
 use std::cell::RefCell;
-use std::mem::take;
+use std::mem::{replace, take};
 
 use crate::table::UnixMillis;
 use crate::table::hasher::spread;
@@ -68,14 +68,17 @@ impl Recency {
         self.periods.borrow().iter().any(|uses| uses.has(hash))
     }
 
-    /// Takes the time of a change. A table that takes none forgets no use, but needs no room either.
+    /// Takes the time of a change or an eviction. Returns whether any use was forgotten.
+    ///
+    /// Reads bring no time, so a period may have uses from just now, however long ago it began.
     #[inline]
-    pub fn advance(&mut self, now: UnixMillis) {
+    pub fn advance(&mut self, now: UnixMillis) -> bool {
         // Cluster time may also be set back.
-        if self.period_began_at.abs_diff(now) >= PERIOD_MS {
-            let [current, previous] = self.periods.get_mut();
-            *previous = take(current);
-            self.period_began_at = now;
+        if self.period_began_at.abs_diff(now) < PERIOD_MS {
+            return false;
         }
+        self.period_began_at = now;
+        let [current, previous] = self.periods.get_mut();
+        replace(previous, take(current)).count > 0
     }
 }

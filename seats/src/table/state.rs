@@ -127,7 +127,7 @@ impl Table {
     pub fn apply_all<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone) {
         changes.clone().for_each(|(_, change)| self.metadata.follow(change));
         if let Some(time) = changes.clone().next().and_then(|(_, change)| change_time(change)) {
-            self.items.recency.advance(time);
+            self.age_uses(time);
         }
         if self.is_cold() {
             return self.apply_over_runs(changes);

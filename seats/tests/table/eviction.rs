@@ -93,3 +93,16 @@ fn a_busy_collection_stays_through_many_checkpoints_and_goes_once_it_is_idle() {
     }
     assert_eq!(pair.after(Eviction::Unused), ["", ""]);
 }
+
+#[test]
+fn keys_fall_out_of_use_though_their_table_takes_no_change() {
+    let mut pair = during_a_sale();
+    assert_eq!(pair.after(Eviction::Unused), ["price room", "room"]);
+    let Active { table, scratch, .. } = &mut pair.active;
+    let in_memory = [30_000, 60_000, 90_000].map(|later| {
+        assert!(table.begin(NOW + later, scratch).get(b"price").is_some());
+        while braidstream_node::Table::evict(table, Eviction::Unused, NOW + later) {}
+        ["price", "room"].map(|key| is_in_memory(table, key))
+    });
+    assert_eq!(in_memory, [[true, true], [true, false], [true, false]]);
+}

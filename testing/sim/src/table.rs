@@ -234,7 +234,8 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         self.seats.read_for_chunk(chunk);
     }
 
-    fn evict(&mut self, eviction: Eviction) -> bool {
+    fn evict(&mut self, eviction: Eviction, now: UnixMillis) -> bool {
+        self.seats.age_uses(now);
         self.seats.evict(eviction)
     }
 

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use braidstream_replication::Millis;
+
 use super::Shard;
 use super::job::Work;
 use crate::Eviction::{self, All, Unused, WithoutDeadlines};
@@ -18,6 +20,9 @@ const STAGES: [[Eviction; 2]; 5] = [
 ];
 /// The first stage that takes from actives what they will miss.
 const FIRST_COSTLY_STAGE: usize = 2;
+/// Keys fall out of use, and actives become replicas, even if their tables get no new runs. So while
+/// memory is short, all tables begin anew this often.
+pub(super) const REVISIT_INTERVAL: Millis = 10_000;
 
 #[derive(Default)]
 pub(super) struct Evictions {
@@ -25,10 +30,11 @@ pub(super) struct Evictions {
     at_stage: [BTreeSet<usize>; STAGES.len()],
     /// Those of one stage take a step each in turn.
     last_slot: usize,
+    revisited_at: Millis,
 }
 
 impl Evictions {
-    /// For a table that has new runs, and so may have more to evict.
+    /// For a table that may have more to evict, as after new runs.
     pub fn restart(&mut self, slot: usize) {
         self.at_stage.iter_mut().for_each(|slots| _ = slots.remove(&slot));
         self.at_stage[0].insert(slot);
@@ -47,6 +53,11 @@ impl<T: Table> Shard<T> {
     /// A table that is in a job holds up no other.
     pub(super) fn next_eviction(&mut self) -> Option<(usize, Work<T>)> {
         let (allowed, after) = (self.pressure.eviction?, self.evictions.last_slot + 1);
+        if self.millis() >= self.evictions.revisited_at + REVISIT_INTERVAL {
+            self.evictions.revisited_at = self.millis();
+            let loaded = self.slots.iter().enumerate().filter(|(_, slot)| slot.is_loaded);
+            loaded.for_each(|(index, _)| self.evictions.restart(index));
+        }
         let stages = (0..STAGES.len()).take_while(|&stage| STAGES[stage][0] <= allowed);
         let mut waiting = stages.flat_map(|stage| {
             let slots = &self.evictions.at_stage[stage];

@@ -208,8 +208,8 @@ impl<T: Table> Job<T> {
                 }
             }
             Work::Evict(eviction) => {
-                let more = tables.unless_failed(|it| it.current.evict(eviction)).unwrap_or(false);
-                Ok((Outcome::Evicted { eviction, more }, &[][..]))
+                let more = tables.unless_failed(|it| it.current.evict(eviction, time.passed()));
+                Ok((Outcome::Evicted { eviction, more: more.unwrap_or(false) }, &[][..]))
             }
             Work::Compact => {
                 let more =

@@ -4,6 +4,8 @@ use super::waiting::{Host, shard};
 use super::*;
 use crate::Eviction::{All, Unused, WithoutDeadlines};
 use crate::messages::{Admission, Gate, Order, Pressure};
+use crate::shard::NANOS_PER_MILLI;
+use crate::shard::eviction::REVISIT_INTERVAL;
 use crate::{ShardInput, Tasks};
 
 const ACTIVE: PartitionId = 0;
@@ -19,23 +21,31 @@ fn an_active_keeps_its_holds_until_replicas_have_none() {
     }
     let gate = Gate { admission: Admission::Open { tenure: 1, after: 0 }, ..Gate::closed(0) };
     orders.push((ACTIVE, Order::Gate { gate, ends_tenure: false }, 0..0));
-    let mut evictions_up_to = |allowed, orders| {
+    let mut evictions_up_to = |allowed, orders, millis| {
+        let now = millis * NANOS_PER_MILLI;
         let pressure = Pressure { eviction: Some(allowed), ..Pressure::default() };
         let input = Some(ShardInput::Tasks(Tasks { orders, pressure, ..Tasks::default() }));
         let (mut host, mut evictions) = (Host { input, ..Host::default() }, Vec::new());
-        while let Some(job) = shard.next_job(0, &mut host) {
+        while let Some(job) = shard.next_job(now, &mut host) {
             if let Work::Evict(eviction) = job.work {
                 evictions.push((job.partition, eviction));
             }
-            shard.finish(job.run(&mut workspace), 0, None);
+            shard.finish(job.run(&mut workspace), now, None);
         }
         assert!(!shard.evictions.has_cheap_ones());
         evictions
     };
     let cheap = [(REPLICA, WithoutDeadlines), (ACTIVE, WithoutDeadlines), (REPLICA, Unused)];
-    assert_eq!(evictions_up_to(WithoutDeadlines, orders), cheap);
-    assert_eq!(evictions_up_to(All, Vec::new()), [(ACTIVE, Unused), (REPLICA, All), (ACTIVE, All)]);
+    assert_eq!(evictions_up_to(WithoutDeadlines, orders, 0), cheap);
+    assert_eq!(
+        evictions_up_to(All, Vec::new(), 0),
+        [(ACTIVE, Unused), (REPLICA, All), (ACTIVE, All)]
+    );
     let new_runs = vec![(REPLICA, Order::Work(Task::TakeStack(Stack::default())), 0..0)];
     let again = [WithoutDeadlines, Unused].map(|eviction| (REPLICA, eviction));
-    assert_eq!(evictions_up_to(WithoutDeadlines, new_runs), again);
+    assert_eq!(evictions_up_to(WithoutDeadlines, new_runs, 0), again);
+    // With no new runs, keys may still have fallen out of use.
+    let later = [REVISIT_INTERVAL - 1, REVISIT_INTERVAL, REVISIT_INTERVAL + 1];
+    let evictions = later.map(|at| evictions_up_to(WithoutDeadlines, Vec::new(), at).len());
+    assert_eq!(evictions, [0, cheap.len(), 0]);
 }
