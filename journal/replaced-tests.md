@@ -223,3 +223,9 @@ Models that wrote none of these read them, and ran none.
 | The pacer's four tests gave way to a model of upkeep (`1309e097`) | **Weaker**, by their names. None covers a round beside writes that compress well. |
 | `kills.rs` gets its collections onto disk by a restart (`4e21bfb3`) | **Weaker.** The assertions are the same, but no collection is evicted. Neither a minute without use nor ballast that was in use made them leave memory, and we did not find out why. |
 | `d8a1b48f` dropped one assertion about a size after expiry, from a test that was itself new | **Weaker** |
+
+The last three have since been made good.
+
+- `kills.rs` evicts each model's collections again, with no restart, and each model must read blocks, where one sum was enough. [The cause](eviction.md#wrong-guesses) was partly a bug.
+- The model of upkeep has writes that compress well, beside a late round and beside a large image. Each test fails without its debt.
+- The size after expiry must equal that of a table which never left memory. The dropped assertion compared mean sizes.

@@ -38,7 +38,7 @@ fn five_copies_keep_every_type_through_two_kills() {
     kill_under_load(rig, models, 2);
 }
 
-/// Returns once there are collections on disk.
+/// Returns once each model's collections have been evicted.
 fn start(nodes: u32, edit: impl Fn(&mut Config)) -> (Rig, Vec<Model>) {
     let setup = limited(nodes, u32::from(BALLAST_PARTITION) + 1, LIMIT);
     let mut rig = setup.edit(|config| config.data_limit = None).open();
@@ -49,19 +49,26 @@ fn start(nodes: u32, edit: impl Fn(&mut Config)) -> (Rig, Vec<Model>) {
         send(&mut Writer::new(rig.address(0)), &model.edit(500));
         model.check(&rig);
     }
-    within(TIMEOUT, "the collections leave memory", || {
-        // Keys in use stay in memory. Once they are checkpointed, a restart forgets their use.
-        (0..8).for_each(|step| add_ballast(&rig, step));
-        rig.cluster.kill_all().unwrap();
-        rig.start_all();
-        (0..8).for_each(|step| add_ballast(&rig, step));
-        let block_reads =
-            || (0..nodes).map(|it| rig.node_status(it).counters.block_reads).sum::<u64>();
-        let before = block_reads();
-        models.iter().for_each(|model| model.check(&rig));
-        block_reads() > before + 100
-    });
+    (0..).zip(&models).for_each(|(partition, model)| evict(&rig, partition, model));
     (rig, models)
+}
+
+/// Keys in use go only when nothing else is left, and replicas' go first. So the ballast must be in the
+/// same partition, and in use on every copy, as a collection that is being written is.
+fn evict(rig: &Rig, partition: u16, model: &Model) {
+    let (key, value) = (rig.key(partition, "ballast"), "b".repeat(LIMIT as usize / 32));
+    let block_reads =
+        || rig.cluster.ids().into_iter().map(|it| rig.node_status(it).counters.block_reads).sum();
+    let mut writer = Writer::new(rig.address(0));
+    within(TIMEOUT, "the collections leave memory", || {
+        for field in 0..32 {
+            send(&mut writer, &[Request::new(&key, &["HSET", &key, &field.to_string(), &value])]);
+        }
+        let before: u64 = block_reads();
+        model.check_collections(rig);
+        block_reads() > before + 35
+    });
+    send(&mut writer, &[Request::new(&key, &["DEL", &key])]);
 }
 
 /// Writes an eighth of the limit, which brings on checkpoints and evictions.

@@ -86,11 +86,16 @@ impl Model {
     }
 
     pub fn check(&self, rig: &Rig) {
-        let read = |line: String| show(&rig.ask_until_served(&Vec::from_iter(line.split(' '))));
+        let read = |line| read(rig, line);
         assert_eq!(read(format!("GET {}edits", self.tag)), self.edits.to_string());
         let keys = Vec::from_iter((0..SEATS).map(|seat| format!("{}{seat}", self.tag)));
         let buyers = (0..SEATS).map(|it| self.seats.get(&it).map_or("Null".into(), u32::to_string));
         assert!(read(format!("MGET {}", keys.join(" "))).split(' ').eq(buyers), "the seats differ");
+        self.check_collections(rig);
+    }
+
+    pub fn check_collections(&self, rig: &Rig) {
+        let read = |line| read(rig, line);
         for (&(kind, number), elements) in &self.collections {
             let key = self.key((kind, number));
             let (line, words_each) = match kind {
@@ -162,4 +167,8 @@ impl Model {
         elements.insert(name, shown);
         line
     }
+}
+
+fn read(rig: &Rig, line: String) -> String {
+    show(&rig.ask_until_served(&Vec::from_iter(line.split(' '))))
 }

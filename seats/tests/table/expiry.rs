@@ -123,7 +123,13 @@ fn holds_on_disk_expire_with_one_block_for_a_hundred() {
     store.assert_expires(LATER, (4..8).flat_map(with_fate));
     // A block that a step's budget cuts short is asked for again, and found in the cache.
     assert!(store.blocks_read < SEATS as usize / 50, "{} blocks", store.blocks_read);
+    let mut in_memory = Store::new();
+    in_memory.set([0, 1, 3].into_iter().flat_map(with_fate), None);
+    in_memory.set(with_fate(2), Some(LATER + 5_000));
+    assert_eq!(store.active.table.data_bytes(), in_memory.active.table.data_bytes());
     store.assert_expires(LATER + 6_000, with_fate(2));
+    in_memory.assert_expires(LATER + 6_000, with_fate(2));
+    assert_eq!(store.active.table.data_bytes(), in_memory.active.table.data_bytes());
 }
 
 #[test]

@@ -22,11 +22,35 @@ struct Second {
     /// The part of it in which a round ran.
     busy: f64,
     brake: f64,
+    /// Before compression.
     log_bytes: u64,
 }
 
-/// Five minutes, in which the MiB a second that are offered vary by a third. Rounds can write `speed_mib`.
+/// How a node's writes weigh on other things than its log.
+#[derive(Clone, Copy)]
+struct Writes {
+    /// How many bytes of them make one byte of the log.
+    compression: f64,
+    /// What may be unwritten.
+    memory_bytes: u64,
+    /// The size of the image that a round has frozen.
+    frozen_bytes: u64,
+}
+
+const PLAIN: Writes = Writes { compression: 1.0, memory_bytes: u64::MAX, frozen_bytes: 0 };
+
 fn run(seed: u64, offered_mib: impl Fn(usize) -> f64, speed_mib: f64) -> Vec<Second> {
+    run_with(PLAIN, seed, offered_mib, speed_mib)
+}
+
+/// Five minutes, in which the MiB a second that are offered vary by a third. Rounds can write `speed_mib`.
+fn run_with(
+    writes: Writes,
+    seed: u64,
+    offered_mib: impl Fn(usize) -> f64,
+    speed_mib: f64,
+) -> Vec<Second> {
+    let memory_marks = [10, 13, 16].map(|sixteenths| writes.memory_bytes / 16 * sixteenths);
     let (mut random, options) = (Xoshiro256PlusPlus::seed_from_u64(seed), Options::new(1, 0));
     let mut now = Instant::now();
     let (mut pacer, mut wakes_at) = (Pacer::new(now), now);
@@ -36,9 +60,14 @@ fn run(seed: u64, offered_mib: impl Fn(usize) -> f64, speed_mib: f64) -> Vec<Sec
         let mut second = Second::default();
         let offered = offered_mib(number) * random.random_range(0.67..1.33) * MIB;
         for _ in 0..TICKS_PER_SECOND {
-            let debts = Debts::of(&stats(log_bytes as u64), &options);
+            let stats = Stats {
+                memory_debt: Debt::of(log_bytes as u64, &memory_marks),
+                frozen_bytes: if round.is_some() { writes.frozen_bytes } else { 0 },
+                ..stats((log_bytes / writes.compression) as u64)
+            };
+            let debts = Debts::of(&stats, &options);
             let pause_per_byte = debts.log_pause(1 << 20, &options).as_secs_f64() / MIB;
-            let logged = offered.min(1.0 / pause_per_byte) * TICK.as_secs_f64();
+            let logged = offered.min(writes.compression / pause_per_byte) * TICK.as_secs_f64();
             log_bytes += logged;
             if round.is_none() && log_bytes >= ROUND_AT_BYTES {
                 (round, wakes_at) = (Some((log_bytes * ROUND_PER_LOG, log_bytes)), now);
@@ -90,6 +119,26 @@ fn writers_are_slowed_to_what_rounds_take_before_the_log_is_full() {
         assert!(taken > 0.85 * possible, "seed {seed}: {taken} MiB/s");
         assert!(seconds.iter().all(|it| it.log_bytes < bounds.full), "seed {seed}");
         assert!(seconds.iter().all(|it| it.logged_mib > 15.0), "seed {seed}: they stood still");
+    }
+}
+
+/// The log stays so short that it would leave a round its least share, which is too little.
+#[test]
+fn a_late_round_outruns_writes_that_compress_well() {
+    let writes = Writes { compression: 100.0, memory_bytes: 2 << 30, ..PLAIN };
+    for seed in 0..20 {
+        let seconds = run_with(writes, seed, |_| 100.0, 150.0);
+        assert!(seconds.iter().all(|it| it.log_bytes < writes.memory_bytes), "seed {seed}");
+        assert!(mean(&seconds, |it| it.logged_mib) > 95.0, "seed {seed}");
+    }
+}
+
+#[test]
+fn only_a_large_copy_s_image_is_hurried_beside_writes_that_compress_well() {
+    for (frozen_bytes, is_hurried) in [(DATA_BYTES / 100, false), (DATA_BYTES / 2, true)] {
+        let writes = Writes { compression: 100.0, frozen_bytes, ..PLAIN };
+        let busiest = most(&run_with(writes, 0, |_| 10.0, 100.0), |it| it.busy);
+        assert!(if is_hurried { busiest > 0.95 } else { busiest < 0.2 }, "{busiest}");
     }
 }
 
