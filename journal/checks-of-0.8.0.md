@@ -196,3 +196,23 @@ A node holds a large reply's memory until the reply has left. By our reading a g
 
 **The simulator's two allowances** loosen no check of direct clients. A table with no sessions has none to leave out of its memory, and only a gateway's writes of unknown outcome get the longer window of time.
 Each of those still explains at most one change. But no seed counts sessions against a memory limit, and none checks that an `AMBIGUOUS` write stays ahead of its connection's later ones.
+
+## The gateway through cuts, and `vouch` again
+
+A model that wrote neither ran a release build of `efac1a78` on eight crowded cores, with files in memory, and TLS on both sides. Each gateway had a network namespace, so a link could be cut one way or both. The scripts are not in the repository.
+
+| Trial | Result |
+|---|---|
+| Two gateways, with pipelines, transactions, scripts, blocking pops, subscribers and listings. 39 faults: cuts of up to 12 s, also across kills and drains, a gateway's death, stop and freeze, restarts of all nodes, and forced elections. | 697,950 replies to pipelines agree with the final lists. No item was popped twice, and no listing missed a key. A spoilt record fails. Our check blamed four subscribers of a gateway that was frozen for 11 s, which closed them as it woke. |
+| 98 `FLUSHALL`s in the middle of a pipeline, through 15 faults | Each deleted all that came before it, and nothing after. |
+| A forced election and a `recover` that did lose writes | The gateways went on, with no duplicate, reordering or later loss. |
+| `WATCH` through a kill, a cut and a drain | All 24 touched keys stopped their `EXEC`. |
+| 100 ioredis buyers, through 15 kills, freezes and cuts, without TLS to the gateway | 14,504 sales, and no error |
+| A user is deleted behind a cut | **It still read and wrote.** [Fixed](gateway.md#rights-behind-a-cut). |
+| 11 more faults, on a debug build with that fix | **One sharded message came out of order.** [Fixed](gateway.md#blocking-reads-and-subscribers). |
+| A password is withdrawn behind a cut | The gateway still takes it, which is a known issue. |
+| 87 clusters of 3 to 5 nodes stop at once, or all but one. One or two nodes stay away, and another has a disk that is old in whole or in part, reverted, empty, swapped or intact. The operator vouches as `status` says, but only for intact disks. | No loss, and each healed once its missing nodes returned. |
+| 39 such, with a `vouch` for all that `status` names | Three lost writes, as the manual warns. We had aimed those at 120 ms that only the missing node and the reverted one had. |
+
+**`hidden_channels_do_not_change_a_users_list_of_channels`** failed once in CI, and never alone. A process has one set of subscribers, so under `cargo test` another test's cut closed this one's.
+Beside the three tests that cut a port off, it failed 61 runs of 150. Now that they take turns, it failed none.

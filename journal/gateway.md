@@ -75,6 +75,9 @@ Waking by keyspace events would need nothing on the node, but they come 50 ms af
 A gateway subscribes at **every** node, and each sends only what begins there. So keyspace events cover the cluster, sharded channels need not be followed, and any node can count all gateways' subscribers, which socket.io relies on.
 One home node would have been less to send, but misses the other nodes' events. The price is that any node's stop or return disconnects the gateway's subscribers.
 
+**Wrong guess:** that a sharded message could simply go to its slot's node. A tester froze that node, and a connection's second message arrived behind its tenth, which had gone through the next active. Channels on different nodes need no fault for that.
+Now every message of a gateway thread goes through one node, and the slot's node gets a copy for its own subscribers alone. Closing subscribers at each change of route would not do: the late message could reach their next subscription.
+
 ## Rights behind a cut
 
 A node that is cut off refuses named users. A gateway did not, and it queues requests. A tester cut its links, deleted a user, and 7 s later sent that user's `GET` and `SET`.

@@ -1,7 +1,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use braidstream_rig::{Rig, Wire, assert_says, until};
+use braidstream_rig::{Rig, Setup, Wire, assert_says, show, until};
 
 use crate::support::Gateway;
 
@@ -101,4 +101,30 @@ fn a_subscriber_that_may_have_missed_a_message_is_disconnected_and_can_return() 
             && gateway.wire().call("publish released 7") != "0"
             && subscriber.receive().is_ok()
     });
+}
+
+#[test]
+fn a_connections_sharded_messages_arrive_once_and_in_order() {
+    let rig = Setup::nodes(3).partitions(16).start();
+    let gateway = Gateway::start(&rig);
+    let (mut publisher, mut subscriber) = (gateway.wire(), gateway.wire());
+    let channels = Vec::from_iter((0..20).map(|it| format!("gig:{it}")));
+    let mut at_nodes = Vec::new();
+    for channel in &channels {
+        let request = format!("ssubscribe {channel}");
+        assert!(subscriber.call(&request).contains("ssubscribe"));
+        let mut wires = (0..3).map(|node| rig.wire(node));
+        let subscribe = |mut it: Wire| it.call(&request).contains("ssubscribe").then_some(it);
+        at_nodes.push(wires.find_map(subscribe).unwrap());
+    }
+    let messages = Vec::from_iter((0..200).map(|it| (it % channels.len(), format!("<{it}>"))));
+    for (index, text) in &messages {
+        publisher.0.send(&["spublish", &channels[*index], text]).unwrap();
+    }
+    for (index, text) in &messages {
+        for wire in [&mut subscriber, &mut at_nodes[*index]] {
+            let heard = show(&wire.0.receive().unwrap());
+            assert!(heard.contains(text), "{heard} came in place of {text}");
+        }
+    }
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::gateway::chart::Chart;
 use crate::gateway::{Call, CallId};
 use crate::pubsub::Kind;
+use crate::pubsub::messages::Message;
 
 /// Raise the number with any change to these frames, or to the format of programs. A command that
 /// is added at the end of the table is none.
@@ -36,6 +37,7 @@ const LISTEN: u8 = 9;
 const ECHO: u8 = 10;
 const MAIL: u8 = 11;
 const PING: u8 = 12;
+const LOCAL_MESSAGES: u8 = 13;
 
 /// An answer's code is its refusal's position here plus 1. Any other is sent as the first.
 const REFUSALS: [Refusal; 8] = [
@@ -88,6 +90,8 @@ pub enum Frame<'a> {
     },
     /// To a node, for all subscribers. Empty if some were lost.
     Messages(&'a [u8]),
+    /// To a node, for its own subscribers alone. Gateways get these through another.
+    LocalMessages(&'a [u8]),
     /// To a gateway, in any order.
     Answer(CallId, Result<&'a [u8], Refusal>),
     Welcome(&'a [u8]),
@@ -123,6 +127,7 @@ impl<'a> Frame<'a> {
                 body: reader.0,
             },
             MESSAGES => Self::Messages(reader.0),
+            LOCAL_MESSAGES => Self::LocalMessages(reader.0),
             ANSWER => Self::Answer(
                 read_id(&mut reader)?,
                 match reader.byte()? {
@@ -167,6 +172,10 @@ pub fn put_call(out: &mut Vec<u8>, call: Call) {
 
 pub fn put_messages(out: &mut Vec<u8>, messages: &[u8]) {
     put_frame(out, MESSAGES, |out| out.extend_from_slice(messages));
+}
+
+pub fn put_local_message(out: &mut Vec<u8>, message: Message) {
+    put_frame(out, LOCAL_MESSAGES, |out| message.put(out));
 }
 
 pub fn put_answer(out: &mut Vec<u8>, id: CallId, outcome: Result<&[u8], Refusal>) {

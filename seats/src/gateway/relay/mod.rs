@@ -26,7 +26,7 @@ use crate::gateway::chart::Chart;
 use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES};
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
 use crate::port::{ANSWER_TIME, Admission, LOST_MESSAGES, STALL_TIMEOUT, Shared};
-use crate::pubsub::messages;
+use crate::pubsub::{courier, messages};
 use crate::table::FIRST_VERSION_WITH_NOTES;
 
 /// A link is not read while it has this many requests open...
@@ -429,6 +429,7 @@ fn take_notice(
         Frame::Alive => {}
         Frame::Messages(LOST_MESSAGES) => shared.declare_messages_lost(GATEWAY_LOST),
         Frame::Messages(messages) => _ = shared.send_messages(messages),
+        Frame::LocalMessages(messages) => courier::send_heard(messages),
         Frame::Leave(waiter) => waiters.leave(waiter),
         Frame::Listen(kind, name, clients) => {
             let relay = shared.relay().ok_or(Malformed)?.clone();

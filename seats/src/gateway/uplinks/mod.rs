@@ -196,23 +196,17 @@ impl Uplinks {
         }
     }
 
-    /// A sharded message is heard only at its slot's node.
+    /// All go through one node, which keeps their order. That passes no sharded one on to its peers,
+    /// so the slot's node gets a copy for its own subscribers.
     fn route_messages(&mut self, all: &[u8], now: Instant) {
-        let (routes, mut others) = (&self.atlas.chart.routes, Vec::new());
-        for message in messages::read(all) {
-            let route =
-                || routes[usize::from(partition_of(key_slot(message.channel), routes.len()))];
-            let node = message.is_sharded.then(route).and_then(|it| it.active);
+        self.publish(all, now);
+        let (routes, publisher) = (&self.atlas.chart.routes, self.publisher.map(|it| it.0));
+        for message in messages::read(all).filter(|it| it.is_sharded) {
+            let route = routes[usize::from(partition_of(key_slot(message.channel), routes.len()))];
+            let node = route.active.filter(|&node| Some(node) != publisher);
             if let Some(link) = node.and_then(|node| self.links.get_mut(&node)) {
-                let mut one = Vec::new();
-                message.put(&mut one);
-                wire::put_messages(&mut link.output, &one);
-            } else {
-                message.put(&mut others);
+                wire::put_local_message(&mut link.output, message);
             }
-        }
-        if !others.is_empty() || all == LOST_MESSAGES {
-            self.publish(&others, now);
         }
     }
 
