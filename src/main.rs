@@ -26,6 +26,7 @@ mod redundancy;
 mod reset_clock;
 mod restore;
 mod seal;
+mod standby;
 mod status;
 mod tail;
 mod target;
@@ -92,6 +93,8 @@ enum Command {
     Backup(backup::Args),
     /// Fill an empty cluster from a backup, up to a chosen time
     Restore(restore::Args),
+    /// Keep a second cluster as a copy of this one, and switch over to it
+    Standby(standby::Args),
     /// Delete every key of the cluster
     Flush(flush::Args),
     /// State that restarted nodes' disks are intact, so that they go on without the missing nodes
@@ -139,6 +142,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Import(args) => import::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => restore::run(args),
+        Command::Standby(args) => standby::run(args),
         Command::Flush(args) => flush::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Seal(args) => seal::run(args),

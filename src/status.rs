@@ -128,7 +128,8 @@ fn old_password_note(status: &ClusterStatus) -> Option<String> {
 
 /// What is wrong or under way, a line each.
 pub fn notes(status: &ClusterStatus) -> Vec<String> {
-    let mut notes = status.problems.clone();
+    let mut notes = Vec::from_iter(status.describe_site());
+    notes.extend(status.problems.iter().cloned());
     for node in &status.nodes {
         let warnings = node.credentials.warnings().into_iter();
         notes.extend(warnings.map(|warning| format!("warning: node {} {warning}", node.id)));

@@ -37,6 +37,12 @@ impl Target {
         self.credentials.admin(&self.node)
     }
 
+    /// For another cluster, which may have a password file and a CA of its own.
+    pub fn credentials_or(&self, (password_file, ca): (Option<PathBuf>, Option<PathBuf>)) -> Credentials {
+        let own = &self.credentials;
+        Credentials { password_file: password_file.or(own.password_file.clone()), ca: ca.or(own.ca.clone()) }
+    }
+
     /// The password file or the CA's, which are usually in the folder that `init` wrote.
     pub fn credentials_file(&self) -> Option<&PathBuf> {
         self.credentials.password_file.as_ref().or(self.credentials.ca.as_ref())

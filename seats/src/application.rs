@@ -9,12 +9,13 @@ use braidstream_node::{
 };
 use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
-use crate::commands::{Executor, for_each_key, is_cheap, split_header};
+use crate::commands::{Executor, for_each_key, is_cheap, split_header, suits_a_standby};
 use crate::gateway::header::Header;
 use crate::pubsub::key_events::{Event, KeyEvents};
 use crate::pubsub::{board, courier, messages, unanswered};
 use crate::resp::Protocol;
 use crate::stats;
+use crate::table::standby::{self, Gate};
 use crate::table::{
     Effect, Prefetcher, Scratch, Table, TableSnapshot, decode_change, decode_chunk, digest_mark,
 };
@@ -90,7 +91,15 @@ impl braidstream_node::Table for Table {
         (executor, scratch): &'w mut Self::Workspace,
         reply: &mut Vec<u8>,
     ) -> io::Result<&'w [u8]> {
-        let mut txn = match call.is_stale_read {
+        if call.body.first() == Some(&standby::REQUEST) {
+            return Ok(self.answer_follower(call, scratch, reply));
+        }
+        let gate = self.gate(call.is_stale_read);
+        if gate == Gate::Torn || (gate == Gate::Closed && !suits_a_standby(call.body)) {
+            self.refuse_at(gate, reply);
+            return Ok(&[]);
+        }
+        let mut txn = match call.is_stale_read || gate == Gate::Closed {
             true => self.begin_stale(call.time.clone(), scratch),
             false => self.begin(call.time.clone(), scratch),
         };
@@ -108,6 +117,9 @@ impl braidstream_node::Table for Table {
         }
         if let Some(header) = header {
             header.log(self.sessions(), &reply[reply_start..], call.now, &mut txn);
+        }
+        if gate == Gate::Opening {
+            self.begin_turn(&mut txn);
         }
         self.wait_queues.note_writes(&mut txn);
         call.time.merge(txn.time());
@@ -252,6 +264,10 @@ impl braidstream_node::Table for Table {
         now: UnixMillis,
         (_, scratch): &'w mut Self::Workspace,
     ) -> Expired<'w> {
+        if self.gate(false) != Gate::Open {
+            let change = self.own_step(now, scratch);
+            return Expired { change, keys: 0, more: !change.is_empty() };
+        }
         let (expired, mut keys) = (self.expire_due(now, EXPIRY_BUDGET, scratch), 0);
         if !expired.change.is_empty() {
             let mut events = board::wants_key_events().then(KeyEvents::default);

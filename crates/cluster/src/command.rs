@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::placement::first_layout;
 use crate::{
     ClockLeads, Lineage, LowWeight, MAX_PARTITIONS, MAX_USERS_BYTES, MemberState, NodeInfo,
-    Placement, Plan, SizeChanges, Slowness, Step, TimeBase, UserChanges,
+    Placement, Plan, SiteChange, SizeChanges, Slowness, Step, TimeBase, UserChanges,
 };
 
 /// A change to the map. Each names the state it was made for, so a late or repeated one is
@@ -69,6 +69,8 @@ pub enum Command {
     SetUsers(UserChanges),
     /// Raises [`Map::cluster_version`](crate::Map::cluster_version). Every member must know it.
     RaiseClusterVersion(u32),
+    /// Replaces [`Map::site`](crate::Map::site), unless that has changed meanwhile.
+    ChangeSite(Box<SiteChange>),
 }
 
 impl From<Plan> for Command {

@@ -40,7 +40,7 @@ pub use load::{
 };
 pub use map::{
     CLUSTER_VERSION, MAX_PARTITIONS, MAX_USERS_BYTES, Map, MoveCounts, OLDEST_PEER_VERSION,
-    Provenance, Registrations, UserChanges, UserRecord, Users,
+    Peer, Provenance, Registrations, Site, SiteChange, SiteRole, UserChanges, UserRecord, Users,
 };
 pub use member::{Member, MemberState, NodeInfo};
 pub use partition::{Move, Partition, Phase, Placement, Step, is_majority};

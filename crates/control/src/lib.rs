@@ -56,7 +56,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use braidstream_cluster::{
-    Health, LineageId, Map, NodeInfo, Overload, Plan, Rebalance, UserChanges, Vitals,
+    Health, LineageId, Map, NodeInfo, Overload, Plan, Rebalance, SiteChange, UserChanges, Vitals,
 };
 use braidstream_config::Config;
 use braidstream_net::Transport;
@@ -350,6 +350,10 @@ impl Control {
     /// Keeps actives off `node`, or lets it have them again. It does not wait for them to move.
     pub async fn set_drained(&self, node: NodeId, drained: bool) -> Result<(), RequestError> {
         self.order(Order::Drain { node, drained }).await.map(drop)
+    }
+
+    pub async fn change_site(&self, change: Box<SiteChange>) -> Result<(), RequestError> {
+        self.order(Order::ChangeSite(change)).await.map(drop)
     }
 
     pub async fn set_users(&self, changes: UserChanges) -> Result<(), RequestError> {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use braidstream_cluster::{
     Health, Heartbeat, HeartbeatReply, LineageId, NodeInfo, Plan, PossibleLoss, Rebalance,
-    UserChanges,
+    SiteChange, UserChanges,
 };
 use braidstream_replication::wire::LogMark;
 use braidstream_replication::{Incarnation, NodeId};
@@ -161,6 +161,7 @@ pub enum Order {
     Drain { node: NodeId, drained: bool },
     Move(NodeInfo),
     SetUsers(UserChanges),
+    ChangeSite(Box<SiteChange>),
 }
 
 #[derive(Serialize, Deserialize)]

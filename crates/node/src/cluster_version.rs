@@ -1,27 +1,53 @@
-//! How a node's tables learn which formats all of its peers can read.
+//! How a node's tables learn which formats all of its peers can read, and whether it sells.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use braidstream_cluster::Site;
 
 /// From this version on, streams that are behind wait in a queue.
 pub(crate) const QUEUED_OFFERS_VERSION: u32 = 3;
 
-/// The [cluster version](braidstream_cluster::Map::cluster_version) in a node's latest map. Clones
-/// follow the original. The default is 0.
+/// The [cluster version](braidstream_cluster::Map::cluster_version) in a node's latest map, with
+/// its [`Site`]. Clones follow the original. The default is 0.
 #[derive(Clone, Debug, Default)]
-pub struct ClusterVersion(Arc<AtomicU32>);
+pub struct ClusterVersion(Arc<Shared>);
+
+#[derive(Debug, Default)]
+struct Shared {
+    version: AtomicU32,
+    turn: AtomicU64,
+    closure: Mutex<Option<String>>,
+}
 
 impl ClusterVersion {
     pub fn new(version: u32) -> Self {
-        Self(Arc::new(version.into()))
+        Self(Arc::new(Shared { version: version.into(), ..Shared::default() }))
     }
 
     #[inline]
     pub fn get(&self) -> u32 {
-        self.0.load(Relaxed)
+        self.0.version.load(Relaxed)
     }
 
     pub fn set(&self, version: u32) {
-        self.0.store(version, Relaxed);
+        self.0.version.store(version, Relaxed);
+    }
+
+    /// See [`Site::turn`].
+    #[inline]
+    pub fn turn(&self) -> u64 {
+        self.0.turn.load(Relaxed)
+    }
+
+    /// See [`Site::closure`]. A partition's log can be ahead of the map.
+    pub fn closure(&self) -> String {
+        let closure = self.0.closure.lock().expect("no holder panics").clone();
+        closure.unwrap_or_else(|| "has stopped selling".into())
+    }
+
+    pub fn set_site(&self, site: &Site) {
+        *self.0.closure.lock().expect("no holder panics") = site.closure();
+        self.0.turn.fetch_max(site.turn, Relaxed);
     }
 }

@@ -35,7 +35,7 @@ impl Tombstones {
         replicator: &Replicator<RemoteTable<T>>,
         outbox: &SharedOutbox<T>,
         settings: &Settings,
-        supply: Supply,
+        (supply, has_standby): (Supply, bool),
         now: Millis,
     ) {
         let partitions = self.ages.len() as u64;
@@ -53,7 +53,8 @@ impl Tombstones {
                     Some(progress) => progress.in_step.len() == assignment.holders().len(),
                     None => assignment.excluded.is_empty() && assignment.learners.is_empty(),
                 };
-                let old = if is_whole { age.sampled } else { age.old };
+                // A standby may be away for days, so only their weight and a lack of memory end them.
+                let old = if is_whole && !has_standby { age.sampled } else { age.old };
                 // Without those since the last checkpoint, the next could not be a delta (rule D1).
                 let old = old.min(replicator.checkpointed(partition).unwrap_or(old));
                 *age = Age { sampled: commit, sampled_at: now, old, ..*age };

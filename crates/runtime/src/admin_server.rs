@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::admin::{Digest, NodeStatus, Operation, Request, Response};
+use crate::admin::{Digest, NodeStatus, Operation, Request, Response, SiteView, StandbyLag};
 use anyhow::Context;
 use braidstream_cluster::Rebalance;
 use braidstream_control::Control;
@@ -44,6 +44,7 @@ pub struct Admin<T: Table> {
     pub storage: Arc<Storage>,
     pub gauges: Arc<Gauges>,
     pub digests: Digests,
+    pub standby_lag: StandbyLag,
 }
 
 impl<T: Table> Admin<T> {
@@ -121,6 +122,16 @@ impl<T: Table> Admin<T> {
                 let partitions = self.checked(partitions)?;
                 Response::Digests(self.digests(token, partitions).await)
             }
+            Request::Site => Response::Site(Box::new(SiteView::of(&self.control.maps().borrow())?)),
+            Request::Branches(records) => {
+                self.checked(records.iter().map(|&(partition, _)| partition).collect())?;
+                let branches = call(&self.outbox, move |node, _| node.branches(&records));
+                Response::Branches(branches.await.flatten().context("partitions are changing hands")?)
+            }
+            Request::StandbyLag { turn, lag_ms } => {
+                self.standby_lag.note(turn, lag_ms);
+                Response::Done
+            }
             Request::DigestEffort => Response::Millis(self.digests.effort().as_millis() as i64),
             Request::BadRanges { partition } => {
                 Response::Ranges(self.mender(partition)?.bad_ranges().await?)
@@ -158,6 +169,10 @@ impl<T: Table> Admin<T> {
                 control.set_drained(node, drained).await.map(|()| Response::Done)?
             }
             Operation::Move(to) => control.move_node(to).await.map(|()| Response::Done)?,
+            Operation::ChangeSite(change) => {
+                SiteView::of(&control.maps().borrow())?;
+                control.change_site(change).await.map(|()| Response::Done)?
+            }
             Operation::Health => Response::Health(control.health().await?),
             Operation::Force { dry_run: true, .. } => {
                 Response::Forcing(control.plan_force().await?)
@@ -197,6 +212,7 @@ impl<T: Table> Admin<T> {
         status.overload = self.control.overload();
         let map = self.control.maps().borrow().clone();
         status.take_marks_from(&map);
+        status.standby = self.standby_lag.status(map.site());
         status.take_standing(self.control.standing());
         status.misplaced = self.control.is_misplaced();
         (status.departures, status.heard_departures) = self.control.departures();

@@ -177,6 +177,7 @@ async fn serve<A: Application, P: ClientPort>(
         storage: Arc::new(Storage::new(record.clone())),
         gauges: Gauges::start(config.node_id, stages.clone(), tables, budgets.replies)?,
         digests: digests::Digests::start()?,
+        standby_lag: Default::default(),
     });
 
     let mut tasks = Tasks::new();

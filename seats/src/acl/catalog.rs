@@ -88,7 +88,7 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("keyspace write slow", Keys(READ, WRITE), "copy"),
     ("keyspace write slow", WRITES, "del"),
     ("keyspace write slow dangerous", EveryKey(WRITE), "flushall flushdb bulkflush"),
-    ("keyspace write slow dangerous", EveryKey(BOTH), "bulkfence bulkset"),
+    ("keyspace write slow dangerous", EveryKey(BOTH), "bulkfence bulkfollow bulkset"),
 
     ("read hash fast", PEEKS, "hexists hstrlen hlen"),
     ("read hash fast", READS, "hget hmget httl hpttl hexpiretime hpexpiretime"),

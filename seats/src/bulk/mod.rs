@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail};
 use braidstream_runtime::admin::{Admin, Stream};
 
 pub use self::flush::flush;
+pub use self::pipeline::Pipeline;
 pub(crate) use self::run::intents_key;
 pub use self::run::{Run, is_own_key, read_marker};
 pub use self::writer::{BulkWriter, OpenCollection};

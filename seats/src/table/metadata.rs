@@ -9,17 +9,19 @@ use braidstream_replication::codec::Reader;
 use crate::table::items::Tally;
 use crate::table::notes::{MAX_SIZE_BYTES, put_field, put_numbers};
 use crate::table::sessions::Sessions;
-use crate::table::{Note, Swept, notes};
+use crate::table::{Note, Swept, notes, standby};
 
 const SIZE: u8 = 1;
 const SWEPT: u8 = 2;
 const SESSIONS: u8 = 3;
+const SITE: u8 = 16;
 
 /// As of the last change that was applied.
 #[derive(Clone, Default)]
 pub struct Metadata {
     pub swept: Swept,
     pub sessions: Sessions,
+    pub site: standby::Record,
 }
 
 /// The live keys' number and [size](super::size).
@@ -40,6 +42,7 @@ impl Metadata {
         match note {
             Note::Swept(swept) => self.swept = swept,
             Note::Session(record) => self.sessions.apply_note(record),
+            Note::Site(record) => self.site = standby::decode(record).expect("it was checked"),
         }
     }
 
@@ -53,6 +56,9 @@ impl Metadata {
             self.sessions.write(&mut sessions);
             put_field(&mut out, SESSIONS, &sessions);
         }
+        if self.site.turn > 0 {
+            put_field(&mut out, SITE, &standby::encode(&self.site));
+        }
         out
     }
 
@@ -64,6 +70,7 @@ impl Metadata {
                 SIZE => size = Some(RecordedSize::read(&mut field)?),
                 SWEPT => metadata.swept = Swept { seqno: field.varint()?, before: field.varint()? },
                 SESSIONS => metadata.sessions = Sessions::read(field.rest())?,
+                SITE => metadata.site = standby::decode(field.rest())?,
                 _ => return Err(Malformed),
             }
             field.finish()?;

@@ -59,6 +59,7 @@ mod size;
 mod slot;
 mod snapshot;
 mod sort;
+pub mod standby;
 mod state;
 mod tree;
 mod txn;

@@ -6,7 +6,7 @@
 use braidstream_replication::codec::{Reader, put_bytes, put_varint, varint_len};
 use braidstream_replication::{Malformed, Seqno};
 
-use crate::table::UnixMillis;
+use crate::table::{UnixMillis, standby};
 
 /// The first cluster version at which every member reads notes.
 pub const FIRST_VERSION_WITH_NOTES: u32 = 3;
@@ -16,6 +16,7 @@ const ROW_BYTES: u8 = 2;
 const SWEPT: u8 = 3;
 const SESSION: u8 = 4;
 const EXPANSION: u8 = 5;
+const SITE: u8 = 16;
 
 /// The list of collections' sizes ends here, so that most of the notes' room is left to the rest.
 const MAX_LIST_BYTES: usize = 256 << 10;
@@ -35,6 +36,8 @@ pub enum Note<'a> {
     Swept(Swept),
     /// A gateway's record.
     Session(&'a [u8]),
+    /// A [`standby::Record`].
+    Site(&'a [u8]),
 }
 
 impl<'a> Note<'a> {
@@ -43,6 +46,7 @@ impl<'a> Note<'a> {
         let note = match kind {
             SWEPT => Self::Swept(Swept { seqno: reader.varint()?, before: reader.varint()? }),
             SESSION => Self::Session(reader.rest()),
+            SITE => standby::decode::<standby::Record>(bytes).map(|_| Self::Site(reader.rest()))?,
             _ => return Err(Malformed),
         };
         reader.finish().map(|()| note)
@@ -52,6 +56,7 @@ impl<'a> Note<'a> {
         match self {
             Self::Swept(Swept { seqno, before }) => put_numbers(out, SWEPT, &[seqno, before]),
             Self::Session(record) => put_field(out, SESSION, record),
+            Self::Site(record) => put_field(out, SITE, record),
         }
     }
 }

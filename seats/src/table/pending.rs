@@ -64,6 +64,8 @@ pub struct Pending {
     item_bytes: usize,
     /// The table's, with the staged records. `None` until this tenure has staged one.
     pub sessions: Option<Box<Sessions>>,
+    /// The last that this tenure has staged.
+    pub site: Option<Box<crate::table::standby::Record>>,
 }
 
 impl Pending {

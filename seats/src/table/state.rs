@@ -106,6 +106,10 @@ impl Table {
             if let Note::Session(record) = note {
                 let committed = || Box::new(self.metadata.sessions.clone());
                 self.pending.sessions.get_or_insert_with(committed).apply_note(record);
+            } else if let Note::Site(record) = note {
+                self.pending.site = super::standby::decode(record).ok();
+                // Blocked clients must learn that the partition has stopped selling.
+                self.wait_queues.wake_all();
             }
         }
         for_each_effect(change, |effect| {

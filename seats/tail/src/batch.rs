@@ -147,6 +147,35 @@ impl Batch {
         Self { prefixes: prefixes.iter().map(|it| it.as_ref().to_vec()).collect(), ..self }
     }
 
+    /// Those whose position it moves.
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        self.pieces.iter().map(|&(partition, _)| partition).collect()
+    }
+
+    /// Those that it replaces whole.
+    pub fn full_snapshots(&self) -> impl Iterator<Item = PartitionId> {
+        self.partitions_with(|piece| matches!(piece, Piece::Snapshot(spool) if spool.is_full))
+    }
+
+    /// Those in which it changes some key.
+    pub fn partitions_with_keys(&self) -> impl Iterator<Item = PartitionId> {
+        self.partitions_with(|piece| {
+            let Piece::Changes(changes) = piece else { return true };
+            let view = View { clock_lag: 0, prefixes: &[] };
+            visit_changes(0, changes, view, &mut |_| Err(io::ErrorKind::Other.into())).is_err()
+        })
+    }
+
+    fn partitions_with(&self, test: fn(&Piece) -> bool) -> impl Iterator<Item = PartitionId> {
+        self.pieces.iter().filter(move |(_, pieces)| pieces.iter().any(test)).map(|it| it.0)
+    }
+
+    /// Whether some partition starts again, because the cluster has lost changes that were delivered.
+    pub fn goes_back(&self) -> bool {
+        let is_reset = |piece: &Piece| matches!(piece, Piece::Snapshot(spool) if spool.seqno == 0);
+        self.partitions_with(is_reset).next().is_some()
+    }
+
     /// Visits the bytes behind the events, with all their keys.
     pub fn for_each_raw(
         self,
@@ -186,7 +215,7 @@ impl Batch {
     }
 
     /// Cuts it between partitions, into batches of about `bytes`.
-    pub(crate) fn split(self, bytes: usize) -> Vec<Self> {
+    pub fn split(self, bytes: usize) -> Vec<Self> {
         let (mut parts, mut filled) = (Vec::<Self>::new(), bytes);
         for (partition, pieces) in self.pieces {
             if filled >= bytes {

@@ -41,5 +41,6 @@ pub use braidstream_cluster::LineageId;
 pub use braidstream_seats::table::{Effect, Entry, Value};
 pub use commit_point::{CommitPoint, Progress};
 pub use consumer::{Consumer, ensure_seat_store};
+pub use lines::write_lines;
 pub use output::Output;
 pub use position::{ForeignPosition, Position};

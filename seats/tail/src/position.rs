@@ -75,6 +75,25 @@ impl Position {
         self.partitions.len()
     }
 
+    /// The last record that has been delivered of a partition, and the branch that it is on.
+    pub fn record(&self, partition: PartitionId) -> Option<(Seqno, Branch)> {
+        let place = self.partitions.get(usize::from(partition))?;
+        Some((place.0, place.branch()?))
+    }
+
+    /// The position after these [records](Self::record), one for each partition, of the cluster that
+    /// has answered.
+    pub fn after(
+        records: impl IntoIterator<Item = Option<(Seqno, Branch)>>,
+        status: &ClusterStatus,
+    ) -> Result<Self> {
+        let place = |(seqno, it): (Seqno, Branch)| Place(seqno, it.id.epoch, it.id.tag, it.first);
+        let partitions = records.into_iter().map(|it| it.map(place).unwrap_or_default()).collect();
+        let mut position = Self { partitions, ..Self::start_of(status)? };
+        position.set_lineage(status.map.lineage().map(|it| it.id));
+        Ok(position)
+    }
+
     pub(crate) fn start(cluster: ClusterId, partitions: usize) -> Self {
         Self { format: Format::V1, cluster, partitions: vec![Place::default(); partitions] }
     }

@@ -35,6 +35,7 @@ impl Map {
             Command::Forget { node } => self.forget(*node)?,
             Command::Steps(steps) => self.take_steps(steps),
             Command::SetUsers(changes) => self.set_users(changes)?,
+            Command::ChangeSite(change) => self.set_site(change)?,
             Command::SetSizes(changes) => self.set_sizes(changes)?,
             Command::Rebalance(plan) => self.queue_moves(plan)?,
             Command::Grow(plan) => {

@@ -4,6 +4,7 @@ mod addresses;
 mod apply;
 mod recover;
 mod registrations;
+mod site;
 mod sizes;
 mod users;
 
@@ -14,6 +15,7 @@ use braidstream_replication::{Assignment, Incarnation, Millis, NodeId, Partition
 use serde::{Deserialize, Serialize};
 
 pub use self::registrations::{Provenance, Registrations};
+pub use self::site::{Peer, Site, SiteChange, SiteRole};
 pub use self::users::{MAX_USERS_BYTES, UserChanges, UserRecord, Users};
 use crate::{
     ClockLeads, FULL_WEIGHT, Lineage, LowWeight, Member, MemberState, Partition, Policy, Slowness,
@@ -73,6 +75,8 @@ pub struct Map {
     /// The members that have died or restarted, and have not caught up since.
     behind: Arc<BTreeSet<NodeId>>,
     users: Arc<Users>,
+    #[serde(skip_serializing_if = "Site::is_default")]
+    site: Arc<Site>,
 }
 
 /// The progress of the current rebalance, or of the last one.

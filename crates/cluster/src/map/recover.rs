@@ -27,6 +27,9 @@ impl Map {
         let is_copy = lineage.replaces.is_empty();
         let former = &self.control_addresses() | &self.abandoned_addresses;
         self.restart_departures(is_copy);
+        if is_copy {
+            self.forget_peer();
+        }
         let given_up_before = self.given_up.len();
         self.set_lineage(lineage);
         self.drop_moves();

@@ -44,6 +44,7 @@ impl Leader {
                 (command, Answer::Done)
             }
             Order::SetUsers(changes) => (Command::SetUsers(changes), Answer::Done),
+            Order::ChangeSite(change) => (Command::ChangeSite(change), Answer::Done),
             Order::Force(accepted) => return self.force(node, ticket, accepted).await,
         };
         self.commit_in_turn(ticket, vec![command]).await??;

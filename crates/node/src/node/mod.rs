@@ -11,7 +11,7 @@ use braidstream_cluster::{Map, MemberState, Phase, Vitals};
 use braidstream_log::{Offer, Store, Wanted};
 use braidstream_replication::journal::Entry;
 use braidstream_replication::wire::LogMark;
-use braidstream_replication::{
+use braidstream_replication::{Branch, Seqno, 
     Checkpoint, Event, FIRST_OBSERVER_ID, Fullness, HeardMarks, Identity, Incarnation, Millis,
     NodeId, PartitionId, Replicator, StoredCopy,
 };
@@ -327,6 +327,7 @@ impl<T: Table> Node<T> {
     fn handle_map(&mut self, map: &Map) {
         let older = std::mem::replace(&mut self.map, map.clone());
         self.cluster_version.set(map.cluster_version());
+        self.cluster_version.set_site(map.site());
         if map.cluster_version() >= QUEUED_OFFERS_VERSION {
             self.replicator.queue_offers();
         }
@@ -510,7 +511,8 @@ impl<T: Table> Node<T> {
             self.outbox.lock().ping(shard);
         }
         let supply = self.memory.supply(self.usage());
-        self.tombstones.visit_due(&self.replicator, &self.outbox, &settings, supply, now);
+        let needs = (supply, self.map.site().has_standby);
+        self.tombstones.visit_due(&self.replicator, &self.outbox, &settings, needs, now);
         let requests = self.counters.writes + self.counters.reads;
         let sent_bytes = self.replicator.counters().wire_bytes_sent;
         self.store.iter().for_each(|store| self.meter.note_reading(store.read_delay()));
@@ -636,6 +638,17 @@ impl<T: Table> Node<T> {
 
     pub fn replicator(&self) -> &Replicator<RemoteTable<T>> {
         &self.replicator
+    }
+
+    /// The branch that each record is on, if its log has it. `None` unless all are of actives here.
+    pub fn branches(&self, records: &[(PartitionId, Seqno)]) -> Option<Vec<Option<Branch>>> {
+        let replicator = Some(&self.replicator).filter(|it| it.is_loaded())?;
+        let branch = |&(partition, seqno): &(PartitionId, Seqno)| {
+            let branch = replicator.history(partition).0.iter().rfind(|it| it.first <= seqno);
+            let branch = branch.copied().filter(|_| seqno <= replicator.last_seqno(partition));
+            replicator.is_active(partition).then_some(branch)
+        };
+        records.iter().map(branch).collect()
     }
 
     pub fn identity(&self) -> Identity {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
-    Lineage, Map, MoveCounts, Partition, RackRisk, Tolerance, Waiting, awaited_voters, name_nodes,
+    Lineage, Map, MoveCounts, Partition, RackRisk, Site, Tolerance, Waiting, awaited_voters, name_nodes,
     rack_risks,
 };
 use braidstream_replication::NodeId;
@@ -34,6 +34,10 @@ pub struct ClusterStatus {
     pub copies: usize,
     pub preferred_racks: Vec<String>,
     pub max_lag_ms: u64,
+    /// Whether it sells.
+    pub site: Site,
+    /// Set on a standby whose follower has reported to some node since that started.
+    pub standby_lag_seconds: Option<f64>,
     pub partitions: usize,
     pub without_active: usize,
     /// Why partitions have no active, if the Raft leader could say.
@@ -106,6 +110,7 @@ impl ClusterStatus {
         status.sum_up_nodes();
         status.judge_returns();
         status.judge_racks();
+        status.judge_site();
         status.note_boot_records();
         status.find_hottest();
         status

@@ -21,6 +21,7 @@ mod metrics;
 mod node_status;
 mod recover;
 mod request;
+mod site;
 mod strangers;
 mod survey;
 mod token;
@@ -40,5 +41,7 @@ pub use crate::admin::node_status::{
 pub use crate::admin::recover::Vouched;
 pub(crate) use crate::admin::request::DROPPED;
 pub use crate::admin::request::{Digest, Excerpt, Operation, Request, Response};
+pub(crate) use crate::admin::site::StandbyLag;
+pub use crate::admin::site::{SiteView, StandbyStatus};
 pub use crate::admin::token::{Founders, FoundingToken};
 pub use crate::admin::verify::{MARKS_PER_NODE, Verification};

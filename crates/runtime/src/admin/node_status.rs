@@ -9,7 +9,7 @@ use braidstream_control::Standing;
 use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::{ClientActivity, CredentialStatus, Histogram, HotPartition, WorstDelays};
+use crate::admin::{ClientActivity, CredentialStatus, Histogram, HotPartition, StandbyStatus, WorstDelays};
 
 /// The stretches of Unix time that one process of a node went through.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -99,6 +99,9 @@ pub struct NodeStatus {
     pub absence_ms: u64,
     /// The worst lag that is this node's fault. The asker works it out from all the nodes' links.
     pub caused_lag_ms: u64,
+    /// Set if its cluster is a standby.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub standby: Option<StandbyStatus>,
     pub actives: u32,
     pub replicas: u32,
     pub learners: u32,

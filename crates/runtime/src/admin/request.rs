@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_cluster::{Health, LineageId, Map, NodeInfo, Plan, Rebalance};
+use braidstream_cluster::{Health, LineageId, Map, NodeInfo, Plan, Rebalance, SiteChange};
 use braidstream_control::{Forcing, Preparation, Remains, Ticket};
 use braidstream_log::run::KeyRange;
-use braidstream_replication::{Epoch, NodeId, PartitionId, Seqno};
+use braidstream_replication::{Branch, Epoch, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::NodeStatus;
+use crate::admin::{NodeStatus, SiteView};
 
 /// A node's error for a request that it may have begun, as when it stops.
 pub(crate) const DROPPED: &str = "the node dropped the admin request";
@@ -79,6 +79,12 @@ pub enum Request {
         checksum: Option<u32>,
         accepts_loss: bool,
     },
+    /// Gives [`Response::Site`], from this node's own map.
+    Site,
+    /// Gives [`Response::Branches`]: those of these records, in the actives here.
+    Branches(Vec<(PartitionId, Seqno)>),
+    /// Gives [`Response::Done`]. A follower says how far behind this standby is.
+    StandbyLag { turn: u64, lag_ms: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,6 +107,8 @@ pub enum Operation {
     Drain { node: NodeId, drained: bool },
     /// Gives [`Response::Done`], once the map has a stopped node at these addresses.
     Move(NodeInfo),
+    /// Gives [`Response::Done`], once the map has it.
+    ChangeSite(Box<SiteChange>),
 }
 
 /// On the wire, just the content: the asker knows which kind to expect.
@@ -123,6 +131,8 @@ pub enum Response {
     Millis(i64),
     Ranges(Vec<KeyRange>),
     Excerpt(Excerpt),
+    Site(Box<SiteView>),
+    Branches(Vec<Option<Branch>>),
     Done,
 }
 
@@ -169,6 +179,9 @@ impl Request {
             && !matches!(
                 self,
                 Self::Ticket
+                    | Self::Site
+                    | Self::Branches(_)
+                    | Self::StandbyLag { .. }
                     | Self::BadRanges { .. }
                     | Self::Excerpt { .. }
                     | Self::StageExcerpt { .. }

@@ -310,6 +310,15 @@ pub fn is_cheap(program: &[u8]) -> bool {
             })
 }
 
+/// Whether it may run where nothing is sold: it changes nothing, and tells no key's value. A gateway
+/// would take any answer to its fence for a logged one.
+#[cold]
+pub fn suits_a_standby(program: &[u8]) -> bool {
+    use Step::{Census, Count, Reply, Scan, Time};
+    split_header(program).0.is_none()
+        && matches!(Step::decode(program), Ok(Time | Reply(_) | Count | Scan { .. } | Census { .. }))
+}
+
 /// Visits the keys that a program's commands name, for prefetching.
 #[inline]
 pub fn for_each_key<'a>(program: &'a [u8], mut visit: impl FnMut(&'a [u8]) -> ControlFlow<()>) {

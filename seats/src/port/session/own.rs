@@ -111,6 +111,7 @@ static OWN: &[Own] = &[
     own("punsubscribe", -1, PUBSUB, Action::Control(subscriptions::unsubscribe)),
     keyed("sunsubscribe", -1, PUBSUB, Keys::All { step: 1 }, subscriptions::unsubscribe),
     own("braid", 2, &["admin", "no_multi"], Action::Control(server::admin)),
+    own("bulkfollow", -3, FLUSH, Action::Control(server::follow)),
 ];
 
 const _: () = assert!(COMMANDS.len() + OWN.len() <= crate::stats::COMMAND_NUMBERS);

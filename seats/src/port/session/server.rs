@@ -3,6 +3,7 @@
 use braidstream_runtime::SLOW_REQUEST;
 
 use crate::commands::{Route, encode};
+use crate::table::standby::{self, Request};
 use crate::resp::{Args, MAX_VALUE_BYTES, parse_integer, write};
 
 use super::slow_log::SLOW_LOG_ENTRIES;
@@ -147,4 +148,19 @@ fn names(pattern: &[u8], name: &str) -> bool {
         }
         None => name.as_bytes().eq_ignore_ascii_case(pattern),
     }
+}
+
+/// `BULKFOLLOW slot request entries...` is what the `standby` commands send to that slot's partition.
+/// With `-` for the slot, any partition of this node answers.
+pub(super) fn follow(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    session.require_admin("BULKFOLLOW", &sink.dispatch.shared.config.access)?;
+    let slot = str::from_utf8(&args[1]).ok().and_then(|it| it.parse().ok());
+    let slot = slot.filter(|&slot: &u16| usize::from(slot) < crate::resp::SLOT_COUNT);
+    let is_time = matches!(standby::decode(&args[2]), Ok(Request::TimePassed | Request::TimeAhead));
+    if slot.is_none() && !is_time {
+        return Err("ERR Invalid or out of range slot".into());
+    }
+    standby::put_program(args.skip(2).iter(), &mut sink.dispatch.program);
+    session.submit(Route { slot, writes: true }, sink);
+    Ok(())
 }

@@ -1,0 +1,134 @@
+//! Whether the cluster sells, or is another's standby (rules B1 to B4).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Map, UserChanges};
+use crate::{CommandError, LineageId};
+
+/// The first cluster version at which every member knows of sites.
+const FIRST_VERSION_WITH_SITES: u32 = 3;
+
+/// The default is that of a cluster that has never had a standby.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    /// Rises with each change.
+    pub revision: u64,
+    /// Even while the cluster sells, and odd while it does not. It never falls.
+    pub turn: u64,
+    pub role: SiteRole,
+    /// How often a standby has taken over. Of two sites that both sell, the lower has been replaced.
+    pub generation: u64,
+    /// The cluster that it follows, is leaving its sales to, or has taken them from.
+    pub peer: Option<Peer>,
+    /// The one switchover that may take place: a random number that both sites must have.
+    pub switch: Option<u64>,
+    /// It keeps its deletions for a standby that may be away.
+    pub has_standby: bool,
+    /// The [`Users::revision`](super::Users::revision) at the source that its users are a copy of.
+    pub users_revision: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SiteRole {
+    #[default]
+    Selling,
+    /// It becomes a standby if it turns out to be empty.
+    Joining,
+    /// A standby that is not yet a whole copy.
+    Copying,
+    Following,
+    /// It has stopped for a switchover.
+    Leaving,
+    /// It has stopped for a forced promotion, and may have writes that its peer lacks.
+    Fenced,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub lineage: LineageId,
+    /// Of its nodes' client ports.
+    pub addresses: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteChange {
+    /// It must have the next revision.
+    pub site: Site,
+    /// If set, every user's rules, which replace the present users.
+    pub users: Option<BTreeMap<String, Vec<String>>>,
+}
+
+impl Site {
+    pub fn is_selling(&self) -> bool {
+        self.role == SiteRole::Selling
+    }
+
+    pub fn is_standby(&self) -> bool {
+        matches!(self.role, SiteRole::Copying | SiteRole::Following)
+    }
+
+    pub(super) fn is_default(&self) -> bool {
+        self.revision == 0
+    }
+
+    /// Begins the next turn if the cluster starts or stops selling.
+    pub fn set_role(&mut self, role: SiteRole) {
+        self.turn += u64::from(self.is_selling() != (role == SiteRole::Selling));
+        self.role = role;
+    }
+
+    /// The peer's addresses, for an operator.
+    pub fn peer_name(&self) -> String {
+        self.peer.as_ref().map_or("another cluster".into(), |peer| peer.addresses.join(","))
+    }
+
+    /// Why it does not sell, worded to follow "this cluster".
+    pub fn closure(&self) -> Option<String> {
+        let what = match self.role {
+            SiteRole::Selling => return None,
+            SiteRole::Joining | SiteRole::Copying | SiteRole::Following => "is a standby of",
+            SiteRole::Leaving => "is switching over to",
+            SiteRole::Fenced => "has been replaced by",
+        };
+        Some(format!("{what} {}", self.peer_name()))
+    }
+}
+
+impl Map {
+    pub fn site(&self) -> &Site {
+        &self.site
+    }
+
+    pub(super) fn set_site(&mut self, change: &SiteChange) -> Result<(), CommandError> {
+        let SiteChange { site, users } = change;
+        let is_next = site.revision == self.site.revision + 1
+            && site.turn >= self.site.turn
+            && site.turn.is_multiple_of(2) == site.is_selling();
+        if !is_next {
+            return Err(CommandError::Stale);
+        }
+        if let Some(users) = users {
+            let gone = self.users.by_name.keys().map(|name| (name.clone(), None));
+            let kept = users.iter().map(|(name, rules)| (name.clone(), Some(rules.clone())));
+            let rules = gone.chain(kept).collect();
+            self.set_users(&UserChanges { revision: self.users.revision, rules })?;
+        }
+        self.site = Arc::new(site.clone());
+        Ok(())
+    }
+
+    /// Whether every member can take a [`SiteChange`].
+    pub fn knows_sites(&self) -> bool {
+        self.cluster_version >= FIRST_VERSION_WITH_SITES
+    }
+
+    /// A drill must not fence its original's source, or answer for a switchover.
+    pub(super) fn forget_peer(&mut self) {
+        let site = Arc::make_mut(&mut self.site);
+        (site.peer, site.switch, site.has_standby) = (None, None, false);
+    }
+}

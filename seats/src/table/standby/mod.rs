@@ -1,0 +1,245 @@
+//! A partition's part in a pair of sites (rules B1 to B3). `braidstream-standby` is its client.
+//!
+//! The map counts the cluster's *turns*, of which the even ones sell. An active logs each new turn
+//! before anything else, so its log shows exactly where its sales began and ended. It goes by the
+//! later of the two, since a node's map can lag, and a log can go back.
+
+mod entries;
+mod parcel;
+
+use braidstream_node::Call;
+use braidstream_replication::codec::{Reader, put_bytes};
+use braidstream_replication::{Branch, Malformed, Seqno};
+use serde::{Deserialize, Serialize};
+
+pub use self::entries::{Conversion, Entries};
+use crate::resp::write;
+use crate::table::{Note, Scratch, Table, Txn, UnixMillis};
+
+/// Starts a [`Request`] where a program would. No program does.
+pub(crate) const REQUEST: u8 = u8::MAX - 1;
+/// The most entries that a step applies when nobody has asked for it. Each may read a large value.
+const ENTRIES_OF_OWN_STEP: u32 = 8;
+
+/// How far a standby has got in its source's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub seqno: Seqno,
+    pub branch: Branch,
+}
+
+/// A note replaces it whole. A copy that has lost it takes the map's turn, and is copied again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub turn: u64,
+    /// The last change before that turn.
+    pub since: Seqno,
+    /// In a turn that sells, it is where the turn before it ended.
+    pub place: Option<Place>,
+    parcel: Option<parcel::Parcel>,
+}
+
+/// The first word of `BULKFOLLOW` after its slot. The others are the entries of a [`Put`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Gives a cluster time that has come, as an integer.
+    TimePassed,
+    /// Gives one that had not passed when the request came.
+    TimeAhead,
+    /// Logs a new turn, or applies so many entries of a parcel. Gives an [`Answer`].
+    Step { entries: u32 },
+    Put(Put),
+}
+
+/// Takes the partition from one place to another, in one step as far as anybody can see. It may be
+/// sent any number of times, at any later time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Put {
+    pub turn: u64,
+    pub from: Option<Place>,
+    pub to: Place,
+    /// Random, and the same for all its parts.
+    pub id: u64,
+    pub part: u32,
+    pub is_last: bool,
+    /// The most that one change may apply.
+    pub entries: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub record: Record,
+    /// The last change before this request.
+    pub newest: Seqno,
+    /// Only a step in a turn that does not sell finds that out.
+    pub is_empty: bool,
+    pub verdict: Verdict,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Done,
+    /// Take steps until the partition [is ready](Record::is_ready), and then send it again.
+    Early,
+    /// The turn is over, or another follower has got in the way.
+    Conflict,
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("it is plain data")
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(bytes).map_err(|_| Malformed)
+}
+
+/// Makes a program of the words of `BULKFOLLOW`.
+pub(crate) fn put_program<'a>(mut words: impl Iterator<Item = &'a [u8]>, out: &mut Vec<u8>) {
+    out.push(REQUEST);
+    put_bytes(out, words.next().unwrap_or_default());
+    words.for_each(|word| out.extend_from_slice(word));
+}
+
+impl Record {
+    /// Whether it has logged this turn, and applied all that it was given.
+    pub fn is_ready(&self, turn: u64) -> bool {
+        self.turn >= turn && !self.is_torn()
+    }
+
+    /// Whether its keys are between two places.
+    fn is_torn(&self) -> bool {
+        self.parcel.is_some_and(|it| it.is_sealed)
+    }
+}
+
+/// What becomes of a client's request.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Gate {
+    Open,
+    /// Its change must [begin the turn](Table::begin_turn).
+    Opening,
+    Closed,
+    Torn,
+}
+
+impl Table {
+    /// As the staged changes leave it.
+    #[inline]
+    fn site_record(&self) -> &Record {
+        self.pending.site.as_deref().unwrap_or(&self.metadata.site)
+    }
+
+    #[inline]
+    pub(crate) fn gate(&self, is_stale_read: bool) -> Gate {
+        if is_stale_read {
+            return if self.metadata.site.is_torn() { Gate::Torn } else { Gate::Open };
+        }
+        let record = self.site_record();
+        match self.cluster_version.turn().max(record.turn) {
+            turn if turn % 2 == 1 => Gate::Closed,
+            turn if turn == record.turn => Gate::Open,
+            _ if record.is_torn() => Gate::Torn,
+            _ => Gate::Opening,
+        }
+    }
+
+    #[cold]
+    pub(crate) fn refuse_at(&self, gate: Gate, reply: &mut Vec<u8>) {
+        let text = match gate {
+            Gate::Torn => "LOADING this partition is taking a snapshot from its source".into(),
+            _ => format!(
+                "STANDBY this cluster {}, and serves only READONLY STALE reads",
+                self.cluster_version.closure()
+            ),
+        };
+        write::error(reply, text);
+    }
+
+    /// Logs the map's turn, which must be later than the record's.
+    pub(crate) fn begin_turn(&self, txn: &mut Txn) -> Record {
+        let (old, turn) = (self.site_record(), self.cluster_version.turn());
+        let place = old.place.filter(|_| turn == old.turn + 1 && old.turn % 2 == 1);
+        old.parcel.inspect(|_| parcel::discard(txn));
+        log(Record { turn, since: txn.base.newest(), place, parcel: None }, txn)
+    }
+
+    /// What the partition owes by itself, if anything.
+    fn step(&self, entries: u32, txn: &mut Txn) -> Result<Option<Record>, Malformed> {
+        let record = *self.site_record();
+        Ok(if record.is_torn() {
+            Some(log(parcel::unpack(record, entries, txn)?, txn))
+        } else {
+            (record.turn < self.cluster_version.turn()).then(|| self.begin_turn(txn))
+        })
+    }
+
+    /// Takes the place of the search for overdue keys, unless the gate is open.
+    pub(crate) fn own_step<'a>(&self, now: UnixMillis, scratch: &'a mut Scratch) -> &'a [u8] {
+        let mut txn = self.begin(now, scratch);
+        let stepped = self.step(ENTRIES_OF_OWN_STEP, &mut txn);
+        txn.finish().ok().filter(|_| stepped.is_ok()).unwrap_or_default()
+    }
+
+    /// Evaluates a [`Request`], whose first byte is [`REQUEST`].
+    pub(crate) fn answer_follower<'a>(
+        &self,
+        call: Call,
+        scratch: &'a mut Scratch,
+        reply: &mut Vec<u8>,
+    ) -> &'a [u8] {
+        let (mut txn, start) = (self.begin(call.time.clone(), scratch), reply.len());
+        let outcome = self.answer(&call.body[1..], call.is_memory_full, &mut txn, reply);
+        call.time.merge(txn.time());
+        match (outcome, txn.finish()) {
+            (Ok(()), Ok(change)) => change,
+            _ => {
+                reply.truncate(start);
+                write::error(reply, "ERR this is no request of this version's `standby` command");
+                &[]
+            }
+        }
+    }
+
+    fn answer(
+        &self,
+        body: &[u8],
+        is_memory_full: bool,
+        txn: &mut Txn,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
+        let mut reader = Reader(body);
+        let (request, entries, old) = (decode(reader.bytes()?)?, reader.0, *self.site_record());
+        let (record, verdict) = match request {
+            Request::TimePassed | Request::TimeAhead => {
+                let is_ahead = matches!(request, Request::TimeAhead);
+                let time = if is_ahead { txn.time().start() } else { txn.time().passed() };
+                write::integer(reply, time as i64);
+                return Ok(());
+            }
+            Request::Step { entries } => (self.step(entries, txn)?.unwrap_or(old), Verdict::Done),
+            Request::Put(put) if !old.is_ready(put.turn.max(self.cluster_version.turn())) => {
+                (old, Verdict::Early)
+            }
+            Request::Put(put) if put.turn != old.turn || old.turn.is_multiple_of(2) => {
+                (old, Verdict::Conflict)
+            }
+            Request::Put(_) if is_memory_full && !entries.is_empty() => {
+                write::error(reply, "OOM the standby is full; give it more memory, disk or nodes");
+                return Ok(());
+            }
+            Request::Put(put) => {
+                let (record, verdict) = parcel::take(old, put, entries, txn)?;
+                (if record == old { old } else { log(record, txn) }, verdict)
+            }
+        };
+        let is_empty = 
+            matches!(request, Request::Step { .. }) && record.turn % 2 == 1 && txn.key_count() == 0;
+        write::bulk(reply, encode(&Answer { record, newest: txn.base.newest(), is_empty, verdict }));
+        Ok(())
+    }
+}
+
+fn log(record: Record, txn: &mut Txn) -> Record {
+    txn.add_note(Note::Site(&encode(&record)));
+    record
+}

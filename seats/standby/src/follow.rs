@@ -1,0 +1,280 @@
+//! `standby follow`: applies the source's committed changes until the standby takes over.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use braidstream_admin::SiteView;
+use braidstream_cluster::SiteRole;
+use braidstream_seats::table::standby::{Entries, Place};
+use braidstream_tail::{Consumer, Position};
+use parking_lot::Mutex;
+
+use crate::clock::Clocks;
+use crate::cluster::{copy_users, names, peer, places};
+use crate::lag::Lag;
+use crate::sender::{Cursor, Sender, place_in};
+use crate::{Pair, Refused, promote, require};
+
+const SENDERS: usize = 8;
+/// A sender takes this much of a batch at a time.
+const SHARE_BYTES: usize = 1 << 20;
+const TICK: Duration = Duration::from_millis(100);
+/// Each costs the source a read of every partition, and adds to the lag that is shown.
+const GOAL_INTERVAL: Duration = Duration::from_millis(300);
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// In the error of a request that needs too many blocks from the disk.
+const TOO_MANY_BLOCKS: &str = "from disk";
+
+#[derive(Default)]
+pub struct Options {
+    /// Partitions whose source has gone back are copied again.
+    pub accepts_loss: bool,
+    /// Where a former source's lost writes go. The default is a new file in the current folder.
+    pub lost_writes: Option<PathBuf>,
+}
+
+pub enum Ending {
+    Stopped,
+    TookOver,
+}
+
+/// What a follower's threads share.
+#[derive(Default)]
+struct Shared {
+    lag: Mutex<Lag>,
+    is_over: AtomicBool,
+    /// Why it is over, unless it was stopped.
+    ending: Mutex<Option<Result<Ending>>>,
+}
+
+impl Pair {
+    /// Fails at its start if a cluster does not answer. From then on it waits out any outage.
+    pub fn follow(&self, options: &Options, stop: &Arc<AtomicBool>) -> Result<Ending> {
+        let standby = self.join(options.lost_writes.as_deref())?;
+        tracing::info!(source = standby.site.peer_name(), "following");
+        let ending = self.keep_up(&standby, options.accepts_loss, stop)?;
+        while matches!(ending, Ending::TookOver) && !stop.load(Relaxed) {
+            let fenced = self.standby.view().and_then(|it| promote::fence(&self.source, &it));
+            let Err(error) = fenced else { break };
+            tracing::warn!("the old source may still be selling, and is not fenced yet: {error:#}");
+            sleep(REVIEW_INTERVAL);
+        }
+        Ok(ending)
+    }
+
+    /// For as long as the standby is in the turn of `view`.
+    pub(crate) fn keep_up(
+        &self,
+        view: &SiteView,
+        mut accepts_loss: bool,
+        stop: &Arc<AtomicBool>,
+    ) -> Result<Ending> {
+        let shared = Arc::new(Shared::default());
+        // Nothing waits for these, since a lost link holds them up for many seconds.
+        for work in [Self::set_goals, Self::report_lag, Self::review] {
+            let (pair, view, shared) = (self.clone(), view.clone(), Arc::clone(&shared));
+            thread::Builder::new().name("standby".into()).spawn(move || work(&pair, &view, &shared))?;
+        }
+        let goes_on = || !stop.load(Relaxed) && !shared.is_over.load(Relaxed);
+        let (mut entries, mut delay) = (Entries::PER_PART, TICK);
+        while goes_on() {
+            let started = Instant::now();
+            match self.copy(view, (&mut accepts_loss, &mut entries), &shared, goes_on) {
+                Ok(()) => {}
+                Err(error) if error.is::<Refused>() => shared.end(Err(error)),
+                Err(error) => {
+                    tracing::warn!("trying again: {error:#}");
+                    if format!("{error:#}").contains(TOO_MANY_BLOCKS) {
+                        entries = entries.div_ceil(16);
+                    }
+                    let was_sound = started.elapsed() > PROGRESS_INTERVAL;
+                    delay = if was_sound { TICK } else { MAX_RETRY_DELAY.min(2 * delay) };
+                    // Two followers that wait alike would go on getting in each other's way.
+                    let until = Instant::now() + delay.mul_f64(rand::random_range(0.5..1.0));
+                    while goes_on() && Instant::now() < until {
+                        sleep(TICK / 4);
+                    }
+                }
+            }
+        }
+        shared.end(Ok(Ending::Stopped));
+        shared.ending.lock().take().expect("it has ended")
+    }
+
+    /// Goes on from the places that the standby has, until something fails.
+    fn copy(
+        &self,
+        view: &SiteView,
+        (accepts_loss, entries): (&mut bool, &mut u32),
+        shared: &Shared,
+        goes_on: impl Fn() -> bool,
+    ) -> Result<()> {
+        let Some(source) = self.check(view, shared)? else { return Ok(()) };
+        let mut cursors = self.find_cursors(view, &source, *accepts_loss, shared)?;
+        let start = |it: &Cursor| it.place.filter(|_| !it.starts_anew);
+        let records = cursors.iter().map(|it| start(it).map(|it| (it.seqno, it.branch)));
+        let position = Position::after(records, &self.source.admin.status()?)?;
+        let (admin, transport) = (self.source.admin.clone(), self.transport.clone());
+        let mut consumer = Consumer::start(admin, transport, Some(position))?;
+        let mut clocks = Clocks::new((&self.source.admin, &source), (&self.standby.admin, view));
+        let new_senders = |entries| {
+            Vec::from_iter((0..SENDERS).map(|_| Sender::new(self.standby.partitions(view), entries)))
+        };
+        let (mut senders, mut review_due) = (new_senders(*entries), Instant::now() + PROGRESS_INTERVAL);
+        while goes_on() {
+            let Some(batch) = consumer.next_batch(TICK)? else { continue };
+            ensure!(!batch.goes_back(), "the source has gone back");
+            let (partitions, position) = (batch.partitions(), consumer.position());
+            let (times, shares) = (clocks.compare()?, batch.split(SHARE_BYTES));
+            let (threads, shares) = (shares.len(), Mutex::new(shares));
+            let work = |sender: &mut Sender| {
+                let mut shares = std::iter::from_fn(|| shares.lock().pop());
+                shares.try_for_each(|share| sender.add(share, (&cursors, position), times))?;
+                sender.flush()
+            };
+            thread::scope(|scope| {
+                let senders = senders.iter_mut().take(threads);
+                let threads = Vec::from_iter(senders.map(|sender| scope.spawn(|| work(sender))));
+                threads.into_iter().try_for_each(|it| it.join().expect("it does not panic"))
+            })?;
+            let mut lag = shared.lag.lock();
+            for partition in partitions {
+                let (at, place) = (usize::from(partition), place_in(position, partition));
+                cursors[at] = Cursor { place, starts_anew: false };
+                lag.applied[at] = place.map(|it| it.seqno);
+            }
+            // Only the loss that there was at the start has been accepted.
+            *accepts_loss &= cursors.iter().any(|it| it.starts_anew && it.place.is_some());
+            if *entries < Entries::PER_PART && Instant::now() > review_due {
+                *entries = Entries::PER_PART.min(*entries * 16);
+                (senders, review_due) = (new_senders(*entries), Instant::now() + PROGRESS_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+
+    fn find_cursors(
+        &self,
+        view: &SiteView,
+        source: &SiteView,
+        accepts_loss: bool,
+        shared: &Shared,
+    ) -> Result<Vec<Cursor>> {
+        let answers = self.adopt_places(view, source)?;
+        let places = places(&answers);
+        let is_kept = self.source.has_places(&places)?;
+        let cursor = |(place, is_kept): (Option<Place>, bool)| Cursor { place, starts_anew: !is_kept };
+        let cursors = Vec::from_iter(places.into_iter().zip(is_kept).map(cursor));
+        let lost = cursors.iter().filter(|it| it.starts_anew && it.place.is_some()).count();
+        require!(
+            lost == 0 || accepts_loss,
+            "the source has gone back: in {lost} partitions it lacks writes that the standby has. \
+             Either stop the source and promote the standby, or give those writes up with \
+             `standby follow --accept-data-loss`"
+        );
+        let applied = cursors.iter().map(|it| it.place.filter(|_| !it.starts_anew));
+        shared.lag.lock().start_again(applied.map(|it| Some(it?.seqno)).collect());
+        if cursors.iter().any(|it| it.starts_anew) {
+            // It is committed even if it changes nothing, to end a review that is under way.
+            self.standby.update(|change, _| {
+                change.site.role = SiteRole::Copying;
+                Ok(change.site.turn == view.site.turn)
+            })?;
+        }
+        Ok(cursors)
+    }
+
+    /// The source's view, unless the standby has taken over. Also copies what the standby's map needs.
+    fn check(&self, view: &SiteView, shared: &Shared) -> Result<Option<SiteView>> {
+        // A switchover changes the standby first, so that is read last.
+        let source = self.source.view();
+        let standby = self.standby.update(|change, own| {
+            let Some(source) = source.as_ref().ok().filter(|_| own.site.turn == view.site.turn) else {
+                return Ok(false);
+            };
+            require!(names(&own.site, source), "another cluster answers in the source's place");
+            require!(
+                !source.site.is_standby(),
+                "the source has become a standby of {}",
+                source.site.peer_name()
+            );
+            let site = &mut change.site;
+            if site.peer.as_ref().is_some_and(|it| it.lineage != source.lineage.id) {
+                site.users_revision = 0;
+            }
+            (site.peer, site.generation) = (peer(source), source.site.generation.max(site.generation));
+            if shared.lag.lock().complete().is_some() {
+                site.role = SiteRole::Following;
+            }
+            let has_news = (&site.peer, site.generation, site.role)
+                != (&own.site.peer, own.site.generation, own.site.role);
+            Ok(copy_users(change, own, source) || has_news)
+        })?;
+        if standby.site.turn > view.site.turn {
+            shared.end(Ok(Ending::TookOver));
+            return Ok(None);
+        }
+        source.map(Some)
+    }
+
+    fn review(&self, view: &SiteView, shared: &Shared) {
+        while !shared.is_over.load(Relaxed) {
+            match self.check(view, shared) {
+                Err(error) if error.is::<Refused>() => shared.end(Err(error)),
+                _ => sleep(REVIEW_INTERVAL),
+            }
+        }
+    }
+
+    fn set_goals(&self, view: &SiteView, shared: &Shared) {
+        let connect = || {
+            let mut partitions = self.source.partitions(view);
+            partitions.turn = 0;
+            partitions
+        };
+        let mut partitions = connect();
+        while !shared.is_over.load(Relaxed) {
+            let asked_at = Instant::now();
+            match partitions.read() {
+                Ok(all) => shared.lag.lock().add_goal(asked_at, all.iter().map(|it| it.newest).collect()),
+                Err(_) => partitions = connect(),
+            }
+            sleep(GOAL_INTERVAL.saturating_sub(asked_at.elapsed()));
+        }
+    }
+
+    fn report_lag(&self, view: &SiteView, shared: &Shared) {
+        let (mut view, mut reported) = (view.clone(), None);
+        let mut progress_due = Instant::now() + PROGRESS_INTERVAL / 5;
+        while !shared.is_over.load(Relaxed) {
+            sleep(TICK / 4);
+            let complete = shared.lag.lock().complete();
+            if let Some(moment) = complete.filter(|_| complete != reported) {
+                reported = complete;
+                self.standby.admin.report_lag(&view, moment);
+            }
+            if Instant::now() >= progress_due {
+                progress_due = Instant::now() + PROGRESS_INTERVAL;
+                let copied = shared.lag.lock().applied.iter().flatten().count();
+                match complete {
+                    Some(it) => tracing::info!("{:.1} s behind", it.elapsed().as_secs_f64()),
+                    None => tracing::info!("{copied} of {} partitions copied", view.partitions),
+                }
+                view.addresses = self.standby.view().map_or(view.addresses, |it| it.addresses);
+            }
+        }
+    }
+}
+
+impl Shared {
+    fn end(&self, ending: Result<Ending>) {
+        self.ending.lock().get_or_insert(ending);
+        self.is_over.store(true, Relaxed);
+    }
+}

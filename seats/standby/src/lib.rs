@@ -1,0 +1,51 @@
+//! Keeps one cluster as a copy of another, and lets it take over. docs/standby.md has the promises.
+//!
+//! It keeps nothing itself. Each step reads the two maps and the partitions' records, and makes one
+//! change that is refused if those have moved on. So any command may be killed, or run twice at once.
+
+mod clock;
+mod cluster;
+mod follow;
+mod join;
+mod lag;
+mod lost;
+mod promote;
+mod sender;
+mod switch;
+
+use braidstream_admin::Admin;
+use braidstream_net::Transport;
+
+use crate::cluster::Cluster;
+pub use crate::follow::{Ending, Options};
+pub use crate::lost::Losses;
+pub use crate::promote::{Promotion, promote};
+
+/// An error that waiting will not mend.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Refused(String);
+
+/// Like `anyhow::ensure`, with a [`Refused`].
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        anyhow::ensure!($condition, $crate::Refused(format!($($message)+)))
+    };
+}
+use require;
+
+/// The cluster that sells or is about to, and the one that follows it or is about to.
+#[derive(Clone)]
+pub struct Pair {
+    source: Cluster,
+    standby: Cluster,
+    /// For the link ports of the one whose changes are read.
+    transport: Transport,
+}
+
+impl Pair {
+    pub fn new(source: Admin, standby: Admin, transport: Transport) -> Self {
+        let (source, standby) = (Cluster::new(source, "--source"), Cluster::new(standby, "--node"));
+        Self { source, standby, transport }
+    }
+}
