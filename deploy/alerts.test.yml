@@ -27,6 +27,7 @@ tests:
       - {series: 'braidstream_clock_skew_milliseconds{node="0"}', values: 3x20 -2000x20}
       - {series: 'braidstream_certificate_expiry_timestamp_seconds{node="0"}', values: 1e8x20 86400x20}
       - {series: 'braidstream_reload_failures{node="0"}', values: 0x20 1x20}
+      - {series: 'braidstream_standby_lag_seconds{node="0"}', values: 0.4x20 60+60x20}
       - {series: 'braidstream_fenced{node="0"}', values: 0x20 1x20}
       - {series: 'braidstream_overloaded{node="0"}', values: 0x20 1x20}
       - {series: 'braidstream_request_duration_seconds_bucket{node="0",le="0.005"}', values: 0+6000x20 120000x20}
@@ -71,6 +72,7 @@ tests:
           - {labels: '{alertname="BraidstreamRequestsRefused"}', value: 1}
           - {labels: '{alertname="BraidstreamRequestsSlow"}', value: 1}
           - {labels: '{alertname="BraidstreamSlowLogGrowing"}', value: 1}
+          - {labels: '{alertname="BraidstreamStandbyBehind"}', value: 1}
           - {labels: '{alertname="BraidstreamSyncsSlow"}', value: 1}
           - {labels: '{alertname="BraidstreamWritesWithoutMajority"}', value: 1}
           - {labels: '{alertname="BraidstreamWrongPasswords"}', value: 1}

@@ -184,3 +184,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Clients keep giving node {{ $labels.node }} a wrong password"
+
+      - alert: BraidstreamStandbyBehind
+        expr: min by (job) (braidstream_standby_lag_seconds) > 30
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The standby is {{ $value | humanizeDuration }} behind; see that `braidstream standby follow` runs"

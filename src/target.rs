@@ -38,9 +38,15 @@ impl Target {
     }
 
     /// For another cluster, which may have a password file and a CA of its own.
-    pub fn credentials_or(&self, (password_file, ca): (Option<PathBuf>, Option<PathBuf>)) -> Credentials {
+    pub fn credentials_or(
+        &self,
+        (password_file, ca): (Option<PathBuf>, Option<PathBuf>),
+    ) -> Credentials {
         let own = &self.credentials;
-        Credentials { password_file: password_file.or(own.password_file.clone()), ca: ca.or(own.ca.clone()) }
+        Credentials {
+            password_file: password_file.or(own.password_file.clone()),
+            ca: ca.or(own.ca.clone()),
+        }
     }
 
     /// The password file or the CA's, which are usually in the folder that `init` wrote.

@@ -9,7 +9,7 @@ use braidstream_node::{
 };
 use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
-use crate::commands::{Executor, for_each_key, is_cheap, split_header, suits_a_standby};
+use crate::commands::{Executor, for_each_key, is_cheap, split_header};
 use crate::gateway::header::Header;
 use crate::pubsub::key_events::{Event, KeyEvents};
 use crate::pubsub::{board, courier, messages, unanswered};
@@ -95,8 +95,7 @@ impl braidstream_node::Table for Table {
             return Ok(self.answer_follower(call, scratch, reply));
         }
         let gate = self.gate(call.is_stale_read);
-        if gate == Gate::Torn || (gate == Gate::Closed && !suits_a_standby(call.body)) {
-            self.refuse_at(gate, reply);
+        if gate != Gate::Open && self.turns_away(gate, &call, reply) {
             return Ok(&[]);
         }
         let mut txn = match call.is_stale_read || gate == Gate::Closed {

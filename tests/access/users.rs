@@ -237,7 +237,8 @@ fn rules_mean_what_they_mean_on_valkey() {
     servers[1].call(&format!("AUTH \"{PASSWORD}\""));
     let mut both = |line: &str| servers.each_mut().map(|server| server.call(line));
     let is_ours = |name: &str| {
-        ["bulkfence", "bulkflush", "bulkfollow", "bulkset", "braid", "cluster|copies"].contains(&name)
+        ["bulkfence", "bulkflush", "bulkfollow", "bulkset", "braid", "cluster|copies"]
+            .contains(&name)
     };
 
     assert_eq!(both("ACL CAT"), [CATEGORIES; 2]);

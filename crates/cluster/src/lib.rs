@@ -39,8 +39,8 @@ pub use load::{
     FULL_LOAD, FULL_WEIGHT, Load, LoadReport, LowWeight, VITALS_PER_LOAD_REPORT, WeightCause,
 };
 pub use map::{
-    CLUSTER_VERSION, MAX_PARTITIONS, MAX_USERS_BYTES, Map, MoveCounts, OLDEST_PEER_VERSION,
-    Peer, Provenance, Registrations, Site, SiteChange, SiteRole, UserChanges, UserRecord, Users,
+    CLUSTER_VERSION, MAX_PARTITIONS, MAX_USERS_BYTES, Map, MoveCounts, OLDEST_PEER_VERSION, Peer,
+    Provenance, Registrations, Site, SiteChange, SiteRole, UserChanges, UserRecord, Users,
 };
 pub use member::{Member, MemberState, NodeInfo};
 pub use partition::{Move, Partition, Phase, Placement, Step, is_majority};

@@ -1,7 +1,7 @@
 //! How a node's tables learn which formats all of its peers can read, and whether it sells.
 
-use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use braidstream_cluster::Site;
 

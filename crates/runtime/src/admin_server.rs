@@ -126,7 +126,9 @@ impl<T: Table> Admin<T> {
             Request::Branches(records) => {
                 self.checked(records.iter().map(|&(partition, _)| partition).collect())?;
                 let branches = call(&self.outbox, move |node, _| node.branches(&records));
-                Response::Branches(branches.await.flatten().context("partitions are changing hands")?)
+                Response::Branches(
+                    branches.await.flatten().context("partitions are changing hands")?,
+                )
             }
             Request::StandbyLag { turn, lag_ms } => {
                 self.standby_lag.note(turn, lag_ms);

@@ -83,7 +83,11 @@ impl Cluster {
     pub fn has_places(&self, places: &[Option<Place>]) -> Result<Vec<bool>> {
         let seqnos = places.iter().map(|it| it.map_or(0, |place| place.seqno));
         let found = self.places_at(seqnos)?;
-        Ok(places.iter().zip(found).map(|(place, found)| place.is_some() && *place == found).collect())
+        Ok(places
+            .iter()
+            .zip(found)
+            .map(|(place, found)| place.is_some() && *place == found)
+            .collect())
     }
 
     /// For one seqno of each partition.
@@ -138,7 +142,11 @@ impl Partitions<'_> {
     pub fn send(&mut self) -> Result<Vec<Answer>> {
         let answer = |reply: OwnedReply| decode(reply.as_bytes()?).ok();
         let replies = self.pipeline.send().with_context(|| self.name.clone())?;
-        replies.into_iter().map(answer).collect::<Option<_>>().context("a node is of another version")
+        replies
+            .into_iter()
+            .map(answer)
+            .collect::<Option<_>>()
+            .context("a node is of another version")
     }
 
     /// Every partition's record, once it has logged the turn and applied all that it was given.
@@ -154,7 +162,8 @@ impl Partitions<'_> {
             left.iter().for_each(|&at| self.push(partitions[at], Request::Step { entries }, &[]));
             let mut has_moved = false;
             for (&at, answer) in left.iter().zip(self.send()?) {
-                has_moved |= answers[at].replace(answer).is_none_or(|it| it.record != answer.record);
+                has_moved |=
+                    answers[at].replace(answer).is_none_or(|it| it.record != answer.record);
             }
             left.retain(|&at| answers[at].is_some_and(|it| !it.record.is_ready(self.turn)));
             if has_moved {

@@ -79,7 +79,9 @@ impl Pair {
         // Nothing waits for these, since a lost link holds them up for many seconds.
         for work in [Self::set_goals, Self::report_lag, Self::review] {
             let (pair, view, shared) = (self.clone(), view.clone(), Arc::clone(&shared));
-            thread::Builder::new().name("standby".into()).spawn(move || work(&pair, &view, &shared))?;
+            thread::Builder::new()
+                .name("standby".into())
+                .spawn(move || work(&pair, &view, &shared))?;
         }
         let goes_on = || !stop.load(Relaxed) && !shared.is_over.load(Relaxed);
         let (mut entries, mut delay) = (Entries::PER_PART, TICK);
@@ -124,9 +126,12 @@ impl Pair {
         let mut consumer = Consumer::start(admin, transport, Some(position))?;
         let mut clocks = Clocks::new((&self.source.admin, &source), (&self.standby.admin, view));
         let new_senders = |entries| {
-            Vec::from_iter((0..SENDERS).map(|_| Sender::new(self.standby.partitions(view), entries)))
+            Vec::from_iter(
+                (0..SENDERS).map(|_| Sender::new(self.standby.partitions(view), entries)),
+            )
         };
-        let (mut senders, mut review_due) = (new_senders(*entries), Instant::now() + PROGRESS_INTERVAL);
+        let (mut senders, mut review_due) =
+            (new_senders(*entries), Instant::now() + PROGRESS_INTERVAL);
         while goes_on() {
             let Some(batch) = consumer.next_batch(TICK)? else { continue };
             ensure!(!batch.goes_back(), "the source has gone back");
@@ -169,7 +174,8 @@ impl Pair {
         let answers = self.adopt_places(view, source)?;
         let places = places(&answers);
         let is_kept = self.source.has_places(&places)?;
-        let cursor = |(place, is_kept): (Option<Place>, bool)| Cursor { place, starts_anew: !is_kept };
+        let cursor =
+            |(place, is_kept): (Option<Place>, bool)| Cursor { place, starts_anew: !is_kept };
         let cursors = Vec::from_iter(places.into_iter().zip(is_kept).map(cursor));
         let lost = cursors.iter().filter(|it| it.starts_anew && it.place.is_some()).count();
         require!(
@@ -195,7 +201,8 @@ impl Pair {
         // A switchover changes the standby first, so that is read last.
         let source = self.source.view();
         let standby = self.standby.update(|change, own| {
-            let Some(source) = source.as_ref().ok().filter(|_| own.site.turn == view.site.turn) else {
+            let Some(source) = source.as_ref().ok().filter(|_| own.site.turn == view.site.turn)
+            else {
                 return Ok(false);
             };
             require!(names(&own.site, source), "another cluster answers in the source's place");
@@ -208,7 +215,8 @@ impl Pair {
             if site.peer.as_ref().is_some_and(|it| it.lineage != source.lineage.id) {
                 site.users_revision = 0;
             }
-            (site.peer, site.generation) = (peer(source), source.site.generation.max(site.generation));
+            (site.peer, site.generation) =
+                (peer(source), source.site.generation.max(site.generation));
             if shared.lag.lock().complete().is_some() {
                 site.role = SiteRole::Following;
             }
@@ -242,7 +250,9 @@ impl Pair {
         while !shared.is_over.load(Relaxed) {
             let asked_at = Instant::now();
             match partitions.read() {
-                Ok(all) => shared.lag.lock().add_goal(asked_at, all.iter().map(|it| it.newest).collect()),
+                Ok(all) => {
+                    shared.lag.lock().add_goal(asked_at, all.iter().map(|it| it.newest).collect())
+                }
                 Err(_) => partitions = connect(),
             }
             sleep(GOAL_INTERVAL.saturating_sub(asked_at.elapsed()));

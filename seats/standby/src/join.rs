@@ -68,7 +68,8 @@ impl Pair {
             _ => view,
         };
         require!(view.site.is_standby(), "another command has changed the cluster of --node");
-        self.source.update(|change, _| Ok(!std::mem::replace(&mut change.site.has_standby, true)))?;
+        self.source
+            .update(|change, _| Ok(!std::mem::replace(&mut change.site.has_standby, true)))?;
         Ok(view)
     }
 
@@ -93,7 +94,8 @@ impl Pair {
     ) -> Result<SiteView> {
         self.change_standby(view, |site| {
             let (revision, turn, generation) = (site.revision, site.turn, source.site.generation);
-            *site = Site { revision, turn, role, generation, peer: peer(source), ..Site::default() };
+            *site =
+                Site { revision, turn, role, generation, peer: peer(source), ..Site::default() };
         })
     }
 

@@ -32,7 +32,8 @@ impl Lag {
     pub fn complete(&mut self) -> Option<Instant> {
         let applied = &self.applied;
         let is_reached = |(_, goal): &mut (Instant, Vec<Seqno>)| {
-            goal.len() == applied.len() && goal.iter().zip(applied).all(|(&it, &own)| Some(it) <= own)
+            goal.len() == applied.len()
+                && goal.iter().zip(applied).all(|(&it, &own)| Some(it) <= own)
         };
         while let Some((asked_at, _)) = self.goals.pop_front_if(is_reached) {
             self.complete = Some(asked_at);

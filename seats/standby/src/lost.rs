@@ -35,7 +35,8 @@ impl Pair {
         let starts = places(&self.source.partitions(&new).read()?);
         let is_known = self.standby.has_places(&starts)?;
         let records = starts.iter().zip(&is_known);
-        let records = records.map(|(it, &known)| it.filter(|_| known).map(|it| (it.seqno, it.branch)));
+        let records =
+            records.map(|(it, &known)| it.filter(|_| known).map(|it| (it.seqno, it.branch)));
         let position = Position::after(records, &self.standby.admin.status()?)?;
         let behind = |position: &Position| {
             let ends = (0..).zip(&ends);
@@ -43,7 +44,8 @@ impl Pair {
         };
         let (admin, transport) = (self.standby.admin.clone(), self.transport.clone());
         let mut consumer = Consumer::start(admin, transport, Some(position))?;
-        let (mut touched, mut whole) = (vec![false; old.partitions], Vec::from_iter(is_known.iter().map(|it| !it)));
+        let (mut touched, mut whole) =
+            (vec![false; old.partitions], Vec::from_iter(is_known.iter().map(|it| !it)));
         let mut progress = (0, Instant::now());
         while behind(consumer.position()) > 0 {
             if let Some(batch) = consumer.next_batch(Duration::from_millis(100))? {
@@ -68,7 +70,9 @@ impl Pair {
         let name = format!("lost-writes-{}-{}.jsonl", new.lineage.id, new.site.generation);
         let (path, mut listed) = (path.map_or(PathBuf::from(name), PathBuf::from), None);
         let saved = braidstream_durable::replace(&path, |file| {
-            listed = Some(self.list_lost_writes(file).map_err(|it| io::Error::other(format!("{it:#}")))?);
+            listed = Some(
+                self.list_lost_writes(file).map_err(|it| io::Error::other(format!("{it:#}")))?,
+            );
             Ok(())
         });
         saved.with_context(|| format!("cannot list the lost writes in {}", path.display()))?;

@@ -13,10 +13,7 @@ pub struct Promotion {
 }
 
 /// `old` makes a client of the cluster that it replaces, given the addresses that are on record.
-pub fn promote(
-    admin: Admin,
-    old: impl FnOnce(&[String]) -> Result<Admin>,
-) -> Result<Promotion> {
+pub fn promote(admin: Admin, old: impl FnOnce(&[String]) -> Result<Admin>) -> Result<Promotion> {
     let cluster = Cluster::new(admin, "--node");
     let view = cluster.view()?;
     require!(view.site.turn > 0, "this cluster is no standby");
@@ -47,7 +44,9 @@ pub fn promote(
     })?;
     let records = cluster.partitions(&view).read()?;
     // A recovery can take a map back to before the turn in which its partitions stopped.
-    if let Some(turn) = records.iter().map(|it| it.record.turn).max().filter(|&it| it > view.site.turn) {
+    if let Some(turn) =
+        records.iter().map(|it| it.record.turn).max().filter(|&it| it > view.site.turn)
+    {
         cluster.update(|change, own| {
             change.site.turn = turn.next_multiple_of(2);
             Ok(own.site.turn == view.site.turn)

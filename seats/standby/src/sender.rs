@@ -64,7 +64,9 @@ impl<'a> Sender<'a> {
     ) -> Result<()> {
         let (mut left, mut shares) = (batch.partitions().into_iter(), None::<Share>);
         let mut reach = |this: &mut Self, share: &mut Option<Share>, wanted| -> Result<()> {
-            while share.as_ref().map(|it| it.partition) != wanted || (wanted.is_none() && left.len() > 0) {
+            while share.as_ref().map(|it| it.partition) != wanted
+                || (wanted.is_none() && left.len() > 0)
+            {
                 share.take().map_or(Ok(()), |it| this.end(it))?;
                 let Some(partition) = left.next() else { break };
                 let to = place_in(position, partition).context("a batch has no position")?;

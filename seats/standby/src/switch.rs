@@ -58,7 +58,11 @@ impl Pair {
             standby = match self.take_over(&source, &standby, &mut helper) {
                 Ok(standby) => standby,
                 Err(error) => match self.reopen(&source) {
-                    Ok(_) => return Err(error.context("the switchover is off, and the source sells again")),
+                    Ok(_) => {
+                        return Err(
+                            error.context("the switchover is off, and the source sells again")
+                        );
+                    }
                     Err(_) => return Err(error.context(UNSETTLED)),
                 },
             };
@@ -114,14 +118,21 @@ impl Pair {
         let mut waited = Duration::ZERO;
         loop {
             let places = places(&partitions.read()?);
-            let reached = places.iter().zip(goal).map(|(own, &it)| own.map(|it| it.seqno) >= Some(it));
+            let reached =
+                places.iter().zip(goal).map(|(own, &it)| own.map(|it| it.seqno) >= Some(it));
             let behind = reached.filter(|&it| !it).count();
             if behind == 0 {
                 let has_all = self.source.has_places(&places)?.into_iter().all(|it| it);
-                require!(has_all, "the source has gone back, and lacks writes that the standby has");
+                require!(
+                    has_all,
+                    "the source has gone back, and lacks writes that the standby has"
+                );
                 return Ok(waited);
             }
-            ensure!(Instant::now() < deadline, "the standby is still behind in {behind} partitions");
+            ensure!(
+                Instant::now() < deadline,
+                "the standby is still behind in {behind} partitions"
+            );
             waited = started.elapsed();
             if let Some(ended) = helper.thread.take_if(|it| it.is_finished()) {
                 ended.join().expect("it does not panic")?;
@@ -170,7 +181,10 @@ impl Pair {
         self.wait_for(&goal, standby, Instant::now() + PAUSE_LIMIT, helper)?;
         let latest = self.source.view_since(source)?;
         self.standby.update(|change, own| {
-            ensure!(own.site.switch == source.site.switch, "the standby has refused the switchover");
+            ensure!(
+                own.site.switch == source.site.switch,
+                "the standby has refused the switchover"
+            );
             copy_users(change, own, &latest);
             change.site.set_role(SiteRole::Selling);
             (change.site.generation, change.site.has_standby) = (source.site.generation + 1, true);

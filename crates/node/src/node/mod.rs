@@ -11,9 +11,9 @@ use braidstream_cluster::{Map, MemberState, Phase, Vitals};
 use braidstream_log::{Offer, Store, Wanted};
 use braidstream_replication::journal::Entry;
 use braidstream_replication::wire::LogMark;
-use braidstream_replication::{Branch, Seqno, 
-    Checkpoint, Event, FIRST_OBSERVER_ID, Fullness, HeardMarks, Identity, Incarnation, Millis,
-    NodeId, PartitionId, Replicator, StoredCopy,
+use braidstream_replication::{
+    Branch, Checkpoint, Event, FIRST_OBSERVER_ID, Fullness, HeardMarks, Identity, Incarnation,
+    Millis, NodeId, PartitionId, Replicator, Seqno, StoredCopy,
 };
 
 use crate::admission::round_bytes_at_disks;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{
-    Lineage, Map, MoveCounts, Partition, RackRisk, Site, Tolerance, Waiting, awaited_voters, name_nodes,
-    rack_risks,
+    Lineage, Map, MoveCounts, Partition, RackRisk, Site, Tolerance, Waiting, awaited_voters,
+    name_nodes, rack_risks,
 };
 use braidstream_replication::NodeId;
 use serde::Serialize;

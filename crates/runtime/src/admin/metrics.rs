@@ -34,10 +34,8 @@ pub fn metrics(status: &NodeStatus) -> String {
         let help = "When the first of the node's certificates ends, or their CA";
         registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(end));
     }
-    if let Some(standby) = status.standby {
-        let help = "How far this standby is behind its source";
-        registry.register("standby_lag_seconds", help, ConstGauge::new(standby.lag_seconds));
-    }
+    let lag = ConstGauge::new(status.standby.map_or(0.0, |it| it.lag_seconds));
+    registry.register("standby_lag_seconds", "How far a standby is behind its source", lag);
     if let Some(lineage) = &status.lineage {
         let info = Info::new([("lineage", lineage.id.to_string())]);
         registry.register("lineage", "The lineage of the node's data folder", info);

@@ -9,7 +9,9 @@ use braidstream_control::Standing;
 use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::{ClientActivity, CredentialStatus, Histogram, HotPartition, StandbyStatus, WorstDelays};
+use crate::admin::{
+    ClientActivity, CredentialStatus, Histogram, HotPartition, StandbyStatus, WorstDelays,
+};
 
 /// The stretches of Unix time that one process of a node went through.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

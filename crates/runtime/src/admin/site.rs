@@ -130,7 +130,8 @@ impl Admin {
 
     fn site_afresh(&self) -> Result<SiteView> {
         let status = self.status()?;
-        let mut nodes = Vec::from_iter(status.nodes.iter().filter(|it| it.state != NodeState::Down));
+        let mut nodes =
+            Vec::from_iter(status.nodes.iter().filter(|it| it.state != NodeState::Down));
         nodes.sort_by_key(|it| std::cmp::Reverse(it.map_version));
         let mut errors = Vec::new();
         for address in nodes.iter().filter_map(|it| status.address_of(it.id)) {

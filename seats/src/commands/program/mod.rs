@@ -316,7 +316,10 @@ pub fn is_cheap(program: &[u8]) -> bool {
 pub fn suits_a_standby(program: &[u8]) -> bool {
     use Step::{Census, Count, Reply, Scan, Time};
     split_header(program).0.is_none()
-        && matches!(Step::decode(program), Ok(Time | Reply(_) | Count | Scan { .. } | Census { .. }))
+        && matches!(
+            Step::decode(program),
+            Ok(Time | Reply(_) | Count | Scan { .. } | Census { .. })
+        )
 }
 
 /// Visits the keys that a program's commands name, for prefetching.

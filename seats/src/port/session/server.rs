@@ -3,8 +3,8 @@
 use braidstream_runtime::SLOW_REQUEST;
 
 use crate::commands::{Route, encode};
-use crate::table::standby::{self, Request};
 use crate::resp::{Args, MAX_VALUE_BYTES, parse_integer, write};
+use crate::table::standby::{self, Request};
 
 use super::slow_log::SLOW_LOG_ENTRIES;
 use super::{Failure, Session, Subcommand};

@@ -180,7 +180,10 @@ fn time_in(row: Row) -> Option<UnixMillis> {
 pub(super) enum Entry<'a> {
     Clear,
     /// Rows are laid over those that the key has, unless they are new.
-    Effect { effect: Effect<'a>, is_new: bool },
+    Effect {
+        effect: Effect<'a>,
+        is_new: bool,
+    },
 }
 
 impl<'a> Entry<'a> {
@@ -190,7 +193,8 @@ impl<'a> Entry<'a> {
         let (seqno, kind, key) = (reader.varint()?, reader.byte()?, reader.bytes()?);
         let (expires_at, body) = (Some(reader.varint()?).filter(|&it| it > 0), reader.bytes()?);
         *entries = reader.0;
-        let is_too_long = key.len() > MAX_KEY_BYTES || (kind < ROWS && body.len() > MAX_VALUE_BYTES);
+        let is_too_long =
+            key.len() > MAX_KEY_BYTES || (kind < ROWS && body.len() > MAX_VALUE_BYTES);
         let put = |value| Effect::Put { key, entry: crate::table::Entry { value, expires_at } };
         let effect = match kind {
             _ if is_too_long || key == parcel::KEY => return Err(Malformed),
@@ -200,7 +204,9 @@ impl<'a> Entry<'a> {
             HASH => put(Value::Hash(Fields::checked(body)?)),
             EXPIRY => Effect::SetExpiry { key, expires_at },
             FIELDS => Effect::EditFields { key, edits: FieldEdits::checked(body)?, expires_at },
-            ROWS | NEW_ROWS => Effect::EditRows { key, edits: RowEdits::checked(body)?, expires_at },
+            ROWS | NEW_ROWS => {
+                Effect::EditRows { key, edits: RowEdits::checked(body)?, expires_at }
+            }
             _ => return Err(Malformed),
         };
         Ok((seqno, Self::Effect { effect, is_new: kind == NEW_ROWS }))

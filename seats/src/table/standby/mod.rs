@@ -13,6 +13,7 @@ use braidstream_replication::{Branch, Malformed, Seqno};
 use serde::{Deserialize, Serialize};
 
 pub use self::entries::{Conversion, Entries};
+use crate::commands::{split_header, suits_a_standby};
 use crate::resp::write;
 use crate::table::{Note, Scratch, Table, Txn, UnixMillis};
 
@@ -47,7 +48,9 @@ pub enum Request {
     /// Gives one that had not passed when the request came.
     TimeAhead,
     /// Logs a new turn, or applies so many entries of a parcel. Gives an [`Answer`].
-    Step { entries: u32 },
+    Step {
+        entries: u32,
+    },
     Put(Put),
 }
 
@@ -113,7 +116,7 @@ impl Record {
 }
 
 /// What becomes of a client's request.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Gate {
     Open,
     /// Its change must [begin the turn](Table::begin_turn).
@@ -143,16 +146,21 @@ impl Table {
         }
     }
 
+    /// Whether it has appended a refusal. If not, a request at a closed gate runs as a stale read.
     #[cold]
-    pub(crate) fn refuse_at(&self, gate: Gate, reply: &mut Vec<u8>) {
+    pub(crate) fn turns_away(&self, gate: Gate, call: &Call, reply: &mut Vec<u8>) -> bool {
         let text = match gate {
-            Gate::Torn => "LOADING this partition is taking a snapshot from its source".into(),
-            _ => format!(
-                "STANDBY this cluster {}, and serves only READONLY STALE reads",
-                self.cluster_version.closure()
-            ),
+            Gate::Open | Gate::Opening => return false,
+            Gate::Closed if suits_a_standby(call.body) => return false,
+            Gate::Closed if !call.request.allows_stale || split_header(call.body).0.is_some() => {
+                let closure = self.cluster_version.closure();
+                format!("STANDBY this cluster {closure}, and serves only READONLY STALE reads")
+            }
+            Gate::Closed if self.gate(true) == Gate::Open => return false,
+            _ => "LOADING this partition is taking a snapshot from its source".into(),
         };
         write::error(reply, text);
+        true
     }
 
     /// Logs the map's turn, which must be later than the record's.
@@ -232,9 +240,12 @@ impl Table {
                 (if record == old { old } else { log(record, txn) }, verdict)
             }
         };
-        let is_empty = 
+        let is_empty =
             matches!(request, Request::Step { .. }) && record.turn % 2 == 1 && txn.key_count() == 0;
-        write::bulk(reply, encode(&Answer { record, newest: txn.base.newest(), is_empty, verdict }));
+        write::bulk(
+            reply,
+            encode(&Answer { record, newest: txn.base.newest(), is_empty, verdict }),
+        );
         Ok(())
     }
 }

@@ -1,0 +1,188 @@
+use std::thread::sleep;
+use std::time::Duration;
+
+use braidstream_chaos::lab::Knob;
+use braidstream_config::ByteSize;
+use braidstream_local::Process;
+use braidstream_rig::{Rig, assert_ok, assert_refused, assert_says, outcome, until};
+
+use crate::contents::assert_equal;
+use crate::sites::{attempt, catch_up, command, follow, setup, short_of_memory, stale, start_both};
+use crate::traffic::{Traffic, fill, sell_seats};
+
+#[test]
+fn a_standby_has_every_type_and_user_and_refuses_all_but_stale_reads() {
+    let (source, standby) = start_both(setup(3), setup(1));
+    fill(&source, 1, 3_000);
+    source.say("ACL SETUSER ada on >secret ~* +@read");
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+
+    fill(&source, 2, 3_000);
+    assert_ok(source.call(&["SET", "large", &"x".repeat(8 << 20)]));
+    source.say("SET seat ada");
+    source.say("ACL DELUSER ada");
+    source.say("ACL SETUSER bob on >secret ~* +@all");
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+    until("the users are copied", || standby.say("ACL LIST") == source.say("ACL LIST"));
+
+    assert_eq!(stale(&standby, "GET seat"), "ada");
+    for line in ["SET seat bob", "GET seat", "BLPOP queue 1", "FLUSHALL", "EVAL return(1) 1 seat"] {
+        let refusal = standby.say(line);
+        assert_says(&refusal, "STANDBY this cluster is a standby of");
+        assert_says(&refusal, &source.address(0));
+    }
+    assert_says(&standby.run("status"), " s behind");
+    standby.verify();
+}
+
+#[test]
+fn the_lag_grows_without_a_follower_and_nothing_expires() {
+    let (source, standby) = start_both(setup(1), setup(1));
+    let mut follower = follow(&source, &standby);
+    source.say("SET hold ada PX 600000");
+    source.say("HSETEX holds PX 600000 FIELDS 1 seat ada");
+    catch_up(&standby);
+    source.say("PEXPIRE hold 3000");
+    source.say("HPEXPIRE holds 3000 FIELDS 1 seat");
+    let is_short = || stale(&standby, "HPTTL holds FIELDS 1 seat").parse::<i64>().unwrap() < 60_000;
+    until("the new deadlines arrive", || is_short() && stale(&standby, "PTTL hold").len() < 6);
+    follower.pause().unwrap();
+    let was_there = standby.say("DBSIZE");
+    until("the lag shows", || standby.metric(0, "standby_lag_seconds", "") > 6.0);
+    assert_eq!(source.say("DBSIZE"), "0");
+    assert_eq!(standby.say("KEYS *").matches("hold").count().to_string(), was_there);
+    assert_eq!(source.metric(0, "standby_lag_seconds", ""), 0.0);
+
+    let _follower = follow(&source, &standby);
+    until("the source's deletions arrive", || standby.say("DBSIZE") == "0");
+}
+
+#[test]
+fn a_wrong_cluster_is_refused_and_left_as_it_was() {
+    let (source, other) = start_both(setup(1), setup(1));
+    let (small, standby) = start_both(setup(1).partitions(4), setup(1));
+    source.say("SET seat ada");
+    assert_refused(attempt("follow", &source, &source), "are one cluster");
+    assert_refused(attempt("follow", &source, &small), "need the same number");
+    assert_refused(attempt("follow", &other, &source), "has keys");
+    assert_refused(attempt("switch", &source, &other), "is no standby");
+    assert_refused(source.attempt("standby promote --accept-data-loss"), "is no standby");
+
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    assert_refused(attempt("follow", &other, &standby), "not of --source");
+    assert_refused(attempt("switch", &other, &standby), "is no standby of --source");
+    assert_refused(attempt("follow", &standby, &other), "--source is a standby");
+    assert_refused(attempt("lost", &standby, &source), "has not replaced");
+    assert_eq!([source.say("SET seat bob"), other.say("SET seat eve")], ["OK", "OK"]);
+}
+
+#[test]
+fn two_followers_do_no_harm() {
+    let (source, standby) = start_both(short_of_memory(1), short_of_memory(1));
+    sell_seats(&source, "sold", 1_500);
+    let mut followers = [follow(&source, &standby), follow(&source, &standby)];
+    until("it becomes a standby", || standby.status().site.is_standby());
+    let traffic = Traffic::start([&source, &standby], 1);
+    catch_up(&standby);
+    // Its requests arrive late, and its snapshots are old.
+    followers[0].pause().unwrap();
+    sell_seats(&source, "later", 700);
+    followers[0].signal(rustix::process::Signal::CONT).unwrap();
+    sleep(Duration::from_secs(2));
+    traffic.check(&source);
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+    assert!(followers.iter_mut().all(|it| it.try_wait().unwrap().is_none()));
+}
+
+fn received_bytes(standby: &Rig) -> u64 {
+    standby.node_status(0).counters.log_written_bytes
+}
+
+#[test]
+fn after_a_cut_only_what_changed_is_sent() {
+    let (mut source, standby) = start_both(short_of_memory(1), short_of_memory(1));
+    sell_seats(&source, "sold", 1_500);
+    fill(&source, 1, 3_000);
+    let follower = follow(&source, &standby);
+    catch_up(&standby);
+    drop(follower);
+    let first_copy = received_bytes(&standby);
+
+    fill(&source, 2, 300);
+    source.tags.iter().for_each(|tag| drop(source.say(&format!("DEL {{{tag}}}sold7"))));
+    // A restart drops the changes that were kept in memory.
+    source.cluster.kill(0).unwrap();
+    source.start_all();
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+    assert!(received_bytes(&standby) - first_copy < first_copy / 4);
+}
+
+#[test]
+fn a_full_standby_says_so_and_goes_on_once_it_has_room() {
+    let small = setup(1).edit(|it| it.data_limit = Some(ByteSize::mib(4)));
+    let (source, mut standby) = start_both(setup(1), small);
+    let mut command = command("follow", &source, &standby);
+    command.stderr(std::fs::File::create(standby.path("follower")).unwrap());
+    let _follower = Process::spawn(command).unwrap();
+    catch_up(&standby);
+    for round in 0.. {
+        if standby.read("follower").contains("the standby is full") {
+            break;
+        }
+        assert!(round < 200, "it never fills");
+        sell_seats(&source, &format!("sold{round}:"), 100);
+        sleep(Duration::from_millis(100));
+    }
+    standby.cluster.kill(0).unwrap();
+    standby.edit_configs(|it| it.data_limit = None);
+    standby.start_all();
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+}
+
+#[test]
+fn holds_keep_their_length_whatever_the_two_sites_clocks_show() {
+    for hours in [1, -1] {
+        let mut standby = setup(1).shim().open();
+        standby.turn(0, Knob::ClockSeconds, hours * 3_600).unwrap();
+        standby.start_all();
+        let source = setup(1).start();
+        until("both know of sites", || {
+            [&source, &standby].iter().all(|it| it.status().map.knows_sites())
+        });
+        let _follower = follow(&source, &standby);
+        let sent = std::time::Instant::now();
+        source.say("SET hold ada PX 600000");
+        source.say("HSETEX holds PX 600000 FIELDS 1 seat ada");
+        catch_up(&standby);
+        attempt("switch", &source, &standby).unwrap();
+        for line in ["PTTL hold", "HPTTL holds FIELDS 1 seat"] {
+            let left: u128 = standby.say(line).parse().unwrap();
+            assert!((599_900 - sent.elapsed().as_millis()..610_000).contains(&left), "{left}");
+        }
+    }
+}
+
+#[test]
+fn sites_may_have_their_own_passwords_and_certificates() {
+    let (source, standby) = start_both(setup(1).init("--client-tls"), setup(1).init("--client-tls"));
+    let line = |words: &str, password: &str| {
+        let mut command =
+            standby.command(&format!("standby {words} --source {}", source.address(0)));
+        command.arg("--source-password-file").arg(source.path(password));
+        command.arg("--source-ca").arg(source.path("ca.pem"));
+        command.arg("--link-tls").arg(source.path("observer"));
+        command
+    };
+    assert_refused(outcome(line("follow", "password")), "admin password");
+    let _follower = Process::spawn(line("follow", "admin-password")).unwrap();
+    catch_up(&standby);
+    assert_says(&outcome(line("switch", "admin-password")).unwrap(), "now sells");
+}

@@ -1,0 +1,148 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use braidstream_local::Process;
+use braidstream_rig::{assert_refused, assert_says, eventually, stdout_of, until};
+use serde_json::Value;
+
+use crate::contents::{assert_equal, contents};
+use crate::sites::{attempt, catch_up, command, exit_of, follow, setup, stale, start_both};
+use crate::traffic::{fill, sell_seats};
+
+const PROMOTE: &str = "standby promote --accept-data-loss";
+
+/// What each key was left with.
+fn listed(lines: &str) -> BTreeMap<String, String> {
+    let lines = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let effects = lines.flat_map(|line| match &line["effects"] {
+        Value::Array(effects) => effects.clone(),
+        _ => Vec::from_iter(line.get("effect").cloned()),
+    });
+    let text = |value: &Value| value.as_str().unwrap_or("deleted").to_owned();
+    effects.map(|it| (text(&it["key"]), text(&it["value"]))).collect()
+}
+
+#[test]
+fn a_lost_site_is_replaced_lists_its_lost_writes_and_comes_back() {
+    let (mut old, new) = start_both(setup(3), setup(3));
+    fill(&old, 1, 2_000);
+    old.say("MSET {a}kept ada {a}refunded bob");
+    // No hold may end on one side only, since that would be a lost write too.
+    sleep(Duration::from_secs(4));
+    let follower = follow(&old, &new);
+    catch_up(&new);
+    drop(follower);
+    for line in ["SET lost eve", "DEL {a}refunded", "SET {a}sold eve"] {
+        old.say(line);
+    }
+    old.cluster.kill_all().unwrap();
+
+    let refusal = new.attempt("standby promote").unwrap_err();
+    assert_says(&refusal, " s behind");
+    assert_says(&refusal, "nothing was changed");
+    assert_says(&new.attempt(PROMOTE).unwrap(), "the old source is not fenced");
+    assert_eq!(new.say("MGET {a}kept {a}refunded"), "ada bob");
+    assert_eq!(new.say("SET {a}sold mallory NX"), "OK");
+
+    old.start_all();
+    old.say("SET late eve");
+    let expected =
+        [("late", "eve"), ("lost", "eve"), ("{a}refunded", "deleted"), ("{a}sold", "eve")];
+    let expected = BTreeMap::from(expected.map(|(key, value)| (key.into(), value.into())));
+    assert_eq!(listed(&stdout_of(&mut command("lost", &new, &old))), expected);
+    assert_says(&old.say("SET later eve"), "has been replaced by");
+    assert_refused(attempt("follow", &old, &new), "has been replaced");
+
+    let mut follower = Process::spawn(command("follow --lost-writes lost", &new, &old)).unwrap();
+    catch_up(&old);
+    assert_eq!(listed(&old.read("lost")), expected);
+    assert_refused(attempt("lost", &new, &old), "already follows");
+    assert_equal(&new, &old);
+    attempt("switch", &new, &old).unwrap();
+    assert!(exit_of(&mut follower).success());
+    assert_eq!(old.say("MGET {a}sold {a}refunded"), "mallory bob");
+}
+
+#[test]
+fn a_source_is_fenced_by_whoever_reaches_it_first() {
+    let (mut first, second) = start_both(setup(1), setup(1));
+    let mut follower = follow(&first, &second);
+    catch_up(&second);
+    first.cluster.pause(0).unwrap();
+    assert_says(&second.attempt(PROMOTE).unwrap(), "not fenced");
+    first.cluster.resume(0).unwrap();
+    assert!(exit_of(&mut follower).success());
+    assert_says(&first.say("SET seat ada"), "has been replaced by");
+
+    let _follower = follow(&second, &first);
+    catch_up(&first);
+    assert_says(&first.attempt(PROMOTE).unwrap(), "the other site sells nothing");
+    assert_says(&second.say("SET seat ada"), "has been replaced by");
+    assert_eq!(first.say("SET seat ada"), "OK");
+}
+
+#[test]
+fn a_follower_that_dies_within_a_snapshot_leaves_each_partition_before_or_after_it() {
+    let (mut source, standby) = start_both(setup(1), setup(1));
+    let follower = follow(&source, &standby);
+    catch_up(&standby);
+    drop(follower);
+    sell_seats(&source, "sold", 6_000);
+    source.cluster.kill(0).unwrap();
+    source.start_all();
+    let follower = follow(&source, &standby);
+    let keys = || standby.node_status(0).usage.keys;
+    until("some keys arrive", || keys() > 100);
+    drop(follower);
+    source.cluster.kill(0).unwrap();
+    standby.attempt(PROMOTE).unwrap();
+    let all = eventually("no parcel is left", || contents(&standby));
+    let count = |tag| all.keys().filter(|key| key.starts_with(&format!("{{{tag}}}"))).count();
+    let counts = BTreeSet::from_iter(standby.tags.iter().map(count));
+    assert!(counts.contains(&6_000) && counts.is_subset(&[0, 6_000].into()), "{counts:?}");
+}
+
+#[test]
+fn a_standby_that_is_no_whole_copy_is_not_promoted() {
+    let (source, standby) = start_both(setup(1).init(""), setup(1));
+    // With no certificate for the link ports, it gets no change.
+    let mut command = command("follow", &source, &standby);
+    command.arg("--source-password-file").arg(source.path("admin-password"));
+    let _follower = Process::spawn(command).unwrap();
+    until("it becomes a standby", || standby.status().site.is_standby());
+    assert_refused(standby.attempt(PROMOTE), "not a whole copy");
+}
+
+#[test]
+fn a_follower_stops_and_asks_if_its_source_goes_back() {
+    let (mut source, standby) = start_both(setup(1), setup(1));
+    let mut follower = follow(&source, &standby);
+    source.say("SET kept ada");
+    catch_up(&standby);
+    let (data, old) = (source.cluster.data_dir(0), source.path("old"));
+    source.cluster.kill(0).unwrap();
+    stdout_of(Command::new("cp").arg("-a").arg(&data).arg(&old));
+    source.start_all();
+    source.say("SET sold bob");
+    until("the sale arrives", || stale(&standby, "GET sold") == "bob");
+
+    source.cluster.kill(0).unwrap();
+    std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(old, data)).unwrap();
+    source.cluster.start(0).unwrap();
+    until("the source serves again", || {
+        _ = source.attempt("force-election --accept-data-loss");
+        source.disconnect();
+        source.try_say("SET later eve").is_some_and(|it| it == "OK")
+    });
+    assert!(!exit_of(&mut follower).success());
+    assert_refused(attempt("follow", &source, &standby), "the source has gone back");
+    assert_refused(attempt("switch", &source, &standby), "the source has gone back");
+    assert_eq!(stale(&standby, "GET sold"), "bob");
+
+    let _follower =
+        Process::spawn(command("follow --accept-data-loss", &source, &standby)).unwrap();
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+}

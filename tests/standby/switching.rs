@@ -1,0 +1,114 @@
+use std::thread::sleep;
+use std::time::Duration;
+
+use braidstream_cluster::SiteRole;
+use braidstream_local::Process;
+use braidstream_rig::{Rig, assert_refused, assert_says, until};
+
+use crate::contents::assert_equal;
+use crate::sites::{attempt, catch_up, command, exit_of, follow, setup, start_both};
+use crate::traffic::{Traffic, fill, sell_seats};
+
+#[test]
+fn a_switchover_loses_nothing_and_the_old_source_follows_without_a_new_copy() {
+    let (mut source, mut standby) = start_both(setup(3), setup(1));
+    sell_seats(&source, "sold", 1_000);
+    let mut follower = follow(&source, &standby);
+    catch_up(&standby);
+    for round in 0..2 {
+        let traffic = Traffic::start([&source, &standby], round);
+        let mut blocked = source.wire(source.active_of("queue"));
+        blocked.send("BLPOP queue 0");
+        source.say(&format!("ACL SETUSER ada{round} on >secret"));
+        assert_says(&attempt("switch", &source, &standby).unwrap(), "after a pause of");
+        assert_says(&standby.say("ACL USERS"), &format!("ada{round}"));
+        assert_says(&blocked.receive(), "STANDBY");
+        assert_says(&source.say("SET seat ada"), &standby.address(0));
+        assert!(exit_of(&mut follower).success());
+        assert_says(&attempt("switch", &source, &standby).unwrap(), "now sells");
+        assert_refused(attempt("switch --cancel", &source, &standby), "no standby");
+
+        (source, standby) = (standby, source);
+        let written = standby.node_status(0).counters.log_written_bytes;
+        follower = follow(&source, &standby);
+        assert!(traffic.check(&source).0 > 0);
+        catch_up(&standby);
+        assert_equal(&source, &standby);
+        assert!(standby.node_status(0).counters.log_written_bytes - written < written / 2);
+    }
+}
+
+#[test]
+fn a_switchover_needs_no_other_follower() {
+    let (source, standby) = start_both(setup(1), setup(1));
+    let follower = follow(&source, &standby);
+    catch_up(&standby);
+    drop(follower);
+    fill(&source, 1, 1_000);
+    attempt("switch", &source, &standby).unwrap();
+    assert_eq!(standby.say("SET seat ada"), "OK");
+    let _follower = follow(&standby, &source);
+    assert_equal(&standby, &source);
+}
+
+/// Leaves a switchover after the source has stopped, with writes that the standby lacks.
+fn interrupt(source: &Rig, standby: &Rig) -> Process {
+    let mut follower = follow(source, standby);
+    catch_up(standby);
+    follower.pause().unwrap();
+    let (admin, view) = (source.cluster.admin(), standby.cluster.admin().site().unwrap());
+    source.say("INCR sales");
+    // These are the command's first two steps. No test could stop it so exactly.
+    for (admin, role) in
+        [(standby.cluster.admin(), SiteRole::Following), (admin, SiteRole::Leaving)]
+    {
+        let mut site = admin.site().unwrap().site;
+        site.set_role(role);
+        (site.revision, site.switch) = (site.revision + 1, Some(view.site.revision));
+        let addresses = standby.addresses();
+        site.peer.get_or_insert(braidstream_cluster::Peer { lineage: view.lineage.id, addresses });
+        admin.change_site(braidstream_cluster::SiteChange { site, users: None }).unwrap();
+    }
+    until("the source stops", || source.say("GET sales").contains("is switching over"));
+    follower
+}
+
+#[test]
+fn an_interrupted_switchover_can_be_finished_or_cancelled() {
+    let (source, mut standby) = start_both(setup(1), setup(1));
+    drop(interrupt(&source, &standby));
+    assert_says(&source.run("status"), "run `standby switch` again");
+    assert_refused(attempt("follow", &standby, &source), "--source is a standby");
+
+    // The source may not sell again until the standby has refused.
+    standby.cluster.kill(0).unwrap();
+    attempt("switch --cancel", &source, &standby).unwrap_err();
+    assert_says(&source.say("INCR sales"), "STANDBY");
+    standby.start_all();
+    assert_says(&attempt("switch --cancel", &source, &standby).unwrap(), "sells again");
+    assert_eq!(standby.cluster.admin().site().unwrap().site.switch, None);
+    until("the source sells", || source.say("GET sales") == "1");
+
+    let mut late_follower = interrupt(&source, &standby);
+    attempt("switch", &source, &standby).unwrap();
+    assert_eq!(standby.say("INCR sales"), "3");
+    late_follower.signal(rustix::process::Signal::CONT).unwrap();
+    assert!(exit_of(&mut late_follower).success());
+    assert_eq!(standby.say("GET sales"), "3");
+}
+
+#[test]
+fn rival_commands_leave_one_site_selling() {
+    let (source, standby) = start_both(setup(1), setup(1));
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    let traffic = Traffic::start([&source, &standby], 1);
+    let rivals = ["switch", "switch --cancel", "switch", "switch --cancel"].map(|words| {
+        sleep(Duration::from_millis(30));
+        Process::spawn(command(words, &source, &standby)).unwrap()
+    });
+    rivals.into_iter().for_each(|mut it| _ = exit_of(&mut it));
+    attempt("switch", &source, &standby).unwrap();
+    sleep(Duration::from_millis(300));
+    traffic.check(&standby);
+}
