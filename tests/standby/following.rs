@@ -172,7 +172,8 @@ fn holds_keep_their_length_whatever_the_two_sites_clocks_show() {
 
 #[test]
 fn sites_may_have_their_own_passwords_and_certificates() {
-    let (source, standby) = start_both(setup(1).init("--client-tls"), setup(1).init("--client-tls"));
+    let (source, standby) =
+        start_both(setup(1).init("--client-tls"), setup(1).init("--client-tls"));
     let line = |words: &str, password: &str| {
         let mut command =
             standby.command(&format!("standby {words} --source {}", source.address(0)));
