@@ -150,6 +150,7 @@ impl World {
                 partitions.iter().for_each(|&it| self.marks.entry(it).or_default().push(token));
                 Response::Marked(partitions)
             }
+            Request::Site | Request::Branches(_) | Request::StandbyLag { .. } => return None,
             Request::DigestEffort => {
                 self.effort += i64::from(self.large.values().any(|&it| it > self.effort));
                 Response::Millis(self.effort)
