@@ -14,7 +14,7 @@ use crate::table::{Note, Swept, notes, standby};
 const SIZE: u8 = 1;
 const SWEPT: u8 = 2;
 const SESSIONS: u8 = 3;
-const SITE: u8 = 16;
+const SITE: u8 = 17;
 
 /// As of the last change that was applied.
 #[derive(Clone, Default)]

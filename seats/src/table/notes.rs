@@ -16,7 +16,7 @@ const ROW_BYTES: u8 = 2;
 const SWEPT: u8 = 3;
 const SESSION: u8 = 4;
 const EXPANSION: u8 = 5;
-const SITE: u8 = 16;
+const SITE: u8 = 17;
 
 /// The list of collections' sizes ends here, so that most of the notes' room is left to the rest.
 const MAX_LIST_BYTES: usize = 256 << 10;

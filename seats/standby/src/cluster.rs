@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use braidstream_admin::{Admin, SiteView};
-use braidstream_cluster::{Peer, Site, SiteChange};
+use braidstream_cluster::{Peer, Site, SiteChange, Users};
 use braidstream_replication::{PartitionId, Seqno};
 use braidstream_seats::bulk::{Pipeline, retry};
 use braidstream_seats::port::slots_of;
@@ -110,12 +110,9 @@ pub fn names(site: &Site, other: &SiteView) -> bool {
 
 /// Gives a standby its source's users, unless it has later ones. Returns whether they differed.
 pub fn copy_users(change: &mut SiteChange, own: &SiteView, source: &SiteView) -> bool {
-    let rules = |view: &SiteView| {
-        view.users.by_name.iter().map(|(name, it)| (name.clone(), it.rules.clone())).collect()
-    };
-    let (own, theirs) = (Some(rules(own)), Some(rules(source)));
-    if source.users.revision >= change.site.users_revision && own != theirs {
-        (change.users, change.site.users_revision) = (theirs, source.users.revision);
+    let Users { revision, by_name } = &source.users;
+    if *revision >= change.site.users_revision && *by_name != own.users.by_name {
+        (change.users, change.site.users_revision) = (Some(by_name.clone()), *revision);
     }
     change.users.is_some()
 }

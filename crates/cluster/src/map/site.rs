@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Map, UserChanges};
+use super::{Map, UserRecord, Users};
 use crate::{CommandError, LineageId};
 
 /// The first cluster version at which every member knows of sites.
@@ -27,7 +27,7 @@ pub struct Site {
     pub switch: Option<u64>,
     /// It keeps its deletions for a standby that may be away.
     pub has_standby: bool,
-    /// The [`Users::revision`](super::Users::revision) at the source that its users are a copy of.
+    /// The [`Users::revision`] at the source that its users are a copy of.
     pub users_revision: u64,
 }
 
@@ -58,8 +58,8 @@ pub struct Peer {
 pub struct SiteChange {
     /// It must have the next revision.
     pub site: Site,
-    /// If set, every user's rules, which replace the present users.
-    pub users: Option<BTreeMap<String, Vec<String>>>,
+    /// If set, they replace the present users.
+    pub users: Option<BTreeMap<String, UserRecord>>,
 }
 
 impl Site {
@@ -112,10 +112,7 @@ impl Map {
             return Err(CommandError::Stale);
         }
         if let Some(users) = users {
-            let gone = self.users.by_name.keys().map(|name| (name.clone(), None));
-            let kept = users.iter().map(|(name, rules)| (name.clone(), Some(rules.clone())));
-            let rules = gone.chain(kept).collect();
-            self.set_users(&UserChanges { revision: self.users.revision, rules })?;
+            self.users = Arc::new(Users { revision: self.version + 1, by_name: users.clone() });
         }
         self.site = Arc::new(site.clone());
         Ok(())
