@@ -107,6 +107,13 @@ impl DataBlock {
         self.expand(&self.entries[index])
     }
 
+    /// `None` past the last entry.
+    #[inline]
+    pub(super) fn name(&self, index: usize) -> Option<(&[u8], Option<&[u8]>)> {
+        let entry = self.entries.get(index)?;
+        Some((self.span(entry.key), entry.is_row.then(|| self.span(entry.subkey))))
+    }
+
     /// How many rows the entries before this one create, less those that they remove.
     #[inline]
     pub fn rows_before(&self, index: usize) -> i64 {
@@ -130,8 +137,13 @@ impl DataBlock {
     }
 
     #[inline]
+    fn span(&self, (start, length): Span) -> &[u8] {
+        &self.bytes[start as usize..][..length as usize]
+    }
+
+    #[inline]
     fn expand(&self, entry: &Decoded) -> Entry<'_> {
-        let bytes = |(start, length): Span| &self.bytes[start as usize..][..length as usize];
+        let bytes = |span| self.span(span);
         Entry {
             key: bytes(entry.key),
             subkey: entry.is_row.then(|| bytes(entry.subkey)),

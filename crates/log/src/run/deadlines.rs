@@ -8,15 +8,15 @@
 
 use std::mem::take;
 use std::ops::Range;
-use std::sync::Arc;
 
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 use braidstream_replication::{Malformed, Seqno};
 
 use super::data::Encoder;
 use super::filter::{Filter, second_hash};
+use super::replaced::Replaced;
 use super::writer::{BLOCK_BYTES, LOADED_BLOCK_BYTES, Output, block};
-use super::{DEADLINES, DIRECTORY, Entry, Run, split_header};
+use super::{DEADLINES, DIRECTORY, Entry, split_header};
 
 /// The most entries in a block of the list.
 pub const MAX_LISTED_PER_BLOCK: usize = 128;
@@ -39,9 +39,8 @@ pub(super) struct DeadlineWriter {
     /// The keys of `listed`, each with its value in the list.
     bytes: Vec<u8>,
     listed: Vec<Listed>,
-    /// Those of the runs below that have deadlines.
-    pub below: Vec<Arc<Run>>,
-    replacing: Vec<u64>,
+    /// In those of the runs below that have deadlines.
+    pub replaced: Replaced,
 }
 
 struct Listed {
@@ -55,9 +54,7 @@ impl DeadlineWriter {
     /// Takes a key's own entry.
     #[inline]
     pub fn add(&mut self, entry: &Entry, hash: u64) {
-        if self.below.iter().any(|run| run.has_key(entry.key, hash) != Some(false)) {
-            self.replacing.push(second_hash(hash));
-        }
+        self.replaced.add(entry.key, hash);
         let &Entry { key, seqno, deadline: Some(deadline), kind, value, .. } = entry else {
             return;
         };
@@ -78,13 +75,14 @@ impl DeadlineWriter {
     /// Puts what follows an index block, if anything. Returns the place of its directory.
     pub fn end_section(&mut self, output: &mut Output, is_last: bool) -> Option<Range<u64>> {
         let lines = if is_last || self.is_full() { self.put_list(output) } else { Vec::new() };
-        if lines.is_empty() && self.replacing.is_empty() {
+        let replacing = self.replaced.take_hashes();
+        if lines.is_empty() && replacing.is_empty() {
             return None;
         }
         let mut body = Vec::new();
         put_bytes(&mut body, &lines);
-        if !self.replacing.is_empty() {
-            Filter::put(&mut body, take(&mut self.replacing));
+        if !replacing.is_empty() {
+            Filter::put(&mut body, replacing);
         }
         Some(output.put(block(DIRECTORY, 0, &body)))
     }

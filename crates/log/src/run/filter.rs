@@ -8,6 +8,8 @@ use braidstream_replication::codec::{Reader, put_varint};
 use xorf::BinaryFuse16;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+const BUCKETS_PER_HASH: usize = 8;
+
 /// What the filters of runs with this seed hold for a key.
 #[inline]
 pub fn key_hash(key: &[u8], seed: u64) -> u64 {
@@ -39,8 +41,10 @@ pub(super) struct Filter {
 impl Filter {
     /// Appends nothing if no filter can be built.
     pub fn put(out: &mut Vec<u8>, mut hashes: Vec<u64>) {
-        hashes.sort_unstable();
-        hashes.dedup();
+        if has_duplicates(&hashes) {
+            hashes.sort_unstable();
+            hashes.dedup();
+        }
         let Ok(BinaryFuse16 { descriptor, fingerprints }) = hashes.try_into() else { return };
         put_varint(out, descriptor.seed);
         put_varint(out, descriptor.segment_length.into());
@@ -88,9 +92,39 @@ impl Filter {
     }
 }
 
+/// Sorting all the hashes would take half as long as building their filter. So only the few are
+/// sorted that share their lowest bits with another.
+fn has_duplicates(hashes: &[u64]) -> bool {
+    let mask = (BUCKETS_PER_HASH * hashes.len()).next_power_of_two() - 1;
+    let mut counts = vec![0u8; mask + 1];
+    for &hash in hashes {
+        counts[hash as usize & mask] = counts[hash as usize & mask].saturating_add(1);
+    }
+    let mut suspects = Vec::from_iter(hashes.iter().filter(|&&it| counts[it as usize & mask] > 1));
+    suspects.sort_unstable();
+    suspects.array_windows().any(|[a, b]| a == b)
+}
+
 /// MurmurHash3's 64-bit finalizer.
 #[inline]
 fn avalanche(hash: u64) -> u64 {
     let fold = |hash: u64| hash ^ hash >> 33;
     fold(fold(fold(hash).wrapping_mul(0xff51_afd7_ed55_8ccd)).wrapping_mul(0xc4ce_b9fe_1a85_ec53))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_with_the_same_hash_still_get_a_filter() {
+        let mut hashes = Vec::from_iter((0..1_000).map(avalanche));
+        assert!(!has_duplicates(&hashes));
+        hashes.extend([hashes[7]; 300]);
+        let mut bytes = Vec::new();
+        Filter::put(&mut bytes, hashes.clone());
+        let filter = Filter::read(Reader(&bytes)).unwrap();
+        assert!(hashes.iter().all(|&hash| filter.admits(hash)));
+        assert!((1_000..2_000).filter(|&it| filter.admits(avalanche(it))).count() < 3);
+    }
 }

@@ -115,10 +115,26 @@ impl Index {
     /// The section in which the name belongs, if its filter admits the hash.
     #[inline]
     pub fn admitting(&self, name: Name, hash: u64) -> Option<usize> {
+        Some(self.section_of(name)).filter(|&at| self.filter(at).is_some_and(|it| it.admits(hash)))
+    }
+
+    #[inline]
+    pub fn section_of(&self, name: Name) -> usize {
         // Most runs have one filter, and then no key is compared.
-        let later = self.filters.get(1..)?;
-        let at = later.partition_point(|&(first, _)| self.name(&self.blocks[first]).0 <= name);
-        self.filters[at].1.admits(hash).then_some(at)
+        let later = self.filters.get(1..).unwrap_or_default();
+        later.partition_point(|&(first, _)| self.name(&self.blocks[first]).0 <= name)
+    }
+
+    /// A run with no entries has no section.
+    #[inline]
+    pub fn filter(&self, section: usize) -> Option<&Filter> {
+        self.filters.get(section).map(|(_, filter)| filter)
+    }
+
+    /// The least key whose own entry would be in this section or a later one, if there is such a section.
+    pub fn first_key_in(&self, section: usize) -> Option<Vec<u8>> {
+        let (key, subkey) = self.name(&self.blocks[self.filters.get(section)?.0]).0;
+        Some([key, subkey.map_or(&[], |_| &[0])].concat())
     }
 
     pub fn section_count(&self) -> usize {

@@ -1,6 +1,5 @@
 //! Reads several runs as one.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use braidstream_replication::Seqno;
@@ -20,6 +19,8 @@ pub struct Merge {
     since: Seqno,
     /// The scans that stand at the current name, newest first.
     ties: Vec<usize>,
+    /// The others that have not ended, the next one last.
+    waiting: Vec<usize>,
     state: State,
     /// How many of the scans can have rows of the current key that still count.
     row_depth: usize,
@@ -44,6 +45,11 @@ impl Scan {
     #[inline]
     fn entry(&self) -> Option<Entry<'_>> {
         (self.entry < self.block.len()).then(|| self.block.entry(self.entry))
+    }
+
+    #[inline]
+    fn name(&self) -> Option<(&[u8], Option<&[u8]>)> {
+        self.block.name(self.entry)
     }
 
     /// Returns how much it has decoded.
@@ -107,8 +113,19 @@ impl Merge {
             repeater: None,
         }));
         let (ties, state) = ((0..scans.len()).collect(), State::Passed);
-        let (row_depth, generation, head, existed) = Default::default();
-        Self { scans, since, ties, state, row_depth, generation, head, existed, decoded_bytes: 0 }
+        let (waiting, row_depth, generation, head, existed, decoded_bytes) = Default::default();
+        Self {
+            scans,
+            since,
+            ties,
+            waiting,
+            state,
+            row_depth,
+            generation,
+            head,
+            existed,
+            decoded_bytes,
+        }
     }
 
     /// The size of the blocks that it has gone into since the last call.
@@ -163,17 +180,17 @@ impl Merge {
             if bytes > LARGE_BLOCK_BYTES && held_bytes() > bytes + MAX_HELD_BYTES {
                 self.scans[tie].drop_lone_value();
             }
-        }
-        let mut least = None;
-        for (index, scan) in self.scans.iter().enumerate() {
-            let Some(name) = scan.entry().map(|entry| entry.name()) else { continue };
-            match least.map_or(Ordering::Less, |least| name.cmp(&least)) {
-                Ordering::Less => self.ties.clear(),
-                Ordering::Equal => {}
-                Ordering::Greater => continue,
+            // Neighbouring keys are often in the same run, so the search starts at the next scan.
+            if let own @ Some(_) = self.scans[tie].name() {
+                let is_later = |&other: &usize| (self.scans[other].name(), other) > (own, tie);
+                let place = self.waiting.iter().rposition(is_later).map_or(0, |later| later + 1);
+                self.waiting.insert(place, tie);
             }
-            self.ties.push(index);
-            least = Some(name);
+        }
+        self.ties.extend(self.waiting.pop());
+        let least = self.ties.first().and_then(|&first| self.scans[first].name());
+        while let Some(tie) = self.waiting.pop_if(|other| self.scans[*other].name() == least) {
+            self.ties.push(tie);
         }
         let is_wanted = match least {
             None => return Ok(State::Ended),
@@ -254,7 +271,7 @@ impl MergedRun {
             return Ok(false);
         };
         let may_have = |run: &Arc<Run>| {
-            run.find(entry.key, None, key_hash(entry.key, run.footer().seed)).is_some()
+            run.has_key(entry.key, key_hash(entry.key, run.footer().seed)) != Some(false)
         };
         let hides_something = || match entry.subkey {
             Some(_) => entry.existed && !self.below.is_empty(),

@@ -20,6 +20,7 @@ mod index;
 mod mending;
 mod merge;
 mod reader;
+mod replaced;
 mod salvage;
 mod stack;
 #[cfg(test)]

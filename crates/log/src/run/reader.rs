@@ -26,7 +26,7 @@ pub struct BadBlock;
 
 /// Its file is neither reused nor removed while it lives.
 pub struct Run {
-    index: Index,
+    pub(super) index: Index,
     /// `None` if it is from before format 6, or the start could not read all of that or of the index.
     directory: Option<Directory>,
     state: Option<Vec<u8>>,

@@ -13,6 +13,7 @@ use super::deadlines::DeadlineWriter;
 use super::filter::Filter;
 use super::footer::{Layout, Section};
 use super::index::LONE_ROW;
+use super::replaced::Replaced;
 use super::{DATA, Entry, Footer, INDEX, MAGIC, Run, STATE, key_hash, row_hash};
 use crate::layer::RUN_BLOCK_OVERHEAD_BYTES;
 
@@ -81,7 +82,7 @@ impl RunWriter {
     pub fn lay_over(&mut self, below: &[Arc<Run>]) {
         let seed = self.layout.footer.seed;
         let wanted = below.iter().filter(|run| run.has_deadlines() && run.footer().seed == seed);
-        self.deadlines.below = wanted.cloned().collect();
+        self.deadlines.replaced = Replaced::in_runs(wanted.cloned());
     }
 
     /// What the table has beside its keys, for [`Run::state`].
