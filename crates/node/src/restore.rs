@@ -5,7 +5,9 @@ use std::io::{self, ErrorKind};
 use braidstream_log::Restore;
 use braidstream_log::run::Stack;
 use braidstream_replication::journal::{Replay, Standing};
-use braidstream_replication::{Malformed, PartitionId, Seqno, Snapshot, State, StoredCopy};
+use braidstream_replication::{
+    Changes, Malformed, PartitionId, Seqno, Snapshot, State, StoredCopy,
+};
 
 use crate::arrival::Arrival;
 use crate::panics::{Panicked, contain};
@@ -35,6 +37,7 @@ impl<T: Table> Restored<T> {
 
     /// A table whose copy the journal has lost is left as it is, under a stand-in. Call it on the thread that loads.
     pub fn finish(mut self) -> io::Result<(StoredCopy<()>, T)> {
+        self.0.apply_gathered();
         if !self.matches_journal() {
             self.stand_in();
         }
@@ -65,6 +68,7 @@ impl<T: Table> Restored<T> {
 
 impl<T: Table> Restore for Restored<T> {
     fn open_stack(&mut self, stack: Stack) -> Result<(), Malformed> {
+        self.0.apply_gathered();
         self.0.state_mut().change(|table| table.open_stack(stack));
         Ok(())
     }
@@ -72,7 +76,8 @@ impl<T: Table> Restore for Restored<T> {
 
 impl<T: Table> Replay for Restored<T> {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
-        self.0.replay(entry)
+        // What a durable table fails on must be known before its journal is judged.
+        if T::IS_DURABLE { self.0.replay(entry) } else { self.0.replay_in_groups(entry) }
     }
 
     fn mark_damaged(&mut self) {
@@ -185,6 +190,14 @@ impl<T: Table> State for Restoring<T> {
     fn apply(&mut self, seqno: Seqno, change: &[u8]) {
         if seqno > self.kept && !self.has_gap {
             self.change(|table| table.apply(seqno, change));
+        }
+    }
+
+    fn apply_all(&mut self, changes: Changes) {
+        if changes.after < self.kept || self.has_gap {
+            changes.for_each(|(seqno, change)| self.apply(seqno, change));
+        } else {
+            self.change(|table| table.apply_all(changes));
         }
     }
 

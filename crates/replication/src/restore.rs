@@ -87,6 +87,32 @@ impl<S: State> StoredCopy<S> {
         self.log.commit()
     }
 
+    /// Like [`Replay::replay`], but gathers committed changes, since the cache misses of a group overlap.
+    /// Call [`Self::apply_gathered`] before you use the state.
+    #[inline]
+    pub fn replay_in_groups(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        match Entry::read(entry)? {
+            Entry::Data(Data::Changes { after, commit, records }) if !self.is_stand_in => {
+                self.log.receive_changes(after, commit, records, Epoch::MAX).or(Err(Malformed))?;
+                self.log.abandon_snapshot();
+                if self.log.has_a_full_group() {
+                    self.apply_gathered();
+                }
+                Ok(())
+            }
+            _ => {
+                self.apply_gathered();
+                self.replay(entry)
+            }
+        }
+    }
+
+    /// Brings the state up to the commit point.
+    pub fn apply_gathered(&mut self) {
+        self.log.apply();
+        self.log.trim(Seqno::MAX);
+    }
+
     /// Forgets everything. Returns the state, to be dropped.
     pub fn clear(&mut self) -> S {
         (self.promised, self.damaged, self.gone_back, self.is_stand_in) = (0, false, false, false);
@@ -148,8 +174,7 @@ impl<S: State> Replay for StoredCopy<S> {
             }
             Entry::Data(data) => {
                 self.log.receive(&data, Epoch::MAX).or(Err(Malformed))?;
-                self.log.apply();
-                self.log.trim(Seqno::MAX);
+                self.apply_gathered();
             }
             Entry::Promise(epoch) => self.promised = epoch,
             Entry::Rollback(last) => self.log.roll_back(last).or(Err(Malformed))?,

@@ -19,8 +19,8 @@ use crate::{FileName, Position};
 pub(super) struct Rebuild<R> {
     pub copy: R,
     health: Health,
-    /// Entries before this are in the layers, or were given up.
-    resume: Position,
+    /// Entries before this are in the layers, or were given up. It never falls.
+    pub resume: Position,
     /// The slot's lost stretches that replay has yet to reach, last first.
     lost_ahead: Vec<Range<Position>>,
     /// Where the last entry that the copy took ends.

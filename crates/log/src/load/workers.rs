@@ -1,7 +1,8 @@
 //! Spreads loading over threads: first the layers, a partition at a time, and then the log.
 //!
 //! The caller's thread only reads the log. Other threads decompress it and sort its entries into
-//! lanes, one for each of the threads that replay every nth partition.
+//! lanes, one for each of the threads that replay every nth partition. Within a piece of the log a
+//! lane is in order of partition, so that a copy takes many entries while it is in the cache.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
@@ -12,6 +13,7 @@ use std::thread::{Scope, ScopedJoinHandle};
 use std::{io, thread};
 
 use braidstream_replication::journal::Replay;
+use braidstream_replication::prefetch::prefetch_slice;
 
 use super::rebuild::Rebuild;
 use super::segments::{Extent, Step, Stretch, read_log};
@@ -24,8 +26,12 @@ use crate::frame::{Scanner, Stored};
 const MAX_WAITING_THREADS: usize = 16;
 /// Replaying an entry takes several times as long as decompressing it.
 const REPLAYERS_PER_UNPACKER: usize = 4;
-/// How many pieces of log, each about one transfer, the reader may be ahead of a replayer.
-const MAX_QUEUED_PIECES: usize = 32;
+/// A piece of the log has about this many transfers.
+const TRANSFERS_PER_PIECE: usize = 16;
+/// How many the reader may be ahead of a replayer, beside one for each unpacker.
+const MAX_QUEUED_PIECES: usize = 2;
+/// How far ahead of the entry being replayed its successors are prefetched.
+const PREFETCH_ENTRIES: usize = 4;
 
 /// Returns every partition in order.
 pub(super) fn rebuild_all<R: Restore>(
@@ -88,24 +94,29 @@ fn replay_in_lanes<'s, R: Replay>(
     source: &Source,
     shares: Vec<Vec<Rebuild<R>>>,
 ) -> io::Result<(Vec<Rebuild<R>>, Extent)> {
-    let layout = Layout { lanes: shares.len(), partitions: source.options.partitions };
+    let (lanes, partitions) = (shares.len(), source.options.partitions);
+    let resumes = (0..partitions).map(|index| shares[index % lanes][index / lanes].resume);
+    let layout = Arc::new(Layout { lanes, resumes: resumes.collect() });
+    let unpackers = lanes.div_ceil(REPLAYERS_PER_UNPACKER);
     let (mut to_replayers, mut replayers, mut to_unpackers) = (Vec::new(), Vec::new(), Vec::new());
     for (lane, share) in shares.into_iter().enumerate() {
-        let (sender, pieces) = sync_channel(MAX_QUEUED_PIECES);
-        replayers.push(spawn(scope, move || follow(share, lane, layout, pieces))?);
+        let (sender, pieces) = sync_channel(MAX_QUEUED_PIECES + unpackers);
+        let layout = Arc::clone(&layout);
+        replayers.push(spawn(scope, move || follow(share, lane, &layout, pieces))?);
         to_replayers.push(sender);
     }
-    for _ in 0..layout.lanes.div_ceil(REPLAYERS_PER_UNPACKER) {
+    for _ in 0..unpackers {
+        let layout = Arc::clone(&layout);
         let (sender, pieces) = sync_channel::<Arc<Piece>>(MAX_QUEUED_PIECES);
         spawn(scope, move || {
             let mut buffer = Vec::new();
-            pieces.iter().for_each(|piece| _ = piece.lanes(layout, &mut buffer));
+            pieces.iter().for_each(|piece| _ = piece.lanes(&layout, &mut buffer));
         })?;
         to_unpackers.push(sender);
     }
     let extent = send_log(source, to_unpackers, to_replayers)?;
     let mut shares: Vec<_> = replayers.into_iter().map(|it| join(it).into_iter()).collect();
-    let rebuilds = (0..layout.partitions).filter_map(|index| shares[index % layout.lanes].next());
+    let rebuilds = (0..partitions).filter_map(|index| shares[index % lanes].next());
     Ok((rebuilds.collect(), extent))
 }
 
@@ -124,7 +135,7 @@ fn send_log(
     let mut piece = Piece::default();
     let extent = read_log(source, |stretch| {
         piece.push(stretch);
-        if piece.payload_bytes >= source.options.transfer_bytes {
+        if piece.payload_bytes >= TRANSFERS_PER_PIECE * source.options.transfer_bytes {
             send(std::mem::take(&mut piece));
         }
     })?;
@@ -135,13 +146,16 @@ fn send_log(
 fn follow<R: Replay>(
     mut share: Vec<Rebuild<R>>,
     lane: usize,
-    layout: Layout,
+    layout: &Layout,
     pieces: Receiver<Arc<Piece>>,
 ) -> Vec<Rebuild<R>> {
     let mut buffer = Vec::new();
     for piece in pieces {
         let Lane { steps, entries } = &piece.lanes(layout, &mut buffer)[lane];
-        for step in steps {
+        for (index, step) in steps.iter().enumerate() {
+            if let Some(LaneStep::Entry { bytes, .. }) = steps.get(index + PREFETCH_ENTRIES) {
+                prefetch_slice(&entries[bytes.clone()]);
+            }
             match step {
                 LaneStep::Entry { place, bytes, end } => {
                     share[*place].entry(&entries[bytes.clone()], *end);
@@ -153,10 +167,10 @@ fn follow<R: Replay>(
     share
 }
 
-#[derive(Clone, Copy)]
 struct Layout {
     lanes: usize,
-    partitions: usize,
+    /// For each partition, how much of the log its layers have. That is about half of all entries.
+    resumes: Vec<Position>,
 }
 
 /// Consecutive stretches of the log.
@@ -180,6 +194,17 @@ enum LaneStep {
     Gap(Range<Position>, Cause),
 }
 
+impl Lane {
+    /// A gap concerns every partition, so no entry passes one.
+    fn sort(&mut self) {
+        let place = |step: &LaneStep| match step {
+            LaneStep::Entry { place, .. } => Some(*place),
+            LaneStep::Gap(..) => None,
+        };
+        self.steps.split_mut(|it| place(it).is_none()).for_each(|part| part.sort_by_key(place));
+    }
+}
+
 impl Piece {
     fn push(&mut self, stretch: Stretch<&[u8]>) {
         self.stretches.push(match stretch {
@@ -191,11 +216,13 @@ impl Piece {
         });
     }
 
-    fn lanes(&self, Layout { lanes: count, partitions }: Layout, buffer: &mut Vec<u8>) -> &[Lane] {
+    fn lanes(&self, layout: &Layout, buffer: &mut Vec<u8>) -> &[Lane] {
+        let (count, resumes) = (layout.lanes, &layout.resumes);
         self.lanes.get_or_init(|| {
             let mut lanes: Vec<_> = (0..count).map(|_| Lane::default()).collect();
             for stretch in &self.stretches {
-                stretch.split(partitions, buffer, |step| match step {
+                stretch.split(resumes.len(), buffer, |step| match step {
+                    Step::Entry { partition, end, .. } if end <= resumes[partition] => {}
                     Step::Entry { partition, entry, end } => {
                         let Lane { steps, entries } = &mut lanes[partition % count];
                         let bytes = entries.len()..entries.len() + entry.len();
@@ -209,6 +236,7 @@ impl Piece {
                     }
                 });
             }
+            lanes.iter_mut().for_each(Lane::sort);
             lanes
         })
     }
