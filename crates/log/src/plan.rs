@@ -18,9 +18,9 @@ const LAYER_COST_BLOCKS: u64 = 2;
 /// Layers that keep this many times their size alive are cheap to move for what that frees.
 const STRANDED_RATIO: u64 = 4;
 
-/// The partitions that `has_changed`, and those that waste too much. They go in file order, so
-/// that old files are freed as the round proceeds. Idle ones that were stranded in dead files go
-/// last and together, or the busy ones beside them would soon strand them again.
+/// The partitions that `has_changed`, and those that waste too much. They go in file order, and then
+/// by age, so that old files and the log are freed as the round proceeds. Idle ones that were stranded
+/// in dead files go last and together, or the busy ones beside them would soon strand them again.
 pub(crate) fn plan_round(
     manifest: &Manifest,
     files: &BTreeMap<u64, u64>,
@@ -42,7 +42,8 @@ pub(crate) fn plan_round(
     let mut order: Vec<_> = (0..slots.len()).collect();
     order.sort_by_cached_key(|&index| {
         let first = slots[index].layers.first().filter(|_| slots[index].runs.is_empty());
-        (first.is_some() && is_stranded(index), first.map(|layer| layer.file))
+        let file = first.map(|layer| layer.file);
+        (first.is_some() && is_stranded(index), file, slots[index].position)
     });
     let wanted = order.into_iter().filter_map(|index| {
         let slot = &slots[index];

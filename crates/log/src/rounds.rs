@@ -34,7 +34,9 @@ const FLOORS_FOR_SHORT_LIVES: u64 = MAX_FLOORS_BESIDE_RUNS;
 const MAX_TRANSFERS_PER_WRITE: usize = 8;
 /// A round that is behind asks ahead for one more image for each this many that it writes.
 const IMAGES_PER_EXTRA: usize = 64;
-/// Only a published run frees memory. While that is short, files are this many times smaller.
+/// Only a published run frees memory, so a round's files of runs are this many times smaller than others...
+const RUN_FILES_PER_FILE: u64 = 4;
+/// ...or this many while memory is short.
 const SHORT_FILES_PER_FILE: u64 = 16;
 /// While memory or the disk is full the log hardly grows, so waits are counted in steps: this many
 /// for a busy copy...
@@ -94,8 +96,8 @@ pub(crate) struct Rounds {
     owe_whole: BTreeSet<PartitionId>,
     /// How many images this round has yet to write, or `None` between rounds.
     outstanding: Option<usize>,
-    /// How many it began with.
-    planned: usize,
+    /// All its partitions. The others have no entries in the log before its cut.
+    planned: Vec<PartitionId>,
     writer: ImageWriter,
     /// How much the next write waits for.
     write_bytes: usize,
@@ -129,7 +131,7 @@ impl Rounds {
             trial: Trial::default(),
             owe_whole: BTreeSet::new(),
             outstanding: None,
-            planned: 0,
+            planned: Vec::new(),
             writer: ImageWriter::new(files),
             write_bytes: options.transfer_bytes,
             current: None,
@@ -170,7 +172,7 @@ impl Rounds {
         let may_publish = !(self.trial.is_running() && self.outgrows(shared, space));
         let frees_memory =
             may_publish && shared.is_memory_short.load(Relaxed) && !self.unpublished.is_empty();
-        let shortening = if frees_memory { SHORT_FILES_PER_FILE } else { 1 };
+        let shortening = if frees_memory { SHORT_FILES_PER_FILE } else { self.files_per_file() };
         let file_is_full =
             self.writer.end().offset >= (space.file_bytes(&self.options) / shortening).max(1);
         if self.current.is_none() {
@@ -189,6 +191,11 @@ impl Rounds {
             }
         }
         self.encode_some(shared)
+    }
+
+    fn files_per_file(&self) -> u64 {
+        let has_run = self.unpublished.last().is_some_and(|(_, slot)| !slot.runs.is_empty());
+        if has_run { RUN_FILES_PER_FILE } else { 1 }
     }
 
     fn outgrows(&self, shared: &Shared, space: Space) -> bool {
@@ -253,7 +260,7 @@ impl Rounds {
     fn next_origin(&mut self, shared: &Shared) -> io::Result<Option<Origin>> {
         let mut state = shared.state.lock();
         let urgency = shared.stats(&state).debts.checkpoints.urgency();
-        state.extra_images = (urgency * (self.planned / IMAGES_PER_EXTRA) as f64) as usize;
+        state.extra_images = (urgency * (self.planned.len() / IMAGES_PER_EXTRA) as f64) as usize;
         let (age, synced, patience) = (state.age(), state.synced, self.segment_limit / 4);
         let is_ready = |it: &mut Supplied| {
             it.image.as_mut().is_none_or(|image| image.is_ready())
@@ -376,7 +383,7 @@ impl Rounds {
                         < horizon.min(shared.last_entry[index].load(Relaxed))
             });
         (self.catalog.manifest.round_cut, self.outstanding) = (Some(cut), Some(wanted.len()));
-        self.planned = wanted.len();
+        self.planned = wanted.iter().map(|it| it.partition).collect();
         self.earlier_peak_bytes = self.peak_data_bytes.max(self.catalog.manifest.whole_bytes());
         (self.peak_data_bytes, self.stalled_at) = (shared.data_bytes.load(Relaxed), None);
         let mut state = shared.state.lock();
@@ -529,7 +536,7 @@ impl Rounds {
         // What is left of the round has layers like these. The next round begins with a full file.
         let layer_bytes = self.writer.written_bytes() / self.unpublished.len().max(1) as u64;
         let left = self.outstanding.filter(|&count| count > 0);
-        let file_bytes = self.options.checkpoint_file_bytes;
+        let file_bytes = self.options.checkpoint_file_bytes / self.files_per_file();
         self.writer.expected_bytes =
             left.map_or(file_bytes, |it| file_bytes.min(it as u64 * layer_bytes));
         self.catalog.files.extend(self.writer.close()?);
@@ -538,36 +545,53 @@ impl Rounds {
             self.catalog.manifest.slots[usize::from(partition)] = slot;
         }
         let cut = self.catalog.manifest.round_cut.take_if(|_| self.outstanding == Some(0));
-        if let Some(cut) = cut {
-            self.catalog.manifest.start_log_at(cut);
-        }
+        let start = cut.or_else(|| self.first_needed_segment(shared));
+        start.inspect(|&start| self.catalog.manifest.start_log_at(start));
         self.catalog.publish(&changed)?;
-        if let Some(cut) = cut {
-            self.end_round(shared, cut)?;
+        if let Some(start) = start {
+            self.free_log_before(shared, start)?;
+        }
+        if cut.is_some() {
+            self.end_round(shared);
         }
         Ok(true)
     }
 
-    fn end_round(&mut self, shared: &Shared, cut: Mark) -> io::Result<()> {
-        (self.outstanding, self.trial) = (None, Trial::default());
-        self.draw_segment_limit();
+    /// The oldest images are replaced first, so the log is freed as the round proceeds, and its length
+    /// stays even. `None` if all of it is still needed.
+    fn first_needed_segment(&self, shared: &Shared) -> Option<Mark> {
+        let manifest = &self.catalog.manifest;
+        let positions = self.planned.iter().map(|&it| manifest.slots[usize::from(it)].position);
+        let (needed, cut) = (positions.min()?, manifest.round_cut?);
+        let is_passed = |start: &&Mark| start.position <= needed && start.segment <= cut.segment;
+        shared.state.lock().segment_starts.iter().rfind(is_passed).copied()
+    }
+
+    fn free_log_before(&self, shared: &Shared, start: Mark) -> io::Result<()> {
         let kept = self.catalog.manifest.fallbacks.kept();
         let first = shared.state.lock().first_segment.max(kept.next_segment);
-        let freed = self.disk.segments_in(first..cut.segment)?;
+        let freed = self.disk.segments_in(first..start.segment)?;
+        let mut state = shared.state.lock();
+        state.free_segments.extend(freed);
+        state.first_segment = start.segment;
+        state.closed_segments = state.closed_segments.split_off(&start.segment);
+        state.slack = state.slack.split_off(&start.segment);
+        state.segment_starts.retain(|later| later.segment > start.segment);
+        Ok(())
+    }
+
+    fn end_round(&mut self, shared: &Shared) {
+        (self.outstanding, self.trial) = (None, Trial::default());
+        self.draw_segment_limit();
         let whole_bytes = self.catalog.manifest.whole_bytes();
         let tolerated = 2 * (whole_bytes + self.options.checkpoint_file_bytes);
         // Merges see to the waste beside runs on disk.
         self.is_owed |= self.catalog.files.values().sum::<u64>() > tolerated
             && self.catalog.manifest.slots.iter().all(|slot| slot.runs.is_empty());
         let mut state = shared.state.lock();
-        state.free_segments.extend(freed);
-        state.first_segment = cut.segment;
-        state.closed_segments = state.closed_segments.split_off(&cut.segment);
-        state.slack = state.slack.split_off(&cut.segment);
         state.peak_data_bytes = self.earlier_peak_bytes.max(whole_bytes);
         state.stats.checkpoints_done += 1;
         state.stats.checkpoint_running = false;
-        Ok(())
     }
 
     /// Keeps about as many free segments as the log uses from one round to the next.

@@ -100,6 +100,8 @@ pub struct Stats {
     pub is_disk_tight: bool,
     /// What [`Store::set_memory_debt`] was last told.
     pub memory_debt: Debt,
+    /// What [`Store::set_yielding`] was last told.
+    pub is_yielding: bool,
     /// How near the waste in the checkpoint files is to making writes wait.
     pub waste_debt: Debt,
     pub debts: Debts,
@@ -152,6 +154,8 @@ pub(crate) struct State {
     pub slack: BTreeMap<u64, u64>,
     /// The first segment that the manifest needs.
     pub first_segment: u64,
+    /// Where each later one starts, if the log has moved on to it in this run.
+    pub segment_starts: Vec<Mark>,
     /// Segments before the first, kept for reuse.
     pub free_segments: Vec<u64>,
     pub wanted: VecDeque<Request>,
@@ -223,6 +227,7 @@ impl State {
     pub fn move_head(&mut self, head: Mark, head_bytes: u64) {
         if head != self.head {
             self.closed_segments.insert(self.head.segment, self.head_bytes);
+            self.segment_starts.push(head);
         }
         (self.head, self.head_bytes) = (head, head_bytes);
     }
@@ -382,6 +387,12 @@ impl Store {
     /// How urgently the host needs a round, for the memory that it frees.
     pub fn set_memory_debt(&self, debt: Debt) {
         self.shared.state.lock().stats.memory_debt = debt;
+    }
+
+    /// While this is set, rounds and merges all but stop, unless they are far behind. It is for a
+    /// passing backlog of requests, since their work is only put off.
+    pub fn set_yielding(&self, is_yielding: bool) {
+        self.shared.state.lock().stats.is_yielding = is_yielding;
     }
 
     /// What all the runs that are arriving have in memory, waiting to be written. The host must bound it.

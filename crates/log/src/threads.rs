@@ -221,7 +221,11 @@ impl Rests {
             self.requests = (requests, now);
         }
         let is_quiet = now - self.requests.1 >= QUIET_AFTER;
-        let share = if is_quiet { 1.0 } else { (self.debt)(stats.debts).share() };
+        let share = match (self.debt)(stats.debts) {
+            _ if is_quiet => 1.0,
+            debt if stats.is_yielding => debt.yielding_share(),
+            debt => debt.share(),
+        };
         thread::sleep(self.pacer.rest_after(began, now, share));
     }
 }

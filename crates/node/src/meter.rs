@@ -13,6 +13,10 @@ use crate::Request;
 const MAX_COUNTED_WAIT: Millis = 20;
 /// This many connections may queue behind their own requests, even on a node that has no others.
 const EXCUSED_CONNECTIONS: usize = 2;
+/// Requests are queued if most wait this much longer than the way to the peers takes.
+const QUEUED_AFTER: Millis = 8;
+/// A queue that lasts longer is an overload, which deeper stacks of runs would only make worse.
+const MAX_YIELD: Millis = 4_000;
 /// Partitions and connections share this many flags each. A clash only loses a sample.
 const FLAGS: usize = 4096;
 
@@ -25,6 +29,7 @@ pub(crate) struct Meter {
     /// The replies that were released since the last vitals, and their waits added up.
     confirmed: (u32, Millis),
     queueing: Queueing,
+    queued_since: Option<Millis>,
     pub confirmation_time: Duration,
     /// How many replies that is the mean of.
     pub confirmations: u32,
@@ -40,6 +45,7 @@ impl Meter {
             worst,
             confirmed,
             queueing: Queueing::new(),
+            queued_since: None,
             confirmation_time,
             confirmations: 0,
             requests_reported: 0,
@@ -107,6 +113,14 @@ impl Meter {
             requests: requests - std::mem::replace(&mut self.requests_reported, requests),
             ..std::mem::take(&mut self.worst)
         }
+    }
+
+    /// Whether upkeep should give way to requests, as it should for a moment after a failover.
+    pub fn wants_yield(&mut self, delays: &Delays, now: Millis) -> bool {
+        let distance = delays.distances_ms.iter().map(|it| it.1).max().unwrap_or(0);
+        let is_queued = delays.queue_ms >= distance + QUEUED_AFTER;
+        self.queued_since = is_queued.then(|| self.queued_since.unwrap_or(now));
+        self.queued_since.is_some_and(|since| now < since + MAX_YIELD)
     }
 
     fn note_oldest_unsynced(&mut self, now: Millis) {
@@ -187,6 +201,17 @@ mod tests {
         let mut delays = meter.take(&[], 0, 200);
         blame_checkpoints(&mut delays, 180, 0);
         assert_eq!((delays.disk_ms, delays.checkpoints_ms), (10, 180));
+    }
+
+    #[test]
+    fn upkeep_yields_only_to_a_queue_that_is_new() {
+        let mut meter = Meter::new(1);
+        let steps = [(0, 32), (100, 50), (4_000, 50), (4_100, 50), (4_200, 32), (4_300, 50)];
+        let yields = steps.map(|(now, queue_ms)| {
+            let delays = Delays { queue_ms, distances_ms: vec![(1, 30)], ..Delays::default() };
+            meter.wants_yield(&delays, now)
+        });
+        assert_eq!(yields, [false, true, true, false, false, true]);
     }
 
     #[test]

@@ -2,6 +2,9 @@
 
 use crate::{Options, Stats};
 
+/// Beside runs, a round is not behind until the log has this many floors. The longer it takes, the more
+/// keys are replaced before they are written.
+const SHORT_LOG_FLOORS_BESIDE_RUNS: u64 = 2;
 /// The log is slowed from when it is this many floors long, plus a fifth of the data...
 const LONG_LOG_FLOORS: u64 = 3;
 /// ...more and more over this many further ones, plus an eighth of the data.
@@ -16,7 +19,8 @@ const FULL_FOLDER_FLOORS: u64 = 7;
 const MAX_DATA_FLOORS_BESIDE_RUNS: u64 = 16;
 
 pub(crate) struct LogBounds {
-    /// The lengths of log at which it is first slowed, and at which it is slowest.
+    /// The lengths of log at which a round begins to hurry, the log is first slowed, and it is slowest.
+    pub short: u64,
     pub long: u64,
     pub slowest: u64,
     /// It is full once it has this length, and the folder has that size. Either alone is no fault:
@@ -35,6 +39,7 @@ impl LogBounds {
         let long = LONG_LOG_FLOORS * floor_bytes + data_bytes / 5;
         let slowest = long + BRAKING_FLOORS * floor_bytes + data_bytes / 8;
         Self {
+            short: floor_bytes * if stats.runs == 0 { 1 } else { SHORT_LOG_FLOORS_BESIDE_RUNS },
             long,
             slowest,
             full: slowest + LAST_FLOORS * floor_bytes,

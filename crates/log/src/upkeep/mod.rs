@@ -20,6 +20,9 @@ use crate::{Options, Stats};
 
 /// What work gets that is not behind at all.
 const LEAST_SHARE: f64 = 0.125;
+/// What it gets while it gives way to requests, which it does up to this debt.
+const YIELDING_SHARE: f64 = 0.02;
+const MAX_YIELDING_DEBT: Debt = Debt(0.9);
 /// What writing one floor of log takes under the full brake. For a real node that is 16 MiB/s.
 const SLOWEST_FLOOR_TIME: Duration = Duration::from_secs(16);
 /// A longer pause would make the node look stuck.
@@ -67,6 +70,11 @@ impl Debt {
         LEAST_SHARE + (1.0 - LEAST_SHARE) * self.urgency()
     }
 
+    /// The same while [requests are queued](crate::Store::set_yielding).
+    pub(crate) fn yielding_share(self) -> f64 {
+        if self < MAX_YIELDING_DEBT { YIELDING_SHARE } else { self.share() }
+    }
+
     fn urgent_if(is_urgent: bool) -> Self {
         if is_urgent { Self::URGENT } else { Self::default() }
     }
@@ -84,7 +92,7 @@ impl Debts {
         let Stats { log_bytes, checkpoint_bytes, data_bytes, .. } = *stats;
         let floor_bytes = options.log_floor_bytes;
         let bounds = LogBounds::new(stats, data_bytes, options);
-        let log = Debt::of(log_bytes, &[floor_bytes, bounds.long, bounds.slowest]);
+        let log = Debt::of(log_bytes, &[bounds.short, bounds.long, bounds.slowest]);
         let large_bytes = MIN_LARGE_COPY_BYTES.max(data_bytes / DATA_PER_LARGE_COPY);
         let image = Debt::of(stats.frozen_bytes, &[large_bytes / 2, large_bytes]);
         let depth = Debt::of(stats.deepest_stack, &STACK_RUNS);

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-/// A shorter rest would cost about as much as it gives.
-const MIN_REST: Duration = Duration::from_micros(200);
+/// Each rest costs a timer and two switches of the core.
+const MIN_REST: Duration = Duration::from_millis(1);
 /// A step that hung must not keep the work waiting for as long again.
 const MAX_REST: Duration = Duration::from_millis(50);
 /// The most unused time that is saved up, which bounds a burst.

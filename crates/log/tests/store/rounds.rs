@@ -295,3 +295,27 @@ fn only_a_few_images_are_frozen_at_a_time() {
     model.open.checkpointer.step().unwrap();
     assert_eq!((0..PARTITIONS).filter(|_| model.supply()).count(), 3);
 }
+
+#[test]
+fn the_log_is_freed_as_a_round_proceeds() {
+    let mut model = Model::new(1);
+    model.gives_deltas = false;
+    let mut freed_early = 0;
+    // Each image follows the last by a segment or two.
+    for value in 0..100 {
+        for partition in 0..PARTITIONS {
+            model.append(&[(partition, entry(kind::CHANGE, value, 100))]);
+            model.commit().unwrap();
+        }
+        let before = model.stats();
+        model.supply();
+        while model.open.checkpointer.step().unwrap() {}
+        let after = model.stats();
+        if after.checkpoints_done == before.checkpoints_done && after.log_bytes < before.log_bytes {
+            freed_early += 1;
+            let loaded = load_tiny(&model.disk.fork(), value, 1).unwrap();
+            assert_eq!((&loaded.copies[..], loaded.damage), (&model.latest()[..], vec![]));
+        }
+    }
+    assert!(freed_early >= 10, "only {freed_early} files freed any of the log");
+}

@@ -517,6 +517,7 @@ impl<T: Table> Node<T> {
         let sent_bytes = self.replicator.counters().wire_bytes_sent;
         self.store.iter().for_each(|store| self.meter.note_reading(store.read_delay()));
         let mut delays = self.meter.take(&links, requests, now);
+        self.store.iter().for_each(|it| it.set_yielding(self.meter.wants_yield(&delays, now)));
         let pause = self.store.as_ref().map_or(0, |store| store.stats().log_pause_millis);
         blame_checkpoints(&mut delays, pause, self.memory.checkpoint_wait(now));
         for (partition, waiter) in self.waiters.firsts() {
