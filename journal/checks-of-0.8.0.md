@@ -216,3 +216,24 @@ A model that wrote neither ran a release build of `efac1a78` on eight crowded co
 
 **`hidden_channels_do_not_change_a_users_list_of_channels`** failed once in CI, and never alone. A process has one set of subscribers, so under `cargo test` another test's cut closed this one's.
 Beside the three tests that cut a port off, it failed 61 runs of 150. Now that they take turns, it failed none.
+
+## The core, from outside
+
+Somebody who wrote none of it tried a release build of `efac1a78`, on a machine of 32 cores whose load was 80 to 200.
+
+**`chaos --faults 200 --rate 80000 --seed 10968` got to its end, and failed on time limits only.** It had 211 faults and 138 million requests. No answer was wrong, and all 4,096 partitions ended with equal copies.
+
+| Violation | What the kernel's scheduler showed, in spans of 10 s |
+|---|---|
+| Four gaps of 4.7 to 7.4 s, with errors, while most or all nodes had an impostor | Those are up to eight more nodes on the same nine cores. No core idled, and workers waited for one 3 to 5 times as long as they ran. The median of the run was 1.9. |
+| One such gap of 2.7 s | Nothing unusual. Not explained. |
+| 55 answers took up to 2,079 ms | 31 came in one of those gaps. The other 24 came beside a paused leader, a damaged checkpoint and leaping clocks, and were not traced. |
+
+So we blame the machine for most, but only a quiet one can prove it. A first try, at a lower priority, got 1.0 to 2.3 cores for all its nodes, and ended after 8 faults because they stayed overloaded.
+
+**Another recorder** checked holds, pipelines, queues, events and `tail`, and compared collections with Valkey. Nodes had 16 or 32 MiB of memory, and up to six times as much data.
+Five runs of a minute had 85 overlapping faults and 880,000 requests: kills, pauses, drains, power cuts, and slow or old disks. It found no lost write, no wrong order and no mistimed hold.
+It did flag closed connections. Those that we traced were closed by a node that was cut off, as [documented](../docs/clients.md#errors-and-resending).
+
+**A wrong guess.** One run had six answers of 2.0 to 2.05 s, and we suspected that a request behind `WATCH` was dated anew. It is not. That recorder's slow disk also delayed the boot record, which the links write themselves since it belongs in memory.
+With that left out, the same seed's slowest answer took 1.8 s. So a boot record on a slow disk stalls its node whenever that saves its proofs.
