@@ -11,6 +11,7 @@ use braidstream_config::{ClientTls, LogFormat};
 use braidstream_net::{ClientAccess, ClientCredentials, PortTls};
 use braidstream_runtime::admin::Admin;
 use braidstream_runtime::logging;
+use braidstream_seats::Database;
 use braidstream_seats::gateway::{Gateway, Options};
 
 use crate::target::Target;
@@ -27,6 +28,10 @@ pub struct Args {
     /// Where clients connect. They log in as they would at a node
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6379")]
     listen: String,
+
+    /// The database that connections start in. Each of 1 to 15 acts as one server, in one partition
+    #[arg(long, value_name = "N", default_value_t)]
+    database: Database,
 
     /// Serve clients with TLS, and this certificate
     #[arg(long, value_name = "FILE", requires = "tls_key")]
@@ -53,7 +58,8 @@ pub fn run(args: Args) -> Result<()> {
     let tls = files.map(|files| PortTls::load_for_any_name(&files)).transpose()?;
     let (has_tls, cores) = (tls.is_some(), std::thread::available_parallelism()?.get());
     let threads = args.threads.map_or(cores.min(MAX_DEFAULT_THREADS), usize::from);
-    let options = options(args.target.admin()?, tls, threads)?;
+    let options =
+        Options { database: args.database, ..options(args.target.admin()?, tls, threads)? };
     let address = args.listen.to_socket_addrs().context("--listen needs HOST:PORT")?.next();
     let listener = braidstream_net::bind(address.context("--listen names no address")?)?;
 
@@ -88,6 +94,7 @@ fn options(admin: Admin, tls: Option<PortTls>, threads: usize) -> Result<Options
     Ok(Options {
         admin,
         access: ClientAccess::new(ClientCredentials { tls, ..ClientCredentials::default() }),
+        database: Database::ZERO,
         threads,
         max_connections: braidstream_runtime::make_room_for_connections(
             MAX_CONNECTIONS,

@@ -11,6 +11,7 @@ use anyhow::Result;
 use braidstream_config::LogFormat;
 use braidstream_net::Transport;
 use braidstream_runtime::logging;
+use braidstream_seats::Database;
 use braidstream_tail::{Consumer, LineageId, Output};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -31,6 +32,10 @@ pub struct Args {
     /// Resume from the position in this file, and keep it up to date
     #[arg(long, value_name = "FILE")]
     position: Option<PathBuf>,
+
+    /// The database whose keys it prints
+    #[arg(long, value_name = "N", default_value_t)]
+    database: Database,
 
     /// Print only the keys that start with this. May be repeated
     #[arg(long, value_name = "TEXT")]
@@ -90,7 +95,10 @@ pub fn run(args: Args) -> Result<()> {
     let prefixes = Vec::from_iter(args.prefix.iter().map(|prefix| prefix.as_encoded_bytes()));
     while !is_stopping.load(Relaxed) {
         let Some(batch) = consumer.next_batch(SIGNAL_CHECK_INTERVAL)? else { continue };
-        match output.write(batch.with_prefixes(&prefixes), consumer.position()) {
+        match output.write(
+            batch.in_database(Some(args.database)).with_prefixes(&prefixes),
+            consumer.position(),
+        ) {
             Err(error) if has_reader_left(&error) => break,
             written => written?,
         }

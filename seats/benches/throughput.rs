@@ -30,6 +30,7 @@ fn main() -> io::Result<()> {
         max_connections: 20_000,
         watch: Default::default(),
         listings: Default::default(),
+        database: Default::default(),
         access,
         node: 0,
         partitions: 1,

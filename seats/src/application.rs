@@ -9,6 +9,7 @@ use braidstream_node::{
 };
 use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
+use crate::Database;
 use crate::commands::{Executor, for_each_key, is_cheap, split_header};
 use crate::gateway::header::Header;
 use crate::pubsub::key_events::{Event, KeyEvents};
@@ -36,18 +37,22 @@ pub struct Seats;
 pub struct Tag {
     pub slot: u16,
     pub protocol: Protocol,
+    pub database: Database,
 }
 
 impl From<Tag> for u32 {
     fn from(tag: Tag) -> Self {
-        Self::from(tag.slot) << 1 | Self::from(tag.protocol == Protocol::Resp3)
+        Self::from(tag.database.number()) << 17
+            | Self::from(tag.slot) << 1
+            | Self::from(tag.protocol == Protocol::Resp3)
     }
 }
 
 impl From<u32> for Tag {
     fn from(bits: u32) -> Self {
         let protocol = if bits & 1 == 1 { Protocol::Resp3 } else { Protocol::Resp2 };
-        Self { slot: (bits >> 1) as u16, protocol }
+        let database = Database::new(bits >> 17).unwrap_or_default();
+        Self { slot: (bits >> 1) as u16, protocol, database }
     }
 }
 
@@ -104,7 +109,8 @@ impl braidstream_node::Table for Table {
         };
         txn.events = board::wants_key_events().then(KeyEvents::default);
         executor.set_memory_full(call.is_memory_full);
-        let (protocol, reply_start) = (Tag::from(call.request.tag).protocol, reply.len());
+        let (Tag { protocol, database, .. }, reply_start) = (call.request.tag.into(), reply.len());
+        executor.set_database(database);
         let (header, program) = split_header(call.body);
         let header = match header.map(|it| Header::admitted(it, self, reply)) {
             Some(None) => return Ok(txn.finish().expect("it is empty")),
@@ -132,7 +138,7 @@ impl braidstream_node::Table for Table {
         // A script may stop at the first key that it lacks. Its others can be read at the same time.
         if self.items.residency.cold().is_some_and(|disk| disk.reads.is_incomplete()) {
             for_each_key(call.body, |key| {
-                self.read_for_key(key);
+                self.read_for_key(&database.key_of(key));
                 ControlFlow::Continue(())
             });
         }

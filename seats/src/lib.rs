@@ -6,6 +6,7 @@ mod blocking;
 pub mod bulk;
 pub mod commands;
 mod cpu_timer;
+mod database;
 pub mod gateway;
 pub mod port;
 mod pubsub;
@@ -15,4 +16,5 @@ mod stats;
 pub mod table;
 
 pub use application::{Seats, Tag};
+pub use database::Database;
 pub use pubsub::key_events::{Event, KeyEvents};

@@ -19,9 +19,9 @@ use anyhow::{Context, Result, ensure};
 use braidstream_config::ByteSize;
 use braidstream_node::Application;
 use braidstream_runtime::admin::{Admin, NodeState};
-use braidstream_seats::Seats;
 use braidstream_seats::bulk::{self, Run};
 use braidstream_seats::port::slots_of;
+use braidstream_seats::{Database, Seats};
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
 
@@ -59,6 +59,10 @@ pub struct Args {
     #[arg(long)]
     overwrite: bool,
 
+    /// Where the source's database 0 goes. Its others keep their numbers
+    #[arg(long, value_name = "N", default_value_t)]
+    database: Database,
+
     /// Check the source and the cluster, and write nothing
     #[arg(long)]
     dry_run: bool,
@@ -89,6 +93,8 @@ struct Scanned {
 /// What the threads of one primary share.
 struct Part<'a> {
     primary: &'a Primary,
+    from: Database,
+    to: Database,
     headroom: Headroom,
     listing: Mutex<Listing>,
 }
@@ -100,8 +106,14 @@ pub fn run(args: Args) -> Result<()> {
     let survey = || {
         let source = Source::survey(&login)?;
         source.primaries.iter().try_for_each(|it| compare_clocks(&login, it, &admin))?;
+        ensure!(
+            source.databases().skip(1).all(|it| it != args.database),
+            "the source has keys in database {} too; give another --database",
+            args.database
+        );
         anyhow::Ok(source)
     };
+    let scan = |source: &Source, pass: Pass<'_>| scan(&login, source, args.database, pass);
     let refuse_unsupported = |tally: &Tally| {
         let Some(list) = tally.unsupported() else { return Ok(()) };
         ensure!(
@@ -114,7 +126,7 @@ pub fn run(args: Args) -> Result<()> {
     if args.dry_run {
         approve(bulk::read_marker(&admin)?.as_deref())?;
         let source = survey()?;
-        let Scanned { tally, .. } = scan(&login, &source, Pass::Check)?;
+        let Scanned { tally, .. } = scan(&source, Pass::Check)?;
         source.ensure_unchanged(&login, None)?;
         refuse_unsupported(&tally)?;
         ensure_room(&admin, &tally)?;
@@ -125,7 +137,7 @@ pub fn run(args: Args) -> Result<()> {
     let run = Run::begin(&admin, json!({"import": login.seed.to_string()}), approve)?;
     let checked = survey().and_then(|source| {
         if !args.skip_unsupported {
-            let Scanned { tally, listed, .. } = scan(&login, &source, Pass::Check)?;
+            let Scanned { tally, listed, .. } = scan(&source, Pass::Check)?;
             refuse_unsupported(&tally)?;
             ensure_room(&admin, &tally)?;
             source.ensure_unchanged(&login, Some(&listed))?;
@@ -135,7 +147,7 @@ pub fn run(args: Args) -> Result<()> {
     let source = checked.or_else(|refusal| run.finish().and(Err(refusal)));
     let source = source.context("Nothing was imported")?;
     let pass = Pass::Copy { run: &run, is_checked: !args.skip_unsupported };
-    let copied = scan(&login, &source, pass).and_then(|scanned| {
+    let copied = scan(&source, pass).and_then(|scanned| {
         source.ensure_unchanged(&login, Some(&scanned.listed))?;
         refuse_unsupported(&scanned.tally).map(|()| scanned)
     });
@@ -198,7 +210,7 @@ fn live_node(admin: &Admin) -> Result<String> {
 
 /// Expiry times are copied as they are, so a gap between the clocks would end holds early or late.
 fn compare_clocks(login: &Login, primary: &Primary, admin: &Admin) -> Result<()> {
-    let mut server = primary.connect(login)?;
+    let mut server = primary.connect(login, Database::ZERO)?;
     let readings = bulk::retry(|| {
         let mut cluster = bulk::connect(admin, &live_node(admin)?, TIMEOUT)?;
         let mut cluster_time = || {
@@ -219,23 +231,39 @@ fn compare_clocks(login: &Login, primary: &Primary, admin: &Admin) -> Result<()>
     Ok(())
 }
 
-fn scan(login: &Login, source: &Source, pass: Pass) -> Result<Scanned> {
+/// The source's database 0 goes to `first`.
+fn scan(login: &Login, source: &Source, first: Database, pass: Pass) -> Result<Scanned> {
     let bar = progress_bar(if matches!(pass, Pass::Check) { "keys checked" } else { "keys" });
     bar.set_length(source.primaries.iter().map(Primary::keys).sum());
+    let (tally, listed) = (Tally::of_other_databases(source), vec![0; source.primaries.len()]);
+    let mut scanned = Scanned { tally, listed, repeats: 0 };
+    for from in source.databases() {
+        let to = if from.is_zero() { first } else { from };
+        scan_database(login, source, ([from, to], pass), &bar, &mut scanned)?;
+    }
+    Ok(scanned)
+}
+
+fn scan_database(
+    login: &Login,
+    source: &Source,
+    ([from, to], pass): ([Database; 2], Pass),
+    bar: &ProgressBar,
+    Scanned { tally, listed, repeats }: &mut Scanned,
+) -> Result<()> {
     let threads = (THREADS / source.primaries.len()).clamp(2, MAX_THREADS_PER_PRIMARY);
     let parts = source.primaries.iter().map(|primary| {
         let headroom = Headroom::new(&primary.info, threads)?;
-        Ok(Part { primary, headroom, listing: Mutex::new(Listing::new()) })
+        Ok(Part { primary, from, to, headroom, listing: Mutex::new(Listing::new()) })
     });
     let parts = parts.collect::<Result<Vec<_>>>()?;
     let work = |part| {
-        let result = scan_part(login, part, pass, &bar);
+        let result = scan_part(login, part, pass, bar);
         if result.is_err() {
             parts.iter().for_each(|it| it.listing.lock().expect("no holder panics").stop());
         }
         result
     };
-    let mut tally = Tally::of_other_databases(source);
     std::thread::scope(|scope| {
         let shares = parts.iter().flat_map(|it| std::iter::repeat_n(it, it.headroom.connections));
         for thread in Vec::from_iter(shares.map(|part| scope.spawn(|| work(part)))) {
@@ -244,14 +272,17 @@ fn scan(login: &Login, source: &Source, pass: Pass) -> Result<Scanned> {
         anyhow::Ok(())
     })?;
     let listings = parts.into_iter().map(|it| it.listing.into_inner().expect("no holder panics"));
-    let (listed, repeats): (_, Vec<_>) =
-        listings.map(|it| (it.distinct_keys(), it.repeats)).unzip();
-    Ok(Scanned { tally, listed, repeats: repeats.iter().sum() })
+    for (listing, listed) in listings.zip(listed) {
+        *listed += listing.distinct_keys();
+        *repeats += listing.repeats;
+    }
+    Ok(())
 }
 
 /// Takes pages of one primary's keys until there are none left.
 fn scan_part(login: &Login, part: &Part, pass: Pass, bar: &ProgressBar) -> Result<Tally> {
-    let mut reader = Reader::new(part.primary.connect(login)?, part.primary, &part.headroom);
+    let server = part.primary.connect(login, part.from)?;
+    let mut reader = Reader::new(server, part.primary, &part.headroom, part.to);
     let (mut writer, is_checked) = match pass {
         Pass::Check => (None, false),
         Pass::Copy { run, is_checked } => (Some(run.writer()), is_checked),

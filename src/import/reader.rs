@@ -4,6 +4,7 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use braidstream_config::ByteSize;
+use braidstream_seats::Database;
 use braidstream_seats::bulk::{BulkWriter, OpenCollection};
 use braidstream_seats::resp::{Value, key_slot};
 use braidstream_seats::table::{Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, UnixMillis, packed_size};
@@ -30,6 +31,8 @@ pub struct Reader<'a> {
     server: Server,
     primary: &'a Primary,
     headroom: &'a Headroom,
+    /// Where the keys go.
+    database: Database,
     pub tally: Tally,
 }
 
@@ -56,8 +59,13 @@ enum Expiry {
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(server: Server, primary: &'a Primary, headroom: &'a Headroom) -> Self {
-        Self { server, primary, headroom, tally: Tally::default() }
+    pub fn new(
+        server: Server,
+        primary: &'a Primary,
+        headroom: &'a Headroom,
+        database: Database,
+    ) -> Self {
+        Self { server, primary, headroom, database, tally: Tally::default() }
     }
 
     /// `None` if the scan was over.
@@ -70,7 +78,9 @@ impl<'a> Reader<'a> {
     pub fn check(&mut self, keys: &[Vec<u8>]) -> Result<()> {
         let Sorted { strings, collections } = self.sort(keys)?;
         self.tally.strings += strings.len() as u64;
-        strings.iter().for_each(|it| self.tally.weigh(it.key, it.value_bytes));
+        strings
+            .iter()
+            .for_each(|it| self.tally.weigh(&self.database.key_of(it.key), it.value_bytes));
         let largest = strings.iter().map(Weighed::bytes).max().unwrap_or(0);
         drop(self.headroom.reserve(&mut self.server, largest)?);
         for keys in pipelines(&collections) {
@@ -82,7 +92,7 @@ impl<'a> Reader<'a> {
                 };
                 if self.pass_on(collection, add)? {
                     self.tally.count(kind);
-                    self.tally.weigh(key, bytes);
+                    self.tally.weigh(&self.database.key_of(key), bytes);
                 }
             }
         }
@@ -105,11 +115,15 @@ impl<'a> Reader<'a> {
     /// Most keys are strings, so one question gives both their type and their length.
     fn sort<'k>(&mut self, keys: &'k [Vec<u8>]) -> Result<Sorted<'k>> {
         let (mut strings, mut collections, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        let longest = MAX_KEY_BYTES - self.database.key_of(b"").len();
         keys.iter().for_each(|key| self.server.queue(&[b"STRLEN", key]));
         for key in keys {
             let length = self.server.reply_unless(&["WRONGTYPE"])?;
             match length.map(|it| it.as_integer().ok_or_else(|| self.server.malformed())) {
-                _ if key.len() > MAX_KEY_BYTES => self.refuse_size(key, "name", MAX_KEY_BYTES),
+                _ if key.len() > longest => self.refuse_size(key, "name", longest),
+                _ if self.database.is_zero() && !Database::of(key).is_zero() => {
+                    self.tally.refuse(key, "with a reserved name".into());
+                }
                 None => others.push(key),
                 Some(length) => match length? as usize {
                     length @ ..=MAX_VALUE_BYTES => strings.push(Weighed::new(key, length)),
@@ -166,7 +180,7 @@ impl<'a> Reader<'a> {
         drop(turn);
         for ((key, value), expiry) in keys.iter().zip(values).zip(self.expiries(keys.len())?) {
             if let (Value::Bulk(value), Expiry::At(time)) = (value, expiry) {
-                writer.set(key, &value, time)?;
+                writer.set(&self.database.key_of(key), &value, time)?;
                 self.tally.strings += 1;
                 self.tally.lasting += u64::from(time.is_none());
             }
@@ -192,7 +206,7 @@ impl<'a> Reader<'a> {
                     continue;
                 }
             }
-            let mut copy = OpenCollection::new(key, kind, time);
+            let mut copy = OpenCollection::new(&self.database.key_of(key), kind, time);
             let mut is_lasting = time.is_none();
             let add = |reader: &mut Self, part: &Collection| {
                 let deadlines = reader.deadlines(part, |_| kind == Kind::Hash)?;

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 use braidstream_config::Address;
+use braidstream_seats::Database;
 use braidstream_seats::resp::{SLOT_COUNT, slot_ranges};
 use braidstream_seats::table::Kind;
 
@@ -51,6 +52,12 @@ impl Source {
             Primary::survey(server, &Vec::from_iter(slots))
         });
         Ok(Self { primaries: primaries.collect::<Result<_>>()?, owners })
+    }
+
+    /// Number 0, and those that have keys.
+    pub fn databases(&self) -> impl Iterator<Item = Database> {
+        let has_keys = |database| self.primaries.iter().any(|it| it.count_in(database, "keys") > 0);
+        Database::all().filter(move |&database| database.is_zero() || has_keys(database))
     }
 
     /// A scan is no snapshot, so it is exact only if the source has stood still. `listed` is how many
@@ -101,24 +108,35 @@ impl Primary {
     }
 
     /// A cursor means nothing to another process, even one with the same keys.
-    pub fn connect(&self, login: &Login) -> Result<Server> {
+    pub fn connect(&self, login: &Login, database: Database) -> Result<Server> {
         let mut server = Server::connect(login, &self.address)?;
         ensure!(
             server.info("server")?.text("run_id")? == self.info.text("run_id")?,
             "{} leads to more than one server, or has restarted; {ONE_SERVER}",
             self.address
         );
+        if !database.is_zero() {
+            server.call(&[b"SELECT", database.to_string().as_bytes()])?;
+        }
         Ok(server)
     }
 
-    /// In database 0.
+    /// In databases 0 to 15.
     pub fn keys(&self) -> u64 {
-        self.info.count("db0", "keys")
+        self.count("keys")
     }
 
-    /// The name of each other database that is in use, and its count of keys.
+    fn count(&self, part: &str) -> u64 {
+        Database::all().map(|database| self.count_in(database, part)).sum()
+    }
+
+    fn count_in(&self, database: Database, part: &str) -> u64 {
+        self.info.count(&format!("db{database}"), part)
+    }
+
+    /// The name of each later database that is in use, and its count of keys.
     pub fn other_databases(&self) -> impl Iterator<Item = (&str, u64)> {
-        let others = self.info.names_after("db").filter(|&name| name != "0");
+        let others = self.info.names_after("db").filter(|name| name.parse::<Database>().is_err());
         let others = others.map(|name| (name, self.info.count(&format!("db{name}"), "keys")));
         others.filter(|&(_, keys)| keys > 0)
     }
@@ -128,7 +146,7 @@ impl Primary {
     pub fn deadline_question(&self, kind: Kind) -> Option<[&'static [u8]; 2]> {
         let counts = ["keys_with_volatile_items", "subexpiry"];
         match kind {
-            _ if counts.iter().all(|it| self.info.count("db0", it) == 0) => None,
+            _ if counts.iter().all(|it| self.count(it) == 0) => None,
             Kind::Hash => Some([b"HPEXPIRETIME", b"FIELDS"]),
             Kind::Set if self.can_expire_members => Some([b"SPEXPIRETIME", b"MEMBERS"]),
             _ => None,
@@ -146,7 +164,7 @@ impl Primary {
         let (most, least) = (self.keys(), after.keys());
         // A paused server hides them, and goes on counting them.
         let is_paused = after.info.get("paused_actions").is_some_and(|it| it != "none");
-        let hidden = if is_paused { after.info.count("db0", "expires") } else { 0 };
+        let hidden = if is_paused { after.count("expires") } else { 0 };
         ensure!(
             (least.saturating_sub(hidden)..=most).contains(&listed),
             "it listed {listed} keys, but counted {most} before and {least} after; if it is under \

@@ -237,7 +237,7 @@ fn rules_mean_what_they_mean_on_valkey() {
     servers[1].call(&format!("AUTH \"{PASSWORD}\""));
     let mut both = |line: &str| servers.each_mut().map(|server| server.call(line));
     let is_ours = |name: &str| {
-        ["bulkfence", "bulkflush", "bulkfollow", "bulkset", "braid", "cluster|copies"]
+        ["bulkcount", "bulkfence", "bulkflush", "bulkfollow", "bulkset", "braid", "cluster|copies"]
             .contains(&name)
     };
 
@@ -263,12 +263,15 @@ fn rules_mean_what_they_mean_on_valkey() {
         let [ours, theirs] = both(&format!("ACL SETUSER ada {edit}"));
         assert_eq!(ours == "OK", theirs == "OK", "{edit}: {ours}, against {theirs}");
         let [ours, theirs] = both("ACL GETUSER ada");
-        assert_eq!(ours, theirs.replace(" sanitize-payload", "").replace(" databases alldbs", ""));
+        // Valkey's users start with every database.
+        assert_eq!(ours.replace("db=0", "alldbs"), theirs.replace(" sanitize-payload", ""));
         for request in &requests {
             let [ours, theirs] = both(&format!("ACL DRYRUN ada {request}"));
             // Only Valkey checks a subcommand's arity in a dry run.
             assert!(
-                ours == theirs || theirs.contains("wrong number"),
+                ours == theirs
+                    || theirs.contains("wrong number")
+                    || request.starts_with("flushall") && ours.ends_with("access database"),
                 "{edit}: {request}: {ours}, against {theirs}"
             );
         }

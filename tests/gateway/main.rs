@@ -2,6 +2,7 @@
 
 mod access;
 mod commands;
+mod databases;
 mod faults;
 mod support;
 mod waiting;

@@ -150,3 +150,23 @@ fn a_valkey_as_old_as_redis_6_gives_expiry_times_that_are_never_early() {
     assert!((0..PATIENCE.as_millis() as i64).contains(&late_by), "{late_by}");
     assert_eq!(rig.say("PEXPIRETIME sold"), "-1");
 }
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn a_valkeys_databases_keep_their_numbers_and_the_first_may_get_another() {
+    let (mut valkey, rig) = (Valkey::single(&[]), start(1));
+    let lines = "SET seat first;RPUSH queue a b;SELECT 3;SET seat third;HSET cart a 1";
+    lines.split(';').for_each(|line| drop(valkey.say(line)));
+    let refusal = run_import(&rig, &format!("{} --database 3", valkey.flags())).unwrap_err();
+    braidstream_rig::assert_says(&refusal, "has keys in database 3 too");
+    run_import(&rig, &format!("{} --database 1", valkey.flags())).unwrap();
+
+    let gateway = crate::gateway::Gateway::start(&rig);
+    let mut client = gateway.wire();
+    client.call(&format!("auth {}", rig.password().unwrap()));
+    let mut contents = |database| {
+        client.call(&format!("select {database}"));
+        ["dbsize", "get seat", "llen queue", "hlen cart"].map(|line| client.call(line)).join(" ")
+    };
+    assert_eq!([0, 1, 3].map(&mut contents), ["0 Null 0 0", "2 first 2 0", "2 third 0 1"]);
+}

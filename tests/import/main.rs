@@ -4,6 +4,9 @@ mod copying;
 mod cut_off;
 mod doubts;
 mod every_type;
+#[expect(dead_code, reason = "the gateway's own tests use the rest")]
+#[path = "../gateway/support.rs"]
+mod gateway;
 #[path = "../support/line.rs"]
 mod line;
 mod newer_servers;

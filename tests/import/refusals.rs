@@ -10,9 +10,9 @@ use crate::valkey::Valkey;
 #[test]
 #[ignore = "needs valkey-server"]
 fn every_kind_of_valkey_key_that_cannot_be_taken_is_named_and_skipped_only_on_request() {
-    let (mut valkey, rig) = (Valkey::single(&[]), start(1));
+    let (mut valkey, rig) = (Valkey::single(&["--databases", "17"]), start(1));
     let lines = "SET seat ada;HSET order a 1;\
-                 SETRANGE huge 8388608 x;SELECT 3;SET elsewhere 1;SELECT 0";
+                 SETRANGE huge 8388608 x;SELECT 16;SET elsewhere 1;SELECT 0";
     lines.split(';').for_each(|line| drop(valkey.say(line)));
     let half = vec![b'k'; 4 << 20];
     valkey.call(&[b"HSET", b"bulky", &half, &half]);
@@ -26,7 +26,7 @@ fn every_kind_of_valkey_key_that_cannot_be_taken_is_named_and_skipped_only_on_re
         "1 with a value over 8.0 MiB",
         "1 with a field over 8.0 MiB",
         "1 with a name over 64.0 KiB",
-        "1 in database 3",
+        "1 in database 16",
     ] {
         [&refusal, &report].into_iter().for_each(|text| assert_says(text, line));
     }

@@ -25,10 +25,16 @@ pub(super) enum Needs {
     Keys(Rights, Rights),
     /// Its options say which rights.
     KeysByOptions(fn(Args) -> Rights),
+    /// It lists or counts the keys of the connection's database.
+    Listing,
+    /// The database that word 1 names.
+    NamedDatabase,
     /// It reaches or shows keys that it does not name.
     EveryKey(Rights),
     /// Like `SORT`, which reads its key, may store in another, and may read any by a pattern.
     Sorts,
+    /// The same, in all databases.
+    EveryDatabase(Rights),
     /// Word 1.
     Channel,
     /// Every word after the name.
@@ -36,7 +42,10 @@ pub(super) enum Needs {
     ChannelPatterns,
 }
 
-use Needs::{Channel, ChannelPatterns, Channels, EveryKey, Keys, KeysByOptions, Nothing, Sorts};
+use Needs::{
+    Channel, ChannelPatterns, Channels, EveryDatabase, EveryKey, Keys, KeysByOptions, Listing,
+    NamedDatabase, Nothing, Sorts,
+};
 
 /// It tells something about a key, but gives none of its contents.
 const PEEKS: Needs = Keys(0, 0);
@@ -79,16 +88,17 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("write set sortedset list slow dangerous", Sorts, "sort"),
     ("read set sortedset list slow dangerous", Sorts, "sort_ro"),
     ("keyspace read fast", READS, "ttl pttl expiretime pexpiretime"),
-    ("keyspace read fast", Nothing, "dbsize"),
-    ("keyspace read slow", Nothing, "scan clusterscan"),
-    ("keyspace read slow dangerous", Nothing, "keys"),
+    ("keyspace read fast", Listing, "dbsize bulkcount"),
+    ("keyspace read slow", Listing, "scan clusterscan"),
+    ("keyspace read slow dangerous", Listing, "keys"),
     ("keyspace write fast", WRITES, "unlink expire pexpire expireat pexpireat persist"),
     ("keyspace write fast", MOVES, "renamenx"),
     ("keyspace write slow", MOVES, "rename"),
     ("keyspace write slow", Keys(READ, WRITE), "copy"),
     ("keyspace write slow", WRITES, "del"),
-    ("keyspace write slow dangerous", EveryKey(WRITE), "flushall flushdb bulkflush"),
-    ("keyspace write slow dangerous", EveryKey(BOTH), "bulkfence bulkfollow bulkset"),
+    ("keyspace write slow dangerous", EveryKey(WRITE), "flushdb"),
+    ("keyspace write slow dangerous", EveryDatabase(WRITE), "flushall bulkflush"),
+    ("keyspace write slow dangerous", EveryDatabase(BOTH), "bulkfence bulkfollow bulkset"),
 
     ("read hash fast", PEEKS, "hexists hstrlen hlen"),
     ("read hash fast", READS, "hget hmget httl hpttl hexpiretime hpexpiretime"),
@@ -152,7 +162,8 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("fast transaction", Nothing, "multi discard unwatch"),
     ("slow transaction", Nothing, "exec"),
 
-    ("fast connection", Nothing, "ping echo hello auth select asking readonly readwrite reset quit"),
+    ("fast connection", Nothing, "ping echo hello auth asking readonly readwrite reset quit"),
+    ("fast connection", NamedDatabase, "select"),
     ("slow blocking connection", Nothing, "wait waitaof"),
     ("slow connection", Nothing, "client|id client|info client|getname client|setname"),
     ("slow connection", Nothing, "client|setinfo client|tracking client|caching command"),
@@ -169,7 +180,8 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("admin slow dangerous", Nothing, "acl|setuser acl|deluser acl|getuser acl|dryrun"),
     ("admin slow dangerous", Nothing, "acl|list acl|users"),
     // The slow log has others' requests, and a node's status has its hot keys.
-    ("admin slow dangerous", EveryKey(READ), "slowlog|get braid"),
+    ("admin slow dangerous", EveryDatabase(READ), "slowlog|get"),
+    ("admin slow dangerous", EveryKey(READ), "braid"),
 ];
 
 /// Valkey's commands that this store lacks. A rule may name them, so that rules can be carried over.

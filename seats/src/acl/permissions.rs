@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! permissions := varint(milliseconds for scripts) selector+
-//! selector    := bytes(a bit for each entry of the catalog) bytes(keys) bytes(channels)
+//! selector    := bytes(a bit for each entry of the catalog) bytes(keys) bytes(channels) varint(databases)
 //! keys        := (rights bytes(pattern))*
 //! channels    := bytes(pattern)*
 //! ```
@@ -16,10 +16,12 @@ use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 
 use super::User;
 use super::catalog::{self, Entry, Needs, READ, Rights};
+use super::selector::Databases;
+use crate::Database;
 use crate::commands::glob::Matcher;
 use crate::commands::{CommandInfo, DEFAULT_SCRIPT_TIME};
 use crate::pubsub::Kind;
-use crate::resp::Args;
+use crate::resp::{Args, parse_integer};
 
 /// For all the patterns of one check, which runs on a port thread. A compared byte counts twice.
 const MAX_CHECK_WORK: usize = 16_000_000;
@@ -32,6 +34,7 @@ pub struct Permissions<'a>(pub &'a [u8]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Denial<'a> {
     Command(&'static str),
+    Database,
     EveryKey(&'static str),
     Key(usize, &'a [u8]),
     Channel(usize, &'a [u8]),
@@ -48,6 +51,7 @@ impl Denial<'_> {
             Self::EveryKey(name) => {
                 format!("User {user} needs access to all keys to run the '{name}' command")
             }
+            Self::Database => "No permissions to access database".into(),
             Self::Key(..) => "No permissions to access a key".into(),
             Self::Channel(..) => "No permissions to access a channel".into(),
             Self::TooMuchWork => format!(
@@ -74,12 +78,18 @@ impl<'a> Permissions<'a> {
             }
             selector.channels.iter().for_each(|it| put_bytes(&mut channels, it.as_bytes()));
             [commands, keys, channels].iter().for_each(|part| put_bytes(&mut out, part));
+            put_varint(&mut out, selector.databases.0.into());
         }
         out
     }
 
     /// One selector must allow the whole request. `args` starts with the command's name.
-    pub fn check<'r>(self, info: &CommandInfo, args: Args<'r>) -> Result<(), Denial<'r>> {
+    pub fn check<'r>(
+        self,
+        info: &CommandInfo,
+        args: Args<'r>,
+        database: Database,
+    ) -> Result<(), Denial<'r>> {
         if info.flags.contains(&"no_auth") {
             return Ok(());
         }
@@ -87,7 +97,7 @@ impl<'a> Permissions<'a> {
         let mut greatest = Denial::Command(entry.name);
         let mut matcher = Matcher::new(MAX_CHECK_WORK);
         for selector in self.selectors() {
-            match selector.check(entry, info, args, &mut matcher) {
+            match selector.check((entry, info), args, database, &mut matcher) {
                 Ok(()) => return Ok(()),
                 Err(_) if matcher.is_spent => return Err(Denial::TooMuchWork),
                 Err(denial) => greatest = greatest.max(denial),
@@ -97,8 +107,8 @@ impl<'a> Permissions<'a> {
     }
 
     /// Whether a scan or an event may show this key.
-    pub fn may_read(self, key: &[u8]) -> bool {
-        self.name_checks().may_read(key)
+    pub fn may_read(self, database: Database, key: &[u8]) -> bool {
+        self.name_checks().may_read(database, key)
     }
 
     pub fn name_checks(self) -> NameChecks<'a> {
@@ -113,8 +123,16 @@ impl<'a> Permissions<'a> {
     fn selectors(self) -> impl Iterator<Item = FlatSelector<'a>> {
         let mut reader = Reader(self.0);
         reader.varint().ok();
-        let mut part = move || reader.bytes().ok();
-        from_fn(move || Some(FlatSelector { commands: part()?, keys: part()?, channels: part()? }))
+        from_fn(move || {
+            let mut part = || reader.bytes().ok();
+            let (commands, keys, channels) = (part()?, part()?, part()?);
+            Some(FlatSelector {
+                commands,
+                keys,
+                channels,
+                databases: Databases(reader.narrow().ok()?),
+            })
+        })
     }
 }
 
@@ -125,8 +143,8 @@ pub struct NameChecks<'a> {
 }
 
 impl NameChecks<'_> {
-    pub fn may_read(&mut self, key: &[u8]) -> bool {
-        let mut selectors = self.permissions.selectors();
+    pub fn may_read(&mut self, database: Database, key: &[u8]) -> bool {
+        let mut selectors = self.permissions.selectors().filter(|it| it.databases.has(database));
         selectors.any(|it| it.key_patterns(READ).any(|it| self.matcher.is_match(it, key)))
     }
 
@@ -144,24 +162,28 @@ struct FlatSelector<'a> {
     commands: &'a [u8],
     keys: &'a [u8],
     channels: &'a [u8],
+    databases: Databases,
 }
 
 impl FlatSelector<'_> {
     fn check<'r>(
         &self,
-        entry: &Entry,
-        info: &CommandInfo,
+        (entry, info): (&Entry, &CommandInfo),
         args: Args<'r>,
+        database: Database,
         matcher: &mut Matcher,
     ) -> Result<(), Denial<'r>> {
         if self.commands.get(entry.index / 8).is_none_or(|it| it & 1 << (entry.index % 8) == 0) {
             return Err(Denial::Command(entry.name));
         }
+        if !self.has_databases_for(entry.needs, args, database) {
+            return Err(Denial::Database);
+        }
         // A request whose keys cannot be found is refused for that before it runs.
         let keys = || info.keys(args).into_iter().flatten();
         let has_every_key = |rights| self.key_patterns(rights).any(|it| it == b"*");
         let denial = match entry.needs {
-            Needs::Nothing => None,
+            Needs::Nothing | Needs::Listing | Needs::NamedDatabase => None,
             Needs::Keys(first, others) => self.denied_key(keys(), [first, others], matcher),
             Needs::KeysByOptions(rights) => {
                 self.denied_key(keys(), [rights(args), catalog::BOTH], matcher)
@@ -170,13 +192,30 @@ impl FlatSelector<'_> {
                 Some(Denial::EveryKey(entry.name))
             }
             Needs::Sorts => self.denied_key(keys(), [READ, catalog::WRITE], matcher),
-            Needs::EveryKey(rights) if has_every_key(rights) => None,
-            Needs::EveryKey(_) => Some(Denial::EveryKey(entry.name)),
+            Needs::EveryKey(rights) | Needs::EveryDatabase(rights) if has_every_key(rights) => None,
+            Needs::EveryKey(_) | Needs::EveryDatabase(_) => Some(Denial::EveryKey(entry.name)),
             Needs::Channel => self.denied_channel(args.skip(1).take(1), false, matcher),
             Needs::Channels => self.denied_channel(args.skip(1), false, matcher),
             Needs::ChannelPatterns => self.denied_channel(args.skip(1), true, matcher),
         };
         denial.map_or(Ok(()), Err)
+    }
+
+    /// Channels belong to no database.
+    fn has_databases_for(&self, needs: Needs, args: Args, current: Database) -> bool {
+        match needs {
+            Needs::Nothing | Needs::Channel | Needs::Channels | Needs::ChannelPatterns => true,
+            Needs::Keys(..)
+            | Needs::KeysByOptions(_)
+            | Needs::Sorts
+            | Needs::Listing
+            | Needs::EveryKey(_) => self.databases.has(current),
+            Needs::NamedDatabase => {
+                let named = args.get(1).and_then(parse_integer).and_then(Database::new);
+                named.is_none_or(|it| self.databases.has(it))
+            }
+            Needs::EveryDatabase(_) => self.databases == Databases::ALL,
+        }
     }
 
     fn denied_key<'r>(

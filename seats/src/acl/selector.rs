@@ -1,6 +1,7 @@
 //! A set of commands, with the keys and channels that they may use, and the rules that edit it.
 
 use super::catalog::{self, BOTH, Entry, READ, Rights, WRITE};
+use crate::Database;
 
 /// Why a rule was refused.
 pub(super) type RuleError = &'static str;
@@ -18,6 +19,39 @@ pub struct Selector {
     commands: Vec<(bool, String)>,
     pub(super) keys: Vec<(String, Rights)>,
     pub(super) channels: Vec<String>,
+    pub databases: Databases,
+}
+
+/// A bit for each.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Databases(pub(super) u16);
+
+impl Default for Databases {
+    fn default() -> Self {
+        Self(1)
+    }
+}
+
+impl Databases {
+    pub(super) const ALL: Self = Self(u16::MAX);
+
+    pub(super) fn has(self, database: Database) -> bool {
+        self.0 & 1 << database.number() != 0
+    }
+
+    /// Whether a node of 0.7.0 can read its rule.
+    pub fn is_old(self) -> bool {
+        self == Self::ALL || self == Self::default()
+    }
+
+    pub fn rule(self) -> String {
+        let numbers = Database::all().filter(|&it| self.has(it)).map(|it| it.to_string());
+        match self {
+            Self::ALL => "alldbs".into(),
+            Self(0) => "resetdbs".into(),
+            _ => format!("db={}", Vec::from_iter(numbers).join(",")),
+        }
+    }
 }
 
 impl Selector {
@@ -30,8 +64,14 @@ impl Selector {
             "resetchannels" => self.channels.clear(),
             "allcommands" | "+@all" => self.reset_commands(true),
             "nocommands" | "-@all" => self.reset_commands(false),
-            // There is one database.
-            "alldbs" => {}
+            "alldbs" => self.databases = Databases::ALL,
+            "resetdbs" => self.databases = Databases(0),
+            _ if let Some(list) = lower.strip_prefix("db=") => {
+                let add = |bits: u16, word: &str| {
+                    word.parse().map(|it: Database| bits | 1 << it.number())
+                };
+                self.databases = Databases(list.split(',').try_fold(0, add)?);
+            }
             _ => match rule.split_at_checked(1).ok_or(SYNTAX)? {
                 ("~", pattern) => self.add_keys(pattern, BOTH)?,
                 ("%", rest) => {
@@ -95,7 +135,9 @@ impl Selector {
     /// The rules that make it from nothing.
     pub(super) fn rules(&self) -> Vec<String> {
         let reset = Vec::from_iter((self.channels != ["*"]).then(|| "resetchannels".into()));
-        [self.key_rules(), reset, self.channel_rules(), self.command_rules()].concat()
+        let is_usual = self.databases == Databases::default();
+        let databases = Vec::from_iter((!is_usual).then(|| self.databases.rule()));
+        [self.key_rules(), reset, self.channel_rules(), databases, self.command_rules()].concat()
     }
 
     pub fn command_rules(&self) -> Vec<String> {

@@ -128,7 +128,7 @@ impl World {
         let (number, sent, mut program) = (Waiter::next_number(), self.sent.clone(), Vec::new());
         let words = ArgsBuf::from_iter(line.split(' '));
         let (args, spec) = (words.args(), lookup(&words.args()[0]).unwrap());
-        encode::attempt(number, spec, args, &mut program).unwrap();
+        encode::attempt((number, crate::Database::ZERO), spec, args, &mut program).unwrap();
         let submit = move |program: &[u8], _| sent.lock().push((number, program.to_vec()));
         submit(&program, Instant::now());
         let needs = spec.blocking.unwrap().claims(spec.info.keys(args).unwrap(), args.skip(1));

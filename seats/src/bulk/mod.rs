@@ -34,7 +34,7 @@ pub fn connect(admin: &Admin, node: &str, timeout: Duration) -> Result<Connectio
     Ok(connection)
 }
 
-/// Counts a cluster's keys, at a moment when no partition changes hands.
+/// Counts the keys of all a cluster's databases, at a moment when no partition changes hands.
 pub fn count_keys(admin: &Admin) -> Result<i64> {
     let moves_left = || Ok(admin.status()?.moves.remaining());
     outlast_moves(moves_left, || retry(|| count_keys_once(admin)))
@@ -79,7 +79,7 @@ fn count_keys_once(admin: &Admin) -> Result<i64> {
     let current = before.nodes.iter().filter(|node| node.map_version == before.map_version);
     for node in current.filter(|node| node.actives > 0) {
         let address = before.address_of(node.id).context("a node is not in the map")?;
-        let reply = connect(admin, &address, TIMEOUT)?.call(&["DBSIZE"])?;
+        let reply = connect(admin, &address, TIMEOUT)?.call(&["BULKCOUNT"])?;
         keys += reply.as_integer().with_context(|| format!("{address} is not ready"))?;
         actives += node.actives as usize;
     }

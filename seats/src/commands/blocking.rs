@@ -2,6 +2,7 @@
 //!
 //! Their handlers never wait, which is all that a transaction or a script needs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::blocking::{Cancellation, GONE, Need, Purpose, STILL_WAITING, WaitQueues, Waiter, Want};
@@ -9,7 +10,7 @@ use crate::commands::call::{Call, Failure, Outcome};
 use crate::commands::handlers::streams::reads;
 use crate::commands::program::Command;
 use crate::commands::{encode, float};
-use crate::resp::{Args, parse_integer};
+use crate::resp::{Args, ArgsBuf, parse_integer};
 use crate::table::Kind;
 
 /// Valkey refuses a timeout whose end, in Unix milliseconds, is past 63 bits. This is about the same.
@@ -40,7 +41,11 @@ impl Blocking {
     }
 
     /// What it would take from other waiters. `XREAD` takes nothing.
-    pub fn claims<'a>(self, keys: impl Iterator<Item = &'a [u8]>, words: Args) -> Vec<Need> {
+    pub fn claims(
+        self,
+        keys: impl Iterator<Item = impl Into<Arc<[u8]>>>,
+        words: Args,
+    ) -> Vec<Need> {
         let (want, most) = match self {
             Self::Pop(kind) | Self::MultiPop(kind) => (Want::Element(kind), usize::MAX),
             Self::Move => (Want::Element(Kind::List), 1),
@@ -75,13 +80,17 @@ fn checked_timeout(millis: i64) -> Outcome<Duration> {
 /// Runs the command for the waiter with this number, or has that go on waiting.
 pub(super) fn attempt(call: &mut Call, number: u64, command: &Command, words: Args) -> Outcome {
     let waiter = Waiter::find(number).ok_or(Failure::text(GONE))?;
+    let database = call.limits.database;
+    let stored = (!database.is_zero())
+        .then(|| call.with_stored_keys(command.spec, command.key_count, words));
+    let stored = stored.as_ref().map_or(words, ArgsBuf::args);
     let named = match command.spec.blocking {
-        Some(Blocking::Streams) => reads::needs(call, words)?,
-        Some(blocking) => blocking.claims(command.keys(), words),
+        Some(Blocking::Streams) => reads::needs(call, stored)?,
+        Some(blocking) => blocking.claims(command.keys().map(|it| database.key_of(it)), words),
         None => Vec::new(),
     };
     let needs = Need::distinct(named.clone());
-    let outcome = serve(call, &waiter, &needs, |call| call.run(command.spec, words));
+    let outcome = serve(call, &waiter, &needs, |call| call.run(command.spec, stored));
     let waits = matches!(outcome, Ok(false));
     if waits {
         call.out.truncate(call.reply_start);

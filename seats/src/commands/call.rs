@@ -4,7 +4,8 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use crate::resp::{Args, Protocol, parse_integer, write};
+use crate::Database;
+use crate::resp::{Args, ArgsBuf, Protocol, parse_integer, write};
 use crate::stats::Lookups;
 use crate::table::{Txn, WriteError};
 use braidstream_replication::Malformed;
@@ -77,6 +78,8 @@ pub(crate) struct Limits {
     work_left: usize,
     work_limit: usize,
     memory_full: bool,
+    /// A handler gets its keys as they are stored. One that finds keys in another way must keep to this.
+    pub database: Database,
     /// Set by the first script.
     pub script_budget: Option<Rc<Budget>>,
     /// If set, scripts may write no others.
@@ -93,6 +96,7 @@ impl Limits {
             work_left: MAX_WORK_BYTES,
             work_limit: MAX_WORK_BYTES,
             memory_full,
+            database: Database::ZERO,
             script_budget: None,
             writable_keys: None,
             messages: Vec::new(),
@@ -135,6 +139,29 @@ impl Call<'_, '_, '_> {
     pub fn check_growth(&self) -> Outcome {
         let text = b"OOM command not allowed when used memory > 'maxmemory'.";
         if self.limits.memory_full { Err(Failure::Program(text.into())) } else { Ok(()) }
+    }
+
+    /// [Runs](Self::run) a command whose keys are as its client named them.
+    #[inline]
+    pub fn run_named(&mut self, spec: &Spec, key_count: usize, args: Args<'_>) -> Outcome {
+        if self.limits.database.is_zero() {
+            return self.run(spec, args);
+        }
+        self.run(spec, self.with_stored_keys(spec, key_count, args).args())
+    }
+
+    /// The words after a command's name, with each key as its database stores it.
+    #[inline(never)]
+    pub fn with_stored_keys(&self, spec: &Spec, key_count: usize, args: Args<'_>) -> ArgsBuf {
+        let key_count = if spec.names_channel() { 0 } else { key_count };
+        let (keys, landmark) = (spec.info.keys, spec.info.keys.landmark(args.iter()));
+        let position = |index| keys.position((index, key_count), || landmark);
+        let mut positions = (0..key_count).map(position).peekable();
+        let stored = |(at, word)| match positions.next_if_eq(&at) {
+            Some(_) => self.limits.database.key_of(word),
+            None => Cow::Borrowed(word),
+        };
+        (1..).zip(args.iter()).map(stored).collect()
     }
 
     /// Runs a command that is not a script. If it fails, it has written no reply.

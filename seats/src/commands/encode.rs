@@ -3,11 +3,12 @@
 //! A program does not record its own length: the caller notes where each one ends. In every
 //! function, `args` is the whole request, starting with the command's name.
 
+use crate::Database;
 use crate::resp::{Args, key_slot};
 use braidstream_replication::codec::{put_bytes, put_varint};
 
 use crate::acl::Grant;
-use crate::commands::program::{Command, HEADER, NO_SLOT, Opcode};
+use crate::commands::program::{Command, Extent, HEADER, NO_SLOT, Opcode};
 use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Spec};
 use crate::pubsub::Kind;
 use crate::pubsub::lister::Question;
@@ -21,7 +22,7 @@ pub struct Route {
     pub writes: bool,
 }
 
-/// One command.
+/// One command, in database 0.
 ///
 /// If [`Spec::script`] is set, pass the script that word 1 names, or `None` if it is unknown,
 /// which gives `NOSCRIPT`. Other commands ignore `script`.
@@ -32,9 +33,21 @@ pub fn command(
     script: Option<&Script>,
     out: &mut Vec<u8>,
 ) -> Result<Route, Refusal> {
+    command_in(Database::ZERO, spec, args, script, out)
+}
+
+/// A [`command`] whose request will have this database in its tag.
+#[inline]
+pub fn command_in(
+    database: Database,
+    spec: &Spec,
+    args: Args<'_>,
+    script: Option<&Script>,
+    out: &mut Vec<u8>,
+) -> Result<Route, Refusal> {
     let keys = spec.info.keys(args)?;
     let key_count = keys.len();
-    let slot = common_slot(keys)?;
+    let slot = common_slot(database, Some(spec), keys)?;
     if spec.script.is_some() {
         let Some(script) = script else {
             return no_script(Route { slot, writes: spec.writes }, out);
@@ -63,14 +76,14 @@ pub(super) fn no_script(route: Route, out: &mut Vec<u8>) -> Result<Route, Refusa
 
 /// A blocking command, for the waiter with this number.
 pub(crate) fn attempt(
-    waiter: u64,
+    (waiter, database): (u64, Database),
     spec: &Spec,
     args: Args<'_>,
     out: &mut Vec<u8>,
 ) -> Result<Route, Refusal> {
     let start = out.len();
     put_waiter(out, waiter);
-    command(spec, args, None, out).inspect_err(|_| out.truncate(start))
+    command_in(database, spec, args, None, out).inspect_err(|_| out.truncate(start))
 }
 
 /// The same command again, with other `words` after its name.
@@ -103,7 +116,12 @@ pub(crate) fn time(out: &mut Vec<u8>) {
 /// The reply is an opaque bulk string. Give its contents to [`crate::commands::Transaction::watch`], and
 /// answer the client with `OK`.
 pub fn watch(args: Args<'_>, out: &mut Vec<u8>) -> Result<Route, Refusal> {
-    let slot = common_slot(args.skip(1).iter())?.ok_or(Refusal::Arity("watch"))?;
+    watch_in(Database::ZERO, args, out)
+}
+
+/// A [`watch`] whose request will have this database in its tag.
+pub fn watch_in(database: Database, args: Args<'_>, out: &mut Vec<u8>) -> Result<Route, Refusal> {
+    let slot = common_slot(database, None, args.skip(1).iter())?.ok_or(Refusal::Arity("watch"))?;
     out.push(Opcode::Watch as u8);
     put_words(out, args.skip(1));
     Ok(Route { slot: Some(slot), writes: false })
@@ -132,8 +150,8 @@ fn put_caller(out: &mut Vec<u8>, caller: Option<&Grant>) {
 }
 
 /// Deletes the keys that a step of a [`scan`] would visit. The reply is the next cursor, as an integer.
-pub(crate) fn flush(cursor: u64, out: &mut Vec<u8>) {
-    out.push(Opcode::Flush as u8);
+pub(crate) fn flush(extent: Extent, cursor: u64, out: &mut Vec<u8>) {
+    out.extend_from_slice(&[Opcode::Flush as u8, extent as u8]);
     put_varint(out, cursor);
 }
 
@@ -150,19 +168,32 @@ pub(crate) fn census(
 }
 
 /// Counts one partition's keys. The reply is an integer.
-pub fn key_count(out: &mut Vec<u8>) {
-    out.push(Opcode::Count as u8);
+pub fn key_count(extent: Extent, out: &mut Vec<u8>) {
+    out.extend_from_slice(&[Opcode::Count as u8, extent as u8]);
 }
 
-/// Checks the keys' lengths, and that they share a slot.
+/// Checks the keys' names, and that they share a slot. In a database other than 0, even a command
+/// with no key has that database's slot, so that a connection's order is total.
 #[inline]
 pub(crate) fn common_slot<'a>(
-    keys: impl Iterator<Item = &'a [u8]>,
+    database: Database,
+    spec: Option<&Spec>,
+    mut keys: impl Iterator<Item = &'a [u8]>,
 ) -> Result<Option<u16>, Refusal> {
+    let is_bulk = || spec.is_some_and(Spec::is_bulk);
+    if !database.is_zero() {
+        return match keys.any(|key| key.len() > MAX_KEY_BYTES - Database::PREFIX_BYTES) {
+            true => Err(Refusal::NameTooLong),
+            false if is_bulk() => Err(Refusal::Syntax("ERR this command needs database 0")),
+            false => Ok(database.slot()),
+        };
+    }
     let mut common = None;
     for key in keys {
         if key.len() > MAX_KEY_BYTES {
             return Err(Refusal::KeyTooLong);
+        } else if !Database::of(key).is_zero() && !is_bulk() {
+            return Err(Refusal::ReservedName);
         }
         let slot = key_slot(key);
         if *common.get_or_insert(slot) != slot {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::Database;
 use crate::pubsub::{Kind, lister};
 use crate::resp::{Args, Protocol, Span, write};
 use crate::stats::Timing;
@@ -13,7 +14,7 @@ use crate::commands::blocking;
 use crate::commands::call::{Call, Failure, Limits, Outcome, check_reply_size};
 use crate::commands::handlers::keys;
 use crate::commands::lua::{DEFAULT_SCRIPT_TIME, Invocation, ScriptRunner};
-use crate::commands::program::{Command, Step, Steps};
+use crate::commands::program::{Command, Extent, Step, Steps};
 use crate::commands::script_host::ScriptHost;
 
 /// Comparing bytes is far quicker than the other work that is counted. Only a transaction is charged
@@ -28,6 +29,7 @@ const COMPARED_BYTES_PER_WORK: usize = 16;
 pub struct Executor {
     spans: Vec<Span>,
     memory_full: bool,
+    database: Database,
     scripts: ScriptRunner,
 }
 
@@ -35,6 +37,11 @@ impl Executor {
     /// While this is set, a program that reaches a command that may take memory fails with `OOM`.
     pub fn set_memory_full(&mut self, memory_full: bool) {
         self.memory_full = memory_full;
+    }
+
+    /// The database whose keys the next programs name.
+    pub fn set_database(&mut self, database: Database) {
+        self.database = database;
     }
 
     /// Lets scripts run for any time, so that tests of their other limits do not race a clock.
@@ -56,6 +63,7 @@ impl Executor {
         reply: &mut Vec<u8>,
     ) -> Vec<u8> {
         let (reply_start, mut limits) = (reply.len(), Limits::new(self.memory_full));
+        limits.database = self.database;
         let mut call = Call { txn, out: reply, reply_start, protocol, limits: &mut limits };
         if let Err(failure) = self.program(&mut call, program) {
             txn.rollback();
@@ -111,12 +119,15 @@ impl Executor {
             }
             Step::Time => write::time(call.out, call.txn.time().unix_time()),
             Step::Reply(reply) => call.out.extend_from_slice(reply),
-            Step::Count => write::integer(call.out, call.txn.key_count() as i64),
+            Step::Count(Extent::Partition) => write::integer(call.out, call.txn.key_count() as i64),
+            Step::Count(Extent::Database) => {
+                write::integer(call.out, call.txn.key_count_in(self.database) as i64);
+            }
             Step::Scan { cursor, caller, options } => {
                 let permissions = caller.map(|(_, permissions)| permissions);
                 keys::scan(call, cursor, permissions, options.index(&mut self.spans)?)?;
             }
-            Step::Flush { cursor } => keys::flush(call, cursor)?,
+            Step::Flush { extent, cursor } => keys::flush(call, extent, cursor)?,
             Step::Census { question, is_sharded, caller, words } => {
                 let kind = if is_sharded { Kind::Shard } else { Kind::Channel };
                 let words = words.index(&mut self.spans)?;
@@ -138,7 +149,7 @@ impl Executor {
         let _timing = Timing::sample(spec.id().into());
         call.limits.random.seed(seed);
         let words = words.index(&mut self.spans)?;
-        let Some(script) = script else { return call.run(spec, words) };
+        let Some(script) = script else { return call.run_named(spec, key_count, words) };
 
         let invocation = Invocation {
             sha: script.sha,
@@ -164,9 +175,10 @@ impl Executor {
 /// Replies with each key and its version, which `EXEC` gets back.
 fn watch(call: &mut Call, keys: Args<'_>) {
     let mut conditions = Vec::new();
-    for key in keys.iter() {
-        put_bytes(&mut conditions, key);
-        put_varint(&mut conditions, call.txn.version(key));
+    for name in keys.iter() {
+        let key = call.limits.database.key_of(name);
+        put_bytes(&mut conditions, &key);
+        put_varint(&mut conditions, call.txn.version(&key));
         put_varint(&mut conditions, call.txn.history_id());
     }
     write::bulk(call.out, conditions);

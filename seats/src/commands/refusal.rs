@@ -1,5 +1,6 @@
 //! Why a request is turned away before it reaches a partition.
 
+use crate::Database;
 use crate::resp::write;
 
 use crate::commands::{MAX_KEY_BYTES, MAX_SCRIPT_BYTES, MAX_TRANSACTION_BYTES};
@@ -9,10 +10,17 @@ use crate::commands::{MAX_KEY_BYTES, MAX_SCRIPT_BYTES, MAX_TRANSACTION_BYTES};
 pub enum Refusal {
     #[error("ERR wrong number of arguments for '{0}' command")]
     Arity(&'static str),
-    #[error("CROSSSLOT Keys in request don't hash to the same slot")]
+    #[error(
+        "CROSSSLOT Keys in request don't hash to the same slot. Give them one {{tag}}, or use one \
+         of the databases 1 to 15 through a gateway"
+    )]
     CrossSlot,
     #[error("ERR key is too long, the limit is {MAX_KEY_BYTES} bytes")]
     KeyTooLong,
+    #[error("ERR key is too long, the limit outside database 0 is {} bytes", MAX_KEY_BYTES - Database::PREFIX_BYTES)]
+    NameTooLong,
+    #[error("ERR this name is reserved for the keys of databases 1 to 15")]
+    ReservedName,
     #[error("ERR script is too long, the limit is {MAX_SCRIPT_BYTES} bytes")]
     ScriptTooLong,
     #[error("ERR transaction is too large, the limit is {MAX_TRANSACTION_BYTES} bytes")]

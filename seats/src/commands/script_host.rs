@@ -1,12 +1,13 @@
 //! Runs the commands that a script calls.
 
-use crate::resp::{Args, Protocol, key_slot, parse_reply, write};
-use crate::table::Txn;
+use crate::resp::{Args, Protocol, parse_reply, write};
+use crate::table::{Txn, WriteError};
 
 use crate::commands::call::{Call, Failure, Limits, Outcome, is_option, quoted};
+use crate::commands::encode::common_slot;
 use crate::commands::lua::{Exhausted, Host};
 use crate::commands::program::ScriptHead;
-use crate::commands::{CommandInfo, Keys, Spec, lookup};
+use crate::commands::{CommandInfo, Keys, Refusal, Spec, lookup};
 
 /// A script that lacks blocks runs on only to find others, so that they are read together. It is
 /// stopped once this many commands in a row have found none.
@@ -41,30 +42,42 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
         let Some(spec) = lookup(name) else {
             return if is_option(name, "time") { self.time(args, out) } else { Err(unknown(name)) };
         };
-        self.check(spec, args, may_write)?;
+        let key_count = self.check(spec, args, may_write)?;
         let (txn, limits) = (&mut *self.txn, &mut *self.limits);
-        Call { txn, out, reply_start: 0, protocol: Protocol::Resp2, limits }.run(spec, args.skip(1))
+        Call { txn, out, reply_start: 0, protocol: Protocol::Resp2, limits }.run_named(
+            spec,
+            key_count,
+            args.skip(1),
+        )
     }
 
-    fn check(&self, spec: &Spec, args: Args<'_>, may_write: bool) -> Outcome {
+    /// Returns how many keys it names.
+    fn check(&self, spec: &Spec, args: Args<'_>, may_write: bool) -> Outcome<usize> {
         if spec.info.check_arity(args.len()).is_err() {
             Err(WRONG_ARITY)
         } else if spec.script.is_some() {
             Err(NOT_ALLOWED)
-        } else if let denied @ Err(_) = self.authorize(&spec.info, args) {
-            denied
+        } else if let Err(denial) = self.authorize(&spec.info, args) {
+            Err(denial)
         } else if spec.writes && !may_write {
             Err(READ_ONLY)
-        } else if spec.info.keys(args)?.any(|key| key_slot(key) != self.script.slot) {
-            Err(OTHER_SLOT)
         } else {
-            self.check_watches(spec, args)
+            let keys = spec.info.keys(args)?;
+            let key_count = keys.len();
+            match common_slot(self.limits.database, Some(spec), keys) {
+                Ok(slot) if slot.is_none_or(|it| it == self.script.slot) => {}
+                Ok(_) | Err(Refusal::CrossSlot) => return Err(OTHER_SLOT),
+                Err(Refusal::KeyTooLong) => return Err(WriteError::KeyTooLong.into()),
+                Err(refusal) => return Err(refusal.into()),
+            }
+            self.check_watches(spec, args).map(|()| key_count)
         }
     }
 
     fn check_watches(&self, spec: &Spec, args: Args<'_>) -> Outcome {
         let Some(watched) = &self.limits.writable_keys else { return Ok(()) };
-        let Some(key) = spec.written_keys(args).find(|&key| !watched.contains(key)) else {
+        let is_watched = |name| watched.contains(&*self.limits.database.key_of(name));
+        let Some(key) = spec.written_keys(args).find(|&key| !is_watched(key)) else {
             return Ok(());
         };
         let text =
@@ -74,7 +87,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
 
     fn authorize(&self, info: &CommandInfo, args: Args<'_>) -> Outcome {
         let Some((user, permissions)) = self.script.caller else { return Ok(()) };
-        permissions.check(info, args).map_err(|denial| {
+        permissions.check(info, args, self.limits.database).map_err(|denial| {
             let text = format!("ERR ACL failure in script: {}", denial.describe(&quoted(user)));
             Failure::of(text)
         })

@@ -39,9 +39,19 @@ pub struct Spec {
 }
 
 impl Spec {
-    /// The keys that it names and may change. A channel is routed like a key, but is none.
+    /// A channel is routed like a key, but is none.
+    pub(crate) fn names_channel(&self) -> bool {
+        self.info.flags.contains(&"pubsub")
+    }
+
+    /// Whether it names keys as they are stored, and so reaches every database from number 0.
+    pub(crate) fn is_bulk(&self) -> bool {
+        self.info.name.starts_with("bulk")
+    }
+
+    /// The keys that it names and may change.
     pub fn written_keys<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        let writes_keys = self.writes && !self.info.flags.contains(&"pubsub");
+        let writes_keys = self.writes && !self.names_channel();
         self.info.keys(args).ok().filter(|_| writes_keys).into_iter().flatten()
     }
 

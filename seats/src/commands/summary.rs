@@ -33,7 +33,7 @@ impl Summary {
             Step::Reply(_) => {}
             Step::Flush { .. } => self.push(b"FLUSHALL"),
             Step::Census { words, .. } => self.push_all(&[b"PUBSUB"], words),
-            Step::Count => self.push(b"DBSIZE"),
+            Step::Count(_) => self.push(b"DBSIZE"),
             Step::Scan { cursor, options, .. } => {
                 self.push_all(&[b"SCAN", cursor.to_string().as_bytes()], options);
             }

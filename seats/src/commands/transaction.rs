@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use crate::Database;
 use crate::resp::Args;
 use braidstream_replication::codec::{put_bytes, put_varint};
 
@@ -17,6 +18,8 @@ pub const MAX_TRANSACTION_BYTES: usize = 16 << 20;
 /// with the default one.
 #[derive(Debug, Default)]
 pub struct Transaction {
+    /// Of the commands that are queued.
+    pub database: Database,
     watches: Vec<u8>,
     steps: Vec<u8>,
     step_count: u64,
@@ -50,7 +53,8 @@ impl Transaction {
         }
         let repeated =
             script.filter(|it| self.scripts.contains(&it.sha())).map(Script::without_body);
-        match self.push_step(|out| encode::command(spec, args, repeated.as_ref().or(script), out)) {
+        let (database, shortened) = (self.database, repeated.as_ref().or(script));
+        match self.push_step(|out| encode::command_in(database, spec, args, shortened, out)) {
             Ok(route) => {
                 self.scripts.extend(spec.script.and(script).map(Script::sha));
                 self.writes |= route.writes;
@@ -76,7 +80,7 @@ impl Transaction {
         failure: &Refusal,
     ) -> Result<(), Refusal> {
         if let Ok(keys) = spec.info.keys(args) {
-            self.join_slot(encode::common_slot(keys)?);
+            self.join_slot(encode::common_slot(self.database, None, keys)?);
         }
         let mut reply = Vec::new();
         failure.write(&mut reply);

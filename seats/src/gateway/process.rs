@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
+use crate::Database;
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::SILENCE;
@@ -34,6 +35,8 @@ pub struct Options {
     pub admin: Admin,
     /// The gateway's own certificate. Its passwords become the nodes'.
     pub access: ClientAccess,
+    /// Where connections start.
+    pub database: Database,
     pub threads: usize,
     pub max_connections: usize,
     /// Clients' buffers may take a twentieth of it, and 128 MiB.
@@ -69,7 +72,7 @@ thread_local! {
 impl Gateway {
     /// Fails if no node lets it in. From then on it outlasts any outage.
     pub fn start(listener: &TcpListener, options: Options) -> Result<Self> {
-        let Options { admin, access, threads, max_connections, memory_limit } = options;
+        let Options { admin, access, database, threads, max_connections, memory_limit } = options;
         let mut failures = Vec::new();
         let ask = |seed: &String| {
             dial(&admin, seed).map_err(|error| failures.push(format!("{seed}: {error:#}"))).ok()
@@ -82,6 +85,7 @@ impl Gateway {
             access: access.clone(),
             watch: welcome.watch,
             listings: Listings::Guarded,
+            database,
             node: 0,
             partitions: welcome.chart.routes.len(),
             memory_limit,

@@ -12,7 +12,6 @@ use braidstream_node::{Answer, Refusal, Request, RequestBatch, Ticket, shard_of}
 
 use braidstream_runtime::AdminAnswer;
 
-use crate::Tag;
 use crate::blocking::Waiter;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::KeySampler;
@@ -24,6 +23,7 @@ use crate::port::output::Output;
 use crate::port::partition_of;
 use crate::port::shared::Shared;
 use crate::port::worker::Message;
+use crate::{Database, Tag};
 
 pub(crate) struct Dispatch {
     pub shared: Arc<Shared>,
@@ -190,8 +190,13 @@ pub(crate) struct Sink<'a> {
 impl Sink<'_> {
     /// Keeps a place for the reply to [`Dispatch::program`], which must then be sent.
     #[inline]
-    pub fn request(&mut self, route: Route, protocol: Protocol, allows_stale: bool) -> Request {
-        let tag = Tag { slot: route.slot.unwrap_or(0), protocol };
+    pub fn request(
+        &mut self,
+        route: Route,
+        (protocol, database): (Protocol, Database),
+        allows_stale: bool,
+    ) -> Request {
+        let tag = Tag { slot: route.slot.unwrap_or(0), protocol, database };
         // At a removed node it goes by slot 0, and so is redirected.
         let is_keyless = route.slot.is_none() && !self.dispatch.shared.is_removed();
         let (may_write, allows_stale) = (route.writes && !is_keyless, allows_stale && !is_keyless);

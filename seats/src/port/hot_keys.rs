@@ -119,6 +119,7 @@ mod tests {
             max_connections: 1,
             watch: Default::default(),
             listings: Default::default(),
+            database: Default::default(),
             access,
             node: 0,
             partitions: 8,

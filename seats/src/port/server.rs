@@ -14,6 +14,7 @@ use braidstream_node::{Answer, Request};
 use braidstream_runtime::admin::ClientActivity;
 use braidstream_runtime::{AnyLoop, ClientPort, Gateway, PortContext};
 
+use crate::Database;
 use crate::commands::summarise;
 use crate::gateway::relay::{self, Relay};
 use crate::gateway::uplinks;
@@ -36,6 +37,8 @@ pub struct Config {
     pub access: ClientAccess,
     pub watch: DefaultWatchMode,
     pub listings: Listings,
+    /// Where connections start.
+    pub database: Database,
     pub node: u32,
     pub partitions: usize,
     /// The node's. Clients' buffers may take a twentieth as much, and 128 MiB.
@@ -58,6 +61,7 @@ impl Port {
             max_connections: config.max_connections,
             access,
             watch: config.watch,
+            database: Database::ZERO,
             listings: config.listings,
             node: config.node_id,
             partitions: config.partitions as usize,

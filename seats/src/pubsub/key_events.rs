@@ -12,9 +12,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::courier::{self, Audience};
 use super::messages::Message;
+use crate::Database;
+use crate::resp::parse_unsigned;
 
-const KEYSPACE: &[u8] = b"__keyspace@0__:";
-const KEYEVENT: &[u8] = b"__keyevent@0__:";
+/// A channel starts with one of these, a database's number, and [`AFTER_DATABASE`].
+const KEYSPACE: &[u8] = b"__keyspace@";
+const KEYEVENT: &[u8] = b"__keyevent@";
+const AFTER_DATABASE: &[u8] = b"__:";
 /// A script can write one key any number of times, so the size of a change does not bound its events.
 const MAX_BYTES: usize = 32 << 20;
 
@@ -131,9 +135,9 @@ impl KeyEvents {
     /// Gives each event on its two channels. `channel` is a buffer to reuse.
     pub(super) fn for_each_message(&self, channel: &mut Vec<u8>, mut visit: impl FnMut(Message)) {
         for (event, key) in self.iter().map(|(event, key)| (event.as_bytes(), key)) {
+            let (database, key) = Database::split(key);
             for (start, end, payload) in [(KEYSPACE, key, event), (KEYEVENT, event, key)] {
-                channel.clear();
-                channel.extend_from_slice(start);
+                start_channel(channel, start, database);
                 channel.extend_from_slice(end);
                 visit(Message { is_sharded: false, channel, payload });
             }
@@ -141,9 +145,23 @@ impl KeyEvents {
     }
 }
 
+fn start_channel(channel: &mut Vec<u8>, start: &[u8], database: Database) {
+    channel.clear();
+    channel.extend_from_slice(start);
+    channel.extend_from_slice(itoa::Buffer::new().format(database.number()).as_bytes());
+    channel.extend_from_slice(AFTER_DATABASE);
+}
+
 /// The key that a message tells of, if its channel is one for events.
-pub(crate) fn key_in<'a>(channel: &'a [u8], payload: Option<&'a [u8]>) -> Option<&'a [u8]> {
-    channel.strip_prefix(KEYSPACE).or(payload.filter(|_| channel.starts_with(KEYEVENT)))
+pub(crate) fn key_in<'a>(
+    channel: &'a [u8],
+    payload: Option<&'a [u8]>,
+) -> Option<(Database, &'a [u8])> {
+    let rest = channel.strip_prefix(KEYSPACE).or(channel.strip_prefix(KEYEVENT))?;
+    let (number, rest) = rest.split_at(rest.iter().position(|it| !it.is_ascii_digit())?);
+    let (database, end) =
+        (Database::new(parse_unsigned(number)?)?, rest.strip_prefix(AFTER_DATABASE)?);
+    Some((database, if channel.starts_with(KEYSPACE) { end } else { payload? }))
 }
 
 /// The events of the changes that one table has evaluated, and not yet applied.
@@ -225,12 +243,16 @@ impl Drop for StagedEvents {
 
 /// Whether a channel or a pattern is meant for events, and not for `PUBLISH`.
 pub fn is_only_for_events(name: &[u8]) -> bool {
-    [&b"__keyspace@"[..], b"__keyevent@", b"__key*__:"].iter().any(|it| name.starts_with(it))
+    [KEYSPACE, KEYEVENT, b"__key*__:"].iter().any(|it| name.starts_with(it))
 }
 
 /// Whether a channel that starts with `start` can be one of these.
 pub fn may_start_with(start: &[u8]) -> bool {
-    [KEYSPACE, KEYEVENT].iter().any(|ours| ours.starts_with(start) || start.starts_with(ours))
+    let mut ours = Vec::new();
+    Database::all().flat_map(|it| [(KEYSPACE, it), (KEYEVENT, it)]).any(|(kind, database)| {
+        start_channel(&mut ours, kind, database);
+        ours.starts_with(start) || start.starts_with(&ours)
+    })
 }
 
 #[cfg(test)]

@@ -96,7 +96,8 @@ pub fn answer(
 
 /// A channel's name may hold a key's.
 fn may_know(checks: &mut NameChecks, kind: Kind, name: &[u8]) -> bool {
-    checks.may_subscribe(kind, name) && key_in(name, None).is_none_or(|key| checks.may_read(key))
+    checks.may_subscribe(kind, name)
+        && key_in(name, None).is_none_or(|(database, key)| checks.may_read(database, key))
 }
 
 fn run(requests: &mpsc::Receiver<Request>) {

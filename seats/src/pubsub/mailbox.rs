@@ -116,7 +116,8 @@ impl Subscriber {
     pub fn put(&self, topic: &Topic, message: Message) -> bool {
         let may_hear = |it: Permissions| {
             it.name_checks().may_subscribe(topic.kind, &topic.name)
-                && key_in(message.channel, Some(message.payload)).is_none_or(|key| it.may_read(key))
+                && key_in(message.channel, Some(message.payload))
+                    .is_none_or(|(database, key)| it.may_read(database, key))
         };
         if self.mailbox.account.as_ref().is_some_and(|account| !account.may(may_hear)) {
             return false;

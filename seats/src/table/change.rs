@@ -268,6 +268,9 @@ impl<'a, 'out> Encoder<'a, 'out> {
             }
             Effect::DigestMark { .. } => unreachable!("a mark is a change of its own"),
         };
+        if self.writes_notes {
+            notes.added_keys.note(key, existed, tag != DELETE);
+        }
         if out.is_empty() {
             put_header(out, self.time);
         }

@@ -57,7 +57,7 @@ impl TableImage {
         self.writer.lay_over(runs);
     }
 
-    pub(crate) fn set_state(&mut self, state: &[u8]) {
+    pub fn set_state(&mut self, state: &[u8]) {
         self.writer.set_state(state);
     }
 

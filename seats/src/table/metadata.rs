@@ -7,6 +7,7 @@ use braidstream_replication::Malformed;
 use braidstream_replication::codec::Reader;
 
 use crate::table::items::Tally;
+use crate::table::key_counts::KeyCounts;
 use crate::table::notes::{MAX_SIZE_BYTES, put_field, put_numbers};
 use crate::table::sessions::Sessions;
 use crate::table::{Note, Swept, notes, standby};
@@ -15,6 +16,7 @@ const SIZE: u8 = 1;
 const SWEPT: u8 = 2;
 const SESSIONS: u8 = 3;
 const SITE: u8 = 17;
+const KEY_COUNTS: u8 = 16;
 
 /// As of the last change that was applied.
 #[derive(Clone, Default)]
@@ -22,6 +24,7 @@ pub struct Metadata {
     pub swept: Swept,
     pub sessions: Sessions,
     pub site: standby::Record,
+    pub key_counts: KeyCounts,
 }
 
 /// The live keys' number and [size](super::size).
@@ -43,6 +46,7 @@ impl Metadata {
             Note::Swept(swept) => self.swept = swept,
             Note::Session(record) => self.sessions.apply_note(record),
             Note::Site(record) => self.site = standby::decode(record).expect("it was checked"),
+            Note::Keys((database, keys)) => self.key_counts.add(database, keys),
         }
     }
 
@@ -59,6 +63,11 @@ impl Metadata {
         if self.site.turn > 0 {
             put_field(&mut out, SITE, &standby::encode(&self.site));
         }
+        if !self.key_counts.is_empty() {
+            let mut counts = Vec::new();
+            self.key_counts.write(&mut counts);
+            put_field(&mut out, KEY_COUNTS, &counts);
+        }
         out
     }
 
@@ -71,6 +80,7 @@ impl Metadata {
                 SWEPT => metadata.swept = Swept { seqno: field.varint()?, before: field.varint()? },
                 SESSIONS => metadata.sessions = Sessions::read(field.rest())?,
                 SITE => metadata.site = standby::decode(field.rest())?,
+                KEY_COUNTS => metadata.key_counts = KeyCounts::read(&mut field)?,
                 _ => return Err(Malformed),
             }
             field.finish()?;

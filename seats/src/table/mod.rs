@@ -36,6 +36,7 @@ mod hasher;
 mod image;
 mod item;
 mod items;
+mod key_counts;
 mod kinds;
 mod large;
 mod metadata;

@@ -6,6 +6,8 @@
 use braidstream_replication::codec::{Reader, put_bytes, put_varint, varint_len};
 use braidstream_replication::{Malformed, Seqno};
 
+use crate::Database;
+use crate::table::key_counts::{self, KeyCounts};
 use crate::table::{UnixMillis, standby};
 
 /// The first cluster version at which every member reads notes.
@@ -17,6 +19,7 @@ const SWEPT: u8 = 3;
 const SESSION: u8 = 4;
 const EXPANSION: u8 = 5;
 const SITE: u8 = 17;
+const KEYS: u8 = 16;
 
 /// The list of collections' sizes ends here, so that most of the notes' room is left to the rest.
 const MAX_LIST_BYTES: usize = 256 << 10;
@@ -38,6 +41,8 @@ pub enum Note<'a> {
     Session(&'a [u8]),
     /// A [`standby::Record`].
     Site(&'a [u8]),
+    /// How many keys the change adds to a database other than 0.
+    Keys((Database, i64)),
 }
 
 impl<'a> Note<'a> {
@@ -47,6 +52,7 @@ impl<'a> Note<'a> {
             SWEPT => Self::Swept(Swept { seqno: reader.varint()?, before: reader.varint()? }),
             SESSION => Self::Session(reader.rest()),
             SITE => standby::decode::<standby::Record>(bytes).map(|_| Self::Site(reader.rest()))?,
+            KEYS => Self::Keys(key_counts::read_one(&mut reader)?),
             _ => return Err(Malformed),
         };
         reader.finish().map(|()| note)
@@ -57,6 +63,7 @@ impl<'a> Note<'a> {
             Self::Swept(Swept { seqno, before }) => put_numbers(out, SWEPT, &[seqno, before]),
             Self::Session(record) => put_field(out, SESSION, record),
             Self::Site(record) => put_field(out, SITE, record),
+            Self::Keys(added) => put_numbers(out, KEYS, &key_counts::numbers(added)),
         }
     }
 }
@@ -80,6 +87,7 @@ pub(super) fn put_numbers(out: &mut Vec<u8>, kind: u8, numbers: &[u64]) {
 #[derive(Default)]
 pub(super) struct NoteWriter {
     row_bytes: Vec<u8>,
+    pub added_keys: KeyCounts,
     /// Whole notes.
     bytes: Vec<u8>,
 }
@@ -88,6 +96,7 @@ impl NoteWriter {
     #[inline]
     pub fn clear(&mut self) {
         self.row_bytes.clear();
+        self.added_keys.clear();
         self.bytes.clear();
     }
 
@@ -119,6 +128,7 @@ impl NoteWriter {
         if !self.row_bytes.is_empty() {
             put_field(&mut self.bytes, ROW_BYTES, &self.row_bytes);
         }
+        self.added_keys.iter().for_each(|added| Note::Keys(added).write(&mut self.bytes));
         &self.bytes
     }
 }

@@ -113,6 +113,9 @@ impl Table {
         let mut table = Self::default();
         let Some(footer) = stack.runs().first().map(|run| run.footer()) else { return table };
         let (count, state) = (footer.key_count as usize, stack.state().map(Metadata::decode));
+        let has_lost_state = !matches!(state, Some(Ok(_)))
+            && !stack.runs()[0].has_old_layout()
+            && !stack.is_damaged();
         let (metadata, size) = state.and_then(Result::ok).unwrap_or_else(|| {
             let bytes = stack.whole_bytes() as usize + count * (ITEM_OVERHEAD_BYTES - 1);
             (Metadata::default(), RecordedSize { total: Tally { count, bytes }, is_guess: true })
@@ -137,6 +140,9 @@ impl Table {
         table.take_stack(stack);
         // It does not know yet whether a copy is away and needs its tombstones.
         table.items.purged = footer.purged;
+        if has_lost_state {
+            table.count_keys_of_databases();
+        }
         table
     }
 

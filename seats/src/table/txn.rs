@@ -20,7 +20,7 @@ use crate::table::{
     CollectionMut, Entry, Fields, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, Note, Record, Scratch,
     Table, UnixMillis, Value,
 };
-use crate::{Event, KeyEvents};
+use crate::{Database, Event, KeyEvents};
 
 /// Why a write was refused. It has had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -393,16 +393,25 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
 
     /// The number of keys, including overdue ones that nothing has touched.
     pub fn key_count(&mut self) -> usize {
+        self.key_count_from(self.base.table.len(), |_| true)
+    }
+
+    /// The same, of one database.
+    pub fn key_count_in(&mut self, database: Database) -> usize {
+        let committed = self.base.table.metadata.key_counts.of(database, self.base.table.len());
+        self.key_count_from(committed, |key| Database::of(key.bytes) == database)
+    }
+
+    fn key_count_from(&mut self, mut count: usize, counts: impl Fn(&Key) -> bool) -> usize {
         let (base, items) = (self.base, &self.base.table.items);
         self.depends_on = base.newest();
-        let mut count = items.total.count;
-        for key in base.pending_keys() {
+        for key in base.pending_keys().filter(&counts) {
             count += usize::from(base.entry(key).is_some());
             count -= usize::from(
                 items.get(key).map_or_else(|| base.is_on_disk(key), |item| !item.is_tombstone()),
             );
         }
-        for write in self.scratch.writes() {
+        for write in self.scratch.writes().iter().filter(|write| counts(&write.key())) {
             count += usize::from(write.draft.content() != Content::Deleted);
             count -= usize::from(base.entry(write.key()).is_some());
         }

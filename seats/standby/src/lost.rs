@@ -52,7 +52,7 @@ impl Pair {
                 ensure!(!batch.goes_back(), "the old source has gone back; run this again");
                 batch.full_snapshots().for_each(|it| whole[usize::from(it)] = true);
                 batch.partitions_with_keys().for_each(|it| touched[usize::from(it)] = true);
-                write_lines(batch, &mut out)?;
+                write_lines(batch.in_database(None), &mut out)?;
                 progress.1 = Instant::now();
             } else if std::mem::replace(&mut progress.0, consumer.catch_up_bytes()) < progress.0 {
                 progress.1 = Instant::now();

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use braidstream_replication::codec::Reader;
 use braidstream_replication::{PartitionId, Seqno};
+use braidstream_seats::Database;
 use braidstream_seats::table::{
     ChunkItem, Effect, Entry, UnixMillis, change_time, decode_change_with_priors, decode_chunk,
 };
@@ -20,6 +21,7 @@ pub struct Batch {
     pub(crate) pieces: Vec<(PartitionId, Vec<Piece>)>,
     /// Unix time minus cluster time.
     pub(crate) clock_lag: i64,
+    database: Option<Database>,
     prefixes: Vec<Vec<u8>>,
     pub(crate) reading: Reading,
 }
@@ -94,12 +96,14 @@ pub struct Change<'a> {
 #[derive(Clone, Copy, Debug)]
 struct View<'a> {
     clock_lag: i64,
+    database: Option<Database>,
     prefixes: &'a [Vec<u8>],
 }
 
 impl View<'_> {
     fn show(self, mut effect: Effect<'_>) -> Option<Effect<'_>> {
-        let key = effect.key()?;
+        let (database, key) = Database::split(effect.key()?);
+        self.database.is_none_or(|it| it == database).then_some(())?;
         if let Effect::Put { entry: Entry { expires_at: Some(time), .. }, .. }
         | Effect::SetExpiry { expires_at: Some(time), .. }
         | Effect::EditFields { expires_at: Some(time), .. }
@@ -139,7 +143,14 @@ impl Change<'_> {
 
 impl Batch {
     pub(crate) fn new(pieces: Vec<(PartitionId, Vec<Piece>)>, clock_lag: i64) -> Self {
-        Self { pieces, clock_lag, prefixes: Vec::new(), reading: Reading::default() }
+        let (database, (prefixes, reading)) = (Some(Database::ZERO), Default::default());
+        Self { pieces, clock_lag, database, prefixes, reading }
+    }
+
+    /// Gives the events of this database, in place of number 0's, or with `None` those of all.
+    /// An effect has its key as that is stored: see [`Database::split`].
+    pub fn in_database(self, database: Option<Database>) -> Self {
+        Self { database, ..self }
     }
 
     /// Leaves out the keys that start with none of `prefixes`, if any are given.
@@ -161,7 +172,7 @@ impl Batch {
     pub fn partitions_with_keys(&self) -> impl Iterator<Item = PartitionId> {
         self.partitions_with(|piece| {
             let Piece::Changes(changes) = piece else { return true };
-            let view = View { clock_lag: 0, prefixes: &[] };
+            let view = View { clock_lag: 0, database: None, prefixes: &[] };
             visit_changes(0, changes, view, &mut |_| Err(io::ErrorKind::Other.into())).is_err()
         })
     }
@@ -176,7 +187,7 @@ impl Batch {
         self.partitions_with(is_reset).next().is_some()
     }
 
-    /// Visits the bytes behind the events, with all their keys.
+    /// Visits the bytes behind the events, with the keys of all databases as they are stored.
     pub fn for_each_raw(
         self,
         mut visit: impl FnMut(PartitionId, Raw) -> io::Result<()>,
@@ -199,7 +210,8 @@ impl Batch {
 
     /// Visits the events, until `visit` fails or a snapshot's temporary file does.
     pub fn for_each(self, mut visit: impl FnMut(Event) -> io::Result<()>) -> io::Result<()> {
-        let view = View { clock_lag: self.clock_lag, prefixes: &self.prefixes };
+        let view =
+            View { clock_lag: self.clock_lag, database: self.database, prefixes: &self.prefixes };
         let mut visit = |event: Event| visit(event).inspect(|()| self.reading.note());
         for (partition, pieces) in self.pieces {
             for piece in pieces {
@@ -224,6 +236,7 @@ impl Batch {
                 parts.push(Self {
                     pieces: Vec::new(),
                     clock_lag: self.clock_lag,
+                    database: self.database,
                     prefixes,
                     reading,
                 });

@@ -2,6 +2,7 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use braidstream_seats::Database;
 use braidstream_seats::table::{Effect, Entry, Kind, RowEdits, UnixMillis, Value, sorted_set};
 use serde::ser::{SerializeMap, SerializeSeq};
 use serde::{Serialize, Serializer};
@@ -75,7 +76,7 @@ struct StreamOp<'a> {
 type Expiry = Option<UnixMillis>;
 
 fn op(effect: Effect<'_>) -> Option<Op<'_>> {
-    let key = Bytes(effect.key()?);
+    let key = Bytes(Database::name_of(effect.key()?));
     Some(match effect {
         Effect::Put { entry: Entry { value: Value::String(value), expires_at }, .. } => {
             Op::Set { key, value: Bytes(value), expires_at }
@@ -144,7 +145,7 @@ fn collection_op<'a>(key: Bytes<'a>, edits: RowEdits<'a>, expires_at: Expiry) ->
 }
 
 pub fn serialize_effect<S: Serializer>(effect: &Effect, serializer: S) -> Result<S::Ok, S::Error> {
-    op(*effect).serialize(serializer)
+    Described(*effect, false).serialize(serializer)
 }
 
 impl Serialize for Change<'_> {
@@ -158,11 +159,27 @@ impl Serialize for Change<'_> {
 
 struct Effects<'a>(Change<'a>);
 
+/// With whether what its key held had expired.
+struct Described<'a>(Effect<'a>, bool);
+
 #[derive(Serialize)]
-struct AfterExpiry<'a> {
+struct Annotated<'a> {
     #[serde(flatten)]
     op: Option<Op<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    database: Option<u8>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     expired: bool,
+}
+
+impl Serialize for Described<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let &Self(effect, expired) = self;
+        match effect.key().map(|key| Database::of(key).number()).filter(|&it| it > 0) {
+            None if !expired => op(effect).serialize(serializer),
+            database => Annotated { op: op(effect), database, expired }.serialize(serializer),
+        }
+    }
 }
 
 impl Serialize for Effects<'_> {
@@ -170,10 +187,7 @@ impl Serialize for Effects<'_> {
         let (mut list, mut result) = (serializer.serialize_seq(None)?, Ok(()));
         self.0.for_each_with_expiry(|effect, expired| {
             if result.is_ok() {
-                result = match expired {
-                    true => list.serialize_element(&AfterExpiry { op: op(effect), expired }),
-                    false => list.serialize_element(&op(effect)),
-                };
+                result = list.serialize_element(&Described(effect, expired));
             }
         });
         result.and_then(|()| list.end())

@@ -87,7 +87,7 @@ fn a_script_that_is_not_cached_fails_its_whole_transaction() {
 #[test]
 fn a_transaction_stays_within_one_slot() {
     let mut session = Session::default();
-    let refusal = "-CROSSSLOT Keys in request don't hash to the same slot";
+    let refusal = "-CROSSSLOT Keys in request don't hash to the same slot. Give them one {tag}, or use one of the databases 1 to 15 through a gateway";
     session.expect(&format!(
         "MSET a 1 b 1 => {refusal}
          MULTI => OK\nSET a 1 => QUEUED\nSET b 1 => QUEUED\nEXEC => {refusal}

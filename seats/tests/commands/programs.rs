@@ -88,7 +88,7 @@ fn scan_steps_find_every_matching_key_and_count_finds_all() {
     assert_error(&scan(0, "SCAN 0 TYPE nope"), "unknown type name 'nope'");
 
     let mut program = Vec::new();
-    encode::key_count(&mut program);
+    encode::key_count(braidstream_seats::commands::Extent::Database, &mut program);
     assert_eq!(session.execute(&program), b":3001\r\n");
 }
 

@@ -3,7 +3,7 @@
 
 use std::net::TcpStream;
 
-use braidstream_seats::resp::{Protocol, parse_reply, write};
+use braidstream_seats::resp::{parse_reply, write};
 
 use crate::generator::{Family, Generator, KEYS, Request};
 use crate::servers::{Server, Valkey, connect, receive};
@@ -42,7 +42,7 @@ impl Binary for TcpStream {
 /// A third store, in which no key is ever replaced, says what each reply must be.
 fn swap_and_compare(family: &'static Family, draw: fn(&mut Generator) -> Vec<Request>, seed: u64) {
     let (valkey, mut generator) = (Valkey::start(), Generator::new(seed));
-    let (mut theirs, mut ours) = (connect(&valkey.address, Protocol::Resp2), Session::default());
+    let (mut theirs, mut ours) = (connect(&valkey.address, crate::PLAIN), Session::default());
     let (mut untouched, mut swaps) = (Session::default(), 0);
     theirs.call(&generator.fill("CONFIG SET sanitize-dump-payload yes"));
     generator.family = Some(family);

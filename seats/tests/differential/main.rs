@@ -3,7 +3,8 @@
 //!
 //! `cargo test -p braidstream-seats --test differential -- --ignored`
 //!
-//! With `BRAIDSTREAM_NODE=HOST:PORT` it tests that node's cluster, not an executor in this process.
+//! With `BRAIDSTREAM_NODE=HOST:PORT` it tests that node's cluster, not an executor in this process, and
+//! with `BRAIDSTREAM_GATEWAY` database 1 there.
 //! Add `--test-threads 1` then, because the tests share their keys. A node sends events after the
 //! reply, so those are compared in `tests/events` instead.
 
@@ -22,13 +23,15 @@ mod servers;
 mod support;
 mod waiting;
 
+use braidstream_seats::Database;
 use braidstream_seats::resp::{Protocol, parse_reply};
 
 use crate::events::assert_same_events;
 use crate::generator::{CLOCK_COMMANDS, Family, Generator, KEYS, Request};
-use crate::servers::{Server, Valkey, braidstream};
+use crate::servers::{Mode, Server, Valkey, braidstream, untagged};
 
 const PROTOCOLS: [Protocol; 2] = [Protocol::Resp2, Protocol::Resp3];
+const PLAIN: Mode = (Protocol::Resp2, Database::ZERO);
 /// The numbers in `scripts.txt` for which Valkey's digits are not the shortest: its text, and ours.
 const LONGER_IN_VALKEY: [(&str, &str); 2] =
     [("12499999999999999000000", "1.25e+22"), ("99999999999999990000000", "1e+23")];
@@ -40,7 +43,7 @@ fn random_commands_get_the_same_replies_and_events_as_from_valkey() {
     for seed in 0..20 {
         let mut generator = Generator::new(seed);
         let requests: Vec<_> = (0..4_000).flat_map(|_| generator.requests()).collect();
-        compare(&valkey, PROTOCOLS[seed as usize % 2], &requests);
+        modes(seed).for_each(|mode| compare(&valkey, mode, &requests));
     }
 }
 
@@ -114,6 +117,11 @@ fn blocked_clients_are_woken_as_in_valkey() {
     waiting::compare_changes_of_groups();
 }
 
+/// Each seed runs in databases 0 and 1.
+fn modes(seed: u64) -> impl Iterator<Item = Mode> {
+    Database::all().take(2).map(move |database| (PROTOCOLS[seed as usize % 2], database))
+}
+
 fn seeds() -> u64 {
     std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap())
 }
@@ -127,7 +135,7 @@ fn compare_drawn(family: &'static Family, draw: fn(&mut Generator) -> Vec<Reques
         let mut generator = Generator::new(seed);
         generator.family = Some(family);
         let requests: Vec<_> = (0..4_000).flat_map(|_| draw(&mut generator)).collect();
-        compare_by(agree_loosely, &Valkey::start(), PROTOCOLS[seed as usize % 2], &requests);
+        modes(seed).for_each(|mode| compare_by(agree_loosely, &Valkey::start(), mode, &requests));
     };
     // One run shows each seed's first difference.
     let failed =
@@ -143,7 +151,7 @@ fn scripts_get_the_same_replies_as_from_valkey() {
         ["EVAL", &line.replace('¶', "\n"), "2", KEYS[0], KEYS[1], "x"].map(String::from).into()
     };
     let requests: Vec<_> = include_str!("scripts.txt").lines().map(eval).collect();
-    PROTOCOLS.into_iter().for_each(|protocol| compare(&valkey, protocol, &requests));
+    (0..2).flat_map(modes).for_each(|mode| compare(&valkey, mode, &requests));
 }
 
 #[test]
@@ -155,8 +163,8 @@ fn the_listed_numbers_still_differ_and_only_in_their_digits() {
         let script =
             format!("redis.call('set', KEYS[1], {ours}) return redis.call('get', KEYS[1])");
         let request = ["EVAL", &script, "1", KEYS[0]].map(String::from).into();
-        assert_eq!(valkey.connect(Protocol::Resp2).call(&request), bulk(theirs).as_bytes());
-        assert_eq!(braidstream(Protocol::Resp2).call(&request), bulk(ours).as_bytes());
+        assert_eq!(valkey.connect(PLAIN).call(&request), bulk(theirs).as_bytes());
+        assert_eq!(braidstream(PLAIN).call(&request), bulk(ours).as_bytes());
     }
 }
 
@@ -165,7 +173,7 @@ fn the_listed_numbers_still_differ_and_only_in_their_digits() {
 fn lua_patterns_match_as_in_valkey() {
     let mut generator = Generator::new(0);
     let requests: Vec<_> = (0..20_000).map(|_| generator.pattern_script()).collect();
-    compare(&Valkey::start(), Protocol::Resp2, &requests);
+    compare(&Valkey::start(), PLAIN, &requests);
 }
 
 #[test]
@@ -177,17 +185,18 @@ fn only_small_differences_in_time_are_forgiven() {
     assert!(!agree("EXEC", b"*-1\r\n", b"$-1\r\n"));
 }
 
-fn compare(valkey: &Valkey, protocol: Protocol, requests: &[Request]) {
-    compare_by(agree, valkey, protocol, requests);
+fn compare(valkey: &Valkey, mode: Mode, requests: &[Request]) {
+    compare_by(agree, valkey, mode, requests);
 }
 
 fn compare_by(
     agree: fn(&str, &[u8], &[u8]) -> bool,
     valkey: &Valkey,
-    protocol: Protocol,
+    mode: Mode,
     requests: &[Request],
 ) {
-    let (mut reference, mut subject) = (valkey.connect(protocol), braidstream(protocol));
+    let (mut reference, mut subject) = (valkey.connect(mode), braidstream(mode));
+    let requests = Vec::from_iter(requests.iter().map(|words| untagged(mode.1, words)));
     for (index, request) in requests.iter().enumerate() {
         let (expected, actual) = (reference.call(request), subject.call(request));
         let shown = |request| format!("{:.300}", format!("{request:?}"));
@@ -196,7 +205,7 @@ fn compare_by(
         };
         assert!(
             agree(&request[0], &expected, &actual),
-            "{protocol:?}, request {index}, the last of\n{}\nValkey:      {}\nBraidstream: {}",
+            "{mode:?}, request {index}, the last of\n{}\nValkey:      {}\nBraidstream: {}",
             latest(),
             expected.escape_ascii(),
             actual.escape_ascii(),

@@ -49,7 +49,7 @@ fn words(line: &str) -> Vec<String> {
 /// The clients that may block, and last the one that writes.
 fn clients(address: &str, protocol: Protocol) -> Vec<(TcpStream, String)> {
     let open = |_| {
-        let mut client = connect(address, protocol);
+        let mut client = connect(address, (protocol, braidstream_seats::Database::ZERO));
         let id = String::from_utf8(client.call(&words("CLIENT ID"))).unwrap();
         (client, id[1..].trim().to_owned())
     };

@@ -47,8 +47,11 @@ fn bad_commands_get_errors_and_leave_the_connection_open() {
         ("eval", "-ERR wrong number of arguments for 'eval' command"),
         ("cluster keyslot", "-ERR wrong number of arguments for 'cluster|keyslot' command"),
         ("client pause", "-ERR unknown subcommand 'pause' of CLIENT."),
-        ("mget a b", "-CROSSSLOT Keys in request don't hash to the same slot"),
-        ("select 1", "-ERR DB index is out of range"),
+        (
+            "mget a b",
+            "-CROSSSLOT Keys in request don't hash to the same slot. Give them one {tag}, or use one of the databases 1 to 15 through a gateway",
+        ),
+        ("select 1", "-ERR DB index is out of range; databases 1 to 15 need a gateway"),
         ("scan -1", "-ERR invalid cursor"),
         ("scan 0 count 0", "-ERR syntax error"),
         ("exec", "-ERR EXEC without MULTI"),

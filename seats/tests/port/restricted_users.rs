@@ -105,7 +105,7 @@ fn phpredis_is_made_to_throw_at_a_denial_in_a_script() {
 #[test]
 fn a_node_that_is_cut_off_honours_no_rules_that_may_be_old() {
     let node = Node::start();
-    allow_keys(&node, 1, "~*");
+    allow_keys(&node, 1, "~* alldbs");
     let mut user = worker(&node);
     assert_eq!(user.call("readonly stale\nrpush jobs secret"), "OK | 1");
     node.set_cut_off_from(&[1]);

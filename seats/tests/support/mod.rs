@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use braidstream_node::{PinBudget, Pins, Reads, Settings};
 use braidstream_replication::{Seqno, State};
+use braidstream_seats::Database;
 use braidstream_seats::commands::{
     Executor, Refusal, Route, Script, ScriptSource, Transaction, encode, lookup,
 };
@@ -16,6 +17,7 @@ pub struct Session {
     pub table: Table,
     pub now: UnixMillis,
     pub protocol: Protocol,
+    pub database: Database,
     /// How many changes there have been.
     pub seqno: Seqno,
     /// Set it to collect keyspace events, each as its key and its name.
@@ -31,7 +33,7 @@ pub struct Session {
     pub dropped_replies: Vec<u8>,
     staged: VecDeque<(Seqno, Vec<u8>)>,
     pub last_program: Vec<u8>,
-    scratch: Scratch,
+    pub scratch: Scratch,
     transaction: Transaction,
     in_multi: bool,
 }
@@ -58,6 +60,7 @@ impl Session {
     /// Evaluates a program and commits its change.
     pub fn execute(&mut self, program: &[u8]) -> Vec<u8> {
         program.clone_into(&mut self.last_program);
+        self.executor.set_database(self.database);
         let (mut reply, _pins) = (Vec::new(), self.read_blocks_for(program));
         let mut txn = self.table.begin(self.now, &mut self.scratch);
         txn.events = self.events.as_ref().map(|_| Default::default());
@@ -134,10 +137,10 @@ impl Session {
     fn dispatch(&mut self, args: Args) -> Result<Vec<u8>, Refusal> {
         let mut program = Vec::new();
         match &args[0] {
-            b"MULTI" => self.in_multi = true,
+            b"MULTI" => (self.in_multi, self.transaction.database) = (true, self.database),
             b"DISCARD" | b"UNWATCH" => (self.transaction, self.in_multi) = Default::default(),
             b"WATCH" => {
-                let Route { slot, .. } = encode::watch(args, &mut program)?;
+                let Route { slot, .. } = encode::watch_in(self.database, args, &mut program)?;
                 let reply = self.execute(&program);
                 let conditions = parse_reply(&reply).unwrap().unwrap().0;
                 self.transaction.watch(slot.unwrap(), conditions.as_bytes().unwrap())?;
@@ -161,7 +164,7 @@ impl Session {
             return Ok(b"+QUEUED\r\n".into());
         }
         let mut program = Vec::new();
-        encode::command(spec, args, script.as_ref(), &mut program)?;
+        encode::command_in(self.database, spec, args, script.as_ref(), &mut program)?;
         Ok(self.execute(&program))
     }
 }
@@ -176,5 +179,5 @@ pub fn assert_well_formed(reply: &[u8]) {
 }
 
 fn key_and_name((name, key): (&str, &[u8])) -> (String, String) {
-    (key.escape_ascii().to_string(), name.into())
+    (Database::name_of(key).escape_ascii().to_string(), name.into())
 }

@@ -1,6 +1,7 @@
 //! One table, by examples and against a model.
 
 mod behaviour;
+mod databases;
 mod eviction;
 mod expiry;
 mod model;

@@ -199,7 +199,14 @@ fn count_through_gateway(
     let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
     listener.set_nonblocking(true)?;
     let (access, threads, max_connections) = (Default::default(), 2, 100);
-    let options = Options { admin, access, threads, max_connections, memory_limit: 1 << 30 };
+    let options = Options {
+        admin,
+        access,
+        database: Default::default(),
+        threads,
+        max_connections,
+        memory_limit: 1 << 30,
+    };
     let _gateway = Gateway::start(&listener, options)?;
     let (tally, outcome) = crate::count_through(&listener.local_addr()?.to_string(), meanwhile)?;
     let crate::Tally { replies, refused, ambiguous } = tally;

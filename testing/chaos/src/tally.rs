@@ -1,12 +1,14 @@
 //! Plain clients that count through a gateway, and know what every reply must be.
 //!
 //! Each owns its counters, so a write that is lost, repeated or reordered shows in the next reply.
+//! Half of them are in database 1, and use the names that the others have in database 0.
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use braidstream_seats::bulk::retry;
 use braidstream_seats::resp::{Connection, OwnedReply, Value, write};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -51,12 +53,31 @@ pub fn count_through<T>(address: &str, meanwhile: impl FnOnce() -> T) -> Result<
             total.refused += tally.refused;
             total.ambiguous += tally.ambiguous;
         }
-        Ok((total, outcome))
+        compare_size_with_listing(address).map(|()| (total, outcome))
+    })
+}
+
+fn connect(address: &str, database: u64) -> Result<Connection> {
+    let mut connection = Connection::connect(address, TIMEOUT)?;
+    ensure!(connection.call(&["SELECT", &database.to_string()])?.as_str() == Some("OK"));
+    Ok(connection)
+}
+
+/// A database's count of keys must have come through every failover and snapshot.
+fn compare_size_with_listing(address: &str) -> Result<()> {
+    let mut connection = connect(address, 1)?;
+    // A write that was ambiguous may yet create a key.
+    retry(|| {
+        let (size, keys) = (connection.call(&["DBSIZE"])?, connection.call(&["KEYS", "*"])?);
+        let listed = keys.as_array().with_context(|| format!("KEYS gave {keys:?}"))?.len() as i64;
+        ensure!(size.as_integer() == Some(listed), "database 1 has {listed} keys, not {size:?}");
+        Ok(())
     })
 }
 
 fn count(address: &str, (run, client): (u32, u64), is_over: &AtomicBool) -> Result<Tally> {
-    let mut connection = Connection::connect(address, TIMEOUT)?;
+    let mut connection = connect(address, client % 2)?;
+    let key = |counter| format!("tally:{run}:{}:{counter}", client / 2);
     let (mut random, mut tally) = (SmallRng::seed_from_u64(client), Tally::default());
     let mut counts = vec![0..=0; COUNTERS];
     while !is_over.load(Ordering::Relaxed) {
@@ -67,7 +88,7 @@ fn count(address: &str, (run, client): (u32, u64), is_over: &AtomicBool) -> Resu
                 counter = random.random_range(0..COUNTERS);
             }
             let step = Step::ALL[random.random_range(0..Step::ALL.len())];
-            step.write(&format!("tally:{run}:{client}:{counter}"), highest[counter], &mut bytes);
+            step.write(&key(counter), highest[counter], &mut bytes);
             highest[counter] += step.increment();
             pipeline.push((step, counter));
         }
@@ -75,7 +96,10 @@ fn count(address: &str, (run, client): (u32, u64), is_over: &AtomicBool) -> Resu
         for (step, counter) in pipeline {
             let reply = step.receive(&mut connection).context("the gateway did not answer")?;
             judge(step, &reply, &mut counts[counter], &mut tally).with_context(|| {
-                format!("{step:?} of tally:{run}:{client}:{counter} was answered with {reply:?}")
+                format!(
+                    "client {client}'s {step:?} of {} was answered with {reply:?}",
+                    key(counter)
+                )
             })?;
         }
         std::thread::sleep(Duration::from_millis(random.random_range(0..4)));

@@ -5,6 +5,7 @@ use braidstream_node::{
     Answer, Chains, Refusal, Request, RequestBatch, ShardInput, Ticket, shard_of,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
+use braidstream_seats::Database;
 use braidstream_seats::Tag;
 use braidstream_seats::commands::{Transaction, encode, lookup};
 use braidstream_seats::port::slots_of;
@@ -318,7 +319,7 @@ pub fn request_for(
     may_write: bool,
 ) -> Request {
     let slot = *slots_of(partition, partitions).start();
-    let tag = Tag { slot, protocol: Protocol::Resp2 }.into();
+    let tag = Tag { slot, protocol: Protocol::Resp2, database: Database::ZERO }.into();
     Request {
         ticket,
         partition,

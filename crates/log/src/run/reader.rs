@@ -155,6 +155,11 @@ impl Run {
         self.state.as_deref()
     }
 
+    /// Whether it was written before data folders had format 6.
+    pub fn has_old_layout(&self) -> bool {
+        Layout::read(&self.footer_block).is_ok_and(|layout| !layout.lists_deadlines)
+    }
+
     /// Without its index.
     pub(crate) fn outline(&self) -> Outline<'_> {
         let entries = self.entries_around.get().map(Vec::as_slice);

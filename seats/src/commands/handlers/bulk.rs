@@ -7,14 +7,14 @@ use std::collections::HashSet;
 use braidstream_node::Moment;
 use braidstream_replication::codec::Reader;
 
-use crate::Event;
 use crate::bulk::{RELEASE, WITH_DEADLINES, intents_key};
 use crate::resp::{Args, ArgsBuf, write};
 use crate::table::{Fields, Kind, Part, Txn, UnixMillis, Value, WriteError};
+use crate::{Database, Event};
 
-use super::SYNTAX;
 use super::expiry::{Unit, notify_replaced};
 use super::strings::string;
+use super::{SYNTAX, ensure};
 use crate::commands::call::{Call, Failure, Outcome, integer, quoted};
 
 /// An unfinished collection that a run has abandoned is deleted this long after its last part.
@@ -101,6 +101,9 @@ fn set_all(call: &mut Call, args: Args) -> Outcome {
     }
     for at in starts {
         let [key, kind, expiry, bytes] = [0, 1, 2, 3].map(|offset| &words[at + offset]);
+        // A node of 0.7.0 would show it in database 0.
+        let is_allowed = Database::of(key).is_zero() || call.txn.writes_notes();
+        ensure(is_allowed, "ERR databases 1 to 15 need every node to run 0.8.0 or later")?;
         let (kind, has_run_out) = split_end(kind, call.txn.time());
         let mut content = Content::parse(kind, bytes).ok_or(SYNTAX)?;
         let intents = content.is_part().then(|| intents_key(fence));
@@ -147,7 +150,10 @@ fn split_end<'a>(kind: &'a [u8], now: &Moment) -> (&'a [u8], bool) {
 }
 
 fn conflict(key: &[u8]) -> Failure {
-    Failure::of(format!("CONFLICT a client has written the key '{}'", quoted(key)))
+    Failure::of(format!(
+        "CONFLICT a client has written the key '{}'",
+        quoted(Database::name_of(key))
+    ))
 }
 
 enum Written {

@@ -1,9 +1,10 @@
 //! Commands for keys of any type.
 
-use crate::Event;
 use crate::acl::Permissions;
+use crate::commands::Extent;
 use crate::resp::{Args, ArgsBuf, write};
 use crate::table::{Kind, Txn, Value};
+use crate::{Database, Event};
 
 use super::scan_options::{ScanOptions, write_page};
 use crate::commands::call::{Call, Failure, Outcome};
@@ -39,10 +40,14 @@ fn type_name(value: Value) -> &'static str {
     value.kind().map_or("string", Kind::name)
 }
 
-/// One step of `FLUSHALL`. As on Valkey, it causes no keyspace events.
-pub fn flush(call: &mut Call, cursor: u64) -> Outcome {
+/// One step of a flush. As on Valkey, it causes no keyspace events.
+pub fn flush(call: &mut Call, extent: Extent, cursor: u64) -> Outcome {
     let mut visited = ArgsBuf::default();
-    let next = call.txn.scan_with_hidden(cursor, |key, _| visited.push(key));
+    let next = call.txn.scan_with_hidden(cursor, |key, _| {
+        if extent == Extent::Partition || Database::of(key) == call.limits.database {
+            visited.push(key);
+        }
+    });
     for key in visited.args().iter() {
         if !call.txn.delete(key) {
             call.txn.delete_if_unfinished(key);
@@ -63,11 +68,13 @@ pub fn scan(
 ) -> Outcome {
     let options = ScanOptions::parse(options, None)?;
     let mut visited = ArgsBuf::default();
+    let database = call.limits.database;
     let next = call.txn.scan(cursor, |key, entry| {
-        if options.type_name.is_none_or(|name| name == type_name(entry.value))
-            && permissions.is_none_or(|it| it.may_read(key))
+        if let Some(name) = database.own_name(key)
+            && options.type_name.is_none_or(|name| name == type_name(entry.value))
+            && permissions.is_none_or(|it| it.may_read(database, name))
         {
-            visited.push(key);
+            visited.push(name);
         }
     });
     let mut keys = Vec::new();

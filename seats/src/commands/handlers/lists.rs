@@ -7,6 +7,7 @@ use super::collections::{
     seek_work,
 };
 use super::keys::NO_SUCH_KEY;
+use crate::Database;
 use crate::Event;
 use crate::commands::call::{Call, Failure, Limits, Outcome, integer, is_option};
 use crate::commands::{Refusal, blocking};
@@ -121,7 +122,7 @@ pub fn brpop(call: &mut Call, args: Args) -> Outcome {
 fn pop_with_key(call: &mut Call, args: Args, is_right: bool) -> Outcome {
     let Some(key) = blocking_pop_key(call.txn, args, List)? else { return call.reply_null_array() };
     write::array(call.out, 2);
-    write::bulk(call.out, key);
+    write::bulk(call.out, Database::name_of(key));
     pop(call, key, None, is_right)
 }
 
@@ -138,7 +139,7 @@ fn pop_from_first(call: &mut Call, request: MultiPop) -> Outcome {
         return call.reply_null_array();
     };
     write::array(call.out, 2);
-    write::bulk(call.out, key);
+    write::bulk(call.out, Database::name_of(key));
     pop(call, key, Some(request.count), request.is_from_end)
 }
 

@@ -3,10 +3,10 @@
 use super::collections::{COPY_WORK, WRITE_WORK, copied, replace};
 use super::keys::NO_SUCH_KEY;
 use super::{SYNTAX, ensure};
-use crate::Event;
 use crate::commands::call::{Call, Outcome, integer, is_option};
 use crate::resp::Args;
 use crate::table::{Entry, Fields, Value};
+use crate::{Database, Event};
 
 pub fn rename(call: &mut Call, args: Args) -> Outcome {
     move_key(call, &args[0], &args[1], true)?;
@@ -36,7 +36,8 @@ pub fn copy(call: &mut Call, args: Args) -> Outcome {
             may_replace = true;
         } else {
             let database = options.next().filter(|_| is_option(word, "db")).ok_or(SYNTAX)?;
-            ensure(integer(database)? == 0, "ERR DB index is out of range")?;
+            let is_own = Database::new(integer(database)?) == Some(call.limits.database);
+            ensure(is_own, "ERR DB index is out of range")?;
         }
     }
     ensure(args[0] != args[1], "ERR source and destination objects are the same")?;

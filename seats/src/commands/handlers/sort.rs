@@ -4,13 +4,13 @@ use std::cmp::Ordering;
 
 use super::SYNTAX;
 use super::collections::{self, COPY_WORK, LOOKUP_WORK, collection_in, copied};
-use crate::Event;
 use crate::commands::call::{Call, Failure, Outcome, integer, is_option};
-use crate::commands::float;
+use crate::commands::{Refusal, float};
 use crate::resp::{Args, key_slot};
 use crate::table::list::position_of;
 use crate::table::sorted_set::{in_order, scored};
 use crate::table::{Kind, Value};
+use crate::{Database, Event};
 
 const NOT_NUMBERS: Failure = Failure::text("ERR One or more scores can't be converted into double");
 
@@ -29,8 +29,8 @@ impl<'a> Pattern<'a> {
         let (prefix, rest) = (&word[..star], &word[star + 1..]);
         // Only a whole hash tag before the star gives every such key one slot.
         let tag = prefix.splitn(2, |&byte| byte == b'{').nth(1).unwrap_or_default();
-        if memchr::memchr(b'}', tag).is_none_or(|end| end == 0) || key_slot(prefix) != key_slot(key)
-        {
+        let has_tag = memchr::memchr(b'}', tag).is_some_and(|end| end > 0);
+        if Database::of(key).is_zero() && !(has_tag && key_slot(prefix) == key_slot(key)) {
             return Err(Failure::of(format!(
                 "ERR {option} option of SORT denied in Cluster mode when keys formed by the \
                  pattern may be in different slots."
@@ -43,7 +43,11 @@ impl<'a> Pattern<'a> {
     }
 
     fn look_up(self, call: &mut Call, element: &[u8]) -> Outcome<Option<Vec<u8>>> {
-        let key = [self.prefix, element, self.suffix].concat();
+        let name = [self.prefix, element, self.suffix].concat();
+        let key = call.limits.database.key_of(&name);
+        if Database::of(&key) != call.limits.database {
+            return Err(Refusal::ReservedName.into());
+        }
         let expired = self.field.map_or(0, |it| call.txn.expire_fields(&key, [it].into_iter()));
         let found = call.txn.get(&key).and_then(|entry| match (entry.value, self.field) {
             (Value::String(bytes), None) => Some(bytes),

@@ -7,7 +7,7 @@
 //! ```text
 //! program := [HEADER bytes(gateway's header)] step
 //! step    := EXEC bytes(watches) confines count (length step)* | WATCH words | SCAN cursor caller words
-//!          | COUNT | FLUSH cursor | REPLY reply | TIME | ATTEMPT waiter command | command
+//!          | COUNT extent | FLUSH extent cursor | REPLY reply | TIME | ATTEMPT waiter command | command
 //!          | CENSUS question is-sharded caller words
 //! command := command-id key-count [seed] [slot sha bytes(body) caller] words
 //! caller  := bytes(user) [bytes(permissions)]
@@ -47,6 +47,15 @@ pub(super) enum Opcode {
     Attempt,
     Flush,
     Census,
+}
+
+/// Which of a partition's keys are counted or flushed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[repr(u8)]
+pub enum Extent {
+    /// Those of the request's database.
+    Database,
+    Partition,
 }
 
 const MAX_CHEAP_BYTES: usize = 2 << 10;
@@ -93,7 +102,7 @@ pub(super) enum Step<'a> {
     /// A reply that the port has already made.
     Reply(&'a [u8]),
     /// One partition's part of `DBSIZE`.
-    Count,
+    Count(Extent),
     Scan {
         cursor: u64,
         caller: Caller<'a>,
@@ -101,6 +110,7 @@ pub(super) enum Step<'a> {
     },
     /// One step of `FLUSHALL`.
     Flush {
+        extent: Extent,
         cursor: u64,
     },
     /// `PUBSUB`, from a gateway. Every node knows every gateway's subscribers.
@@ -147,6 +157,10 @@ fn decode_caller<'a>(reader: &mut Reader<'a>) -> Result<Caller<'a>, Malformed> {
     })
 }
 
+fn decode_extent(reader: &mut Reader) -> Result<Extent, Malformed> {
+    Extent::from_repr(reader.byte()?).ok_or(Malformed)
+}
+
 impl<'a> Step<'a> {
     #[inline(always)]
     pub fn decode(step: &'a [u8]) -> Result<Self, Malformed> {
@@ -159,13 +173,15 @@ impl<'a> Step<'a> {
             }
             Some(Opcode::Time) => Self::Time,
             Some(Opcode::Reply) => Self::Reply(reader.0),
-            Some(Opcode::Count) => Self::Count,
+            Some(Opcode::Count) => Self::Count(decode_extent(&mut reader)?),
             Some(Opcode::Scan) => Self::Scan {
                 cursor: reader.varint()?,
                 caller: decode_caller(&mut reader)?,
                 options: Words(reader.0),
             },
-            Some(Opcode::Flush) => Self::Flush { cursor: reader.varint()? },
+            Some(Opcode::Flush) => {
+                Self::Flush { extent: decode_extent(&mut reader)?, cursor: reader.varint()? }
+            }
             Some(Opcode::Census) => Self::Census {
                 question: Question::from_repr(reader.byte()?).ok_or(Malformed)?,
                 is_sharded: reader.byte()? != 0,
@@ -318,7 +334,7 @@ pub fn suits_a_standby(program: &[u8]) -> bool {
     split_header(program).0.is_none()
         && matches!(
             Step::decode(program),
-            Ok(Time | Reply(_) | Count | Scan { .. } | Census { .. })
+            Ok(Time | Reply(_) | Count(_) | Scan { .. } | Census { .. })
         )
 }
 

@@ -116,7 +116,8 @@ impl Request {
                 encode::command(spec, args(words).args(), Some(script), out).unwrap();
             }
             Self::Attempt(spec, words) => {
-                encode::attempt(u64::MAX, spec, args(words).args(), out).unwrap();
+                encode::attempt((u64::MAX, crate::Database::ZERO), spec, args(words).args(), out)
+                    .unwrap();
             }
             Self::UnknownScript => {
                 let (spec, words) = unknown_script();
@@ -124,12 +125,12 @@ impl Request {
             }
             Self::Ping => encode::reply(b"+PONG\r\n", out),
             Self::Time => encode::time(out),
-            Self::Flush => encode::flush(0, out),
+            Self::Flush => encode::flush(super::Extent::Partition, 0, out),
             Self::Census => {
                 let question = (super::Question::Subscribers, crate::pubsub::Kind::Channel);
                 encode::census(question, None, ArgsBuf::from_iter(["news"]).args(), out);
             }
-            Self::Count => encode::key_count(out),
+            Self::Count => encode::key_count(super::Extent::Database, out),
             Self::Scan(words) => encode::scan(words[1].parse().unwrap(), args(words).args(), out),
             Self::Watch(words) => _ = encode::watch(args(words).args(), out).unwrap(),
             Self::Exec(requests) => {

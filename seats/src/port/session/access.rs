@@ -35,7 +35,7 @@ impl Session {
         let mut text = if info.keys(args).into_iter().flatten().any(|key| key.len() > MAX_KEY_BYTES)
         {
             Refusal::KeyTooLong.to_string()
-        } else if let Err(denial) = grant.permissions().check(info, args) {
+        } else if let Err(denial) = grant.permissions().check(info, args, self.database) {
             format!("NOPERM {}", denial.describe(&grant.name))
         } else if self.has_doubtful_rules(shared)
             && catalog::find(info.name, args).is_some_and(|entry| entry.is_in("admin"))

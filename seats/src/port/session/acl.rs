@@ -11,6 +11,7 @@ use super::access::DEFAULT_USER;
 use super::client::{NO_USERS_YET, is_built_in};
 use super::server::integer;
 use super::{Failure, Session, Subcommand, own, quoted};
+use crate::Database;
 use crate::acl::{Denial, Grant, Selector, User, catalog};
 use crate::port::dispatch::Sink;
 use crate::port::limits::NAME_BYTES;
@@ -74,7 +75,7 @@ fn show(
         },
         ("dryrun", 4..) => {
             let missing = || Failure(format!("ERR User '{}' not found", quoted(&args[2])));
-            dry_run(&*named()?.ok_or_else(missing)?, args.skip(3), out)?;
+            dry_run(&*named()?.ok_or_else(missing)?, args.skip(3), session.database, out)?;
         }
         ("cat", 2) => write::request(out, &Vec::from_iter(catalog::CATEGORIES.split(' '))),
         ("cat", 3) => write::request(out, &commands_in(&args[2])?),
@@ -102,7 +103,7 @@ fn grants(shared: &Shared) -> Result<Vec<Arc<Grant>>, Failure> {
         return Err(NO_USERS_YET.into());
     }
     let password = if shared.config.access.anonymous().is_some() { "nopass" } else { "resetpass" };
-    let rules = ["on", password, "~*", "&*", "+@all"].map(String::from);
+    let rules = ["on", password, "~*", "&*", "alldbs", "+@all"].map(String::from);
     let mut default = User::default().with_rules(&rules).map_err(Failure)?;
     default.watch_mode = shared.config.watch.into();
     let mut grants = shared.accounts.grants();
@@ -112,7 +113,7 @@ fn grants(shared: &Shared) -> Result<Vec<Arc<Grant>>, Failure> {
 }
 
 fn write_user(user: &User, protocol: Protocol, out: &mut Vec<u8>) {
-    write::map(out, protocol, 6);
+    write::map(out, protocol, 7);
     write::bulk(out, "flags");
     write::set(out, protocol, user.flags().len());
     user.flags().iter().for_each(|flag| write::bulk(out, flag));
@@ -122,7 +123,7 @@ fn write_user(user: &User, protocol: Protocol, out: &mut Vec<u8>) {
     write::bulk(out, "selectors");
     write::array(out, user.selectors.len());
     for selector in &user.selectors {
-        write::map(out, protocol, 3);
+        write::map(out, protocol, 4);
         write_selector(selector, out);
     }
 }
@@ -132,20 +133,26 @@ fn write_selector(selector: &Selector, out: &mut Vec<u8>) {
         ("commands", selector.command_rules()),
         ("keys", selector.key_rules()),
         ("channels", selector.channel_rules()),
+        ("databases", vec![selector.databases.rule()]),
     ] {
         write::bulk(out, field);
         write::bulk(out, rules.join(" "));
     }
 }
 
-fn dry_run(grant: &Grant, request: Args, out: &mut Vec<u8>) -> Result<(), Failure> {
+fn dry_run(
+    grant: &Grant,
+    request: Args,
+    database: Database,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
     let missing = || Failure(format!("ERR Command '{}' not found", quoted(&request[0])));
     let info = own::find(&request[0]).ok_or_else(missing)?;
     info.check_arity(request.len())?;
     let no_access = |name, what| {
         format!("User {} has no permissions to access the '{}' {what}", grant.name, quoted(name))
     };
-    match grant.permissions().check(info, request) {
+    match grant.permissions().check(info, request, database) {
         Ok(()) => write::ok(out),
         Err(Denial::Key(_, key)) => write::bulk(out, no_access(key, "key")),
         Err(Denial::Channel(_, channel)) => write::bulk(out, no_access(channel, "channel")),
@@ -236,8 +243,10 @@ impl UserEdit for Edit {
                 let old = users.by_name.get(name).map_or(&[][..], |old| &old.rules);
                 let user = User::default().with_rules(old)?.with_rules(rules)?;
                 // A node that cannot read a user's rules lets it do nothing.
-                if user.script_time.is_some() && self.shared.view().topology.cluster_version < 3 {
-                    return Err("script-time needs every node to run 0.8.0 or later".into());
+                if let Some(rule) = user.new_rule()
+                    && self.shared.view().topology.cluster_version < 3
+                {
+                    return Err(format!("{rule} needs every node to run 0.8.0 or later"));
                 }
                 BTreeMap::from([(name.clone(), Some(user.rules()))])
             }

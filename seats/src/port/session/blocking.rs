@@ -53,10 +53,11 @@ impl Session {
         sink: &mut Sink,
     ) -> Result<(), Failure> {
         let (number, keys) = (Waiter::next_number(), spec.info.keys(args)?);
-        let route = encode::attempt(number, spec, args, &mut sink.dispatch.program)?;
+        let route =
+            encode::attempt((number, self.database), spec, args, &mut sink.dispatch.program)?;
         self.note_pipelined(sink.output.next_sequence(), route, Some(spec));
         // Only the active sees a write as it is evaluated, so this is never a stale read.
-        let request = self.chained(sink.request(route, self.protocol, false));
+        let request = self.chained(sink.request(route, (self.protocol, self.database), false));
         let Dispatch { shared, program, .. } = &*sink.dispatch;
         let gateway = shared.gateway.clone();
         let submit = move |program: &[u8], arrival| {
@@ -86,9 +87,10 @@ impl Session {
 
     fn guard(&self, spec: &'static Spec, args: Args) -> Option<Guard> {
         let (account, checked) = (self.account()?.clone(), self.grant()?);
-        let words = ArgsBuf::from_iter(args.iter());
+        let (words, database) = (ArgsBuf::from_iter(args.iter()), self.database);
         Some(Box::new(move || {
-            !checked.is_outdated() || account.may(|it| it.check(&spec.info, words.args()).is_ok())
+            !checked.is_outdated()
+                || account.may(|it| it.check(&spec.info, words.args(), database).is_ok())
         }))
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use braidstream_net::Login;
 
+use crate::Database;
 use crate::acl::WatchMode;
 use crate::commands::Refusal;
 use crate::resp::{Args, Protocol, parse_integer, write};
@@ -59,17 +60,19 @@ pub(super) fn echo(
     Ok(())
 }
 
-pub(super) fn select(
-    _: &mut Session,
-    args: Args,
-    _: &mut Dispatch,
-    out: &mut Vec<u8>,
-) -> Result<(), Failure> {
-    if integer(&args[1])? != 0 {
-        return Err("ERR DB index is out of range".into());
+/// A refusal also ends a transaction, whose further commands are meant for that database.
+pub(super) fn select(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    let database = Database::new(integer(&args[1])?).ok_or("ERR DB index is out of range")?;
+    if !database.is_zero() && !sink.dispatch.shared.is_gateway() {
+        return Err("ERR DB index is out of range; databases 1 to 15 need a gateway".into());
+    } else if !session.is_queueing {
+        session.database = database;
+        sink.output.push_with(write::ok);
+        return Ok(());
+    } else if database != session.database {
+        return Err("ERR a transaction cannot change its database".into());
     }
-    write::ok(out);
-    Ok(())
+    session.queue_reply(b"+OK\r\n", sink)
 }
 
 /// A partition moves whole, so no client is ever sent `ASK`.
@@ -119,6 +122,7 @@ pub(super) fn reset(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(
     Arc::make_mut(&mut session.identity).name.clear();
     session.protocol = Protocol::default();
     session.reads_stale = false;
+    session.database = sink.dispatch.shared.config.database;
     session.login = sink.dispatch.shared.config.access.anonymous();
     session.user = None;
     session.watch_mode = sink.dispatch.shared.config.watch.into();

@@ -15,6 +15,7 @@ use braidstream_net::{ClientAccess, Login, PasswordAge};
 use braidstream_node::panics::contain;
 use mio::net::TcpStream;
 
+use crate::Database;
 use crate::acl::Account;
 use crate::blocking::{Cancellation, Waiter};
 use crate::resp::{Args, Protocol, write};
@@ -53,6 +54,7 @@ pub(super) struct Shown {
     login: Option<Login>,
     account: Option<Arc<Account>>,
     protocol: Protocol,
+    database: Database,
     reads_stale: bool,
     /// The commands of an open transaction.
     queued: Option<u64>,
@@ -125,6 +127,7 @@ impl Session {
             login: self.login.clone(),
             account: self.account().cloned(),
             protocol: self.protocol,
+            database: self.database,
             reads_stale: self.reads_stale,
             queued: self.is_queueing.then(|| self.transaction.step_count()),
             transaction_bytes: self.transaction_bytes,
@@ -230,12 +233,12 @@ impl Client {
         let (multi, multi_bytes) =
             (shown.queued.map_or(-1, |it| it as i64), shown.transaction_bytes);
         let (resp, password) = (protocol_number(shown.protocol), self.password_age(access).name());
-        let user = shown.user_name();
+        let (user, database) = (shown.user_name(), shown.database);
         let [channels, patterns, sharded] = shown.subscriptions;
         let _ = writeln!(
             text,
             "id={id} addr={address} laddr={local_address} fd={descriptor} name={name} age={age} \
-             idle={idle} flags={flags} db=0 sub={channels} psub={patterns} ssub={sharded} \
+             idle={idle} flags={flags} db={database} sub={channels} psub={patterns} ssub={sharded} \
              multi={multi} qbuf={input_bytes} \
              qbuf-free={free_input_bytes} argv-mem=0 multi-mem={multi_bytes} obl=0 \
              oll={open_requests} omem={unsent_bytes} tot-mem={allocated_bytes} events=r \

@@ -8,6 +8,8 @@ use braidstream_config::Listings;
 
 use super::cluster::NO_MAP;
 use super::{Failure, Session};
+use crate::commands::Extent;
+use crate::port::partition_of;
 use crate::port::view::View;
 
 const MAY_MISS_KEYS: &str = "ERR after a move or a restart a library's listing or flush is refused, \
@@ -17,6 +19,14 @@ pub(super) const MOVED_MEANWHILE: &str =
     "ERR partitions have moved; start again on every node, or use CLUSTERSCAN";
 
 impl Session {
+    /// Those of this port that may have such keys, in order.
+    pub(super) fn partitions_in(&self, extent: Extent, view: &View) -> Vec<u16> {
+        match self.database.slot().filter(|_| extent == Extent::Database) {
+            Some(slot) => vec![partition_of(slot, view.partitions())],
+            None => view.my_partitions().collect(),
+        }
+    }
+
     pub(super) fn check_coverage(&self, view: &View, mode: Listings) -> Result<(), Failure> {
         if !view.has_map() {
             return Err(NO_MAP.into());

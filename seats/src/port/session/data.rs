@@ -25,7 +25,8 @@ impl Session {
             None => script,
         };
         if sink.dispatch.keys.is_due() {
-            sink.dispatch.keys.sample(spec.info.keys(args).into_iter().flatten());
+            let keys = spec.info.keys(args).into_iter().flatten();
+            sink.dispatch.keys.sample(keys.filter(|_| self.database.is_zero()));
         }
         if self.is_queueing {
             self.transaction.queue(spec, args, script.as_deref())?;
@@ -37,7 +38,13 @@ impl Session {
         if let Some(timeout) = spec.blocking.and_then(|it| it.timeout(args.skip(1))) {
             return self.start_wait(spec, args, timeout, sink);
         }
-        let mut route = encode::command(spec, args, script.as_deref(), &mut sink.dispatch.program)?;
+        let mut route = encode::command_in(
+            self.database,
+            spec,
+            args,
+            script.as_deref(),
+            &mut sink.dispatch.program,
+        )?;
         if route.slot.is_none() {
             route.slot = self.slot_of_pipeline();
         }
@@ -55,7 +62,10 @@ impl Session {
         // A replica's versions of watched keys mean nothing to the active that runs `EXEC`.
         let stale_read = self.reads_stale && !route.writes && !self.is_watching;
         self.untimed += 1;
-        self.send(self.chained(sink.request(route, self.protocol, stale_read)), sink.dispatch);
+        self.send(
+            self.chained(sink.request(route, (self.protocol, self.database), stale_read)),
+            sink.dispatch,
+        );
     }
 
     /// A request with no key only borrows its partition, and has no place in that partition's order.
@@ -82,7 +92,7 @@ pub(super) fn multi(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(
     if session.is_phpredis() && session.watch_mode != WatchMode::Required {
         return Err("ERR MULTI is refused to phpredis, unless it logs in as phpredis:watch".into());
     }
-    session.is_queueing = true;
+    (session.is_queueing, session.transaction.database) = (true, session.database);
     sink.output.push_acknowledgement(b"+OK\r\n");
     Ok(())
 }

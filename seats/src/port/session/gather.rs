@@ -1,6 +1,6 @@
 //! Commands whose reply the port makes from what one or more partitions answer.
 
-use crate::commands::{Route, encode};
+use crate::commands::{Extent, Route, encode};
 use crate::resp::{Args, Reply, Value, parse_reply, write};
 
 use super::coverage::MOVED_MEANWHILE;
@@ -124,7 +124,8 @@ pub(super) const UNEXPECTED: &str = "ERR a partition gave an unexpected reply";
 pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let view = sink.dispatch.shared.view();
     let route = session.begin_watch(args.skip(1).iter(), &view);
-    let route = route.and_then(|()| Ok(encode::watch(args, &mut sink.dispatch.program)?));
+    let route = route
+        .and_then(|()| Ok(encode::watch_in(session.database, args, &mut sink.dispatch.program)?));
     let route = route.inspect_err(|_| session.watches.note_failure(None))?;
     session.watches.origin = route.slot.map(|slot| (slot, view.reshuffles));
     // Only for the routing: the keys are not watched until the partition has answered.
@@ -135,14 +136,22 @@ pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
     Ok(())
 }
 
-pub(super) fn count_keys(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
+/// `DBSIZE`, or `BULKCOUNT`, which counts all databases.
+pub(super) fn count_keys(
+    session: &mut Session,
+    args: Args,
+    sink: &mut Sink,
+) -> Result<(), Failure> {
+    let extent =
+        if args[0].eq_ignore_ascii_case(b"dbsize") { Extent::Database } else { Extent::Partition };
     let view = sink.dispatch.shared.view();
     session.check_coverage(&view, sink.dispatch.shared.config.listings)?;
-    for partition in view.my_partitions() {
-        encode::key_count(&mut sink.dispatch.program);
+    let partitions = session.partitions_in(extent, &view);
+    for &partition in &partitions {
+        encode::key_count(extent, &mut sink.dispatch.program);
         session.submit(read_of(partition, view.partitions()), sink);
     }
-    session.await_parts(Purpose::CountKeys, view.my_partitions().count(), sink);
+    session.await_parts(Purpose::CountKeys, partitions.len(), sink);
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use super::coverage::MOVED_MEANWHILE;
 use super::gather::{Purpose, UNEXPECTED, decode, has_moved, read_of, total_keys};
 use super::scan::read_page;
 use super::{Failure, Session};
-use crate::commands::{MAX_REPLY_BYTES, Route, encode};
+use crate::commands::{Extent, MAX_REPLY_BYTES, Route, encode};
 use crate::port::dispatch::Sink;
 use crate::port::limits::{LISTED_KEYS, NAME_BYTES};
 use crate::resp::{Args, ArgsBuf, SLOT_COUNT, parse_unsigned, write};
@@ -33,7 +33,7 @@ enum Goal {
         keys: HashSet<Box<[u8]>>,
         bytes: usize,
     },
-    Flush,
+    Flush(Extent),
 }
 
 pub(super) fn keys(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
@@ -46,13 +46,22 @@ pub(super) fn keys(session: &mut Session, args: Args, sink: &mut Sink) -> Result
 
 pub(super) fn flush(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let name = String::from_utf8_lossy(&args[0]).to_uppercase();
-    session.require_admin(&name, &sink.dispatch.shared.config.access)?;
+    let extent = if name == "FLUSHDB" { Extent::Database } else { Extent::Partition };
+    // Applications empty their own databases, as when they clear a cache.
+    let is_routine = extent == Extent::Database && !session.database.is_zero();
+    if !is_routine {
+        session.require_admin(&name, &sink.dispatch.shared.config.access)?;
+    }
     let mode = args.get(1).map(<[u8]>::to_ascii_lowercase);
     if args.len() > 2 || !matches!(mode.as_deref(), None | Some(b"sync" | b"async")) {
         return Err("ERR syntax error".into());
     }
-    tracing::warn!(operator = %session.address, "{name} is deleting this node's keys");
-    Sweep::start(Goal::Flush, session, sink)
+    if is_routine {
+        tracing::info!(client = %session.address, database = %session.database, "FLUSHDB");
+    } else {
+        tracing::warn!(operator = %session.address, "{name} is deleting this node's keys");
+    }
+    Sweep::start(Goal::Flush(extent), session, sink)
 }
 
 /// `BULKFLUSH slot cursor` is one step of a flush of that slot's partition, and gives the next
@@ -69,7 +78,7 @@ pub(super) fn flush_step(
     if cursor == 0 {
         tracing::warn!(operator = %session.address, slot, "BULKFLUSH is emptying a partition");
     }
-    encode::flush(cursor, &mut sink.dispatch.program);
+    encode::flush(Extent::Partition, cursor, &mut sink.dispatch.program);
     session.submit(Route { slot: Some(slot), writes: true }, sink);
     Ok(())
 }
@@ -78,7 +87,12 @@ impl Sweep {
     fn start(goal: Goal, session: &mut Session, sink: &mut Sink) -> Result<(), Failure> {
         let view = sink.dispatch.shared.view();
         session.check_coverage(&view, sink.dispatch.shared.config.listings)?;
-        let left = view.my_partitions().map(|partition| (partition, 0)).collect();
+        let extent = if let Goal::Flush(extent) = goal { extent } else { Extent::Database };
+        let left = session
+            .partitions_in(extent, &view)
+            .into_iter()
+            .map(|partition| (partition, 0))
+            .collect();
         Self { goal, left, reshuffles: view.reshuffles, is_abandoned: false }.ask(session, sink);
         Ok(())
     }
@@ -90,15 +104,18 @@ impl Sweep {
         for &(partition, cursor) in &self.left[self.left.len() - asked..] {
             let program = &mut sink.dispatch.program;
             match &self.goal {
-                Goal::Count(_) => encode::key_count(program),
+                Goal::Count(_) => encode::key_count(Extent::Database, program),
                 Goal::List { scan, .. } => {
                     encode::scan_as(caller.as_deref(), cursor, scan.args(), program)
                 }
-                Goal::Flush => encode::flush(cursor, program),
+                Goal::Flush(extent) => encode::flush(*extent, cursor, program),
             }
             let read = read_of(partition, sink.dispatch.shared.config.partitions);
-            let route = Route { writes: matches!(self.goal, Goal::Flush), ..read };
-            session.send(sink.request(route, session.protocol, false), sink.dispatch);
+            let route = Route { writes: matches!(self.goal, Goal::Flush(_)), ..read };
+            session.send(
+                sink.request(route, (session.protocol, session.database), false),
+                sink.dispatch,
+            );
         }
         session.await_parts(Purpose::Sweep(self), asked, sink);
     }
@@ -112,14 +129,14 @@ impl Sweep {
         let has_client_left = self.is_abandoned || session.is_killed();
         match (outcome, &self.goal) {
             // The step's own error may say that nothing was applied, but other steps were.
-            (Err(Failure(cause)), Goal::Flush) => {
+            (Err(Failure(cause)), Goal::Flush(_)) => {
                 let cause = cause.split(';').next().unwrap_or_default();
                 sink.fail(format!(
                     "AMBIGUOUS some keys may be left, so repeat the flush ({cause})"
                 ));
             }
             (Err(Failure(text)), _) => session.fail_listing(text, sink),
-            (Ok(()), Goal::Flush) if has_client_left && !self.left.is_empty() => {
+            (Ok(()), Goal::Flush(_)) if has_client_left && !self.left.is_empty() => {
                 sink.fail("AMBIGUOUS some keys may be left, since the connection is closing");
             }
             (Ok(()), _) if !self.left.is_empty() => {

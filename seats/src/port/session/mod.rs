@@ -31,6 +31,7 @@ use std::time::Instant;
 use braidstream_net::{Login, Place};
 use mio::net::TcpStream;
 
+use crate::Database;
 use crate::acl::WatchMode;
 use crate::commands::{Refusal, Transaction, lookup};
 use crate::resp::{Args, Protocol, write};
@@ -103,6 +104,7 @@ pub(crate) struct Session {
     pub untimed: u32,
     identity: Arc<Identity>,
     protocol: Protocol,
+    database: Database,
     login: Option<Login>,
     /// Set once it has asked to be a gateway's link. The relay then takes it over, and replies.
     pub gateway_login: Option<Login>,
@@ -150,6 +152,7 @@ impl Session {
             untimed: 0,
             identity: Arc::default(),
             protocol: Protocol::default(),
+            database: shared.config.database,
             login: shared.config.access.anonymous(),
             gateway_login: None,
             user: None,

@@ -44,8 +44,10 @@ impl Own {
     }
 
     pub fn changes_connection(&self) -> bool {
-        matches!(self.info.name, "client" | "auth" | "hello" | "reset" | "readonly" | "readwrite")
-            || self.has_flag("pubsub")
+        matches!(
+            self.info.name,
+            "client" | "select" | "auth" | "hello" | "reset" | "readonly" | "readwrite"
+        ) || self.has_flag("pubsub")
     }
 }
 
@@ -83,7 +85,7 @@ static OWN: &[Own] = &[
     own("auth", -2, LOGIN, Action::Reply(client::auth)),
     own("client", -2, NO_MULTI, Action::Control(client::client)),
     own("acl", -2, NO_MULTI, Action::Control(acl::acl)),
-    own("select", 2, ANYWHERE, Action::Reply(client::select)),
+    own("select", 2, ANYWHERE, Action::Control(client::select)),
     own("asking", 1, ANYWHERE, Action::Reply(client::asking)),
     own("readonly", -1, NO_MULTI, Action::Reply(client::read_only)),
     own("readwrite", 1, NO_MULTI, Action::Reply(client::read_write)),
@@ -112,6 +114,7 @@ static OWN: &[Own] = &[
     keyed("sunsubscribe", -1, PUBSUB, Keys::All { step: 1 }, subscriptions::unsubscribe),
     own("braid", 2, &["admin", "no_multi"], Action::Control(server::admin)),
     own("bulkfollow", -3, FLUSH, Action::Control(server::follow)),
+    own("bulkcount", 1, KEYSPACE, Action::Control(gather::count_keys)),
 ];
 
 const _: () = assert!(COMMANDS.len() + OWN.len() <= crate::stats::COMMAND_NUMBERS);

@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 
-use crate::commands::{Route, encode};
+use crate::commands::{Extent, Route, encode};
 use crate::resp::{
     Args, ArgsBuf, SLOT_COUNT, Value, key_slot, parse_integer, parse_unsigned, write,
 };
@@ -77,7 +77,10 @@ pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result
         return Err(MOVED_MEANWHILE.into());
     };
     sink.dispatch.shared.gateway.note_scan();
-    let later = view.my_partitions().filter(|partition| *partition >= start);
+    let later = session
+        .partitions_in(Extent::Database, &view)
+        .into_iter()
+        .filter(|partition| *partition >= start);
     let slots = later.map(|partition| *slots_of(partition, partitions).start());
     let slots = slots.take(STEP_PARTITIONS + 1).collect();
     let step = Step { scope, slots, partitions, count: count(args) };

@@ -121,7 +121,7 @@ pub(super) fn config(
         ("appendonly", "yes"),
         ("cluster-enabled", if dispatch.shared.is_gateway() { "no" } else { "yes" }),
         ("cluster-require-full-coverage", "no"),
-        ("databases", "1"),
+        ("databases", if dispatch.shared.is_gateway() { "16" } else { "1" }),
         ("maxclients", &max_connections),
         ("maxmemory-policy", "noeviction"),
         (KEY_EVENTS_SETTING, "g$hxKE"),

@@ -100,10 +100,23 @@ impl Disk {
     /// the first key if there is no bookmark, or that has been forgotten.
     pub fn scan(&self, bookmark: Option<u32>) -> (Vec<&[u8]>, Option<u32>) {
         let from = bookmark.and_then(|it| self.bookmarks.resume(it)).unwrap_or_default();
+        let (keys, next) = self.live_keys_from(&from);
+        match next {
+            _ if self.reads.is_incomplete() => (Vec::new(), None),
+            Some(key) => (keys, Some(self.bookmarks.add(bookmark, key))),
+            None => {
+                self.bookmarks.end(bookmark);
+                (keys, None)
+            }
+        }
+    }
+
+    /// One step's keys, and the key that follows them.
+    pub fn live_keys_from(&self, from: &[u8]) -> (Vec<&[u8]>, Option<&[u8]>) {
         let runs = self.stack.runs().iter().filter(|run| run.block_count() > 0);
         let row_bytes = Cell::new(0);
         let mut walks =
-            Vec::from_iter(runs.map(|run| self.keys_in(run, &from, &row_bytes).peekable()));
+            Vec::from_iter(runs.map(|run| self.keys_in(run, from, &row_bytes).peekable()));
         let (mut keys, mut passed, mut bytes) = (Vec::new(), 0, 0);
         let next = loop {
             // Of equal keys this takes the first, which is the newest run's.
@@ -120,14 +133,7 @@ impl Disk {
             keys.extend((entry.kind != 0).then_some(entry.key));
             (passed, bytes) = (passed + 1, bytes + entry.key.len() + read_bytes);
         };
-        match next {
-            _ if self.reads.is_incomplete() => (Vec::new(), None),
-            Some(key) => (keys, Some(self.bookmarks.add(bookmark, key))),
-            None => {
-                self.bookmarks.end(bookmark);
-                (keys, None)
-            }
-        }
+        (keys, next)
     }
 
     /// The keys' own entries, from this key on. To skip a key's rows it may load the first and the last,

@@ -10,6 +10,7 @@ use super::collections::{
 };
 use super::sampling::random_members;
 use super::scan_options::scan_elements;
+use crate::Database;
 use crate::Event;
 use crate::commands::call::{Call, Failure, Outcome, is_option};
 use crate::commands::{Refusal, float};
@@ -194,7 +195,7 @@ fn pop_with_key(call: &mut Call, args: Args, is_max: bool) -> Outcome {
         return call.reply_null_array();
     };
     write::array(call.out, 3);
-    write::bulk(call.out, key);
+    write::bulk(call.out, Database::name_of(key));
     pop(call, key, (1, is_max), Shape::Bare)
 }
 
@@ -213,7 +214,7 @@ fn pop_from_first(call: &mut Call, request: MultiPop) -> Outcome {
         return call.reply_null_array();
     };
     write::array(call.out, 2);
-    write::bulk(call.out, key);
+    write::bulk(call.out, Database::name_of(key));
     pop(call, key, (request.count, request.is_from_end), Shape::Nested)
 }
 

@@ -9,6 +9,7 @@ pub mod reads;
 
 use super::collections::{self, LOOKUP_WORK};
 use super::subcommand;
+use crate::Database;
 use crate::commands::call::{Call, Failure, Outcome, integer};
 use crate::commands::listing::Listing;
 use crate::resp::{before_nul, write};
@@ -75,13 +76,14 @@ fn count(word: &[u8]) -> Outcome<usize> {
 }
 
 fn no_key_or_group(key: &[u8], group: &[u8], ending: &str) -> Failure {
-    let ending = ending.as_bytes();
+    let (key, ending) = (Database::name_of(key), ending.as_bytes());
     Failure::of(
         [b"NOGROUP No such key '", key, b"' or consumer group '", group, b"'", ending].concat(),
     )
 }
 
 fn no_group(key: &[u8], group: &[u8]) -> Failure {
+    let key = Database::name_of(key);
     Failure::of(
         [b"NOGROUP No such consumer group '", group, b"' for key name '", key, b"'"].concat(),
     )

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::groups::Member;
 use super::progress::Progress;
 use super::{count, exact_id, first_ids, no_key_or_group, put, read};
+use crate::Database;
 use crate::blocking::{Need, Want};
 use crate::commands::blocking;
 use crate::commands::call::{Call, Failure, Outcome, is_option, quoted};
@@ -156,7 +157,7 @@ impl<'a> Request<'a> {
             if call.protocol == Protocol::Resp2 {
                 write::array(call.out, 2);
             }
-            write::bulk(call.out, key);
+            write::bulk(call.out, Database::name_of(key));
             match self.serve_one(call, key, wanted)? {
                 true => served += 1,
                 false => call.out.truncate(mark),
