@@ -103,6 +103,8 @@ The protocol between a gateway and a node is new, on the client port, and has a 
 
 ## Databases
 
+**[What was built](databases.md) keeps the prefix, and treats followers otherwise.**
+
 A key of database N is stored under 8 fixed, random bytes, of which the first is `0xff` and none is a brace, then `{N}`, then its name. The tag gives the database its fixed slot. So changes, runs, snapshots and backups carry it with no new format.
 Its name's limit is 12 bytes shorter. Database 0 refuses names with those 8 bytes, and leaves them out of scans and events. Nodes refuse other databases before cluster version 3. `tail` shows the database as a field.
 
@@ -163,4 +165,5 @@ The first draft (`3f064636`) had these. Each was found by reading, and none was 
 | Data folder 6, and expiry from disk | Built |
 | Version 3 of a change and of a chunk, and a table's state | Built. Every observer gets version 2: `takes_version` is not built. |
 | Gateways | Built, with other records |
+| Databases | Built. Backups and observers needed no change. |
 | The rest | Not built |
