@@ -21,6 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Each thread has a session with every partition, so more of them cost the nodes memory.
 const MAX_DEFAULT_THREADS: usize = 4;
 const MAX_CONNECTIONS: usize = 100_000;
+/// Clients' buffers then take 333 MiB at most, however large the machine is.
+const MAX_MEMORY_LIMIT: u64 = 4 << 30;
 const NO_CLUSTER: &[u8] = b"-LOADING the gateway has not reached its cluster yet; see its log\r\n";
 
 #[derive(clap::Args)]
@@ -101,7 +103,7 @@ fn options(admin: Admin, tls: Option<PortTls>, threads: usize) -> Result<Options
             threads,
             0,
         )?,
-        memory_limit: braidstream_config::default_memory_limit(),
+        memory_limit: braidstream_config::default_memory_limit().min(MAX_MEMORY_LIMIT),
     })
 }
 

@@ -11,7 +11,7 @@ use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
 use crate::Database;
 use crate::commands::{Executor, for_each_key, is_cheap, split_header};
-use crate::gateway::header::Header;
+use crate::gateway::header::{Header, ReplyLimit};
 use crate::pubsub::key_events::{Event, KeyEvents};
 use crate::pubsub::{board, courier, messages, unanswered};
 use crate::resp::Protocol;
@@ -32,7 +32,7 @@ const SHORT_CHANGE_BYTES: usize = 256;
 #[derive(Default)]
 pub struct Seats;
 
-/// What a request's `tag` holds.
+/// What the low 21 bits of a request's `tag` hold. A gateway puts a [`ReplyLimit`] above them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tag {
     pub slot: u16,
@@ -51,7 +51,7 @@ impl From<Tag> for u32 {
 impl From<u32> for Tag {
     fn from(bits: u32) -> Self {
         let protocol = if bits & 1 == 1 { Protocol::Resp3 } else { Protocol::Resp2 };
-        let database = Database::new(bits >> 17).unwrap_or_default();
+        let database = Database::new(bits >> 17 & 0xf).unwrap_or_default();
         Self { slot: (bits >> 1) as u16, protocol, database }
     }
 }
@@ -112,11 +112,14 @@ impl braidstream_node::Table for Table {
         let (Tag { protocol, database, .. }, reply_start) = (call.request.tag.into(), reply.len());
         executor.set_database(database);
         let (header, program) = split_header(call.body);
-        let header = match header.map(|it| Header::admitted(it, self, reply)) {
+        let mut header = match header.map(|it| Header::admitted(it, self, reply)) {
             Some(None) => return Ok(txn.finish().expect("it is empty")),
             header => header.flatten(),
         };
-        let published = executor.execute(program, &mut txn, protocol, reply);
+        let mut published = executor.execute(program, &mut txn, protocol, reply);
+        if ReplyLimit::enforce(call.request.tag, &mut txn, reply, reply_start) {
+            (header, published) = (None, Vec::new());
+        }
         if !published.is_empty() {
             messages::attach(&published, reply, reply_start);
         }

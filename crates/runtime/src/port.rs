@@ -52,6 +52,8 @@ pub trait Gateway: Send + Sync + 'static {
     fn shards(&self) -> usize;
     /// The port bounds the requests that it has outstanding.
     fn submit(&self, shard: usize, batch: RequestBatch);
+    /// A connection of the calling thread has closed. Its open requests must still be answered.
+    fn note_departure(&self, _connection: u32) {}
     /// Takes the JSON of an admin request.
     fn ask_admin(&self, json: &[u8], login: &Login, answer: AdminAnswer);
     /// Changes [`Map::users`]. The port decides who may.

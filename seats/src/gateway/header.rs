@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_varint};
 
-use crate::commands::encode;
+use crate::commands::{MAX_REPLY_BYTES, encode};
 use crate::table::sessions::{
     Event, GatewayId, Number, Record, Session, Sessions, read_id, read_requests, write_requests,
 };
@@ -15,6 +15,7 @@ use crate::table::{Note, Table, Txn, UnixMillis};
 const NO_SESSION: u8 = 2;
 const OUT_OF_ORDER: u8 = 3;
 const FENCED: u8 = 4;
+const TOO_LONG: u8 = 5;
 
 thread_local! {
     static RECORD: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
@@ -143,6 +144,50 @@ impl Header {
     }
 }
 
+/// The longest reply that a gateway has room for (rule G6). It travels in the top bits of a call's tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplyLimit(u16);
+
+impl ReplyLimit {
+    /// As a node's own clients have.
+    pub const NONE: Self = Self(0);
+    /// What a request may bring with no memory reserved.
+    pub const UNRESERVED: Self = Self(1);
+    const UNIT_BYTES: usize = 8 << 10;
+    const SHIFT: u32 = 21;
+
+    pub fn at_least(bytes: usize) -> Self {
+        let units = bytes.div_ceil(Self::UNIT_BYTES);
+        if units < 1 << (u32::BITS - Self::SHIFT) { Self(units as u16) } else { Self::NONE }
+    }
+
+    #[inline]
+    pub fn bytes(self) -> usize {
+        if self == Self::NONE { MAX_REPLY_BYTES } else { usize::from(self.0) * Self::UNIT_BYTES }
+    }
+
+    #[inline]
+    pub fn add_to(self, tag: u32) -> u32 {
+        tag | u32::from(self.0) << Self::SHIFT
+    }
+
+    /// Undoes an evaluation whose reply, from `start` on, is past its tag's limit. Returns whether it did.
+    #[inline]
+    pub fn enforce(tag: u32, txn: &mut Txn, reply: &mut Vec<u8>, start: usize) -> bool {
+        let (limit, length) = (Self((tag >> Self::SHIFT) as u16), reply.len() - start);
+        if limit == Self::NONE || length <= limit.bytes() {
+            return false;
+        }
+        txn.rollback();
+        reply.truncate(start);
+        reply.push(TOO_LONG);
+        reply.extend_from_slice(&(length as u32).to_le_bytes());
+        // The node reserves memory by a reply's length.
+        reply.shrink_to_fit();
+        true
+    }
+}
+
 /// A request's number, and its reply if that was kept.
 pub type Logged<'a> = (Number, Option<&'a [u8]>);
 
@@ -155,6 +200,8 @@ pub enum Verdict<'a> {
     NoSession,
     /// The request that it had to follow is not logged.
     OutOfOrder,
+    /// It was undone, since its reply of this many bytes was past its [limit](ReplyLimit).
+    TooLong(u32),
     /// With the logged requests by number, or `None` if the partition may have forgotten some.
     Fenced(Option<Vec<Logged<'a>>>),
 }
@@ -165,6 +212,7 @@ impl<'a> Verdict<'a> {
         match reply {
             [NO_SESSION] => Self::NoSession,
             [OUT_OF_ORDER] => Self::OutOfOrder,
+            &[TOO_LONG, a, b, c, d] => Self::TooLong(u32::from_le_bytes([a, b, c, d])),
             [FENCED, list @ ..] => {
                 let mut logged = Vec::new();
                 let read = read_requests(&mut Reader(list), |n, reply| logged.push((n, reply)));

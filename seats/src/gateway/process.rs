@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow};
 use braidstream_config::Listings;
 use braidstream_net::mailbox::Outbox;
 use braidstream_net::{ClientAccess, Login};
-use braidstream_node::{RequestBatch, UnixMillis};
+use braidstream_node::{ReplyMemory, RequestBatch, Settings, UnixMillis};
 use braidstream_replication::Millis;
 use braidstream_runtime::admin::Admin;
 use braidstream_runtime::{AdminAnswer, AnyLoop, ClientPort, Turn, UserEdit};
@@ -50,6 +50,7 @@ pub struct Gateway(Arc<Port>);
 pub(super) struct Cluster {
     pub admin: Admin,
     pub first_chart: Chart,
+    pub reply_memory: ReplyMemory,
     access: ClientAccess,
     started: Instant,
     port: OnceLock<Weak<Port>>,
@@ -91,7 +92,14 @@ impl Gateway {
             memory_limit,
         };
         let (first_chart, started, port) = (welcome.chart, Instant::now(), OnceLock::new());
-        let cluster = Arc::new(Cluster { admin, first_chart, access, started, port });
+        let cluster = Arc::new(Cluster {
+            admin,
+            first_chart,
+            reply_memory: ReplyMemory::new(&Settings::default()),
+            access,
+            started,
+            port,
+        });
         cluster.take_logins(&welcome.logins);
         let spare = (0..threads).map(|index| Uplinks::new(cluster.clone(), index == 0));
         let spare = spare.collect::<io::Result<Vec<_>>>()?;
@@ -150,6 +158,10 @@ impl braidstream_runtime::Gateway for Backend {
     fn submit(&self, _: usize, batch: RequestBatch) {
         let thread = usize::from(batch.get(0).0.ticket.thread);
         self.by_thread[thread].get_or_init(own_uplinks).send(Message::Requests(batch));
+    }
+
+    fn note_departure(&self, connection: u32) {
+        own_uplinks().send(Message::Departed(connection));
     }
 
     fn broadcast(&self, note: Vec<u8>) {

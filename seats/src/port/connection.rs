@@ -538,6 +538,10 @@ impl Connection {
         self.output.open_requests() == 0 && !self.session.has_wait()
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.socket.is_none()
+    }
+
     /// Closed, with no reply to come.
     pub fn is_finished(&self) -> bool {
         self.socket.is_none() && self.is_idle()

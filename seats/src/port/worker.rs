@@ -65,6 +65,8 @@ struct Entry {
     is_touched: bool,
     /// It is in `held`.
     is_held: bool,
+    /// The node has been told that it is closed.
+    has_departed: bool,
     /// Its part of `buffer_bytes`.
     buffer_bytes: usize,
     /// Its part of the port's budget.
@@ -299,6 +301,7 @@ impl Worker {
             starvation: None,
             is_touched: false,
             is_held: false,
+            has_departed: false,
             buffer_bytes: 0,
             charge: 0,
             has_backlog: false,
@@ -500,6 +503,9 @@ impl Worker {
             let entry = self.entries.remove(index);
             self.buffer_bytes -= entry.buffer_bytes;
             return self.dispatch.shared.budget.charge(entry.charge, 0);
+        }
+        if entry.connection.is_closed() && !std::mem::replace(&mut entry.has_departed, true) {
+            self.dispatch.shared.gateway.note_departure(index as u32);
         }
         if entry.connection.is_stalled_on_large_reply() {
             self.stalled.insert(index);

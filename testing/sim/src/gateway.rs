@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use braidstream_cluster::Map;
-use braidstream_node::{Answer, Refusal, Request, RequestBatch, ShardInput, Ticket, shard_of};
+use braidstream_node::{
+    Answer, Refusal, ReplyMemory, Request, RequestBatch, ShardInput, Ticket, shard_of,
+};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use braidstream_seats::gateway::header::{Role, Verdict};
 use braidstream_seats::gateway::{CallId, Route, Router, Timeouts};
@@ -81,7 +83,12 @@ impl<const DURABLE: bool> World<DURABLE> {
             answer: self.dice.pick(&[answer, answer, 1_000]) / self.shape.pace,
             after_move: self.dice.pick(&[after_move, 0]),
         };
-        let router = Router::new(self.dice.bits(), self.shape.partitions, timeouts);
+        let router = Router::new(
+            self.dice.bits(),
+            self.shape.partitions,
+            timeouts,
+            ReplyMemory::new(&self.shape.node),
+        );
         self.history.abandon_requests_to(GATEWAY, self.now);
         let old = self.gateway.take().map(|it| (it.last_link, it.calls, it.last_sequence));
         if old.is_none() {

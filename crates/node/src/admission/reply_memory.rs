@@ -60,12 +60,7 @@ impl ReplyMemory {
     }
 
     /// `is_latest` if the client has sent no later request.
-    pub(crate) fn reserve(
-        &self,
-        ticket: Ticket,
-        bytes: usize,
-        is_latest: bool,
-    ) -> Option<Reservation> {
+    pub fn reserve(&self, ticket: Ticket, bytes: usize, is_latest: bool) -> Option<Reservation> {
         let mut budget = self.0.lock();
         if !budget.has_room(ticket, bytes, is_latest) {
             return None;

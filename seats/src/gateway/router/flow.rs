@@ -4,18 +4,28 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use braidstream_node::{Refusal, Reply, Request};
+use braidstream_node::{Refusal, Reply, Request, Reservation};
 use braidstream_replication::{Millis, NodeId};
 
+use smallvec::SmallVec;
+
 use super::Context;
-use crate::gateway::header::{Logged, Role};
+use crate::commands::waiter_of;
+use crate::gateway::header::{Logged, ReplyLimit, Role};
 use crate::table::sessions::Number;
 
 pub const FLIGHT_REQUESTS: usize = 1024;
+/// A flow that has ended keeps room for this many requests.
+const KEPT_ENTRIES: usize = 4;
 
 pub struct Entry {
     pub request: Request,
-    pub program: Box<[u8]>,
+    /// A hold's takes no allocation.
+    pub program: SmallVec<[u8; 96]>,
+    /// The length of its reply, if that was once too long.
+    reply_bytes: u32,
+    pub reply_limit: ReplyLimit,
+    reservation: Option<Box<Reservation>>,
     arrived_at: Millis,
     /// It may be logged, so only the partition can tell whether it has run.
     pub may_log: bool,
@@ -25,6 +35,8 @@ pub struct Entry {
 pub enum Fate {
     /// It is to be sent, or sent again. The refusal is what its client gets if time runs out.
     NotApplied(Refusal),
+    /// It was undone, since its reply of this many bytes was past its limit.
+    TooLong(u32),
     Awaited,
     /// A fence must tell.
     InDoubt,
@@ -34,6 +46,20 @@ pub enum Fate {
 impl Fate {
     fn is_known(&self) -> bool {
         matches!(self, Self::NotApplied(_) | Self::Settled(_))
+    }
+}
+
+impl Entry {
+    /// `None` if it must wait for room.
+    #[inline]
+    fn reserve(&mut self, context: &Context) -> Option<()> {
+        // A blocked client that was undone would lose its place in line, perhaps each time. It has only
+        // this one request, so the port's own budget bounds those replies.
+        if waiter_of(&self.program).is_none() {
+            (self.reply_limit, self.reservation) =
+                context.replies.reserve(self.request, self.reply_bytes)?;
+        }
+        Some(())
     }
 }
 
@@ -47,7 +73,7 @@ pub struct Flow {
 
 /// It is the flow's first entries.
 pub struct Flight {
-    pub first: Number,
+    first: Number,
     pub node: NodeId,
     pub sent_at: Millis,
     /// Whether it has a write, and so names a fence.
@@ -64,8 +90,16 @@ impl Flow {
         if self.entries.capacity() == 0 {
             self.entries.reserve_exact(1);
         }
-        let (program, fate) = (program.into(), Fate::NotApplied(Refusal::Unavailable));
-        self.entries.push_back(Entry { request, program, arrived_at, may_log: false, fate });
+        self.entries.push_back(Entry {
+            request,
+            program: SmallVec::from_slice(program),
+            reply_bytes: 0,
+            reply_limit: ReplyLimit::NONE,
+            reservation: None,
+            arrived_at,
+            may_log: false,
+            fate: Fate::NotApplied(Refusal::Unavailable),
+        });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -76,19 +110,28 @@ impl Flow {
         self.entries.front().is_some_and(|it| it.request.may_write)
     }
 
-    /// Starts a flight, whose numbers begin at `first`, and returns its length. Unless it
-    /// `may_write`, it ends before the first write.
+    pub fn is_pointless(&self, context: &Context) -> bool {
+        self.entries.front().is_some_and(|it| context.replies.is_pointless(it.request))
+    }
+
+    /// Starts a flight, whose numbers begin at `first`, and returns its length. It ends before a
+    /// request whose reply has no room, and unless it `may_write`, before a write. So there may be none.
     ///
     /// A request that has a write behind it is logged even if it only reads, and its successor runs
     /// only after that. So it is never run again once that write has applied (rule G3).
     pub fn launch(
         &mut self,
-        (node, first, now): (NodeId, Number, Millis),
+        (node, first): (NodeId, Number),
         may_write: bool,
+        context: &Context,
         mut send: impl FnMut(Number, &Entry, Option<Role>),
     ) -> usize {
-        let sendable = self.entries.iter().take(self.next_length.unwrap_or(FLIGHT_REQUESTS));
-        let length = sendable.take_while(|it| may_write || !it.request.may_write).count();
+        let sendable = self.entries.iter_mut().take(self.next_length.unwrap_or(FLIGHT_REQUESTS));
+        let allowed = sendable.take_while(|it| may_write || !it.request.may_write);
+        let length = allowed.map_while(|it| it.reserve(context)).count();
+        if length == 0 {
+            return 0;
+        }
         let last_write = self.entries.range(..length).rposition(|it| it.request.may_write);
         let mut after = 0;
         for (index, entry) in self.entries.range_mut(..length).enumerate() {
@@ -102,8 +145,14 @@ impl Flow {
             }
         }
         let (numbers, is_in_session) = (first..first + length as Number, last_write.is_some());
-        self.flight =
-            Some(Flight { first, node, sent_at: now, is_in_session, numbers, unknown: length });
+        self.flight = Some(Flight {
+            first,
+            node,
+            sent_at: context.now,
+            is_in_session,
+            numbers,
+            unknown: length,
+        });
         length
     }
 
@@ -118,15 +167,20 @@ impl Flow {
         }
         entry.fate = match fate {
             Fate::InDoubt if !entry.may_log => Fate::NotApplied(Refusal::Unavailable),
+            Fate::TooLong(bytes) => {
+                (entry.reply_bytes, entry.reservation) = (bytes, None);
+                Fate::NotApplied(Refusal::Overloaded)
+            }
             fate => fate,
         };
         flight.unknown -= usize::from(entry.fate.is_known());
         !entry.fate.is_known()
     }
 
-    /// Where the request went, if it is in flight.
-    pub fn node_of(&self, number: Number) -> Option<NodeId> {
-        self.flight.as_ref().filter(|it| it.numbers.contains(&number)).map(|it| it.node)
+    /// The request and where it went, if it is in flight.
+    pub fn find(&self, number: Number) -> Option<(Request, NodeId)> {
+        let flight = self.flight.as_ref().filter(|it| it.numbers.contains(&number))?;
+        Some((self.entries[(number - flight.numbers.start) as usize].request, flight.node))
     }
 
     fn numbers(&self) -> Range<Number> {
@@ -153,27 +207,32 @@ impl Flow {
         }
     }
 
-    /// Answers what it can, in order, and returns whether the flight has ended. What is left of it is
-    /// then sent again: the first has not applied, so the others have changed nothing.
-    pub fn settle(&mut self, context: &mut Context) -> bool {
-        let Some(flight) = &mut self.flight else { return false };
-        while let Some(Entry { request, fate: Fate::Settled(outcome), .. }) =
+    /// Answers what it can, in order, and returns the flight's first number if that has ended. What is left
+    /// of it is then sent again: the first has not applied, so the others have changed nothing.
+    pub fn settle(&mut self, context: &mut Context) -> Option<Number> {
+        let flight = self.flight.as_mut()?;
+        while let Some(Entry { request, fate: Fate::Settled(mut outcome), reservation, .. }) =
             self.entries.pop_front_if(|it| matches!(it.fate, Fate::Settled(_)))
         {
             flight.numbers.start += 1;
+            if let Ok(reply) = &mut outcome {
+                reply.reservation =
+                    reservation.filter(|_| reply.bytes.len() > ReplyLimit::UNRESERVED.bytes());
+            }
             context.answer(request, outcome);
         }
-        let Some(flight) = self.flight.take_if(|it| it.unknown == 0) else { return false };
+        let flight = self.flight.take_if(|it| it.unknown == 0)?;
         let answered = (flight.numbers.start - flight.first) as usize;
         if !flight.numbers.is_empty() || self.next_length.is_some() {
             self.next_length = Some(2 * answered + 2).filter(|&it| it < FLIGHT_REQUESTS);
         }
         for entry in self.entries.iter_mut().take(flight.numbers.count()) {
+            entry.reservation = None;
             if let Fate::Settled(_) = entry.fate {
                 entry.fate = Fate::NotApplied(Refusal::Unavailable);
             }
         }
-        true
+        Some(flight.first)
     }
 
     /// Whether its client has waited long enough, and no answer is on its way.
@@ -184,18 +243,20 @@ impl Flow {
             && !self.entries.iter().any(|it| matches!(it.fate, Fate::Awaited))
     }
 
-    /// Answers all its requests. Those behind a refusal share it (rule W9).
-    pub fn fail(self, context: &mut Context) {
+    /// Answers all its requests, and is then as new. Those behind a refusal share it (rule W9).
+    pub fn fail(&mut self, context: &mut Context) {
         let mut shared = None;
-        for Entry { request, fate, .. } in self.entries {
+        while let Some(Entry { request, fate, .. }) = self.entries.pop_front() {
             let outcome = match (fate, shared) {
                 (_, Some(refusal)) => Err(refusal),
                 (Fate::NotApplied(refusal), _) => Err(*shared.insert(refusal)),
                 (Fate::Settled(outcome), _) => outcome,
-                (Fate::Awaited | Fate::InDoubt, _) => Err(Refusal::Ambiguous),
+                (Fate::Awaited | Fate::InDoubt | Fate::TooLong(_), _) => Err(Refusal::Ambiguous),
             };
             context.answer(request, outcome);
         }
+        self.entries.shrink_to(KEPT_ENTRIES);
+        (self.flight, self.next_length) = (None, None);
     }
 
     /// Answers its first request, which must not be in flight.

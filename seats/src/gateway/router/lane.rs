@@ -4,12 +4,13 @@
 //! nothing that it sent earlier can run, on any node. The fence's reply lists what did run, with the
 //! replies. The rest is sent again under new numbers (rule G1).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use braidstream_node::{Refusal, Reply, Request};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
-use super::flow::{Entry, FLIGHT_REQUESTS, Fate, Flow};
+use super::flow::{Entry, FLIGHT_REQUESTS, Fate, Flight};
+use super::flows::{FlowId, Flows};
 use super::{Call, CallId, Context, Route};
 use crate::gateway::header::{Header, Role, Verdict};
 use crate::table::sessions::{MAX_REMEMBERED, Number};
@@ -18,11 +19,10 @@ use crate::table::sessions::{MAX_REMEMBERED, Number};
 const PAUSES: [Millis; 2] = [5, 160];
 /// Looking for timeouts goes through every flow, so it is done only this often.
 const REVIEW_INTERVAL: Millis = 100;
+/// A lane keeps room for this many flows.
+const KEPT_FLOWS: usize = 64;
 /// No write is sent further than this above the floor.
 const WINDOW: Number = (MAX_REMEMBERED - FLIGHT_REQUESTS) as Number;
-
-/// A connection's number on its port thread.
-type Client = u32;
 
 pub struct Lane {
     partition: Option<PartitionId>,
@@ -30,11 +30,10 @@ pub struct Lane {
     route: Route,
     moved_at: Millis,
     reviewed_at: Millis,
-    flows: BTreeMap<Client, Flow>,
     /// The flows that have no flight.
-    ready: VecDeque<Client>,
-    /// By their first numbers. The lowest is the floor.
-    flights: BTreeMap<Number, Client>,
+    ready: VecDeque<FlowId>,
+    /// The others, by their flights' first numbers. One that has ended leaves a gap, except at the front.
+    flights: VecDeque<(Number, Option<FlowId>)>,
     next_number: Number,
     /// The last fence that is known to be committed, or 0. Every write in flight names it.
     fence: Number,
@@ -62,9 +61,8 @@ impl Lane {
             route: Route::default(),
             moved_at: 0,
             reviewed_at: 0,
-            flows: BTreeMap::new(),
             ready: VecDeque::new(),
-            flights: BTreeMap::new(),
+            flights: VecDeque::new(),
             next_number: 1,
             fence: 0,
             is_open: false,
@@ -77,15 +75,15 @@ impl Lane {
 
     #[inline]
     pub fn is_idle(&self) -> bool {
-        self.flows.is_empty()
+        self.ready.is_empty() && self.flights.is_empty()
     }
 
-    pub fn add(&mut self, request: Request, program: &[u8], now: Millis) {
-        let flow = self.flows.entry(request.ticket.connection).or_default();
-        if flow.is_empty() {
-            self.ready.push_back(request.ticket.connection);
+    pub fn add(&mut self, request: Request, program: &[u8], now: Millis, flows: &mut Flows) {
+        let id = flows.find_or_start(request, self.partition);
+        if flows[id].is_empty() {
+            self.ready.push_back(id);
         }
-        flow.push(request, program, now);
+        flows[id].push(request, program, now);
     }
 
     /// Returns whether it is new.
@@ -100,29 +98,42 @@ impl Lane {
         std::mem::replace(&mut self.route, route) != route
     }
 
-    pub fn send(&mut self, context: &Context, send: &mut impl FnMut(NodeId, Call)) {
+    pub fn send(
+        &mut self,
+        flows: &mut Flows,
+        context: &mut Context,
+        send: &mut impl FnMut(NodeId, Call),
+    ) {
         let Some(node) = self.target(context).filter(|_| context.now >= self.resume_at) else {
             return;
         };
         for _ in 0..self.ready.len() {
-            let Some(client) = self.ready.pop_front() else { break };
+            let Some(id) = self.ready.pop_front() else { break };
             let (first, floor) = (self.next_number, self.floor());
             let may_write = self.is_open && first - floor < WINDOW;
-            let flow = self.flows.get_mut(&client).expect("it is ready");
-            if !may_write && flow.starts_with_write() {
-                self.is_fence_wanted |= !self.is_open;
-                self.ready.push_back(client);
+            if flows[id].is_pointless(context) {
+                flows.end(id, context);
                 continue;
             }
             let (gateway, partition, fence) = (context.gateway, self.partition, self.fence);
-            let send =
-                |number, Entry { request, program, may_log, .. }: &Entry, role: Option<_>| {
-                    let header = role.map(|role| Header { gateway, number, floor, fence, role });
-                    let (id, client, tag) = (CallId { partition, number }, client + 1, request.tag);
-                    send(node, Call { id, client, may_write: *may_log, tag, header, program });
-                };
-            self.next_number += flow.launch((node, first, context.now), may_write, send) as Number;
-            self.flights.insert(first, client);
+            let send = |number,
+                        Entry { request, program, may_log, reply_limit, .. }: &Entry,
+                        role: Option<_>| {
+                let header = role.map(|role| Header { gateway, number, floor, fence, role });
+                let (id, client, tag) = (
+                    CallId { partition, number },
+                    request.ticket.connection + 1,
+                    reply_limit.add_to(request.tag),
+                );
+                send(node, Call { id, client, may_write: *may_log, tag, header, program });
+            };
+            self.next_number += flows[id].launch((node, first), may_write, context, send) as Number;
+            if self.next_number > first {
+                self.flights.push_back((first, Some(id)));
+            } else {
+                self.is_fence_wanted |= !self.is_open && flows[id].starts_with_write();
+                self.ready.push_back(id);
+            }
         }
         if self.is_fence_wanted && self.fence_in_flight.is_none() {
             let (gateway, number, floor) = (context.gateway, self.next_number, self.floor());
@@ -150,26 +161,31 @@ impl Lane {
 
     /// A whole flight counts until it ends, since its requests look for their predecessors.
     fn floor(&self) -> Number {
-        self.flights.first_key_value().map_or(self.next_number, |(first, _)| *first)
+        self.flights.front().map_or(self.next_number, |(first, _)| *first)
     }
 
     pub fn handle_answer(
         &mut self,
         number: Number,
         outcome: Result<Reply, Refusal>,
+        flows: &mut Flows,
         context: &mut Context,
     ) {
         if let Some(sent) = self.fence_in_flight.take_if(|it| it.number == number) {
-            return self.finish_fence(sent, outcome, context);
+            return self.finish_fence(sent, outcome, flows, context);
         }
-        let Some((&first, client)) = self.flights.range(..=number).next_back() else { return };
-        let flow = self.flows.get_mut(client).expect("it has a flight");
-        let Some(node) = flow.node_of(number) else { return };
+        let Some(id) = self.place_of(number).and_then(|at| self.flights[at].1) else { return };
+        let Some((request, node)) = flows[id].find(number) else { return };
         let (fate, is_setback) = match outcome {
             Ok(reply) => match Verdict::of(&reply.bytes) {
                 Verdict::Ran => {
                     self.setbacks = 0;
+                    context.replies.note_length(request, reply.bytes.len());
                     (Fate::Settled(Ok(reply)), false)
+                }
+                Verdict::TooLong(bytes) => {
+                    context.replies.note_length(request, bytes as usize);
+                    (Fate::TooLong(bytes), false)
                 }
                 verdict => {
                     self.is_open &= verdict == Verdict::OutOfOrder;
@@ -183,8 +199,8 @@ impl Lane {
             }
             Err(refusal) => (Fate::NotApplied(refusal), true),
         };
-        let is_in_doubt = flow.learn(number, fate);
-        self.review(first, is_in_doubt, context);
+        let is_in_doubt = flows[id].learn(number, fate);
+        self.review(id, is_in_doubt, flows, context);
         if is_setback {
             self.pause(node, context.now);
         }
@@ -194,46 +210,60 @@ impl Lane {
         &mut self,
         sent: SentFence,
         outcome: Result<Reply, Refusal>,
+        flows: &mut Flows,
         context: &mut Context,
     ) {
         let Ok(reply) = outcome else { return self.pause(sent.node, context.now) };
         let Verdict::Fenced(logged) = Verdict::of(&reply.bytes) else {
             self.pause(sent.node, context.now);
-            return self.refuse_writes(&reply.bytes, context);
+            return self.refuse_writes(&reply.bytes, flows, context);
         };
-        for (first, client) in self.flights.clone() {
-            let flow = self.flows.get_mut(&client).expect("it has a flight");
-            if flow.flight.as_ref().is_some_and(|it| it.is_in_session) {
-                flow.take_account(logged.as_deref());
-                self.review(first, false, context);
-            }
+        for id in self.flying(flows, |flight| flight.is_in_session) {
+            flows[id].take_account(logged.as_deref());
+            self.review(id, false, flows, context);
         }
         (self.fence, self.is_open, self.is_fence_wanted) = (sent.number, true, false);
     }
 
     /// A partition that takes no writes takes no fence either, and its error is for the writers.
-    fn refuse_writes(&mut self, error: &[u8], context: &mut Context) {
-        self.ready.retain(|client| {
-            let flow = self.flows.get_mut(client).expect("it is ready");
-            while error.starts_with(b"-") && flow.starts_with_write() {
-                flow.answer_first(Ok(error.to_vec().into()), context);
+    fn refuse_writes(&mut self, error: &[u8], flows: &mut Flows, context: &mut Context) {
+        self.ready.retain(|&id| {
+            while error.starts_with(b"-") && flows[id].starts_with_write() {
+                flows[id].answer_first(Ok(error.to_vec().into()), context);
             }
-            !flow.is_empty() || self.flows.remove(client).is_none()
+            flows[id].is_empty().then(|| flows.end(id, context)).is_none()
         });
     }
 
+    /// Where in `flights` the one is that may have this number.
+    #[inline]
+    fn place_of(&self, number: Number) -> Option<usize> {
+        self.flights.partition_point(|it| it.0 <= number).checked_sub(1)
+    }
+
+    fn flying(&self, flows: &Flows, is_wanted: impl Fn(&Flight) -> bool) -> Vec<FlowId> {
+        let ids = self.flights.iter().filter_map(|it| it.1);
+        ids.filter(|&id| flows[id].flight.as_ref().is_some_and(&is_wanted)).collect()
+    }
+
+    #[inline]
+    fn forget_flight(&mut self, first: Number) {
+        let at = self.place_of(first).expect("it was launched");
+        self.flights[at].1 = None;
+        while self.flights.pop_front_if(|it| it.1.is_none()).is_some() {}
+    }
+
     /// Acts on what has just been learnt about a flight.
-    fn review(&mut self, first: Number, is_in_doubt: bool, context: &mut Context) {
+    fn review(&mut self, id: FlowId, is_in_doubt: bool, flows: &mut Flows, context: &mut Context) {
         if is_in_doubt {
             (self.is_open, self.is_fence_wanted) = (false, true);
         }
-        let client = self.flights[&first];
-        let flow = self.flows.get_mut(&client).expect("it has a flight");
-        if flow.settle(context) {
-            self.flights.remove(&first);
+        let flow = &mut flows[id];
+        if let Some(first) = flow.settle(context) {
+            self.forget_flight(first);
             match flow.is_empty() || flow.is_overdue(context) {
-                true => self.flows.remove(&client).into_iter().for_each(|it| it.fail(context)),
-                false => self.ready.push_back(client),
+                true => flows.end(id, context),
+                false => self.ready.push_back(id),
             }
         }
     }
@@ -246,22 +276,24 @@ impl Lane {
     }
 
     /// Stops waiting for the node's answers. One that still comes is used.
-    pub fn give_up_on(&mut self, node: NodeId, context: &mut Context) {
-        self.give_up(|to, _| to == node, context);
+    pub fn give_up_on(&mut self, node: NodeId, flows: &mut Flows, context: &mut Context) {
+        self.give_up(|to, _| to == node, flows, context);
     }
 
-    fn give_up(&mut self, is_lost: impl Fn(NodeId, Millis) -> bool, context: &mut Context) {
+    fn give_up(
+        &mut self,
+        is_lost: impl Fn(NodeId, Millis) -> bool,
+        flows: &mut Flows,
+        context: &mut Context,
+    ) {
         self.fence_in_flight.take_if(|it| is_lost(it.node, it.sent_at));
-        let flights = self.flows.values().filter_map(|flow| flow.flight.as_ref());
-        let lost = flights.filter(|it| is_lost(it.node, it.sent_at)).map(|it| it.first);
-        for first in lost.collect::<Vec<_>>() {
-            let flow = self.flows.get_mut(&self.flights[&first]).expect("it has a flight");
-            let is_in_doubt = flow.give_up();
-            self.review(first, is_in_doubt, context);
+        for id in self.flying(flows, |flight| is_lost(flight.node, flight.sent_at)) {
+            let is_in_doubt = flows[id].give_up();
+            self.review(id, is_in_doubt, flows, context);
         }
     }
 
-    pub fn time_out(&mut self, context: &mut Context) {
+    pub fn time_out(&mut self, flows: &mut Flows, context: &mut Context) {
         let (now, timeouts) = (context.now, context.timeouts);
         if now < self.reviewed_at + REVIEW_INTERVAL {
             return;
@@ -271,14 +303,12 @@ impl Lane {
         let is_lost = |node, sent_at| {
             now >= sent_at + timeouts.answer || successor.is_some_and(|it| it != node)
         };
-        self.give_up(is_lost, context);
-        let overdue = self.flows.extract_if(.., |_, flow| flow.is_overdue(context));
-        let overdue = overdue.map(|(_, flow)| flow).collect::<Vec<_>>();
-        if overdue.is_empty() {
-            return;
-        }
-        self.ready.retain(|client| self.flows.contains_key(client));
-        self.flights.retain(|_, client| self.flows.contains_key(client));
-        overdue.into_iter().for_each(|flow| flow.fail(context));
+        self.give_up(is_lost, flows, context);
+        let mut ends = |id| flows[id].is_overdue(context).then(|| flows.end(id, context)).is_some();
+        self.ready.retain(|&id| !ends(id));
+        self.flights.retain(|it| it.1.is_some_and(|id| !ends(id)));
+        // One partition's crowd must not leave its mark on each in turn.
+        self.ready.shrink_to(KEPT_FLOWS.max(2 * self.ready.len()));
+        self.flights.shrink_to(KEPT_FLOWS.max(2 * self.flights.len()));
     }
 }

@@ -2,16 +2,20 @@
 //! applies once and in its client's order. It does no I/O, and reads no clock.
 
 mod flow;
+mod flows;
 mod lane;
+mod replies;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
 
-use braidstream_node::{Answer, Refusal, Reply, Request};
+use braidstream_node::{Answer, Refusal, Reply, ReplyMemory, Request};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
+use self::flows::Flows;
 use self::lane::Lane;
+use self::replies::Replies;
 use crate::gateway::header::Header;
 use crate::table::sessions::{GatewayId, Number};
 
@@ -84,6 +88,7 @@ pub struct Router {
     lanes: Vec<Lane>,
     /// The lanes that may have something to send.
     due: Vec<usize>,
+    flows: Flows,
     context: Context,
     next_tick: Millis,
 }
@@ -96,6 +101,7 @@ struct Context {
     now: Millis,
     unanswered: usize,
     answers: Vec<Answer>,
+    replies: Replies,
 }
 
 impl Context {
@@ -106,14 +112,28 @@ impl Context {
 }
 
 impl Router {
-    /// No other router may ever have had this id.
-    pub fn new(gateway: GatewayId, partitions: usize, timeouts: Timeouts) -> Self {
+    /// No other router may ever have had this id. A process's routers share their `memory`.
+    pub fn new(
+        gateway: GatewayId,
+        partitions: usize,
+        timeouts: Timeouts,
+        memory: ReplyMemory,
+    ) -> Self {
         let partitions = (0..partitions).map(|it| Some(it as PartitionId));
         let (linked, now, unanswered, answers) = Default::default();
         Self {
             lanes: partitions.chain([None]).map(Lane::new).collect(),
             due: Vec::new(),
-            context: Context { gateway, timeouts, linked, now, unanswered, answers },
+            flows: Flows::default(),
+            context: Context {
+                gateway,
+                timeouts,
+                linked,
+                now,
+                unanswered,
+                answers,
+                replies: Replies::new(memory),
+            },
             next_tick: 0,
         }
     }
@@ -126,15 +146,21 @@ impl Router {
     pub fn submit(&mut self, request: Request, program: &[u8]) {
         let index = self.index_of((!request.is_keyless).then_some(request.partition));
         self.context.unanswered += 1;
-        self.lanes[index].add(request, program, self.context.now);
+        self.context.replies.note_request(request);
+        self.lanes[index].add(request, program, self.context.now, &mut self.flows);
         self.mark_due(index);
+    }
+
+    /// A connection has closed. If its replies are large, the requests that it has left are refused.
+    pub fn note_departure(&mut self, connection: u32) {
+        self.context.replies.note_departure(connection);
     }
 
     /// An answer to a call that was given up is dropped.
     pub fn handle_answer(&mut self, id: CallId, outcome: Result<Reply, Refusal>) {
         let index = self.index_of(id.partition);
         if let Some(lane) = self.lanes.get_mut(index) {
-            lane.handle_answer(id.number, outcome, &mut self.context);
+            lane.handle_answer(id.number, outcome, &mut self.flows, &mut self.context);
             self.mark_due(index);
         }
     }
@@ -154,7 +180,7 @@ impl Router {
     pub fn handle_link_down(&mut self, node: NodeId) {
         self.context.linked.remove(&node);
         for index in 0..self.lanes.len() {
-            self.lanes[index].give_up_on(node, &mut self.context);
+            self.lanes[index].give_up_on(node, &mut self.flows, &mut self.context);
             self.mark_due(index);
         }
     }
@@ -165,14 +191,14 @@ impl Router {
             self.next_tick = self.context.now + TICK;
             for index in 0..self.lanes.len() {
                 if !self.lanes[index].is_idle() {
-                    self.lanes[index].time_out(&mut self.context);
+                    self.lanes[index].time_out(&mut self.flows, &mut self.context);
                     self.mark_due(index);
                 }
             }
         }
         for index in self.due.drain(..) {
             self.lanes[index].is_due = false;
-            self.lanes[index].send(&self.context, &mut send);
+            self.lanes[index].send(&mut self.flows, &mut self.context, &mut send);
         }
     }
 

@@ -1,7 +1,7 @@
 //! A router and real tables, with each call and each commit in the test's hands. The simulator has
 //! the faults that these leave out.
 
-use braidstream_node::{Call as Evaluation, Moment, Ticket};
+use braidstream_node::{Call as Evaluation, Moment, Settings, Ticket};
 use braidstream_replication::{Seqno, State};
 
 use super::*;
@@ -18,12 +18,14 @@ struct World {
     table: Table,
     seqno: Seqno,
     now: Millis,
+    sequence: u32,
     /// What the router has sent, and no node has got.
     calls: Vec<Sent>,
 }
 
 struct Sent {
     id: CallId,
+    tag: u32,
     body: Vec<u8>,
 }
 
@@ -36,11 +38,18 @@ fn request(may_write: bool) -> Request {
 impl World {
     /// Its session is open, and `a` is 1.
     fn new() -> Self {
-        let mut router = Router::new(GATEWAY, 1, Timeouts::default());
+        let mut router =
+            Router::new(GATEWAY, 1, Timeouts::default(), ReplyMemory::new(&Settings::default()));
         router.set_route(0, Route { active: Some(0), history: 0 });
         router.handle_link_up(0);
-        let mut world =
-            Self { router, table: Table::with_notes(), seqno: 0, now: 0, calls: Vec::new() };
+        let mut world = Self {
+            router,
+            table: Table::with_notes(),
+            seqno: 0,
+            now: 0,
+            sequence: 0,
+            calls: Vec::new(),
+        };
         world.submit(&["incr a"]);
         assert_eq!(world.finish(), [":1"]);
         world
@@ -51,7 +60,10 @@ impl World {
             let (words, mut program) = (ArgsBuf::from_iter(line.split(' ')), Vec::new());
             let spec = lookup(&words.args()[0]).unwrap();
             let route = encode::command(spec, words.args(), None, &mut program).unwrap();
-            self.router.submit(request(route.writes), &program);
+            let mut request = request(route.writes);
+            self.sequence += 1;
+            request.ticket.sequence = self.sequence;
+            self.router.submit(request, &program);
         }
         self.step();
     }
@@ -61,7 +73,7 @@ impl World {
         self.router.step(|_, call| {
             let mut body = Vec::new();
             call.write_body(&mut body);
-            self.calls.push(Sent { id: call.id, body });
+            self.calls.push(Sent { id: call.id, tag: call.tag, body });
         });
     }
 
@@ -69,7 +81,7 @@ impl World {
     fn run(&mut self, call: &Sent) -> Vec<u8> {
         let (time, mut workspace, mut reply) = (Moment::from(1), Default::default(), Vec::new());
         let (request, body, is_stale_read, is_memory_full) =
-            (request(true), &call.body, false, false);
+            (Request { tag: call.tag, ..request(true) }, &call.body, false, false);
         let call = Evaluation { request, body, now: 1, time: &time, is_stale_read, is_memory_full };
         let change =
             braidstream_node::Table::evaluate(&self.table, call, &mut workspace, &mut reply);
@@ -97,18 +109,22 @@ impl World {
     }
 
     /// Lets every call through, and returns what the client gets.
-    fn finish(&mut self) -> Vec<String> {
+    fn deliver(&mut self) -> Vec<Answer> {
         while !self.calls.is_empty() {
             let call = self.calls.remove(0);
             let reply = self.run(&call);
             self.router.handle_answer(call.id, Ok(reply.into()));
             self.step();
         }
+        self.router.take_answers()
+    }
+
+    fn finish(&mut self) -> Vec<String> {
         let show = |answer: Answer| match answer.outcome {
             Ok(reply) => String::from_utf8_lossy(&reply.bytes).lines().last().unwrap().into(),
             Err(refusal) => format!("{refusal:?}"),
         };
-        self.router.take_answers().into_iter().map(show).collect()
+        self.deliver().into_iter().map(show).collect()
     }
 
     fn call(&mut self, line: &str) -> String {
@@ -219,10 +235,13 @@ fn after_a_forced_election_a_write_in_doubt_is_ambiguous() {
 fn a_reply_that_is_too_long_to_keep_is_read_again_or_else_ambiguous() {
     let (mut world, poster) = (World::new(), "p".repeat(100_000));
     world.call(&format!("set a {poster}"));
+    // From now on it has room for such replies.
+    world.call("get a");
     world.submit(&["get a", "del a"]);
     world.break_link(2);
     assert!(world.finish() == [&poster, ":1"]);
     world.call(&format!("set a {poster}"));
+    world.call("get a");
     world.submit(&["getdel a"]);
     world.break_link(1);
     assert_eq!(world.finish(), ["Ambiguous"]);
@@ -254,4 +273,33 @@ fn acknowledged_replies_are_dropped_and_the_rest_survive_encoding() {
     assert_eq!(sessions.get(GATEWAY).unwrap().requests().len(), 2);
     sessions.write(&mut bytes);
     assert_eq!(&crate::table::sessions::Sessions::read(&bytes).unwrap(), sessions);
+}
+
+#[test]
+fn a_write_whose_reply_had_no_room_applies_once_wherever_the_link_breaks() {
+    let poster = "p".repeat(20_000);
+    for arrived in 0..=3 {
+        let mut world = World::new();
+        world.call(&format!("rpush queue {poster} last"));
+        world.submit(&["incr a", "lpop queue", "lpop queue"]);
+        world.break_link(arrived);
+        assert!(world.finish() == [":2", &poster, "last"], "{arrived}");
+    }
+}
+
+#[test]
+fn large_replies_are_fetched_only_as_their_client_reads_them_and_not_once_it_has_left() {
+    let (mut world, poster) = (World::new(), "p".repeat(7 << 20));
+    world.call(&format!("set a {poster}"));
+    world.submit(&["get a"; 24]);
+    let mut unread = world.deliver();
+    assert_eq!(unread.len(), Settings::default().client_reply_bytes / (8 << 20));
+    unread.drain(..3);
+    world.now += TICK;
+    world.step();
+    assert_eq!(world.finish().len(), 3);
+    world.router.note_departure(0);
+    world.now += TICK;
+    world.step();
+    assert_eq!(world.finish(), ["Overloaded"; 13]);
 }

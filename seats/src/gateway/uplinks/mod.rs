@@ -34,6 +34,8 @@ type Links = BTreeMap<NodeId, Link>;
 
 pub enum Message {
     Requests(RequestBatch),
+    /// The connection with this number has closed, with requests unanswered.
+    Departed(u32),
     Published(Vec<u8>),
     /// A client has changed its subscriptions.
     Subscribed(Confirm),
@@ -143,7 +145,12 @@ impl Uplinks {
     pub(super) fn new(cluster: Arc<Cluster>, has_subscriptions: bool) -> io::Result<Self> {
         let (outbox, poller) = Poller::new()?;
         let chart = cluster.first_chart.clone();
-        let router = Router::new(rand::random(), chart.routes.len(), Timeouts::default());
+        let router = Router::new(
+            rand::random(),
+            chart.routes.len(),
+            Timeouts::default(),
+            cluster.reply_memory.clone(),
+        );
         Ok(Self {
             poller,
             outbox,
@@ -173,6 +180,7 @@ impl Uplinks {
                         self.atlas.router.submit(request, program);
                     }
                 }
+                Message::Departed(connection) => self.atlas.router.note_departure(connection),
                 Message::Published(messages) => self.route_messages(&messages, now),
                 Message::Subscribed(confirm) => {
                     let subscriptions =
