@@ -10,6 +10,7 @@ use braidstream_local::Folder;
 use crate::init::authority::{
     Authority, CA_CERT, CA_KEY, DEFAULT_DAYS, OBSERVER_DIR, Subject, node_files,
 };
+use crate::init::gateway::{self, GATEWAY_DIR};
 use crate::terminal::print;
 
 #[derive(clap::Args)]
@@ -26,7 +27,7 @@ pub struct Args {
 enum Action {
     /// Write new keys and certificates
     Reissue {
-        /// Node ids, or "observer". All of them by default
+        /// Node ids, "observer" or "gateway". All of them by default
         #[arg(value_name = "ID")]
         only: Vec<String>,
 
@@ -63,7 +64,12 @@ pub fn run(Args { dir, action }: Args) -> Result<()> {
         "{} holds no cluster with certificates; give the --dir of `init`",
         dir.display()
     );
-    let holders = holders(&folder, &configs)?;
+    let (mut holders, names) = (holders(&folder, &configs)?, gateway::names(&dir)?);
+    holders.extend(names.as_deref().map(|names| Holder {
+        name: GATEWAY_DIR.into(),
+        folder: dir.join(GATEWAY_DIR),
+        subject: Subject::Gateway(names),
+    }));
     match action {
         Action::Reissue { only, days } => reissue(&dir, holders, &only, days),
         Action::NewCa { cert, key } => {

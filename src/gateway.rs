@@ -3,13 +3,14 @@
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::PathBuf;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use braidstream_config::{ClientTls, LogFormat};
+use braidstream_config::{Address, ClientTls, LogFormat};
 use braidstream_net::{ClientAccess, ClientCredentials, PortTls};
-use braidstream_runtime::admin::Admin;
+use braidstream_runtime::admin::{Admin, GatewayStatus, spawn_http};
 use braidstream_runtime::logging;
 use braidstream_seats::Database;
 use braidstream_seats::gateway::{Gateway, Options};
@@ -18,6 +19,8 @@ use crate::target::Target;
 use crate::terminal::{interrupt_flag, print, warn};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// After a signal it goes on serving for this long, while `/ready` tells its balancer.
+const NOTICE: Duration = Duration::from_secs(5);
 /// Each thread has a session with every partition, so more of them cost the nodes memory.
 const MAX_DEFAULT_THREADS: usize = 4;
 const MAX_CONNECTIONS: usize = 100_000;
@@ -35,7 +38,20 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t)]
     database: Database,
 
-    /// Serve clients with TLS, and this certificate
+    // Gives cluster clients one address, and writes that apply once. Off, since it must be told what
+    // clients call it, and tools then take it for a cluster; use it for programs that have only a
+    // cluster client. Nothing to measure. See journal/gateway.md.
+    /// Let cluster clients connect too: say that this is a cluster of one node, at this address
+    #[arg(long, value_name = "HOST:PORT")]
+    cluster_address: Option<Address>,
+
+    // Off, since several gateways may share a machine; use it behind a balancer, or for Prometheus.
+    // Nothing to measure. See journal/gateway.md.
+    /// Serve /metrics, /health and /ready here, with no password
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
+
+    /// Serve clients with TLS, and this certificate. A new one in the file is taken up
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
 
@@ -57,20 +73,30 @@ pub fn run(args: Args) -> Result<()> {
     logging::subscribe("info", LogFormat::default())?;
     braidstream_runtime::handle_panics();
     let files = args.tls_cert.zip(args.tls_key).map(|(cert, key)| ClientTls { cert, key });
-    let tls = files.map(|files| PortTls::load_for_any_name(&files)).transpose()?;
-    let (has_tls, cores) = (tls.is_some(), std::thread::available_parallelism()?.get());
+    let mut certificate = files.map(|files| Certificate { files, contents: Default::default() });
+    let tls = certificate.as_mut().and_then(Certificate::load_if_changed).transpose()?;
+    let cores = std::thread::available_parallelism()?.get();
     let threads = args.threads.map_or(cores.min(MAX_DEFAULT_THREADS), usize::from);
+    let Args { database, cluster_address, .. } = args;
     let options =
-        Options { database: args.database, ..options(args.target.admin()?, tls, threads)? };
-    let address = args.listen.to_socket_addrs().context("--listen needs HOST:PORT")?.next();
-    let listener = braidstream_net::bind(address.context("--listen names no address")?)?;
+        Options { database, cluster_address, ..options(args.target.admin()?, tls, threads)? };
+    let (listener, gateway) = (bind(&args.listen).context("--listen")?, Arc::new(OnceLock::new()));
+    if let Some(address) = &args.http {
+        let (gateway, interrupted) = (gateway.clone(), interrupted.clone());
+        spawn_http(bind(address).context("--http")?, move || status(gateway.get(), &interrupted))?;
+    }
 
-    let (mut gateway, mut last_reason) = (None, String::new());
+    let mut last_reason = String::new();
     while !interrupted.load(Ordering::Relaxed) {
-        if gateway.is_none() {
+        match certificate.as_mut().and_then(Certificate::load_if_changed) {
+            Some(Ok(tls)) => options.access.change(|it| it.tls = Some(tls)),
+            Some(Err(error)) => warn(&format!("keeping the old certificate: {error:#}")),
+            None => {}
+        }
+        if gateway.get().is_none() {
             match Gateway::start(&listener, options.clone()) {
                 Ok(started) => {
-                    gateway = Some(started);
+                    gateway.get_or_init(|| started);
                     print(&format!("ready: the gateway is at {}", listener.local_addr()?))?;
                 }
                 Err(error) => {
@@ -78,13 +104,44 @@ pub fn run(args: Args) -> Result<()> {
                     if std::mem::replace(&mut last_reason, reason) != last_reason {
                         warn(&last_reason);
                     }
-                    turn_away(&listener, has_tls);
+                    turn_away(&listener, certificate.is_some());
                 }
             }
         }
         std::thread::sleep(POLL_INTERVAL);
     }
+    drop(listener);
+    if let Some(gateway) = gateway.get() {
+        std::thread::sleep(if args.http.is_some() { NOTICE } else { Duration::ZERO });
+        gateway.stop();
+    }
     Ok(())
+}
+
+fn bind(address: &str) -> Result<TcpListener> {
+    let address = address.to_socket_addrs().context("it needs HOST:PORT")?.next();
+    Ok(braidstream_net::bind(address.context("it names no address")?)?)
+}
+
+fn status(gateway: Option<&Gateway>, is_stopping: &AtomicBool) -> Option<GatewayStatus> {
+    let status = gateway.map_or(Some(GatewayStatus::default()), Gateway::status)?;
+    Some(GatewayStatus { is_stopping: is_stopping.load(Ordering::Relaxed), ..status })
+}
+
+struct Certificate {
+    files: ClientTls,
+    /// What they held when they were last tried.
+    contents: Option<[Option<Vec<u8>>; 2]>,
+}
+
+impl Certificate {
+    fn load_if_changed(&mut self) -> Option<Result<PortTls>> {
+        // A pipe can be read only once.
+        let read = |file: &PathBuf| file.is_file().then(|| std::fs::read(file).ok())?;
+        let contents = Some([&self.files.cert, &self.files.key].map(read));
+        let has_changed = std::mem::replace(&mut self.contents, contents) != self.contents;
+        has_changed.then(|| Ok(PortTls::load_for_any_name(&self.files)?))
+    }
 }
 
 /// For `dev`, whose cluster is up.
@@ -97,6 +154,7 @@ fn options(admin: Admin, tls: Option<PortTls>, threads: usize) -> Result<Options
         admin,
         access: ClientAccess::new(ClientCredentials { tls, ..ClientCredentials::default() }),
         database: Database::ZERO,
+        cluster_address: None,
         threads,
         max_connections: braidstream_runtime::make_room_for_connections(
             MAX_CONNECTIONS,

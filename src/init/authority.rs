@@ -50,6 +50,8 @@ pub struct Authority {
 pub enum Subject<'a> {
     Node(&'a Config),
     Observer,
+    /// With the names by which clients reach it.
+    Gateway(&'a [String]),
 }
 
 /// A node's or an observer's files, relative to its folder.
@@ -152,6 +154,9 @@ impl Authority {
             cert += &labelled(FORMER_CA_LABEL, &self.former);
         }
         let issued = Issued { ca, cert, key: key.serialize_pem() };
+        if let Subject::Gateway(_) = subject {
+            return Ok(issued);
+        }
         try_out(&node_files(), &self.trusted, chain, key.into()).with_context(|| {
             format!("nodes would refuse what this CA signs; without {CA_KEY}, `init --add` writes a request for it")
         })?;
@@ -219,6 +224,11 @@ impl Subject<'_> {
 
     /// A node's certificate serves for its peers, and for its clients.
     fn params(self, days: u16) -> Result<CertificateParams> {
+        if let Self::Gateway(names) = self {
+            let mut params = lasting(days, names.to_vec(), "gateway")?;
+            params.extended_key_usages = vec![ServerAuth];
+            return Ok(params);
+        }
         let Self::Node(config) = self else {
             let mut params = lasting(days, vec![OBSERVER_NAME.into()], "observer")?;
             params.extended_key_usages = vec![ClientAuth];

@@ -1,6 +1,7 @@
 //! `braidstream init`: writes one folder for each node, ready to copy to its host.
 
 pub mod authority;
+pub mod gateway;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
@@ -68,6 +69,10 @@ pub struct Args {
     #[arg(long)]
     public_metrics: bool,
 
+    /// Further names or IP addresses by which clients reach gateways, such as a balancer's
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', conflicts_with = "add")]
+    gateway_names: Vec<String>,
+
     /// What WATCH does for the default login
     #[arg(long, value_name = "MODE", value_enum, default_value_t, conflicts_with = "add")]
     watch: DefaultWatchMode,
@@ -120,6 +125,11 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
     authority.issue(Subject::Observer, DEFAULT_DAYS)?.save(&folder.0.join(OBSERVER_DIR))?;
     save(&folder.0.join(PASSWORD_FILE), &format!("{password}\n"))?;
     save(&folder.0.join(ADMIN_PASSWORD_FILE), &format!("{admin_password}\n"))?;
+    gateway::write_folder(&folder.0, &configs, &args.gateway_names)?;
+    let names = gateway::names(&folder.0)?.unwrap_or_default();
+    authority
+        .issue(Subject::Gateway(&names), DEFAULT_DAYS)?
+        .save(&folder.0.join(gateway::GATEWAY_DIR))?;
     let forecast = forecast(members.iter().map(node_info).collect(), args.partitions, args.copies)?;
     print(&describe_tolerance(args.copies.min(members.len()), forecast.tolerance))?;
     warn_of_risks(&forecast.rack_risks);

@@ -4,5 +4,7 @@ mod access;
 mod commands;
 mod databases;
 mod faults;
+mod memory;
+mod operating;
 mod support;
 mod waiting;

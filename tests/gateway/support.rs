@@ -25,6 +25,13 @@ impl Gateway {
         Self { process, address }
     }
 
+    /// A field of its process's status, such as `VmRSS`.
+    pub fn memory_bytes(&self, field: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).unwrap();
+        let line = status.lines().find(|it| it.starts_with(field)).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10
+    }
+
     pub fn wire(&self) -> Wire {
         Wire(connect(&self.address))
     }

@@ -163,7 +163,7 @@ fn a_valkeys_databases_keep_their_numbers_and_the_first_may_get_another() {
 
     let gateway = crate::gateway::Gateway::start(&rig);
     let mut client = gateway.wire();
-    client.call(&format!("auth {}", rig.password().unwrap()));
+    client.0.authenticate(None, &rig.password().unwrap()).unwrap();
     let mut contents = |database| {
         client.call(&format!("select {database}"));
         ["dbsize", "get seat", "llen queue", "hlen cart"].map(|line| client.call(line)).join(" ")

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use braidstream_cluster::{LineageId, Map, Users};
+use braidstream_config::Address;
 use braidstream_replication::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -52,12 +53,13 @@ impl Chart {
 
 impl Front {
     /// To the gateway's port, the cluster is one node that serves every partition and never moves.
-    pub fn topology(&self) -> Topology {
+    pub fn topology(&self, address: Option<&Address>) -> Topology {
+        let (host, port) = address.map(|it| (it.host.clone(), it.port)).unwrap_or_default();
         let placement =
             |&copies: &u8| Placement { active: Some(0), replicas: (1..copies.into()).collect() };
         Topology {
             cluster_version: self.cluster_version,
-            members: vec![Member { id: 0, host: String::new(), port: 0, alive: true }],
+            members: vec![Member { id: 0, host, port, alive: true }],
             placements: self.copies.iter().map(placement).collect(),
             users: self.users.clone(),
             ..Topology::default()

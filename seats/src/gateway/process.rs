@@ -7,19 +7,19 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use braidstream_config::Listings;
+use braidstream_config::{Address, Listings};
 use braidstream_net::mailbox::Outbox;
 use braidstream_net::{ClientAccess, Login};
 use braidstream_node::{ReplyMemory, RequestBatch, Settings, UnixMillis};
 use braidstream_replication::Millis;
-use braidstream_runtime::admin::Admin;
+use braidstream_runtime::admin::{Admin, GatewayStatus};
 use braidstream_runtime::{AdminAnswer, AnyLoop, ClientPort, Turn, UserEdit};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::Database;
-use crate::gateway::chart::Chart;
+use crate::gateway::chart::{Chart, Front};
 use crate::gateway::dial::dial;
 use crate::gateway::link::SILENCE;
 use crate::gateway::uplinks::{Message, Uplinks};
@@ -37,20 +37,37 @@ pub struct Options {
     pub access: ClientAccess,
     /// Where connections start.
     pub database: Database,
+    /// If set, it says that it is a cluster of one node, at this address.
+    pub cluster_address: Option<Address>,
     pub threads: usize,
     pub max_connections: usize,
     /// Clients' buffers may take a twentieth of it, and 128 MiB.
     pub memory_limit: u64,
 }
 
-/// Dropping it sends the replies that are owed, for 3 s at most.
-pub struct Gateway(Arc<Port>);
+/// Dropping it [stops](Self::stop) it.
+pub struct Gateway {
+    port: Arc<Port>,
+    cluster: Arc<Cluster>,
+}
+
+/// What one thread found at its last heartbeat.
+#[derive(Clone, Copy)]
+pub(super) struct Reach {
+    pub at: Instant,
+    pub members: usize,
+    pub linked_members: usize,
+    pub unreachable_partitions: usize,
+}
 
 /// What a gateway's threads share.
 pub(super) struct Cluster {
     pub admin: Admin,
     pub first_chart: Chart,
     pub reply_memory: ReplyMemory,
+    /// By the order in which their uplinks were made.
+    pub reaches: Mutex<Vec<Reach>>,
+    cluster_address: Option<Address>,
     access: ClientAccess,
     started: Instant,
     port: OnceLock<Weak<Port>>,
@@ -73,7 +90,15 @@ thread_local! {
 impl Gateway {
     /// Fails if no node lets it in. From then on it outlasts any outage.
     pub fn start(listener: &TcpListener, options: Options) -> Result<Self> {
-        let Options { admin, access, database, threads, max_connections, memory_limit } = options;
+        let Options {
+            admin,
+            access,
+            database,
+            cluster_address,
+            threads,
+            max_connections,
+            memory_limit,
+        } = options;
         let mut failures = Vec::new();
         let ask = |seed: &String| {
             dial(&admin, seed).map_err(|error| failures.push(format!("{seed}: {error:#}"))).ok()
@@ -92,39 +117,81 @@ impl Gateway {
             memory_limit,
         };
         let (first_chart, started, port) = (welcome.chart, Instant::now(), OnceLock::new());
+        let (members, unreachable_partitions) =
+            (first_chart.members.len(), first_chart.routes.len());
+        let reach = Reach { at: started, members, linked_members: 0, unreachable_partitions };
         let cluster = Arc::new(Cluster {
             admin,
             first_chart,
+            reaches: vec![reach; threads].into(),
+            cluster_address,
             reply_memory: ReplyMemory::new(&Settings::default()),
             access,
             started,
             port,
         });
         cluster.take_logins(&welcome.logins);
-        let spare = (0..threads).map(|index| Uplinks::new(cluster.clone(), index == 0));
+        let spare = (0..threads).map(|index| Uplinks::new(cluster.clone(), index));
         let spare = spare.collect::<io::Result<Vec<_>>>()?;
         let listener_thread = spare.first().ok_or_else(|| anyhow!("it needs a thread"))?.outbox();
         let by_thread = (0..threads).map(|_| OnceLock::new()).collect();
         let backend = Backend { cluster: cluster.clone(), spare: spare.into(), by_thread };
         let port = Arc::new(Port::of_gateway(config, Arc::new(backend), listener_thread)?);
-        port.set_topology(cluster.first_chart.front.topology());
+        port.set_topology(cluster.first_chart.front.topology(cluster.cluster_address.as_ref()));
         cluster.port.get_or_init(|| Arc::downgrade(&port));
         cluster.confirm_rules(0);
-        let gateway = Self(port);
-        gateway.0.accept(listener.try_clone()?)?;
+        let gateway = Self { port, cluster };
+        gateway.port.accept(listener.try_clone()?)?;
         Ok(gateway)
+    }
+
+    /// `None` if a thread is stuck.
+    pub fn status(&self) -> Option<GatewayStatus> {
+        let (reaches, counters) = (self.cluster.reaches.lock().clone(), self.port.counters());
+        if reaches.iter().any(|it| it.at.elapsed() > SILENCE) {
+            return None;
+        }
+        let worst = reaches
+            .iter()
+            .max_by_key(|it| (it.members - it.linked_members, it.unreachable_partitions))?;
+        Some(GatewayStatus {
+            is_stopping: false,
+            members: worst.members as u64,
+            linked_members: worst.linked_members as u64,
+            unreachable_partitions: worst.unreachable_partitions as u64,
+            connections: counters.connections,
+            blocked_connections: counters.blocked,
+            refused_connections: counters.connections_refused,
+            evicted_connections: counters.connections_evicted,
+            requests: counters.requests,
+            open_requests: counters.requests_in_flight,
+            reserved_reply_bytes: self.cluster.reply_memory.reserved_bytes() as u64,
+            error_replies: self.port.activity().error_replies,
+            request_times: counters.request_times,
+            certificate_expires_at: self.cluster.access.certificate_end(),
+        })
+    }
+
+    /// Answers every request that it has started, even through a failover, and closes each connection
+    /// behind its last reply. So a library may send the others again, to another gateway.
+    pub fn stop(&self) {
+        self.port.stop();
     }
 }
 
 impl Drop for Gateway {
     fn drop(&mut self) {
-        self.0.stop();
+        self.stop();
     }
 }
 
 impl Cluster {
     pub fn port(&self) -> Arc<Port> {
         self.port.wait().upgrade().expect("it outlives its threads")
+    }
+
+    pub fn show(&self, front: &Front) {
+        self.port().set_topology(front.topology(self.cluster_address.as_ref()));
     }
 
     pub fn take_logins(&self, logins: &Logins) {

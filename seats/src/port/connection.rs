@@ -296,6 +296,9 @@ impl Connection {
     pub fn has_share(&self, dispatch: &Dispatch) -> bool {
         dispatch.has_room()
             || dispatch.has_reserve(self.output.open_requests(), self.output.awaited_bytes())
+            || (self.output.open_requests() == 0
+                && self.input.len() - self.consumed < LONG_REQUEST_BYTES
+                && dispatch.has_room_for_short_request())
     }
 
     /// Whether it is in the middle of a long request, and has no memory to go on with it.

@@ -83,6 +83,12 @@ impl Dispatch {
             && self.request_bytes + RESERVE_SHARES * request_bytes < 2 * THREAD_REQUEST_BYTES
     }
 
+    /// Whether a connection with nothing open may start a short request, though long ones have taken
+    /// the reserve.
+    pub fn has_room_for_short_request(&self) -> bool {
+        self.request_bytes < 3 * THREAD_REQUEST_BYTES
+    }
+
     pub fn mark_answered(&mut self, request_bytes: usize) {
         self.requests -= 1;
         self.request_bytes -= request_bytes;

@@ -92,3 +92,5 @@ pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 pub const STOP_INTERVAL: Duration = Duration::from_millis(50);
 /// Longer than the node takes to answer.
 pub const ANSWER_TIME: Duration = Duration::from_secs(3);
+/// The same for a gateway, which tries a request for 10 s, and may then wait 4 s for its last answer.
+pub const GATEWAY_ANSWER_TIME: Duration = Duration::from_secs(15);

@@ -29,7 +29,7 @@ mod view;
 mod worker;
 
 pub(crate) use acceptor::Admission;
-pub(crate) use limits::{ANSWER_TIME, STALL_TIMEOUT};
+pub(crate) use limits::{ANSWER_TIME, STALL_TIMEOUT, THREAD_REQUEST_BYTES};
 pub(crate) use shared::{LOST_MESSAGES, Shared};
 
 pub use counters::{Counters, ErrorCounts};

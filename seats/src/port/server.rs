@@ -208,7 +208,7 @@ impl ClientPort for Port {
         drop_subscribers(Audience::Broadcasts, reason);
     }
 
-    /// Waits at most 3 s.
+    /// Waits at most 3 s at a node.
     fn stop(&self) {
         let (door, threads) = std::mem::take(&mut *self.running.lock().expect("a panic aborts"));
         drop(door);

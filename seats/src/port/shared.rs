@@ -122,9 +122,14 @@ impl Shared {
         if let Role::Node(relay) = &self.role { Some(relay) } else { None }
     }
 
+    /// A gateway says that it is no cluster, unless it has an address to list.
+    pub fn is_cluster(&self) -> bool {
+        !self.is_gateway() || self.view().topology.members.iter().any(|it| it.port != 0)
+    }
+
     /// As `HELLO` and `INFO` give it.
     pub fn mode(&self) -> &'static str {
-        if self.is_gateway() { "standalone" } else { "cluster" }
+        if self.is_cluster() { "cluster" } else { "standalone" }
     }
 
     /// Gives messages to their subscribers, here and elsewhere. Returns how many bytes it has sent on.

@@ -268,7 +268,9 @@ impl Worker {
                     }
                 }
                 Message::Stop => {
-                    self.stop_by = Some(self.dispatch.now + ANSWER_TIME);
+                    let is_gateway = self.dispatch.shared.is_gateway();
+                    let time = if is_gateway { GATEWAY_ANSWER_TIME } else { ANSWER_TIME };
+                    self.stop_by = Some(self.dispatch.now + time);
                     self.next_sweep = self.dispatch.now;
                 }
             }

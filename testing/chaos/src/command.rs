@@ -203,6 +203,7 @@ fn count_through_gateway(
         admin,
         access,
         database: Default::default(),
+        cluster_address: None,
         threads,
         max_connections,
         memory_limit: 1 << 30,

@@ -1,4 +1,4 @@
-//! A node's HTTP port: `/metrics`, `/health` and `/ready`.
+//! The HTTP port of a node or a gateway: `/metrics`, `/health` and `/ready`.
 
 use std::io;
 use std::time::Duration;
@@ -22,25 +22,59 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Serves for ever. `status` is called for each request, and gives `None` if the node cannot say.
-pub async fn serve_http<F, Answer>(listener: TcpListener, status: F) -> io::Result<()>
+/// What a process says of itself.
+pub trait Status: Send + 'static {
+    const NAME: &str;
+
+    fn metrics(&self) -> String;
+    /// Why it is not ready, or else any harmless trouble that it has.
+    fn readiness(&self) -> Result<Option<String>, String>;
+}
+
+impl Status for NodeStatus {
+    const NAME: &str = "node";
+
+    fn metrics(&self) -> String {
+        metrics(self)
+    }
+
+    fn readiness(&self) -> Result<Option<String>, String> {
+        let harmless = || Ok(self.conditions().first().map(|it| it.detail.to_string()));
+        self.unready_reason().map_or_else(harmless, |why| Err(why.to_string()))
+    }
+}
+
+/// [Serves](serve_http) on a thread of its own, for a process that has no tokio runtime.
+pub fn spawn_http<S: Status>(
+    listener: std::net::TcpListener,
+    status: impl Fn() -> Option<S> + Clone + Send + Sync + 'static,
+) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
+    let serve =
+        move || runtime.block_on(serve_http(listener, move || std::future::ready(status())));
+    std::thread::Builder::new().name("http".into()).spawn(serve).map(drop)
+}
+
+/// Serves for ever. `status` is called for each request, and gives `None` if the process cannot say.
+pub async fn serve_http<S: Status, F, Answer>(listener: TcpListener, status: F) -> io::Result<()>
 where
     F: Fn() -> Answer + Clone + Send + Sync + 'static,
-    Answer: Future<Output = Option<NodeStatus>> + Send,
+    Answer: Future<Output = Option<S>> + Send,
 {
-    let page = |render: fn(&NodeStatus) -> Response| {
+    let page = |render: fn(&S) -> Response| {
         let status = status.clone();
         // HAProxy checks with `OPTIONS`, and it and most others ask for `/`, unless told otherwise.
         on(MethodFilter::GET.or(MethodFilter::OPTIONS), move || async move {
             match tokio::time::timeout(STATUS_TIMEOUT, status()).await {
                 Ok(Some(status)) => contain(|| render(&status))
                     .unwrap_or_else(|Panicked| StatusCode::INTERNAL_SERVER_ERROR.into_response()),
-                _ => unavailable("does not answer"),
+                _ => unavailable::<S>("does not answer"),
             }
         })
     };
     let router = Router::new()
-        .route("/metrics", page(|s| ([(CONTENT_TYPE, OPENMETRICS)], metrics(s)).into_response()))
+        .route("/metrics", page(|s| ([(CONTENT_TYPE, OPENMETRICS)], s.metrics()).into_response()))
         .route("/health", page(|_| "ok\n".into_response()))
         .route("/ready", page(readiness))
         .route("/", page(readiness));
@@ -61,16 +95,14 @@ async fn serve(mut acceptor: Acceptor, router: Router) -> ! {
     }
 }
 
-fn readiness(status: &NodeStatus) -> Response {
-    match (status.unready_reason(), status.conditions().first()) {
-        (Some(why), _) => unavailable(&why),
-        (None, Some(harmless)) => {
-            format!("ready, but the node {}\n", harmless.detail).into_response()
-        }
-        (None, None) => "ready\n".into_response(),
+fn readiness<S: Status>(status: &S) -> Response {
+    match status.readiness() {
+        Err(why) => unavailable::<S>(&why),
+        Ok(Some(harmless)) => format!("ready, but the {} {harmless}\n", S::NAME).into_response(),
+        Ok(None) => "ready\n".into_response(),
     }
 }
 
-fn unavailable(why: &str) -> Response {
-    (StatusCode::SERVICE_UNAVAILABLE, format!("the node {why}\n")).into_response()
+fn unavailable<S: Status>(why: &str) -> Response {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("the {} {why}\n", S::NAME)).into_response()
 }

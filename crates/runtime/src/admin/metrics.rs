@@ -67,12 +67,19 @@ pub fn metrics(status: &NodeStatus) -> String {
         }
         registry.register(name, help, family);
     }
+    text_of(&registry)
+}
+
+pub(super) fn text_of(registry: &Registry) -> String {
     let mut text = String::new();
-    encode(&mut text, &registry).expect("writing to a string cannot fail");
+    encode(&mut text, registry).expect("writing to a string cannot fail");
     text
 }
 
-fn labelled(label: &'static str, counts: &BTreeMap<String, u64>) -> Family<Label, Counter> {
+pub(super) fn labelled(
+    label: &'static str,
+    counts: &BTreeMap<String, u64>,
+) -> Family<Label, Counter> {
     let family = Family::<Label, Counter>::default();
     for (value, &count) in counts {
         family.get_or_create(&[(label, value.clone())]).inc_by(count);

@@ -13,6 +13,7 @@ mod credential_status;
 mod force;
 mod found;
 pub mod framing;
+mod gateway_status;
 mod histogram;
 mod http;
 mod lag;
@@ -32,8 +33,9 @@ pub use crate::admin::client::{Admin, OutcomeUnknown, Stream};
 pub use crate::admin::cluster_status::{ClusterStatus, STATUS_FORMAT};
 pub use crate::admin::conditions::{Condition, ConditionKind};
 pub use crate::admin::credential_status::CredentialStatus;
+pub use crate::admin::gateway_status::GatewayStatus;
 pub use crate::admin::histogram::Histogram;
-pub use crate::admin::http::serve_http;
+pub use crate::admin::http::{Status, serve_http, spawn_http};
 pub use crate::admin::metrics::metrics;
 pub use crate::admin::node_status::{
     Counters, LinkStatus, NodeState, NodeStatus, PartitionStatus, ProcessTurns, Role, Usage,

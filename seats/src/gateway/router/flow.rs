@@ -17,6 +17,7 @@ use crate::table::sessions::Number;
 pub const FLIGHT_REQUESTS: usize = 1024;
 /// A flow that has ended keeps room for this many requests.
 const KEPT_ENTRIES: usize = 4;
+const BURDEN_BYTES: usize = 64 << 10;
 
 pub struct Entry {
     pub request: Request,
@@ -211,15 +212,20 @@ impl Flow {
     /// of it is then sent again: the first has not applied, so the others have changed nothing.
     pub fn settle(&mut self, context: &mut Context) -> Option<Number> {
         let flight = self.flight.as_mut()?;
-        while let Some(Entry { request, fate: Fate::Settled(mut outcome), reservation, .. }) =
-            self.entries.pop_front_if(|it| matches!(it.fate, Fate::Settled(_)))
+        while let Some(Entry {
+            request,
+            program,
+            fate: Fate::Settled(mut outcome),
+            reservation,
+            ..
+        }) = self.entries.pop_front_if(|it| matches!(it.fate, Fate::Settled(_)))
         {
             flight.numbers.start += 1;
             if let Ok(reply) = &mut outcome {
                 reply.reservation =
                     reservation.filter(|_| reply.bytes.len() > ReplyLimit::UNRESERVED.bytes());
             }
-            context.answer(request, outcome);
+            context.answer(request, &program, outcome);
         }
         let flight = self.flight.take_if(|it| it.unknown == 0)?;
         let answered = (flight.numbers.start - flight.first) as usize;
@@ -240,20 +246,30 @@ impl Flow {
         self.entries
             .front()
             .is_some_and(|it| it.arrived_at + context.timeouts.patience <= context.now)
-            && !self.entries.iter().any(|it| matches!(it.fate, Fate::Awaited))
+            && !self.awaits_answer()
+    }
+
+    /// Whether it is large enough to give up early, when a stuck partition takes the others' room.
+    pub fn is_burden(&self) -> bool {
+        self.entries.iter().map(|it| it.program.len()).sum::<usize>() >= BURDEN_BYTES
+            && !self.awaits_answer()
+    }
+
+    fn awaits_answer(&self) -> bool {
+        self.entries.iter().any(|it| matches!(it.fate, Fate::Awaited))
     }
 
     /// Answers all its requests, and is then as new. Those behind a refusal share it (rule W9).
     pub fn fail(&mut self, context: &mut Context) {
         let mut shared = None;
-        while let Some(Entry { request, fate, .. }) = self.entries.pop_front() {
+        while let Some(Entry { request, program, fate, .. }) = self.entries.pop_front() {
             let outcome = match (fate, shared) {
                 (_, Some(refusal)) => Err(refusal),
                 (Fate::NotApplied(refusal), _) => Err(*shared.insert(refusal)),
                 (Fate::Settled(outcome), _) => outcome,
                 (Fate::Awaited | Fate::InDoubt | Fate::TooLong(_), _) => Err(Refusal::Ambiguous),
             };
-            context.answer(request, outcome);
+            context.answer(request, &program, outcome);
         }
         self.entries.shrink_to(KEPT_ENTRIES);
         (self.flight, self.next_length) = (None, None);
@@ -262,7 +278,7 @@ impl Flow {
     /// Answers its first request, which must not be in flight.
     pub fn answer_first(&mut self, outcome: Result<Reply, Refusal>, context: &mut Context) {
         if let Some(entry) = self.entries.pop_front() {
-            context.answer(entry.request, outcome);
+            context.answer(entry.request, &entry.program, outcome);
         }
     }
 }

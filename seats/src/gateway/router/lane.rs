@@ -13,12 +13,17 @@ use super::flow::{Entry, FLIGHT_REQUESTS, Fate, Flight};
 use super::flows::{FlowId, Flows};
 use super::{Call, CallId, Context, Route};
 use crate::gateway::header::{Header, Role, Verdict};
+use crate::port::THREAD_REQUEST_BYTES;
 use crate::table::sessions::{MAX_REMEMBERED, Number};
 
 /// The pause after a refusal doubles, from the first to the second.
 const PAUSES: [Millis; 2] = [5, 160];
 /// Looking for timeouts goes through every flow, so it is done only this often.
 const REVIEW_INTERVAL: Millis = 100;
+/// Once a router holds this much, the port starts few more requests. A partition that has answered
+/// nothing for [`STUCK_TIME`] then gives up its large ones, so that it delays no other.
+const CROWDED_BYTES: usize = THREAD_REQUEST_BYTES * 3 / 4;
+const STUCK_TIME: Millis = 2_000;
 /// A lane keeps room for this many flows.
 const KEPT_FLOWS: usize = 64;
 /// No write is sent further than this above the floor.
@@ -41,6 +46,8 @@ pub struct Lane {
     is_open: bool,
     is_fence_wanted: bool,
     fence_in_flight: Option<SentFence>,
+    /// When its oldest request since the last reply came.
+    waiting_since: Option<Millis>,
     resume_at: Millis,
     /// How many pauses it has made since the last reply.
     setbacks: u32,
@@ -68,6 +75,7 @@ impl Lane {
             is_open: false,
             is_fence_wanted: false,
             fence_in_flight: None,
+            waiting_since: None,
             resume_at: 0,
             setbacks: 0,
         }
@@ -79,6 +87,7 @@ impl Lane {
     }
 
     pub fn add(&mut self, request: Request, program: &[u8], now: Millis, flows: &mut Flows) {
+        self.waiting_since.get_or_insert(now);
         let id = flows.find_or_start(request, self.partition);
         if flows[id].is_empty() {
             self.ready.push_back(id);
@@ -179,7 +188,7 @@ impl Lane {
         let (fate, is_setback) = match outcome {
             Ok(reply) => match Verdict::of(&reply.bytes) {
                 Verdict::Ran => {
-                    self.setbacks = 0;
+                    (self.setbacks, self.waiting_since) = (0, None);
                     context.replies.note_length(request, reply.bytes.len());
                     (Fate::Settled(Ok(reply)), false)
                 }
@@ -304,7 +313,12 @@ impl Lane {
             now >= sent_at + timeouts.answer || successor.is_some_and(|it| it != node)
         };
         self.give_up(is_lost, flows, context);
-        let mut ends = |id| flows[id].is_overdue(context).then(|| flows.end(id, context)).is_some();
+        let is_stuck = now >= *self.waiting_since.get_or_insert(now) + STUCK_TIME;
+        let mut ends = |id| {
+            let is_crowded = is_stuck && context.unanswered_bytes > CROWDED_BYTES;
+            let is_over = flows[id].is_overdue(context) || (is_crowded && flows[id].is_burden());
+            is_over.then(|| flows.end(id, context)).is_some()
+        };
         self.ready.retain(|&id| !ends(id));
         self.flights.retain(|it| it.1.is_some_and(|id| !ends(id)));
         // One partition's crowd must not leave its mark on each in turn.

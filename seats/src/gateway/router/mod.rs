@@ -100,12 +100,15 @@ struct Context {
     linked: BTreeSet<NodeId>,
     now: Millis,
     unanswered: usize,
+    /// Of their programs.
+    unanswered_bytes: usize,
     answers: Vec<Answer>,
     replies: Replies,
 }
 
 impl Context {
-    fn answer(&mut self, request: Request, outcome: Result<Reply, Refusal>) {
+    fn answer(&mut self, request: Request, program: &[u8], outcome: Result<Reply, Refusal>) {
+        self.unanswered_bytes -= program.len();
         self.unanswered -= 1;
         self.answers.push(Answer { request, outcome });
     }
@@ -131,6 +134,7 @@ impl Router {
                 linked,
                 now,
                 unanswered,
+                unanswered_bytes: 0,
                 answers,
                 replies: Replies::new(memory),
             },
@@ -146,6 +150,7 @@ impl Router {
     pub fn submit(&mut self, request: Request, program: &[u8]) {
         let index = self.index_of((!request.is_keyless).then_some(request.partition));
         self.context.unanswered += 1;
+        self.context.unanswered_bytes += program.len();
         self.context.replies.note_request(request);
         self.lanes[index].add(request, program, self.context.now, &mut self.flows);
         self.mark_due(index);

@@ -303,3 +303,18 @@ fn large_replies_are_fetched_only_as_their_client_reads_them_and_not_once_it_has
     world.step();
     assert_eq!(world.finish(), ["Overloaded"; 13]);
 }
+
+#[test]
+fn a_stuck_partition_gives_up_large_requests_early_only_if_they_crowd_out_others() {
+    let request = format!("set a {}", "p".repeat(7 << 20));
+    for (count, refused) in [(4, 0), (8, 8)] {
+        let mut world = World::new();
+        world.router.handle_link_down(0);
+        world.submit(&vec![request.as_str(); count]);
+        for (now, refused) in [(1_500, 0), (2_500, refused)] {
+            world.now = now;
+            world.step();
+            assert_eq!(world.finish(), vec!["Unavailable"; refused]);
+        }
+    }
+}

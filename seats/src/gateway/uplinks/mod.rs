@@ -23,7 +23,7 @@ use self::waits::Waits;
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES, SILENCE};
-use crate::gateway::process::Cluster;
+use crate::gateway::process::{Cluster, Reach};
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
 use crate::gateway::{Call, Router, Timeouts};
 use crate::port::{LOST_MESSAGES, partition_of};
@@ -43,6 +43,8 @@ pub enum Message {
 }
 
 pub struct Uplinks {
+    /// The first has the subscriptions.
+    index: usize,
     poller: Poller<Message>,
     outbox: Outbox<Message>,
     cluster: Arc<Cluster>,
@@ -84,7 +86,7 @@ impl Atlas {
         if version > self.version {
             (0..).zip(&chart.routes).for_each(|(id, route)| self.router.set_route(id, *route));
             if chart.front != self.chart.front {
-                cluster.port().set_topology(chart.front.topology());
+                cluster.show(&chart.front);
             }
             (self.version, self.chart) = (version, chart);
         }
@@ -122,6 +124,7 @@ impl EventLoop for Uplinks {
             self.links.values_mut().for_each(|link| wire::put_ping(&mut link.output, sent_at));
             self.with_each_link(|link| link.beat(now));
             self.dial_missing();
+            self.report_reach(now);
             self.waits.follow_moves(|it| self.atlas.chart.routes[usize::from(it)].active);
         }
         let Self { links, waits, atlas, subscriptions, .. } = self;
@@ -142,7 +145,7 @@ impl EventLoop for Uplinks {
 }
 
 impl Uplinks {
-    pub(super) fn new(cluster: Arc<Cluster>, has_subscriptions: bool) -> io::Result<Self> {
+    pub(super) fn new(cluster: Arc<Cluster>, index: usize) -> io::Result<Self> {
         let (outbox, poller) = Poller::new()?;
         let chart = cluster.first_chart.clone();
         let router = Router::new(
@@ -152,13 +155,14 @@ impl Uplinks {
             cluster.reply_memory.clone(),
         );
         Ok(Self {
+            index,
             poller,
             outbox,
             cluster,
             atlas: Atlas { router, version: 0, chart },
             links: BTreeMap::new(),
             waits: Waits::default(),
-            subscriptions: has_subscriptions.then(Subscriptions::new),
+            subscriptions: (index == 0).then(Subscriptions::new),
             attempts: BTreeMap::new(),
             publisher: None,
             has_lost_messages: false,
@@ -304,6 +308,20 @@ impl Uplinks {
                 self.has_lost_messages |= at.elapsed() < 2 * SILENCE;
             }
         }
+    }
+
+    fn report_reach(&self, at: Instant) {
+        let Chart { members, routes, .. } = &self.atlas.chart;
+        let is_linked = |node| self.links.contains_key(&node);
+        self.cluster.reaches.lock()[self.index] = Reach {
+            at,
+            members: members.len(),
+            linked_members: members.iter().filter(|it| is_linked(it.0)).count(),
+            unreachable_partitions: routes
+                .iter()
+                .filter(|it| !it.active.is_some_and(is_linked))
+                .count(),
+        };
     }
 
     /// The seeds count too while it has no link, since every member may have a new address.

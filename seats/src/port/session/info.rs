@@ -83,7 +83,7 @@ fn usual_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, Str
         // Replicas belong to partitions. No node is the replica of another.
         ("Replication", "role:master connected_slaves:0".into()),
         ("CPU", format!("used_cpu_sys:{system:.6} used_cpu_user:{user:.6}")),
-        ("Cluster", format!("cluster_enabled:{}", u8::from(!shared.is_gateway()))),
+        ("Cluster", format!("cluster_enabled:{}", u8::from(shared.is_cluster()))),
         // Keys with an expiry are not counted apart, but parsers expect the field.
         ("Keyspace", format!("db0:keys={},expires=-1,avg_ttl=0", usage.keys)),
     ]

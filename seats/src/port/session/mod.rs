@@ -311,7 +311,7 @@ impl Session {
             let name = own.info.name;
             return Err(Failure(format!("ERR Command '{name}' not allowed inside a transaction")));
         }
-        if sink.dispatch.shared.is_gateway() && own.is_for_clusters() {
+        if own.is_for_clusters() && !sink.dispatch.shared.is_cluster() {
             // Libraries that try the cluster first fall back on these very words.
             return Err("ERR This instance has cluster support disabled".into());
         }

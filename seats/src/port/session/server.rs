@@ -119,7 +119,7 @@ pub(super) fn config(
     let mut settings = vec![
         ("appendfsync", "always"),
         ("appendonly", "yes"),
-        ("cluster-enabled", if dispatch.shared.is_gateway() { "no" } else { "yes" }),
+        ("cluster-enabled", if dispatch.shared.is_cluster() { "yes" } else { "no" }),
         ("cluster-require-full-coverage", "no"),
         ("databases", if dispatch.shared.is_gateway() { "16" } else { "1" }),
         ("maxclients", &max_connections),

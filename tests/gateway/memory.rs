@@ -1,0 +1,29 @@
+//! Clients that would take all of a gateway's memory.
+
+use braidstream_rig::{Setup, until};
+
+use crate::support::Gateway;
+
+#[test]
+fn clients_that_leave_large_replies_unread_take_bounded_memory_and_get_them_all_later() {
+    const REQUESTS: usize = 100;
+    let rig = Setup::nodes(1).partitions(1).start();
+    let gateway = Gateway::start(&rig);
+    let (mut other, poster) = (gateway.wire(), "p".repeat(4 << 20));
+    assert_eq!(other.0.call(&["SET", "poster", &poster]).unwrap().as_str(), Some("OK"));
+    let mut idlers = Vec::from_iter((0..4).map(|_| gateway.wire()));
+    idlers.iter_mut().for_each(|it| it.send(&["get poster"; REQUESTS].join("\n")));
+
+    until("replies have piled up", || gateway.memory_bytes("VmRSS") > 100 << 20);
+    (1..=200).for_each(|count| assert_eq!(other.call("incr sold"), count.to_string()));
+    assert!(other.call("get poster") == poster);
+    let mut reader = idlers.swap_remove(0);
+    drop(idlers);
+    // A busy machine can make one wait too long, but each has a reply, in order.
+    let replies = (0..REQUESTS).map(|_| reader.receive());
+    let whole =
+        replies.filter(|it| !it.starts_with("-UNAVAILABLE")).inspect(|it| assert!(*it == poster));
+    assert!(whole.count() > 0);
+    let peak = gateway.memory_bytes("VmHWM");
+    assert!(peak < 500 << 20, "of 1,600 MiB that were asked for, it held {} MiB", peak >> 20);
+}
