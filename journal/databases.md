@@ -34,7 +34,7 @@ A state can be lost, and a count of 0 would then be a wrong answer. But runs hav
 ## Followers
 
 [The design on paper](formats-of-0.8.0.md#databases) had `tail` show the database as a field, and nodes refuse old observers. A reader that ignores an unknown field would take one database's key for another's.
-So `tail` shows one database, which is 0 unless it is told. An old observer sees the prefix as part of a binary name, which is harmless: its backup restores to the same database. That left backups with no change at all.
+So `tail` has that field, but shows one database, which is 0 unless it is told. An old observer sees the prefix as part of a binary name, which is harmless: its backup restores to the same database. That left backups with no change at all.
 
 ## Rights
 

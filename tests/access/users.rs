@@ -202,7 +202,7 @@ fn users_need_the_admin_password_reach_every_node_and_outlast_a_restart_as_hashe
 #[ignore = "needs valkey-server"]
 fn rules_mean_what_they_mean_on_valkey() {
     /// On Valkey, these change a key that is read-only, or show one that is write-only.
-    const STRICTER: [&str; 4] = ["hgetex", "xreadgroup", "xclaim", "xautoclaim"];
+    const STRICTER: [&str; 5] = ["pfmerge", "hgetex", "xreadgroup", "xclaim", "xautoclaim"];
     /// Each line edits the same user.
     const EDITS: &str = "on nopass
         +@all ~1

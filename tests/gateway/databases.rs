@@ -150,6 +150,7 @@ fn tail_and_a_restore_keep_the_databases_apart() {
         let text = eventually("its keys", || std::fs::read_to_string(&file).ok().filter(is_whole));
         assert_says(&text, &format!(r#""key":"seat","value":"{own}""#));
         assert!(!text.contains(other) && !text.contains("base64"), "{text}");
+        assert_eq!(text.contains(r#""database":1"#), database == 1);
     }
 
     let place = rig.path("backup").display().to_string();

@@ -6,6 +6,9 @@
 
 mod contents;
 mod following;
+#[expect(dead_code, reason = "the gateway's own tests use the rest")]
+#[path = "../gateway/support.rs"]
+mod gateway;
 mod promoting;
 mod seeded;
 mod sites;

@@ -146,3 +146,23 @@ fn a_follower_stops_and_asks_if_its_source_goes_back() {
     catch_up(&standby);
     assert_equal(&source, &standby);
 }
+
+#[test]
+fn databases_are_followed_and_their_lost_writes_are_listed() {
+    let (old, new) = start_both(setup(1), setup(1));
+    let in_database_1 = |rig, line| {
+        let gateway = crate::gateway::Gateway::start(rig);
+        let mut client = gateway.wire();
+        client.call("select 1");
+        client.call(line)
+    };
+    in_database_1(&old, "mset a 1 b 2");
+    let follower = follow(&old, &new);
+    catch_up(&new);
+    drop(follower);
+    in_database_1(&old, "set lost eve");
+    new.attempt(PROMOTE).unwrap();
+    assert_eq!([in_database_1(&new, "dbsize"), new.say("DBSIZE")], ["2", "0"]);
+    let lines = attempt("lost", &new, &old).unwrap();
+    assert_says(&lines, r#""key":"lost","value":"eve","expires_at":null,"database":1"#);
+}
