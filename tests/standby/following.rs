@@ -7,7 +7,9 @@ use braidstream_local::Process;
 use braidstream_rig::{Rig, assert_ok, assert_refused, assert_says, outcome, until};
 
 use crate::contents::assert_equal;
-use crate::sites::{attempt, catch_up, command, follow, setup, short_of_memory, stale, start_both};
+use crate::sites::{
+    attempt, catch_up, command, exit_of, follow, setup, short_of_memory, stale, start_both,
+};
 use crate::traffic::{Traffic, fill, sell_seats};
 
 #[test]
@@ -186,4 +188,40 @@ fn sites_may_have_their_own_passwords_and_certificates() {
     let _follower = Process::spawn(line("follow", "admin-password")).unwrap();
     catch_up(&standby);
     assert_says(&outcome(line("switch", "admin-password")).unwrap(), "now sells");
+}
+
+#[test]
+fn followers_go_on_after_more_elections_than_a_copy_remembers() {
+    let (mut source, standby) = start_both(setup(1), setup(1));
+    source.say("MSET {a}kept ada {a}refunded bob");
+    let follower = follow(&source, &standby);
+    let mut tail = Process::spawn(source.command("tail --output lines")).unwrap();
+    catch_up(&standby);
+    source.run("backup --to backup");
+    until("tail has a position", || {
+        source.path("lines").exists() && source.read("lines").contains("bob")
+    });
+    tail.signal(rustix::process::Signal::TERM).unwrap();
+    assert!(exit_of(&mut tail).success());
+    drop(follower);
+
+    source.say("DEL {a}refunded");
+    for _ in 0..66 {
+        source.cluster.kill(0).unwrap();
+        source.start_all();
+        // Only a committed branch pushes an old one out.
+        source.tags.iter().for_each(|tag| drop(source.say(&format!("INCR {{{tag}}}starts"))));
+    }
+    source.say("SET {a}sold eve");
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+
+    let _tail = Process::spawn(source.command("tail --output lines")).unwrap();
+    until("tail goes on", || source.read("lines").contains("eve"));
+    assert_says(&source.read("lines"), r#""seqno":0,"full":true"#);
+    source.run("backup --to backup");
+    let restored = setup(1).start();
+    restored.run(&format!("restore --from {}", source.path("backup").display()));
+    assert_equal(&source, &restored);
 }

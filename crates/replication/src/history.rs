@@ -6,7 +6,7 @@ use crate::codec::{Reader, put_varint};
 use crate::{Epoch, Malformed, Seqno};
 
 /// How many committed branches a copy remembers. A consumer from before them gets a full image.
-const REMEMBERED_BRANCHES: usize = 64;
+pub const REMEMBERED_BRANCHES: usize = 64;
 
 /// Names one epoch's run of records. The random tag tells apart clusters that reused an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,7 +46,7 @@ pub mod wire;
 pub use assignment::{Appointment, Assignment, MAX_COPIES, NodeList, Position, Progress, Report};
 pub use codec::Malformed;
 pub use event::{Event, LinkError, LinkId, Side};
-pub use history::{Branch, History, HistoryId};
+pub use history::{Branch, History, HistoryId, REMEMBERED_BRANCHES};
 pub use ids::{Epoch, FIRST_OBSERVER_ID, Incarnation, Millis, NodeId, PartitionId, Seqno};
 pub use overflow::DiskQueue;
 pub use pacer::MAX_STRETCH;

@@ -179,8 +179,8 @@ fn join(inspection: ScopedJoinHandle<Result<()>>) -> Result<()> {
 fn explain(error: anyhow::Error) -> anyhow::Error {
     match error.is::<ForeignPosition>() {
         true => anyhow!(
-            "the backup is of another cluster or lineage, or of this one before it lost its data \
-             or a partition had over 64 elections; back up to a new place"
+            "the backup is of another cluster or lineage, or of this one before it lost its data; \
+             back up to a new place"
         ),
         false => error,
     }

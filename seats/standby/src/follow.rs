@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use braidstream_admin::SiteView;
-use braidstream_cluster::SiteRole;
+use braidstream_cluster::{Partition, SiteRole};
+use braidstream_replication::{Assignment, REMEMBERED_BRANCHES};
+use braidstream_seats::gateway::Route;
 use braidstream_seats::table::standby::{Entries, Place};
 use braidstream_tail::{Consumer, Position};
 use parking_lot::Mutex;
@@ -177,7 +179,12 @@ impl Pair {
         let cursor =
             |(place, is_kept): (Option<Place>, bool)| Cursor { place, starts_anew: !is_kept };
         let cursors = Vec::from_iter(places.into_iter().zip(is_kept).map(cursor));
-        let lost = cursors.iter().filter(|it| it.starts_anew && it.place.is_some()).count();
+        let map = self.source.admin.status()?.map;
+        let is_lost = |(cursor, (_, partition)): &(&Cursor, (_, &Partition))| {
+            let place = cursor.place.filter(|_| cursor.starts_anew);
+            place.is_some_and(|it| !is_only_forgotten(it, &partition.assignment))
+        };
+        let lost = cursors.iter().zip(map.partitions()).filter(is_lost).count();
         require!(
             lost == 0 || accepts_loss,
             "the source has gone back: in {lost} partitions it lacks writes that the standby has. \
@@ -280,6 +287,12 @@ impl Pair {
             }
         }
     }
+}
+
+/// Whether the source has had so many elections since that it cannot tell the place, and none was forced.
+fn is_only_forgotten(place: Place, assignment: &Assignment) -> bool {
+    let epoch = place.branch.id.epoch;
+    assignment.epoch > epoch + REMEMBERED_BRANCHES as u64 && Route::of(assignment).history <= epoch
 }
 
 impl Shared {

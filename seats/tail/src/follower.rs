@@ -12,7 +12,7 @@ use braidstream_net::links::{Connection, Sockets};
 use braidstream_net::{Poller, Transport};
 use braidstream_replication::{
     Assignment, Epoch, Event, FIRST_OBSERVER_ID, History, Identity, Millis, NodeId, PartitionId,
-    Replicator, Settings,
+    REMEMBERED_BRANCHES, Replicator, Settings,
 };
 use crossbeam_channel::{Receiver, Sender};
 
@@ -32,6 +32,9 @@ const READING_INTERVAL: Millis = 1_000;
 const QUIET_LIMIT: Millis = 400;
 /// Partitions that have had no stream for this long are reported.
 const TROUBLE_LIMIT: Millis = 5_000;
+
+const FORGOTTEN: &str =
+    "starting again, since a recovery or over 64 elections hide whether changes were lost";
 
 /// The queue needs no bound: each sender paces itself, and the follower never blocks.
 pub enum Message {
@@ -287,6 +290,8 @@ impl Follower {
             }
             // Even a recovery of every node may be from folders that lack what was delivered.
             let forced_epoch = forced_epoch.max(epoch - epoch % Lineage::ERA);
+            // An older position's branch may be forgotten, so nothing shows whether changes were lost.
+            let forced_epoch = forced_epoch.max(epoch.saturating_sub(REMEMBERED_BRANCHES as u64));
             let learners = [self.identity.node].into_iter().collect();
             let own = Assignment { epoch, active, forced_epoch, learners, ..Assignment::default() };
             self.replicator.assign(partition, &own);
@@ -304,7 +309,13 @@ impl Follower {
                 }
                 Event::SnapshotInstalled { partition, .. } => self.attach_feed(partition),
                 Event::Diverged { partition, discarded: true, shared, .. } => {
-                    tracing::warn!(partition, after = shared, "a forced election lost changes");
+                    let forced_epoch =
+                        self.map.assignment(partition).map_or(0, |it| it.forced_epoch);
+                    if forced_epoch > self.first_epoch(partition) || shared > 0 {
+                        tracing::warn!(partition, after = shared, "a forced election lost changes");
+                    } else {
+                        tracing::warn!(partition, "{FORGOTTEN}");
+                    }
                     self.attach_feed(partition);
                     self.replicator.state(partition).reset();
                 }

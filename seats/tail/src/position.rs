@@ -26,8 +26,7 @@ impl ForeignPosition {
     pub(crate) fn lost_by(partition: PartitionId) -> Self {
         Self(format!(
             "the cluster lacks records of partition {partition} that are before the position; if it \
-             was founded anew, went back to old data folders, or has since held over 64 elections \
-             for that partition, start again without the position"
+             was founded anew or went back to old data folders, start again without the position"
         ))
     }
 }
