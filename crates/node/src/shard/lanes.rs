@@ -18,6 +18,11 @@ const MAX_CHARGE: Nanos = 10_000_000;
 /// A mean is of about this many jobs. A job is also long when its thread loses its core, and a few
 /// of those must not put a cheap connection behind a costly crowd.
 const REMEMBERED_JOBS: u32 = 32;
+/// No reply waits for upkeep, so its time counts this many times. The requests that a pause has
+/// held up then go ahead of the changes that it has held up (`journal/slowest-requests.md`)...
+const UPKEEP_YIELD: Nanos = 8;
+/// ...until upkeep has had work for this long without a break.
+const UPKEEP_PATIENCE: Nanos = 200_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
@@ -65,6 +70,9 @@ impl Lane {
 #[derive(Default)]
 pub(super) struct Lanes {
     used: [Nanos; Lane::ALL.len()],
+    /// Since when upkeep has had work at each of its turns, and whether that is over its patience.
+    upkeep_busy_since: Option<Nanos>,
+    is_upkeep_behind: bool,
     /// By port thread, and then by connection.
     costs: Vec<Vec<Cost>>,
 }
@@ -133,9 +141,18 @@ impl Lanes {
         self.used.iter_mut().for_each(|used| *used = floor.max(*used));
     }
 
-    /// Upkeep needs a full share, since every write is applied on each of its copies.
+    /// Call it whenever upkeep is offered a turn.
+    pub fn note_upkeep(&mut self, has_work: bool, now: Nanos) {
+        self.upkeep_busy_since = has_work.then(|| self.upkeep_busy_since.unwrap_or(now));
+        self.is_upkeep_behind =
+            self.upkeep_busy_since.is_some_and(|it| now >= it + UPKEEP_PATIENCE);
+    }
+
+    /// Upkeep that is behind needs a full share, since every write is applied on each of its copies.
     #[inline]
     pub fn charge(&mut self, lane: Lane, time: Nanos) {
+        let yields = lane == Lane::Upkeep && !self.is_upkeep_behind;
+        let time = if yields { time * UPKEEP_YIELD } else { time };
         self.used[lane as usize] += time.clamp(1, MAX_CHARGE);
     }
 
@@ -235,6 +252,30 @@ mod tests {
             }
             assert_eq!(lanes.is_trusted((0, 0)), is_trusted);
         }
+    }
+
+    #[test]
+    fn upkeep_yields_to_requests_until_it_has_long_been_behind() {
+        const TURN: Nanos = 100_000;
+        let (mut lanes, mut now) = (Lanes::default(), 0);
+        let mut upkeep_percent = |lanes: &mut Lanes, span: Nanos| {
+            let is_upkeeps_turn = |_: &Nanos| {
+                let has_work = |lane: &Lane| matches!(lane, Lane::Quick | Lane::Upkeep);
+                let lane = lanes.in_turn().into_iter().find(has_work).unwrap();
+                if lane == Lane::Upkeep {
+                    lanes.note_upkeep(true, now);
+                }
+                lanes.note_chosen(lane);
+                lanes.charge(lane, TURN);
+                now += TURN;
+                lane == Lane::Upkeep
+            };
+            (0..span / TURN).filter(is_upkeeps_turn).count() as u64 * 100 * TURN / span
+        };
+        assert_eq!(upkeep_percent(&mut lanes, UPKEEP_PATIENCE), 11);
+        assert!((49..=50).contains(&upkeep_percent(&mut lanes, UPKEEP_PATIENCE)));
+        lanes.note_upkeep(false, 0);
+        assert_eq!(upkeep_percent(&mut lanes, UPKEEP_PATIENCE), 11);
     }
 
     #[test]

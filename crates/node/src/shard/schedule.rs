@@ -126,7 +126,11 @@ impl<T: Table> Shard<T> {
             self.running.iter().filter(|job| self.now < job.started + stuck_after).count();
         for lane in self.lanes.in_turn().into_iter().filter(|lane| running < lane.max_running()) {
             let next = match lane {
-                Lane::Upkeep => self.next_upkeep(batches),
+                Lane::Upkeep => {
+                    let next = self.next_upkeep(batches);
+                    self.lanes.note_upkeep(next.is_some(), self.now);
+                    next
+                }
                 _ => self.line_up(lane),
             };
             if next.is_some() || !self.turns.is_empty() {
