@@ -13,7 +13,7 @@ const READING_INTERVAL: Nanos = 100_000;
 #[derive(Clone, Copy)]
 pub struct CpuClock {
     clock: ClockId,
-    thread: Pid,
+    pub thread: Pid,
     /// The last reading, and when it was taken.
     used: Nanos,
     read_at: Nanos,

@@ -75,6 +75,7 @@ use crate::timing::Timing;
 pub use crate::usage::NodeUsage;
 pub use crate::vm_generation::VMCLOCK_VARIABLE;
 use crate::vm_generation::VmGeneration;
+pub use crate::workers::spawn_thread;
 use crate::workers::{ShardStage, Stages, Surroundings, Workers};
 
 const VOUCH_RETRY_DELAY: Duration = Duration::from_millis(100);

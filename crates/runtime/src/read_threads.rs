@@ -10,7 +10,7 @@ use braidstream_node::{Read, ShardInput, Table};
 use parking_lot::{Condvar, Mutex};
 
 use crate::sleepers;
-use crate::workers::ShardQueue;
+use crate::workers::{ShardQueue, spawn_thread};
 
 /// How many reads a node has at its disk at once. Threads are started as they are needed.
 const MAX_THREADS: usize = 32;
@@ -84,7 +84,7 @@ impl<T: Table> ReadThreads<T> {
         line.push_back((read, shard));
         if !self.pool(is_upkeep).has_work.notify_one() && state.threads < max_threads {
             let this = Arc::clone(self);
-            match thread::Builder::new().name(name.into()).spawn(move || this.serve(is_upkeep)) {
+            match spawn_thread(name, move || this.serve(is_upkeep)) {
                 Ok(_) => state.threads += 1,
                 Err(error) => tracing::warn!(%error, "cannot start a thread to read the disk"),
             }

@@ -44,8 +44,8 @@ enum Reach<'a> {
 
 static QUEUE: LazyLock<mpsc::Sender<Parcel>> = LazyLock::new(|| {
     let (queue, parcels) = mpsc::channel();
-    let thread = thread::Builder::new().name("courier".into());
-    thread.spawn(move || run(&parcels)).expect("cannot start a thread");
+    let thread = braidstream_runtime::spawn_thread("courier", move || run(&parcels));
+    thread.expect("cannot start a thread");
     queue
 });
 static QUEUED_BYTES: AtomicUsize = AtomicUsize::new(0);

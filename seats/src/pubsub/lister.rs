@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock, Weak, mpsc};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use super::Kind;
@@ -37,8 +36,8 @@ struct Line {
 
 static QUEUE: LazyLock<mpsc::Sender<Request>> = LazyLock::new(|| {
     let (queue, requests) = mpsc::channel();
-    let thread = thread::Builder::new().name("lister".into());
-    thread.spawn(move || run(&requests)).expect("cannot start a thread");
+    let thread = braidstream_runtime::spawn_thread("lister", move || run(&requests));
+    thread.expect("cannot start a thread");
     queue
 });
 

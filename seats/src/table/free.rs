@@ -7,9 +7,8 @@ use std::sync::mpsc::{Sender, channel};
 pub fn free_in_background(garbage: Box<dyn Send>) {
     static QUEUE: LazyLock<Sender<Box<dyn Send>>> = LazyLock::new(|| {
         let (sender, receiver) = channel();
-        let thread = std::thread::Builder::new().name("free".into());
         // Without the thread, sending fails and the caller frees it itself.
-        _ = thread.spawn(|| receiver.into_iter().for_each(drop));
+        _ = braidstream_runtime::spawn_thread("free", || receiver.into_iter().for_each(drop));
         sender
     });
     _ = QUEUE.send(garbage);

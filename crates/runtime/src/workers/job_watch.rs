@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use braidstream_node::Nanos;
 use parking_lot::Mutex;
+use rustix::process::Pid;
 
 use crate::cpu_clock::CpuClock;
 
@@ -23,6 +24,10 @@ pub struct JobWatch {
 }
 
 impl JobWatch {
+    pub fn id(&self) -> Pid {
+        self.cpu.lock().thread
+    }
+
     /// 0 if it has no job.
     pub fn job_age(&self, now: Nanos) -> Nanos {
         now.saturating_sub(self.began.load(Relaxed))

@@ -1,5 +1,6 @@
 //! Which worker has which stage. It reads no clock and starts no thread.
 
+use super::affinity::CoreShare;
 use super::{StageId, WorkerId};
 
 /// Loads are in percent of a core. A worker with more than this gives a stage away...
@@ -40,6 +41,13 @@ impl Placement {
         };
         moves.iter().for_each(|&(stage, to)| self.owners[stage] = to);
         moves
+    }
+
+    /// The workers that have stages get equal shares. Any other may wake anywhere.
+    pub fn core_share(&self, worker: WorkerId) -> CoreShare {
+        let busy = (0..self.light_reviews.len()).filter(|it| self.owners.contains(it));
+        let index = busy.clone().position(|it| it == worker);
+        index.map_or(CoreShare::default(), |index| CoreShare { index, of: busy.count() })
     }
 
     fn stages_of(&self, worker: WorkerId) -> impl Iterator<Item = StageId> {
@@ -101,6 +109,16 @@ mod tests {
         assert_eq!(settle(&mut placement, &heavy).0[0], 75);
         assert_eq!(settle(&mut placement, &heavy).1, 0);
         assert_eq!(settle(&mut placement, &[10, 2, 2, 5, 5]).0, [24, 0, 0, 0]);
+    }
+
+    #[test]
+    fn only_workers_that_have_stages_divide_the_cores() {
+        let mut placement = Placement::new(3, 3);
+        let shares = |placement: &Placement| [0, 1, 2].map(|it| placement.core_share(it));
+        assert_eq!(shares(&placement), [CoreShare::default(); 3]);
+        settle(&mut placement, &[20, 10, 100]);
+        let [first, second] = [0, 1].map(|index| CoreShare { index, of: 2 });
+        assert_eq!(shares(&placement), [first, second, CoreShare::default()]);
     }
 
     #[test]

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
+use super::affinity::CoreShare;
 use super::job_watch::{JobTimer, JobWatch, SLOW_JOB};
 use super::times::Kind;
 use super::{LINKS, StageId, WorkerId, Workers};
@@ -55,6 +56,8 @@ pub struct State {
     reviewed_at: Nanos,
     /// How many stages it had after that.
     stage_count: usize,
+    /// What its thread is confined to.
+    cores: CoreShare,
 }
 
 impl Post {
@@ -72,7 +75,11 @@ impl State {
     /// Leaves the thread to its job. That stage counts as filling a core, so that it is parted from
     /// the others before its next slow job.
     pub fn dismiss_thread(&mut self) {
-        self.thread = None;
+        if let Some(thread) = self.thread.take()
+            && std::mem::take(&mut self.cores) != CoreShare::default()
+        {
+            self.cores.apply(Some(thread.id()));
+        }
         self.spent[self.current] = REVIEW_INTERVAL;
     }
 }
@@ -110,6 +117,10 @@ impl<T: Table> Workers<T> {
             let now = self.timing.nanos();
             if now >= state.reviewed_at + REVIEW_INTERVAL {
                 self.review(id, &mut state, now);
+                let cores = self.placement.lock().core_share(id);
+                if std::mem::replace(&mut state.cores, cores) != cores {
+                    cores.apply(None);
+                }
             }
             let rest = (state.began_at + self.timing.cycle_period()).saturating_sub(now);
             if !std::mem::take(&mut state.has_backlog) && rest >= SHORTEST_REST {

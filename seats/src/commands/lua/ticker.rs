@@ -38,8 +38,8 @@ impl Ticker {
             is_dropped: AtomicBool::new(false),
         });
         let ticked = target.clone();
-        let thread = thread::Builder::new().name("script-ticker".into());
-        let thread = thread.spawn(move || ticked.tick_until_dropped())?.thread().clone();
+        let tick = move || ticked.tick_until_dropped();
+        let thread = braidstream_runtime::spawn_thread("script-ticker", tick)?.thread().clone();
         Ok(Self { target, thread })
     }
 
