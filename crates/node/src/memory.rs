@@ -21,6 +21,9 @@ const SLACK_BYTES: u64 = 1024 * MIB;
 const TIME_TO_MAKE_ROOM: Millis = 750;
 /// Buffers that were in use during a compaction are likely to be free this much later.
 const LATE_RELEASE_AFTER: Millis = 3_000;
+/// A node is busy if it logs this much in this time.
+const BUSY_BYTES: u64 = 16 * MIB;
+const BUSY_SPAN: Millis = 3_000;
 
 /// In sixteenths of the limit: from where tables evict what is cheap to lose, and anything else while
 /// that takes half of the limit. Next a checkpoint is hurried, and last, snapshots wait to begin.
@@ -81,6 +84,9 @@ pub(crate) struct Memory {
     /// By shard, the unwritten bytes of the copies that are receiving snapshots.
     pub beneath_snapshots: BTreeMap<usize, u64>,
     resident: u64,
+    /// What the log had written when it was last judged whether the node `is_busy`, and when that was.
+    logged: (u64, Millis),
+    is_busy: bool,
     /// The least that the process has held beyond its data, since it last did what it could.
     unavoidable: u64,
     /// Counts the compactions that the shards have been asked for.
@@ -161,6 +167,8 @@ impl Memory {
             is_needed: false,
             beneath_snapshots: BTreeMap::new(),
             resident: 0,
+            logged: (0, 0),
+            is_busy: false,
             unavoidable: 0,
             compaction: 0,
             at_ceiling_since: None,
@@ -299,7 +307,7 @@ impl Memory {
         let left = TABLES_AND_CACHE
             .saturating_sub((self.held(usage) + arriving_bytes).div_ceil(sixteenth));
         let bytes = sixteenth
-            * if self.resident >= self.limit.saturating_add(BUFFER_BYTES) {
+            * if self.resident >= self.usual_resident().saturating_add(BUFFER_BYTES / 2) {
                 1
             } else {
                 left.max(1)
@@ -313,6 +321,21 @@ impl Memory {
             held if held >= nearly(self.limit) || self.is_at_ceiling() => Supply::Short,
             held if held >= self.limit / 2 => Supply::Enough,
             _ => Supply::Plentiful,
+        }
+    }
+
+    /// A busy process may hold more. Giving memory back splits its huge pages, and its heap would
+    /// only grow into them again (`journal/slowest-requests.md`).
+    fn usual_resident(&self) -> u64 {
+        let churn = if self.is_busy { self.limit / 6 } else { 0 };
+        self.limit.saturating_add(churn + BUFFER_BYTES / 2)
+    }
+
+    /// Takes how much the log has written in all.
+    pub fn note_logged(&mut self, bytes: u64, now: Millis) {
+        let (before, since) = self.logged;
+        if now >= since + BUSY_SPAN {
+            (self.is_busy, self.logged) = (bytes >= before + BUSY_BYTES, (bytes, now));
         }
     }
 
@@ -331,8 +354,7 @@ impl Memory {
         }
         let waste = resident.saturating_sub(usage.memory_bytes);
         self.unavoidable = self.unavoidable.min(waste);
-        let tolerated = self.limit.saturating_add(BUFFER_BYTES / 2);
-        let tolerated = tolerated.min(2 * usage.memory_bytes + SLACK_BYTES);
+        let tolerated = self.usual_resident().min(2 * usage.memory_bytes + SLACK_BYTES);
         let is_wasteful = (self.is_at_ceiling() && now >= self.next_try)
             || (resident > tolerated && waste > self.unavoidable + resident / 16);
         self.stage = match self.stage {
@@ -405,6 +427,15 @@ mod tests {
             memory.note_resident(11 * GIB, data(5 * GIB), 0);
         }
         assert_eq!(memory.compaction, 2);
+    }
+
+    #[test]
+    fn a_busy_process_keeps_what_a_quiet_one_gives_back() {
+        let mut memory = Memory::new(10 * GIB, u64::MAX, true);
+        memory.note_logged(BUSY_BYTES, BUSY_SPAN);
+        assert!(!memory.note_resident(11 * GIB, data(7 * GIB), BUSY_SPAN));
+        memory.note_logged(BUSY_BYTES + MIB, 2 * BUSY_SPAN);
+        assert!(memory.note_resident(11 * GIB, data(7 * GIB), 2 * BUSY_SPAN));
     }
 
     #[test]

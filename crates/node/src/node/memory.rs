@@ -12,6 +12,7 @@ impl<T: Table> Node<T> {
     /// Takes the memory that the process holds. Call it many times a second. Returns whether the
     /// allocator should now give its free memory back to the system.
     pub fn note_resident(&mut self, bytes: u64) -> bool {
+        self.memory.note_logged(self.synced_position, self.now);
         let Some(store) = &self.store else { return false };
         let (usage, cached) = (self.usage(), store.monitor().stats().cache_bytes);
         let usage = Usage { memory_bytes: usage.memory_bytes + cached, ..usage };
