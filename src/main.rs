@@ -9,6 +9,7 @@ mod chaos;
 mod demo;
 mod dev;
 mod drain;
+mod export;
 mod flush;
 mod force;
 mod found;
@@ -34,6 +35,7 @@ mod terminal;
 mod top;
 mod tuning;
 mod upgrade;
+mod valkey;
 mod verify;
 mod vouch;
 mod wait_for_clock;
@@ -89,6 +91,8 @@ enum Command {
     Tail(tail::Args),
     /// Copy the keys of a Valkey or Redis server or cluster into this one
     Import(import::Args),
+    /// Copy the keys and functions of this cluster to an empty Valkey server or cluster
+    Export(export::Args),
     /// Back up to a folder or to S3, once or continuously
     Backup(backup::Args),
     /// Fill an empty cluster from a backup, up to a chosen time
@@ -140,6 +144,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Verify(args) => verify::run(args),
         Command::Tail(args) => tail::run(args),
         Command::Import(args) => import::run(args),
+        Command::Export(args) => export::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => restore::run(args),
         Command::Standby(args) => standby::run(args),

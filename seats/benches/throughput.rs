@@ -30,6 +30,7 @@ fn main() -> io::Result<()> {
         max_connections: 20_000,
         watch: Default::default(),
         listings: Default::default(),
+        nodes: None,
         database: Default::default(),
         access,
         node: 0,

@@ -7,6 +7,7 @@ pub mod bulk;
 pub mod commands;
 mod cpu_timer;
 mod database;
+mod functions;
 pub mod gateway;
 pub mod port;
 mod pubsub;

@@ -19,7 +19,7 @@ static THREADS: Mutex<Vec<&Stats>> = Mutex::new(Vec::new());
 thread_local! {
     static OWN: &'static Stats = {
         let commands = std::array::from_fn(|_| CommandStats::default());
-        let stats = Box::leak(Box::new(Stats { commands, hits: Count::default(), misses: Count::default() }));
+        let stats = Box::leak(Box::new(Stats { commands, hits: Count::default(), misses: Count::default(), writes: Count::default() }));
         THREADS.lock().push(stats);
         stats
     };
@@ -29,6 +29,7 @@ struct Stats {
     commands: [CommandStats; COMMAND_NUMBERS],
     hits: Count,
     misses: Count,
+    writes: Count,
 }
 
 #[derive(Default)]
@@ -74,6 +75,16 @@ impl Lookups {
 #[inline]
 pub fn count_call(command: usize) {
     OWN.with(|stats| stats.commands[command].calls.add(1));
+}
+
+/// Unlike a call, this is counted where it runs, so a gateway's or a script's counts too.
+#[inline]
+pub fn count_attempted_write() {
+    OWN.with(|stats| stats.writes.add(1));
+}
+
+pub fn attempted_writes() -> u64 {
+    total(|stats| &stats.writes)
 }
 
 #[inline]

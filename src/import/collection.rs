@@ -4,7 +4,7 @@ use braidstream_seats::resp::{ArgsBuf, OwnedReply};
 use braidstream_seats::table::stream::Id;
 use braidstream_seats::table::{Kind, list, packed_size, sorted_set};
 
-use super::server::{Server, page_in, time_in};
+use crate::valkey::{Server, page_in, time_in};
 
 /// A collection is read until this much of it is held, which is then passed on.
 pub const MAX_HELD_BYTES: usize = 8 << 20;

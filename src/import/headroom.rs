@@ -5,8 +5,8 @@ use std::sync::{Mutex, MutexGuard};
 use anyhow::{Result, ensure};
 use braidstream_config::ByteSize;
 
-use super::info::Info;
-use super::server::Server;
+use crate::valkey::Info;
+use crate::valkey::Server;
 
 /// The replies to a pipeline take at most this, unless it is for one large key.
 pub const PIPELINE_BYTES: usize = 1 << 20;

@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 use anyhow::Result;
 
 use super::headroom::PIPELINE_BYTES;
-use super::server::Server;
+use crate::valkey::Server;
 
 /// The first step is small, since nothing tells yet how long the names are.
 const FIRST_PAGE_KEYS: usize = 16;

@@ -2,45 +2,38 @@
 
 mod collection;
 mod headroom;
-mod info;
 mod listing;
-mod login;
 mod reader;
-mod server;
 mod source;
 mod stream;
 mod tally;
 mod writes;
 
+use std::path::PathBuf;
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use braidstream_config::ByteSize;
-use braidstream_node::Application;
+use braidstream_config::{Address, ByteSize};
 use braidstream_runtime::admin::{Admin, NodeState};
+use braidstream_seats::Database;
 use braidstream_seats::bulk::{self, Run};
 use braidstream_seats::port::slots_of;
-use braidstream_seats::{Database, Seats};
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
 
 use self::headroom::Headroom;
 use self::listing::Listing;
-use self::login::{Login, SourceArgs};
 use self::reader::Reader;
-use self::server::time_in;
 use self::source::{Primary, Source};
 use self::tally::Tally;
 use crate::target::Target;
 use crate::terminal::{print, progress_bar};
+use crate::valkey::{Login, Server, Way, compare_clocks, live_node};
 
 /// Each thread waits for the source and the cluster in turn, so it takes several to keep both busy.
 const THREADS: usize = 24;
 const MAX_THREADS_PER_PRIMARY: usize = 8;
-/// As for a node's own clock.
-const MAX_CLOCK_GAP_MILLIS: u64 = 500;
-const TIMEOUT: Duration = Duration::from_secs(10);
 const INCOMPLETE: &str = "the import is incomplete; run it again with --overwrite";
 const UNCHECKED: &str = "the keys were copied, but not checked; run it again with --overwrite";
 
@@ -74,6 +67,47 @@ pub struct Args {
     target: Target,
 }
 
+#[derive(clap::Args)]
+#[command(next_help_heading = "Source")]
+struct SourceArgs {
+    /// The Valkey or Redis server, or any node of its cluster
+    #[arg(long, value_name = "HOST:PORT")]
+    from: Address,
+
+    /// The user to log in as, if not "default"
+    #[arg(long, value_name = "NAME")]
+    from_user: Option<String>,
+
+    /// A file that holds its password. Or put it in BRAIDSTREAM_FROM_PASSWORD
+    #[arg(long, value_name = "FILE")]
+    from_password_file: Option<PathBuf>,
+
+    /// Use TLS, trusting the CA certificates in this file
+    #[arg(long, value_name = "FILE")]
+    from_ca: Option<PathBuf>,
+
+    /// A client certificate, if the source asks for one
+    #[arg(long, value_name = "FILE", requires_all = ["from_ca", "from_key"])]
+    from_cert: Option<PathBuf>,
+
+    /// Its key
+    #[arg(long, value_name = "FILE", requires = "from_cert")]
+    from_key: Option<PathBuf>,
+}
+
+impl SourceArgs {
+    fn login(self) -> Result<Login> {
+        Login::new(Way {
+            flag: "from",
+            seed: self.from,
+            user: self.from_user,
+            password_file: self.from_password_file,
+            ca: self.from_ca,
+            own: self.from_cert.zip(self.from_key),
+        })
+    }
+}
+
 /// What one scan of the source does with the keys.
 #[derive(Clone, Copy)]
 enum Pass<'a> {
@@ -100,12 +134,15 @@ struct Part<'a> {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (admin, login, started) = (args.target.admin()?, Login::new(&args.source)?, Instant::now());
+    let (admin, login, started) = (args.target.admin()?, args.source.login()?, Instant::now());
     live_node(&admin)?;
     let approve = |marker: Option<&[u8]>| ensure_importable(&admin, marker, args.overwrite);
     let survey = || {
         let source = Source::survey(&login)?;
-        source.primaries.iter().try_for_each(|it| compare_clocks(&login, it, &admin))?;
+        source
+            .primaries
+            .iter()
+            .try_for_each(|it| compare_clocks(&mut it.connect(&login, Database::ZERO)?, &admin))?;
         ensure!(
             source.databases().skip(1).all(|it| it != args.database),
             "the source has keys in database {} too; give another --database",
@@ -149,7 +186,8 @@ pub fn run(args: Args) -> Result<()> {
     let pass = Pass::Copy { run: &run, is_checked: !args.skip_unsupported };
     let copied = scan(&source, pass).and_then(|scanned| {
         source.ensure_unchanged(&login, Some(&scanned.listed))?;
-        refuse_unsupported(&scanned.tally).map(|()| scanned)
+        refuse_unsupported(&scanned.tally)?;
+        copy_functions(&login, &admin).map(|()| scanned)
     });
     let Scanned { tally, repeats, .. } = run.end(copied, INCOMPLETE)?;
     let found = bulk::count_keys(&admin).context(UNCHECKED)? as u64;
@@ -161,6 +199,16 @@ pub fn run(args: Args) -> Result<()> {
     let seconds = started.elapsed().as_secs_f64();
     let rate = tally.keys() as f64 / seconds;
     Ok(print(&format!("imported {tally} in {seconds:.1} s, {rate:.0} keys/s"))?)
+}
+
+/// A login that may not list them still gets its keys imported.
+fn copy_functions(login: &Login, admin: &Admin) -> Result<()> {
+    let mut server = Server::connect(login, &login.seed)?;
+    server.queue(&bulk::LIST_LIBRARIES);
+    let copied = server.reply_unless(&["ERR unknown command"]).and_then(|listing| {
+        listing.map_or(Ok(()), |it| bulk::load_libraries(admin, &bulk::libraries_in(&it)?))
+    });
+    copied.or_else(|error| Ok(print(&format!("not all functions were copied: {error:#}"))?))
 }
 
 fn ensure_importable(admin: &Admin, marker: Option<&[u8]>, overwrite: bool) -> Result<()> {
@@ -194,40 +242,6 @@ fn ensure_room(admin: &Admin, tally: &Tally) -> Result<()> {
             node.id
         );
     }
-    Ok(())
-}
-
-/// The client address of a node of the cluster that is up, and in touch with the others if any is.
-fn live_node(admin: &Admin) -> Result<String> {
-    let status = admin.status()?;
-    let up = status.nodes.iter().filter(|node| node.state == NodeState::Up);
-    let node = up.min_by_key(|node| (!status.map.is_alive(node.id), node.outnumbered));
-    let node = node.context("no node of the cluster is up; see `braidstream status`")?;
-    let application = &node.application;
-    ensure!(application == Seats::NAME, "the cluster runs {application:?}, not the seat store");
-    status.address_of(node.id).context("the cluster has no map yet; see `braidstream status`")
-}
-
-/// Expiry times are copied as they are, so a gap between the clocks would end holds early or late.
-fn compare_clocks(login: &Login, primary: &Primary, admin: &Admin) -> Result<()> {
-    let mut server = primary.connect(login, Database::ZERO)?;
-    let readings = bulk::retry(|| {
-        let mut cluster = bulk::connect(admin, &live_node(admin)?, TIMEOUT)?;
-        let mut cluster_time = || {
-            let time = time_in(&cluster.call(&["TIME"])?);
-            time.context("the cluster does not know the time yet; see `braidstream status`")
-        };
-        Ok((cluster_time()?, server.time()?, cluster_time()?))
-    });
-    let (before, theirs, after) = readings.context("cannot compare the clocks")?;
-    let gap = before.saturating_sub(theirs).max(theirs.saturating_sub(after));
-    ensure!(
-        gap <= MAX_CLOCK_GAP_MILLIS,
-        "the clock of {} is {gap} ms {} the cluster's, so keys would not expire when they should; \
-         set the clocks right",
-        primary.address,
-        if theirs < before { "behind" } else { "ahead of" },
-    );
     Ok(())
 }
 

@@ -12,9 +12,9 @@ use braidstream_seats::table::{Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, UnixMillis,
 use super::collection::{Collection, MAX_HELD_BYTES, length_command};
 use super::headroom::{Headroom, PIPELINE_BYTES};
 use super::listing::Listing;
-use super::server::Server;
 use super::source::Primary;
 use super::tally::Tally;
+use crate::valkey::Server;
 
 /// Elements in a step of `HSCAN` and its kin.
 const PAGE_FIELDS: usize = 256;

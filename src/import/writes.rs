@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use braidstream_seats::commands::lookup;
 
-use super::info::Info;
+use crate::valkey::Info;
 
 /// These change no key, and nor do the seat store's own reads. What a script or a transaction runs is
 /// counted by itself. Replicas and monitors send some of them.

@@ -236,10 +236,8 @@ fn rules_mean_what_they_mean_on_valkey() {
     let mut servers = [rig.wire(0), Wire(connect(&valkey.nodes[0]))];
     servers[1].call(&format!("AUTH \"{PASSWORD}\""));
     let mut both = |line: &str| servers.each_mut().map(|server| server.call(line));
-    let is_ours = |name: &str| {
-        ["bulkcount", "bulkfence", "bulkflush", "bulkfollow", "bulkset", "braid", "cluster|copies"]
-            .contains(&name)
-    };
+    let is_ours =
+        |name: &str| name.starts_with("bulk") || ["braid", "cluster|copies"].contains(&name);
 
     assert_eq!(both("ACL CAT"), [CATEGORIES; 2]);
     for category in CATEGORIES.split(' ') {

@@ -4,6 +4,8 @@ mod access;
 mod commands;
 mod databases;
 mod faults;
+mod functions;
+mod listings;
 mod memory;
 mod operating;
 mod support;

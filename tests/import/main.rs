@@ -4,6 +4,7 @@ mod copying;
 mod cut_off;
 mod doubts;
 mod every_type;
+mod export;
 #[expect(dead_code, reason = "the gateway's own tests use the rest")]
 #[path = "../gateway/support.rs"]
 mod gateway;

@@ -126,6 +126,7 @@ impl Capture<'_> {
             timeline: Timeline::default(),
             peak_memory_bytes: 0,
             addresses: Default::default(),
+            libraries: Vec::new(),
         });
         // Segments with no head are then a sure sign of damage.
         replace(&envelope::seal_json(&head)?)?;
@@ -134,7 +135,7 @@ impl Capture<'_> {
         let (survey_wanted, wishes) = crossbeam_channel::bounded(1);
         let (answers, surveys) = crossbeam_channel::bounded(1);
         std::thread::spawn(move || {
-            wishes.iter().try_for_each(|last| answers.send(surveyor.survey(last)))
+            wishes.iter().try_for_each(|last| answers.send(surveyor.survey(last)).ok())
         });
         std::thread::scope(|scope| {
             let now = Instant::now();
@@ -312,6 +313,7 @@ impl Run<'_, '_> {
         };
         self.end_segment()?;
         let (through, &Goal { clock_lag, memory_bytes, .. }) = (self.head.segments, goal);
+        self.head.libraries.clone_from(&goal.libraries);
         let timeline = &mut self.head.timeline;
         let doubt = match goal.time {
             Ok((ref sighting @ Sighting { time, .. }, ref passage)) => {

@@ -33,6 +33,9 @@ pub struct Head {
     /// The nodes' control addresses, by which releases before 0.6.0 knew the cluster.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub addresses: BTreeMap<NodeId, String>,
+    /// The text of each library of functions, as of the newest moment.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub libraries: Vec<String>,
 }
 
 /// The net result of the segments that have been dropped.

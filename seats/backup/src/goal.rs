@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_admin::{Admin, ClusterStatus, NodeState};
-use braidstream_seats::bulk::connect;
+use braidstream_seats::bulk::{LIST_LIBRARIES, connect, libraries_in};
 use braidstream_seats::resp::OwnedReply;
 use braidstream_tail::{CommitPoint, Consumer, Progress, ensure_seat_store};
 
@@ -28,6 +28,7 @@ pub struct Goal {
     pub clock_lag: i64,
     /// What one copy of the keys takes.
     pub memory_bytes: u64,
+    pub libraries: Vec<String>,
     /// Each partition's, read after `time`.
     commits: Vec<CommitPoint>,
 }
@@ -94,6 +95,7 @@ impl Surveyor {
             return Ok(Goal {
                 time,
                 clock_lag,
+                libraries: self.libraries()?,
                 memory_bytes: memory_bytes / copies.div_ceil(commits.len()).max(1) as u64,
                 commits: commits.into_iter().flatten().collect(),
             });
@@ -115,6 +117,20 @@ impl Surveyor {
 
     /// A node tells the time only if most members vouch for it, so the first answer is enough.
     fn cluster_time(&self) -> Result<Time> {
+        let time = self.first_answer(&[b"TIME"], parse_time);
+        time.context("no node can tell the time; `status` says if clocks disagree")
+    }
+
+    fn libraries(&self) -> Result<Vec<String>> {
+        let libraries = self.first_answer(&LIST_LIBRARIES, |it| libraries_in(it).ok());
+        libraries.context("no node can list the functions")
+    }
+
+    fn first_answer<T: Send + 'static>(
+        &self,
+        request: &'static [&[u8]],
+        parse: fn(&OwnedReply) -> Option<T>,
+    ) -> Option<T> {
         let up = self.status.nodes.iter().filter(|node| node.state == NodeState::Up);
         let up = up.filter(|node| self.status.map.is_alive(node.id));
         let up = up.filter(|node| node.clock_lag_ms == self.status.clock_lag_ms());
@@ -122,12 +138,12 @@ impl Surveyor {
         for address in up.filter_map(|node| self.status.address_of(node.id)).take(NODES_ASKED) {
             let (admin, answer) = (self.admin.clone(), answer.clone());
             std::thread::spawn(move || {
-                let reply = connect(&admin, &address, TIMEOUT).ok()?.call(&["TIME"]).ok()?;
-                answer.send(parse_time(&reply)?).ok()
+                let reply = connect(&admin, &address, TIMEOUT).ok()?.call(request).ok()?;
+                answer.send(parse(&reply)?).ok()
             });
         }
         drop(answer);
-        answers.recv().ok().context("no node can tell the time; `status` says if clocks disagree")
+        answers.recv().ok()
     }
 }
 

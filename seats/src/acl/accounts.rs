@@ -8,6 +8,7 @@ use braidstream_cluster::{UserRecord, Users};
 use parking_lot::RwLock;
 
 use super::{Permissions, User};
+use crate::functions;
 
 #[derive(Default)]
 pub struct Accounts(RwLock<Directory>);
@@ -50,7 +51,7 @@ impl Accounts {
             }
             remains
         });
-        for (name, record) in &users.by_name {
+        for (name, record) in users.by_name.iter().filter(|it| !functions::is_record(it.0)) {
             let account = match directory.by_name.get(name) {
                 Some((old, _)) if old == record => continue,
                 Some((_, account)) => account.clone(),

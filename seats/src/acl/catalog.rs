@@ -90,7 +90,10 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("read set sortedset list slow dangerous", Sorts, "sort_ro"),
     ("keyspace read fast", READS, "ttl pttl expiretime pexpiretime"),
     ("keyspace read fast", Listing, "dbsize bulkcount"),
-    ("keyspace read slow", Listing, "scan clusterscan"),
+    ("keyspace read slow", Listing, "scan clusterscan randomkey"),
+    ("keyspace read slow dangerous", EveryKey(READ), "bulkscan bulkget"),
+    ("slow", Listing, "cluster|countkeysinslot cluster|getkeysinslot"),
+    ("admin fast dangerous", Nothing, "role"),
     ("keyspace read slow dangerous", Listing, "keys"),
     ("keyspace write fast", WRITES, "unlink expire pexpire expireat pexpireat persist"),
     ("keyspace write fast", MOVES, "renamenx"),
@@ -156,8 +159,10 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("pubsub slow", Nothing, "unsubscribe punsubscribe sunsubscribe pubsub|channels"),
     ("pubsub slow", Nothing, "pubsub|numpat pubsub|numsub pubsub|shardchannels pubsub|shardnumsub"),
 
-    ("slow scripting", UPDATES, "eval evalsha"),
-    ("slow scripting", READS, "eval_ro evalsha_ro"),
+    ("slow scripting", UPDATES, "eval evalsha fcall"),
+    ("slow scripting", READS, "eval_ro evalsha_ro fcall_ro"),
+    ("slow scripting", Nothing, "function|list function|kill"),
+    ("write slow scripting", Nothing, "function|load function|delete function|flush"),
     ("slow scripting", Nothing, "script|exists script|flush script|load"),
     ("fast transaction", PEEKS, "watch"),
     ("fast transaction", Nothing, "multi discard unwatch"),
@@ -186,16 +191,16 @@ const GROUPS: &[(&str, Needs, &str)] = &[
 ];
 
 /// Valkey's commands that this store lacks. A rule may name them, so that rules can be carried over.
-const ABSENT: &str = "bgrewriteaof bgsave commandlog debug failover fcall fcall_ro function \
-    lastsave latency lcs lolwut migrate module monitor move pfdebug pfselftest psync randomkey \
-    replconf replicaof restore-asking role save shutdown slaveof swapdb sync acl|load acl|log \
-    acl|save client|capa client|getredir client|help client|no-evict client|no-touch client|pause \
-    client|reply client|trackinginfo client|unpause cluster|addslots cluster|countkeysinslot \
-    cluster|delslots cluster|failover cluster|forget cluster|getkeysinslot cluster|help \
+const ABSENT: &str = "bgrewriteaof bgsave commandlog debug failover lastsave latency lcs lolwut \
+    migrate module monitor move pfdebug pfselftest psync replconf replicaof restore-asking save \
+    shutdown slaveof swapdb sync acl|load acl|log acl|save client|capa client|getredir \
+    client|help client|no-evict client|no-touch client|pause client|reply client|trackinginfo \
+    client|unpause cluster|addslots cluster|delslots cluster|failover cluster|forget cluster|help \
     cluster|links cluster|meet cluster|replicas cluster|replicate cluster|reset cluster|setslot \
     cluster|slaves command|getkeysandflags command|help config|help config|resetstat \
     config|rewrite script|debug script|help script|kill script|show memory|doctor \
-    memory|malloc-stats memory|purge memory|stats";
+    memory|malloc-stats memory|purge memory|stats function|dump function|help function|restore \
+    function|stats";
 
 pub struct Entry {
     /// Its position in [`entries`].

@@ -1,28 +1,32 @@
-//! Writes many keys to a cluster, through failovers and moves.
+//! Writes and reads many keys of a cluster, through failovers and moves.
 
 mod flush;
+mod libraries;
 mod pipeline;
+mod reader;
 mod run;
 mod writer;
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use braidstream_runtime::admin::{Admin, Stream};
+use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState, Stream};
 
 pub use self::flush::flush;
+pub use self::libraries::{LIST_LIBRARIES, libraries, libraries_in, load_libraries};
 pub use self::pipeline::Pipeline;
+pub use self::reader::{BulkReader, DumpedKey, partition_keys};
 pub(crate) use self::run::intents_key;
 pub use self::run::{Run, is_own_key, read_marker};
 pub use self::writer::{BulkWriter, OpenCollection};
-use crate::resp::Connection;
+use crate::resp::{Connection, OwnedReply};
 
 /// The bulk commands may change in any release, so both sides must be of one.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// Starts the kind of a hash that `BULKSET` gets with deadlines for its fields.
 pub(crate) const WITH_DEADLINES: &str = "expiring-";
 /// Longer than a node takes to answer, even with `AMBIGUOUS`.
-const TIMEOUT: Duration = Duration::from_secs(10);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Logs in to a node's client port.
@@ -32,6 +36,19 @@ pub fn connect(admin: &Admin, node: &str, timeout: Duration) -> Result<Connectio
         connection.authenticate(None, &password.0)?;
     }
     Ok(connection)
+}
+
+/// The client addresses of the nodes that are up, and that the map calls alive.
+pub fn live_nodes(status: &ClusterStatus) -> impl Iterator<Item = String> {
+    let up = status.nodes.iter().filter(|node| node.state == NodeState::Up);
+    up.filter(|node| status.map.is_alive(node.id)).filter_map(|node| status.address_of(node.id))
+}
+
+/// Sends a request that has no key, once.
+pub fn call_any_node(admin: &Admin, words: &[&[u8]]) -> Result<OwnedReply> {
+    let status = admin.status_of_the_living(false)?;
+    let node = live_nodes(&status).find_map(|address| connect(admin, &address, TIMEOUT).ok());
+    Ok(node.context("no node of the cluster is up")?.call(words)?)
 }
 
 /// Counts the keys of all a cluster's databases, at a moment when no partition changes hands.

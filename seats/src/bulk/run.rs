@@ -204,7 +204,7 @@ pub(crate) fn intents_key(fence: &[u8]) -> Vec<u8> {
 }
 
 /// For each partition, the first numbered key that falls in it. Every run must choose the same ones.
-fn fence_keys(partitions: usize) -> Vec<String> {
+pub(super) fn fence_keys(partitions: usize) -> Vec<String> {
     let (mut keys, mut missing) = (vec![String::new(); partitions], partitions);
     let mut candidates = (0u64..).map(|number| format!("{FENCE_PREFIX}{number}"));
     while missing > 0 {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use crate::Database;
 use crate::resp::{Args, ArgsBuf, Protocol, parse_integer, write};
-use crate::stats::Lookups;
+use crate::stats::{self, Lookups};
 use crate::table::{Txn, WriteError};
 use braidstream_replication::Malformed;
 
@@ -177,6 +177,8 @@ impl Call<'_, '_, '_> {
         if !spec.writes {
             let most = if spec.info.keys == Keys::One { 1 } else { u64::MAX };
             self.txn.read_lookups.add_at_most(self.txn.lookups, most);
+        } else if !spec.info.flags.starts_with(&["pubsub"]) {
+            stats::count_attempted_write();
         }
         if outcome.is_err() {
             self.out.truncate(start);

@@ -13,6 +13,9 @@ use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Spec};
 use crate::pubsub::Kind;
 use crate::pubsub::lister::Question;
 
+/// Added to a random number, it is a cursor that starts a [`scan`] anywhere.
+pub(crate) const ANY_PLACE: u64 = 1 << 63;
+
 /// Where a program has to run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
@@ -52,16 +55,18 @@ pub fn command_in(
         let Some(script) = script else {
             return no_script(Route { slot, writes: spec.writes }, out);
         };
+        let spec = script.function.as_ref().map_or(Ok(spec), |it| it.command(spec))?;
         put_head(out, spec, key_count);
         put_varint(out, slot.unwrap_or(NO_SLOT).into());
         out.extend_from_slice(script.sha().as_bytes());
         put_bytes(out, script.body());
         put_caller(out, script.caller.as_deref());
         put_words(out, args.skip(3));
-    } else {
-        put_head(out, spec, key_count);
-        put_words(out, args.skip(1));
+        script.function.iter().for_each(|it| put_bytes(out, it.name.as_bytes()));
+        return Ok(Route { slot, writes: spec.writes });
     }
+    put_head(out, spec, key_count);
+    put_words(out, args.skip(1));
     Ok(Route { slot, writes: spec.writes })
 }
 

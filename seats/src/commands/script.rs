@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use crate::acl::Grant;
-use crate::commands::{Refusal, lua};
+use crate::commands::{Refusal, Spec, lookup, lua};
 
 /// The longest script. Compiling happens on a table thread.
 pub const MAX_SCRIPT_BYTES: usize = 64 << 10;
@@ -37,11 +37,31 @@ impl fmt::Display for Sha {
 }
 
 /// A script in which no compile error was found.
+#[derive(Clone)]
 pub struct Script {
     sha: Sha,
     body: Arc<[u8]>,
     /// The named user whose rules hold for its calls.
     pub(super) caller: Option<Arc<Grant>>,
+    /// Set for a library, which takes the name as its last argument.
+    pub(super) function: Option<Callee>,
+}
+
+#[derive(Clone)]
+pub(super) struct Callee {
+    pub name: Arc<str>,
+    writes: bool,
+}
+
+impl Callee {
+    /// A function with the flag `no-writes` always runs as `FCALL_RO`, and no other may.
+    pub fn command(&self, asked: &Spec) -> Result<&'static Spec, Refusal> {
+        if self.writes && !asked.writes {
+            let text = "ERR Can not execute a script with write flag using *_ro command.";
+            return Err(Refusal::Syntax(text));
+        }
+        Ok(lookup(if self.writes { b"fcall" } else { b"fcall_ro" }).expect("both are in the table"))
+    }
 }
 
 impl Script {
@@ -49,15 +69,24 @@ impl Script {
     pub fn new(body: &[u8]) -> Result<Self, Refusal> {
         Self::check_length(body)?;
         lua::check(body)?;
-        Ok(Self { sha: Sha::of(body), body: body.into(), caller: None })
+        Ok(Self::unchecked(body))
+    }
+
+    /// A compile error shows when it runs.
+    pub(crate) fn unchecked(body: &[u8]) -> Self {
+        Self { sha: Sha::of(body), body: body.into(), caller: None, function: None }
+    }
+
+    pub(crate) fn calling(&self, function: &str, writes: bool) -> Self {
+        Self { function: Some(Callee { name: function.into(), writes }), ..self.clone() }
     }
 
     pub(crate) fn called_by(&self, caller: Arc<Grant>) -> Self {
-        Self { sha: self.sha, body: self.body.clone(), caller: Some(caller) }
+        Self { caller: Some(caller), ..self.clone() }
     }
 
     pub(super) fn without_body(&self) -> Self {
-        Self { sha: self.sha, body: Arc::default(), caller: self.caller.clone() }
+        Self { body: Arc::default(), ..self.clone() }
     }
 
     pub fn check_length(body: &[u8]) -> Result<(), Refusal> {

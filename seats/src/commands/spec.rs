@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 use crate::commands::blocking::Blocking::{self, Move, MultiPop, Pop, Streams};
 use crate::commands::call::Handler;
 use crate::commands::handlers::{
-    bit_fields, bits, bulk, dump, expiry, field_expiry, float_counters, geo, hashes, hyperloglog,
-    keys, lists, objects, publish, ranges, renaming, sets, sort, sorted_sets, streams, strings,
+    bit_fields, bits, bulk, bulk_reads, dump, expiry, field_expiry, float_counters, geo, hashes,
+    hyperloglog, keys, lists, objects, publish, ranges, renaming, sets, sort, sorted_sets, streams,
+    strings,
 };
 use crate::commands::{CommandInfo, Keys};
 use crate::resp::Args;
@@ -17,6 +18,8 @@ use crate::table::Kind::{List, SortedSet};
 pub enum ScriptSource {
     Body,
     Sha,
+    /// The name of a function in a library.
+    Function,
 }
 
 /// A command that is evaluated against one partition.
@@ -364,6 +367,10 @@ pub static COMMANDS: &[Spec] = &[
         geo::search::georadiusbymember,
     ),
     read("georadiusbymember_ro", -5, KEY, geo::search::georadiusbymember_ro),
+    script("fcall", ScriptSource::Function, true),
+    script("fcall_ro", ScriptSource::Function, false),
+    read("bulkscan", 3, KEY, bulk_reads::scan),
+    read("bulkget", 3, KEY, bulk_reads::get),
 ];
 
 const LOOKUP_BUCKETS: usize = 1024;

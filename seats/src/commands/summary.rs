@@ -52,9 +52,14 @@ impl Summary {
         let Some(script) = script else { return self.push_all(&[name.as_bytes()], words) };
         let source = match spec.script {
             Some(ScriptSource::Sha) => script.sha.as_bytes(),
+            Some(ScriptSource::Function) => words.iter().last().unwrap_or_default(),
             _ => script.body,
         };
-        self.push_all(&[name.as_bytes(), source, key_count.to_string().as_bytes()], words);
+        let count = key_count.to_string();
+        let appended = usize::from(spec.script == Some(ScriptSource::Function));
+        let start = [name.as_bytes(), source, count.as_bytes()];
+        let rest = words.iter().take(words.iter().count().saturating_sub(appended));
+        start.into_iter().chain(rest).for_each(|word| self.push(word));
     }
 
     fn push_all(&mut self, start: &[&[u8]], rest: Words) {

@@ -112,6 +112,7 @@ impl Gateway {
             watch: welcome.watch,
             listings: Listings::Guarded,
             database,
+            nodes: Some(admin.clone()),
             node: 0,
             partitions: welcome.chart.routes.len(),
             memory_limit,

@@ -11,6 +11,7 @@ use braidstream_config::{DefaultWatchMode, Listings};
 use braidstream_net::mailbox::Outbox;
 use braidstream_net::{ClientAccess, Door, Poller};
 use braidstream_node::{Answer, Request};
+use braidstream_runtime::admin::Admin;
 use braidstream_runtime::admin::ClientActivity;
 use braidstream_runtime::{AnyLoop, ClientPort, Gateway, PortContext};
 
@@ -39,6 +40,8 @@ pub struct Config {
     pub listings: Listings,
     /// Where connections start.
     pub database: Database,
+    /// At a gateway: how to reach the nodes, for what only they can do.
+    pub nodes: Option<Admin>,
     pub node: u32,
     pub partitions: usize,
     /// The node's. Clients' buffers may take a twentieth as much, and 128 MiB.
@@ -63,6 +66,7 @@ impl Port {
             watch: config.watch,
             database: Database::ZERO,
             listings: config.listings,
+            nodes: None,
             node: config.node_id,
             partitions: config.partitions as usize,
             memory_limit: config.memory_limit(),

@@ -12,6 +12,7 @@ use braidstream_runtime::admin::ClientActivity;
 
 use crate::acl::Accounts;
 use crate::blocking::SharedLines;
+use crate::functions::Functions;
 use crate::gateway::{relay, uplinks};
 use crate::port::budget::Budget;
 use crate::port::counters::Counters;
@@ -45,6 +46,7 @@ pub(crate) struct Shared {
     pub clients: ClientList,
     pub budget: Budget,
     pub accounts: Accounts,
+    pub functions: Functions,
     /// By partition.
     lines: Vec<SharedLines>,
     slow_log: Mutex<SlowLog>,
@@ -102,6 +104,7 @@ impl Shared {
             started: Instant::now(),
             clients: ClientList::start()?,
             accounts: Accounts::default(),
+            functions: Functions::default(),
             slow_log: Mutex::default(),
             scripts: Mutex::default(),
             view: Mutex::default(),
@@ -164,6 +167,7 @@ impl Shared {
     pub fn publish(&self, topology: Topology) {
         if !topology.placements.is_empty() {
             self.accounts.follow(&topology.users);
+            self.functions.follow(&topology.users);
         }
         let mut view = lock(&self.view);
         *view = Arc::new(view.succeed(topology));

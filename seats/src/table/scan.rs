@@ -43,6 +43,12 @@ impl Txn<'_, '_> {
         })
     }
 
+    /// The cursor of the page in memory that this number picks.
+    pub fn cursor_by_chance(&self, number: u64) -> u64 {
+        let position = number as u32 % RELIES_ON_RUNS;
+        scan_cursor_at((position & self.base.table.items.page_mask(position)).into())
+    }
+
     /// The same, with the collections that are unfinished.
     pub fn scan_with_hidden(&mut self, cursor: u64, mut visit: impl FnMut(&[u8], Entry)) -> u64 {
         let table = self.base.table;

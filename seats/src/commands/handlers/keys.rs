@@ -2,6 +2,7 @@
 
 use crate::acl::Permissions;
 use crate::commands::Extent;
+use crate::commands::encode::ANY_PLACE;
 use crate::resp::{Args, ArgsBuf, write};
 use crate::table::{Kind, Txn, Value};
 use crate::{Database, Event};
@@ -36,12 +37,13 @@ pub fn kind(call: &mut Call, args: Args) -> Outcome {
     Ok(())
 }
 
-fn type_name(value: Value) -> &'static str {
+pub(super) fn type_name(value: Value) -> &'static str {
     value.kind().map_or("string", Kind::name)
 }
 
 /// One step of a flush. As on Valkey, it causes no keyspace events.
 pub fn flush(call: &mut Call, extent: Extent, cursor: u64) -> Outcome {
+    crate::stats::count_attempted_write();
     let mut visited = ArgsBuf::default();
     let next = call.txn.scan_with_hidden(cursor, |key, _| {
         if extent == Extent::Partition || Database::of(key) == call.limits.database {
@@ -69,6 +71,8 @@ pub fn scan(
     let options = ScanOptions::parse(options, None)?;
     let mut visited = ArgsBuf::default();
     let database = call.limits.database;
+    let cursor =
+        cursor.checked_sub(ANY_PLACE).map_or(cursor, |seed| call.txn.cursor_by_chance(seed));
     let next = call.txn.scan(cursor, |key, entry| {
         if let Some(name) = database.own_name(key)
             && options.type_name.is_none_or(|name| name == type_name(entry.value))

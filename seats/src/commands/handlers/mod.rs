@@ -4,6 +4,7 @@ mod algebra;
 pub(crate) mod bit_fields;
 pub(crate) mod bits;
 pub(crate) mod bulk;
+pub(crate) mod bulk_reads;
 pub(crate) mod collections;
 pub(crate) mod dump;
 pub(crate) mod expiry;

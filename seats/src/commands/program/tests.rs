@@ -96,7 +96,7 @@ fn command(spec: &'static Spec) -> impl Strategy<Value = Request> {
         match spec.script {
             Some(ScriptSource::Body) => words[1] = SCRIPT.into(),
             Some(ScriptSource::Sha) => words[1] = super::Sha::of(SCRIPT.as_bytes()).to_string(),
-            None => {}
+            Some(ScriptSource::Function) | None => {}
         }
         Request::Command(spec, words)
     })
@@ -107,13 +107,22 @@ fn unknown_script() -> (&'static Spec, ArgsBuf) {
     (crate::commands::lookup(b"evalsha").unwrap(), words.into_iter().collect())
 }
 
+/// The script as the port finds it for this command.
+fn named(script: &Script, spec: &Spec, words: &Words) -> Script {
+    match spec.script {
+        Some(ScriptSource::Function) => script.calling(&words[1], spec.writes),
+        _ => script.clone(),
+    }
+}
+
 impl Request {
     fn encode(&self, script: &Script) -> Vec<u8> {
         let mut program = Vec::new();
         let (out, args) = (&mut program, |words: &Words| ArgsBuf::from_iter(words));
         match self {
             Self::Command(spec, words) => {
-                encode::command(spec, args(words).args(), Some(script), out).unwrap();
+                encode::command(spec, args(words).args(), Some(&named(script, spec, words)), out)
+                    .unwrap();
             }
             Self::Attempt(spec, words) => {
                 encode::attempt((u64::MAX, crate::Database::ZERO), spec, args(words).args(), out)
@@ -144,9 +153,11 @@ impl Request {
 
     fn queue(&self, transaction: &mut Transaction, script: &Script) {
         let queued = match self {
-            Self::Command(spec, words) => {
-                transaction.queue(spec, ArgsBuf::from_iter(words).args(), Some(script))
-            }
+            Self::Command(spec, words) => transaction.queue(
+                spec,
+                ArgsBuf::from_iter(words).args(),
+                Some(&named(script, spec, words)),
+            ),
             Self::UnknownScript => {
                 let (spec, words) = unknown_script();
                 transaction.queue(spec, words.args(), None)

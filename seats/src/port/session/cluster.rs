@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 
 use crate::resp::{Args, Protocol, SLOT_COUNT, key_slot, write};
 
+use super::keyspace::keys_in_slot;
 use super::{Failure, Session, Subcommand};
-use crate::port::dispatch::Dispatch;
+use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::refusal::CUT_OFF;
 use crate::port::topology::{Member, slots_of};
 use crate::port::view::{Listing, Run, View};
@@ -14,7 +15,19 @@ use crate::port::view::{Listing, Run, View};
 /// A library takes an empty listing for the truth, and forgets every node.
 pub(super) const NO_MAP: &str = "CLUSTERDOWN this node has no slot map yet";
 
-pub(super) fn cluster(
+pub(super) fn cluster(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
+    let subcommand = Subcommand::of(args);
+    match (subcommand.name(), args.len()) {
+        ("countkeysinslot", 3) | ("getkeysinslot", 4) if session.is_queueing => {
+            Err("ERR Command not allowed inside a transaction".into())
+        }
+        ("countkeysinslot", 3) | ("getkeysinslot", 4) => keys_in_slot(session, args, sink),
+        ("countkeysinslot" | "getkeysinslot", _) => Err(subcommand.wrong_arity()),
+        _ => session.reply(describe, args, sink),
+    }
+}
+
+fn describe(
     session: &mut Session,
     args: Args,
     dispatch: &mut Dispatch,

@@ -4,6 +4,7 @@ use crate::commands::{Extent, Route, encode};
 use crate::resp::{Args, Reply, Value, parse_reply, write};
 
 use super::coverage::MOVED_MEANWHILE;
+use super::function::Change;
 use super::keyspace::Sweep;
 use super::scan::Step;
 use super::{Failure, Session};
@@ -28,6 +29,7 @@ pub(super) enum Purpose {
     Relay,
     Scan(Step),
     Sweep(Sweep),
+    Library(Change),
 }
 
 impl Session {
@@ -101,6 +103,7 @@ impl Session {
             }
             Purpose::CountKeys => total_keys(&parts).map(|total| write::integer(&mut reply, total)),
             Purpose::Scan(step) => step.finish(&parts, &mut reply),
+            Purpose::Library(change) => return change.go_on(&parts[0], self, sink),
             Purpose::Sweep(sweep) => return sweep.go_on(&parts, self, sink),
         };
         match outcome {

@@ -64,7 +64,7 @@ fn usual_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, Str
     let stats = format!(
         "total_connections_received:{} total_commands_processed:{} total_net_input_bytes:{} \
          total_net_output_bytes:{} rejected_connections:{} evicted_clients:{} expired_keys:{} \
-         evicted_keys:0 keyspace_hits:{hits} keyspace_misses:{misses}",
+         evicted_keys:0 keyspace_hits:{hits} keyspace_misses:{misses} attempted_writes:{}",
         counters.connections_accepted,
         counters.requests,
         counters.bytes_read,
@@ -72,6 +72,7 @@ fn usual_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, Str
         counters.connections_refused,
         counters.connections_evicted,
         usage.expired_keys,
+        stats::attempted_writes(),
     );
     [
         ("Server", server),

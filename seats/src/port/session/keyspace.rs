@@ -1,16 +1,21 @@
-//! `KEYS` and `FLUSHALL`, which go through this node's partitions in short steps, so that no other
-//! request waits long for them.
+//! `KEYS`, `FLUSHALL` and their kin, which go through this node's partitions in short steps, so that
+//! no other request waits long for them.
 
 use foldhash::HashSet;
+use rand::seq::{IteratorRandom, SliceRandom};
 
+use super::cluster::NO_MAP;
 use super::coverage::MOVED_MEANWHILE;
 use super::gather::{Purpose, UNEXPECTED, decode, has_moved, read_of, total_keys};
 use super::scan::read_page;
+use super::server::integer;
 use super::{Failure, Session};
 use crate::commands::{Extent, MAX_REPLY_BYTES, Route, encode};
 use crate::port::dispatch::Sink;
 use crate::port::limits::{LISTED_KEYS, NAME_BYTES};
-use crate::resp::{Args, ArgsBuf, SLOT_COUNT, parse_unsigned, write};
+use crate::port::topology::partition_of;
+use crate::port::view::View;
+use crate::resp::{Args, ArgsBuf, SLOT_COUNT, key_slot, parse_unsigned, write};
 
 /// How many partitions are asked at once.
 const ROUND_PARTITIONS: usize = 64;
@@ -21,6 +26,7 @@ pub(super) struct Sweep {
     left: Vec<(u16, u64)>,
     /// The view's count at the start.
     reshuffles: u64,
+    rounds: usize,
     pub is_abandoned: bool,
 }
 
@@ -30,10 +36,50 @@ enum Goal {
     /// A scan can give a key twice.
     List {
         scan: ArgsBuf,
+        wanted: Wanted,
         keys: HashSet<Box<[u8]>>,
         bytes: usize,
     },
     Flush(Extent),
+}
+
+/// Which of the keys that a scan finds are wanted.
+#[derive(Clone, Copy)]
+enum Wanted {
+    All,
+    Any,
+    /// Up to so many of one slot, or with no such number, their count.
+    InSlot(u16, Option<usize>),
+}
+
+/// Each partition is scanned from a random place, and then from its start.
+pub(super) fn random_key(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(), Failure> {
+    let view = sink.dispatch.shared.view();
+    view.has_map().then_some(()).ok_or(NO_MAP)?;
+    let mut partitions = session.partitions_in(Extent::Database, &view);
+    partitions.shuffle(&mut rand::rng());
+    let anywhere = || encode::ANY_PLACE + u64::from(rand::random::<u32>());
+    let left =
+        partitions.iter().map(|&it| (it, 0)).chain(partitions.iter().map(|&it| (it, anywhere())));
+    Sweep::new(Goal::list(Wanted::Any), left.collect(), &view).ask(session, sink);
+    Ok(())
+}
+
+/// `CLUSTER COUNTKEYSINSLOT` and `GETKEYSINSLOT`. As on Valkey, another node's slot has no keys here.
+pub(super) fn keys_in_slot(
+    session: &mut Session,
+    args: Args,
+    sink: &mut Sink,
+) -> Result<(), Failure> {
+    let slot = u16::try_from(integer(&args[2])?).ok().filter(|&it| usize::from(it) < SLOT_COUNT);
+    let most = args.get(3).map(integer).transpose()?.map(usize::try_from).transpose().ok();
+    let (slot, most) = slot.zip(most).ok_or("ERR Invalid slot or number of keys")?;
+    let view = sink.dispatch.shared.view();
+    view.has_map().then_some(()).ok_or(NO_MAP)?;
+    let left = view.myself_if_serving(slot).map(|_| (partition_of(slot, view.partitions()), 0));
+    Sweep::new(Goal::list(Wanted::InSlot(slot, most)), Vec::from_iter(left), &view)
+        .ask(session, sink);
+    Ok(())
 }
 
 pub(super) fn keys(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
@@ -93,13 +139,23 @@ impl Sweep {
             .into_iter()
             .map(|partition| (partition, 0))
             .collect();
-        Self { goal, left, reshuffles: view.reshuffles, is_abandoned: false }.ask(session, sink);
+        Self::new(goal, left, &view).ask(session, sink);
         Ok(())
     }
 
-    fn ask(self, session: &mut Session, sink: &mut Sink) {
+    fn new(goal: Goal, left: Vec<(u16, u64)>, view: &View) -> Self {
+        Self { goal, left, reshuffles: view.reshuffles, is_abandoned: false, rounds: 0 }
+    }
+
+    fn ask(mut self, session: &mut Session, sink: &mut Sink) {
         sink.dispatch.shared.gateway.note_scan();
-        let most = if matches!(self.goal, Goal::Count(_)) { usize::MAX } else { ROUND_PARTITIONS };
+        self.rounds += 1;
+        let most = match self.goal {
+            Goal::Count(_) => usize::MAX,
+            // The first partition mostly has a key.
+            Goal::List { wanted: Wanted::Any, .. } => self.rounds.pow(2).min(ROUND_PARTITIONS),
+            _ => ROUND_PARTITIONS,
+        };
         let (asked, caller) = (self.left.len().min(most), session.grant());
         for &(partition, cursor) in &self.left[self.left.len() - asked..] {
             let program = &mut sink.dispatch.program;
@@ -139,14 +195,24 @@ impl Sweep {
             (Ok(()), Goal::Flush(_)) if has_client_left && !self.left.is_empty() => {
                 sink.fail("AMBIGUOUS some keys may be left, since the connection is closing");
             }
-            (Ok(()), _) if !self.left.is_empty() => {
+            (Ok(()), goal) if !self.left.is_empty() && !goal.is_reached() => {
                 // Each round has a time limit of its own.
                 sink.dispatch.set_arrival(None);
                 self.ask(session, sink);
             }
-            (Ok(()), Goal::List { keys, .. }) => sink.output.push_with(|out| {
-                write::request(out, &Vec::from_iter(keys));
-            }),
+            (Ok(()), Goal::List { keys, wanted, .. }) => {
+                sink.output.push_with(|out| match *wanted {
+                    Wanted::All => write::request(out, &Vec::from_iter(keys)),
+                    Wanted::Any => {
+                        let key = keys.iter().choose(&mut rand::rng());
+                        write::bulk_or_null(out, session.protocol, key.map(|it| &**it));
+                    }
+                    Wanted::InSlot(_, None) => write::integer(out, keys.len() as i64),
+                    Wanted::InSlot(_, Some(most)) => {
+                        write::request(out, &Vec::from_iter(keys.iter().take(most)));
+                    }
+                })
+            }
             (Ok(()), _) => sink.output.push_with(write::ok),
         }
     }
@@ -157,7 +223,12 @@ impl Sweep {
                 let text = format!("ERR this node has over {LISTED_KEYS} keys, too many for KEYS");
                 return Err(Failure(text + "; use SCAN or CLUSTERSCAN"));
             }
-            self.goal = Goal::List { scan: std::mem::take(scan), keys: <_>::default(), bytes: 0 };
+            self.goal = Goal::List {
+                scan: std::mem::take(scan),
+                wanted: Wanted::All,
+                keys: <_>::default(),
+                bytes: 0,
+            };
             return Ok(());
         }
         let asked = self.left.split_off(self.left.len() - parts.len());
@@ -169,16 +240,36 @@ impl Sweep {
 }
 
 impl Goal {
+    fn list(wanted: Wanted) -> Self {
+        let scan = ArgsBuf::from_iter(["SCAN", "0"]);
+        Self::List { scan, wanted, keys: <_>::default(), bytes: 0 }
+    }
+
+    /// Whether the rest of the partitions can be left.
+    fn is_reached(&self) -> bool {
+        match self {
+            Self::List { wanted: Wanted::Any, keys, .. } => !keys.is_empty(),
+            Self::List { wanted: Wanted::InSlot(_, Some(most)), keys, .. } => keys.len() >= *most,
+            _ => false,
+        }
+    }
+
     /// Returns the partition's next cursor, unless it is done.
     fn take_step(&mut self, part: &[u8]) -> Result<Option<u64>, Failure> {
-        let Self::List { keys, bytes, .. } = self else {
+        let Self::List { keys, bytes, wanted, .. } = self else {
             let cursor = decode(part)?.as_integer().ok_or(UNEXPECTED)?;
             return Ok((cursor != 0).then_some(cursor as u64));
         };
         let mut page = Vec::new();
         let cursor = read_page(part, &mut page)?;
+        *bytes += match *wanted {
+            Wanted::InSlot(slot, _) => {
+                page.retain(|key| key_slot(key) == slot);
+                page.iter().map(|key| key.len()).sum()
+            }
+            _ => part.len(),
+        };
         keys.extend(page.into_iter().map(Box::from));
-        *bytes += part.len();
         if *bytes > MAX_REPLY_BYTES {
             let text = format!("ERR reply is too large, the limit is {MAX_REPLY_BYTES} bytes");
             return Err(Failure(text));

@@ -10,6 +10,7 @@ mod client_list;
 mod cluster;
 mod coverage;
 mod data;
+mod function;
 mod gather;
 mod info;
 mod keyspace;

@@ -4,8 +4,8 @@ use crate::commands::{self, COMMANDS, CommandInfo, Keys};
 use crate::resp::{Args, write};
 
 use super::{
-    Failure, Session, Subcommand, acl, channels, client, cluster, data, gather, info, keyspace,
-    scan, script, server, slow_log, subscriptions,
+    Failure, Session, Subcommand, acl, channels, client, cluster, data, function, gather, info,
+    keyspace, scan, script, server, slow_log, subscriptions,
 };
 use crate::port::dispatch::{Dispatch, Sink};
 
@@ -91,12 +91,15 @@ static OWN: &[Own] = &[
     own("readwrite", 1, NO_MULTI, Action::Reply(client::read_write)),
     own("reset", 1, NO_AUTH, Action::Control(client::reset)),
     own("quit", -1, NO_AUTH, Action::Quit),
-    own("cluster", -2, ANYWHERE, Action::Reply(cluster::cluster)),
+    own("cluster", -2, ANYWHERE, Action::Control(cluster::cluster)),
     own("command", -1, ANYWHERE, Action::Reply(command)),
     own("info", -1, ANYWHERE, Action::Reply(info::info)),
     own("config", -2, ANYWHERE, Action::Reply(server::config)),
     own("time", 1, ANYWHERE, Action::Control(server::time)),
     own("script", -2, NO_MULTI, Action::Reply(script::script)),
+    own("function", -2, NO_MULTI, Action::Control(function::function)),
+    own("role", 1, ANYWHERE, Action::Reply(server::role)),
+    own("randomkey", 1, KEYSPACE, Action::Control(keyspace::random_key)),
     own("slowlog", -2, NO_MULTI, Action::Reply(slow_log::slow_log)),
     own("scan", -2, KEYSPACE, Action::Control(scan::scan)),
     keyed("clusterscan", -2, KEYSPACE, Keys::One, scan::cluster_scan),

@@ -164,3 +164,17 @@ pub(super) fn follow(session: &mut Session, args: Args, sink: &mut Sink) -> Resu
     session.submit(Route { slot, writes: true }, sink);
     Ok(())
 }
+
+/// Replicas belong to partitions. No node is the replica of another.
+pub(super) fn role(
+    _: &mut Session,
+    _: Args,
+    _: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    write::array(out, 3);
+    write::bulk(out, "master");
+    write::integer(out, 0);
+    write::array(out, 0);
+    Ok(())
+}

@@ -29,9 +29,11 @@ fn every_command_does_the_same_in_memory_and_on_disk() {
         worked.extend(copies.worked);
     });
     if seeds >= 10 {
-        // The port turns a script's hash into its text.
-        let commands = COMMANDS.iter().filter(|it| it.script != Some(ScriptSource::Sha));
-        let names = commands.map(|it| it.info.name);
+        // The port turns a script's hash, or a function's name, into a text.
+        let commands =
+            COMMANDS.iter().filter(|it| it.script.is_none_or(|it| it == ScriptSource::Body));
+        // The order of a scan depends on what is on disk.
+        let names = commands.map(|it| it.info.name).filter(|&name| name != "bulkscan");
         let missed = Vec::from_iter(names.filter(|name| !worked.contains(name)));
         assert!(missed.is_empty(), "never worked on a table with data on disk: {missed:?}");
         assert!(dropped_attempts > 1_000, "{dropped_attempts}");

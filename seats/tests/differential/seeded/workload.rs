@@ -17,7 +17,7 @@ const OUR_OWN: Family = Family {
         "BULKSET {differential}fence run 1 key string 0 value 999999999", "XTRIM key MAXLEN ~ offset",
         "XADD key MINID ~ recent-id new-id field value", "HSCAN key 0 COUNT 9999", "ZSCAN key 0",
         "XINFO STREAM key FULL", "SMEMBERS key", "HGETALL key", "SRANDMEMBER key small",
-        "OBJECT ENCODING key", "MEMORY USAGE key", "DUMP key", "HSET key many", "ZADD key many-scored",
+        "BULKGET key ", "OBJECT ENCODING key", "MEMORY USAGE key", "DUMP key", "HSET key many", "ZADD key many-scored",
         "RESTORE key 0 \x02\x01\x041151\x09\x00\x3aV\x25c\x14\x1cCn REPLACE",
         "EVAL return(ARGV[1]=='COPY')and(redis.call('RESTORE',ARGV[3],0,redis.call('DUMP',ARGV[2]))) \
             1 key COPY key key",

@@ -1,4 +1,4 @@
-//! One connection to one of the source's servers.
+//! One connection to a Valkey server.
 
 use anyhow::{Context, Result, anyhow, bail};
 use braidstream_config::Address;
@@ -11,6 +11,7 @@ use super::login::Login;
 
 pub struct Server {
     pub address: Address,
+    flag: &'static str,
     connection: Connection<Stream>,
     /// Requests that leave together, when the first reply is asked for.
     queued: Vec<u8>,
@@ -18,7 +19,12 @@ pub struct Server {
 
 impl Server {
     pub fn connect(login: &Login, address: &Address) -> Result<Self> {
-        Ok(Self { address: address.clone(), connection: login.open(address)?, queued: Vec::new() })
+        Ok(Self {
+            address: address.clone(),
+            flag: login.flag,
+            connection: login.open(address)?,
+            queued: Vec::new(),
+        })
     }
 
     pub fn queue(&mut self, words: &[&[u8]]) {
@@ -91,7 +97,9 @@ impl Server {
         let (Value::Error(text), address) = (&reply, &self.address) else { return Ok(reply) };
         let text = String::from_utf8_lossy(text);
         match text.split(' ').next() {
-            Some("NOAUTH") => bail!("{address} needs a password; give --from-password-file"),
+            Some("NOAUTH") => {
+                bail!("{address} needs a password; give --{}-password-file", self.flag)
+            }
             Some("MOVED" | "ASK") => bail!("{address} is giving slots to another server"),
             _ => bail!("{address} answered \"{text}\""),
         }

@@ -1,4 +1,4 @@
-//! How to reach the source. It is never sent the cluster's own password.
+//! How to reach Valkey. It is never sent the cluster's own password.
 
 use std::io::{self, ErrorKind};
 use std::net::TcpStream;
@@ -15,37 +15,21 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
 /// A server that forks to save itself can pause for seconds.
 const TIMEOUT: Duration = Duration::from_secs(30);
-const PASSWORD_VARIABLE: &str = "BRAIDSTREAM_FROM_PASSWORD";
 
-#[derive(clap::Args)]
-#[command(next_help_heading = "Source")]
-pub struct SourceArgs {
-    /// The Valkey or Redis server, or any node of its cluster
-    #[arg(long, value_name = "HOST:PORT")]
-    from: Address,
-
-    /// The user to log in as, if not "default"
-    #[arg(long, value_name = "NAME")]
-    from_user: Option<String>,
-
-    /// A file that holds its password. Or put it in BRAIDSTREAM_FROM_PASSWORD
-    #[arg(long, value_name = "FILE")]
-    from_password_file: Option<PathBuf>,
-
-    /// Use TLS, trusting the CA certificates in this file
-    #[arg(long, value_name = "FILE")]
-    from_ca: Option<PathBuf>,
-
-    /// A client certificate, if the source asks for one
-    #[arg(long, value_name = "FILE", requires_all = ["from_ca", "from_key"])]
-    from_cert: Option<PathBuf>,
-
-    /// Its key
-    #[arg(long, value_name = "FILE", requires = "from_cert")]
-    from_key: Option<PathBuf>,
+/// What the command line says.
+pub struct Way {
+    /// The first word of its flags, which errors name.
+    pub flag: &'static str,
+    pub seed: Address,
+    pub user: Option<String>,
+    pub password_file: Option<PathBuf>,
+    pub ca: Option<PathBuf>,
+    /// A client certificate and its key.
+    pub own: Option<(PathBuf, PathBuf)>,
 }
 
 pub struct Login {
+    pub flag: &'static str,
     pub seed: Address,
     user: Option<String>,
     password: Option<Secret>,
@@ -53,20 +37,19 @@ pub struct Login {
 }
 
 impl Login {
-    pub fn new(args: &SourceArgs) -> Result<Self> {
-        let in_file = args.from_password_file.as_deref().map(read_password).transpose()?;
-        let password = in_file.or_else(|| std::env::var(PASSWORD_VARIABLE).ok()).map(Secret);
+    pub fn new(Way { flag, seed, user, password_file, ca, own }: Way) -> Result<Self> {
+        let variable = format!("BRAIDSTREAM_{}_PASSWORD", flag.to_uppercase());
+        let in_file = password_file.as_deref().map(read_password).transpose()?;
+        let password = in_file.or_else(|| std::env::var(&variable).ok()).map(Secret);
         ensure!(
-            args.from_user.is_none() || password.is_some(),
-            "--from-user needs --from-password-file or {PASSWORD_VARIABLE}"
+            user.is_none() || password.is_some(),
+            "--{flag}-user needs --{flag}-password-file or {variable}"
         );
-        let own = args.from_cert.clone().zip(args.from_key.clone());
-        let tls = args.from_ca.as_deref().map(|ca| match own {
+        let tls = ca.as_deref().map(|ca| match own {
             Some((cert, key)) => braidstream_net::presenting(ca, &ClientTls { cert, key }),
             None => braidstream_net::trusting(ca),
         });
-        let (seed, user) = (args.from.clone(), args.from_user.clone());
-        Ok(Self { seed, user, password, tls: tls.transpose()? })
+        Ok(Self { flag, seed, user, password, tls: tls.transpose()? })
     }
 
     /// Returns once the server has answered a command.
@@ -77,10 +60,11 @@ impl Login {
             Some(password) => connection.authenticate(self.user.as_deref(), &password.0),
             None => connection.call(&["PING"]).map(drop),
         };
+        let flag = self.flag;
         let hint = match &greeted {
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => "",
-            _ if self.tls.is_none() => " (if it has TLS, give --from-ca)",
-            _ => " (if it asks for a certificate, give --from-cert and --from-key)",
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => String::new(),
+            _ if self.tls.is_none() => format!(" (if it has TLS, give --{flag}-ca)"),
+            _ => format!(" (if it asks for a certificate, give --{flag}-cert and --{flag}-key)"),
         };
         greeted.with_context(|| format!("cannot log in to {address}{hint}"))?;
         Ok(connection)
