@@ -9,9 +9,9 @@ use braidstream_replication::{NodeId, NodeList, PartitionId};
 
 use crate::{FULL_WEIGHT, Load};
 
-/// A node starts to shed load above this level...
-pub(crate) const UNEVEN: f64 = 1.25;
-/// ...and stops at this one.
+/// A node that sheds load has some to shed above this level...
+pub(crate) const UNEVEN: f64 = 1.1;
+/// ...and fills the others to this one, or to 1 if they are tight.
 const EVEN: f64 = 1.05;
 /// A home gets all its actives back if that leaves it below this level...
 const NEARLY_EVEN: f64 = 1.2;
@@ -69,6 +69,8 @@ pub struct Loads {
     /// A move would end a client's scan, or add to an overload. So a home of full weight waits for
     /// its actives.
     pub returns_wait: bool,
+    /// Queues have lately shown that no node can carry much more than its share.
+    pub are_tight: bool,
 }
 
 impl Loads {
@@ -87,9 +89,11 @@ impl Loads {
     /// Each node's state before anything moves.
     pub(crate) fn standings(&self) -> BTreeMap<NodeId, Standing> {
         let draft = Draft::new(self);
+        let busiest = draft.node_loads.values().copied().fold(1.0, f64::max);
         let standing = |node| Standing {
             level: draft.level(node, 0.0),
             fitting_weight: draft.fitting_weight(node),
+            percent_of_busiest: 100.0 * draft.node_loads[&node] / busiest,
             movable: 0,
         };
         let mut standings = BTreeMap::from_iter(self.nodes.keys().map(|&it| (it, standing(it))));
@@ -105,6 +109,8 @@ pub(crate) struct Standing {
     pub level: f64,
     /// The weight whose share its load is.
     pub fitting_weight: f64,
+    /// Its load beside the busiest node's, whatever their weights.
+    pub percent_of_busiest: f64,
     /// Its load, without that of a hot partition.
     pub movable: Load,
 }
@@ -205,7 +211,8 @@ impl<'a> Draft<'a> {
         };
         let lent = find_lent(self);
         let load: f64 = lent.iter().map(|&index| self.loads[index]).sum();
-        let fits = self.level(home, load) < NEARLY_EVEN
+        let most = if self.given.are_tight { LEAST_GAIN } else { NEARLY_EVEN };
+        let fits = self.level(home, load) < most
             || self.node_loads[&home] + load < self.given.light_load as f64;
         if fits && self.given.nodes[&home].weight == FULL_WEIGHT {
             self.hand_over(&lent, home);
@@ -213,7 +220,8 @@ impl<'a> Draft<'a> {
             for _ in 0..MAX_RUNS {
                 let (lent, room) = (find_lent(self), self.room(home, 1.0));
                 let run = self.best_run(&lent, home, room, room);
-                let Some(run) = run.filter(|_| self.level(home, 0.0) * EVEN < 1.0) else { break };
+                let is_short = self.level(home, 0.0) * LEAST_GAIN < 1.0;
+                let Some(run) = run.filter(|_| is_short) else { break };
                 self.hand_over(run.partitions, home);
             }
         }
@@ -231,7 +239,8 @@ impl<'a> Draft<'a> {
                 .then_some(node)
         }));
         let own = self.partitions_where(|it| self.actives[it] == from && !self.is_hot[it]);
-        let (mut ceiling, mut runs_left) = (EVEN, MAX_RUNS);
+        let (mut ceiling, mut runs_left) =
+            (if self.given.are_tight { 1.0 } else { EVEN }, MAX_RUNS);
         while runs_left > 0 && self.level(from, 0.0) > ceiling * LEAST_GAIN {
             let offers = Vec::from_iter(takers.iter().map(|&to| {
                 let is_offered = |&it: &usize| self.actives[it] == from && self.can_move(it, to);

@@ -30,6 +30,13 @@ pub struct LoadReport {
     /// A client seems to be in the middle of a scan, which fails if the node gains or loses an active.
     #[serde(default)]
     pub is_scanned: bool,
+    /// How far its checkpoints are behind. From 100 they never rest, and soon slow its writers.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub debt_percent: u8,
+}
+
+fn is_zero(number: &u8) -> bool {
+    *number == 0
 }
 
 impl LoadReport {

@@ -65,6 +65,7 @@ impl LoadMeter {
         links: &[LinkStatus],
         sent_bytes: u64,
         stall_ms: Millis,
+        debt_percent: u8,
         now: Millis,
     ) -> Option<LoadReport> {
         let waits = self.waits.iter_mut().filter_map(|it| std::mem::take(it).checked_sub(1));
@@ -89,6 +90,7 @@ impl LoadMeter {
             wait_ms: lower_median(std::mem::take(&mut self.samples)),
             // Only the client port knows, so the host fills it in.
             is_scanned: false,
+            debt_percent,
         };
         (self.load, self.wait_ms) = (self.load.midpoint(report.total()), report.wait_ms);
         Some(report)
@@ -109,7 +111,7 @@ mod tests {
         let mut meter = LoadMeter::new(8, 0);
         let report = waits.into_iter().find_map(|waits| {
             (0..).zip(waits).for_each(|(partition, wait)| meter.note_wait(partition, wait));
-            meter.sample(&[], 0, 0, 500)
+            meter.sample(&[], 0, 0, 0, 500)
         });
         report.unwrap().wait_ms
     }

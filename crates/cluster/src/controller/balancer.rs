@@ -1,9 +1,10 @@
 //! Gathers the nodes' loads, and turns each round's weights and placement into commands (H6).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_replication::{Epoch, Millis, NodeId, NodeList, PartitionId};
 
+use super::pace::Pace;
 use super::view::View;
 use super::weights::{Trend, Waits, is_scanned};
 use crate::partition::nodes_where;
@@ -38,13 +39,14 @@ impl Balancer {
         }
     }
 
-    pub fn poll(&mut self, view: &View) -> Vec<Command> {
+    pub fn poll(&mut self, view: &View, pace: &mut Pace) -> Vec<Command> {
         if view.now < self.next_round {
             return Vec::new();
         }
         self.next_round = view.now + view.settings.load_interval();
         self.loads.resize(view.map.partition_count(), (0, 0));
         self.trends.retain(|node, _| view.nodes.contains_key(node));
+        pace.begin_round(view, self.loads.iter().map(|&(load, _)| load).collect());
 
         let mut loads = self.gather(view);
         let mut commands = self.review_weights(view, &mut loads);
@@ -60,11 +62,7 @@ impl Balancer {
     }
 
     fn gather(&self, view: &View) -> Loads {
-        let fit = view.nodes.keys().filter(|&&it| view.takes_actives(it) && view.is_loaded(it));
-        let nodes = BTreeMap::from_iter(fit.map(|&node| {
-            let (weight, tier) = (view.map.weight(node), view.map.tier(node));
-            (node, NodeLoad { weight, tier, role: LoadRole::Keeps })
-        }));
+        let nodes = sharing_nodes(view);
         let stable = Vec::from_iter(nodes.keys().copied().filter(|&node| view.is_stable(node)));
         let partitions = view.map.partitions().map(|(id, partition)| {
             let in_step = view.progress(id, partition).map_or(&[][..], |it| &it.in_step);
@@ -82,11 +80,14 @@ impl Balancer {
                 candidates: quick_successors(view, partition, &ready).unwrap_or_default(),
             }
         });
+        let tight = self.trends.values().filter(|it| it.is_tight()).count();
         Loads {
             partitions: partitions.collect(),
             nodes,
             light_load: view.settings.busy_load / 2,
             returns_wait: is_scanned(view),
+            are_tight: self.trends.values().any(|it| it.has_been_uneven(view))
+                || 2 * tight > self.trends.len(),
         }
     }
 
@@ -103,9 +104,10 @@ impl Balancer {
             return Vec::new();
         }
         let serving = view.map.partitions().filter_map(|(_, it)| it.active()).collect();
+        let peaks = self.trends.iter().map(|(&node, trend)| (node, trend.peak_ms())).collect();
         let mut commands = Vec::new();
         for (node, standing) in loads.standings() {
-            let Some(waits) = Waits::measure(view, node, &serving) else { continue };
+            let Some(waits) = Waits::measure(view, node, &serving, &peaks) else { continue };
             let trend = self.trends.entry(node).or_default();
             let (low, role) = trend.review(view, node, waits, standing, are_most_overloaded);
             if low != view.map.low_weight(node) {
@@ -116,6 +118,19 @@ impl Balancer {
         }
         commands
     }
+}
+
+/// A node that is still catching up has no share, or the others would all seem to have too much.
+fn sharing_nodes(view: &View) -> BTreeMap<NodeId, NodeLoad> {
+    let serving = BTreeSet::from_iter(view.map.partitions().filter_map(|(_, it)| it.active()));
+    let fit = view.nodes.keys().copied().filter(|&it| {
+        view.takes_actives(it)
+            && view.is_loaded(it)
+            && (view.is_stable(it) || serving.contains(&it))
+    });
+    let role = LoadRole::Keeps;
+    let entry = |node| NodeLoad { weight: view.map.weight(node), tier: view.map.tier(node), role };
+    fit.map(|node| (node, entry(node))).collect()
 }
 
 /// A handover pauses the partition until its successor has caught up. On a full network one replica

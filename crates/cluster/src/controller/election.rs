@@ -106,7 +106,7 @@ impl Reconciler<'_> {
     }
 
     /// Only the rank bears on safety. The last tie goes to the first in the list of copies, which
-    /// placement varies from block to block so that a failover spreads its load.
+    /// placement varies from block to block so that a failover spreads its partitions.
     fn winner(&self, votes: &Votes) -> Option<NodeId> {
         let Reconciler { view, partition, .. } = *self;
         let home = partition.lent_to.unwrap_or(partition.destination().home);
@@ -123,7 +123,7 @@ impl Reconciler<'_> {
                 Some(node) == partition.last_active,
                 view.is_up(node),
                 node == home,
-                (Reverse(view.map.tier(node)), view.map.weight(node)),
+                (Reverse(view.map.tier(node)), self.is_heir(node), view.map.weight(node)),
             )
         });
         best.map(|&(node, _)| node)

@@ -144,8 +144,8 @@ impl Reconciler<'_> {
             && self.view.reaches_majority(self.partition, node)
     }
 
-    /// The partition's borrower or future home if possible, or else the best tier and the highest
-    /// weight. A drained node is the last resort.
+    /// The partition's borrower or future home if possible, or else the best tier, and in it the
+    /// heir or the highest weight. A drained node is the last resort.
     pub(super) fn successor_among(
         &self,
         candidates: &[NodeId],
@@ -155,8 +155,13 @@ impl Reconciler<'_> {
         let home = partition.lent_to.unwrap_or(partition.destination().home);
         let fit = candidates.iter().copied().filter(|&node| self.can_take_over(node, in_step));
         fit.min_by_key(|&node| {
-            (map.is_drained(node), node != home, map.tier(node), Reverse(map.weight(node)))
+            let merit = Reverse((self.is_heir(node), map.weight(node)));
+            (map.is_drained(node), node != home, map.tier(node), merit)
         })
+    }
+
+    pub(super) fn is_heir(&self, node: NodeId) -> bool {
+        self.view.heirs.get(&self.id) == Some(&node)
     }
 
     /// Starts a handover to one of `candidates` (M2).

@@ -9,10 +9,12 @@ mod eviction;
 mod force;
 mod force_wait;
 mod health;
+mod heirs;
 mod leadership;
 mod liveness;
 mod moves;
 mod outliers;
+mod pace;
 mod reconciler;
 mod risk;
 mod sizes;
@@ -33,12 +35,15 @@ use force_wait::ForceWait;
 pub use health::{Health, WaitReason, Waiting, name_nodes};
 use moves::Throttle;
 use outliers::OutlierDetector;
+use pace::Pace;
 use reconciler::{Decision, Reconciler, Timers};
 pub use risk::{Risk, no_write_is_lost_unless};
 use view::View;
 
 use crate::placement::{Room, plan_repair, plan_share, plan_withdrawals};
-use crate::{Command, Heartbeat, HeartbeatReply, Map, Partition, PartitionStep, Settings, Step};
+use crate::{
+    Command, Heartbeat, HeartbeatReply, Map, Member, Partition, PartitionStep, Settings, Step,
+};
 
 /// Turns heartbeats into commands. Make a new one whenever this node becomes the Raft leader.
 ///
@@ -48,6 +53,7 @@ pub struct Controller {
     view: View,
     outliers: OutlierDetector,
     balancer: Balancer,
+    pace: Pace,
     wall_clocks: WallClocks,
     timers: Vec<Timers>,
     /// The nodes that had no room for a move in the last batch.
@@ -82,9 +88,11 @@ impl Controller {
                 outnumbered: BTreeSet::new(),
                 distances: Distances::default(),
                 force_wait: ForceWait::default(),
+                heirs: BTreeMap::new(),
             },
             outliers: OutlierDetector::new(now),
             balancer: Balancer::default(),
+            pace: Pace::default(),
             wall_clocks: WallClocks::default(),
             timers: Vec::new(),
             lacking_room: BTreeSet::new(),
@@ -126,6 +134,13 @@ impl Controller {
         }
         self.links_changed |= map.members_changed_since(&older);
         self.review_wanted = true;
+        let has_changed = |it: &Member| {
+            older.member(it.info.id).is_some_and(|old| old.takes_actives() != it.takes_actives())
+        };
+        if map.members().any(has_changed) {
+            let heirs = self.pace.busy_loads().map(|loads| heirs::choose_heirs(&self.view, loads));
+            self.view.heirs = heirs.unwrap_or_default();
+        }
     }
 
     pub fn handle_heartbeat(&mut self, heartbeat: Heartbeat, now: Millis) -> HeartbeatReply {
@@ -211,7 +226,7 @@ impl Controller {
             self.next_sizes = self.view.now + self.view.settings.proposal_timeout;
             commands.extend(sizes::record_sizes(&self.view));
         }
-        commands.extend(self.balancer.poll(&self.view));
+        commands.extend(self.balancer.poll(&self.view, &mut self.pace));
         let steps = self.decide_partitions();
         steps.iter().for_each(|step| self.note_in_history(step));
         if !steps.is_empty() {
@@ -287,7 +302,8 @@ impl Controller {
         let mut limits = None;
         if view.now >= self.next_batch && !(self.dirty.is_empty() && self.requeued.is_empty()) {
             self.next_batch = view.now + view.settings.batch_interval;
-            limits = Some(throttle(view, &self.timers, self.requeued.union(&self.dirty)));
+            let busy = self.requeued.union(&self.dirty);
+            limits = Some(throttle(view, &mut self.pace, &self.timers, busy));
             self.dirty.append(&mut self.requeued);
         }
         let mut steps = Vec::new();
@@ -311,7 +327,7 @@ impl Controller {
                     continue;
                 }
                 Decision::Batched(step)
-                    if limits.as_mut().is_some_and(|r| r.admit(partition, &step)) =>
+                    if limits.as_mut().is_some_and(|r| r.admit(id, partition, &step)) =>
                 {
                     step
                 }
@@ -379,10 +395,11 @@ impl Controller {
 
 fn throttle<'a, 'b>(
     view: &'a View,
+    pace: &'a mut Pace,
     timers: &[Timers],
     busy: impl Iterator<Item = &'b PartitionId>,
 ) -> Throttle<'a> {
-    let mut limits = Throttle::new(view);
+    let mut limits = Throttle::new(view, pace);
     for &id in busy {
         if let Some(partition) = view.map.partition(id) {
             limits

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use braidstream_replication::{NodeId, NodeList};
+use braidstream_replication::{NodeId, NodeList, PartitionId};
 
+use super::pace::Pace;
 use super::reconciler::{Decision, Reconciler};
 use super::view::View;
 use crate::partition::{is_majority, same_nodes};
@@ -88,6 +89,7 @@ impl Reconciler<'_> {
 /// Limits the moves and handovers that each node runs at a time.
 pub(super) struct Throttle<'a> {
     view: &'a View,
+    pace: &'a mut Pace,
     moves_per_node: usize,
     taken: BTreeMap<(Work, NodeId), usize>,
 }
@@ -102,11 +104,11 @@ enum Work {
 }
 
 impl<'a> Throttle<'a> {
-    pub fn new(view: &'a View) -> Self {
+    pub fn new(view: &'a View, pace: &'a mut Pace) -> Self {
         let Settings { moves_per_node, lag_step, .. } = view.settings;
         let halvings = view.max_lag() / lag_step.max(1);
         let moves_per_node = (moves_per_node >> halvings.min(31)).max(1);
-        Self { view, moves_per_node, taken: BTreeMap::new() }
+        Self { view, pace, moves_per_node, taken: BTreeMap::new() }
     }
 
     /// Counts the work that is under way in `partition`, or has been proposed for it.
@@ -121,22 +123,55 @@ impl<'a> Throttle<'a> {
     }
 
     /// Counts `step` and returns true, unless that would pass a limit.
-    pub fn admit(&mut self, partition: &Partition, step: &Step) -> bool {
+    pub fn admit(&mut self, id: PartitionId, partition: &Partition, step: &Step) -> bool {
+        let view = self.view;
+        let can_wait = self.can_wait(id, partition, step);
         // Each such handover takes as long as the node's queue, which only they can shorten.
         let is_relief = self.view.is_relieving(partition);
         let fits = self.work_for(partition, step).all(|need| {
+            let is_in_pace = match (need, step) {
+                _ if !can_wait => true,
+                ((_, node), Step::StartMove) => {
+                    let running = self.taken.get(&need).copied().unwrap_or(0);
+                    self.pace.may_copy(view, node, running)
+                }
+                ((_, node), &Step::HandOver(Some(to))) if node == to => {
+                    self.pace.may_take_active(view, node)
+                }
+                _ => true,
+            };
             let limit = match need.0 {
                 Work::Handover if is_relief => usize::MAX,
                 Work::Handover => self.view.settings.handovers_per_node,
                 Work::Return => self.view.settings.returns_per_node,
                 Work::Sending | Work::Receiving => self.moves_per_node,
             };
-            self.taken.get(&need).is_none_or(|&taken| taken < limit)
+            is_in_pace && self.taken.get(&need).is_none_or(|&taken| taken < limit)
         });
         if fits {
             self.take(partition, step);
+            if let Step::HandOver(Some(to)) = *step {
+                self.pace.note_handover(id, to);
+            } else {
+                self.work_for(partition, step).for_each(|it| self.pace.note_move(view, it.1));
+            }
         }
         fits
+    }
+
+    /// Whether no client and no lost copy waits for the step.
+    fn can_wait(&self, id: PartitionId, partition: &Partition, step: &Step) -> bool {
+        let view = self.view;
+        match *step {
+            Step::StartMove => partition.assignment.copies.iter().all(|&it| view.is_up(it)),
+            // A loan is made where there is room, and to relieve a node that has none.
+            Step::HandOver(to) => {
+                to != partition.lent_to
+                    && partition.active().is_some_and(|it| view.is_up(it) && !view.is_slow(it))
+                    && view.progress(id, partition).is_none_or(|it| !it.state_failed)
+            }
+            _ => false,
+        }
     }
 
     fn take(&mut self, partition: &Partition, step: &Step) {

@@ -174,6 +174,8 @@ pub(super) struct View {
     pub outnumbered: BTreeSet<NodeId>,
     pub distances: Distances,
     pub force_wait: ForceWait,
+    /// Who should take over each busy active of a node that can have none, if the copies are equal.
+    pub heirs: BTreeMap<PartitionId, NodeId>,
 }
 
 impl View {

@@ -2,7 +2,7 @@
 //!
 //! A weak node and a busy one need the same remedy, so nothing here tells them apart.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use braidstream_replication::{Millis, NodeId};
 
@@ -20,10 +20,23 @@ const NARROW_RATIO: f64 = 1.2;
 /// Peers whose own requests wait this long have little room, so the difference must be larger.
 const CROWDED_WAIT_MS: Millis = 30;
 const CROWDED_RATIO: f64 = 5.0;
+/// Near its limit every node has a queue now and then, as in a checkpoint. One that lacks CPU is weaker
+/// than its peers only if it waits this many times as long as they did at their worst...
+const PEAK_RATIO: f64 = 2.0;
+/// ...in this many rounds, which span a checkpoint.
+const PEAK_ROUNDS: usize = 30;
+/// Peers whose requests have lately waited this long are near their limit.
+const TIGHT_WAIT_MS: Millis = 15;
+/// A node with this many times its share sheds the excess even if its requests do not wait.
+const FAR_FROM_EVEN: f64 = 1.25;
 /// For how many rounds a node must be behind, or busy, before it sheds. Queues on the network hardly
 /// come about by chance, and soon cost clients errors.
 const NETWORK_ROUNDS: u32 = 2;
 const OTHER_ROUNDS: u32 = 6;
+/// Near the limit, a checkpoint alone leaves a queue for some seconds.
+const TIGHT_ROUNDS: u32 = 10;
+/// Evening the load out cannot overshoot, so it needs little proof.
+const UNEVEN_ROUNDS: u32 = 2;
 /// In an overload the long queues wander from node to node, and a checkpoint makes requests wait a
 /// little for some seconds. Either means something only if it lasts.
 const LASTING_ROUNDS: u32 = 20;
@@ -45,10 +58,14 @@ const GENTLE_FALL: f64 = 0.7;
 /// A node that lacks CPU carries what it can, however long its queue. If it shed much more than its
 /// excess, it would stand idle and overload its peers.
 const STEEPEST_CPU_FALL: f64 = 0.55;
+/// One fall adds at most this part to the load of peers that have had queues themselves.
+const MOST_FOR_TIGHT_PEERS: f64 = 0.05;
 /// A node whose wait shrinks to this part in a round is working off a backlog, and needs no help.
 const DRAINING: f64 = 0.85;
 /// A weight rises by this in every other round, so that each rise shows before the next.
 const RISE: u8 = 5;
+/// Near the limit, each rise that is taken back makes the next rarer, down to one in four minutes.
+const MOST_DOUBT: u32 = 4;
 
 /// What the controller remembers about one node's load.
 #[derive(Default)]
@@ -59,12 +76,22 @@ pub(super) struct Trend {
     busy_rounds: u32,
     /// For how many rounds in a row its wait has been short.
     calm_rounds: u64,
+    /// For how many rounds in a row it has had both more than its share and a long wait.
+    uneven_rounds: u32,
+    /// When it last shed for that reason.
+    uneven_at: Option<Millis>,
     /// Its wait in the last round.
     wait_ms: Millis,
+    /// Its waits in the last [`PEAK_ROUNDS`].
+    waits_ms: VecDeque<Millis>,
     overloaded_rounds_left: u32,
     shed_at: Option<Millis>,
     /// How many times in a row it had to shed again soon after it could take load.
     relapses: u32,
+    /// Its weight has risen near the limit, and not fallen since.
+    has_risen: bool,
+    /// How many times the pause before such a rise is doubled.
+    doubt: u32,
 }
 
 /// A node's wait beside that of a typical peer.
@@ -72,6 +99,10 @@ pub(super) struct Trend {
 pub(super) struct Waits {
     own_ms: Millis,
     peers_ms: Millis,
+    /// The longest that a typical peer's has lately been. Only for [`WeightCause::Requests`] is it
+    /// more than `peers_ms`.
+    peers_peak_ms: Millis,
+    peers: usize,
     cause: WeightCause,
     is_busy: bool,
     /// It has queues on most of its links, while most peers carry more load and have not.
@@ -80,7 +111,12 @@ pub(super) struct Waits {
 
 impl Waits {
     /// `None` unless the node and two peers have reported lately. Those that are `serving` have actives.
-    pub fn measure(view: &View, node: NodeId, serving: &BTreeSet<NodeId>) -> Option<Self> {
+    pub fn measure(
+        view: &View,
+        node: NodeId,
+        serving: &BTreeSet<NodeId>,
+        peaks_ms: &BTreeMap<NodeId, Millis>,
+    ) -> Option<Self> {
         let peers = view.nodes.keys().filter(|&&peer| peer != node && view.takes_actives(peer));
         // A peer with no actives has no wait, however weak it is. So it counts only for want of others.
         let are_few_serving = peers.clone().filter(|peer| serving.contains(peer)).count() < 2;
@@ -92,6 +128,10 @@ impl Waits {
             true => WeightCause::Network,
             false => WeightCause::Requests,
         };
+        let mut peaks = Vec::from_iter(peers.clone().filter_map(|peer| peaks_ms.get(peer)));
+        peaks.sort_unstable();
+        let peak = peaks.get(peaks.len() / 2).filter(|_| cause == WeightCause::Requests);
+        let peers_peak_ms = peak.map_or(peers_ms, |&&peak| peak.max(peers_ms));
         let load = view.load(node)?.total();
         let is_busy = load >= view.settings.busy_load;
         let is_choked = |node| full_part_of_links(view, node) > 0.5;
@@ -99,7 +139,8 @@ impl Waits {
             view.load(peer).is_some_and(|it| it.total() > load) && !is_choked(peer)
         };
         let is_narrow = is_choked(node) && 2 * peers.filter(does_better).count() > waits.len();
-        Some(Self { own_ms: wait_of(view, node)?, peers_ms, cause, is_busy, is_narrow })
+        let (own_ms, peers) = (wait_of(view, node)?, waits.len());
+        Some(Self { own_ms, peers_ms, peers_peak_ms, peers, cause, is_busy, is_narrow })
     }
 
     fn is_crowded(self) -> bool {
@@ -110,8 +151,26 @@ impl Waits {
         self.own_ms >= LONG_WAIT_MS && self.is_at_least(self.long_ratio())
     }
 
+    /// Whether the peers have lately had queues too.
+    fn are_peers_tight(self) -> bool {
+        self.cause == WeightCause::Requests && self.peers_peak_ms >= TIGHT_WAIT_MS
+    }
+
+    /// Whether their queues have gone by themselves, as this node's may.
+    fn have_peers_recovered(self) -> bool {
+        self.are_peers_tight() && self.peers_peak_ms as f64 >= PEAK_RATIO * self.peers_ms as f64
+    }
+
+    fn shows_weakness(self) -> bool {
+        let is_unusual = self.own_ms as f64 >= PEAK_RATIO * self.peers_peak_ms as f64;
+        self.is_long() && (is_unusual || !self.are_peers_tight())
+    }
+
     /// Between short and long a weight stays as it is, which is where a weak node comes to rest.
     fn is_short(self) -> bool {
+        if self.are_peers_tight() {
+            return self.own_ms <= self.peers_peak_ms;
+        }
         self.own_ms <= LONG_WAIT_MS / 2 || !self.is_at_least(self.long_ratio().cbrt())
     }
 
@@ -130,7 +189,7 @@ impl Waits {
 }
 
 /// A request takes one round trip to learn the time, and one to commit. Those are no wait.
-fn wait_of(view: &View, node: NodeId) -> Option<Millis> {
+pub(super) fn wait_of(view: &View, node: NodeId) -> Option<Millis> {
     Some(view.load(node)?.wait_ms.saturating_sub(2 * view.distances.longest_from(node)))
 }
 
@@ -179,60 +238,95 @@ impl Trend {
         let is_heavy = standing.level >= HEAVY_LEVEL && waits.own_ms < OVERLOAD_WAIT_MS;
         let is_excused =
             (weight.is_none() && is_heavy) || (are_most_overloaded && standing.level > WEAK_LEVEL);
-        let is_behind = waits.is_long() && is_loaded && !is_excused && standing.movable > 0;
+        let is_behind = waits.shows_weakness() && is_loaded && !is_excused && standing.movable > 0;
         let last_wait_ms = std::mem::replace(&mut self.wait_ms, waits.own_ms);
         let is_draining = waits.cause == WeightCause::Requests
             && waits.own_ms >= CROWDED_WAIT_MS
             && (waits.own_ms as f64) < DRAINING * last_wait_ms as f64;
-        let is_busy = !(waits.is_crowded() || are_most_overloaded)
+        let can_even_out =
+            !(waits.is_crowded() || are_most_overloaded) && standing.movable >= settings.busy_load;
+        let is_busy = can_even_out && standing.level > FAR_FROM_EVEN;
+        let is_uneven = can_even_out
             && standing.level > UNEVEN
-            && standing.movable >= settings.busy_load;
+            && waits.is_long()
+            && waits.own_ms >= TIGHT_WAIT_MS;
+        self.uneven_rounds = if is_uneven { self.uneven_rounds + 1 } else { 0 };
+        if self.uneven_rounds >= UNEVEN_ROUNDS {
+            self.uneven_at = Some(view.now);
+        }
         self.behind_rounds =
             if is_behind { self.behind_rounds + 1 } else { self.behind_rounds.saturating_sub(1) };
         self.busy_rounds = if is_busy { self.busy_rounds + 1 } else { 0 };
         self.calm_rounds = if waits.is_short() || !is_loaded { self.calm_rounds + 1 } else { 0 };
         // A few lucky rounds would raise the weight, bit by bit, until it had to fall again.
-        let is_calm =
-            self.calm_rounds * settings.load_interval() >= view.return_delay(self.relapses + 1);
+        let is_calm = self.calm_rounds * settings.load_interval()
+            >= view.return_delay(self.relapses + 1)
+            && (!waits.are_peers_tight() || self.calm_rounds >= (PEAK_ROUNDS as u64) << self.doubt);
 
         // The report after a fall mixes old waits with the handovers', and can look calm by chance.
         let has_fallen_too_little = weight.is_some()
             && waits.own_ms >= OVERLOAD_WAIT_MS
             && self.shed_at.is_some_and(|at| (view.now - at) / settings.load_interval() == 2);
         let is_mild = waits.own_ms < MILD_WAIT_MS;
+        let may_pass = waits.have_peers_recovered() && waits.own_ms < LowWeight::URGENT_WAIT_MS;
         let rounds_needed = match waits.cause {
             _ if are_most_overloaded => LASTING_ROUNDS,
             WeightCause::Network if has_fallen_too_little => 1,
             WeightCause::Requests if weight.is_none() && is_mild => LASTING_ROUNDS,
+            WeightCause::Requests if weight.is_none() && may_pass => TIGHT_ROUNDS,
             WeightCause::Requests if weight.is_none() => OTHER_ROUNDS,
             _ => NETWORK_ROUNDS,
         };
         if is_behind && !is_draining && self.behind_rounds >= rounds_needed {
             // The next report is mostly from before the handovers.
             self.behind_rounds = 0;
+            if std::mem::take(&mut self.has_risen) {
+                self.doubt = (self.doubt + 2).min(MOST_DOUBT);
+            }
             self.note_shedding(view, node);
             (Some(lowered(weight, waits, standing)), LoadRole::Sheds)
         } else if self.busy_rounds >= OTHER_ROUNDS {
             self.note_shedding(view, node);
             (weight, LoadRole::Sheds)
-        } else if is_behind && weight.is_some() {
+        } else if self.uneven_rounds >= UNEVEN_ROUNDS || (is_behind && weight.is_some()) {
             (weight, LoadRole::Sheds)
         } else if self.is_resting(view, node) || is_behind || waits.own_ms >= OVERLOAD_WAIT_MS {
             (weight, LoadRole::Keeps)
         } else if is_calm && !are_most_overloaded && self.calm_rounds.is_multiple_of(2) {
+            // Near the limit, a rise shows only in the node's next checkpoint.
+            if waits.are_peers_tight() && weight.is_some() {
+                self.calm_rounds = 0;
+                self.doubt = self.doubt.saturating_sub(self.has_risen.into());
+                self.has_risen = true;
+            }
             (weight.and_then(raised), LoadRole::Takes)
         } else {
-            (weight, if weight.is_some() { LoadRole::Keeps } else { LoadRole::Takes })
+            let has_room = weight.is_none() || (waits.are_peers_tight() && waits.is_short());
+            (weight, if has_room { LoadRole::Takes } else { LoadRole::Keeps })
         }
     }
 
     /// Call it once in each round. Returns whether the node counts as overloaded.
     pub fn note_overload(&mut self, view: &View, node: NodeId) -> bool {
+        self.waits_ms.push_front(wait_of(view, node).unwrap_or(0));
+        self.waits_ms.truncate(PEAK_ROUNDS);
         self.overloaded_rounds_left = match wait_of(view, node) {
             Some(OVERLOAD_WAIT_MS..) => OVERLOAD_MEMORY_ROUNDS,
             _ => self.overloaded_rounds_left.saturating_sub(1),
         };
         self.overloaded_rounds_left > 0 || view.is_overloaded(node)
+    }
+
+    pub fn has_been_uneven(&self, view: &View) -> bool {
+        is_recent(self.uneven_at, view.now)
+    }
+
+    pub fn is_tight(&self) -> bool {
+        self.peak_ms() >= TIGHT_WAIT_MS
+    }
+
+    pub fn peak_ms(&self) -> Millis {
+        self.waits_ms.iter().copied().max().unwrap_or(0)
     }
 
     /// A node that has shed takes nothing for as long as one that was slow. One that was only busy, and
@@ -268,7 +362,15 @@ fn lowered(weight: Option<LowWeight>, waits: Waits, standing: Standing) -> LowWe
         false => fall,
     };
     let fall = if cause == WeightCause::Requests { fall.max(STEEPEST_CPU_FALL) } else { fall };
-    let percent = (before.min(standing.fitting_weight) * fall) as u8;
+    let percent = if waits.are_peers_tight() {
+        // Peers may be unable to take more, or be next to fall. If each fall started from the last,
+        // all the weights would sink to 0.
+        let carried = standing.fitting_weight.max(standing.percent_of_busiest);
+        let fall = fall.max(1.0 - MOST_FOR_TIGHT_PEERS * waits.peers as f64);
+        before.min(carried.min(FULL_WEIGHT.into()) * fall)
+    } else {
+        before.min(standing.fitting_weight) * fall
+    } as u8;
     LowWeight { percent, cause, wait_ms: own_ms, peers_ms }
 }
 

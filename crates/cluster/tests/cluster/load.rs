@@ -362,7 +362,13 @@ fn full_size(seed: u64, weight: u8, tier_of: fn(NodeId) -> usize) -> Loads {
         candidates: it.assignment.copies.clone(),
     });
     let nodes = (0..8).map(|id| (id, node(id))).collect();
-    Loads { nodes, partitions: partitions.collect(), light_load: 0, returns_wait: false }
+    Loads {
+        nodes,
+        partitions: partitions.collect(),
+        light_load: 0,
+        returns_wait: false,
+        are_tight: false,
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod members;
 mod memory;
 mod model;
 mod moves;
+mod near_the_limit;
 mod placement;
 mod policy;
 mod racks;

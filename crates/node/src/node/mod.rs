@@ -518,8 +518,10 @@ impl<T: Table> Node<T> {
         self.store.iter().for_each(|store| self.meter.note_reading(store.read_delay()));
         let mut delays = self.meter.take(&links, requests, now);
         self.store.iter().for_each(|it| it.set_yielding(self.meter.wants_yield(&delays, now)));
-        let pause = self.store.as_ref().map_or(0, |store| store.stats().log_pause_millis);
-        blame_checkpoints(&mut delays, pause, self.memory.checkpoint_wait(now));
+        let stats = self.store.as_ref().map(|store| store.stats()).unwrap_or_default();
+        blame_checkpoints(&mut delays, stats.log_pause_millis, self.memory.checkpoint_wait(now));
+        let is_debt_understood = self.map.cluster_version() >= 3;
+        let debt = if is_debt_understood { stats.debts.checkpoints.value() * 100.0 } else { 0.0 };
         for (partition, waiter) in self.waiters.firsts() {
             self.load_meter.note_wait(partition, now.saturating_sub(waiter.arrived_at));
         }
@@ -534,7 +536,7 @@ impl<T: Table> Node<T> {
             map_version: self.map.version(),
             clock_is_unconfirmed: self.time.is_unconfirmed(),
             lag_ms: links.iter().map(|link| link.live_lag).max().unwrap_or(0),
-            load: self.load_meter.sample(&links, sent_bytes, delays.process_ms, now),
+            load: self.load_meter.sample(&links, sent_bytes, delays.process_ms, debt as u8, now),
             delays,
         });
         self.outbox.lock().request_load = self.load_meter.share_of(self.settings.shards);

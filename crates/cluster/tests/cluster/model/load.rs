@@ -4,6 +4,7 @@ use braidstream_cluster::{Load, LoadReport, VITALS_PER_LOAD_REPORT, WeightCause}
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use super::World;
+use super::server::SERVER_TICK;
 
 const SHORTEST_WAIT: Millis = 2;
 const LONGEST_WAIT: Millis = 200;
@@ -22,7 +23,18 @@ impl World {
         self.loads_of(node).map(|(_, load)| load).sum()
     }
 
+    pub(super) fn tick_servers(&mut self) {
+        let is_due = self.now.is_multiple_of(SERVER_TICK);
+        for node in Vec::from_iter(self.servers.keys().copied().filter(|_| is_due)) {
+            let load = self.load_on(node);
+            self.servers.get_mut(&node).unwrap().tick(load, self.now, &mut self.rng);
+        }
+    }
+
     pub fn wait_on(&self, node: NodeId) -> Millis {
+        if let Some(server) = self.servers.get(&node) {
+            return server.wait_ms();
+        }
         self.capacities.get(&node).map_or(SHORTEST_WAIT, |&(capacity, _)| {
             let spare = capacity.saturating_sub(self.load_on(node)).max(1);
             (SHORTEST_WAIT * capacity / spare).min(LONGEST_WAIT)
@@ -35,11 +47,14 @@ impl World {
             let is_network_full = self.capacities.get(&node).is_some_and(|&(capacity, cause)| {
                 cause == WeightCause::Network && self.load_on(node) >= capacity
             });
+            let server = self.servers.get(&node);
+            let served = |(id, load)| (id, server.map_or(load, |it| it.served(load)));
             LoadReport {
-                partitions: self.loads_of(node).collect(),
+                partitions: self.loads_of(node).map(served).collect(),
                 sent: self.load_on(node),
                 lags_ms: peers.iter().map(|&peer| (peer, self.lag_ms)).collect(),
                 wait_ms: self.wait_on(node),
+                debt_percent: server.map_or(0, |it| it.debt_percent),
                 is_scanned: self.scanned == Some(node),
                 queued_for: if is_network_full { peers.to_vec() } else { Vec::new() },
             }

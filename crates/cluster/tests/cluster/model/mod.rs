@@ -3,6 +3,7 @@
 mod load;
 mod memory;
 mod node;
+mod server;
 mod step;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use node::Disk;
 use node::{Log, Node, Process};
+pub use server::Server;
 
 pub const TICK: Millis = 5;
 /// The controller's name in [`World::cuts`].
@@ -44,6 +46,8 @@ pub struct World {
     pub loads: BTreeMap<PartitionId, Load>,
     /// The load that each node can carry, and what runs out first. The others have plenty of room.
     pub capacities: BTreeMap<NodeId, (Load, WeightCause)>,
+    /// Nodes whose waits follow a fuller model than that of `capacities`.
+    pub servers: BTreeMap<NodeId, Server>,
     /// The node that a client is scanning.
     pub scanned: Option<NodeId>,
     pub lag_ms: Millis,
@@ -75,6 +79,7 @@ pub struct World {
     /// Raft commits nothing, and keeps what is proposed for later.
     pub holds_proposals: bool,
     proposals: Vec<Command>,
+    map_changed_at: Millis,
 }
 
 pub fn info(id: NodeId) -> NodeInfo {
@@ -122,6 +127,7 @@ impl World {
             late_ms: BTreeMap::new(),
             loads: BTreeMap::new(),
             capacities: BTreeMap::new(),
+            servers: BTreeMap::new(),
             scanned: None,
             lag_ms: 0,
             full: BTreeSet::new(),
@@ -139,6 +145,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             holds_proposals: false,
             proposals: Vec::new(),
+            map_changed_at: 0,
         }
     }
 
@@ -217,6 +224,7 @@ impl World {
         if self.map.apply(&command).is_ok() {
             self.controller.handle_map(self.map.clone(), self.now);
             self.applied.push(command);
+            self.map_changed_at = self.now;
         }
     }
 

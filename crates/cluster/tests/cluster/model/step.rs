@@ -9,6 +9,7 @@ use super::{LEADER, TICK, World};
 impl World {
     pub fn tick(&mut self) {
         self.now += TICK;
+        self.tick_servers();
         for node in 0..self.nodes.len() as NodeId {
             if self.process(node).is_some() && !self.frozen.contains(&node) {
                 self.run_node(node);
@@ -50,7 +51,11 @@ impl World {
             self.fetch_map(node);
         }
         let can_sync = !self.hung.contains(&node);
-        for id in 0..self.map.partition_count() as PartitionId {
+        // Long runs would spend nearly all their time on copies that have nothing to do.
+        let is_idle = self.write_rate == 0.0
+            && !self.servers.is_empty()
+            && self.now - self.map_changed_at > 20 * TICK;
+        for id in (0..self.map.partition_count() as PartitionId).take_while(|_| !is_idle) {
             if self.is_loaded(node)
                 && let Some(assignment) = self.node(node).obey(node, id, can_sync)
             {

@@ -1,0 +1,145 @@
+//! What faults and slow machines cost a cluster that has little room to spare (rules H6 and H7).
+
+use braidstream_cluster::{Command, FULL_LOAD, FULL_WEIGHT, Load, Rebalance, Step};
+use braidstream_replication::{Millis, NodeId, PartitionId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::model::{Server, World};
+
+const PARTITIONS_PER_NODE: usize = 64;
+
+/// The nodes have these capacities, in percent of their mean load. A few partitions are far busier
+/// than the rest.
+fn on_servers(capacities: &[Load], seed: u64) -> World {
+    let nodes = capacities.len();
+    let mut world = World::running(nodes as NodeId, (nodes * PARTITIONS_PER_NODE) as u32);
+    (world.write_rate, world.rng) = (0.0, ChaCha8Rng::seed_from_u64(seed));
+    let ids = 0..world.map.partition_count() as PartitionId;
+    let parts = Vec::from_iter(ids.clone().map(|_| 10_000 / world.rng.random_range(10..200)));
+    let total: Load = parts.iter().sum();
+    world.loads = ids.zip(parts.iter().map(|it| it * nodes as Load * FULL_LOAD / total)).collect();
+    for (node, percent) in (0..).zip(capacities) {
+        world.servers.insert(node, Server::new(percent * FULL_LOAD / 100, &mut world.rng));
+    }
+    world
+}
+
+/// Runs the cluster. Returns its handovers, and the seconds' worth of its load that were late.
+fn cost_of(world: &mut World, duration: Millis) -> (usize, f64) {
+    world.applied.clear();
+    world.servers.values_mut().for_each(|server| server.late = 0.0);
+    world.run(duration);
+    let steps = world.applied.iter().flat_map(|command| match command {
+        Command::Steps(steps) => &steps[..],
+        _ => &[],
+    });
+    let handovers = steps.filter(|it| matches!(it.step, Step::HandOver(Some(_)))).count();
+    let late: f64 = world.servers.values().map(|server| server.late).sum();
+    (handovers, late / world.loads.values().sum::<Load>() as f64)
+}
+
+fn busiest(world: &World) -> Load {
+    world.servers.keys().map(|&node| world.load_on(node)).max().unwrap()
+}
+
+fn with_ample_room(seed: u64) -> World {
+    let mut world = on_servers(&[900; 4], seed);
+    world.run(3_000);
+    world
+}
+
+#[test]
+fn actives_settle_beside_slow_machines() {
+    let mut world = on_servers(&[150, 220, 140, 220, 220, 100, 220, 40], 0);
+    world.run(60_000);
+    let (handovers, late) = cost_of(&mut world, 180_000);
+    assert!(handovers < 150 && late < 3.0, "{handovers} handovers, {late} s late");
+}
+
+#[test]
+fn weights_do_not_all_sink_when_no_node_has_room() {
+    let mut world = on_servers(&[120, 190, 110, 190, 190, 80, 190, 30], 1);
+    world.run(180_000);
+    assert!([1, 3, 4, 6].iter().all(|&strong| world.map.weight(strong) >= FULL_WEIGHT / 2));
+}
+
+#[test]
+fn queues_that_equal_machines_have_in_turn_lower_no_weight() {
+    let mut world = on_servers(&[130; 4], 1);
+    // The first to have a checkpoint cannot be told from a weak machine.
+    world.run(15_000);
+    for _ in 0..240 {
+        let before = [0, 1, 2, 3].map(|node| world.map.weight(node));
+        world.run(500);
+        assert!((0..).zip(before).all(|(node, it)| world.map.weight(node) >= it), "{}", world.now);
+    }
+}
+
+#[test]
+fn a_node_with_a_little_more_than_its_share_sheds_it_once_its_requests_wait() {
+    for (capacity, sheds) in [(900, false), (150, true)] {
+        let mut world = on_servers(&[capacity; 4], 0);
+        let loads = (0..4).flat_map(|node| {
+            let each =
+                if node == 0 { 121 } else { 93 } * FULL_LOAD / 100 / PARTITIONS_PER_NODE as Load;
+            world.actives_of(node).into_iter().map(move |id| (id, each))
+        });
+        world.loads = loads.collect();
+        world.run(15_000);
+        assert_eq!(busiest(&world) < FULL_LOAD * 107 / 100, sheds);
+        assert_eq!(world.map.weight(0), FULL_WEIGHT);
+        assert_eq!(cost_of(&mut world, 30_000).0, 0);
+    }
+}
+
+#[test]
+fn a_kill_or_a_drain_leaves_the_load_even() {
+    for (seed, dies) in (0..6).zip([false, true].into_iter().cycle()) {
+        let mut world = with_ample_room(seed);
+        match dies {
+            true => world.kill(1),
+            false => world.apply(Command::SetDrained { node: 1, drained: true }),
+        }
+        world.run_until(2_500, |world| world.actives_of(1).is_empty() && world.all_serve());
+        assert!(busiest(&world) < 4 * FULL_LOAD / 3 * 104 / 100, "seed {seed}");
+        let actives = Vec::from_iter(world.map.partitions().map(|(_, it)| it.active()));
+        assert!(actives.chunk_by(PartialEq::eq).count() <= 9, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_gets_its_actives_back_in_steps_and_hardly_any_while_its_checkpoints_are_behind() {
+    let time_to_return = |debt_percent| {
+        let mut world = with_ample_room(0);
+        world.kill(1);
+        world.run(1_000);
+        world.servers.get_mut(&1).unwrap().debt_percent = debt_percent;
+        world.start(1);
+        world.run_until(5_000, |world| world.load_on(1) > 0);
+        world.run_until(60_000, |world| world.actives_on(1) == PARTITIONS_PER_NODE)
+    };
+    assert!((2_000..5_000).contains(&time_to_return(99)));
+    assert!(time_to_return(100) > 15_000);
+}
+
+#[test]
+fn a_node_that_stops_hands_over_at_once_however_busy_its_peers_are() {
+    let mut world = with_ample_room(0);
+    world.servers.values_mut().for_each(|server| server.debt_percent = 100);
+    world.run(1_000);
+    world.ask_to_stop(1);
+    world.run_until(500, |world| world.process(1).is_none());
+}
+
+#[test]
+fn moves_go_slowly_between_nodes_whose_requests_wait_and_still_end() {
+    let time_to_move = |capacity| {
+        let mut world = on_servers(&[capacity; 4], 0);
+        world.run(3_000);
+        world.rebalance(Rebalance::Shuffle(40));
+        world.run_until(60_000, |world| world.map.move_counts().remaining() == 0)
+    };
+    assert!(time_to_move(900) < 2_000);
+    assert!(time_to_move(90) > 8_000);
+}
