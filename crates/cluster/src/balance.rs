@@ -9,10 +9,10 @@ use braidstream_replication::{NodeId, NodeList, PartitionId};
 
 use crate::{FULL_WEIGHT, Load};
 
-/// A node that sheds load has some to shed above this level...
-pub(crate) const UNEVEN: f64 = 1.1;
-/// ...and fills the others to this one, or to 1 if they are tight.
+/// A node that sheds load fills the others to this level...
 const EVEN: f64 = 1.05;
+/// ...or to this one, if they are tight. It stops a little above that itself.
+const EVEN_IF_TIGHT: f64 = 0.98;
 /// A home gets all its actives back if that leaves it below this level...
 const NEARLY_EVEN: f64 = 1.2;
 /// ...and otherwise gets some back once it is below this one.
@@ -90,9 +90,15 @@ impl Loads {
     pub(crate) fn standings(&self) -> BTreeMap<NodeId, Standing> {
         let draft = Draft::new(self);
         let busiest = draft.node_loads.values().copied().fold(1.0, f64::max);
+        let mut lowest_levels = BTreeMap::new();
+        for (&node, it) in &self.nodes {
+            let lowest = lowest_levels.entry(it.tier).or_insert(f64::INFINITY);
+            *lowest = draft.level(node, 0.0).min(*lowest);
+        }
         let standing = |node| Standing {
             level: draft.level(node, 0.0),
             fitting_weight: draft.fitting_weight(node),
+            lowest_level: lowest_levels[&self.nodes[&node].tier],
             percent_of_busiest: 100.0 * draft.node_loads[&node] / busiest,
             movable: 0,
         };
@@ -107,6 +113,8 @@ impl Loads {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Standing {
     pub level: f64,
+    /// The lowest of any node in its tier.
+    pub lowest_level: f64,
     /// The weight whose share its load is.
     pub fitting_weight: f64,
     /// Its load beside the busiest node's, whatever their weights.
@@ -229,9 +237,6 @@ impl<'a> Draft<'a> {
 
     /// Fills the other copies' nodes to an even level, and beyond it only if that is not enough.
     fn shed(&mut self, from: NodeId) {
-        if self.level(from, 0.0) <= UNEVEN {
-            return;
-        }
         let NodeLoad { weight, tier, .. } = self.given.nodes[&from];
         // Load alone is no reason to leave a preferred rack.
         let takers = Vec::from_iter(self.given.nodes.iter().filter_map(|(&node, it)| {
@@ -240,7 +245,7 @@ impl<'a> Draft<'a> {
         }));
         let own = self.partitions_where(|it| self.actives[it] == from && !self.is_hot[it]);
         let (mut ceiling, mut runs_left) =
-            (if self.given.are_tight { 1.0 } else { EVEN }, MAX_RUNS);
+            (if self.given.are_tight { EVEN_IF_TIGHT } else { EVEN }, MAX_RUNS);
         while runs_left > 0 && self.level(from, 0.0) > ceiling * LEAST_GAIN {
             let offers = Vec::from_iter(takers.iter().map(|&to| {
                 let is_offered = |&it: &usize| self.actives[it] == from && self.can_move(it, to);

@@ -9,7 +9,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use super::view::View;
 use super::weights::wait_of;
-use crate::Load;
+use crate::{Load, MemberState};
 
 /// A node whose requests wait this long has no room.
 const SHORT_OF_ROOM_MS: Millis = 20;
@@ -18,7 +18,9 @@ const PART_WITH_ROOM: Load = 8;
 /// ...or with this part, if it has no room.
 const PART_WITHOUT_ROOM: Load = 100;
 /// A move that has begun goes on whatever the room. So a busy node runs only a few at a time.
-const BUSY_MOVES_PER_NODE: usize = 2;
+const BUSY_MOVES_PER_NODE: usize = 4;
+/// Each change of the map costs every node some CPU, so busy ones get fewer and larger changes.
+const BUSY_BATCH_INTERVALS: Millis = 4;
 /// A node with no room starts a move once in this many rounds.
 const ROUNDS_PER_MOVE_WITHOUT_ROOM: u64 = 2;
 
@@ -45,6 +47,13 @@ impl Pace {
     /// Each partition's load, unless they are light.
     pub fn busy_loads(&self) -> Option<&[Load]> {
         self.mean_load.map(|_| &self.loads[..])
+    }
+
+    /// For how long steps are gathered into one change of the map.
+    pub fn batch_interval(&self, view: &View) -> Millis {
+        let is_any_stopping = view.map.members().any(|it| it.state == MemberState::Stopping);
+        let is_paced = self.mean_load.is_some() && !is_any_stopping;
+        view.settings.batch_interval * if is_paced { BUSY_BATCH_INTERVALS } else { 1 }
     }
 
     /// The last partition of a round may pass the limit, so that one of any load gets its turn.

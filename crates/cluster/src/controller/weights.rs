@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use braidstream_replication::{Millis, NodeId};
 
 use super::view::{View, backed_off, is_recent};
-use crate::balance::{Standing, UNEVEN};
+use crate::balance::Standing;
 use crate::{FULL_WEIGHT, LoadReport, LoadRole, LowWeight, Settings, WeightCause};
 
 /// A node is behind if its requests wait for this long, and this many times as long as its peers'.
@@ -27,6 +27,8 @@ const PEAK_RATIO: f64 = 2.0;
 const PEAK_ROUNDS: usize = 30;
 /// Peers whose requests have lately waited this long are near their limit.
 const TIGHT_WAIT_MS: Millis = 15;
+/// A node whose requests wait evens its load out with a peer's, if it is this many times as high.
+const UNEVEN: f64 = 1.15;
 /// A node with this many times its share sheds the excess even if its requests do not wait.
 const FAR_FROM_EVEN: f64 = 1.25;
 /// For how many rounds a node must be behind, or busy, before it sheds. Queues on the network hardly
@@ -102,6 +104,8 @@ pub(super) struct Waits {
     /// The longest that a typical peer's has lately been. Only for [`WeightCause::Requests`] is it
     /// more than `peers_ms`.
     peers_peak_ms: Millis,
+    /// The shortest of any peer.
+    least_ms: Millis,
     peers: usize,
     cause: WeightCause,
     is_busy: bool,
@@ -139,8 +143,8 @@ impl Waits {
             view.load(peer).is_some_and(|it| it.total() > load) && !is_choked(peer)
         };
         let is_narrow = is_choked(node) && 2 * peers.filter(does_better).count() > waits.len();
-        let (own_ms, peers) = (wait_of(view, node)?, waits.len());
-        Some(Self { own_ms, peers_ms, peers_peak_ms, peers, cause, is_busy, is_narrow })
+        let (own_ms, least_ms, peers) = (wait_of(view, node)?, waits[0], waits.len());
+        Some(Self { own_ms, peers_ms, peers_peak_ms, least_ms, peers, cause, is_busy, is_narrow })
     }
 
     fn is_crowded(self) -> bool {
@@ -159,6 +163,13 @@ impl Waits {
     /// Whether their queues have gone by themselves, as this node's may.
     fn have_peers_recovered(self) -> bool {
         self.are_peers_tight() && self.peers_peak_ms as f64 >= PEAK_RATIO * self.peers_ms as f64
+    }
+
+    /// One peer with room is enough. After a failover, most of the others may have none.
+    fn could_be_relieved(self) -> bool {
+        self.own_ms >= TIGHT_WAIT_MS
+            && self.least_ms < CROWDED_WAIT_MS
+            && self.own_ms as f64 >= BUSY_RATIO * self.least_ms as f64
     }
 
     fn shows_weakness(self) -> bool {
@@ -243,13 +254,14 @@ impl Trend {
         let is_draining = waits.cause == WeightCause::Requests
             && waits.own_ms >= CROWDED_WAIT_MS
             && (waits.own_ms as f64) < DRAINING * last_wait_ms as f64;
-        let can_even_out =
-            !(waits.is_crowded() || are_most_overloaded) && standing.movable >= settings.busy_load;
-        let is_busy = can_even_out && standing.level > FAR_FROM_EVEN;
+        let can_even_out = !are_most_overloaded && standing.movable >= settings.busy_load;
+        let is_busy = can_even_out && !waits.is_crowded() && standing.level > FAR_FROM_EVEN;
+        // Far above its share it may be a slow machine, on which the same requests are more load.
         let is_uneven = can_even_out
-            && standing.level > UNEVEN
-            && waits.is_long()
-            && waits.own_ms >= TIGHT_WAIT_MS;
+            && (standing.level < HEAVY_LEVEL || waits.are_peers_tight())
+            && standing.level > standing.lowest_level * UNEVEN
+            && standing.level > 1.0
+            && waits.could_be_relieved();
         self.uneven_rounds = if is_uneven { self.uneven_rounds + 1 } else { 0 };
         if self.uneven_rounds >= UNEVEN_ROUNDS {
             self.uneven_at = Some(view.now);

@@ -143,3 +143,56 @@ fn moves_go_slowly_between_nodes_whose_requests_wait_and_still_end() {
     assert!(time_to_move(900) < 2_000);
     assert!(time_to_move(90) > 8_000);
 }
+
+#[test]
+fn two_overloaded_survivors_shed_to_the_third() {
+    let mut world = on_servers(&[170; 4], 1);
+    world.run(3_000);
+    world.kill(1);
+    world.run(200);
+    // Other sections become hot.
+    for (node, percent) in [(0, 150), (2, 150), (3, 90)] {
+        let own = world.actives_of(node);
+        let each = percent * FULL_LOAD / 100 / own.len() as Load;
+        world.loads.extend(own.into_iter().map(|id| (id, each)));
+    }
+    world.run_until(8_000, |world| busiest(world) < FULL_LOAD * 138 / 100);
+}
+#[test]
+fn probe() {
+    let shapes: [&[Load]; 6] = [
+        &[120, 190, 110, 190, 190, 80, 190, 30],
+        &[100, 160, 100, 160, 160, 70, 160, 30],
+        &[150, 220, 140, 220, 220, 100, 220, 40],
+        &[145; 4],
+        &[130, 130, 130, 130],
+        &[70, 150, 150, 150],
+    ];
+    std::thread::scope(|scope| {
+        for shape in shapes {
+            for seed in 0..3 {
+                scope.spawn(move || {
+                    let mut world = on_servers(shape, seed);
+                    let costs = [(); 5].map(|()| cost_of(&mut world, 60_000));
+                    let weights =
+                        Vec::from_iter((0..shape.len()).map(|it| world.map.weight(it as NodeId)));
+                    let loads = Vec::from_iter(
+                        (0..shape.len()).map(|it| world.load_on(it as NodeId) / 10_000),
+                    );
+                    println!("{shape:?} {seed}: {costs:.1?} {weights:?} {loads:?}");
+                });
+            }
+        }
+    });
+    for seed in 0..6 {
+        let mut world = on_servers(&[190; 4], seed);
+        let calm = cost_of(&mut world, 10_000);
+        world.kill(1);
+        let kill = cost_of(&mut world, 10_000);
+        world.start(1);
+        let back = cost_of(&mut world, 40_000);
+        world.apply(Command::SetDrained { node: 2, drained: true });
+        let drain = cost_of(&mut world, 30_000);
+        println!("faults {seed}: {calm:.1?} {kill:.1?} {back:.1?} {drain:.1?}");
+    }
+}

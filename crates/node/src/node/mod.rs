@@ -517,7 +517,9 @@ impl<T: Table> Node<T> {
         let sent_bytes = self.replicator.counters().wire_bytes_sent;
         self.store.iter().for_each(|store| self.meter.note_reading(store.read_delay()));
         let mut delays = self.meter.take(&links, requests, now);
-        self.store.iter().for_each(|it| it.set_yielding(self.meter.wants_yield(&delays, now)));
+        let is_yielding = self.meter.wants_yield(&delays, now);
+        self.store.iter().for_each(|it| it.set_yielding(is_yielding));
+        self.replicator.set_yielding(is_yielding);
         let stats = self.store.as_ref().map(|store| store.stats()).unwrap_or_default();
         blame_checkpoints(&mut delays, stats.log_pause_millis, self.memory.checkpoint_wait(now));
         let is_debt_understood = self.map.cluster_version() >= 3;

@@ -25,6 +25,11 @@ impl<S: State> Replicator<S> {
         }
     }
 
+    /// Says whether this node's requests queue. It then begins no catch-up unless commits wait for it.
+    pub fn set_yielding(&mut self, is_yielding: bool) {
+        self.is_yielding = is_yielding;
+    }
+
     /// Takes a stream that was due to send records, and [may not](Outbound::may_send_records).
     #[cold]
     pub(super) fn queue_catch_up(&mut self, id: LinkId, queued: QueuedStream, out: &mut Vec<u8>) {
@@ -82,7 +87,8 @@ impl<S: State> Replicator<S> {
         let streams = offered.iter().filter_map(|&queued| outbound(&self.copies, id, queued));
         // One that its consumer has stopped taking must not keep the others out.
         let moving = streams.filter(|stream| stream.window.available() > 0);
-        offered.len() < MAX_OFFERED
+        !self.is_yielding
+            && offered.len() < MAX_OFFERED
             && moving.map(|it| it.offered_bytes.min(window / MIN_OFFERED)).sum::<u64>() < window
     }
 

@@ -89,6 +89,8 @@ pub struct Replicator<S: State> {
     postponed: Vec<(LinkId, Offer)>,
     /// Since when they have waited for the states.
     busy_since: Option<Millis>,
+    /// Only the streams that commits wait for are offered.
+    is_yielding: bool,
 
     /// The round of pings that confirms the reads begun last.
     round: u64,
@@ -151,6 +153,7 @@ impl<S: State> Replicator<S> {
             queues_offers: false,
             postponed: Vec::new(),
             busy_since: None,
+            is_yielding: false,
             round: 0,
             is_round_sent: true,
             proposed: Vec::new(),

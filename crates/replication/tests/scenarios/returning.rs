@@ -51,6 +51,27 @@ fn a_replica_or_an_active_that_died_needs_no_snapshot() {
 }
 
 #[test]
+fn a_node_whose_requests_queue_begins_only_the_catch_ups_that_commits_wait_for() {
+    for is_needed in [false, true] {
+        let mut cluster = with_disks(1);
+        kill(&mut cluster, 2, &[0, 1]);
+        cluster.overflow_memory(0);
+        cluster.node(0).replicator.set_yielding(true);
+        cluster.restart(2);
+        cluster.run(1_000);
+        assert_eq!(cluster.text(2, 0), "");
+        if is_needed {
+            cluster.edit(0, |entry| entry.excluded.clear());
+            cluster.crash(1);
+        } else {
+            cluster.node(0).replicator.set_yielding(false);
+        }
+        cluster.run(1_000);
+        assert_eq!(cluster.text(2, 0), cluster.text(0, 0));
+    }
+}
+
+#[test]
 fn a_copy_goes_on_from_any_of_the_records_that_were_kept() {
     for unacknowledged in 0..6 {
         let mut cluster = with_disks(1);
