@@ -71,6 +71,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [sizes](sizes.md) | A change says how much the data grows, so no copy reads a key for its size |
 | | [eviction](eviction.md) | Sold seats and replicas' items leave memory before holds and keys in use |
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
+| | [room-for-faults](room-for-faults.md) | What a kill, a return, a drain and moves cost beyond their CPU, and how weights came to settle |
 | | [warm-replicas](warm-replicas.md) | Why folding was deleted, why handovers are not paced, and gentler lending |
 | | [link-cpu](link-cpu.md) | What a record costs on the links, and why frames are not acknowledged whole |
 | | [early-holds](early-holds.md) | How the allowances for clocks add up, and what can still mistime a hold |
