@@ -10,6 +10,7 @@ use braidstream_node::{
 use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
 use crate::Database;
+use crate::caching::registry;
 use crate::commands::{Executor, for_each_key, is_cheap, split_header};
 use crate::gateway::header::{Header, ReplyLimit};
 use crate::pubsub::key_events::{Event, KeyEvents};
@@ -40,6 +41,11 @@ pub struct Tag {
     pub database: Database,
 }
 
+impl Tag {
+    /// A bit that no slot has. A gateway sets it on a request whose reply its client may cache.
+    pub(crate) const TRACKED: u32 = 1 << 16;
+}
+
 impl From<Tag> for u32 {
     fn from(tag: Tag) -> Self {
         Self::from(tag.database.number()) << 17
@@ -52,7 +58,7 @@ impl From<u32> for Tag {
     fn from(bits: u32) -> Self {
         let protocol = if bits & 1 == 1 { Protocol::Resp3 } else { Protocol::Resp2 };
         let database = Database::new(bits >> 17 & 0xf).unwrap_or_default();
-        Self { slot: (bits >> 1) as u16, protocol, database }
+        Self { slot: ((bits & !Self::TRACKED) >> 1) as u16, protocol, database }
     }
 }
 
@@ -60,8 +66,17 @@ impl Application for Seats {
     type Table = Table;
     const NAME: &str = "seats";
 
-    fn open(&self, _: PartitionId) -> io::Result<Table> {
-        Ok(Table::default())
+    fn open(&self, partition: PartitionId) -> io::Result<Table> {
+        Ok(Table::default().taking_over(partition))
+    }
+}
+
+impl Table {
+    /// A table that is mended takes another's place with no election, and may lack some of its keys.
+    fn taking_over(mut self, partition: PartitionId) -> Self {
+        registry::invalidate_partition(partition);
+        self.partition = partition;
+        self
     }
 }
 
@@ -166,6 +181,7 @@ impl braidstream_node::Table for Table {
         Table::stage(self, seqno, change);
         self.events.note_staged(seqno);
         self.wait_queues.note_staged(change);
+        registry::note_staged(change);
         Ok(())
     }
 
@@ -243,7 +259,7 @@ impl braidstream_node::Table for Table {
     }
 
     fn successor(&self, is_partial: bool) -> io::Result<Self> {
-        Ok(if is_partial { self.fork() } else { self.replacement() })
+        Ok(if is_partial { self.fork() } else { self.replacement() }.taking_over(self.partition))
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<()> {

@@ -4,6 +4,7 @@ pub mod acl;
 mod application;
 mod blocking;
 pub mod bulk;
+mod caching;
 pub mod commands;
 mod cpu_timer;
 mod database;

@@ -39,6 +39,17 @@ fn a_switchover_loses_nothing_and_the_old_source_follows_without_a_new_copy() {
 }
 
 #[test]
+fn a_switchover_invalidates_what_the_sources_clients_have_cached() {
+    let (source, standby) = start_both(setup(1), setup(1));
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    let mut reader = source.wire(0);
+    ["HELLO 3", "CLIENT TRACKING ON", "GET seat"].iter().for_each(|line| drop(reader.call(line)));
+    attempt("switch", &source, &standby).unwrap();
+    assert_eq!(reader.receive(), "invalidate seat");
+}
+
+#[test]
 fn a_switchover_needs_no_other_follower() {
     let (source, standby) = start_both(setup(1), setup(1));
     let follower = follow(&source, &standby);

@@ -173,6 +173,7 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("slow blocking connection", Nothing, "wait waitaof"),
     ("slow connection", Nothing, "client|id client|info client|getname client|setname"),
     ("slow connection", Nothing, "client|setinfo client|tracking client|caching command"),
+    ("slow connection", Nothing, "client|getredir client|trackinginfo"),
     ("slow connection", Nothing, "command|count command|docs command|getkeys"),
     ("slow connection", Nothing, "command|info command|list"),
     ("admin slow dangerous connection", Nothing, "client|list client|kill client|unblock"),
@@ -193,8 +194,8 @@ const GROUPS: &[(&str, Needs, &str)] = &[
 /// Valkey's commands that this store lacks. A rule may name them, so that rules can be carried over.
 const ABSENT: &str = "bgrewriteaof bgsave commandlog debug failover lastsave latency lcs lolwut \
     migrate module monitor move pfdebug pfselftest psync replconf replicaof restore-asking save \
-    shutdown slaveof swapdb sync acl|load acl|log acl|save client|capa client|getredir \
-    client|help client|no-evict client|no-touch client|pause client|reply client|trackinginfo \
+    shutdown slaveof swapdb sync acl|load acl|log acl|save client|capa \
+    client|help client|no-evict client|no-touch client|pause client|reply \
     client|unpause cluster|addslots cluster|delslots cluster|failover cluster|forget cluster|help \
     cluster|links cluster|meet cluster|replicas cluster|replicate cluster|reset cluster|setslot \
     cluster|slaves command|getkeysandflags command|help config|help config|resetstat \

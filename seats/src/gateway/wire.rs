@@ -19,7 +19,7 @@ use crate::pubsub::messages::Message;
 
 /// Raise the number with any change to these frames, or to the format of programs. A command that
 /// is added at the end of the table is none.
-pub const GREETING: &str = "gateway 2";
+pub const GREETING: &str = "gateway 3";
 pub const LENGTH_BYTES: usize = 4;
 /// More than any request or reply.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -38,6 +38,7 @@ const ECHO: u8 = 10;
 const MAIL: u8 = 11;
 const PING: u8 = 12;
 const LOCAL_MESSAGES: u8 = 13;
+const INVALIDATE: u8 = 14;
 
 /// An answer's code is its refusal's position here plus 1. Any other is sent as the first.
 const REFUSALS: [Refusal; 8] = [
@@ -110,6 +111,8 @@ pub enum Frame<'a> {
     Mail(&'a [u8]),
     /// With the gateway's time. A node sends it back, behind the last chart that it has.
     Ping(Millis),
+    /// To a gateway: keys that its tracked calls have read. Empty for all of them.
+    Invalidate(&'a [u8]),
 }
 
 impl<'a> Frame<'a> {
@@ -146,6 +149,7 @@ impl<'a> Frame<'a> {
             }
             ECHO => Self::Echo(reader.varint()?),
             MAIL => Self::Mail(reader.0),
+            INVALIDATE => Self::Invalidate(reader.0),
             PING => Self::Ping(reader.varint()?),
             _ => return Err(Malformed),
         })
@@ -231,6 +235,10 @@ pub fn put_mail(out: &mut Vec<u8>, mail: &[u8]) {
 
 pub fn put_ping(out: &mut Vec<u8>, sent_at: Millis) {
     put_frame(out, PING, |out| put_varint(out, sent_at));
+}
+
+pub fn put_invalidate(out: &mut Vec<u8>, keys: &[u8]) {
+    put_frame(out, INVALIDATE, |out| out.extend_from_slice(keys));
 }
 
 #[inline]

@@ -259,6 +259,10 @@ impl Connection {
     }
 
     pub fn collect_mail(&mut self, dispatch: &mut Dispatch) {
+        // A client goes on using its cache until it sees the connection end.
+        if !matches!(self.phase, Phase::Lingering(_)) {
+            self.session.collect_invalidations(&mut self.output);
+        }
         if self.phase != Phase::Serving {
             self.session.unsubscribe_all();
         } else if self.session.is_subscriber() && self.is_output_full() {
@@ -461,6 +465,7 @@ impl Connection {
     /// Returns how much the socket took.
     fn send(&mut self, dispatch: &mut Dispatch) -> usize {
         let Some(socket) = &mut self.socket else { return 0 };
+        self.session.invalidate_passed_replies(&mut self.output);
         let Ok(count) = socket.send(&mut self.output, dispatch.now) else {
             self.close();
             return 0;

@@ -82,6 +82,17 @@ impl Output {
         self.places.push_back(PendingReply::Parked(start..self.parked.len()));
     }
 
+    /// Takes what `encode` appends as a push, which passes the replies that cannot be sent yet.
+    pub fn push_ahead(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        self.set_full_buffer_aside();
+        encode(&mut self.ordered);
+    }
+
+    /// Whether this request's reply is awaited, or waits behind one that is.
+    pub fn is_open(&self, sequence: u32) -> bool {
+        (sequence.wrapping_sub(self.first) as usize) < self.places.len()
+    }
+
     /// Adds the reply to the latest request, which may be an error.
     pub fn push(&mut self, reply: &[u8]) {
         let substitute = self.substitute(reply);
@@ -140,7 +151,7 @@ impl Output {
     }
 
     fn file(&mut self, sequence: u32, reservation: Reserved) {
-        if (sequence.wrapping_sub(self.first) as usize) < self.places.len() {
+        if self.is_open(sequence) {
             self.parked_reservations.insert(sequence, reservation);
         } else {
             let end = self.total_sent + self.ordered_bytes() as u64;

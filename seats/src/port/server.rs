@@ -160,12 +160,14 @@ impl ClientPort for Port {
     }
 
     fn publish(&self, map: &Map) {
+        self.shared.custody.follow(map);
         self.set_topology(Topology::of(map, self.shared.config.node));
         self.tell_relay(relay::Message::Map(Box::new(map.clone())));
     }
 
     fn set_cut_off_from(&self, members: &[u32]) {
         *self.shared.cut_off_from() = members.to_vec();
+        self.shared.custody.set_cut_off(!members.is_empty());
         if !members.is_empty() {
             drop_subscribers(Audience::All, "this node is cut off");
         }

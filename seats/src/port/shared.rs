@@ -12,6 +12,7 @@ use braidstream_runtime::admin::ClientActivity;
 
 use crate::acl::Accounts;
 use crate::blocking::SharedLines;
+use crate::caching::{Custody, registry};
 use crate::functions::Functions;
 use crate::gateway::{relay, uplinks};
 use crate::port::budget::Budget;
@@ -47,6 +48,7 @@ pub(crate) struct Shared {
     pub budget: Budget,
     pub accounts: Accounts,
     pub functions: Functions,
+    pub custody: Custody,
     /// By partition.
     lines: Vec<SharedLines>,
     slow_log: Mutex<SlowLog>,
@@ -94,6 +96,7 @@ impl Shared {
         threads: Vec<ThreadShare>,
         role: Role,
     ) -> io::Result<Self> {
+        registry::configure(config.partitions, config.memory_limit);
         Ok(Self {
             budget: Budget::new(config.memory_limit),
             lines: (0..config.partitions).map(|_| SharedLines::default()).collect(),
@@ -105,6 +108,7 @@ impl Shared {
             clients: ClientList::start()?,
             accounts: Accounts::default(),
             functions: Functions::default(),
+            custody: Custody::default(),
             slow_log: Mutex::default(),
             scripts: Mutex::default(),
             view: Mutex::default(),

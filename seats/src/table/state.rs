@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use braidstream_log::run;
 use braidstream_node::{ClusterVersion, Moment};
-use braidstream_replication::{Malformed, Seqno, State};
+use braidstream_replication::{Malformed, PartitionId, Seqno, State};
 
 use crate::blocking::WaitQueues;
 use crate::pubsub::key_events::StagedEvents;
@@ -34,6 +34,7 @@ const SWEEP_STEPS_PER_PURGE: usize = 16;
 /// One partition's keys.
 #[derive(Default)]
 pub struct Table {
+    pub(crate) partition: PartitionId,
     pub(crate) hasher: KeyHasher,
     pub(crate) items: Items,
     pub(crate) pending: Pending,

@@ -213,18 +213,14 @@ fn tls_carries_large_values_and_the_refusal_at_the_limit() {
 }
 
 #[test]
-fn a_reply_that_the_client_caches_is_invalidated_right_behind_it() {
+fn tracking_is_refused_where_no_invalidation_would_come() {
     let node = Node::start();
     let mut client = node.connect();
-    assert!(client.call("client tracking on optin").starts_with("-ERR only"));
+    assert!(client.call("client tracking on").starts_with("-ERR CLIENT TRACKING needs RESP3"));
     client.call("hello 3");
-    for refused in ["tracking on", "tracking on bcast", "tracking on optout", "caching yes"] {
-        assert!(client.call(&format!("client {refused}")).starts_with("-ERR only"), "{refused}");
+    for option in ["bcast", "prefix a", "redirect 1"] {
+        assert!(client.call(&format!("client tracking on {option}")).ends_with("not supported"));
     }
-    assert_eq!(client.call("client tracking on optin\nset k v\nget k"), "OK | OK | v");
-    assert_eq!(client.call("client caching yes\nget k"), "OK | v");
-    assert_eq!(client.receive(), "[invalidate Null]");
-    assert_eq!(client.call("client caching yes\nmulti\nget k\nexec"), "OK | OK | QUEUED | [v]");
-    assert_eq!(client.receive(), "[invalidate Null]");
-    assert_eq!(client.call("get k\nclient tracking off\nping"), "v | OK | PONG");
+    assert_eq!(client.call("client tracking on\nclient getredir"), "OK | 0");
+    assert_eq!(client.call("reset\nclient getredir"), "RESET | -1");
 }

@@ -338,6 +338,21 @@ pub fn suits_a_standby(program: &[u8]) -> bool {
         )
 }
 
+/// Visits the keys that a program's reads and scripts name, whose replies a client may cache.
+pub fn for_each_read_key<'a>(program: &'a [u8], mut visit: impl FnMut(&'a [u8])) {
+    let mut visit_step = |step: Result<Step<'a>, Malformed>| {
+        if let Ok(Step::Command(command @ Command { spec, .. })) = step
+            && (spec.script.is_some() || !(spec.writes || spec.names_channel()))
+        {
+            command.keys().for_each(&mut visit);
+        }
+    };
+    match Step::decode(program) {
+        Ok(Step::Exec { steps, .. }) => steps.iter().for_each(visit_step),
+        step => visit_step(step),
+    }
+}
+
 /// Visits the keys that a program's commands name, for prefetching.
 #[inline]
 pub fn for_each_key<'a>(program: &'a [u8], mut visit: impl FnMut(&'a [u8]) -> ControlFlow<()>) {

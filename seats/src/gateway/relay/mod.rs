@@ -20,7 +20,9 @@ use slab::Slab;
 
 use self::listener::Listener;
 use self::waiters::Waiters;
-use crate::commands::COMMANDS;
+use crate::Tag;
+use crate::caching::{Invalidated, Tracker};
+use crate::commands::{COMMANDS, for_each_read_key};
 use crate::gateway::CallId;
 use crate::gateway::chart::Chart;
 use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES};
@@ -46,7 +48,7 @@ pub enum Message {
     SlowRequest(Ticket, Vec<Vec<u8>>, Duration),
     /// The gateway with this key must send another attempt for this waiter.
     Wake(usize, u64),
-    /// It may have messages to collect.
+    /// It may have messages or invalidations to collect.
     Mail(usize),
     Map(Box<Map>),
     Stop,
@@ -82,6 +84,7 @@ struct Peer {
     gave_messages_at: Option<Instant>,
     waiters: Waiters,
     listener: Option<Listener>,
+    tracker: Option<Tracker>,
 }
 
 struct Client {
@@ -100,7 +103,17 @@ struct OpenCall {
 }
 
 impl Peer {
+    fn collect_invalidations(&mut self) {
+        let (Some((link, _)), Some(tracker)) = (&mut self.link, &self.tracker) else { return };
+        match tracker.take() {
+            Some(Invalidated::Keys(keys)) => wire::put_invalidate(&mut link.output, &keys),
+            Some(Invalidated::Everything) => wire::put_invalidate(&mut link.output, &[]),
+            None => {}
+        }
+    }
+
     fn collect_mail(&mut self) {
+        self.collect_invalidations();
         let (Some((link, _)), Some(listener)) = (&mut self.link, &self.listener) else { return };
         match listener.take_mail().filter(|_| link.unsent_bytes() < LINK_BYTES) {
             Some(mail) if mail.is_empty() => {}
@@ -253,6 +266,7 @@ impl Relay {
             gave_messages_at: None,
             waiters: Waiters::default(),
             listener: None,
+            tracker: None,
         });
     }
 
@@ -312,8 +326,9 @@ impl Relay {
 
     fn read(&mut self, key: usize, now: Instant) -> io::Result<()> {
         let Self { shared, peers, clients, batches, scratch, .. } = self;
-        let Peer { link, clients: keys, open_requests, open_bytes, waiters, listener, .. } =
-            &mut peers[key];
+        let Peer {
+            link, clients: keys, open_requests, open_bytes, waiters, listener, tracker, ..
+        } = &mut peers[key];
         let mut responses = Vec::new();
         let (link, _) = link.as_mut().expect("it is readable");
         let result = link.receive(scratch, now, |frame| {
@@ -334,6 +349,11 @@ impl Relay {
             let waiter = attempt.as_ref().map(|it| it.0);
             open.push_back(Some(OpenCall { id, bytes: body.len(), waiter }));
             (*open_requests, *open_bytes) = (*open_requests + 1, *open_bytes + body.len());
+            if tag & Tag::TRACKED != 0 {
+                let tracker = tracker.get_or_insert_with(|| Tracker::new(waker(key, shared)));
+                let database = Tag::from(tag).database;
+                for_each_read_key(body, |it| tracker.track(&database.key_of(it), &shared.custody));
+            }
             // The partition itself keeps a gateway's order, so its requests need no chain.
             let request = Request {
                 ticket: Ticket { thread, connection: connection as u32, sequence },
@@ -399,7 +419,7 @@ impl Relay {
         let peer = &mut self.peers[key];
         if peer.link.take().is_some() {
             tracing::info!(address = %peer.address, %reason, "a gateway's link has ended");
-            (peer.reservations, peer.waiters, peer.listener) = Default::default();
+            (peer.reservations, peer.waiters, peer.listener, peer.tracker) = Default::default();
             // The gateway may have died before it passed them on (rule E1).
             if peer.gave_messages_at.is_some_and(|at| now - at < MESSAGE_TIME) {
                 self.shared.declare_messages_lost(GATEWAY_LOST);
@@ -418,6 +438,12 @@ impl Relay {
     }
 }
 
+/// A function that has this gateway collect its mail.
+fn waker(peer: usize, shared: &Shared) -> impl Fn() + Send + Sync + use<> {
+    let relay = shared.relay().expect("only a node has gateways").clone();
+    move || relay.send(Message::Mail(peer))
+}
+
 /// Acts on any frame of a gateway's but a call.
 fn take_notice(
     frame: Frame,
@@ -432,8 +458,7 @@ fn take_notice(
         Frame::LocalMessages(messages) => courier::send_heard(messages),
         Frame::Leave(waiter) => waiters.leave(waiter),
         Frame::Listen(kind, name, clients) => {
-            let relay = shared.relay().ok_or(Malformed)?.clone();
-            let new = || Listener::new(move || relay.send(Message::Mail(peer)));
+            let new = || Listener::new(waker(peer, shared));
             if !listener.get_or_insert_with(new).set(kind, name, clients) {
                 wire::put_listen(out, kind, name, 0);
             }

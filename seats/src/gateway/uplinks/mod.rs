@@ -1,5 +1,6 @@
 //! One gateway thread's links to the nodes, which carry its router's calls.
 
+mod leases;
 mod subscriptions;
 mod waits;
 
@@ -17,9 +18,11 @@ use braidstream_replication::{Malformed, NodeId};
 use braidstream_runtime::{ClientPort, EventLoop};
 use smallvec::SmallVec;
 
+use self::leases::Leases;
 pub use self::subscriptions::Confirm;
 use self::subscriptions::Subscriptions;
 use self::waits::Waits;
+use crate::caching::{Invalidated, registry};
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES, SILENCE};
@@ -51,6 +54,7 @@ pub struct Uplinks {
     atlas: Atlas,
     links: Links,
     waits: Waits,
+    leases: Leases,
     subscriptions: Option<Subscriptions>,
     /// By address.
     attempts: BTreeMap<String, Attempt>,
@@ -85,6 +89,7 @@ impl Atlas {
         );
         if version > self.version {
             (0..).zip(&chart.routes).for_each(|(id, route)| self.router.set_route(id, *route));
+            leases::invalidate_moved_keys(&self.chart.routes, &chart.routes);
             if chart.front != self.chart.front {
                 cluster.show(&chart.front);
             }
@@ -123,6 +128,7 @@ impl EventLoop for Uplinks {
             let sent_at = self.cluster.millis(now);
             self.links.values_mut().for_each(|link| wire::put_ping(&mut link.output, sent_at));
             self.with_each_link(|link| link.beat(now));
+            self.leases.enforce(&self.atlas.chart.routes, sent_at);
             self.dial_missing();
             self.report_reach(now);
             self.waits.follow_moves(|it| self.atlas.chart.routes[usize::from(it)].active);
@@ -162,6 +168,7 @@ impl Uplinks {
             atlas: Atlas { router, version: 0, chart },
             links: BTreeMap::new(),
             waits: Waits::default(),
+            leases: Leases::default(),
             subscriptions: (index == 0).then(Subscriptions::new),
             attempts: BTreeMap::new(),
             publisher: None,
@@ -247,7 +254,7 @@ impl Uplinks {
     }
 
     fn receive(&mut self, now: Instant) {
-        let Self { links, atlas, cluster, scratch, subscriptions, .. } = self;
+        let Self { links, atlas, cluster, scratch, subscriptions, leases, .. } = self;
         let mut failures = Vec::new();
         for (&node, link) in links.iter_mut().filter(|(_, link)| link.is_readable) {
             let result = link.receive(scratch, now, |frame| {
@@ -263,7 +270,14 @@ impl Uplinks {
                             .map_err(|_| Malformed)?;
                     }
                     Frame::Logins(logins) => cluster.take_logins(&wire::decode::<Logins>(logins)?),
-                    Frame::Ping(sent_at) => cluster.confirm_rules(sent_at),
+                    Frame::Ping(sent_at) => {
+                        cluster.confirm_rules(sent_at);
+                        leases.renew(node, sent_at);
+                    }
+                    Frame::Invalidate([]) => leases::invalidate_keys_at(node, &atlas.chart.routes),
+                    Frame::Invalidate(keys) => {
+                        Invalidated::keys(keys).for_each(registry::invalidate)
+                    }
                     Frame::Wake(waiter) => waits::try_again(waiter),
                     Frame::Echo(round) => {
                         subscriptions.as_mut().ok_or(Malformed)?.handle_echo(node, round)
@@ -302,6 +316,7 @@ impl Uplinks {
             self.links.remove(&node);
             self.atlas.router.handle_link_down(node);
             self.waits.handle_link_down(node);
+            leases::invalidate_keys_at(node, &self.atlas.chart.routes);
             self.subscriptions.iter_mut().for_each(|it| it.handle_link_down(node));
             // Subscribers must learn that they may have missed some (rule E1).
             if let Some((_, at)) = self.publisher.take_if(|it| it.0 == node) {

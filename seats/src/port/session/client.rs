@@ -293,19 +293,21 @@ pub(super) fn client(session: &mut Session, args: Args, sink: &mut Sink) -> Resu
             output.push_with(|out| write::verbatim(out, protocol, line));
         }
         ("tracking", 3..) => {
-            session.set_tracking(args.skip(2))?;
-            output.push_with(write::ok);
+            session.set_tracking(args.skip(2), sink)?;
+            sink.output.push_with(write::ok);
         }
         ("caching", 3) => {
-            session.ask_to_cache(&args[2])?;
+            session.set_caching(&args[2])?;
             output.push_with(write::ok);
         }
+        ("getredir", 2) => output.push_with(|out| write::integer(out, session.redirection())),
+        ("trackinginfo", 2) => output.push_with(|out| session.write_tracking_info(out)),
         ("list", _) => return client_list::list(session, args, sink),
         ("unblock", 3 | 4) => return client_list::unblock(session, args, sink),
         ("kill", 3..) => return client_list::kill(session, args, sink),
         (
             "id" | "getname" | "setname" | "setinfo" | "info" | "kill" | "tracking" | "caching"
-            | "unblock",
+            | "getredir" | "trackinginfo" | "unblock",
             _,
         ) => {
             return Err(subcommand.wrong_arity());

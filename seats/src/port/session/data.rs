@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use braidstream_node::Request;
 
+use crate::Tag;
 use crate::acl::WatchMode;
 use crate::commands::{Route, Spec, encode};
 use crate::resp::{Args, key_slot, write};
@@ -59,13 +60,16 @@ impl Session {
 
     /// Sends the program that has been built to its partition.
     pub(super) fn submit(&mut self, route: Route, sink: &mut Sink) {
-        // A replica's versions of watched keys mean nothing to the active that runs `EXEC`.
-        let stale_read = self.reads_stale && !route.writes && !self.is_watching;
+        let is_tracked = self.is_tracking() && self.track_reads(sink);
+        // A replica's versions of watched keys mean nothing to the active that runs `EXEC`. And a
+        // stale read misses changes whose invalidations have gone.
+        let stale_read = self.reads_stale && !route.writes && !self.is_watching && !is_tracked;
         self.untimed += 1;
-        self.send(
-            self.chained(sink.request(route, (self.protocol, self.database), stale_read)),
-            sink.dispatch,
-        );
+        let mut request = sink.request(route, (self.protocol, self.database), stale_read);
+        if is_tracked {
+            request.tag |= Tag::TRACKED;
+        }
+        self.send(self.chained(request), sink.dispatch);
     }
 
     /// A request with no key only borrows its partition, and has no place in that partition's order.

@@ -2,6 +2,7 @@
 
 use super::server::COMPATIBLE_VERSION;
 use super::{Failure, Session, own};
+use crate::caching::registry;
 use crate::port::dispatch::Dispatch;
 use crate::resp::{Args, write};
 use crate::stats;
@@ -57,8 +58,12 @@ fn usual_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, Str
     );
     let (usage, (hits, misses)) = (shared.gateway.usage(), stats::hits_and_misses());
     let memory = format!(
-        "used_memory:{} used_memory_rss:{} maxmemory:{} maxmemory_policy:noeviction",
-        usage.memory_bytes, usage.resident_bytes, shared.config.memory_limit
+        "used_memory:{} used_memory_rss:{} maxmemory:{} maxmemory_policy:noeviction \
+         mem_tracking:{}",
+        usage.memory_bytes,
+        usage.resident_bytes,
+        shared.config.memory_limit,
+        registry::memory_bytes()
     );
     let [system, user] = [usage.system_time, usage.user_time].map(|time| time.as_secs_f64());
     let stats = format!(

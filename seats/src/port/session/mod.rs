@@ -132,7 +132,7 @@ pub(crate) struct Session {
     /// This shows a cluster library, even if it gives no name.
     has_fetched_map: bool,
     pipelines: Pipelines,
-    tracking: Tracking,
+    tracking: Option<Box<Tracking>>,
     subscriptions: Option<Box<Subscriptions>>,
     /// Dropping it stops the listing of channels that it waits for.
     asker: Option<Arc<()>>,
@@ -171,7 +171,7 @@ impl Session {
             wait: None,
             has_fetched_map: false,
             pipelines: Pipelines::default(),
-            tracking: Tracking::Off,
+            tracking: None,
             subscriptions: None,
             asker: None,
         };
@@ -180,7 +180,7 @@ impl Session {
     }
 
     pub fn close(&mut self) {
-        (self.listing, self.asker) = (None, None);
+        (self.listing, self.asker, self.tracking) = (None, None, None);
         self.cancel_wait();
         self.unsubscribe_all();
         self.end_transaction();
@@ -195,6 +195,7 @@ impl Session {
             + self.order.allocated_bytes()
             + self.watches.allocated_bytes()
             + self.pipelines.allocated_bytes()
+            + self.tracking.as_ref().map_or(0, |it| it.allocated_bytes())
             + self.wait.as_ref().map_or(0, |it| it.bytes)
             + self.subscriptions.as_ref().map_or(0, |it| it.bytes)
     }
@@ -227,8 +228,8 @@ impl Session {
             Some(refused) => refused,
         };
         let flow = outcome.unwrap_or_else(|failure| self.refuse(args, failure, sink));
-        if self.tracking != Tracking::Off {
-            self.invalidate_if_cached(sink.output);
+        if self.is_tracking() {
+            self.note_tracked_command(&args[0]);
         }
         flow
     }
