@@ -47,6 +47,10 @@ impl Isolation {
         !self.cut_off_from.is_empty()
     }
 
+    pub fn lacks_majority(&self) -> bool {
+        self.unlinked_since.is_some()
+    }
+
     pub fn cut_off_from(&self) -> &[NodeId] {
         &self.cut_off_from
     }

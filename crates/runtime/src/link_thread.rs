@@ -72,6 +72,7 @@ pub struct Wiring<T: Table> {
     reports: Vec<(PartitionId, Report)>,
     /// What the port was last told.
     cut_off_from: Vec<NodeId>,
+    lacks_majority: bool,
 }
 
 impl<T: Table> Wiring<T> {
@@ -100,6 +101,7 @@ impl<T: Table> Wiring<T> {
             connections,
             reports,
             cut_off_from: Vec::new(),
+            lacks_majority: false,
         }
     }
 
@@ -132,6 +134,10 @@ impl<T: Table> Wiring<T> {
         if node.cut_off_from().ne(self.cut_off_from.iter().copied()) {
             self.cut_off_from = node.cut_off_from().collect();
             self.port.set_cut_off_from(&self.cut_off_from);
+        }
+        if node.lacks_majority() != self.lacks_majority {
+            self.lacks_majority = node.lacks_majority();
+            self.port.set_lacks_majority(self.lacks_majority);
         }
         self.send_reports();
         Ok(())

@@ -25,6 +25,8 @@ pub trait ClientPort: Send + Sync + 'static {
     /// Most members have been out of reach for a while, so the map may be stale, and clients should
     /// ask one of these. Empty once that is over.
     fn set_cut_off_from(&self, _members: &[NodeId]) {}
+    /// The node does not hear most members. If that lasts, it is [cut off](Self::set_cut_off_from).
+    fn set_lacks_majority(&self, _lacks_majority: bool) {}
     /// The node has been removed, so no [broadcast](Gateway::broadcast) leaves or reaches it. It
     /// runs on only to redirect its clients.
     fn note_removed(&self) {}

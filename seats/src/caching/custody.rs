@@ -13,6 +13,8 @@ pub struct Custody {
     /// For each partition, in the last map.
     tenures: Mutex<Vec<(Epoch, Option<NodeId>)>>,
     is_cut_off: AtomicBool,
+    /// It shows a second before a cut does, and so at about the time of an election.
+    lacks_majority: AtomicBool,
     /// A standby may be selling in its place, or the node is fenced, and so has no map.
     has_stopped_selling: AtomicBool,
 }
@@ -35,9 +37,15 @@ impl Custody {
         set_doubt(&self.is_cut_off, is_cut_off);
     }
 
+    pub fn set_lacks_majority(&self, lacks_majority: bool) {
+        set_doubt(&self.lacks_majority, lacks_majority);
+    }
+
     /// Whether keys may change elsewhere with no further news. Nothing stays cached meanwhile.
     pub(super) fn is_in_doubt(&self) -> bool {
-        self.is_cut_off.load(SeqCst) || self.has_stopped_selling.load(SeqCst)
+        [&self.is_cut_off, &self.lacks_majority, &self.has_stopped_selling]
+            .iter()
+            .any(|it| it.load(SeqCst))
     }
 }
 

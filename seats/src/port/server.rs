@@ -173,6 +173,10 @@ impl ClientPort for Port {
         }
     }
 
+    fn set_lacks_majority(&self, lacks_majority: bool) {
+        self.shared.custody.set_lacks_majority(lacks_majority);
+    }
+
     fn note_removed(&self) {
         self.shared.note_removed();
         drop_subscribers(Audience::All, "this node has been removed");

@@ -628,6 +628,11 @@ impl<T: Table> Node<T> {
         self.isolation.cut_off_from().iter().copied()
     }
 
+    /// Whether the members that it does not hear could replace it, as they may before it is cut off.
+    pub fn lacks_majority(&self) -> bool {
+        self.isolation.lacks_majority()
+    }
+
     pub fn clock_status(&self, clocks: Clocks) -> ClockStatus {
         self.time.status(clocks)
     }
