@@ -20,6 +20,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [embedding](embedding.md) | An application is a table and a router, and a table on disk follows the log |
 | | [gateway](gateway.md) | One address, and a logged fence in place of resends, so that no write applies twice |
 | | [databases](databases.md) | Databases 1 to 15 are prefixes in one slot each, so plain programs may mix any keys |
+| | [client-caching](client-caching.md) | Keys are registered before their read, and invalidated when a change is staged or the active is in doubt |
 | | [formats-of-0.8.0](formats-of-0.8.0.md) | What changes, runs and snapshots need for cheap upkeep, gateways and a standby |
 | | [older-programs](older-programs.md) | Run beside the last release only |
 | | [tail](tail.md) | A consumer is a replicator that counts for nothing |
