@@ -59,7 +59,7 @@ fn a_gateway_that_hears_no_node_honours_no_rules_that_may_be_old() {
 #[test]
 fn only_an_admin_may_run_a_gateway() {
     let rig = Setup::nodes(3).partitions(16).init("").start();
-    assert_says(&rig.wire(0).call(r#"braid "gateway 2""#), "-NOPERM");
+    assert_says(&rig.wire(0).call(r#"braid "gateway 3""#), "-NOPERM");
     let mut command = rig.unprivileged_command("gateway --listen 127.0.0.1:0");
     command.stderr(File::create(rig.path("errors")).unwrap());
     let _process = Process::spawn(command).unwrap();
