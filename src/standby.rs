@@ -58,6 +58,8 @@ enum Action {
     },
     /// Fence the old source at --node, and print its writes that the promoted --source lacks
     Lost(Sites),
+    /// Tell a source that its standby is gone for good, so that it keeps no deletions for it
+    Forget(Target),
 }
 
 #[derive(clap::Args)]
@@ -124,6 +126,10 @@ pub fn run(args: Args) -> Result<()> {
         Action::Promote { accept_data_loss, source, access } => {
             promote(accept_data_loss, &source, &access)?;
         }
+        Action::Forget(target) => match braidstream_standby::forget(target.admin()?)? {
+            true => print("this cluster keeps no more deletions for a standby")?,
+            false => print("this cluster has no standby on record")?,
+        },
         Action::Lost(sites) => warn(&sites.pair()?.list_lost_writes(io::stdout())?.to_string()),
     }
     Ok(())

@@ -9,6 +9,8 @@ mod following;
 #[expect(dead_code, reason = "the gateway's own tests use the rest")]
 #[path = "../gateway/support.rs"]
 mod gateway;
+mod gateways;
+mod late_requests;
 mod promoting;
 mod seeded;
 mod sites;

@@ -166,3 +166,18 @@ fn databases_are_followed_and_their_lost_writes_are_listed() {
     let lines = attempt("lost", &new, &old).unwrap();
     assert_says(&lines, r#""key":"lost","value":"eve","expires_at":null,"database":1"#);
 }
+
+#[test]
+fn a_promotion_outranks_a_source_that_was_itself_promoted() {
+    let (source, mut standby) = start_both(setup(1), setup(1));
+    drop(crate::switching::interrupt(&source, &standby));
+    standby.cluster.kill(0).unwrap();
+    assert_says(&source.attempt(PROMOTE).unwrap(), "not fenced");
+    assert_eq!(source.say("INCR sales"), "2");
+
+    standby.start_all();
+    assert_says(&standby.attempt(PROMOTE).unwrap(), "the other site sells nothing");
+    assert_says(&source.say("INCR sales"), "has been replaced by");
+    assert_says(&standby.run("standby forget"), "keeps no more");
+    assert_says(&standby.run("standby forget"), "no standby on record");
+}

@@ -63,7 +63,7 @@ fn a_switchover_needs_no_other_follower() {
 }
 
 /// Leaves a switchover after the source has stopped, with writes that the standby lacks.
-fn interrupt(source: &Rig, standby: &Rig) -> Process {
+pub fn interrupt(source: &Rig, standby: &Rig) -> Process {
     let mut follower = follow(source, standby);
     catch_up(standby);
     follower.pause().unwrap();

@@ -21,6 +21,15 @@ pub struct Chart {
     pub routes: Vec<Route>,
     /// What the gateway's own port needs, which seldom changes.
     pub front: Front,
+    pub site: Standing,
+}
+
+/// What it needs of the map's [site](braidstream_cluster::Site).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub is_selling: bool,
+    generation: u64,
+    peer: Option<LineageId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,11 +56,41 @@ impl Chart {
                 copies: assignments().map(|it| it.copies.len() as u8).collect(),
                 users: map.users().clone(),
             },
+            site: Standing {
+                is_selling: map.site().is_selling(),
+                generation: map.site().generation,
+                peer: map.site().peer.as_ref().map(|it| it.lineage),
+            },
         })
+    }
+
+    fn continues(&self, lineage: LineageId) -> bool {
+        self.lineage == lineage || self.replaces.contains(&lineage)
+    }
+
+    /// Whether the two are different clusters, of which one is or was the other's standby.
+    pub fn is_paired_with(&self, other: &Self) -> bool {
+        let names = |a: &Self, b: &Self| a.site.peer.is_some_and(|peer| b.continues(peer));
+        !self.continues(other.lineage) && (names(self, other) || names(other, self))
+    }
+
+    /// Whether the sales are here, and not at `other`.
+    pub fn outranks(&self, other: &Self) -> bool {
+        self.is_paired_with(other) && self.site.is_selling && self.rank() > other.rank()
+    }
+
+    pub fn rank(&self) -> u64 {
+        2 * self.site.generation + u64::from(self.site.is_selling)
     }
 }
 
 impl Front {
+    /// The port takes only later users, and two sites count their revisions apart.
+    pub fn outranking(&self, rank: u64) -> Self {
+        let revision = self.users.revision | rank << 48;
+        Self { users: Arc::new(Users { revision, ..Users::clone(&self.users) }), ..self.clone() }
+    }
+
     /// To the gateway's port, the cluster is one node that serves every partition and never moves.
     pub fn topology(&self, address: Option<&Address>) -> Topology {
         let (host, port) = address.map(|it| (it.host.clone(), it.port)).unwrap_or_default();

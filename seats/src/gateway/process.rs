@@ -23,7 +23,7 @@ use crate::gateway::chart::{Chart, Front};
 use crate::gateway::dial::dial;
 use crate::gateway::link::SILENCE;
 use crate::gateway::uplinks::{Message, Uplinks};
-use crate::gateway::wire::Logins;
+use crate::gateway::wire::{Logins, Welcome};
 use crate::port::{Config, Port};
 
 /// A pipeline's replies come from many nodes, and may wait this long to leave together.
@@ -99,12 +99,7 @@ impl Gateway {
             max_connections,
             memory_limit,
         } = options;
-        let mut failures = Vec::new();
-        let ask = |seed: &String| {
-            dial(&admin, seed).map_err(|error| failures.push(format!("{seed}: {error:#}"))).ok()
-        };
-        let (_, welcome) =
-            admin.seeds().iter().find_map(ask).ok_or_else(|| anyhow!(failures.join("; ")))?;
+        let welcome = greet_seeds(&admin)?;
         let config = Config {
             threads,
             max_connections,
@@ -212,6 +207,19 @@ impl Cluster {
     pub fn instant(&self, millis: Millis) -> Instant {
         self.started + Duration::from_millis(millis)
     }
+}
+
+/// The first seed's welcome, unless another's site has taken over from that one's.
+fn greet_seeds(admin: &Admin) -> Result<Welcome> {
+    let answers = std::thread::scope(|scope| {
+        let ask = |seed| dial(admin, seed).map(|it| it.1).map_err(|it| format!("{seed}: {it:#}"));
+        let threads = Vec::from_iter(admin.seeds().iter().map(|it| scope.spawn(move || ask(it))));
+        Vec::from_iter(threads.into_iter().map(|it| it.join().expect("it does not panic")))
+    });
+    let failures = Vec::from_iter(answers.iter().filter_map(|it| it.as_ref().err().cloned()));
+    let better =
+        |old: Welcome, new: Welcome| if new.chart.outranks(&old.chart) { new } else { old };
+    answers.into_iter().flatten().reduce(better).ok_or_else(|| anyhow!(failures.join("; ")))
 }
 
 fn own_uplinks() -> Outbox<Message> {

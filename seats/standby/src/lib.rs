@@ -19,7 +19,7 @@ use braidstream_net::Transport;
 use crate::cluster::Cluster;
 pub use crate::follow::{Ending, Options};
 pub use crate::lost::Losses;
-pub use crate::promote::{Promotion, promote};
+pub use crate::promote::{Promotion, forget, promote};
 
 /// An error that waiting will not mend.
 #[derive(Debug, thiserror::Error)]

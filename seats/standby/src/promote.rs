@@ -1,6 +1,6 @@
 //! `standby promote`: a cluster starts selling without its peer's consent, and fences that if it can.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use braidstream_admin::{Admin, SiteView};
 use braidstream_cluster::SiteRole;
 
@@ -24,17 +24,23 @@ pub fn promote(admin: Admin, old: impl FnOnce(&[String]) -> Result<Admin>) -> Re
     );
     let old = view.site.peer.as_ref().map(|it| old(&it.addresses)).transpose()?;
     let old = old.map(|admin| Cluster::new(admin, "--source"));
+    let reach_old = || {
+        let old = old.as_ref().context("none is on record")?;
+        let found = old.view()?;
+        ensure!(names(&view.site, &found), "another cluster answers in its place");
+        Ok((old, found))
+    };
     let mut next = view.clone();
     // One that has stopped for its standby must also outrank that, which may have taken over.
-    next.site.generation += match view.site.role {
-        SiteRole::Selling => 0,
-        SiteRole::Following => 1,
-        _ => 2,
-    };
-    let fence_old = || old.as_ref().map_or(Ok(()), |old| fence(old, &next));
+    let lead = if view.site.is_standby() { 1 } else { 2 };
+    let reached = reach_old();
+    let rival = reached.as_ref().map_or(0, |(_, found)| found.site.generation);
+    if !view.site.is_selling() {
+        next.site.generation = (view.site.generation + lead).max(rival + 1);
+    }
     // If the old source can be reached, the two never sell at once.
-    let fenced = if view.site.is_selling() { Ok(()) } else { fence_old() };
-    let view = cluster.update(|change, own| {
+    let fenced = reached.and_then(|(old, _)| fence(old, &next));
+    let promoted = cluster.update(|change, own| {
         let is_unchanged = (own.site.turn, own.site.role) == (view.site.turn, view.site.role);
         ensure!(is_unchanged || own.site.is_selling(), "the standby has changed; run this again");
         change.site.set_role(SiteRole::Selling);
@@ -42,17 +48,35 @@ pub fn promote(admin: Admin, old: impl FnOnce(&[String]) -> Result<Admin>) -> Re
         change.site.has_standby = true;
         Ok(!own.site.is_selling())
     })?;
-    let records = cluster.partitions(&view).read()?;
+    let records = cluster.partitions(&promoted).read()?;
     // A recovery can take a map back to before the turn in which its partitions stopped.
     if let Some(turn) =
-        records.iter().map(|it| it.record.turn).max().filter(|&it| it > view.site.turn)
+        records.iter().map(|it| it.record.turn).max().filter(|&it| it > promoted.site.turn)
     {
         cluster.update(|change, own| {
             change.site.turn = turn.next_multiple_of(2);
-            Ok(own.site.turn == view.site.turn)
+            Ok(own.site.turn == promoted.site.turn)
         })?;
     }
-    Ok(Promotion { unfenced: fenced.and_then(|()| fence_old()).err() })
+    // Its own commands may have raced with this one.
+    let fenced = fenced.and_then(|()| {
+        let (old, _) = reach_old()?;
+        fence(old, &promoted)?;
+        let is_selling = old.update(|_, own| Ok(!own.site.is_selling()))?.site.is_selling();
+        ensure!(!is_selling, "it has been promoted over this cluster since");
+        Ok(())
+    });
+    Ok(Promotion { unfenced: fenced.err() })
+}
+
+/// Lets a source drop its deletions as soon as its own copies have them. Returns whether it kept them.
+pub fn forget(admin: Admin) -> Result<bool> {
+    let mut had_standby = false;
+    Cluster::new(admin, "--node").update(|change, _| {
+        had_standby |= change.site.has_standby;
+        Ok(std::mem::take(&mut change.site.has_standby))
+    })?;
+    Ok(had_standby)
 }
 
 /// Whether `new` has taken over from `old`, which has not taken over again since.

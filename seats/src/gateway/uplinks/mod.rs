@@ -1,6 +1,7 @@
 //! One gateway thread's links to the nodes, which carry its router's calls.
 
 mod leases;
+mod sites;
 mod subscriptions;
 mod waits;
 
@@ -19,6 +20,7 @@ use braidstream_runtime::{ClientPort, EventLoop};
 use smallvec::SmallVec;
 
 use self::leases::Leases;
+use self::sites::Sighting;
 pub use self::subscriptions::Confirm;
 use self::subscriptions::Subscriptions;
 use self::waits::Waits;
@@ -28,7 +30,7 @@ use crate::gateway::dial::dial;
 use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES, SILENCE};
 use crate::gateway::process::{Cluster, Reach};
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
-use crate::gateway::{Call, Router, Timeouts};
+use crate::gateway::{Call, Route, Router, Timeouts};
 use crate::port::{LOST_MESSAGES, partition_of};
 use crate::pubsub::{board, courier, messages};
 use crate::resp::key_slot;
@@ -70,6 +72,10 @@ struct Atlas {
     router: Router,
     version: u64,
     chart: Chart,
+    /// The [rank](Chart::rank) of the site that it last moved to, or 0.
+    rank: u64,
+    /// A seed has answered for the cluster's standby, or for its source.
+    has_other_site: bool,
 }
 
 #[derive(Default)]
@@ -77,6 +83,7 @@ struct Attempt {
     is_running: bool,
     /// Why the last one failed. The same reason is logged only once.
     failure: String,
+    sighting: Sighting,
 }
 
 impl Atlas {
@@ -88,10 +95,14 @@ impl Atlas {
             "it is of another cluster, or of one that was replaced; restart the gateway to use it"
         );
         if version > self.version {
-            (0..).zip(&chart.routes).for_each(|(id, route)| self.router.set_route(id, *route));
             leases::invalidate_moved_keys(&self.chart.routes, &chart.routes);
-            if chart.front != self.chart.front {
-                cluster.show(&chart.front);
+            for (id, &route) in (0..).zip(&chart.routes) {
+                // Another site knows nothing of the sessions at this one.
+                let history = route.history ^ chart.lineage.0;
+                self.router.set_route(id, Route { history, ..route });
+            }
+            if chart.front != self.chart.front || self.version == 0 {
+                cluster.show(&chart.front.outranking(self.rank));
             }
             (self.version, self.chart) = (version, chart);
         }
@@ -165,7 +176,7 @@ impl Uplinks {
             poller,
             outbox,
             cluster,
-            atlas: Atlas { router, version: 0, chart },
+            atlas: Atlas { router, version: 0, chart, rank: 0, has_other_site: false },
             links: BTreeMap::new(),
             waits: Waits::default(),
             leases: Leases::default(),
@@ -199,13 +210,15 @@ impl Uplinks {
                     subscriptions.confirm_soon(confirm, now);
                 }
                 Message::Dialed(address, outcome) => {
+                    let attempt = self.attempts.entry(address.clone()).or_default();
+                    outcome.iter().for_each(|it| attempt.sighting.note(&it.1.chart));
                     let failure = outcome.and_then(|it| self.adopt(it.0, it.1)).err();
                     let failure = failure.map(|error| format!("{error:#}")).unwrap_or_default();
                     let attempt = self.attempts.entry(address.clone()).or_default();
                     if !failure.is_empty() && failure != attempt.failure {
                         tracing::warn!(address, reason = failure, "cannot link to a node");
                     }
-                    *attempt = Attempt { is_running: false, failure };
+                    (attempt.is_running, attempt.failure) = (false, failure);
                 }
             }
         }
@@ -240,6 +253,17 @@ impl Uplinks {
 
     fn adopt(&mut self, stream: Stream, welcome: Welcome) -> Result<()> {
         let Welcome { node, logins, version, chart, .. } = welcome;
+        if chart.is_paired_with(&self.atlas.chart) {
+            self.atlas.has_other_site = true;
+            if !chart.outranks(&self.atlas.chart) {
+                return Ok(());
+            }
+            let left = |&node| (node, io::Error::other("another site has taken over"));
+            self.close(self.links.keys().map(left).collect());
+            let atlas = &mut self.atlas;
+            (atlas.chart.lineage, atlas.version, atlas.rank) = (chart.lineage, 0, chart.rank());
+            self.next_beat = Instant::now();
+        }
         self.atlas.follow(version, chart, &self.cluster)?;
         if !self.links.contains_key(&node) {
             let mut link = Link::new(stream, self.poller.registry(), node as usize)?;
@@ -262,6 +286,7 @@ impl Uplinks {
                     Frame::Answer(id, outcome) => {
                         let reply =
                             |it| Reply { bytes: SmallVec::from_slice(it), reservation: None };
+                        let outcome = sites::hold_back(outcome, &atlas.chart, atlas.has_other_site);
                         atlas.router.handle_answer(id, outcome.map(reply));
                     }
                     Frame::Chart(version, chart) if version != atlas.version => {
@@ -342,7 +367,11 @@ impl Uplinks {
     /// The seeds count too while it has no link, since every member may have a new address.
     fn dial_missing(&mut self) {
         let members = self.atlas.chart.members.iter().filter(|it| !self.links.contains_key(&it.0));
-        let seeds = self.cluster.admin.seeds().iter().filter(|_| self.links.is_empty());
+        let is_due = |seed: &&String| {
+            let sighting = &mut self.attempts.entry(seed.to_string()).or_default().sighting;
+            sighting.is_due(&self.atlas.chart, Instant::now()) || self.links.is_empty()
+        };
+        let seeds = Vec::from_iter(self.cluster.admin.seeds().iter().filter(is_due));
         for address in members.map(|it| &it.1).chain(seeds) {
             let attempt = self.attempts.entry(address.clone()).or_default();
             if !attempt.is_running {

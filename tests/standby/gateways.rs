@@ -1,0 +1,75 @@
+//! A gateway that was given both sites (rule B6).
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use braidstream_rig::{Rig, assert_says, command, until};
+
+use crate::gateway::Gateway;
+use crate::sites::{attempt, catch_up, follow, setup, start_both};
+
+fn gateway_of(first: &Rig, second: &Rig) -> Gateway {
+    let nodes = [first.address(0), second.address(0)].join(",");
+    Gateway::start_by(command(&format!("gateway --listen 127.0.0.1:0 --threads 2 --node {nodes}")))
+}
+
+#[test]
+fn a_gateways_clients_see_no_error_in_a_switchover() {
+    let (mut source, mut standby) = start_both(setup(3), setup(1));
+    source.say("ACL SETUSER ada on >secret ~* +@all");
+    let mut _follower = follow(&source, &standby);
+    catch_up(&standby);
+    let (gateway, lone) = (gateway_of(&standby, &source), Gateway::start(&source));
+    let (is_over, tags) = (AtomicBool::new(false), source.tags.clone());
+    let count = |tag: &u32| {
+        let mut wire = gateway.wire();
+        assert_eq!(wire.call("AUTH ada secret"), "OK");
+        for sale in (1..).step_by(2).take_while(|_| !is_over.load(Relaxed)) {
+            wire.send(&format!("INCR {{{tag}}}n\nGET {{{tag}}}n\nINCR {{{tag}}}n"));
+            let replies = [(); 3].map(|()| wire.receive());
+            assert_eq!(replies, [sale, sale, sale + 1].map(|it: u64| it.to_string()));
+        }
+    };
+    let mut blocked = gateway.wire();
+    blocked.send("BLPOP queue 0");
+    thread::scope(|scope| {
+        let switches = scope.spawn(|| {
+            for round in 0..3 {
+                sleep(Duration::from_millis(500));
+                attempt("switch", &source, &standby).unwrap();
+                std::mem::swap(&mut source, &mut standby);
+                _follower = follow(&source, &standby);
+                source.say(&format!("ACL SETUSER bob{round} on >secret"));
+                let login = format!("AUTH bob{round} secret");
+                until("it has the new site's users", || gateway.wire().call(&login) == "OK");
+            }
+        });
+        tags.iter().for_each(|tag| drop(scope.spawn(move || count(tag))));
+        let switched = switches.join();
+        is_over.store(true, Relaxed);
+        switched.unwrap();
+    });
+    source.say("RPUSH queue job");
+    assert_eq!(blocked.receive(), "queue job");
+    for line in ["SET seat ada", "GET seat"] {
+        assert_says(&lone.wire().call(line), "STANDBY this cluster is a standby of");
+    }
+}
+
+#[test]
+fn a_gateway_leaves_a_source_that_was_replaced_but_not_fenced() {
+    let (mut old, new) = start_both(setup(1), setup(1));
+    let follower = follow(&old, &new);
+    catch_up(&new);
+    drop(follower);
+    let early = gateway_of(&old, &new);
+    assert_eq!(early.wire().call("SET site old"), "OK");
+    old.cluster.pause(0).unwrap();
+    new.attempt("standby promote --accept-data-loss").unwrap();
+    old.cluster.resume(0).unwrap();
+    assert_eq!(new.say("SET site new"), "OK");
+    until("the old source serves again", || old.say("GET site") == "old");
+    assert_eq!(gateway_of(&old, &new).wire().call("GET site"), "new");
+    until("it moves", || early.wire().call("GET site") == "new");
+}
