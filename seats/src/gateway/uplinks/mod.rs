@@ -76,6 +76,8 @@ struct Atlas {
     rank: u64,
     /// A seed has answered for the cluster's standby, or for its source.
     has_other_site: bool,
+    /// That one has taken over.
+    is_outranked: bool,
 }
 
 #[derive(Default)]
@@ -96,17 +98,27 @@ impl Atlas {
         );
         if version > self.version {
             leases::invalidate_moved_keys(&self.chart.routes, &chart.routes);
-            for (id, &route) in (0..).zip(&chart.routes) {
-                // Another site knows nothing of the sessions at this one.
-                let history = route.history ^ chart.lineage.0;
-                self.router.set_route(id, Route { history, ..route });
-            }
             if chart.front != self.chart.front || self.version == 0 {
                 cluster.show(&chart.front.outranking(self.rank));
             }
             (self.version, self.chart) = (version, chart);
+            self.set_routes();
         }
         Ok(())
+    }
+
+    /// Whether the sales may be on their way to another site.
+    fn is_holding(&self) -> bool {
+        self.is_outranked || (self.has_other_site && !self.chart.site.is_selling)
+    }
+
+    /// No write may be in flight when it moves, since the other site cannot tell what became of that.
+    fn set_routes(&mut self) {
+        for (id, route) in (0..).zip(&self.chart.routes) {
+            let active = route.active.filter(|_| !self.is_holding());
+            let history = route.history ^ self.chart.lineage.0;
+            self.router.set_route(id, Route { active, history });
+        }
     }
 }
 
@@ -176,7 +188,14 @@ impl Uplinks {
             poller,
             outbox,
             cluster,
-            atlas: Atlas { router, version: 0, chart, rank: 0, has_other_site: false },
+            atlas: Atlas {
+                router,
+                version: 0,
+                chart,
+                rank: 0,
+                has_other_site: false,
+                is_outranked: false,
+            },
             links: BTreeMap::new(),
             waits: Waits::default(),
             leases: Leases::default(),
@@ -254,10 +273,15 @@ impl Uplinks {
     fn adopt(&mut self, stream: Stream, welcome: Welcome) -> Result<()> {
         let Welcome { node, logins, version, chart, .. } = welcome;
         if chart.is_paired_with(&self.atlas.chart) {
+            let (was_holding, outranks) =
+                (self.atlas.is_holding(), chart.outranks(&self.atlas.chart));
             self.atlas.has_other_site = true;
-            if !chart.outranks(&self.atlas.chart) {
+            self.atlas.is_outranked |= outranks;
+            self.atlas.set_routes();
+            if !(outranks && was_holding) {
                 return Ok(());
             }
+            self.atlas.is_outranked = false;
             let left = |&node| (node, io::Error::other("another site has taken over"));
             self.close(self.links.keys().map(left).collect());
             let atlas = &mut self.atlas;
@@ -286,7 +310,7 @@ impl Uplinks {
                     Frame::Answer(id, outcome) => {
                         let reply =
                             |it| Reply { bytes: SmallVec::from_slice(it), reservation: None };
-                        let outcome = sites::hold_back(outcome, &atlas.chart, atlas.has_other_site);
+                        let outcome = sites::hold_back(outcome, atlas.is_holding());
                         atlas.router.handle_answer(id, outcome.map(reply));
                     }
                     Frame::Chart(version, chart) if version != atlas.version => {
@@ -369,7 +393,7 @@ impl Uplinks {
         let members = self.atlas.chart.members.iter().filter(|it| !self.links.contains_key(&it.0));
         let is_due = |seed: &&String| {
             let sighting = &mut self.attempts.entry(seed.to_string()).or_default().sighting;
-            sighting.is_due(&self.atlas.chart, Instant::now()) || self.links.is_empty()
+            sighting.is_due(&self.atlas.chart, self.atlas.is_holding()) || self.links.is_empty()
         };
         let seeds = Vec::from_iter(self.cluster.admin.seeds().iter().filter(is_due));
         for address in members.map(|it| &it.1).chain(seeds) {

@@ -24,9 +24,10 @@ impl Sighting {
     }
 
     /// Whether to dial this seed, though the gateway has links to the cluster of `own`.
-    pub fn is_due(&mut self, own: &Chart, now: Instant) -> bool {
+    pub fn is_due(&mut self, own: &Chart, is_holding: bool) -> bool {
+        let now = Instant::now();
         let is_recent = self.asked_at.is_some_and(|it| now < it + WATCH_INTERVAL);
-        let is_due = self.lineage != Some(own.lineage) && !(own.site.is_selling && is_recent);
+        let is_due = self.lineage != Some(own.lineage) && (is_holding || !is_recent);
         if is_due {
             self.asked_at = Some(now);
         }
@@ -35,15 +36,9 @@ impl Sighting {
 }
 
 /// While the sales may be on their way to another site, a refusal is not final.
-pub fn hold_back<'a>(
-    outcome: Result<&'a [u8], Refusal>,
-    own: &Chart,
-    has_other_site: bool,
-) -> Result<&'a [u8], Refusal> {
+pub fn hold_back(outcome: Result<&[u8], Refusal>, is_holding: bool) -> Result<&[u8], Refusal> {
     match outcome {
-        Ok(reply) if has_other_site && !own.site.is_selling && reply.starts_with(CLOSED) => {
-            Err(Refusal::Unavailable)
-        }
+        Ok(reply) if is_holding && reply.starts_with(CLOSED) => Err(Refusal::Unavailable),
         outcome => outcome,
     }
 }
