@@ -1,4 +1,4 @@
-//! The requests that one shard of a large cluster gets during an on-sale.
+//! The requests that one shard gets in the whole sale.
 
 use braidstream_seats::commands::Script;
 use braidstream_seats::resp::{SLOT_COUNT, key_slot, write};
@@ -6,12 +6,12 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-const CLUSTER_PARTITIONS: usize = 4096;
-const SHARDS: usize = 32;
+const CLUSTER_PARTITIONS: usize = 2048;
+const SHARDS: usize = 8;
 /// Those whose active is on this shard.
 pub const PARTITIONS: usize = CLUSTER_PARTITIONS / SHARDS;
 /// Longer than any hold.
-const CALENDAR_MS: usize = 16_384;
+const CALENDAR_MS: usize = 65_536;
 
 pub const HOLD_SCRIPT: &str = include_str!("../../../testing/bench/hold.lua");
 
@@ -100,11 +100,11 @@ impl Buyers {
             seats[count - 1] = taken;
         }
         let fate = [Fate::Confirm, Fate::Confirm, Fate::Release, Fate::Expire];
-        let (fate, lifetime) = (fate[rng.random_range(0..4)], rng.random_range(5_000..=10_000));
+        let (fate, lifetime) = (fate[rng.random_range(0..4)], rng.random_range(30_000..=60_000));
         let hold = Hold { section, seats, ticket_len: rng.random_range(50..=250), fate };
         let ends_after = match fate {
             Fate::Expire => lifetime + 250,
-            _ => rng.random_range(200..=2_000),
+            _ => rng.random_range(1_200..=12_000),
         };
         self.write_hold(&hold, &lifetime.to_string(), out);
         if taken.is_none() {

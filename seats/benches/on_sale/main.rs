@@ -3,8 +3,8 @@
 //!
 //! The shard holds all three copies of its partitions, which is as much work as a real one's share
 //! of actives and replicas.
-//! With `evict`, the actives begin with 11 million seats on disk, and sold ones leave memory after each round. So
-//! a new hold must ask filters that fit no cache.
+//! With `evict`, the actives begin with 4 million seats on disk, and sold ones leave memory after each round. So
+//! a new hold must ask filters that fit no cache. Only the second half of the time is measured.
 
 mod buyers;
 
@@ -26,17 +26,16 @@ use rustix::time::{ClockId, clock_gettime};
 static ALLOCATOR: braidstream_runtime::memory::Allocator = braidstream_runtime::memory::Allocator;
 
 const START_MS: u64 = 1_800_000_000_000;
-const WRITES_PER_MS: usize = 66;
+const WRITES_PER_MS: usize = 44;
 const TURN_MS: usize = 4;
 const PREFETCHED_REQUESTS: usize = 32;
 /// A partition's changes are applied when there are this many, or at this interval.
 const GROUP_CHANGES: usize = 64;
 const GROUP_MS: usize = 50;
 const EXPIRY_INTERVAL_MS: usize = 1_000;
-/// A third of a node's, so that a short run purges too.
-const TOMBSTONE_AGE_MS: usize = 10_000;
+const TOMBSTONE_AGE_MS: usize = 30_000;
 const OLD_RUNS: u16 = 4;
-const SEATS_PER_OLD_RUN: u16 = 7_500;
+const SEATS_PER_OLD_RUN: u16 = 3_750;
 
 #[derive(Default)]
 struct Programs {
@@ -223,7 +222,7 @@ fn timed(total: &mut Duration, work: impl FnOnce()) {
 fn main() {
     braidstream_runtime::memory::keep_headroom_ready(u64::MAX).unwrap();
     let mut numbers = std::env::args().filter_map(|word| word.parse::<usize>().ok());
-    let (seconds, round_seconds) = (numbers.next().unwrap_or(30), numbers.next().unwrap_or(10));
+    let (seconds, round_seconds) = (numbers.next().unwrap_or(80), numbers.next().unwrap_or(10));
     let script = std::env::args().any(|word| word == "lua").then_some(HOLD_SCRIPT);
     let script = script.map(|body| Script::new(body.as_bytes()).unwrap());
     let turns = (0..seconds * 1_000).step_by(TURN_MS);
@@ -241,6 +240,10 @@ fn main() {
     let (mut images, mut run_bytes) = ([Duration::ZERO; 3], 0);
 
     for (elapsed, sent) in turns.zip(inputs) {
+        if elapsed == seconds * 500 {
+            [parsing, checks, requests, tidying, active, replica, evicting] = [Duration::ZERO; _];
+            (images, run_bytes) = ([Duration::ZERO; 3], 0);
+        }
         // As a read from a socket would, this brings it into the cache.
         input.clone_from(&sent);
         timed(&mut parsing, || parse(&input, script.as_ref(), &mut port, &mut programs));
@@ -258,30 +261,28 @@ fn main() {
             partition.bytes.clear();
             partition.changes.clear();
         }
-        if (elapsed + TURN_MS).is_multiple_of(round_seconds * 1_000) {
-            for partition in &mut shard.partitions {
-                run_bytes +=
-                    (0..3).map(|copy| partition.checkpoint(copy, &mut images[copy])).sum::<u64>();
-                let active = &mut partition.copies[0];
-                timed(
-                    &mut evicting,
-                    || while evicts && active.evict(Eviction::WithoutDeadlines) {},
-                );
+        for (index, partition) in shard.partitions.iter_mut().enumerate() {
+            for copy in (0..3).filter(|_| is_due(index, elapsed, round_seconds * 1_000)) {
+                run_bytes += partition.checkpoint(copy, &mut images[copy]);
+                let table = &mut partition.copies[copy];
+                timed(&mut evicting, || while evicts && table.evict(Eviction::WithoutDeadlines) {});
             }
         }
     }
 
-    let ns = |time: Duration| time.as_nanos() as usize / (seconds * 1_000 * WRITES_PER_MS);
+    let writes = seconds * 500 * WRITES_PER_MS;
+    let ns = |time: Duration| time.as_nanos() as usize / writes;
     let keys: usize = shard.partitions.iter().map(|it| it.copies[0].len()).sum();
     println!("ns a write: parsing {}, checks {}; {keys} keys", ns(parsing), ns(checks));
     let [requests, tidying, active] = [requests, tidying, active].map(ns);
+    let (images, evicting, replica) = (images.map(ns), ns(evicting), ns(replica / 2));
     println!(
-        "active: requests {requests}, expiry {tidying}, applying {active}, images {}, evicting {}",
-        ns(images[0]),
-        ns(evicting)
+        "active: requests {requests}, expiry {tidying}, applying {active}, images {}",
+        images[0]
     );
-    println!("replica: applying {}, images {}", ns(replica / 2), ns(images[1]));
-    println!("bytes of runs a write: {}", run_bytes as usize / (seconds * 1_000 * WRITES_PER_MS));
+    println!("replica: applying {replica}, images {}; all evicting {evicting}", images[1]);
+    println!("table stage: {}", requests + tidying + active + 2 * replica + evicting);
+    println!("bytes of runs a write: {}", run_bytes as usize / writes);
     // Freeing the tables would take seconds.
     std::mem::forget(shard);
 }
