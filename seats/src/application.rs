@@ -19,7 +19,8 @@ use crate::resp::Protocol;
 use crate::stats;
 use crate::table::standby::{self, Gate};
 use crate::table::{
-    Effect, Prefetcher, Scratch, Table, TableSnapshot, decode_change, decode_chunk, digest_mark,
+    Effect, HeldBlocks, Prefetcher, Scratch, Table, TableSnapshot, decode_change, decode_chunk,
+    digest_mark, finish_freeing,
 };
 
 /// Keys that one job may expire.
@@ -82,7 +83,7 @@ impl Table {
 
 impl braidstream_node::Table for Table {
     type Snapshot = TableSnapshot;
-    type Workspace = (Executor, Scratch);
+    type Workspace = (Executor, Scratch, HeldBlocks);
     const READS_RUNS: bool = true;
     const MAX_CHANGE_BYTES: usize = MAX_RECORD_BYTES;
 
@@ -108,7 +109,7 @@ impl braidstream_node::Table for Table {
     fn evaluate<'w>(
         &self,
         call: Call,
-        (executor, scratch): &'w mut Self::Workspace,
+        (executor, scratch, _): &'w mut Self::Workspace,
         reply: &mut Vec<u8>,
     ) -> io::Result<&'w [u8]> {
         if call.body.first() == Some(&standby::REQUEST) {
@@ -286,7 +287,7 @@ impl braidstream_node::Table for Table {
     fn expire<'w>(
         &mut self,
         now: UnixMillis,
-        (_, scratch): &'w mut Self::Workspace,
+        (_, scratch, _): &'w mut Self::Workspace,
     ) -> Expired<'w> {
         if self.gate(false) != Gate::Open {
             let change = self.own_step(now, scratch);
@@ -374,8 +375,9 @@ impl braidstream_node::Table for Table {
         bytes as u64
     }
 
-    fn shrink((_, scratch): &mut Self::Workspace) {
+    fn shrink((_, scratch, _): &mut Self::Workspace) {
         scratch.clear();
+        finish_freeing();
     }
 
     fn compact(&mut self) -> bool {

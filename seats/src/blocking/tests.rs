@@ -13,9 +13,9 @@ use braidstream_node::{Call, Request, Table as _, Ticket};
 use parking_lot::Mutex;
 
 use super::{Attempts, Cancellation, STILL_WAITING, SharedLines, Waiter};
-use crate::commands::{Executor, encode, lookup};
+use crate::commands::{encode, lookup};
 use crate::resp::{ArgsBuf, parse_reply};
-use crate::table::{Scratch, Table};
+use crate::table::Table;
 
 const KEYS: [&str; 2] = ["{q}a", "{q}b"];
 
@@ -37,7 +37,7 @@ impl Client {
 struct World {
     table: Table,
     lines: SharedLines,
-    workspace: (Executor, Scratch),
+    workspace: <Table as braidstream_node::Table>::Workspace,
     seqno: u64,
     clients: BTreeMap<u64, Client>,
     sent: Arc<Mutex<Vec<Message>>>,

@@ -407,8 +407,7 @@ impl Item {
         self.0.prefetch();
     }
 
-    /// Reads the length, and starts to load the rest. A request may compare the value, and the next
-    /// item of this size may take over the memory.
+    /// Reads the length, and starts to load the rest.
     #[inline]
     pub fn load(&self) {
         self.head().prefetch_all();

@@ -57,6 +57,8 @@ mod scratch;
 pub mod sessions;
 mod sink;
 mod size;
+#[allow(unsafe_code)]
+mod slabs;
 mod slot;
 mod snapshot;
 mod sort;
@@ -87,6 +89,8 @@ pub use prefetch::Prefetcher;
 pub use row::Row;
 pub use scan::{SCAN_CURSOR_BITS, SCAN_POSITION_BITS, scan_cursor_at};
 pub use scratch::Scratch;
+pub use slabs::HeldBlocks;
+pub(crate) use slabs::finish_freeing;
 pub use snapshot::{ChunkHeader, ChunkItem, TableSnapshot, decode_chunk};
 pub use state::{Mark, Table};
 pub use txn::{Part, Txn, WriteError};

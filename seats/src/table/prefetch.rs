@@ -9,6 +9,7 @@ use std::ops::ControlFlow;
 use arrayvec::ArrayVec;
 
 use crate::table::Table;
+use crate::table::item::Item;
 use crate::table::page::{Page, ProbePosition};
 use crate::table::pending::Pending;
 use crate::table::raw::prefetch;
@@ -68,13 +69,17 @@ impl<'a> Prefetcher<'a> {
         self.lookups.iter().for_each(|(page, _)| prefetch(*page));
         touch(self.overlays.iter().map(|(overlay, hash)| overlay.touch(*hash)));
         touch(self.lookups.iter().map(|(page, _)| page.newest));
-        load_items(&self.lookups, |_| {});
+        // A request may compare the value.
+        locate_items(&self.lookups, |_| {}).iter().for_each(|item| item.load());
     }
 }
 
-/// Loads the items that have these hashes in these pages, and tells each one's place in turn.
+/// Starts to load the keys that have these hashes in these pages, and tells each one's place in turn.
 #[inline(always)]
-pub(super) fn load_items(lookups: &[(&Page, u32)], mut found: impl FnMut(ProbePosition)) {
+pub(super) fn locate_items<'a>(
+    lookups: &[(&'a Page, u32)],
+    mut found: impl FnMut(ProbePosition),
+) -> ArrayVec<&'a Item, MAX_KEYS> {
     touch(lookups.iter().map(|(page, hash)| page.touch(*hash)));
     let mut items = ArrayVec::<_, MAX_KEYS>::new();
     for (page, hash) in lookups {
@@ -82,7 +87,7 @@ pub(super) fn load_items(lookups: &[(&Page, u32)], mut found: impl FnMut(ProbePo
         found(place);
         items.extend(item.inspect(|item| item.prefetch()));
     }
-    items.iter().for_each(|item| item.load());
+    items
 }
 
 #[inline(always)]

@@ -1,25 +1,27 @@
-//! The table's unsafe code: a shared byte string with a 4-byte header, a pointer to either that or
+//! The table's unsafe code: a shared byte string with a 6-byte header, a pointer to either that or
 //! something else, and a shared slice that knows when it is not shared.
 //!
-//! `Arc<[u8]>` would cost 20 more bytes an item, between its counts and its wide pointer.
+//! `Arc<[u8]>` would cost 18 more bytes an item, between its counts and its wide pointer.
 
 use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
-use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::Deref;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering, fence};
 
-use arrayvec::ArrayVec;
 pub use braidstream_replication::prefetch::prefetch;
 use triomphe::Arc;
 
-#[repr(C, align(4))]
+use crate::table::slabs::{Block, MAX_BLOCK_BYTES, prefetch_bytes};
+
+#[repr(C)]
 struct Header {
     owners: AtomicU16,
     /// The length, or [`LONG`] if that is in a `u32` after the header.
     short_len: u16,
+    /// Its [`Block::place`], if it is small enough to be one.
+    place: u16,
 }
 
 const LONG: u16 = u16::MAX;
@@ -44,82 +46,18 @@ fn bytes_offset(len: usize) -> usize {
 
 #[inline]
 fn layout(len: usize) -> Layout {
-    let size = (bytes_offset(len) + len).next_multiple_of(SIZE_STEP);
-    Layout::from_size_align(size, align_of::<Header>()).expect("under 4 GiB")
+    Layout::from_size_align(bytes_offset(len) + len, align_of::<Header>()).expect("under 4 GiB")
 }
 
-/// Allocators round sizes up to this anyway.
-const SIZE_STEP: usize = 16;
-/// Blocks up to this many steps long are recycled, and this many of each size. That would hide a use
-/// after free from the sanitizer.
-const RECYCLED_SIZES: usize = if cfg!(address_sanitizer) { 0 } else { 32 };
-const RECYCLED_BLOCKS: usize = 128;
-const BLOCKS_AHEAD: usize = 5;
-
-/// Blocks that this thread freed last, by size. They are still in the cache, while the block and
-/// the bookkeeping that the allocator would pick, in a heap full of scattered holes, are not.
-struct Recycled([ArrayVec<NonNull<u8>, RECYCLED_BLOCKS>; RECYCLED_SIZES]);
-
-thread_local! {
-    static RECYCLED: RefCell<Recycled> =
-        const { RefCell::new(Recycled([const { ArrayVec::new_const() }; RECYCLED_SIZES])) };
-}
-
-impl Drop for Recycled {
-    fn drop(&mut self) {
-        for (index, blocks) in self.0.iter().enumerate() {
-            let layout = layout((index + 1) * SIZE_STEP - size_of::<Header>());
-            // SAFETY: `release` filed each block here by its layout, and nothing else owns it.
-            blocks.iter().for_each(|block| unsafe { dealloc(block.as_ptr(), layout) });
-        }
+/// Returns the memory, and its [`Header::place`].
+#[inline]
+fn allocate(layout: Layout) -> (NonNull<u8>, u16) {
+    if layout.size() <= MAX_BLOCK_BYTES {
+        let Block { start, place, .. } = Block::allocate(layout.size());
+        return (start, place);
     }
-}
-
-/// Runs `use_blocks` on the recycled blocks of this layout, if any are kept.
-#[inline]
-fn with_recycled<T>(
-    layout: Layout,
-    use_blocks: impl FnOnce(&mut ArrayVec<NonNull<u8>, RECYCLED_BLOCKS>) -> Option<T>,
-) -> Option<T> {
-    let index = layout.size() / SIZE_STEP - 1;
-    RECYCLED.try_with(|recycled| use_blocks(recycled.borrow_mut().0.get_mut(index)?)).ok()?
-}
-
-/// Also starts to load a block that will be handed out soon.
-#[inline]
-fn allocate(layout: Layout) -> NonNull<u8> {
-    let recycled = with_recycled(layout, |blocks| {
-        if let Some(later) = blocks.get(blocks.len().wrapping_sub(BLOCKS_AHEAD)) {
-            prefetch_block(later.as_ptr(), layout.size());
-        }
-        blocks.pop()
-    });
-    recycled.unwrap_or_else(|| allocate_fresh(layout))
-}
-
-fn allocate_fresh(layout: Layout) -> NonNull<u8> {
     // SAFETY: no layout here is empty.
-    let block =
-        NonNull::new(unsafe { alloc(layout) }).unwrap_or_else(|| handle_alloc_error(layout));
-    // In a growing heap, blocks of one size follow each other.
-    prefetch_block(block.as_ptr().wrapping_add(BLOCKS_AHEAD * layout.size()), layout.size());
-    block
-}
-
-#[inline]
-fn prefetch_block(block: *const u8, size: usize) {
-    // A fixed number of hints costs less than a loop whose length is hard to predict.
-    (0..5).for_each(|step| prefetch(block.wrapping_add((step * 64).min(size - 1))));
-}
-
-/// # Safety
-/// `block` came from [`allocate`] with this layout, and is not used again.
-#[inline]
-unsafe fn release(block: NonNull<u8>, layout: Layout) {
-    if with_recycled(layout, |blocks| blocks.try_push(block).ok()).is_none() {
-        // SAFETY: by the caller's promise.
-        unsafe { dealloc(block.as_ptr(), layout) }
-    }
+    (NonNull::new(unsafe { alloc(layout) }).unwrap_or_else(|| handle_alloc_error(layout)), 0)
 }
 
 /// The part of new [`SharedBytes`] that is still to be written.
@@ -136,42 +74,42 @@ impl SharedBytes {
     /// `write` must push exactly `len` bytes.
     #[inline(always)]
     pub fn new(len: usize, write: impl FnOnce(&mut Unwritten)) -> Self {
-        Self::new_in(allocate, len, write)
-    }
-
-    /// Whether dropping it for a copy would help to empty a page of the allocator.
-    pub fn is_worth_relocating(&self) -> bool {
-        self.header().owners.load(Ordering::Relaxed) == 1
-            && self.bytes().len() <= MAX_RELOCATED_BYTES
-    }
-
-    /// A copy where the allocator chooses. A recycled block would be one that was just vacated.
-    pub fn relocated(&self) -> Self {
-        Self::new_in(allocate_fresh, self.bytes().len(), |out| out.push(self.bytes()))
-    }
-
-    #[inline(always)]
-    fn new_in(
-        allocate: impl FnOnce(Layout) -> NonNull<u8>,
-        len: usize,
-        write: impl FnOnce(&mut Unwritten),
-    ) -> Self {
         let long_len = u32::try_from(len).expect("under 4 GiB");
         let short_len = u16::try_from(len).unwrap_or(LONG);
-        let start = allocate(layout(len));
+        let (start, place) = allocate(layout(len));
         let header = start.cast::<Header>();
         // SAFETY: the block is ours alone, and has aligned room for the header, the long length if
         // there is one, and `len` bytes.
         let mut unwritten = Unwritten(unsafe {
-            header.write(Header { owners: AtomicU16::new(1), short_len });
+            header.write(Header { owners: AtomicU16::new(1), short_len, place });
             if short_len == LONG {
-                header.add(1).cast::<u32>().write(long_len);
+                header.add(1).cast::<u32>().write_unaligned(long_len);
             }
             std::slice::from_raw_parts_mut(start.add(bytes_offset(len)).as_ptr().cast(), len)
         });
         write(&mut unwritten);
         assert!(unwritten.0.is_empty(), "every byte is written");
         Self(header)
+    }
+
+    /// Whether dropping it for a copy would help to empty a slab, or a page of the allocator.
+    pub fn is_worth_relocating(&self) -> bool {
+        // SAFETY: `self` keeps the block that `new` allocated.
+        let is_stranded = |block: Block| unsafe { block.is_stranded() };
+        self.header().owners.load(Ordering::Relaxed) == 1
+            && self.block().map_or(self.bytes().len() <= MAX_RELOCATED_BYTES, is_stranded)
+    }
+
+    pub fn relocated(&self) -> Self {
+        Self::new(self.bytes().len(), |out| out.push(self.bytes()))
+    }
+
+    /// `None` if its memory is straight from the allocator.
+    #[inline]
+    fn block(&self) -> Option<Block> {
+        let &Header { short_len, place, .. } = self.header();
+        let bytes = size_of::<Header>() + usize::from(short_len);
+        (bytes <= MAX_BLOCK_BYTES).then_some(Block { start: self.0.cast(), bytes, place })
     }
 
     #[inline]
@@ -182,7 +120,7 @@ impl SharedBytes {
 
     #[inline]
     pub fn prefetch_all(&self) {
-        prefetch_block(
+        prefetch_bytes(
             self.0.as_ptr().cast(),
             bytes_offset(0) + usize::from(self.header().short_len),
         );
@@ -193,7 +131,7 @@ impl SharedBytes {
         // SAFETY: this reads what `new` wrote, while `self` keeps it alive.
         unsafe {
             let len = match self.header().short_len {
-                LONG => self.0.add(1).cast::<u32>().read() as usize,
+                LONG => self.0.add(1).cast::<u32>().read_unaligned() as usize,
                 short => usize::from(short),
             };
             std::slice::from_raw_parts(self.0.cast::<u8>().add(bytes_offset(len)).as_ptr(), len)
@@ -218,9 +156,13 @@ impl Drop for SharedBytes {
         // Nobody can clone from a sole owner, which therefore skips the locked instruction.
         if owners.load(Ordering::Relaxed) == 1 || owners.fetch_sub(1, Ordering::Release) == 1 {
             fence(Ordering::Acquire);
-            let layout = layout(self.bytes().len());
-            // SAFETY: this was the last owner, and `new` allocated with the same layout.
-            unsafe { release(self.0.cast(), layout) }
+            // SAFETY: this was the last owner, and `new` allocated in the same way.
+            unsafe {
+                match self.block() {
+                    Some(block) => block.free(),
+                    None => dealloc(self.0.cast().as_ptr(), layout(self.bytes().len())),
+                }
+            }
         }
     }
 }
@@ -383,7 +325,7 @@ mod tests {
 
     #[test]
     fn bytes_outlive_their_first_owner_on_both_sides_of_the_long_form() {
-        for len in [0, 1, 65_533, 65_534, 65_535, 65_536, 1 << 20] {
+        for len in [0, 1, 505, 506, 65_533, 65_534, 65_535, 65_536, 1 << 20] {
             let body = vec![7; len];
             let first = SharedBytes::new(1 + len, |out| out.push(&[b"a", &body[..]].concat()));
             let second = first.clone();

@@ -5,7 +5,7 @@ use braidstream_replication::Seqno;
 
 use crate::table::items::Items;
 use crate::table::page::ProbePosition;
-use crate::table::prefetch::load_items;
+use crate::table::prefetch::locate_items;
 use crate::table::raw::prefetch;
 use crate::table::slot::Slot;
 
@@ -66,7 +66,7 @@ impl<'a> Writer<'a> {
             // One that was staged has left the cache since.
             slot.item().inspect(|item| item.prefetch());
         }
-        load_items(&lookups, |place| places.push(place));
+        locate_items(&lookups, |place| places.push(place));
         lookups.iter().for_each(|(page, _)| page.prefetch_owners_if_shared());
         places
     }
