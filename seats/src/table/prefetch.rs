@@ -1,4 +1,5 @@
 //! Overlaps the cache misses of many lookups. Each has three in a row: page, slot and item.
+//! For a key that is not in memory, the runs' filters take the item's place.
 //!
 //! Every step has a short loop of its own, since the processor overlaps only the misses that it
 //! sees at once. The loops really read, because a hint may be dropped when many are outstanding.
@@ -9,9 +10,10 @@ use std::ops::ControlFlow;
 use arrayvec::ArrayVec;
 
 use crate::table::Table;
+use crate::table::disk::Disk;
+use crate::table::hasher::Key;
 use crate::table::item::Item;
 use crate::table::page::{Page, ProbePosition};
-use crate::table::pending::Pending;
 use crate::table::raw::prefetch;
 use crate::table::slot::Slot;
 use crate::table::state::for_each_effect;
@@ -23,7 +25,8 @@ const MAX_KEYS: usize = 128;
 #[derive(Default)]
 pub struct Prefetcher<'a> {
     lookups: ArrayVec<(&'a Page, u32), MAX_KEYS>,
-    overlays: ArrayVec<(&'a Pending, u32), MAX_KEYS>,
+    /// For each of the first lookups, which are requests'.
+    keys: ArrayVec<(&'a Table, Key<'a>), MAX_KEYS>,
     /// The effects that are about to be committed.
     staged: ArrayVec<(&'a Table, &'a Slot), MAX_KEYS>,
     /// How many changes of this table have been named.
@@ -33,14 +36,17 @@ pub struct Prefetcher<'a> {
 impl<'a> Prefetcher<'a> {
     /// Breaks once it has no more room.
     #[inline]
-    pub fn add(&mut self, table: &'a Table, key: &[u8]) -> ControlFlow<()> {
+    pub fn add(&mut self, table: &'a Table, key: &'a [u8]) -> ControlFlow<()> {
         if self.lookups.is_full() {
             return ControlFlow::Break(());
         }
-        let hash = table.hasher.key(key).hash;
-        self.lookups.push((table.items.page(hash), hash));
-        self.overlays.push((&table.pending, hash));
-        table.pending.prefetch_end();
+        let key = table.hasher.key(key);
+        self.lookups.push((table.items.page(key.hash), key.hash));
+        if self.keys.last().is_none_or(|(last, _)| !std::ptr::eq(*last, table)) {
+            table.pending.prefetch_end();
+            cold(table).inspect(|disk| disk.prefetch());
+        }
+        self.keys.push((table, key));
         ControlFlow::Continue(())
     }
 
@@ -49,6 +55,7 @@ impl<'a> Prefetcher<'a> {
     pub fn add_change(&mut self, table: &'a Table, change: &[u8]) {
         let earlier = self.changes.filter(|it| std::ptr::eq(it.0, table)).map_or(0, |it| it.1);
         self.changes = Some((table, earlier + 1));
+        cold(table).filter(|_| earlier == 0).inspect(|disk| disk.prefetch());
         if let Some(slot) = table.pending.upcoming(earlier) {
             prefetch(slot);
             _ = self.staged.try_push((table, slot));
@@ -67,27 +74,41 @@ impl<'a> Prefetcher<'a> {
             _ = self.lookups.try_push((table.items.page(slot.hash()), slot.hash()));
         }
         self.lookups.iter().for_each(|(page, _)| prefetch(*page));
-        touch(self.overlays.iter().map(|(overlay, hash)| overlay.touch(*hash)));
+        touch(self.keys.iter().map(|(table, key)| table.pending.touch(key.hash)));
         touch(self.lookups.iter().map(|(page, _)| page.newest));
+        self.keys
+            .iter()
+            .filter_map(|(table, _)| cold(table))
+            .for_each(Disk::prefetch_list_of_filters);
+        let (mut keys, mut items) = (self.keys.iter(), ArrayVec::<_, MAX_KEYS>::new());
+        locate_items(&self.lookups, |_, item| match (keys.next(), item) {
+            (Some(_), Some(item)) => items.push(item),
+            (Some((table, key)), None) => {
+                _ = cold(table).inspect(|it| it.prefetch_filters(key.bytes))
+            }
+            (None, _) => {}
+        });
         // A request may compare the value.
-        locate_items(&self.lookups, |_| {}).iter().for_each(|item| item.load());
+        items.iter().for_each(|item| item.load());
     }
+}
+
+#[inline]
+fn cold(table: &Table) -> Option<&Disk> {
+    table.items.residency.cold()
 }
 
 /// Starts to load the keys that have these hashes in these pages, and tells each one's place in turn.
 #[inline(always)]
 pub(super) fn locate_items<'a>(
     lookups: &[(&'a Page, u32)],
-    mut found: impl FnMut(ProbePosition),
-) -> ArrayVec<&'a Item, MAX_KEYS> {
+    mut found: impl FnMut(ProbePosition, Option<&'a Item>),
+) {
     touch(lookups.iter().map(|(page, hash)| page.touch(*hash)));
-    let mut items = ArrayVec::<_, MAX_KEYS>::new();
     for (page, hash) in lookups {
         let (place, item) = page.locate(*hash);
-        found(place);
-        items.extend(item.inspect(|item| item.prefetch()));
+        found(place, item.inspect(|item| item.prefetch()));
     }
-    items
 }
 
 #[inline(always)]

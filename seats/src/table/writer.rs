@@ -66,7 +66,7 @@ impl<'a> Writer<'a> {
             // One that was staged has left the cache since.
             slot.item().inspect(|item| item.prefetch());
         }
-        locate_items(&lookups, |place| places.push(place));
+        locate_items(&lookups, |place, _| places.push(place));
         lookups.iter().for_each(|(page, _)| page.prefetch_owners_if_shared());
         places
     }

@@ -3,8 +3,11 @@
 //! The `xorf` crate builds it. The probe is written out here because it is part of the format:
 //! filters on disk must keep their meaning whatever a new version of that crate does.
 
+use std::sync::Arc;
+
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_varint};
+use braidstream_replication::prefetch::prefetch;
 use xorf::BinaryFuse16;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -29,18 +32,18 @@ pub(super) fn second_hash(key_hash: u64) -> u64 {
 }
 
 /// The default admits everything.
-#[derive(Default)]
-pub(super) struct Filter {
+#[derive(Clone, Default)]
+pub struct Filter {
     seed: u64,
     segment_length: u32,
     /// How many slots a hash's first one is chosen from.
     first_slots: u32,
-    fingerprints: Box<[[u8; 2]]>,
+    fingerprints: Arc<[[u8; 2]]>,
 }
 
 impl Filter {
     /// Appends nothing if no filter can be built.
-    pub fn put(out: &mut Vec<u8>, mut hashes: Vec<u64>) {
+    pub(super) fn put(out: &mut Vec<u8>, mut hashes: Vec<u64>) {
         if has_duplicates(&hashes) {
             hashes.sort_unstable();
             hashes.dedup();
@@ -53,7 +56,7 @@ impl Filter {
     }
 
     /// Appends what it was read from.
-    pub fn put_again(&self, out: &mut Vec<u8>) {
+    pub(super) fn put_again(&self, out: &mut Vec<u8>) {
         if !self.fingerprints.is_empty() {
             let numbers = [self.seed, self.segment_length.into(), self.first_slots.into()];
             numbers.into_iter().for_each(|number| put_varint(out, number));
@@ -61,7 +64,7 @@ impl Filter {
         }
     }
 
-    pub fn read(mut reader: Reader) -> Result<Self, Malformed> {
+    pub(super) fn read(mut reader: Reader) -> Result<Self, Malformed> {
         if reader.is_empty() {
             return Ok(Self::default());
         }
@@ -75,19 +78,34 @@ impl Filter {
 
     #[inline]
     pub fn admits(&self, hash: u64) -> bool {
+        let (slots, fingerprint) = self.probe(hash);
+        let stored = slots.iter().try_fold(0, |sum, &slot| {
+            Some(sum ^ u16::from_le_bytes(*self.fingerprints.get(slot as usize)?))
+        });
+        stored.is_none_or(|stored| stored == fingerprint)
+    }
+
+    /// Starts to load what [`Self::admits`] will read.
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        for slot in self.probe(hash).0 {
+            prefetch(self.fingerprints.as_ptr().wrapping_add(slot as usize));
+        }
+    }
+
+    /// The hash's slots, and what they must add up to.
+    #[inline]
+    fn probe(&self, hash: u64) -> ([u64; 3], u16) {
         let hash = avalanche(hash.wrapping_add(self.seed));
         let length = u64::from(self.segment_length);
         let first = ((u128::from(hash) * u128::from(self.first_slots)) >> 64) as u64;
         let within = |bits: u64| bits & length.wrapping_sub(1);
         let slots =
             [first, (first + length) ^ within(hash >> 18), (first + 2 * length) ^ within(hash)];
-        let stored = slots.iter().try_fold(0, |sum, &slot| {
-            Some(sum ^ u16::from_le_bytes(*self.fingerprints.get(slot as usize)?))
-        });
-        stored.is_none_or(|stored| stored == (hash ^ hash >> 32) as u16)
+        (slots, (hash ^ hash >> 32) as u16)
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    pub(super) fn memory_bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&*self.fingerprints)
     }
 }

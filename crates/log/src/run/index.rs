@@ -95,8 +95,7 @@ impl Index {
 
     /// Its index block, if it has only one and no gap.
     pub fn only_block(&self) -> Option<Vec<u8>> {
-        let ([(_, filter)], []) = (&self.filters[..], &self.gaps[..]) else { return None };
-        let mut body = Vec::new();
+        let (filter, mut body) = (self.only_filter()?, Vec::new());
         put_bytes(&mut body, &self.lines);
         filter.put_again(&mut body);
         Some(block(INDEX, 0, &body))
@@ -135,6 +134,12 @@ impl Index {
     pub fn first_key_in(&self, section: usize) -> Option<Vec<u8>> {
         let (key, subkey) = self.name(&self.blocks[self.filters.get(section)?.0]).0;
         Some([key, subkey.map_or(&[], |_| &[0])].concat())
+    }
+
+    /// Its filter, if it has only one and no gap.
+    pub fn only_filter(&self) -> Option<&Filter> {
+        let ([(_, filter)], []) = (&self.filters[..], &self.gaps[..]) else { return None };
+        Some(filter)
     }
 
     pub fn section_count(&self) -> usize {

@@ -36,7 +36,7 @@ pub(crate) use self::count::Count;
 pub use self::count::{Counted, SizeOf};
 pub use self::data::{Entries, Entry};
 pub use self::deadlines::{DueBlock, MAX_LISTED_PER_BLOCK};
-pub use self::filter::{key_hash, row_hash};
+pub use self::filter::{Filter, key_hash, row_hash};
 pub use self::footer::Footer;
 use self::footer::Layout;
 pub use self::index::Line;

@@ -14,7 +14,7 @@ use super::deadlines::{Directory, listed_value_bytes};
 use super::footer::{Layout, Section};
 use super::index::Index;
 use super::salvage::salvage;
-use super::{DataBlock, DueBlock, Entry, Footer, Line, SizeOf, split_header};
+use super::{DataBlock, DueBlock, Entry, Filter, Footer, Line, SizeOf, split_header};
 use crate::files::{Files, is_damage};
 use crate::layer::{Layer, RUN_BLOCK_OVERHEAD_BYTES, Records, is_intact_run_block};
 use crate::outline::{MAX_ENTRIES_BYTES, Outline};
@@ -241,6 +241,16 @@ impl Run {
     pub fn find(&self, key: &[u8], subkey: Option<&[u8]>, hash: u64) -> Option<usize> {
         let sound = || self.index.admitting((key, subkey), hash).map(|_| self.seek(key, subkey));
         self.index.gap_of(key).or_else(sound)
+    }
+
+    /// A filter that admits all that [`Self::find`] finds, if one does.
+    pub fn only_filter(&self) -> Option<&Filter> {
+        self.index.only_filter()
+    }
+
+    /// Starts to load the part of a filter that [`Self::find`] will read for the key.
+    pub fn prefetch_filter(&self, key: &[u8], hash: u64) {
+        self.index.filter(self.index.section_of((key, None))).inspect(|it| it.prefetch(hash));
     }
 
     /// Whether it has an entry for the key, if its filters can tell. A no is certain, and a yes is

@@ -11,9 +11,10 @@ mod snapshot;
 
 use std::sync::Arc;
 
-use braidstream_log::run::{Entry, Footer, Run, Stack, key_hash, row_hash};
+use braidstream_log::run::{Entry, Filter, Footer, Run, Stack, key_hash, row_hash};
 use braidstream_node::Reads;
 use braidstream_replication::Seqno;
+use braidstream_replication::prefetch::{prefetch_before, prefetch_slice};
 
 pub use self::expiry::Deadlines;
 use self::rows::Hints;
@@ -24,12 +25,17 @@ pub use self::snapshot::{MergedSnapshot, Piece};
 use crate::table::item::RawRecord;
 use crate::table::{Record, Value};
 
+/// What each request touches comes first.
+#[repr(C)]
 pub struct Disk {
-    /// Never empty.
-    stack: Stack,
+    pub reads: Reads,
+    /// Each run's [only one](Run::only_filter). A new key asks them all, and would take two more cache
+    /// misses to reach each through its run.
+    filters: Box<[Option<Filter>]>,
     /// The newest run's.
     footer: Footer,
-    pub reads: Reads,
+    /// Never empty.
+    stack: Stack,
     bookmarks: Bookmarks,
     hints: Hints,
 }
@@ -50,7 +56,32 @@ impl Clone for Disk {
 impl Disk {
     pub fn new(stack: Stack) -> Self {
         let (footer, (reads, bookmarks, hints)) = (stack.runs()[0].footer(), Default::default());
-        Self { stack, footer, reads, bookmarks, hints }
+        let filters = stack.runs().iter().map(|run| run.only_filter().cloned()).collect();
+        Self { reads, filters, footer, stack, bookmarks, hints }
+    }
+
+    /// Starts to load what any work on its table touches.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_before(self, &self.bookmarks);
+    }
+
+    /// Starts to load what [`Self::prefetch_filters`] reads.
+    #[inline]
+    pub fn prefetch_list_of_filters(&self) {
+        prefetch_slice(&self.filters);
+    }
+
+    /// Starts to load all that it takes to find a key absent.
+    #[inline]
+    pub fn prefetch_filters(&self, key: &[u8]) {
+        let hash = key_hash(key, self.footer.seed);
+        for (depth, filter) in self.filters.iter().enumerate() {
+            match filter {
+                Some(filter) => filter.prefetch(hash),
+                None => self.stack.runs()[depth].prefetch_filter(key, hash),
+            }
+        }
     }
 
     pub fn replace_stack(&mut self, stack: Stack) {
@@ -127,10 +158,13 @@ impl Disk {
     ) -> impl Iterator<Item = (usize, Entry<'a>)> {
         let hash = key_hash(key, self.footer.seed);
         let hash = subkey.map_or(hash, |subkey| row_hash(subkey, hash));
-        let locate =
-            move |(depth, run): (_, &'a Arc<Run>)| Some((depth, run, run.find(key, subkey, hash)?));
+        let locate = move |(depth, filter): (usize, &Option<Filter>)| {
+            let may_have = filter.as_ref().is_none_or(|filter| filter.admits(hash));
+            let run = may_have.then(|| &self.stack.runs()[depth])?;
+            Some((depth, run, run.find(key, subkey, hash)?))
+        };
         // A filter is seldom wrong, so the runs below a block that is missing are not worth reading.
-        let blocks = self.stack.runs().iter().enumerate().filter_map(locate);
+        let blocks = self.filters.iter().enumerate().filter_map(locate);
         let blocks = blocks.filter(move |&(depth, ..)| is_wanted(depth));
         let blocks = blocks.map_while(|(depth, run, at)| Some((depth, self.reads.block(run, at)?)));
         blocks.filter_map(move |(depth, block)| {
