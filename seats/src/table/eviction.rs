@@ -2,7 +2,7 @@
 
 use braidstream_node::Eviction;
 
-use crate::table::items::Items;
+use crate::table::recency::Recency;
 use crate::table::slot::{NEVER, Slot};
 use crate::table::{Table, UnixMillis};
 
@@ -41,6 +41,7 @@ impl Table {
         for _ in 0..pages.saturating_sub(self.hand.pages_seen).min(PAGES_PER_STEP) {
             self.hand.page = (self.hand.page + 1) % pages;
             self.hand.pages_seen += 1;
+            self.items.pages[(self.hand.page + 1) % pages].prefetch_slots();
             self.evict_from(self.hand.page, eviction);
         }
         self.hand.pages_seen < pages
@@ -49,10 +50,10 @@ impl Table {
     fn evict_from(&mut self, page: usize, eviction: Eviction) {
         let Self { items, pending, deadlines, .. } = self;
         let written = items.residency.written();
-        let is_spare = |items: &Items, slot: &Slot| match eviction {
+        let is_spare = |recency: &Recency, slot: &Slot| match eviction {
             Eviction::WithoutDeadlines if slot.due() != NEVER => false,
             Eviction::All => true,
-            _ => slot.is_tombstone() || !items.recency.is_used(slot.hash()),
+            _ => slot.is_tombstone() || !recency.is_used(slot.hash()),
         };
         items.evict_from(page, is_spare, |slot| {
             // Staged rows lie on the committed item.

@@ -259,8 +259,8 @@ impl Items {
         let halves = [&mut kept, &mut moved];
         page.drain()
             .for_each(|slot| halves[usize::from(slot.hash() as usize & bit != 0)].push(slot));
-        *page = Page::holding(kept, newest);
-        self.pages.push(Page::holding(moved, newest));
+        *page = Page::growing(kept, newest);
+        self.pages.push(Page::growing(moved, newest));
     }
 
     fn merge(&mut self) {
@@ -350,6 +350,7 @@ impl Items {
     /// Returns whether the page is done. Each of its collections takes steps of its own.
     fn sweep_page(&mut self, index: usize) -> bool {
         let purged = self.sweepable();
+        self.pages[index].prefetch_slots();
         let has_purged_rows = |slot: &Slot| {
             let rows = slot.item().and_then(Item::rows).filter(|rows| rows.is_one_tree());
             rows.is_some_and(|rows| rows.tree.may_have_tombstones_up_to(purged))
@@ -361,8 +362,10 @@ impl Items {
             });
             return false;
         }
-        if self.pages[index].select(|slot| slot.is_purged(purged)).next().is_some() {
-            self.rebuild_page(index, |_, slot| Some(slot));
+        let page = &mut self.pages[index];
+        let old = page.select(|slot| slot.may_be_purged(purged)).filter_map(Slot::item);
+        if old.inspect(|item| item.prefetch()).count() > 0 {
+            page.remove(|slot| slot.is_purged(purged)).iter().for_each(|slot| self.forget(slot));
         }
         true
     }
@@ -373,27 +376,27 @@ impl Items {
     pub fn evict_from(
         &mut self,
         page: usize,
-        is_spare: impl Fn(&Self, &Slot) -> bool,
+        is_spare: impl Fn(&Recency, &Slot) -> bool,
         mut is_needed: impl FnMut(&Slot) -> bool,
     ) {
-        let spare = || self.pages[page].select(|slot| is_spare(self, slot));
-        spare().filter_map(Slot::item).for_each(Item::prefetch);
-        if spare().next().is_none() {
+        let (mut has_spare, mut collections) = (false, Vec::new());
+        self.pages[page].select(|slot| is_spare(&self.recency, slot)).for_each(|slot| {
+            let item = slot.item().expect("a full slot");
+            item.prefetch();
+            has_spare = true;
+            collections.extend(item.rows().and_then(|_| slot.key()).map(OwnedKey::from));
+        });
+        if !has_spare {
             return;
         }
-        let collections = spare().filter(|slot| slot.item().and_then(Item::rows).is_some());
-        for key in Vec::from_iter(collections.filter_map(Slot::key).map(OwnedKey::from)) {
+        for key in collections {
             let (imaged, written) = (self.residency.imaged, self.residency.written());
             self.edit_rows(key.as_key(), |rows| rows.shed(imaged, written));
         }
         let total = self.total;
-        self.rebuild_page(page, |items, slot| {
-            if !is_spare(items, &slot) || is_needed(&slot) {
-                return Some(slot);
-            }
-            items.forget(&slot);
-            None
-        });
+        let evicted =
+            self.pages[page].remove(|slot| is_spare(&self.recency, slot) && !is_needed(slot));
+        evicted.into_iter().for_each(|slot| self.forget(&slot));
         self.total = total;
     }
 

@@ -15,6 +15,8 @@ use crate::table::slot::{NEVER, Slot, Tick};
 
 /// With this many deferred writes, a shared page is copied after all.
 const MAX_DEFERRED: usize = 48;
+/// A page that loses items may keep this many times the slots that it needs.
+const MAX_SPARE_FACTOR: usize = 3;
 const SLOTS_PER_LINE: usize = 64 / size_of::<Slot>();
 
 /// It fills one cache line.
@@ -37,6 +39,11 @@ pub struct Page {
 fn capacity_for(len: usize) -> usize {
     let with_header = (len + len.div_ceil(4) + 1).max(4);
     with_header.next_multiple_of(1 << (with_header.ilog2() - 2)) - 1
+}
+
+/// What a growing page makes room for. It is then rebuilt once between two splits.
+fn with_slack(len: usize) -> usize {
+    len + len / 3
 }
 
 /// Where the probe for a hash starts. Its low bits chose the page, so they are mixed away.
@@ -66,6 +73,12 @@ impl Page {
     /// The slots must be full, and their keys must differ.
     pub fn holding(slots: Vec<Slot>, newest: Seqno) -> Self {
         let len = slots.len();
+        Self::with_room(slots.into_iter(), len, newest)
+    }
+
+    /// The same, for a page that is expected to grow.
+    pub fn growing(slots: Vec<Slot>, newest: Seqno) -> Self {
+        let len = with_slack(slots.len());
         Self::with_room(slots.into_iter(), len, newest)
     }
 
@@ -154,7 +167,7 @@ impl Page {
     #[inline(always)]
     fn store(&mut self, slot: Slot, place: ProbePosition) -> Slot {
         if (self.len + 1) * 5 > self.slots.len() * 4 {
-            self.grow();
+            self.resize();
         }
         let is_current = place.capacity as usize == self.slots.len();
         let start = if is_current { place.index as usize } else { self.home(slot.hash()) };
@@ -165,9 +178,40 @@ impl Page {
     }
 
     #[cold]
-    fn grow(&mut self) {
-        let (len, newest) = (self.len + 1, self.newest);
+    fn resize(&mut self) {
+        let (len, newest) = (with_slack(self.len + 1), self.newest);
         self.slots = Self::with_room(self.drain(), len, newest).slots;
+    }
+
+    /// Takes out the full slots that are `unwanted`. The page keeps its room unless that is mostly
+    /// empty, since a table that evicts soon fills again.
+    #[inline]
+    pub fn remove(&mut self, mut unwanted: impl FnMut(&Slot) -> bool) -> Vec<Slot> {
+        self.settle();
+        let (mut removed, mut first_due) = (Vec::with_capacity(self.len), NEVER);
+        let slots = self.slots_mut();
+        // No probe passes an empty slot, so each slot that moves goes to one that has been visited.
+        let (start, mut follows_hole) = (probe(slots, 0, |_| false), false);
+        for index in (start..slots.len()).chain(0..start) {
+            if slots[index].is_empty() {
+                follows_hole = false;
+            } else if unwanted(&slots[index]) {
+                removed.push(take(&mut slots[index]));
+                follows_hole = true;
+            } else {
+                first_due = first_due.min(slots[index].due());
+                if follows_hole {
+                    let slot = take(&mut slots[index]);
+                    let place = probe(slots, home(slot.hash(), slots.len()), |_| false);
+                    slots[place] = slot;
+                }
+            }
+        }
+        (self.len, self.first_due) = (self.len - removed.len(), first_due);
+        if self.slots.len() > MAX_SPARE_FACTOR * capacity_for(self.len) {
+            self.resize();
+        }
+        removed
     }
 
     /// Takes the full slots out of a page that is about to be replaced.

@@ -161,6 +161,10 @@ impl Table {
             self.items.purge_heavy_runs(runs);
         }
         let residency = &mut self.items.residency;
+        // A merge makes nothing evictable.
+        if footer.seqno != residency.written() {
+            self.hand.pages_seen = 0;
+        }
         residency.recount.correct(&mut self.items.total, &stack);
         residency.tombstones_kept_after = footer.seqno;
         residency.index_bytes = runs.iter().map(|run| run.memory_bytes()).sum();
@@ -169,7 +173,6 @@ impl Table {
         if is_damaged {
             disk.reads.fail();
         }
-        self.hand.pages_seen = 0;
     }
 
     /// Becomes [`Self::open`] of these runs, and keeps its settings.

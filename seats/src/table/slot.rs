@@ -106,11 +106,14 @@ impl Slot {
         (self.word & (TOMBSTONE | STAMP_MASK)).min(NEVER)
     }
 
+    /// It leaves the item unread.
+    #[inline]
+    pub fn may_be_purged(&self, up_to: Seqno) -> bool {
+        self.is_tombstone() && up_to.wrapping_sub(self.word) & STAMP_MASK <= STAMP_MASK / 2
+    }
+
     #[inline]
     pub fn is_purged(&self, up_to: Seqno) -> bool {
-        let looks_old = up_to.wrapping_sub(self.word) & STAMP_MASK <= STAMP_MASK / 2;
-        self.is_tombstone()
-            && looks_old
-            && self.item().is_some_and(|item| item.record().seqno <= up_to)
+        self.may_be_purged(up_to) && self.item().is_some_and(|item| item.record().seqno <= up_to)
     }
 }

@@ -179,8 +179,6 @@ fn a_hold_that_is_evicted_after_both_searches_have_seen_it_still_expires() {
     let found = deleted_by(&store.step(LATER, 256).0);
     assert_eq!(found, [key(1), key(0)]);
     let before = store.active.table.memory_bytes();
-    // A table goes through its pages again only once it is given its runs.
-    store.replace_stack(store.stack.clone());
     evict_all(&mut store.active.table);
     assert!(store.active.table.memory_bytes() < before);
     store.assert_expires(LATER, 0..2);
