@@ -31,6 +31,8 @@ const EVICT_AT: u64 = 8;
 const EVICT_ALL_AT: u64 = 10;
 const CHECKPOINT_AT: u64 = 11;
 const HOLD_SNAPSHOTS_AT: u64 = 13;
+/// Eviction rests for one step's time for each such fraction of the limit that is left below the last.
+const ROOM_PER_REST: u64 = 64;
 /// If memory is still crowded this long after a whole round, every key goes that can.
 const EVICT_ALL_AFTER: Millis = 500;
 /// A round's [debt](Debt) is 0, 1 and 2 at these.
@@ -292,8 +294,18 @@ impl Memory {
         self.has_reached(EVICT_AT, usage).then_some(Eviction::WithoutDeadlines)
     }
 
+    /// See [`Pressure::eviction_rest`](crate::messages::Pressure::eviction_rest). A round makes much
+    /// evictable at once, but it need go only as fast as the memory is wanted again.
+    pub fn eviction_rest(&self, usage: Usage) -> u8 {
+        let room = (self.limit / 16 * HOLD_SNAPSHOTS_AT).saturating_sub(self.held(usage));
+        let is_paced = self.eviction(usage).is_some() && !self.is_at_ceiling();
+        if is_paced { (room / (self.limit / ROOM_PER_REST).max(1)) as u8 } else { 0 }
+    }
+
     pub fn wants_checkpoint(&self, usage: Usage, store: &Stats) -> bool {
-        self.has_reached(CHECKPOINT_AT, usage) || usage.unwritten_bytes > store.round_bytes
+        // What the last round has written may yet make room.
+        let mark = if usage.has_cheap_evictions { HOLD_SNAPSHOTS_AT } else { CHECKPOINT_AT };
+        self.has_reached(mark, usage) || usage.unwritten_bytes > store.round_bytes
     }
 
     /// A snapshot is absorbed in memory, so the next waits until earlier ones have been written.
@@ -403,6 +415,17 @@ mod tests {
         };
         assert!(evicts_all(10, 2, false));
         assert!(!evicts_all(9, 0, false) && !evicts_all(16, 9, false) && !evicts_all(14, 0, true));
+    }
+
+    #[test]
+    fn eviction_hurries_as_memory_fills_and_no_round_begins_while_it_can_make_room() {
+        let memory = Memory::new(16 * GIB, u64::MAX, true);
+        let store = Stats { round_bytes: GIB, ..Stats::default() };
+        let evicting = |held| Usage { has_cheap_evictions: true, ..data(held * GIB) };
+        assert_eq!([8, 11, 12, 13].map(|held| memory.eviction_rest(evicting(held))), [20, 8, 4, 0]);
+        let wants_checkpoint = |usage| memory.wants_checkpoint(usage, &store);
+        assert!(wants_checkpoint(data(11 * GIB)) && wants_checkpoint(evicting(13)));
+        assert!(!wants_checkpoint(evicting(12)));
     }
 
     #[test]

@@ -562,6 +562,7 @@ impl<T: Table> Node<T> {
             is_memory_short: self.memory.supply(self.usage()) == Supply::Short
                 || !self.full_peers.is_empty(),
             eviction: self.memory.eviction(self.usage()),
+            eviction_rest: self.memory.eviction_rest(self.usage()),
             compaction: self.memory.compaction,
             is_congested: self.replicator.is_journal_half_full(),
             bytes_at_disks: round_bytes_at_disks(

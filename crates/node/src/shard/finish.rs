@@ -127,8 +127,12 @@ impl<T: Table> Shard<T> {
                     self.propose(partition, position, change, None);
                 }
             }
-            Ok(Outcome::Evicted { more: true, .. }) => {}
-            Ok(Outcome::Evicted { eviction, .. }) => self.note_exhausted(index, eviction),
+            Ok(Outcome::Evicted { eviction, more }) => {
+                self.rest_from_evicting(time);
+                if !more {
+                    self.note_exhausted(index, eviction);
+                }
+            }
             Ok(Outcome::Compacted { more }) => self.compaction.note_step(index, more),
             Ok(Outcome::TaskDone { weight, effect }) => {
                 self.finish_task(partition, weight, effect);

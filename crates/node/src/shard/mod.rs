@@ -220,7 +220,7 @@ impl<T: Table> Shard<T> {
     /// When to ask for a job again after there was none, if no input comes and no job finishes.
     pub fn next_deadline(&self) -> Millis {
         let sweep = if self.has_requests() { self.sweep_due } else { Millis::MAX };
-        sweep.min(self.expiry.next_deadline())
+        sweep.min(self.expiry.next_deadline()).min(self.evictions.next_deadline())
     }
 
     fn has_requests(&self) -> bool {

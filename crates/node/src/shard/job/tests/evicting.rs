@@ -49,3 +49,28 @@ fn an_active_keeps_its_holds_until_replicas_have_none() {
     let evictions = later.map(|at| evictions_up_to(WithoutDeadlines, Vec::new(), at).len());
     assert_eq!(evictions, [0, cheap.len(), 0]);
 }
+
+#[test]
+fn eviction_rests_between_its_steps_until_memory_is_short() {
+    let (mut shard, settings) = (shard(), Settings::default());
+    let mut workspace = Workspace::new(Budgets::new(&settings), Spools::in_memory(0), &settings);
+    let load = |partition| {
+        let table = Box::new(ColdClock { stack: Stack::default(), reads: Reads::default() });
+        (partition, Order::Load { table, has_failed: false }, 0..0)
+    };
+    // Each step takes a millisecond.
+    let mut steps_from = |millis: u64, eviction_rest, orders| {
+        let pressure = Pressure { eviction: Some(All), eviction_rest, ..Pressure::default() };
+        let input = Some(ShardInput::Tasks(Tasks { orders, pressure, ..Tasks::default() }));
+        let (mut host, mut steps) = (Host { input, ..Host::default() }, 0);
+        while let Some(job) = shard.next_job((millis + steps) * 1_000_000, &mut host) {
+            steps += u64::from(matches!(job.work, Work::Evict(_)));
+            shard.finish(job.run(&mut workspace), (millis + steps) * 1_000_000, None);
+        }
+        (steps, shard.next_deadline())
+    };
+    assert_eq!(steps_from(0, 9, vec![load(ACTIVE), load(REPLICA)]), (1, 10));
+    assert_eq!(steps_from(9, 9, Vec::new()), (0, 10));
+    assert_eq!(steps_from(10, 9, Vec::new()), (1, 20));
+    assert_eq!(steps_from(11, 0, Vec::new()).0, 4);
+}
