@@ -7,9 +7,10 @@
 use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::ptr::NonNull;
+use std::ptr::{NonNull, slice_from_raw_parts_mut};
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicI32, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicPtr};
 
 use arrayvec::ArrayVec;
 use braidstream_replication::prefetch::prefetch;
@@ -34,34 +35,17 @@ const PREFETCHED_BLOCKS: usize = 3;
 /// A table's thread frees so many blocks together, once their bitmaps have reached the cache.
 const FREED_BLOCKS: usize = 32;
 
-/// How a slab of one size is laid out: its [`Header`], its bitmap, and then its blocks.
-#[derive(Clone, Copy)]
-struct Shape {
-    block_bytes: usize,
-    blocks: usize,
-    first_block_at: usize,
-}
-
-const SHAPES: [Shape; SIZES] = {
-    let mut shapes = [Shape { block_bytes: 0, blocks: 0, first_block_at: 0 }; SIZES];
-    let mut size = 0;
-    while size < SIZES {
-        let block_bytes = (size + 1) * SIZE_STEP;
-        let bitmap_bytes = (SLAB_BYTES / block_bytes).div_ceil(8);
-        let first_block_at = (size_of::<Header>() + bitmap_bytes).next_multiple_of(64);
-        let blocks = (SLAB_BYTES - first_block_at) / block_bytes;
-        assert!(blocks <= u16::MAX as usize);
-        shapes[size] = Shape { block_bytes, blocks, first_block_at };
-        size += 1;
-    }
-    shapes
-};
-
-#[repr(C, align(8))]
-struct Header {
-    /// It is raised after a block's bit is set, so it may be too low, and even negative.
-    free: AtomicI32,
-}
+/// A slab's *ledger* has the count of its free blocks, and then its bitmap. The count is raised after a
+/// block's bit is set, so it may be too low, and even negative.
+///
+/// Ledgers lie together, since one inside each slab would cost every free a miss of the TLB. They are
+/// found by the upper bits of their slabs' addresses, which differ since a slab is that large.
+static LEDGERS: [OnceLock<Box<[AtomicPtr<AtomicI64>]>>; 1 << (ADDRESS_BITS - REGION_BITS)] =
+    [const { OnceLock::new() }; _];
+/// Linux gives out no higher address unless it is asked to.
+const ADDRESS_BITS: u32 = 48;
+const REGION_BITS: u32 = 36;
+const SLAB_BITS: u32 = SLAB_BYTES.ilog2();
 
 /// It is freed when all its blocks are, unless it is its pool's current one. So whoever has one of its
 /// blocks, or has found it in the locked pool, may use it.
@@ -71,7 +55,7 @@ struct Slab {
     size: u8,
 }
 
-// SAFETY: its header and its bitmap are atomic.
+// SAFETY: its ledger is atomic.
 unsafe impl Send for Slab {}
 
 impl Slab {
@@ -79,49 +63,73 @@ impl Slab {
         // SAFETY: the layout is not empty.
         let start = NonNull::new(unsafe { alloc(SLAB_LAYOUT) });
         let slab = Self { start: start.unwrap_or_else(|| handle_alloc_error(SLAB_LAYOUT)), size };
-        let blocks = slab.shape().blocks;
-        // SAFETY: the memory is ours alone, and its shape has aligned room for these.
-        unsafe {
-            slab.start.cast().write(Header { free: AtomicI32::new(blocks as i32) });
-            for word in 0..blocks.div_ceil(64) {
-                let bits = u64::MAX >> (64 - (blocks - 64 * word).min(64));
-                slab.word(word).write(AtomicU64::new(bits));
-            }
-        }
+        let blocks = slab.blocks();
+        let bitmap = (0..blocks).step_by(64).map(|at| u64::MAX >> (64 - (blocks - at).min(64)));
+        let words = std::iter::once(blocks as u64).chain(bitmap);
+        let ledger: Box<[_]> = words.map(|word| AtomicI64::new(word as i64)).collect();
+        slab.entry().store(Box::into_raw(ledger).cast(), Release);
         slab
     }
 
-    #[inline]
-    fn shape(self) -> Shape {
-        SHAPES[usize::from(self.size)]
-    }
-
-    #[inline]
-    fn word(self, index: usize) -> *mut AtomicU64 {
-        self.start
-            .as_ptr()
-            .wrapping_add(size_of::<Header>())
-            .cast::<AtomicU64>()
-            .wrapping_add(index)
-    }
-
     /// # Safety
-    /// The slab must be alive for as long as the result is used.
+    /// It must be alive, and is not used again.
+    unsafe fn destroy(self) {
+        // SAFETY: `new` allocated both like this. Another slab can have the entry only afterwards.
+        unsafe {
+            drop(Box::from_raw(self.ledger()));
+            dealloc(self.start.as_ptr(), SLAB_LAYOUT);
+        }
+    }
+
     #[inline]
-    unsafe fn free_count<'a>(self) -> &'a AtomicI32 {
-        // SAFETY: by the caller's promise, and `new` wrote it.
-        unsafe { &self.start.cast::<Header>().as_ref().free }
+    fn block_bytes(self) -> usize {
+        (usize::from(self.size) + 1) * SIZE_STEP
+    }
+
+    #[inline]
+    fn blocks(self) -> usize {
+        const { assert!(SLAB_BYTES / SIZE_STEP <= u16::MAX as usize) };
+        (SLAB_BYTES as u32 / self.block_bytes() as u32) as usize
+    }
+
+    #[inline]
+    fn entry(self) -> &'static AtomicPtr<AtomicI64> {
+        let (address, entries) = (self.start.addr().get(), 1 << (REGION_BITS - SLAB_BITS));
+        let new_region = || (0..entries).map(|_| AtomicPtr::default()).collect();
+        &LEDGERS[address >> REGION_BITS].get_or_init(new_region)[(address >> SLAB_BITS) % entries]
+    }
+
+    #[inline]
+    fn ledger(self) -> *mut [AtomicI64] {
+        slice_from_raw_parts_mut(self.entry().load(Acquire), 1 + self.blocks().div_ceil(64))
+    }
+
+    /// Its count of free blocks, and its bitmap.
+    ///
+    /// # Safety
+    /// The slab must be alive for as long as those are used.
+    #[inline]
+    unsafe fn counts<'a>(self) -> (&'a AtomicI64, &'a [AtomicI64]) {
+        // SAFETY: by the caller's promise.
+        unsafe { &*self.ledger() }.split_first().expect("it has a count")
     }
 
     #[inline]
     fn offset_of(self, place: u16) -> usize {
-        self.shape().first_block_at + usize::from(place) * self.shape().block_bytes
+        usize::from(place) * self.block_bytes()
     }
 
     #[inline]
     fn prefetch_block(self, place: u16) {
-        let block = self.start.as_ptr().wrapping_add(self.offset_of(place));
-        prefetch_bytes(block, self.shape().block_bytes);
+        prefetch_bytes(self.start.as_ptr().wrapping_add(self.offset_of(place)), self.block_bytes());
+    }
+
+    /// Starts to load what freeing the block changes.
+    #[inline]
+    fn prefetch_ledger(self, place: u16) {
+        let ledger = self.entry().load(Relaxed);
+        prefetch(ledger);
+        prefetch(ledger.wrapping_add(1 + usize::from(place) / 64));
     }
 }
 
@@ -151,18 +159,17 @@ impl Pool {
         loop {
             let next = || (self.reusable.pop_first().unwrap_or_else(|| Slab::new(size)), 0);
             let (slab, next_word) = self.current.get_or_insert_with(next);
-            let (slab, words) = (*slab, slab.shape().blocks.div_ceil(64));
-            while *next_word < words && places.len() < TAKEN_BLOCKS {
-                // SAFETY: the current slab is alive, and has that many words.
-                let mut bits = unsafe { &*slab.word(*next_word) }.swap(0, Acquire);
+            // SAFETY: the current slab is alive.
+            let (slab, (free, bitmap)) = (*slab, unsafe { slab.counts() });
+            while *next_word < bitmap.len() && places.len() < TAKEN_BLOCKS {
+                let mut bits = bitmap[*next_word].swap(0, Acquire) as u64;
                 while bits != 0 {
                     places.push((64 * *next_word) as u16 + bits.trailing_zeros() as u16);
                     bits &= bits - 1;
                 }
                 *next_word += 1;
             }
-            // SAFETY: as above.
-            let free = unsafe { slab.free_count() }.fetch_sub(places.len() as i32, AcqRel);
+            let free = free.fetch_sub(places.len() as i64, AcqRel);
             if !places.is_empty() {
                 places.reverse();
                 return slab;
@@ -177,16 +184,16 @@ impl Pool {
     ///
     /// # Safety
     /// The slab must be alive, and `free` must be a count that it has had since the pool was locked.
-    unsafe fn file(&mut self, slab: Slab, free: i32) {
-        let blocks = slab.shape().blocks;
+    unsafe fn file(&mut self, slab: Slab, free: i64) {
+        let blocks = slab.blocks();
         if self.current.is_some_and(|(current, _)| current == slab) {
             return;
         }
-        if free == blocks as i32 {
+        if free == blocks as i64 {
             self.reusable.remove(&slab);
             // SAFETY: nobody has a block of it, and the pool no longer has it.
-            unsafe { dealloc(slab.start.as_ptr(), SLAB_LAYOUT) };
-        } else if free >= (blocks / REUSED_AT) as i32 {
+            unsafe { slab.destroy() };
+        } else if free >= (blocks / REUSED_AT) as i64 {
             self.reusable.insert(slab);
         }
     }
@@ -227,8 +234,8 @@ impl Block {
     /// It must be what [`Self::allocate`] gave, and not be freed.
     pub unsafe fn is_stranded(self) -> bool {
         // SAFETY: by the caller's promise, the block keeps its slab alive.
-        let (slab, free) = unsafe { (self.slab(), self.slab().free_count().load(Relaxed)) };
-        free >= (slab.shape().blocks / SPARSE_AT) as i32
+        let (slab, free) = unsafe { (self.slab(), self.slab().counts().0.load(Relaxed)) };
+        free >= (slab.blocks() / SPARSE_AT) as i64
     }
 
     /// # Safety
@@ -256,11 +263,11 @@ fn size_for(bytes: usize) -> u8 {
 /// The caller must have that block, and not use it again.
 #[inline]
 unsafe fn free_now((slab, place): (Slab, u16)) {
-    let blocks = slab.shape().blocks;
+    let blocks = slab.blocks();
     // SAFETY: the slab is alive until this block is counted.
-    let (word, free) = unsafe { (&*slab.word(usize::from(place) / 64), slab.free_count()) };
-    word.fetch_or(1 << (place % 64), Release);
-    let is_news = |free: &i32| [blocks / REUSED_AT, blocks].contains(&(*free as usize));
+    let (free, bitmap) = unsafe { slab.counts() };
+    bitmap[usize::from(place) / 64].fetch_or(1 << (place % 64), Release);
+    let is_news = |free: &i64| [blocks / REUSED_AT, blocks].contains(&(*free as usize));
     if free.try_update(Release, Relaxed, |free| Some(free + 1).filter(|it| !is_news(it))).is_err() {
         let mut pool = POOLS[usize::from(slab.size)].lock();
         // SAFETY: a slab is freed only under this lock.
@@ -309,13 +316,12 @@ impl Held {
 
     /// Returns whether it has taken the block.
     #[inline]
-    fn free_later(&mut self, block @ (slab, place): (Slab, u16)) -> bool {
+    fn free_later(&mut self, block: (Slab, u16)) -> bool {
         if self.has_allocated {
             if self.freed.is_full() {
                 self.free_first(FREED_BLOCKS / 2);
+                self.freed.iter().for_each(|&(slab, place)| slab.prefetch_ledger(place));
             }
-            prefetch(slab.start.as_ptr());
-            prefetch(slab.word(usize::from(place) / 64));
             self.freed.push(block);
         }
         self.has_allocated
