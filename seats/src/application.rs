@@ -278,7 +278,7 @@ impl braidstream_node::Table for Table {
                 Upcoming::Request(program) => {
                     for_each_key(program, |key| prefetcher.add(table, key))
                 }
-                Upcoming::Change(change) => prefetcher.add_change(table, change),
+                Upcoming::Change(_) => prefetcher.add_changes(table),
             }
         }
         prefetcher.load();

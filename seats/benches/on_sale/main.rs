@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use braidstream_log::run::Stack;
 use braidstream_node::{Call, Eviction, Request, Table, Ticket, Upcoming};
+use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{Seqno, Snapshot};
 use braidstream_seats::commands::{Script, Transaction, encode, lookup};
 use braidstream_seats::resp::RequestParser;
@@ -31,6 +32,7 @@ const TURN_MS: usize = 4;
 const PREFETCHED_REQUESTS: usize = 32;
 /// A partition's changes are applied when there are this many, or at this interval.
 const GROUP_CHANGES: usize = 64;
+const BATCH_TABLES: usize = 32;
 const GROUP_MS: usize = 50;
 const EXPIRY_INTERVAL_MS: usize = 1_000;
 const TOMBSTONE_AGE_MS: usize = 30_000;
@@ -156,6 +158,7 @@ impl Shard {
         };
         for group in programs.list.chunks(PREFETCHED_REQUESTS) {
             let group = group.iter().map(|(index, at)| (*index, &programs.bytes[at.clone()]));
+            group.clone().for_each(|(index, _)| prefetch_all(&self.partitions[index].copies[0]));
             Seats::prefetch(
                 group.clone().map(|(index, body)| {
                     (&self.partitions[index].copies[0], Upcoming::Request(body))
@@ -195,6 +198,15 @@ impl Shard {
     }
 }
 
+/// Applies the partitions' changes to one of their copies, in batches as a shard does.
+fn apply(partitions: &mut [(usize, &mut Partition)], copy: usize) {
+    for batch in partitions.chunks_mut(BATCH_TABLES) {
+        batch.iter().for_each(|(_, it)| prefetch_all(&it.copies[copy]));
+        Seats::prefetch(batch.iter().map(|(_, it)| (&it.copies[copy], Upcoming::Change(&[]))));
+        batch.iter_mut().for_each(|(_, it)| it.apply(copy));
+    }
+}
+
 /// Spreads the partitions' turns over the interval.
 fn is_due(partition: usize, elapsed: usize, interval: usize) -> bool {
     (elapsed + partition * interval / PARTITIONS) % interval < TURN_MS
@@ -228,7 +240,9 @@ fn main() {
     let turns = (0..seconds * 1_000).step_by(TURN_MS);
     let inputs = spawn_buyers(Buyers::new(script.as_ref()), turns.clone());
     let evicts = std::env::args().any(|word| word == "evict");
-    let copies = || [(); 3].map(|()| Seats::with_notes());
+    let first = Seats::with_notes();
+    // A node's tables share its cluster version.
+    let copies = || [(); 3].map(|()| first.replacement());
     let partitions =
         (0..PARTITIONS).map(|_| Partition { copies: copies(), ..Partition::default() }).collect();
     let mut shard = Shard { partitions, workspace: Default::default(), reply: Vec::new() };
@@ -253,9 +267,9 @@ fn main() {
         ready
             .retain(|(at, it)| it.changes.len() >= GROUP_CHANGES || is_due(*at, elapsed, GROUP_MS));
         timed(&mut checks, || (0..2).for_each(|_| ready.iter().for_each(|(_, it)| it.check())));
-        timed(&mut active, || ready.iter_mut().for_each(|(_, it)| it.apply(0)));
+        timed(&mut active, || apply(&mut ready, 0));
         for copy in [1, 2] {
-            timed(&mut replica, || ready.iter_mut().for_each(|(_, it)| it.apply(copy)));
+            timed(&mut replica, || apply(&mut ready, copy));
         }
         for (_, partition) in ready {
             partition.bytes.clear();

@@ -91,6 +91,7 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
+    #[inline]
     pub fn new(memory_full: bool) -> Self {
         Self {
             work_left: MAX_WORK_BYTES,

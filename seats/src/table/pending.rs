@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::mem::{replace, take};
 
 use braidstream_replication::Seqno;
+use braidstream_replication::prefetch::prefetch_slice;
 
 use crate::table::Value;
 use crate::table::hasher::Key;
@@ -20,6 +21,7 @@ use crate::table::slot::Slot;
 
 /// An overlay that a burst grew beyond this gives its memory back once it is empty.
 const MAX_IDLE_CAPACITY: usize = 2048;
+const PREFETCHED_EFFECTS: usize = 16;
 
 /// Counts the effects staged, from 1. A link to a retired one ends its chain, so retiring need not
 /// touch the index.
@@ -108,17 +110,20 @@ impl Pending {
         self.chains.get(self.chain(hash)).copied().unwrap_or(0)
     }
 
-    /// The effect that is retired after so many others.
+    /// Starts to load the effects that are retired next.
     #[inline]
-    pub fn upcoming(&self, index: usize) -> Option<&Slot> {
-        self.queue.get(index).map(|staged| &staged.slot)
+    pub fn prefetch_start(&self) {
+        let (front, _) = self.queue.as_slices();
+        prefetch_slice(&front[..front.len().min(PREFETCHED_EFFECTS)]);
     }
 
-    /// Starts to load the place of the next effect.
+    /// Starts to load the places of the next effects.
     #[inline]
     pub fn prefetch_end(&self) {
         let (front, back) = self.queue.as_slices();
-        prefetch(if back.is_empty() { front } else { back }.as_ptr_range().end);
+        let end = if back.is_empty() { front } else { back }.as_ptr_range().end;
+        // A hold has up to a few.
+        [0, 1, 2].into_iter().for_each(|line| prefetch(end.wrapping_byte_add(64 * line)));
     }
 
     /// Takes the key's slot out, for a later effect to replace it.

@@ -15,8 +15,6 @@ use crate::table::hasher::Key;
 use crate::table::item::Item;
 use crate::table::page::{Page, ProbePosition};
 use crate::table::raw::prefetch;
-use crate::table::slot::Slot;
-use crate::table::state::for_each_effect;
 
 /// Keys beyond this many are ignored: their lines would be evicted before they are used.
 const MAX_KEYS: usize = 128;
@@ -25,12 +23,8 @@ const MAX_KEYS: usize = 128;
 #[derive(Default)]
 pub struct Prefetcher<'a> {
     lookups: ArrayVec<(&'a Page, u32), MAX_KEYS>,
-    /// For each of the first lookups, which are requests'.
+    /// One for each lookup.
     keys: ArrayVec<(&'a Table, Key<'a>), MAX_KEYS>,
-    /// The effects that are about to be committed.
-    staged: ArrayVec<(&'a Table, &'a Slot), MAX_KEYS>,
-    /// How many changes of this table have been named.
-    changes: Option<(&'a Table, usize)>,
 }
 
 impl<'a> Prefetcher<'a> {
@@ -50,29 +44,15 @@ impl<'a> Prefetcher<'a> {
         ControlFlow::Continue(())
     }
 
-    /// Names the next committed change of a table. Most have one effect, which an active has staged.
+    /// For a table that is about to apply changes. Those overlap their own lookups.
     #[inline]
-    pub fn add_change(&mut self, table: &'a Table, change: &[u8]) {
-        let earlier = self.changes.filter(|it| std::ptr::eq(it.0, table)).map_or(0, |it| it.1);
-        self.changes = Some((table, earlier + 1));
-        cold(table).filter(|_| earlier == 0).inspect(|disk| disk.prefetch());
-        if let Some(slot) = table.pending.upcoming(earlier) {
-            prefetch(slot);
-            _ = self.staged.try_push((table, slot));
-        } else {
-            for_each_effect(change, |effect| {
-                let hash = effect.key().map(|key| table.hasher.key(key).hash);
-                hash.map(|hash| self.lookups.try_push((table.items.page(hash), hash)));
-            });
-        }
+    pub fn add_changes(&self, table: &Table) {
+        table.pending.prefetch_start();
+        cold(table).inspect(|disk| disk.prefetch());
     }
 
     #[inline]
     pub fn load(&mut self) {
-        for (table, slot) in self.staged.drain(..).filter(|(_, slot)| !slot.is_empty()) {
-            slot.item().inspect(|item| item.prefetch());
-            _ = self.lookups.try_push((table.items.page(slot.hash()), slot.hash()));
-        }
         self.lookups.iter().for_each(|(page, _)| prefetch(*page));
         touch(self.keys.iter().map(|(table, key)| table.pending.touch(key.hash)));
         touch(self.lookups.iter().map(|(page, _)| page.newest));
@@ -81,12 +61,10 @@ impl<'a> Prefetcher<'a> {
             .filter_map(|(table, _)| cold(table))
             .for_each(Disk::prefetch_list_of_filters);
         let (mut keys, mut items) = (self.keys.iter(), ArrayVec::<_, MAX_KEYS>::new());
-        locate_items(&self.lookups, |_, item| match (keys.next(), item) {
-            (Some(_), Some(item)) => items.push(item),
-            (Some((table, key)), None) => {
-                _ = cold(table).inspect(|it| it.prefetch_filters(key.bytes))
-            }
-            (None, _) => {}
+        locate_items(&self.lookups, |_, item| {
+            let (table, key) = keys.next().expect("each lookup has one");
+            items.extend(item);
+            cold(table).filter(|_| item.is_none()).inspect(|it| it.prefetch_filters(key.bytes));
         });
         // A request may compare the value.
         items.iter().for_each(|item| item.load());

@@ -25,8 +25,6 @@ const CHANGE_BYTES: usize = 32 << 10;
 /// A table that is behind runs this many tasks. With one, a hot table could not keep up among
 /// thousands that each get a turn.
 const TASKS_PER_TABLE: usize = 8;
-/// A table with more changes than this overlaps their cache misses by itself.
-const PREFETCHED_CHANGES: usize = 6;
 /// Committed changes get this many lanes' shares of the time. A node that took new requests in their
 /// place would fall behind as a replica, first in its hot partitions, whose writes would be given up.
 const CHANGES_SHARES: Nanos = 4;
@@ -225,9 +223,7 @@ impl<T: Table> Shard<T> {
             let slot = &self.slots[index];
             let changes = Changes { after: 0, records: slot.cheap_changes().unwrap_or_default() };
             let table = &slot.tables.as_ref().expect("it is at hand").current;
-            changes
-                .take(PREFETCHED_CHANGES)
-                .map(move |(_, change)| (table, Upcoming::Change(change)))
+            changes.take(1).map(move |(_, change)| (table, Upcoming::Change(change)))
         });
         _ = contain(|| T::prefetch(upcoming));
         for index in slots {
