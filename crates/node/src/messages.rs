@@ -194,8 +194,9 @@ pub(crate) fn weight(bytes: usize) -> u64 {
 
 /// An empty batch to follow `last`. With no room to spare, every other one would have to be moved.
 pub(crate) fn of_like_size<T>(last: &[T]) -> Vec<T> {
-    const MAX_GUESSED_BYTES: usize = 64 << 10;
-    Vec::with_capacity((2 * last.len()).min(MAX_GUESSED_BYTES / size_of::<T>()))
+    // With few sizes, the allocator hands out blocks that are still in the cache.
+    let bytes = (2 * size_of_val(last)).next_power_of_two().clamp(2 << 10, 64 << 10);
+    Vec::with_capacity(if last.is_empty() { 0 } else { bytes / size_of::<T>() })
 }
 
 /// A node's message to one shard.
