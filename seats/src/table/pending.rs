@@ -114,7 +114,10 @@ impl Pending {
     #[inline]
     pub fn prefetch_start(&self) {
         let (front, _) = self.queue.as_slices();
-        prefetch_slice(&front[..front.len().min(PREFETCHED_EFFECTS)]);
+        // A replica's queue has no memory, and a hint at an unmapped address is as slow as a miss.
+        if !front.is_empty() {
+            prefetch_slice(&front[..front.len().min(PREFETCHED_EFFECTS)]);
+        }
     }
 
     /// Starts to load the places of the next effects.

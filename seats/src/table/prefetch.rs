@@ -38,7 +38,7 @@ impl<'a> Prefetcher<'a> {
         self.lookups.push((table.items.page(key.hash), key.hash));
         if self.keys.last().is_none_or(|(last, _)| !std::ptr::eq(*last, table)) {
             table.pending.prefetch_end();
-            cold(table).inspect(|disk| disk.prefetch());
+            cold(table).inspect(|disk| disk.prefetch_for_lookups());
         }
         self.keys.push((table, key));
         ControlFlow::Continue(())
@@ -56,10 +56,6 @@ impl<'a> Prefetcher<'a> {
         self.lookups.iter().for_each(|(page, _)| prefetch(*page));
         touch(self.keys.iter().map(|(table, key)| table.pending.touch(key.hash)));
         touch(self.lookups.iter().map(|(page, _)| page.newest));
-        self.keys
-            .iter()
-            .filter_map(|(table, _)| cold(table))
-            .for_each(Disk::prefetch_list_of_filters);
         let (mut keys, mut items) = (self.keys.iter(), ArrayVec::<_, MAX_KEYS>::new());
         locate_items(&self.lookups, |_, item| {
             let (table, key) = keys.next().expect("each lookup has one");

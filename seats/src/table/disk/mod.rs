@@ -14,7 +14,8 @@ use std::sync::Arc;
 use braidstream_log::run::{Entry, Filter, Footer, Run, Stack, key_hash, row_hash};
 use braidstream_node::Reads;
 use braidstream_replication::Seqno;
-use braidstream_replication::prefetch::{prefetch_before, prefetch_slice};
+use braidstream_replication::prefetch::prefetch_before;
+use smallvec::SmallVec;
 
 pub use self::expiry::Deadlines;
 use self::rows::Hints;
@@ -25,15 +26,18 @@ pub use self::snapshot::{MergedSnapshot, Piece};
 use crate::table::item::RawRecord;
 use crate::table::{Record, Value};
 
+/// Few stacks have more runs.
+const INLINE_FILTERS: usize = 14;
+
 /// What each request touches comes first.
 #[repr(C)]
 pub struct Disk {
     pub reads: Reads,
-    /// Each run's [only one](Run::only_filter). A new key asks them all, and would take two more cache
-    /// misses to reach each through its run.
-    filters: Box<[Option<Filter>]>,
     /// The newest run's.
     footer: Footer,
+    /// Each run's [only one](Run::only_filter). A new key asks them all, and would take two more cache
+    /// misses to reach each through its run.
+    filters: SmallVec<[Option<Filter>; INLINE_FILTERS]>,
     /// Never empty.
     stack: Stack,
     bookmarks: Bookmarks,
@@ -57,19 +61,19 @@ impl Disk {
     pub fn new(stack: Stack) -> Self {
         let (footer, (reads, bookmarks, hints)) = (stack.runs()[0].footer(), Default::default());
         let filters = stack.runs().iter().map(|run| run.only_filter().cloned()).collect();
-        Self { reads, filters, footer, stack, bookmarks, hints }
+        Self { reads, footer, filters, stack, bookmarks, hints }
     }
 
     /// Starts to load what any work on its table touches.
     #[inline]
     pub fn prefetch(&self) {
-        prefetch_before(self, &self.bookmarks);
+        prefetch_before(self, &self.footer);
     }
 
-    /// Starts to load what [`Self::prefetch_filters`] reads.
+    /// The same, with what [`Self::prefetch_filters`] reads.
     #[inline]
-    pub fn prefetch_list_of_filters(&self) {
-        prefetch_slice(&self.filters);
+    pub fn prefetch_for_lookups(&self) {
+        prefetch_before(self, &self.stack);
     }
 
     /// Starts to load all that it takes to find a key absent.
