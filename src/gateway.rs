@@ -59,6 +59,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
 
+    /// Let in only clients with a certificate that this CA has signed
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_client_ca: Option<PathBuf>,
+
     /// [default: one for each core, and 4 at most]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
@@ -72,7 +76,9 @@ pub fn run(args: Args) -> Result<()> {
     logging::start_writer()?;
     logging::subscribe("info", LogFormat::default())?;
     braidstream_runtime::handle_panics();
-    let files = args.tls_cert.zip(args.tls_key).map(|(cert, key)| ClientTls { cert, key });
+    let client_ca = args.tls_client_ca;
+    let files =
+        args.tls_cert.zip(args.tls_key).map(|(cert, key)| ClientTls { cert, key, client_ca });
     let mut certificate = files.map(|files| Certificate { files, contents: Default::default() });
     let tls = certificate.as_mut().and_then(Certificate::load_if_changed).transpose()?;
     let cores = std::thread::available_parallelism()?.get();
@@ -131,14 +137,14 @@ fn status(gateway: Option<&Gateway>, is_stopping: &AtomicBool) -> Option<Gateway
 struct Certificate {
     files: ClientTls,
     /// What they held when they were last tried.
-    contents: Option<[Option<Vec<u8>>; 2]>,
+    contents: Option<Vec<Option<Vec<u8>>>>,
 }
 
 impl Certificate {
     fn load_if_changed(&mut self) -> Option<Result<PortTls>> {
         // A pipe can be read only once.
         let read = |file: &PathBuf| file.is_file().then(|| std::fs::read(file).ok())?;
-        let contents = Some([&self.files.cert, &self.files.key].map(read));
+        let contents = Some(self.files.files().map(read).collect());
         let has_changed = std::mem::replace(&mut self.contents, contents) != self.contents;
         has_changed.then(|| Ok(PortTls::load_for_any_name(&self.files)?))
     }

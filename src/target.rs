@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use braidstream_config::{Address, read_password};
 use braidstream_runtime::admin::Admin;
 
@@ -18,9 +18,14 @@ pub struct Target {
     credentials: Credentials,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct Credentials {
+    /// Log in as this named user, with its own password. To change the cluster, it needs the rule
+    /// role=admin
+    #[arg(long, value_name = "NAME", env = "BRAIDSTREAM_USER")]
+    user: Option<String>,
+
     /// A file that holds the password, such as those that `init` wrote. Changing the cluster needs
     /// the admin password. Or put it in BRAIDSTREAM_PASSWORD: it has no flag, because other users
     /// of the machine can see those
@@ -30,6 +35,15 @@ pub struct Credentials {
     /// Use TLS, trusting this CA certificate
     #[arg(long, value_name = "FILE", env = "BRAIDSTREAM_CA")]
     ca: Option<PathBuf>,
+
+    /// Show this certificate, to a port that asks clients for one
+    #[arg(long, value_name = "FILE", env = "BRAIDSTREAM_CLIENT_CERT")]
+    #[arg(requires_all = ["ca", "client_key"])]
+    client_cert: Option<PathBuf>,
+
+    /// That certificate's key
+    #[arg(long, value_name = "FILE", env = "BRAIDSTREAM_CLIENT_KEY", requires = "client_cert")]
+    client_key: Option<PathBuf>,
 }
 
 impl Target {
@@ -46,6 +60,7 @@ impl Target {
         Credentials {
             password_file: password_file.or(own.password_file.clone()),
             ca: ca.or(own.ca.clone()),
+            ..own.clone()
         }
     }
 
@@ -66,7 +81,14 @@ impl Credentials {
     pub fn admin(&self, seeds: &[Address]) -> Result<Admin> {
         let admin = Admin::new(seeds.iter().map(Address::to_string));
         let admin = admin.with_password(password_in_environment());
-        admin.with_password_file(self.password_file.as_deref())?.with_ca(self.ca.as_deref())
+        let admin = admin.with_password_file(self.password_file.as_deref())?;
+        // It would otherwise act as the default user, under another name than was asked for.
+        ensure!(
+            self.user.is_none() || admin.password()?.is_some(),
+            "--user needs its password, in --password-file or BRAIDSTREAM_PASSWORD"
+        );
+        let own = self.client_cert.clone().zip(self.client_key.clone());
+        admin.with_user(self.user.clone()).with_tls(self.ca.as_deref(), own)
     }
 }
 

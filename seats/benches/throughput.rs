@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use braidstream_net::Login;
+use braidstream_net::Asker;
 use braidstream_node::{Answer, Reply, RequestBatch};
 use braidstream_runtime::{AdminAnswer, ClientPort, Gateway};
 use braidstream_seats::port::{Config, Port};
@@ -105,7 +105,7 @@ impl Gateway for Queue {
         self.0.send(batch).expect("it is answered for ever");
     }
 
-    fn ask_admin(&self, _: &[u8], _: &Login, _: AdminAnswer) {}
+    fn ask_admin(&self, _: &[u8], _: Asker, _: AdminAnswer) {}
 
     fn millis(&self, _: Instant) -> u64 {
         0

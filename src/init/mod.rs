@@ -146,7 +146,7 @@ fn found(args: &Args, folder: &Folder) -> Result<()> {
 
 fn client_files() -> ClientTls {
     let files = node_files();
-    ClientTls { cert: files.cert, key: files.key }
+    ClientTls { cert: files.cert, key: files.key, client_ca: None }
 }
 
 /// What an admin command needs to reach the node with this config.
@@ -219,8 +219,10 @@ fn recorded_next_id(folder: &Folder) -> Result<u32> {
 fn with_usual_files(model: &Config) -> Config {
     let is_shared =
         |files: &ClientTls| model.tls.as_ref().is_some_and(|tls| tls.cert == files.cert);
-    let client_tls =
-        model.client_tls.clone().map(|it| if is_shared(&it) { client_files() } else { it });
+    let client_tls = model.client_tls.clone().map(|it| match is_shared(&it) {
+        true => ClientTls { client_ca: it.client_ca, ..client_files() },
+        false => it,
+    });
     Config { tls: Some(node_files()), client_tls, ..model.clone() }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use braidstream_config::{Address, ClientTls, Secret, read_password};
+use braidstream_config::{Address, Secret, read_password};
 use braidstream_runtime::admin::Stream;
 use braidstream_seats::resp::Connection;
 use rustls::pki_types::ServerName;
@@ -46,7 +46,7 @@ impl Login {
             "--{flag}-user needs --{flag}-password-file or {variable}"
         );
         let tls = ca.as_deref().map(|ca| match own {
-            Some((cert, key)) => braidstream_net::presenting(ca, &ClientTls { cert, key }),
+            Some((cert, key)) => braidstream_net::presenting(ca, &cert, &key),
             None => braidstream_net::trusting(ca),
         });
         Ok(Self { flag, seed, user, password, tls: tls.transpose()? })

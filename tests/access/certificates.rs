@@ -94,7 +94,8 @@ fn the_client_ports_whole_chain_is_checked_and_counts_for_its_expiry() {
     type Edit = fn(&mut CertificateParams, &mut CertificateParams);
     let mut rig = secured(1).open();
     rig.edit_configs(|config| {
-        config.client_tls = Some(ClientTls { cert: "port.pem".into(), key: "port.key".into() });
+        config.client_tls =
+            Some(ClientTls { cert: "port.pem".into(), key: "port.key".into(), client_ca: None });
     });
     let flaws: [(Edit, &str); 7] = [
         (

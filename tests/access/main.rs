@@ -1,6 +1,8 @@
 //! Who is let in, on real nodes with passwords and TLS on every port.
 
+mod audit;
 mod certificates;
+mod client_certificates;
 mod passwords;
 mod peers;
 mod ports;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use braidstream_local::Process;
 use braidstream_rig::{PATIENCE, Setup, assert_says, show, until};
+use braidstream_seats::gateway::GREETING;
 use braidstream_seats::resp::Connection;
 use rustls::{ClientConnection, StreamOwned};
 
@@ -49,17 +50,43 @@ fn a_gateway_that_hears_no_node_honours_no_rules_that_may_be_old() {
     sleep(Duration::from_secs(4));
     shop.0.send(&["incrby", "sold", "100"]).unwrap();
     unnamed.0.send(&["incr", "sold"]).unwrap();
+    // So may a password have been withdrawn, and a connection that it let in would stay.
+    let mut late = gateway.wire();
+    assert_says(&late.call(&format!("auth {}", rig.password().unwrap())), "-LOADING");
     sleep(Duration::from_secs(1));
     (0..3).for_each(|node| rig.cluster.resume(node).unwrap());
     assert_says(&show(&shop.0.receive().unwrap()), "nothing was applied");
     assert_eq!(show(&unnamed.0.receive().unwrap()), "1");
     until("it serves the user again", || shop.call("get sold") == "1");
+    assert_says(&late.call("get sold"), "-NOAUTH");
+    late.0.authenticate(None, &rig.password().unwrap()).unwrap();
+}
+
+#[test]
+fn refusals_are_logged_with_the_client_s_own_address() {
+    let rig = Setup::nodes(1).partitions(16).init("").start();
+    let mut command = rig.command("gateway --listen 127.0.0.1:0");
+    command.stderr(File::create(rig.path("errors")).unwrap());
+    let gateway = Gateway::start_by(command);
+    let (mut shop, mut admin) = (gateway.wire(), rig.wire(0));
+    admin.0.authenticate(None, rig.read("admin-password").trim()).unwrap();
+    assert_eq!(admin.call("acl setuser shop on >secret ~shop:* +@all -del"), "OK");
+    until("the gateway knows the user", || shop.call("auth shop secret") == "OK");
+    assert_says(&shop.call("auth shop guess"), "-WRONGPASS");
+    assert_says(&shop.call("get theirs"), "-NOPERM");
+    assert_says(&shop.call(r#"eval "redis.call('del', KEYS[1])" 1 shop:1"#), "ACL failure");
+
+    let who = format!("user=\"shop\" client={}", shop.0.stream().local_addr().unwrap());
+    for line in [format!("a login failed {who}"), format!("denied {who} command=\"get\"")] {
+        until(&line, || rig.read("errors").contains(&line));
+    }
+    rig.wait_for_log(0, &format!("{who} command=\"del\" reason=\"command\" context=\"lua\""));
 }
 
 #[test]
 fn only_an_admin_may_run_a_gateway() {
     let rig = Setup::nodes(3).partitions(16).init("").start();
-    assert_says(&rig.wire(0).call(r#"braid "gateway 3""#), "-NOPERM");
+    assert_says(&rig.wire(0).call(&format!("braid '{GREETING}'")), "-NOPERM");
     let mut command = rig.unprivileged_command("gateway --listen 127.0.0.1:0");
     command.stderr(File::create(rig.path("errors")).unwrap());
     let _process = Process::spawn(command).unwrap();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, io};
 
 use braidstream_cluster::Map;
-use braidstream_net::Login;
+use braidstream_net::Asker;
 use braidstream_node::{
     Answer, Application, Call, Expired, Request, RequestBatch, Table, TableSnapshot, TimeReply,
     UnixMillis, Upcoming,
@@ -271,8 +271,8 @@ impl Gateway for Buggy<Arc<dyn Gateway>> {
         self.0.submit(shard, batch);
     }
 
-    fn ask_admin(&self, json: &[u8], login: &Login, answer: AdminAnswer) {
-        self.0.ask_admin(json, login, answer);
+    fn ask_admin(&self, json: &[u8], asker: Asker, answer: AdminAnswer) {
+        self.0.ask_admin(json, asker, answer);
     }
 
     fn millis(&self, instant: Instant) -> Millis {

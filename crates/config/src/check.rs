@@ -123,6 +123,7 @@ impl Config {
         }
         if let Some(tls) = &self.client_tls {
             paths.extend([("client_tls.cert", &tls.cert), ("client_tls.key", &tls.key)]);
+            paths.extend(tls.client_ca.iter().map(|ca| ("client_tls.client_ca", ca)));
         }
         paths.into_iter().try_for_each(|(key, path)| {
             let path = path.to_string_lossy();

@@ -26,7 +26,10 @@ impl Config {
         let mut config = Self::load_as_written(path)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         let node_tls = config.tls.iter_mut().flat_map(|t| [&mut t.ca, &mut t.cert, &mut t.key]);
-        let client_tls = config.client_tls.iter_mut().flat_map(|t| [&mut t.cert, &mut t.key]);
+        let client_tls = config
+            .client_tls
+            .iter_mut()
+            .flat_map(|t| [&mut t.cert, &mut t.key].into_iter().chain(&mut t.client_ca));
         let own_files = config.pid_file.iter_mut().chain([&mut config.data_dir]);
         for relative in node_tls.chain(client_tls).chain(own_files) {
             *relative = folder.join(&*relative);

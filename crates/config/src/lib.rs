@@ -183,6 +183,17 @@ pub struct NodeTls {
 pub struct ClientTls {
     pub cert: PathBuf,
     pub key: PathBuf,
+    /// Every client must then show a certificate that this CA has signed.
+    // Keeps out whoever has only a password. Off, since each client needs a certificate; set it where
+    // a company issues them. Its cost to a handshake was not measured. See journal/audit-log.md.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub client_ca: Option<PathBuf>,
+}
+
+impl ClientTls {
+    pub fn files(&self) -> impl Iterator<Item = &PathBuf> {
+        [&self.cert, &self.key].into_iter().chain(&self.client_ca)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use rustls::ServerConfig;
 use subtle::ConstantTimeEq;
 
 use crate::PortTls;
+use crate::audit::Actor;
 use crate::logins::Logins;
 
 /// Clones share one set of credentials. The default has no passwords and no TLS.
@@ -25,7 +26,7 @@ pub struct ClientCredentials {
     pub tls: Option<PortTls>,
 }
 
-/// Who a connection is. A port keeps it, and passes it on with each admin request.
+/// Who a connection is. A port keeps it.
 ///
 /// It holds the password and not a role, so that a withdrawn admin password stops working at once.
 #[derive(Clone, Debug)]
@@ -36,6 +37,15 @@ impl Login {
     pub fn without_password() -> Self {
         Self(None)
     }
+}
+
+/// Who has sent an admin request.
+#[derive(Clone, Debug)]
+pub struct Asker {
+    pub actor: Actor,
+    pub login: Login,
+    /// The port has found that it is a named user who needs no admin password.
+    pub is_named_admin: bool,
 }
 
 /// Where the password that a connection gave stands now.

@@ -11,8 +11,9 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use mio::{Interest, Token};
-use rustls::ServerConfig;
+use rustls::{Error, ServerConfig};
 
+use crate::audit::Actor;
 use crate::door::{Guard, Serve};
 use crate::mailbox::Outbox;
 use crate::{Place, Poller, Stream};
@@ -137,6 +138,13 @@ impl Guest {
         if let Some(tls) = self.tls.take() {
             self.stream.start_tls(rustls::ServerConnection::new(tls).map_err(io::Error::other)?);
         }
-        self.stream.shake_hands()
+        let address = self.stream.socket().peer_addr()?;
+        self.stream.shake_hands().inspect_err(|error| {
+            if let Some(cause @ (Error::NoCertificatesPresented | Error::InvalidCertificate(_))) =
+                error.get_ref().and_then(|it| it.downcast_ref())
+            {
+                Actor::new(Actor::UNKNOWN_USER, address).failed_login(&cause.to_string());
+            }
+        })
     }
 }

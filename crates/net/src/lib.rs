@@ -8,6 +8,7 @@
 
 mod acceptor;
 mod access;
+pub mod audit;
 mod chain;
 mod complaints;
 mod door;
@@ -31,7 +32,7 @@ use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 
 pub use crate::acceptor::{Acceptor, Incoming};
-pub use crate::access::{ClientAccess, ClientCredentials, Login, NotAdmin, PasswordAge};
+pub use crate::access::{Asker, ClientAccess, ClientCredentials, Login, NotAdmin, PasswordAge};
 pub use crate::chain::has_signed;
 pub use crate::complaints::Complaints;
 pub use crate::door::{Door, DoorConfig, Guard, Place};

@@ -16,6 +16,9 @@ const TLS_SEND_BUFFER_BYTES: usize = 128 << 10;
 /// rustls asks for 4 KiB at a time, so a buffer in between saves most of the system calls.
 const LINK_RECEIVE_BUFFER_BYTES: usize = 128 << 10;
 
+/// X.509 allows a common name 64 characters.
+const MAX_NAME_BYTES: usize = 256;
+
 /// Plain TCP or TLS, behaving alike under edge-triggered events. Register it once, for both
 /// `READABLE` and `WRITABLE`.
 ///
@@ -96,6 +99,15 @@ impl Stream {
     /// For addresses and socket options. Reading or writing it directly would corrupt TLS.
     pub fn socket(&self) -> &Arc<TcpStream> {
         &self.socket.get_ref().tcp
+    }
+
+    /// The common name in the peer's verified certificate, if it has one.
+    pub fn peer_name(&self) -> Option<Arc<str>> {
+        let certificate = self.session.as_ref()?.peer_certificates()?.first()?;
+        let parsed = crate::chain::parse(certificate).ok()?;
+        // With several, other programs might take it for somebody else's.
+        let [name] = Vec::from_iter(parsed.subject().iter_common_name())[..] else { return None };
+        name.as_str().ok().filter(|it| it.len() <= MAX_NAME_BYTES).map(Arc::from)
     }
 
     /// Ends the connection from another thread, unless it has been dropped.

@@ -12,6 +12,7 @@ use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
     CertificateError, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier,
@@ -95,10 +96,17 @@ impl PortTls {
         let own_end = end_of(&chain[0]).map_err(&unfit)?;
         let path = server_path(&chain).map_err(&unfit)?;
         let expires_at = path.iter().filter_map(|it| end_of(it).ok()).fold(own_end, i64::min);
-        let server = server_builder()
-            .with_no_client_auth()
+        let clients = match &files.client_ca {
+            Some(ca) => client_verifier(ca, roots(ca, &certificates(ca)?)?)?,
+            None => WebPkiClientVerifier::no_client_auth(),
+        };
+        let mut server = server_builder()
+            .with_client_cert_verifier(clients)
             .with_single_cert(chain, private_key(&files.key)?)
             .map_err(blame(&files.key, OWN_KEY))?;
+        if files.client_ca.is_some() {
+            forbid_resumption(&mut server);
+        }
         Ok(Self { server: Arc::new(server), expires_at })
     }
 }
@@ -126,8 +134,7 @@ impl MutualTls {
             .and_then(|holder| node.map_or(Ok(()), |id| holder.check_claim(id)).map(|()| holder))
             .map_err(blame(&files.cert, OWN_CERTIFICATE))?;
 
-        let clients = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
-        let clients = clients.build().map_err(blame(&files.ca, AUTHORITY))?;
+        let clients = client_verifier(&files.ca, roots.clone())?;
         let servers = server_verifier(&files.ca, roots)?;
         let (leaf, rest, now) = (&chain[0], &chain[1..], UnixTime::now());
         let unverified = |error| blame(&files.cert, OWN_CERTIFICATE)(explain(error, &files.ca));
@@ -144,9 +151,7 @@ impl MutualTls {
             .with_client_cert_verifier(clients)
             .with_single_cert(chain, key)
             .map_err(blame(&files.key, OWN_KEY))?;
-        // Without resumption, every connection proves its certificate afresh.
-        server.send_tls13_tickets = 0;
-        server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+        forbid_resumption(&mut server);
         let (client, server) = (Arc::new(client), Arc::new(server));
         let summary = CertificateSummary { holder, expires_at, trusted_cas: authorities.len() };
         Ok(Self { files: files.clone(), client, former_client: None, server, summary })
@@ -191,10 +196,10 @@ pub fn trusting(ca: &Path) -> Result<Arc<ClientConfig>, TlsError> {
 }
 
 /// [`trusting`], for a server that asks for the client's own certificate.
-pub fn presenting(ca: &Path, own: &ClientTls) -> Result<Arc<ClientConfig>, TlsError> {
+pub fn presenting(ca: &Path, cert: &Path, key: &Path) -> Result<Arc<ClientConfig>, TlsError> {
     let builder = client_builder().with_root_certificates(roots(ca, &certificates(ca)?)?);
-    let config = builder.with_client_auth_cert(certificates(&own.cert)?, private_key(&own.key)?);
-    config.map(Arc::new).map_err(blame(&own.key, OWN_KEY))
+    let config = builder.with_client_auth_cert(certificates(cert)?, private_key(key)?);
+    config.map(Arc::new).map_err(blame(key, OWN_KEY))
 }
 
 pub(crate) fn node_name() -> ServerName<'static> {
@@ -205,6 +210,20 @@ pub(crate) fn node_name() -> ServerName<'static> {
 fn served_name<'a>(certificate: &CertificateDer, host: &'a str) -> Option<ServerName<'a>> {
     let certificate = ParsedCertificate::try_from(certificate).ok()?;
     ServerName::try_from(host).ok().filter(|host| verify_server_name(&certificate, host).is_ok())
+}
+
+/// Every connection must then prove its certificate afresh.
+fn forbid_resumption(server: &mut ServerConfig) {
+    server.send_tls13_tickets = 0;
+    server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+}
+
+fn client_verifier(
+    ca: &Path,
+    roots: Arc<RootCertStore>,
+) -> Result<Arc<dyn ClientCertVerifier>, TlsError> {
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider());
+    verifier.build().map_err(blame(ca, AUTHORITY))
 }
 
 fn server_verifier(

@@ -143,7 +143,7 @@ impl TlsPort {
     fn open() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let NodeTls { ca, cert, key } = certificates(folder.path());
-        let mut tls = PortTls::load(&ClientTls { cert, key }, NODE_NAME).unwrap();
+        let mut tls = PortTls::load(&ClientTls { cert, key, client_ca: None }, NODE_NAME).unwrap();
         let ((greet, greeted), (serve, served)) = (unbounded(), unbounded());
         let (brake, braked) = unbounded();
         let resolver = &mut Arc::make_mut(&mut tls.server).cert_resolver;

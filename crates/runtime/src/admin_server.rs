@@ -6,7 +6,7 @@ use crate::admin::{Digest, NodeStatus, Operation, Request, Response, SiteView, S
 use anyhow::Context;
 use braidstream_cluster::Rebalance;
 use braidstream_control::Control;
-use braidstream_net::Login;
+use braidstream_net::Asker;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::Table;
 use braidstream_node::panics::{self, contain};
@@ -32,7 +32,7 @@ const SOLE_FOUNDER: &str = "a cluster of one node cannot grow: with its disk res
     that node would know of no others, and would serve old data; found one with at least 3 nodes";
 
 /// A request's JSON, who sent it, and where its answer goes.
-pub type Command = (Vec<u8>, Login, AdminAnswer);
+pub type Command = (Vec<u8>, Asker, AdminAnswer);
 
 pub struct Admin<T: Table> {
     /// What the config says about the node.
@@ -49,24 +49,37 @@ pub struct Admin<T: Table> {
 
 impl<T: Table> Admin<T> {
     pub async fn serve(self: Arc<Self>, mut commands: mpsc::Receiver<Command>) {
-        while let Some((json, login, reply)) = commands.recv().await {
+        while let Some((json, asker, reply)) = commands.recv().await {
             let this = Arc::clone(&self);
             tokio::spawn(async move {
-                let response = this.answer(&json, &login).await;
+                let response = this.answer(&json, &asker).await;
                 reply.send(response.map(|it| it.to_json()).map_err(|error| format!("{error:#}")));
             });
         }
     }
 
-    async fn answer(self: Arc<Self>, json: &[u8], login: &Login) -> anyhow::Result<Response> {
+    async fn answer(self: Arc<Self>, json: &[u8], asker: &Asker) -> anyhow::Result<Response> {
         anyhow::ensure!(
             json.len() <= MAX_REQUEST_BYTES,
             "an admin request may have {MAX_REQUEST_BYTES} bytes at most"
         );
         let request = Request::from_json(json).context("not an admin request")?;
-        if request.needs_admin_password() {
-            self.credentials.access.require_admin(login)?;
+        if request.needs_admin_password() && !asker.is_named_admin {
+            self.credentials.access.require_admin(&asker.login).inspect_err(|_| {
+                asker.actor.denied("braid", "admin", "toplevel", request.summary().as_bytes());
+            })?;
         }
+        if !request.is_audited() {
+            return self.carry_out(request).await;
+        }
+        // It is logged first, since the node may not outlast it.
+        let summary = request.summary();
+        asker.actor.acted(&summary);
+        let response = self.carry_out(request).await;
+        response.inspect_err(|_| asker.actor.acted(&format!("got an error for {summary}")))
+    }
+
+    async fn carry_out(self: Arc<Self>, request: Request) -> anyhow::Result<Response> {
         Ok(match request {
             Request::Status { partitions } => {
                 Response::Status(Box::new(self.status(partitions).await))

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
-use braidstream_config::Config;
+use braidstream_config::{ClientTls, Config};
 use braidstream_net::{ClientAccess, ClientCredentials, Holder, PortTls, TlsError, Transport};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -74,7 +74,7 @@ impl Reloader {
         let mut failures = self.reload_config().unwrap_or_else(|error| vec![error.to_string()]);
         let files = self.config.tls.iter().flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]);
         let nodes = self.if_changed(0, files.cloned().collect(), Self::reload_node_tls);
-        let files = self.config.client_tls.iter().flat_map(|tls| [&tls.cert, &tls.key]);
+        let files = self.config.client_tls.iter().flat_map(ClientTls::files);
         let clients = self.if_changed(1, files.cloned().collect(), Self::reload_client_tls);
         failures.extend([nodes, clients].into_iter().filter_map(|it| Some(it.err()?.to_string())));
 
@@ -146,7 +146,7 @@ impl Reloader {
 
 /// The running config with what it may take from `new`, and the changes to access that it may not.
 /// Saving a file must not open a node to everyone, and an open port cannot start or stop using TLS.
-fn merge(running: &Config, new: Config) -> (Config, Vec<String>) {
+fn merge(running: &Config, mut new: Config) -> (Config, Vec<String>) {
     let (mut config, mut held_back) = (running.clone(), Vec::new());
     match new.password {
         None if config.password.is_some() => held_back.push("removing `password`".into()),
@@ -158,6 +158,13 @@ fn merge(running: &Config, new: Config) -> (Config, Vec<String>) {
             held_back.push("removing `admin_password`".into());
         }
         password => config.admin_password = password,
+    }
+    if let (Some(running), Some(new)) = (&running.client_tls, &mut new.client_tls)
+        && running.client_ca.is_some()
+        && new.client_ca.is_none()
+    {
+        new.client_ca = running.client_ca.clone();
+        held_back.push("removing `client_ca`".into());
     }
     held_back.extend(replace_files("[tls]", &mut config.tls, new.tls));
     held_back.extend(replace_files("[client_tls]", &mut config.client_tls, new.client_tls));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use braidstream_control::Control;
-use braidstream_net::Login;
+use braidstream_net::Asker;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, TimeReply, UnixMillis};
 use braidstream_replication::Millis;
@@ -46,9 +46,9 @@ impl<T: Table> Gateway for NodeGateway<T> {
         }
     }
 
-    fn ask_admin(&self, json: &[u8], login: &Login, answer: AdminAnswer) {
+    fn ask_admin(&self, json: &[u8], asker: Asker, answer: AdminAnswer) {
         match self.commands.try_reserve() {
-            Ok(place) => place.send((json.to_vec(), login.clone(), answer)),
+            Ok(place) => place.send((json.to_vec(), asker, answer)),
             Err(_) => answer.send(Err("too many admin requests are in progress".into())),
         }
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_cluster::{Map, UserChanges, Users};
 use braidstream_config::Config;
-use braidstream_net::{ClientAccess, Login};
+use braidstream_net::{Asker, ClientAccess};
 use braidstream_node::{Answer, Replies, Request, RequestBatch, TimeReply, UnixMillis};
 use braidstream_replication::{Millis, NodeId};
 
@@ -57,7 +57,7 @@ pub trait Gateway: Send + Sync + 'static {
     /// A connection of the calling thread has closed. Its open requests must still be answered.
     fn note_departure(&self, _connection: u32) {}
     /// Takes the JSON of an admin request.
-    fn ask_admin(&self, json: &[u8], login: &Login, answer: AdminAnswer);
+    fn ask_admin(&self, json: &[u8], asker: Asker, answer: AdminAnswer);
     /// Changes [`Map::users`]. The port decides who may.
     fn edit_users(&self, edit: Box<dyn UserEdit>) {
         edit.finish(Err("this node keeps no users".into()));

@@ -186,15 +186,15 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("admin slow dangerous", Nothing, "config|get config|set slowlog|len slowlog|reset"),
     ("admin slow dangerous", Nothing, "acl|setuser acl|deluser acl|getuser acl|dryrun"),
     ("admin slow dangerous", Nothing, "acl|list acl|users"),
-    // The slow log has others' requests, and a node's status has its hot keys.
-    ("admin slow dangerous", EveryDatabase(READ), "slowlog|get"),
+    // The logs have others' keys, and a node's status has its hot keys.
+    ("admin slow dangerous", EveryDatabase(READ), "slowlog|get acl|log"),
     ("admin slow dangerous", EveryKey(READ), "braid"),
 ];
 
 /// Valkey's commands that this store lacks. A rule may name them, so that rules can be carried over.
 const ABSENT: &str = "bgrewriteaof bgsave commandlog debug failover lastsave latency lcs lolwut \
     migrate module monitor move pfdebug pfselftest psync replconf replicaof restore-asking save \
-    shutdown slaveof swapdb sync acl|load acl|log acl|save client|capa \
+    shutdown slaveof swapdb sync acl|load acl|save client|capa \
     client|help client|no-evict client|no-touch client|pause client|reply \
     client|unpause cluster|addslots cluster|delslots cluster|failover cluster|forget cluster|help \
     cluster|links cluster|meet cluster|replicas cluster|replicate cluster|reset cluster|setslot \

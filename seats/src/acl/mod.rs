@@ -6,6 +6,7 @@
 
 mod accounts;
 pub mod catalog;
+pub(crate) mod log;
 mod permissions;
 mod selector;
 mod user;

@@ -44,6 +44,10 @@ impl From<DefaultWatchMode> for WatchMode {
 pub struct User {
     is_on: bool,
     takes_any_password: bool,
+    /// A client's certificate with its name logs in as it.
+    takes_certificate: bool,
+    /// Its commands need no admin password. `+@all` does not imply it, since applications have that.
+    pub is_admin: bool,
     /// SHA-256, in hexadecimal.
     pub password_hashes: Vec<String>,
     pub watch_mode: WatchMode,
@@ -94,6 +98,8 @@ impl User {
                 self.takes_any_password = lower == "nopass";
                 self.password_hashes.clear();
             }
+            "role=admin" | "role=client" => self.is_admin = lower == "role=admin",
+            "certificate=on" | "certificate=off" => self.takes_certificate = lower.ends_with("on"),
             "clearselectors" => self.selectors.clear(),
             "reset" => *self = Self::default(),
             // Valkey lists one for every user. They concern `RESTORE`, which this store lacks.
@@ -134,9 +140,24 @@ impl User {
         self.is_on && (self.takes_any_password || self.password_hashes.iter().any(is_given))
     }
 
+    pub fn accepts_certificate(&self) -> bool {
+        self.is_on && self.takes_certificate
+    }
+
+    /// Whether it lets in everybody that `old` did.
+    pub fn keeps_logins_of(&self, old: &Self) -> bool {
+        let keeps_passwords = !old.takes_any_password
+            && old.password_hashes.iter().all(|it| self.password_hashes.contains(it));
+        self.is_on
+            && (self.takes_any_password || keeps_passwords)
+            && self.takes_certificate >= old.takes_certificate
+    }
+
     pub fn flags(&self) -> Vec<String> {
         let mut flags = vec![if self.is_on { "on" } else { "off" }.to_owned()];
         flags.extend(self.takes_any_password.then(|| "nopass".into()));
+        flags.extend(self.takes_certificate.then(|| "certificate=on".into()));
+        flags.extend(self.is_admin.then(|| "role=admin".into()));
         if self.watch_mode != WatchMode::default() {
             flags.push(format!("watch={}", self.watch_mode));
         }
@@ -148,7 +169,9 @@ impl User {
     pub fn new_rule(&self) -> Option<&'static str> {
         let mut selectors = [&self.root].into_iter().chain(&self.selectors);
         let of_databases = selectors.any(|it| !it.databases.is_old()).then_some("db=");
-        self.script_time.map(|_| "script-time").or(of_databases)
+        let of_logins =
+            self.is_admin.then_some("role=").or(self.takes_certificate.then_some("certificate="));
+        self.script_time.map(|_| "script-time").or(of_databases).or(of_logins)
     }
 
     /// The rules that make it from a new user. This is what the map stores.

@@ -33,7 +33,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub fn connect(admin: &Admin, node: &str, timeout: Duration) -> Result<Connection<Stream>> {
     let mut connection = Connection::new(admin.open(node, timeout)?);
     if let Some(password) = admin.password()? {
-        connection.authenticate(None, &password.0)?;
+        connection.authenticate(admin.user(), &password.0)?;
     }
     Ok(connection)
 }

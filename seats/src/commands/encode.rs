@@ -6,6 +6,7 @@
 use crate::Database;
 use crate::resp::{Args, key_slot};
 use braidstream_replication::codec::{put_bytes, put_varint};
+use std::net::{IpAddr, SocketAddr};
 
 use crate::acl::Grant;
 use crate::commands::program::{Command, Extent, HEADER, NO_SLOT, Opcode};
@@ -60,7 +61,8 @@ pub fn command_in(
         put_varint(out, slot.unwrap_or(NO_SLOT).into());
         out.extend_from_slice(script.sha().as_bytes());
         put_bytes(out, script.body());
-        put_caller(out, script.caller.as_deref());
+        put_caller(out, script.caller.as_ref().map(|(grant, _)| &**grant));
+        script.caller.iter().for_each(|&(_, address)| put_address(out, address));
         put_words(out, args.skip(3));
         script.function.iter().for_each(|it| put_bytes(out, it.name.as_bytes()));
         return Ok(Route { slot, writes: spec.writes });
@@ -149,6 +151,14 @@ pub(crate) fn scan_as(caller: Option<&Grant>, cursor: u64, args: Args<'_>, out: 
 }
 
 #[inline]
+fn put_address(out: &mut Vec<u8>, address: SocketAddr) {
+    match address.ip() {
+        IpAddr::V4(host) => put_bytes(out, &host.octets()),
+        IpAddr::V6(host) => put_bytes(out, &host.octets()),
+    }
+    put_varint(out, address.port().into());
+}
+
 fn put_caller(out: &mut Vec<u8>, caller: Option<&Grant>) {
     put_bytes(out, caller.map_or(&[], |caller| caller.name.as_bytes()));
     caller.iter().for_each(|caller| put_bytes(out, caller.permissions().0));

@@ -1,6 +1,7 @@
 //! Scripts as the client port holds them.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use crate::acl::Grant;
@@ -41,8 +42,8 @@ impl fmt::Display for Sha {
 pub struct Script {
     sha: Sha,
     body: Arc<[u8]>,
-    /// The named user whose rules hold for its calls.
-    pub(super) caller: Option<Arc<Grant>>,
+    /// The named user whose rules hold for its calls, and its client's address.
+    pub(super) caller: Option<(Arc<Grant>, SocketAddr)>,
     /// Set for a library, which takes the name as its last argument.
     pub(super) function: Option<Callee>,
 }
@@ -81,8 +82,8 @@ impl Script {
         Self { function: Some(Callee { name: function.into(), writes }), ..self.clone() }
     }
 
-    pub(crate) fn called_by(&self, caller: Arc<Grant>) -> Self {
-        Self { caller: Some(caller), ..self.clone() }
+    pub(crate) fn called_by(&self, caller: Arc<Grant>, address: SocketAddr) -> Self {
+        Self { caller: Some((caller, address)), ..self.clone() }
     }
 
     pub(super) fn without_body(&self) -> Self {

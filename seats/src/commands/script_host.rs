@@ -1,5 +1,8 @@
 //! Runs the commands that a script calls.
 
+use braidstream_net::audit::Actor;
+
+use crate::acl::log::{self, Context};
 use crate::resp::{Args, Protocol, parse_reply, write};
 use crate::table::{Txn, WriteError};
 
@@ -88,6 +91,13 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
     fn authorize(&self, info: &CommandInfo, args: Args<'_>) -> Outcome {
         let Some((user, permissions)) = self.script.caller else { return Ok(()) };
         permissions.check(info, args, self.limits.database).map_err(|denial| {
+            // An attempt that lacks blocks runs again, and may have gone astray meanwhile.
+            if !self.txn.lacks_blocks() {
+                let actor =
+                    Actor::new(&String::from_utf8_lossy(user), self.script.client_address());
+                let client = format!("addr={} user={}", actor.address, actor.user);
+                log::note_denial(&actor, info.name, denial, Context::Lua, client);
+            }
             let text = format!("ERR ACL failure in script: {}", denial.describe(&quoted(user)));
             Failure::of(text)
         })

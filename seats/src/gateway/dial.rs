@@ -33,6 +33,7 @@ pub fn dial(admin: &Admin, address: &str) -> Result<(Stream, Welcome)> {
 
 /// Reads nothing past the welcome.
 fn greet(stream: &mut (impl Read + Write), admin: &Admin) -> Result<Welcome> {
+    ensure!(admin.user().is_none(), "a gateway needs the admin password; leave out --user");
     if let Some(password) = admin.password()? {
         call(stream, &["AUTH", &password.0])?;
     }

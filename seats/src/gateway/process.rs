@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use braidstream_config::{Address, Listings};
 use braidstream_net::mailbox::Outbox;
-use braidstream_net::{ClientAccess, Login};
+use braidstream_net::{Asker, ClientAccess};
 use braidstream_node::{ReplyMemory, RequestBatch, Settings, UnixMillis};
 use braidstream_replication::Millis;
 use braidstream_runtime::admin::{Admin, GatewayStatus};
@@ -244,7 +244,7 @@ impl braidstream_runtime::Gateway for Backend {
         own_uplinks().send(Message::Published(note));
     }
 
-    fn ask_admin(&self, _: &[u8], _: &Login, answer: AdminAnswer) {
+    fn ask_admin(&self, _: &[u8], _: Asker, answer: AdminAnswer) {
         answer.send(Err("this is a gateway; send admin commands to a node".into()));
     }
 

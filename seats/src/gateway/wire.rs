@@ -19,7 +19,7 @@ use crate::pubsub::messages::Message;
 
 /// Raise the number with any change to these frames, or to the format of programs. A command that
 /// is added at the end of the table is none.
-pub const GREETING: &str = "gateway 3";
+pub const GREETING: &str = "gateway 4";
 pub const LENGTH_BYTES: usize = 4;
 /// More than any request or reply.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::commands::Route;
 use crate::resp::{Protocol, write};
-use braidstream_net::{Holdback, Login};
+use braidstream_net::{Asker, Holdback};
 use braidstream_node::{Answer, Refusal, Request, RequestBatch, Ticket, shard_of};
 
 use braidstream_runtime::AdminAnswer;
@@ -219,7 +219,7 @@ impl Sink<'_> {
         }
     }
 
-    pub fn submit_admin(&mut self, json: &[u8], login: &Login) {
+    pub fn submit_admin(&mut self, json: &[u8], asker: Asker) {
         if self.dispatch.admin_requests >= THREAD_ADMIN_REQUESTS {
             return self.fail("TRYAGAIN too many admin requests are in progress");
         }
@@ -229,7 +229,7 @@ impl Sink<'_> {
         let outbox = shared.threads[*thread].outbox.clone();
         let answer =
             AdminAnswer::new(move |response| outbox.send(Message::AdminAnswer(ticket, response)));
-        shared.gateway.ask_admin(json, login, answer);
+        shared.gateway.ask_admin(json, asker, answer);
     }
 
     /// Keeps the place of a reply that another thread will make, and give to the returned function.

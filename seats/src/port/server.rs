@@ -229,6 +229,7 @@ impl ClientPort for Port {
                 tracing::error!("a client port thread panicked");
             }
         }
+        braidstream_net::audit::flush();
     }
 }
 

@@ -288,7 +288,7 @@ impl Worker {
 
     fn adopt(&mut self, mut stream: Stream, admission: Admission) -> io::Result<()> {
         let Dispatch { shared, counters, now, .. } = &mut self.dispatch;
-        let session = Session::new(shared, stream.socket(), *now)?;
+        let session = Session::new(shared, &stream, *now)?;
         let token = Token(self.entries.vacant_key());
         self.poller.registry().register(
             &mut stream,

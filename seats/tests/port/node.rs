@@ -6,7 +6,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use braidstream_net::Login;
+use braidstream_net::Asker;
 use braidstream_node::{Answer, Call, Refusal, Request, RequestBatch, Table as _};
 use braidstream_runtime::{AdminAnswer, ClientPort, Gateway};
 use braidstream_seats::port::*;
@@ -52,7 +52,7 @@ impl Gateway for Queues {
         self.requests.send(batch).unwrap();
     }
 
-    fn ask_admin(&self, json: &[u8], _: &Login, answer: AdminAnswer) {
+    fn ask_admin(&self, json: &[u8], _: Asker, answer: AdminAnswer) {
         self.admin.send((json.to_vec(), answer)).unwrap();
     }
 

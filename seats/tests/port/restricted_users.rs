@@ -123,6 +123,21 @@ fn a_node_that_is_cut_off_honours_no_rules_that_may_be_old() {
 }
 
 #[test]
+fn a_login_at_a_node_that_is_cut_off_ends_if_its_password_turns_out_to_be_withdrawn() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~* alldbs");
+    let mut early = worker(&node);
+    node.set_cut_off_from(&[1]);
+    let mut late = worker(&node);
+    allow_keys(&node, 2, "~jobs alldbs");
+    node.set_cut_off_from(&[]);
+    assert_eq!(late.call("llen jobs"), "0");
+    allow_keys(&node, 3, "~jobs alldbs resetpass >another");
+    assert!(late.0.call(&["LLEN", "jobs"]).is_err());
+    assert_eq!(early.call("llen jobs"), "0");
+}
+
+#[test]
 fn a_users_rules_give_its_scripts_more_time_and_more_work() {
     let node = Node::start();
     let eval = |mut client: Client, script: &str| {

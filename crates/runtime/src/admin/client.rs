@@ -12,7 +12,7 @@ use braidstream_config::{Address, Secret, read_password};
 use braidstream_control::OUTCOME_UNKNOWN;
 use braidstream_replication::NodeId;
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, ClientConnection, InvalidMessage, StreamOwned};
+use rustls::{AlertDescription, ClientConfig, ClientConnection, InvalidMessage, StreamOwned};
 use serde::de::DeserializeOwned;
 
 use crate::admin::framing::{read_reply, write_request};
@@ -50,11 +50,14 @@ impl<T: Read + Write + Send> Duplex for T {}
 pub struct Admin {
     pub(crate) seeds: Vec<String>,
     pub(crate) newest_map: Arc<Mutex<Map>>,
+    user: Option<String>,
     password: Option<Secret>,
     tls: Option<Arc<ClientConfig>>,
     /// The files are read again for each request, so that a long run follows their changes.
     password_file: Option<PathBuf>,
     ca: Option<PathBuf>,
+    /// The files of its own certificate and key.
+    certificate: Option<(PathBuf, PathBuf)>,
 }
 
 impl Admin {
@@ -64,11 +67,22 @@ impl Admin {
         Self {
             seeds,
             newest_map: Arc::default(),
+            user: None,
             password: None,
             tls: None,
             password_file: None,
             ca: None,
+            certificate: None,
         }
+    }
+
+    /// Logs in as this named user, with its own password.
+    pub fn with_user(self, user: Option<String>) -> Self {
+        Self { user, ..self }
+    }
+
+    pub fn user(&self) -> Option<&str> {
+        self.user.as_deref()
     }
 
     pub fn with_password(self, password: Option<String>) -> Self {
@@ -83,8 +97,14 @@ impl Admin {
 
     /// Uses TLS, trusting the CA certificate in this PEM file.
     pub fn with_ca(self, ca: Option<&Path>) -> Result<Self> {
-        let tls = ca.map(braidstream_net::trusting).transpose()?;
-        Ok(Self { tls, ca: rereadable(ca), ..self })
+        self.with_tls(ca, None)
+    }
+
+    /// [`Self::with_ca`], and shows the certificate and key in these files.
+    pub fn with_tls(self, ca: Option<&Path>, own: Option<(PathBuf, PathBuf)>) -> Result<Self> {
+        let tls = ca.map(|ca| load_tls(ca, own.as_ref())).transpose()?;
+        let are_files = own.iter().all(|(cert, key)| cert.is_file() && key.is_file());
+        Ok(Self { tls, ca: rereadable(ca).filter(|_| are_files), certificate: own, ..self })
     }
 
     /// One node's status, with its copies if `partitions` is set.
@@ -141,7 +161,8 @@ impl Admin {
         };
         let password = self.password().with_context(no_answer)?;
         let stream = self.open(address, timeout).with_context(no_answer)?;
-        let reply = converse(stream, password.as_ref(), request).map_err(|it| self.explain(it));
+        let reply = converse(stream, self.user(), password.as_ref(), request)
+            .map_err(|it| self.explain(it));
         let reply = reply.with_context(no_answer).map_err(in_doubt)?;
         if let Err(text) = &reply {
             let text = text.trim_start_matches("ERR ");
@@ -173,7 +194,7 @@ impl Admin {
         timeout: Duration,
     ) -> Option<Reply> {
         let password = self.password().unwrap_or_default();
-        match converse(self.open(address, timeout).ok()?, password.as_ref(), request) {
+        match converse(self.open(address, timeout).ok()?, self.user(), password.as_ref(), request) {
             Err(error)
                 if matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock) =>
             {
@@ -185,9 +206,15 @@ impl Admin {
 
     fn explain(&self, error: io::Error) -> anyhow::Error {
         let not_tls = rustls::Error::InvalidMessage(InvalidMessage::InvalidContentType);
+        let no_certificate = rustls::Error::AlertReceived(AlertDescription::CertificateRequired);
         match error.kind() {
             _ if error.get_ref().and_then(|it| it.downcast_ref()) == Some(&not_tls) => {
                 anyhow!("that port has no TLS; leave out --ca, and unset BRAIDSTREAM_CA")
+            }
+            _ if error.get_ref().and_then(|it| it.downcast_ref()) == Some(&no_certificate) => {
+                anyhow!(
+                    "that port needs a client's certificate; give --client-cert and --client-key"
+                )
             }
             _ if self.tls.is_some() => error.into(),
             io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock => anyhow!("timed out"),
@@ -211,7 +238,8 @@ impl Admin {
 
     /// For a new connection to this address, if it uses TLS.
     pub fn tls_session(&self, address: &str) -> Result<Option<ClientConnection>> {
-        let tls = self.ca.as_deref().map(braidstream_net::trusting).transpose()?;
+        let tls =
+            self.ca.as_deref().map(|ca| load_tls(ca, self.certificate.as_ref())).transpose()?;
         let Some(tls) = tls.or_else(|| self.tls.clone()) else { return Ok(None) };
         let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
         Ok(Some(ClientConnection::new(tls, ServerName::try_from(host)?)?))
@@ -238,6 +266,13 @@ pub(crate) fn all_failed(errors: impl IntoIterator<Item = anyhow::Error>) -> any
     if causes.is_empty() { anyhow!("there is no node to ask") } else { anyhow!(causes.join("; ")) }
 }
 
+fn load_tls(ca: &Path, own: Option<&(PathBuf, PathBuf)>) -> Result<Arc<ClientConfig>> {
+    Ok(match own {
+        Some((cert, key)) => braidstream_net::presenting(ca, cert, key)?,
+        None => braidstream_net::trusting(ca)?,
+    })
+}
+
 /// A pipe gives its contents only once.
 fn rereadable(path: Option<&Path>) -> Option<PathBuf> {
     path.filter(|path| path.is_file()).map(Path::to_owned)
@@ -248,6 +283,7 @@ type Reply = Result<Vec<u8>, String>;
 
 fn converse(
     stream: impl Read + Write,
+    user: Option<&str>,
     password: Option<&Secret>,
     request: &Request,
 ) -> io::Result<Reply> {
@@ -256,7 +292,11 @@ fn converse(
         write_request(stream.get_mut(), words)?;
         read_reply(&mut stream)
     };
-    match password.map(|password| call(&[b"AUTH", password.0.as_bytes()])).transpose()? {
+    let log_in = |password: &Secret| {
+        let words = ["AUTH"].into_iter().chain(user).chain([&*password.0]);
+        call(&Vec::from_iter(words.map(str::as_bytes)))
+    };
+    match password.map(log_in).transpose()? {
         Some(refused @ Err(_)) => Ok(refused),
         _ => call(&[b"BRAID", &request.to_json()]),
     }

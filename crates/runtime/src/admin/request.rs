@@ -20,7 +20,7 @@ enum Versioned<T> {
     V1(T),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {
     /// Gives [`Response::Status`], also while loading.
@@ -188,6 +188,25 @@ impl Request {
                     | Self::Found { dry_run: true }
                     | Self::ResetClock { accepted_ms: None }
             )
+    }
+
+    /// An excerpt changes nothing, but it shows values.
+    pub(crate) fn is_audited(&self) -> bool {
+        self.is_change() || matches!(self, Self::Excerpt { .. })
+    }
+
+    /// For the log, so it has no keys or values.
+    pub(crate) fn summary(&self) -> String {
+        let name = <&str>::from(self);
+        match self {
+            Self::Operate(operation) | Self::Order(_, operation) => format!("{operation:?}"),
+            Self::ResetClock { .. } | Self::Found { .. } => format!("{self:?}"),
+            Self::Excerpt { partition, .. } => format!("{name} {{ partition: {partition} }}"),
+            Self::Mend { partition, accepts_loss, .. } => {
+                format!("{name} {{ partition: {partition}, accepts_loss: {accepts_loss} }}")
+            }
+            _ => name.into(),
+        }
     }
 
     pub fn from_json(json: &[u8]) -> serde_json::Result<Self> {

@@ -1,9 +1,9 @@
 //! One connection's socket and buffers. It reads a request, awaits the reply, writes it, and repeats.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use braidstream_net::audit::Actor;
 use braidstream_net::{Login, Place, Stream};
 use braidstream_node::Reply;
 
@@ -43,8 +43,10 @@ impl Connection {
     }
 
     /// `None` once the client has left.
-    pub fn host(&self) -> Option<IpAddr> {
-        self.stream.socket().peer_addr().ok().map(|address| address.ip())
+    /// `None` if it has closed.
+    pub fn actor(&self) -> Option<Actor> {
+        let actor = Actor::new(Actor::DEFAULT_USER, self.stream.socket().peer_addr().ok()?);
+        Some(Actor { certificate: self.stream.peer_name(), ..actor })
     }
 
     pub fn await_answer(&mut self, request_bytes: usize) {

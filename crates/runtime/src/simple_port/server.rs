@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_cluster::Map;
 use braidstream_net::mailbox::Outbox;
-use braidstream_net::{ClientAccess, Place, Poller, Stream};
+use braidstream_net::{Asker, ClientAccess, Place, Poller, Stream};
 use braidstream_node::panics::{Panicked, contain};
 use braidstream_node::{Answer, Refusal, Reply, Request, RequestBatch, Ticket, shard_of};
 use mio::{Interest, Registry, Token};
@@ -20,6 +20,7 @@ use super::{Route, Router};
 use crate::admin::framing::{MAX_WORDS, ParseError, parse_request, put_error, put_string};
 use crate::{AdminAnswer, Gateway, PortContext};
 
+const GONE: &str = "ERR the client has gone";
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The longest request before logging in, and while the port holds [`MAX_HELD_BYTES`].
 const SMALL_REQUEST_BYTES: usize = 16 << 10;
@@ -191,8 +192,9 @@ impl Server {
         let connection = &mut self.connections[id];
         match (words, &connection.login) {
             ([name, password], _) if name.eq_ignore_ascii_case(b"AUTH") => {
-                let login = connection.host().and_then(|host| self.access.log_in(password, host));
-                let Some(login) = login else {
+                let Some(actor) = connection.actor() else { return Some(error(GONE)) };
+                let Some(login) = self.access.log_in(password, actor.address.ip()) else {
+                    actor.failed_login("a wrong password");
                     return Some(error("WRONGPASS the password is wrong"));
                 };
                 connection.login = Some(login);
@@ -202,6 +204,8 @@ impl Server {
             (_, None) => Some(error("NOAUTH send AUTH and the password first")),
             // It needs no client's place, so that a full node can still be managed.
             ([name, json], Some(login)) if name.eq_ignore_ascii_case(b"BRAID") => {
+                let Some(actor) = connection.actor() else { return Some(error(GONE)) };
+                let asker = Asker { actor, login: login.clone(), is_named_admin: false };
                 let outbox = self.outbox.clone();
                 let answer = AdminAnswer::new(move |response| {
                     let reply = match response {
@@ -210,7 +214,7 @@ impl Server {
                     };
                     outbox.send(Message::AdminReply(id, reply));
                 });
-                self.gateway.ask_admin(json, login, answer);
+                self.gateway.ask_admin(json, asker, answer);
                 None
             }
             _ if !connection.place.become_client() => {

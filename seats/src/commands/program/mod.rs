@@ -9,20 +9,21 @@
 //! step    := EXEC bytes(watches) confines count (length step)* | WATCH words | SCAN cursor caller words
 //!          | COUNT extent | FLUSH extent cursor | REPLY reply | TIME | ATTEMPT waiter command | command
 //!          | CENSUS question is-sharded caller words
-//! command := command-id key-count [seed] [slot sha bytes(body) caller] words
+//! command := command-id key-count [seed] [slot sha bytes(body) caller [bytes(host) port]] words
 //! caller  := bytes(user) [bytes(permissions)]
 //! words   := bytes(word)*
 //! ```
 //!
 //! A `length` takes four bytes. `words` and `reply` run to the end of their step. The words leave
 //! out the command's name and, for a script, its source and key count. The default user has an empty
-//! name, and no permissions follow it. A `body` is empty if an earlier step has that script.
+//! name, and no permissions or address follow it. A `body` is empty if an earlier step has that script.
 
 #[cfg(test)]
 mod tests;
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::ControlFlow;
 
 use braidstream_replication::Malformed;
@@ -144,6 +145,28 @@ pub(super) struct ScriptHead<'a> {
     pub sha: Sha,
     pub body: &'a [u8],
     pub caller: Caller<'a>,
+    /// A named user's host and port.
+    client: (&'a [u8], u16),
+}
+
+impl<'a> ScriptHead<'a> {
+    #[inline]
+    fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let slot = reader.narrow()?;
+        let sha = Sha(reader.take(40)?.try_into().map_err(|_| Malformed)?);
+        let (body, caller) = (reader.bytes()?, decode_caller(reader)?);
+        let client =
+            if caller.is_some() { (reader.bytes()?, reader.narrow()?) } else { (&[][..], 0) };
+        Ok(Self { slot, sha, body, caller, client })
+    }
+
+    pub fn client_address(&self) -> SocketAddr {
+        let (host, port) = self.client;
+        match <[u8; 16]>::try_from(host) {
+            Ok(host) => (host, port).into(),
+            Err(_) => (<[u8; 4]>::try_from(host).unwrap_or_default(), port).into(),
+        }
+    }
 }
 
 /// A named user, and what it may do.
@@ -206,12 +229,7 @@ impl<'a> Command<'a> {
         let seed = if spec.is_random { reader.varint()? } else { 0 };
         let script = match spec.script {
             None => None,
-            Some(_) => Some(ScriptHead {
-                slot: reader.narrow()?,
-                sha: Sha(reader.take(40)?.try_into().map_err(|_| Malformed)?),
-                body: reader.bytes()?,
-                caller: decode_caller(&mut reader)?,
-            }),
+            Some(_) => Some(ScriptHead::decode(&mut reader)?),
         };
         Ok(Self { spec, key_count, seed, script, words: Words(reader.0) })
     }

@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
+use braidstream_net::Asker;
+use braidstream_net::audit::Actor;
 use braidstream_node::Request;
 
 use super::{Failure, Flow, Session, own};
-use crate::acl::{Account, Grant, catalog};
+use crate::acl::log::{self, Context};
+use crate::acl::{Account, Denial, Grant, catalog};
 use crate::commands::{MAX_KEY_BYTES, Refusal};
 use crate::port::dispatch::Dispatch;
 use crate::port::refusal::CUT_OFF;
 use crate::port::shared::Shared;
 use crate::resp::Args;
 
-pub(super) const DEFAULT_USER: &str = "default";
+pub(super) const DEFAULT_USER: &str = Actor::DEFAULT_USER;
 
 pub(super) struct NamedUser {
     pub account: Arc<Account>,
@@ -20,12 +23,22 @@ pub(super) struct NamedUser {
     pub grant: Arc<Grant>,
     /// The rules that all its subscriptions were last checked against.
     pub topics_grant: Arc<Grant>,
+    /// The rules that let it in, if they may have been old by then.
+    pub doubtful_login: Option<Arc<Grant>>,
+}
+
+impl NamedUser {
+    /// `None` if the user has been deleted, or its password may have been withdrawn before its login.
+    fn new_grant(&self) -> Option<Arc<Grant>> {
+        let grant = self.account.grant()?;
+        self.doubtful_login.iter().all(|it| grant.user.keeps_logins_of(&it.user)).then_some(grant)
+    }
 }
 
 impl Session {
     /// Every request of a named user passes here, before any handler sees it.
     #[inline(never)]
-    pub(super) fn authorize(&mut self, args: Args, shared: &Shared) -> Result<Flow, Failure> {
+    pub(super) fn authorize(&mut self, args: Args, dispatch: &Dispatch) -> Result<Flow, Failure> {
         if self.follow_rules() == Flow::Close {
             return Ok(Flow::Close);
         }
@@ -36,8 +49,9 @@ impl Session {
         {
             Refusal::KeyTooLong.to_string()
         } else if let Err(denial) = grant.permissions().check(info, args, self.database) {
+            self.note_denial(info.name, denial, dispatch);
             format!("NOPERM {}", denial.describe(&grant.name))
-        } else if self.has_doubtful_rules(shared)
+        } else if self.has_doubtful_rules(&dispatch.shared)
             && catalog::find(info.name, args).is_some_and(|entry| entry.is_in("admin"))
         {
             CUT_OFF.into()
@@ -55,6 +69,48 @@ impl Session {
         }
         info.check_arity(args.len())?;
         Err(Failure(text))
+    }
+
+    #[cold]
+    pub(super) fn note_denial(&self, command: &str, denial: Denial, dispatch: &Dispatch) {
+        let context = if self.is_queueing { Context::Multi } else { Context::TopLevel };
+        let client = self.describe(&dispatch.shared.config.access, dispatch.now);
+        log::note_denial(&self.actor(), command, denial, context, client);
+    }
+
+    pub(super) fn actor(&self) -> Actor {
+        Actor {
+            certificate: self.certificate.clone(),
+            ..Actor::new(self.user_name(), self.address)
+        }
+    }
+
+    /// `None` until it has logged in.
+    pub(super) fn asker(&self) -> Option<Asker> {
+        let (login, is_named_admin) = (self.login.clone()?, self.is_named_admin());
+        Some(Asker { actor: self.actor(), login, is_named_admin })
+    }
+
+    pub(super) fn is_named_admin(&self) -> bool {
+        self.user.as_ref().is_some_and(|user| user.grant.user.is_admin)
+    }
+
+    /// `command` is its name in the catalog.
+    pub(super) fn require_admin(
+        &self,
+        command: &'static str,
+        dispatch: &Dispatch,
+    ) -> Result<(), Failure> {
+        if self.is_named_admin() || self.has_admin_password(&dispatch.shared) {
+            return Ok(());
+        }
+        self.note_denial(command, Denial::Command(command), dispatch);
+        let command = command.replace('|', " ").to_uppercase();
+        Err(Failure(format!("NOPERM {command} needs the admin password, or role=admin")))
+    }
+
+    pub(super) fn has_admin_password(&self, shared: &Shared) -> bool {
+        self.login.as_ref().is_some_and(|it| shared.config.access.require_admin(it).is_ok())
     }
 
     fn has_doubtful_rules(&self, shared: &Shared) -> bool {
@@ -80,7 +136,7 @@ impl Session {
         let Some(user) = self.user.as_mut().filter(|user| user.grant.is_outdated()) else {
             return Flow::Continue;
         };
-        let Some(grant) = user.account.grant() else { return Flow::Close };
+        let Some(grant) = user.new_grant() else { return Flow::Close };
         let is_same = grant.permissions() == user.grant.permissions()
             && grant.user.watch_mode == self.watch_mode;
         // What is queued was checked against the old rules.
@@ -96,7 +152,7 @@ impl Session {
         let Some(user) = self.user.as_mut().filter(|user| user.topics_grant.is_outdated()) else {
             return false;
         };
-        let Some(grant) = user.account.grant() else { return true };
+        let Some(grant) = user.new_grant() else { return true };
         user.topics_grant = grant.clone();
         let mut checks = grant.permissions().name_checks();
         !self.topics().all(|(kind, name)| checks.may_subscribe(kind, name))

@@ -5,20 +5,21 @@ use std::sync::Arc;
 
 use braidstream_cluster::{Map, UserChanges, Users};
 use braidstream_net::NotAdmin;
+use braidstream_net::audit::Actor;
 use braidstream_runtime::UserEdit;
 
 use super::access::DEFAULT_USER;
-use super::client::{NO_USERS_YET, is_built_in};
+use super::login::{NO_USERS_YET, is_built_in};
 use super::server::integer;
 use super::{Failure, Session, Subcommand, own, quoted};
 use crate::Database;
-use crate::acl::{Denial, Grant, Selector, User, catalog};
+use crate::acl::{Denial, Grant, Selector, User, catalog, log};
 use crate::port::dispatch::Sink;
 use crate::port::limits::NAME_BYTES;
 use crate::port::shared::Shared;
 use crate::resp::{Args, Protocol, write};
 
-const HELP: [&str; 10] = [
+const HELP: [&str; 11] = [
     "ACL SETUSER name [rule ...]",
     "ACL DELUSER name [name ...]",
     "ACL GETUSER name",
@@ -28,8 +29,10 @@ const HELP: [&str; 10] = [
     "ACL CAT [category]",
     "ACL DRYRUN name command [arg ...]",
     "ACL GENPASS [bits]",
+    "ACL LOG [count | RESET]",
     "ACL HELP",
 ];
+const DEFAULT_LOG_ENTRIES: i64 = 10;
 const DEFAULT_PASSWORD_BITS: i64 = 256;
 const MAX_PASSWORD_BITS: i64 = 4096;
 
@@ -38,9 +41,29 @@ pub(super) fn acl(session: &mut Session, args: Args, sink: &mut Sink) -> Result<
     if matches!((subcommand.name(), args.len()), ("setuser" | "deluser", 3..)) {
         return change(session, &subcommand, sink);
     }
+    if subcommand.name() == "log" {
+        return show_log(session, &subcommand, sink);
+    }
     let mut outcome = Ok(());
     sink.output.push_with(|out| outcome = show(session, &subcommand, &sink.dispatch.shared, out));
     outcome
+}
+
+/// A failed login's name may be a misplaced password, so this is only for admins.
+fn show_log(session: &Session, subcommand: &Subcommand, sink: &mut Sink) -> Result<(), Failure> {
+    let args = subcommand.args;
+    session.require_admin("acl|log", sink.dispatch)?;
+    if args.len() > 3 {
+        return Err(subcommand.unknown());
+    } else if args.get(2).is_some_and(|it| it.eq_ignore_ascii_case(b"reset")) {
+        session.actor().acted("ACL LOG RESET");
+        log::reset();
+        sink.output.push_with(write::ok);
+    } else {
+        let count = args.get(2).map_or(Ok(DEFAULT_LOG_ENTRIES), integer)?.max(0) as usize;
+        sink.output.push_with(|out| log::write_latest(count, session.protocol, out));
+    }
+    Ok(())
 }
 
 fn show(
@@ -182,14 +205,17 @@ fn random_password(bits: i64) -> Result<String, Failure> {
 /// A named user who could change users could give itself every key.
 fn is_admin(session: &Session, shared: &Shared) -> bool {
     let login = session.login.as_ref().filter(|_| session.user.is_none());
-    login.is_some_and(|it| shared.config.access.require_admin(it) != Err(NotAdmin::NotGiven))
+    session.is_named_admin()
+        || login.is_some_and(|it| shared.config.access.require_admin(it) != Err(NotAdmin::NotGiven))
 }
 
 fn change(session: &mut Session, subcommand: &Subcommand, sink: &mut Sink) -> Result<(), Failure> {
     let (shared, words) = (sink.dispatch.shared.clone(), subcommand.args.skip(2));
     if !is_admin(session, &shared) {
+        let name = if subcommand.name() == "setuser" { "acl|setuser" } else { "acl|deluser" };
+        session.note_denial(name, Denial::Command(name), sink.dispatch);
         return Err("NOPERM only the default user may change users, and needs the admin password \
-                    if there is one"
+                    if there is one; so may a user with role=admin"
             .into());
     }
     let change = match subcommand.name() {
@@ -205,8 +231,8 @@ fn change(session: &mut Session, subcommand: &Subcommand, sink: &mut Sink) -> Re
     }
     let (respond, gateway) = (Box::new(sink.defer()), shared.gateway.clone());
     session.await_reply(sink);
-    let operator = session.address;
-    gateway.edit_users(Box::new(Edit { change, changed: Vec::new(), operator, shared, respond }));
+    let actor = session.actor();
+    gateway.edit_users(Box::new(Edit { change, changed: Vec::new(), actor, shared, respond }));
     Ok(())
 }
 
@@ -231,9 +257,16 @@ struct Edit {
     change: Change,
     /// The users that its latest attempt set or deleted.
     changed: Vec<String>,
-    operator: std::net::SocketAddr,
+    actor: Actor,
     shared: Arc<Shared>,
     respond: Box<dyn FnOnce(Vec<u8>) + Send>,
+}
+
+/// With the rules that it has now, but only a mark for each password.
+fn describe_change(name: &str, users: &Users) -> String {
+    let Some(record) = users.by_name.get(name) else { return format!("ACL DELUSER {name}") };
+    let rules = record.rules.iter().map(|it| if it.starts_with('#') { "#" } else { it });
+    format!("ACL SETUSER {name} {}", Vec::from_iter(rules).join(" "))
 }
 
 impl UserEdit for Edit {
@@ -264,13 +297,21 @@ impl UserEdit for Edit {
         match outcome {
             Ok(map) => {
                 self.shared.accounts.follow(map.users());
-                tracing::info!(operator = %self.operator, users = ?self.changed, "users were changed");
+                for name in &self.changed {
+                    self.actor.acted(&describe_change(name, map.users()));
+                }
                 match self.change {
                     Change::Set(..) => write::ok(&mut reply),
                     Change::Delete(_) => write::integer(&mut reply, self.changed.len() as i64),
                 }
             }
-            Err(problem) => write::error(&mut reply, format!("ERR {problem}")),
+            Err(problem) => {
+                // It may have been carried out all the same.
+                self.changed.iter().for_each(|it| {
+                    self.actor.acted(&format!("got an error for a change of user {it}"))
+                });
+                write::error(&mut reply, format!("ERR {problem}"));
+            }
         }
         (self.respond)(reply);
     }

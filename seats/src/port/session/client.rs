@@ -2,28 +2,19 @@
 
 use std::sync::Arc;
 
-use braidstream_net::Login;
-
 use crate::Database;
-use crate::acl::WatchMode;
 use crate::commands::Refusal;
 use crate::resp::{Args, Protocol, parse_integer, write};
 
-use super::access::{DEFAULT_USER, NamedUser};
+use super::login::log_in;
 use super::pipelines::REDIS_RB;
 use super::server::{COMPATIBLE_VERSION, integer};
 use super::{Failure, Session, Subcommand, client_list, quoted};
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::NAME_BYTES;
-use crate::port::shared::Shared;
 
-/// The default user, in the mode in which a transaction needs its watch.
-const WATCH_USER: &[u8] = b"watch";
 /// It has no way to name itself but to log in as this. It is still the default user.
 pub(super) const PHPREDIS: &str = "phpredis";
-/// What phpredis puts before a named user's name, or before `watch`.
-const PHPREDIS_PREFIX: &[u8] = b"phpredis:";
-pub(super) const NO_USERS_YET: &str = "LOADING the node has not learnt the cluster's users yet";
 
 /// What a client has said about itself.
 #[derive(Clone, Default)]
@@ -123,82 +114,9 @@ pub(super) fn reset(session: &mut Session, _: Args, sink: &mut Sink) -> Result<(
     session.protocol = Protocol::default();
     session.reads_stale = false;
     session.database = sink.dispatch.shared.config.database;
-    session.login = sink.dispatch.shared.config.access.anonymous();
-    session.user = None;
-    session.watch_mode = sink.dispatch.shared.config.watch.into();
+    session.reset_login(&sink.dispatch.shared);
     sink.output.push_with(|out| write::simple(out, "RESET"));
     Ok(())
-}
-
-pub(super) fn auth(
-    session: &mut Session,
-    args: Args,
-    dispatch: &mut Dispatch,
-    out: &mut Vec<u8>,
-) -> Result<(), Failure> {
-    match args.len() {
-        2 if !dispatch.shared.config.access.has_passwords() => {
-            return Err("ERR AUTH <password> called without any password configured for the \
-                        default user. Are you sure your configuration is correct?"
-                .into());
-        }
-        2 => log_in(session, DEFAULT_USER.as_bytes(), &args[1], dispatch)?,
-        3 => log_in(session, &args[1], &args[2], dispatch)?,
-        _ => return Err("ERR syntax error".into()),
-    }
-    write::ok(out);
-    Ok(())
-}
-
-fn log_in(
-    session: &mut Session,
-    user: &[u8],
-    password: &[u8],
-    dispatch: &mut Dispatch,
-) -> Result<(), Failure> {
-    let Shared { config, accounts, .. } = &*dispatch.shared;
-    let name = user.strip_prefix(PHPREDIS_PREFIX).unwrap_or(user);
-    let (login, named) = if is_default_login(user) || name == WATCH_USER {
-        // Where only admins have a password, a client must still be able to give the other names.
-        let anonymous = || config.access.anonymous().filter(|_| user != DEFAULT_USER.as_bytes());
-        (config.access.log_in(password, session.address.ip()).or_else(anonymous), None)
-    } else if accounts.are_known() {
-        let named = accounts.find(name).and_then(|account| {
-            let grant = account.grant().filter(|grant| grant.user.accepts(password))?;
-            Some(NamedUser { account, topics_grant: grant.clone(), grant })
-        });
-        (named.is_some().then(Login::without_password), named)
-    } else {
-        return Err(NO_USERS_YET.into());
-    };
-    if login.is_none() {
-        dispatch.counters.auth_failures += 1;
-        return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
-    }
-    // Its subscriptions are held to the rules of the user who made them.
-    let account = named.as_ref().map(|named| Arc::as_ptr(&named.account));
-    if session.is_subscriber() && account != session.account().map(Arc::as_ptr) {
-        return Err("ERR a subscriber cannot change its user".into());
-    }
-    if user == PHPREDIS.as_bytes() || name != user {
-        Arc::make_mut(&mut session.identity).library = PHPREDIS.into();
-    }
-    session.watch_mode = match &named {
-        Some(named) => named.grant.user.watch_mode,
-        None if name == WATCH_USER => WatchMode::Required,
-        None => config.watch.into(),
-    };
-    (session.login, session.user) = (login, named);
-    Ok(())
-}
-
-fn is_default_login(name: &[u8]) -> bool {
-    [DEFAULT_USER.as_bytes(), WATCH_USER, PHPREDIS.as_bytes()].contains(&name)
-}
-
-/// Whether no named user may be called this.
-pub(super) fn is_built_in(name: &[u8]) -> bool {
-    is_default_login(name) || name.starts_with(PHPREDIS_PREFIX)
 }
 
 pub(super) fn hello(
@@ -228,7 +146,7 @@ pub(super) fn hello(
         }
     }
     if let Some(login) = login {
-        log_in(session, &login[1], &login[2], dispatch)?;
+        log_in(session, "HELLO", (&login[1], &login[2]), dispatch)?;
     }
     if !session.is_authenticated() {
         return Err(

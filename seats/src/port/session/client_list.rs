@@ -145,17 +145,6 @@ impl Session {
         line
     }
 
-    pub(super) fn require_admin(
-        &self,
-        command: &str,
-        access: &ClientAccess,
-    ) -> Result<(), Failure> {
-        match &self.login {
-            Some(login) if access.require_admin(login).is_ok() => Ok(()),
-            _ => Err(Failure(format!("NOPERM {command} needs the admin password"))),
-        }
-    }
-
     pub(super) fn is_killed(&self) -> bool {
         self.client().is_some_and(Client::is_killed)
     }
@@ -262,7 +251,7 @@ pub(super) fn list(session: &mut Session, args: Args, sink: &mut Sink) -> Result
 
 pub(super) fn kill(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let access = &sink.dispatch.shared.config.access;
-    session.require_admin("CLIENT KILL", access)?;
+    session.require_admin("client|kill", sink.dispatch)?;
     let is_one_address = args.len() == 3;
     let filter = match is_one_address {
         true => Filter::address(&args[2]),
@@ -271,10 +260,10 @@ pub(super) fn kill(session: &mut Session, args: Args, sink: &mut Sink) -> Result
     // Its own socket stays open for the reply.
     let own = session.client().filter(|own| filter.admits(own, access, sink.dispatch.now));
     let own_count = own.map_or(0, |own| usize::from(own.mark_killed()));
-    let operator = session.address;
+    let actor = session.actor();
     answer_from_list(session, filter, sink, move |clients, _, reply| {
         let count = own_count + clients.iter().filter(|client| client.kill()).count();
-        tracing::info!(%operator, count, "CLIENT KILL closed connections");
+        actor.acted(&format!("CLIENT KILL of {count} connections"));
         match (is_one_address, count) {
             (true, 0) => write::error(reply, "ERR No such client"),
             (true, _) => write::ok(reply),
@@ -286,13 +275,14 @@ pub(super) fn kill(session: &mut Session, args: Args, sink: &mut Sink) -> Result
 
 pub(super) fn unblock(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let shared = &sink.dispatch.shared;
-    session.require_admin("CLIENT UNBLOCK", &shared.config.access)?;
+    session.require_admin("client|unblock", sink.dispatch)?;
     let how = match args.get(3).map(<[u8]>::to_ascii_lowercase).as_deref() {
         None | Some(b"timeout") => Cancellation::WithNil,
         Some(b"error") => Cancellation::WithError("UNBLOCKED client unblocked via CLIENT UNBLOCK"),
         _ => return Err("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR".into()),
     };
     let id = integer(&args[2])?.cast_unsigned();
+    session.actor().acted(&format!("CLIENT UNBLOCK {id}"));
     let client = lock(&shared.clients.clients).get(&id).cloned();
     let waiter = client.and_then(|client| lock(&client.shown).as_ref()?.blocked.clone());
     let was_blocked = waiter.inspect(|waiter| waiter.cancel(how)).is_some();

@@ -22,7 +22,7 @@ impl Session {
     ) -> Result<(), Failure> {
         let script = script::named_by(spec, args, &sink.dispatch.shared)?;
         let script = match &self.user {
-            Some(user) => script.map(|it| Arc::new(it.called_by(user.grant.clone()))),
+            Some(user) => script.map(|it| Arc::new(it.called_by(user.grant.clone(), self.address))),
             None => script,
         };
         if sink.dispatch.keys.is_due() {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use braidstream_cluster::{Map, UserChanges, Users};
+use braidstream_net::audit::Actor;
 use braidstream_runtime::UserEdit;
 use braidstream_runtime::admin::Admin;
 
@@ -102,8 +103,8 @@ impl Change {
     fn commit(self, session: &mut Session, sink: &mut Sink) {
         let (shared, respond) = (sink.dispatch.shared.clone(), Box::new(sink.defer()));
         session.await_reply(sink);
-        let (gateway, client) = (shared.gateway.clone(), session.address);
-        gateway.edit_users(Box::new(Edit { change: self, client, shared, respond }));
+        let (gateway, actor) = (shared.gateway.clone(), session.actor());
+        gateway.edit_users(Box::new(Edit { change: self, actor, shared, respond }));
     }
 
     /// A cluster client sends the change to every node, so a node takes one that was just made. A
@@ -163,7 +164,7 @@ fn pass_on(nodes: &Admin, request: Args, change: &Change, shared: &Shared) -> Ve
 
 struct Edit {
     change: Change,
-    client: std::net::SocketAddr,
+    actor: Actor,
     shared: Arc<Shared>,
     respond: Box<dyn FnOnce(Vec<u8>) + Send>,
 }
@@ -199,7 +200,11 @@ impl UserEdit for Edit {
         let mut reply = Vec::new();
         match outcome.map(|map| self.shared.functions.follow(map.users())) {
             Ok(()) => {
-                tracing::info!(client = %self.client, "functions were changed");
+                self.actor.changed(&match &self.change {
+                    Change::Load { library, .. } => format!("FUNCTION LOAD {}", library.name),
+                    Change::Delete(name) => format!("FUNCTION DELETE {name}"),
+                    Change::Flush => "FUNCTION FLUSH".into(),
+                });
                 match &self.change {
                     Change::Load { library, .. } => write::bulk(&mut reply, &library.name),
                     _ => write::ok(&mut reply),

@@ -91,21 +91,23 @@ pub(super) fn keys(session: &mut Session, args: Args, sink: &mut Sink) -> Result
 }
 
 pub(super) fn flush(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    let name = String::from_utf8_lossy(&args[0]).to_uppercase();
-    let extent = if name == "FLUSHDB" { Extent::Database } else { Extent::Partition };
+    let (name, extent) = match args[0].eq_ignore_ascii_case(b"flushdb") {
+        true => ("flushdb", Extent::Database),
+        false => ("flushall", Extent::Partition),
+    };
     // Applications empty their own databases, as when they clear a cache.
     let is_routine = extent == Extent::Database && !session.database.is_zero();
     if !is_routine {
-        session.require_admin(&name, &sink.dispatch.shared.config.access)?;
+        session.require_admin(name, sink.dispatch)?;
     }
     let mode = args.get(1).map(<[u8]>::to_ascii_lowercase);
     if args.len() > 2 || !matches!(mode.as_deref(), None | Some(b"sync" | b"async")) {
         return Err("ERR syntax error".into());
     }
     if is_routine {
-        tracing::info!(client = %session.address, database = %session.database, "FLUSHDB");
+        session.actor().changed(&format!("FLUSHDB of database {}", session.database));
     } else {
-        tracing::warn!(operator = %session.address, "{name} is deleting this node's keys");
+        session.actor().acted(&name.to_uppercase());
     }
     Sweep::start(Goal::Flush(extent), session, sink)
 }
@@ -117,12 +119,12 @@ pub(super) fn flush_step(
     args: Args,
     sink: &mut Sink,
 ) -> Result<(), Failure> {
-    session.require_admin("BULKFLUSH", &sink.dispatch.shared.config.access)?;
+    session.require_admin("bulkflush", sink.dispatch)?;
     let slot = parse_unsigned(&args[1]).filter(|&slot| slot < SLOT_COUNT as u64);
     let slot = slot.ok_or("ERR Invalid or out of range slot")? as u16;
     let cursor = parse_unsigned(&args[2]).ok_or("ERR invalid cursor")?;
     if cursor == 0 {
-        tracing::warn!(operator = %session.address, slot, "BULKFLUSH is emptying a partition");
+        session.actor().acted(&format!("BULKFLUSH of the partition of slot {slot}"));
     }
     encode::flush(Extent::Partition, cursor, &mut sink.dispatch.program);
     session.submit(Route { slot: Some(slot), writes: true }, sink);

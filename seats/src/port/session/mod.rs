@@ -14,6 +14,7 @@ mod function;
 mod gather;
 mod info;
 mod keyspace;
+mod login;
 mod own;
 mod pipelines;
 mod scan;
@@ -29,8 +30,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use braidstream_net::{Login, Place};
-use mio::net::TcpStream;
+use braidstream_net::{Login, Place, Stream};
 
 use crate::Database;
 use crate::acl::WatchMode;
@@ -107,6 +107,8 @@ pub(crate) struct Session {
     protocol: Protocol,
     database: Database,
     login: Option<Login>,
+    /// The common name in its certificate.
+    certificate: Option<Arc<str>>,
     /// Set once it has asked to be a gateway's link. The relay then takes it over, and replies.
     pub gateway_login: Option<Login>,
     /// `None` for the default user, who has no rules to check.
@@ -139,11 +141,11 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(shared: &Shared, socket: &Arc<TcpStream>, now: Instant) -> io::Result<Self> {
-        let client = Client::new(shared.next_client_id(), socket, now)?;
+    pub fn new(shared: &Shared, stream: &Stream, now: Instant) -> io::Result<Self> {
+        let client = Client::new(shared.next_client_id(), stream.socket(), now)?;
         let Client { id, address, local_address, .. } = client;
         let buffers = Buffers::default();
-        let session = Self {
+        let mut session = Self {
             address,
             local_address,
             id,
@@ -154,13 +156,14 @@ impl Session {
             identity: Arc::default(),
             protocol: Protocol::default(),
             database: shared.config.database,
-            login: shared.config.access.anonymous(),
+            login: None,
+            certificate: stream.peer_name(),
             gateway_login: None,
             user: None,
             reads_stale: false,
             is_queueing: false,
             is_watching: false,
-            watch_mode: shared.config.watch.into(),
+            watch_mode: WatchMode::default(),
             watches: Watches::default(),
             is_shared: false,
             is_asking: false,
@@ -175,6 +178,7 @@ impl Session {
             subscriptions: None,
             asker: None,
         };
+        session.reset_login(shared);
         session.show();
         Ok(session)
     }
@@ -205,8 +209,15 @@ impl Session {
         if self.is_killed() {
             return Flow::Close;
         }
-        if place.is_client() {
+        if place.is_client() && self.is_authenticated() {
             return self.execute(args, sink);
+        }
+        // A password needs no word from the cluster, so `AUTH` goes on without the certificate's user.
+        if !self.is_authenticated()
+            && let Err(failure) = self.log_in_by_certificate(&sink.dispatch.shared)
+            && !own::lookup(&args[0]).is_some_and(|own| own.has_flag("no_auth"))
+        {
+            return self.refuse(args, failure, sink);
         }
         let is_operator = OPERATOR_COMMANDS.iter().any(|name| args[0].eq_ignore_ascii_case(name));
         if self.is_authenticated() && !is_operator && !place.become_client() {
@@ -222,8 +233,7 @@ impl Session {
     }
 
     fn execute(&mut self, args: Args, sink: &mut Sink) -> Flow {
-        let outcome = match self.user.is_some().then(|| self.authorize(args, &sink.dispatch.shared))
-        {
+        let outcome = match self.user.is_some().then(|| self.authorize(args, sink.dispatch)) {
             None | Some(Ok(Flow::Continue)) => self.dispatch(args, sink),
             Some(refused) => refused,
         };

@@ -5,7 +5,7 @@ use crate::resp::{Args, write};
 
 use super::{
     Failure, Session, Subcommand, acl, channels, client, cluster, data, function, gather, info,
-    keyspace, scan, script, server, slow_log, subscriptions,
+    keyspace, login, scan, script, server, slow_log, subscriptions,
 };
 use crate::port::dispatch::{Dispatch, Sink};
 
@@ -82,7 +82,7 @@ static OWN: &[Own] = &[
     own("ping", -1, ANYWHERE, Action::Reply(client::ping)),
     own("echo", 2, ANYWHERE, Action::Reply(client::echo)),
     own("hello", -1, LOGIN, Action::Reply(client::hello)),
-    own("auth", -2, LOGIN, Action::Reply(client::auth)),
+    own("auth", -2, LOGIN, Action::Reply(login::auth)),
     own("client", -2, NO_MULTI, Action::Control(client::client)),
     own("acl", -2, NO_MULTI, Action::Control(acl::acl)),
     own("select", 2, ANYWHERE, Action::Control(client::select)),

@@ -2,6 +2,7 @@
 
 use braidstream_runtime::SLOW_REQUEST;
 
+use crate::acl::Denial;
 use crate::commands::{Route, encode};
 use crate::resp::{Args, MAX_VALUE_BYTES, parse_integer, write};
 use crate::table::standby::{self, Request};
@@ -22,11 +23,14 @@ pub(super) fn integer(word: &[u8]) -> Result<i64, Failure> {
 pub(super) fn admin(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     if &args[1] == GREETING.as_bytes() && !sink.dispatch.shared.is_gateway() {
         // A gateway checks its clients' rights itself, and learns the passwords.
-        session.require_admin("a gateway", &sink.dispatch.shared.config.access)?;
+        if !session.has_admin_password(&sink.dispatch.shared) {
+            session.note_denial("braid", Denial::Command("braid"), sink.dispatch);
+            return Err("NOPERM a gateway needs the admin password".into());
+        }
         session.gateway_login = session.login.clone();
         return Ok(());
     }
-    sink.submit_admin(&args[1], session.login.as_ref().ok_or(super::NO_AUTH)?);
+    sink.submit_admin(&args[1], session.asker().ok_or(super::NO_AUTH)?);
     Ok(())
 }
 
@@ -153,7 +157,7 @@ fn names(pattern: &[u8], name: &str) -> bool {
 /// `BULKFOLLOW slot request entries...` is what the `standby` commands send to that slot's partition.
 /// With `-` for the slot, any partition of this node answers.
 pub(super) fn follow(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    session.require_admin("BULKFOLLOW", &sink.dispatch.shared.config.access)?;
+    session.require_admin("bulkfollow", sink.dispatch)?;
     let slot = str::from_utf8(&args[1]).ok().and_then(|it| it.parse().ok());
     let slot = slot.filter(|&slot: &u16| usize::from(slot) < crate::resp::SLOT_COUNT);
     let is_time = matches!(standby::decode(&args[2]), Ok(Request::TimePassed | Request::TimeAhead));
