@@ -229,3 +229,11 @@ The last three have since been made good.
 - `kills.rs` evicts each model's collections again, with no restart, and each model must read blocks, where one sum was enough. [The cause](eviction.md#wrong-guesses) was partly a bug.
 - The model of upkeep has writes that compress well, beside a late round and beside a large image. Each test fails without its debt.
 - The size after expiry must equal that of a table which never left memory. The dropped assertion compared mean sizes.
+
+Another model, which wrote none of these three (`999ffac0`), read them beside the tests that they restore, and ran none.
+
+| Test | Verdict |
+|---|---|
+| `kills.rs` | As strict. Three times 35 blocks is more than the old 100, and no seat's lookup counts any more. Each model is seen on disk at its own moment, where the old test saw them in one pass. Neither shows that they are still there at the kill. |
+| The two tests of writes that compress well | As strict, but for one clause. Both sides of the large image's rule are asserted, and the late round must now really keep up. The old test also showed that a merge's bytes do not count against a round, and that merges still wait. These two have no merge. |
+| The size after expiry | Stricter: exact, where it was a rounded mean, and checked at two moments. |
