@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use braidstream_rig::{Rig, Series, stdout_of, until};
+use braidstream_rig::{Rig, Series, attempt_in, stdout_of, until};
 use serde_json::{Value, json};
 
 use crate::support::{repeat, three_nodes};
@@ -11,7 +11,7 @@ use crate::support::{repeat, three_nodes};
 const ALERTS: &str = include_str!("../../deploy/alerts.yml");
 const ALERT_TESTS: &str = include_str!("../../deploy/alerts.test.yml");
 const DASHBOARD: &str = include_str!("../../deploy/dashboard.json");
-const MANIFEST: &str = include_str!("../../deploy/kubernetes.yml");
+const MANIFEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/deploy/kubernetes/manifest");
 const MANUAL: &str = include_str!("../../docs/monitoring.md");
 
 fn words_starting<'a>(start: &str, text: &'a str) -> BTreeSet<&'a str> {
@@ -39,12 +39,37 @@ fn every_metric_that_is_named_exists_on_a_node() {
 }
 
 #[test]
-fn each_pod_mounts_only_its_own_nodes_secret() {
-    let sets = Vec::from_iter(MANIFEST.split("kind: StatefulSet").skip(1));
-    assert_eq!(sets.len(), 3);
-    for (node, set) in sets.into_iter().enumerate() {
+fn each_pod_mounts_only_its_own_nodes_secret_and_runs_in_the_zone_of_its_rack() {
+    let folder = braidstream_folders::in_memory();
+    let hosts = |nodes: std::ops::Range<u32>| {
+        let host = |node| format!("node{node}-0.braidstream.seats.svc.cluster.local");
+        Vec::from_iter(nodes.map(host)).join(",")
+    };
+    for line in [
+        format!("init --dir c --racks a,b,c --hosts {}", hosts(0..3)),
+        format!("init --dir c --add --racks c,a --hosts {}", hosts(3..5)),
+    ] {
+        attempt_in(folder.path(), &line).unwrap();
+    }
+    let mut command = Command::new(MANIFEST);
+    command.current_dir(&folder).args(["c", "image", "c=west"]);
+    let refused = command.output().unwrap();
+    assert!(!refused.status.success() && refused.stdout.is_empty(), "its data would not be kept");
+    for node in 0..5 {
+        let path = folder.path().join(format!("c/node{node}/config.toml"));
+        let config = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, config.replace("\"data\"", "\"/var/lib/braidstream/data\"")).unwrap();
+    }
+
+    let manifest = stdout_of(&mut command);
+    assert!(manifest.contains("minAvailable: 4\n") && !manifest.contains("ca.key"));
+    let sets =
+        Vec::from_iter(manifest.split("---\n").filter(|it| it.contains("kind: StatefulSet")));
+    assert_eq!(sets.len(), 5);
+    for (node, (set, zone)) in sets.into_iter().zip(["a", "b", "west", "west", "a"]).enumerate() {
         assert_eq!(set.matches("secretName").count(), 1);
-        for line in [&format!("secretName: node{node}}}"), "replicas: 1\n", "type: OnDelete"] {
+        let (secret, zone) = (format!("secretName: node{node}}}"), format!("zone: \"{zone}\""));
+        for line in [&secret, &zone, "replicas: 1\n", "type: OnDelete"] {
             assert!(set.contains(line), "node {node} lacks {line}");
         }
     }
