@@ -43,6 +43,8 @@ FLOWS = {
     "iovalkey": ["node", str(HERE / "node/ioredis.js"), "iovalkey"],
     "predis": ["php", str(HERE / "flow.php"), "predis"],
     "redis-rb": ["ruby", str(HERE / "flow.rb")],
+    "jedis": ["java", str(HERE / "Flow.java"), str(HERE)],
+    "redisc": ["go", "run", str(HERE / "flow.go"), str(HERE)],
 }
 IN_CI = ["redis-py", "valkey-glide", "phpredis", "ioredis", "node-redis", "redis-rs"]
 
