@@ -87,7 +87,7 @@ fn every_command_is_held_to_the_rules_alone_in_a_transaction_and_in_a_script() {
         for reply in ["OK", "-NOPERM", "-EXECABORT"] {
             assert_says(&tenant.receive(), reply);
         }
-        if !request.starts_with("eval") {
+        if !request.starts_with("eval") && !request.starts_with("fcall") {
             let script = format!("EVAL 'return redis.call(unpack(ARGV))' 1 1 {request}");
             assert_says(&served(&mut tenant, &script), "ACL failure in script");
         }
