@@ -9,7 +9,10 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use rustls::{ClientConnection, StreamOwned};
 use time::{Duration, OffsetDateTime};
 
-use crate::secured::{Client, RELOAD_TIME, log_in, run_with_password, say, secured};
+use crate::gateway::Gateway;
+use crate::secured::{
+    Client, RELOAD_TIME, connect_with_ca, log_in, run_with_password, say, secured,
+};
 
 type Authority = CertifiedIssuer<'static, KeyPair>;
 
@@ -29,10 +32,14 @@ fn issue(rig: &Rig, ca: &Authority, (file, name): (&str, &str), days_left: i64) 
 }
 
 fn connect_as(rig: &Rig, file: &str) -> Client {
+    connect_to(rig, &rig.address(0), file)
+}
+
+fn connect_to(rig: &Rig, address: &str, file: &str) -> Client {
     let [cert, key] = ["pem", "key"].map(|it| rig.path(&format!("{file}.{it}")));
     let tls = braidstream_net::presenting(&rig.path("ca.pem"), &cert, &key).unwrap();
     let session = ClientConnection::new(tls, "localhost".try_into().unwrap()).unwrap();
-    let socket = TcpStream::connect(rig.address(0)).unwrap();
+    let socket = TcpStream::connect(address).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     Connection::new(StreamOwned::new(session, socket))
 }
@@ -98,4 +105,23 @@ fn a_certificate_logs_in_only_as_a_user_that_takes_it() {
 
     assert_eq!(say(&mut admin, "ACL SETUSER shop certificate=off"), "OK");
     assert_says(&name_of("shop"), "-NOAUTH");
+}
+
+#[test]
+fn a_gateway_shows_its_certificate_and_asks_for_its_clients() {
+    let mut rig = secured(1).start();
+    let (ca, mut admin) = require_certificates(&mut rig);
+    ["shop", "own"].into_iter().for_each(|name| issue(&rig, &ca, (name, name), 1));
+    assert_eq!(say(&mut admin, "ACL SETUSER shop on certificate=on +@all ~shop:*"), "OK");
+    let mut command = rig.command(
+        "gateway --listen 127.0.0.1:0 --client-cert own.pem --client-key own.key \
+         --tls-cert gateway/node.pem --tls-key gateway/node.key --tls-client-ca node0/clients.pem",
+    );
+    command.current_dir(rig.folder.path());
+    let gateway = Gateway::start_by(command);
+    let mut shop = connect_to(&rig, &gateway.address, "shop");
+    assert_eq!(say(&mut shop, "SET shop:1 1"), "OK");
+    assert_says(&say(&mut shop, "GET theirs"), "-NOPERM");
+    let mut stranger = connect_with_ca(&gateway.address, &rig.path("ca.pem")).unwrap();
+    assert!(stranger.authenticate(None, &rig.read("password")).is_err());
 }

@@ -3,6 +3,9 @@
 mod audit;
 mod certificates;
 mod client_certificates;
+#[path = "../gateway/support.rs"]
+#[allow(dead_code, reason = "the gateway's tests use the rest")]
+mod gateway;
 mod passwords;
 mod peers;
 mod ports;

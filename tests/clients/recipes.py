@@ -5,6 +5,7 @@ import itertools
 import os
 import random
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -125,7 +126,7 @@ def check_carts(nodes: Nodes) -> None:
 
 def check_tls(binary: str, programs: list[list[str]], stack: ExitStack) -> None:
     """Runs the manual's lines against a gateway, and then the programs."""
-    port = free_base_port()
+    port, binary = free_base_port(), os.path.abspath(shutil.which(binary) or binary)
     stack.enter_context(chdir(stack.enter_context(tempfile.TemporaryDirectory())))
     os.environ["BRAIDSTREAM_RUNTIME_DIR"] = str(Path("run").resolve())
     run(binary, *f"init --dir cluster --client-tls --partitions 8 --hosts localhost:{port}".split())
