@@ -127,3 +127,50 @@ No server shut itself, expiry no longer shows at the disks, and the fill's merge
    **Then upkeep itself stalled.** From 168 s, server 2 had its brake fully on and a log of 2.9 GB, yet its checkpoint thread was 6% busy and its disk 1%. So a round waits for something that the brake or the memory limit holds back. That is not traced.
 4. **In calm seconds, requests mostly wait.** A third of the cores is idle and no worker is over half busy, yet a request spends 42 ms in its node, and two or three threads are waiting for a core. A link's worst round trips are 30 to 60 ms.
    The tunnels take a seventh of the cores. The bare path was not timed beside it, so we cannot say how much of that wait is the network's.
+
+## After the second speed work
+
+The question, written before borrowing: with even rounds, the stall of a braked log fixed, and paced moves, do actives settle and do all servers stay in step? And how much of a calm request's 40 ms is the network's, which only the bare path beside it can say?
+
+One run, of `4f36a163`, which lacks the tables' slabs and paced eviction. It took **639,000 of the 700,000 writes/s, and lost 114 seconds**, three times as many as before. No answer was wrong, with 1% of the keys read back.
+The hosts stole 21% of the time, against 9%, and up to 65% of single servers. So this is no fair pair either.
+
+**The bare path, on the same machines a minute later, had a median of 40 ms and a p99 of 210 ms** at 700,000 plain writes/s, and lost 1.5 of its 20 seconds. It only parses, replicates, syncs and answers.
+So no code can show a p99 of 20 ms on these machines, and most of a calm request's wait is theirs.
+
+| | fill, 100 s | first, 30 s | expiry, 40 s | moves, 30 s | kill, 50 s | drain, 30 s |
+|---|---|---|---|---|---|---|
+| Settled after, s: half / 90% / last | 50 / 54 / 60 | 0 / 0 / 0 | 36 / 39 / 39 | 29 / 29 / 29 | 49 / 49 / 49 | 29 / 29 / 29 |
+| The last server | 2 |  | 7 | 0 | 1 | 0 |
+| Cores, %: computing / kernel / network and others / stolen / idle | 20 / 7 / 8 / 25 / 39 | 28 / 8 / 13 / 23 / 27 | 34 / 9 / 12 / 25 / 20 | 36 / 10 / 9 / 26 / 20 | 41 / 12 / 10 / 18 / 20 | 44 / 12 / 12 / 11 / 21 |
+| Threads waiting for a core, cores | 1.4 | 2.1 | 3.0 | 3.7 | 4.6 | 4.4 |
+| The node's CPU for a write, µs | 254 | 34 | 39 | 48 | 58 | 55 |
+| Disk busy, % | 30 | 33 | 36 | 39 | 42 | 40 |
+| Disk written, MB/s | 120 | 50 | 71 | 70 | 75 | 92 |
+| Links sent, MB/s | 44 | 32 | 32 | 29 | 30 | 34 |
+| Mean sync, ms | 2.1 | 1.8 | 2.4 | 2.1 | 1.8 | 1.6 |
+| A link's worst round trip in 15 s, median, ms | 105 | 62 | 78 | 110 | 85 | 81 |
+| Mean wait in the node, ms | 333 | 63 | 118 | 278 | 283 | 225 |
+| Thousand writes/s |  | 698 | 690 | 596 | 583 | 647 |
+| Answers: p50 / p99, ms |  | 63 / 249 | 92 / 2441 | 1114 / 10551 | 4489 / 16908 | 1073 / 11862 |
+| Lost seconds |  | 5.90 | 17.95 | 24.76 | 42.35 | 23.28 |
+
+| | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|---|
+| Thousand writes/s | 75 | 83 | 56 | 104 | 74 | 34 | 103 | 108 |
+| Busiest thread, % of a core | checkpoint 26 | worker 22 | checkpoint 42 | worker 35 | checkpoint 27 | checkpoint 47 | worker 31 | worker 41 |
+| Cores, %: computing / kernel / network and others / stolen / idle | 33 / 11 / 7 / 32 / 18 | 33 / 9 / 12 / 15 / 31 | 38 / 10 / 11 / 18 / 23 | 39 / 10 / 11 / 21 / 19 | 33 / 11 / 8 / 32 / 16 | 42 / 10 / 11 / 16 / 21 | 38 / 12 / 12 / 20 / 18 | 39 / 10 / 17 / 10 / 24 |
+| Threads waiting for a core, cores | 4.7 | 2.7 | 3.0 | 3.9 | 4.8 | 3.0 | 4.1 | 3.1 |
+| The node's CPU for a write, µs | 46 | 40 | 67 | 38 | 48 | 123 | 39 | 36 |
+| Disk busy, % | 43 | 39 | 35 | 38 | 42 | 34 | 41 | 35 |
+| Disk written, MB/s | 61 | 66 | 108 | 62 | 57 | 97 | 61 | 65 |
+| Links sent, MB/s | 30 | 32 | 23 | 40 | 29 | 15 | 40 | 41 |
+| Mean sync, ms | 2.0 | 1.5 | 2.0 | 2.0 | 2.7 | 3.4 | 2.1 | 1.3 |
+| A link's worst round trip in 15 s, median, ms | 119 | 64 | 91 | 79 | 87 | 82 | 77 | 66 |
+| Mean wait in the node, ms | 232 | 181 | 159 | 182 | 326 | 261 | 210 | 88 |
+
+### Why the last were last
+
+1. **The brake came on beside idle cores.** From 70 s it was at 20 to 65% on servers 2 and 5, the small rack, and later on server 4. Their one checkpoint thread was their busiest, and a fifth of their cores was idle. The stall of the run before did not come back.
+2. **Relief overloaded the rest.** One sync of 300 ms took all of a server's actives away for 10 to 30 s, again and again. At the end four servers carried nearly everything, at twice the load that they started with, and some slots had no write for 50 s.
+3. The 300 moves took 125 s, since they now wait for room.

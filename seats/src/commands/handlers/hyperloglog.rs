@@ -109,19 +109,36 @@ impl Sketch {
             self.raise(&other.sparse_registers()?);
             return Ok(());
         }
-        let fours = self.dense().as_chunks_mut::<4>().0.iter_mut();
-        for (four, &[a, b, c]) in fours.zip(other.body.as_chunks().0) {
-            let ranks = [a, a >> 6 | b << 2, b >> 4 | c << 4, c >> 2];
-            *four = std::array::from_fn(|at| four[at].max(ranks[at] & 63));
+        // Eight registers at a time are spread from 48 bits to 64, and then compared as bytes.
+        let mut ranks = [0; REGISTERS];
+        for (eight, &[a, b, c, d, e, f]) in
+            ranks.as_chunks_mut().0.iter_mut().zip(other.body.as_chunks().0)
+        {
+            let bits = u64::from_le_bytes([a, b, c, 0, d, e, f, 0]);
+            let bits = bits & 0x0000_0fff_0000_0fff | (bits & 0x00ff_f000_00ff_f000) << 4;
+            *eight =
+                (bits & 0x003f_003f_003f_003f | (bits & 0x0fc0_0fc0_0fc0_0fc0) << 2).to_le_bytes();
         }
+        self.dense().iter_mut().zip(&ranks).for_each(|(own, &other)| *own = other.max(*own));
         Ok(())
     }
 
     /// Ertl's improved estimator (arXiv:1702.01284, algorithm 6).
     fn estimate(&self) -> i64 {
-        let mut counts = [0u32; 256];
+        let mut counts = [0u32; 64];
         match self {
-            Self::Dense(all) => all.iter().for_each(|&rank| counts[usize::from(rank)] += 1),
+            Self::Dense(all) => {
+                // Neighbours are often equal, and would wait for each other at one counter.
+                let mut lanes = [[0u16; 64]; 8];
+                for eight in all.as_chunks::<8>().0 {
+                    lanes
+                        .iter_mut()
+                        .zip(eight)
+                        .for_each(|(lane, &rank)| lane[usize::from(rank % 64)] += 1);
+                }
+                counts =
+                    std::array::from_fn(|rank| lanes.iter().map(|it| u32::from(it[rank])).sum());
+            }
             Self::Sparse(own) => {
                 own.iter().for_each(|&(_, rank)| counts[usize::from(rank)] += 1);
                 counts[0] = (REGISTERS - own.len()) as u32;
