@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use braidstream_node::{Refusal, Reply, Request, Reservation};
+use braidstream_replication::prefetch::prefetch_at;
 use braidstream_replication::{Millis, NodeId};
 
 use smallvec::SmallVec;
@@ -101,6 +102,12 @@ impl Flow {
             may_log: false,
             fate: Fate::NotApplied(Refusal::Unavailable),
         });
+    }
+
+    /// Loads its first request, or the place for one.
+    #[inline]
+    pub fn prefetch_first(&self) {
+        prefetch_at(self.entries.as_slices().0.as_ptr());
     }
 
     pub fn is_empty(&self) -> bool {

@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut};
 
 use braidstream_node::Request;
 use braidstream_replication::PartitionId;
+use braidstream_replication::prefetch::prefetch_all;
 use foldhash::HashMap;
 
 use super::Context;
@@ -39,6 +40,17 @@ impl Flows {
             self.all[id.0 as usize].0 = key;
             id
         })
+    }
+
+    /// The one that would be started after so many others.
+    #[inline]
+    pub fn spare(&self, place: usize) -> Option<FlowId> {
+        self.spare.iter().nth_back(place).copied()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, id: FlowId) {
+        prefetch_all(&self.all[id.0 as usize]);
     }
 
     /// [Fails](Flow::fail) the requests that it still has.

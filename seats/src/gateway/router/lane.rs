@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use braidstream_node::{Refusal, Reply, Request};
+use braidstream_replication::prefetch::prefetch;
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use super::flow::{Entry, FLIGHT_REQUESTS, Fate, Flight};
@@ -84,6 +85,29 @@ impl Lane {
     #[inline]
     pub fn is_idle(&self) -> bool {
         self.ready.is_empty() && self.flights.is_empty()
+    }
+
+    /// Whether it may have something to send.
+    #[inline]
+    pub fn has_work(&self) -> bool {
+        !self.ready.is_empty() || (self.is_fence_wanted && !self.flights.is_empty())
+    }
+
+    #[inline]
+    pub fn first_ready(&self) -> Option<FlowId> {
+        self.ready.front().copied()
+    }
+
+    /// The one whose flight may have this number.
+    #[inline]
+    pub fn flow_of(&self, number: Number) -> Option<FlowId> {
+        self.flights[self.place_of(number)?].1
+    }
+
+    #[inline]
+    pub fn prefetch_queues(&self) {
+        prefetch(self.ready.as_slices().0.as_ptr());
+        prefetch(self.flights.as_slices().0.as_ptr());
     }
 
     pub fn add(&mut self, request: Request, program: &[u8], now: Millis, flows: &mut Flows) {
@@ -183,7 +207,7 @@ impl Lane {
         if let Some(sent) = self.fence_in_flight.take_if(|it| it.number == number) {
             return self.finish_fence(sent, outcome, flows, context);
         }
-        let Some(id) = self.place_of(number).and_then(|at| self.flights[at].1) else { return };
+        let Some(id) = self.flow_of(number) else { return };
         let Some((request, node)) = flows[id].find(number) else { return };
         let (fate, is_setback) = match outcome {
             Ok(reply) => match Verdict::of(&reply.bytes) {

@@ -10,10 +10,12 @@ mod tests;
 
 use std::collections::BTreeSet;
 
-use braidstream_node::{Answer, Refusal, Reply, ReplyMemory, Request};
+use braidstream_node::{Answer, Refusal, Reply, ReplyMemory, Request, RequestBatch};
+use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{Millis, NodeId, PartitionId};
+use smallvec::SmallVec;
 
-use self::flows::Flows;
+use self::flows::{FlowId, Flows};
 use self::lane::Lane;
 use self::replies::Replies;
 use crate::gateway::header::Header;
@@ -21,6 +23,8 @@ use crate::table::sessions::{GatewayId, Number};
 
 /// How often timeouts are checked, while any request is unanswered.
 const TICK: Millis = 10;
+/// So many requests, answers or lanes are taken together, so that their cache misses overlap.
+const GROUP: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
@@ -89,6 +93,8 @@ pub struct Router {
     /// The lanes that may have something to send.
     due: Vec<usize>,
     flows: Flows,
+    /// Answers that wait for their group to fill, or for the next step.
+    arrived: Vec<(CallId, Result<Reply, Refusal>)>,
     context: Context,
     next_tick: Millis,
 }
@@ -128,6 +134,7 @@ impl Router {
             lanes: partitions.chain([None]).map(Lane::new).collect(),
             due: Vec::new(),
             flows: Flows::default(),
+            arrived: Vec::new(),
             context: Context {
                 gateway,
                 timeouts,
@@ -147,6 +154,15 @@ impl Router {
         self.context.now = now;
     }
 
+    pub fn submit_all(&mut self, batch: &RequestBatch) {
+        for start in (0..batch.len()).step_by(GROUP) {
+            let group = (start..batch.len().min(start + GROUP)).map(|index| batch.get(index));
+            let lanes = group.clone().map(|(request, _)| request.partition.into());
+            self.prefetch(lanes, |place, _| self.flows.spare(place));
+            group.for_each(|(request, program)| self.submit(request, program));
+        }
+    }
+
     pub fn submit(&mut self, request: Request, program: &[u8]) {
         let index = self.index_of((!request.is_keyless).then_some(request.partition));
         self.context.unanswered += 1;
@@ -163,15 +179,44 @@ impl Router {
 
     /// An answer to a call that was given up is dropped.
     pub fn handle_answer(&mut self, id: CallId, outcome: Result<Reply, Refusal>) {
-        let index = self.index_of(id.partition);
-        if let Some(lane) = self.lanes.get_mut(index) {
-            lane.handle_answer(id.number, outcome, &mut self.flows, &mut self.context);
+        if self.index_of(id.partition) < self.lanes.len() {
+            self.arrived.push((id, outcome));
+        }
+        if self.arrived.len() == GROUP {
+            self.take_arrived();
+        }
+    }
+
+    fn take_arrived(&mut self) {
+        let mut arrived = std::mem::take(&mut self.arrived);
+        let lanes = arrived.iter().map(|(id, _)| self.index_of(id.partition));
+        self.prefetch(lanes, |place, lane| lane.flow_of(arrived[place].0.number));
+        for (id, outcome) in arrived.drain(..) {
+            let index = self.index_of(id.partition);
+            self.lanes[index].handle_answer(id.number, outcome, &mut self.flows, &mut self.context);
             self.mark_due(index);
         }
+        self.arrived = arrived;
+    }
+
+    /// Loads these lanes, and a flow for each. Every pass follows the pointers that the last has loaded.
+    #[inline]
+    fn prefetch(
+        &self,
+        lanes: impl Iterator<Item = usize> + Clone,
+        flow_of: impl Fn(usize, &Lane) -> Option<FlowId>,
+    ) {
+        let lanes = lanes.map(|index| &self.lanes[index]);
+        lanes.clone().for_each(prefetch_all);
+        lanes.clone().for_each(Lane::prefetch_queues);
+        let ids = lanes.enumerate().filter_map(|(place, lane)| flow_of(place, lane));
+        let ids = SmallVec::<[_; GROUP]>::from_iter(ids.inspect(|&id| self.flows.prefetch(id)));
+        ids.iter().for_each(|&id| self.flows[id].prefetch_first());
     }
 
     /// Give it a node's map before the answers that the node sent after it had that map.
     pub fn set_route(&mut self, partition: PartitionId, route: Route) {
+        self.take_arrived();
         if self.lanes[usize::from(partition)].set_route(route, self.context.now) {
             self.mark_due(partition.into());
         }
@@ -183,6 +228,7 @@ impl Router {
     }
 
     pub fn handle_link_down(&mut self, node: NodeId) {
+        self.take_arrived();
         self.context.linked.remove(&node);
         for index in 0..self.lanes.len() {
             self.lanes[index].give_up_on(node, &mut self.flows, &mut self.context);
@@ -192,6 +238,7 @@ impl Router {
 
     /// Applies the timeouts, and sends all that may go. A node's calls must reach it in order.
     pub fn step(&mut self, mut send: impl FnMut(NodeId, Call)) {
+        self.take_arrived();
         if self.deadline().is_some_and(|it| it <= self.context.now) {
             self.next_tick = self.context.now + TICK;
             for index in 0..self.lanes.len() {
@@ -201,10 +248,14 @@ impl Router {
                 }
             }
         }
-        for index in self.due.drain(..) {
-            self.lanes[index].is_due = false;
-            self.lanes[index].send(&mut self.flows, &mut self.context, &mut send);
+        for group in self.due.chunks(GROUP) {
+            self.prefetch(group.iter().copied(), |_, lane| lane.first_ready());
+            for &index in group {
+                self.lanes[index].is_due = false;
+                self.lanes[index].send(&mut self.flows, &mut self.context, &mut send);
+            }
         }
+        self.due.clear();
     }
 
     /// When it needs a step even if nothing happens.
@@ -225,7 +276,7 @@ impl Router {
 
     fn mark_due(&mut self, index: usize) {
         let lane = &mut self.lanes[index];
-        if !lane.is_idle() && !std::mem::replace(&mut lane.is_due, true) {
+        if lane.has_work() && !std::mem::replace(&mut lane.is_due, true) {
             self.due.push(index);
         }
     }

@@ -216,10 +216,8 @@ impl Uplinks {
         while let Some(message) = self.poller.inbox().receive() {
             match message {
                 Message::Requests(batch) => {
-                    for (request, program) in batch.iter() {
-                        self.waits.note_request(request, program);
-                        self.atlas.router.submit(request, program);
-                    }
+                    batch.iter().for_each(|(request, it)| self.waits.note_request(request, it));
+                    self.atlas.router.submit_all(&batch);
                 }
                 Message::Departed(connection) => self.atlas.router.note_departure(connection),
                 Message::Published(messages) => self.route_messages(&messages, now),
