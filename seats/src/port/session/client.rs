@@ -12,6 +12,7 @@ use super::server::{COMPATIBLE_VERSION, integer};
 use super::{Failure, Session, Subcommand, client_list, quoted};
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::limits::NAME_BYTES;
+use crate::port::shared::Shared;
 
 /// It has no way to name itself but to log in as this. It is still the default user.
 pub(super) const PHPREDIS: &str = "phpredis";
@@ -51,19 +52,32 @@ pub(super) fn echo(
     Ok(())
 }
 
-/// A refusal also ends a transaction, whose further commands are meant for that database.
 pub(super) fn select(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    let database = Database::new(integer(&args[1])?).ok_or("ERR DB index is out of range")?;
-    if !database.is_zero() && !sink.dispatch.shared.is_gateway() {
-        return Err("ERR DB index is out of range; databases 1 to 15 need a gateway".into());
-    } else if !session.is_queueing {
-        session.database = database;
-        sink.output.push_with(write::ok);
-        return Ok(());
-    } else if database != session.database {
+    let is_other = database_in(args, &sink.dispatch.shared).is_ok_and(|it| it != session.database);
+    if is_other && session.is_queueing {
+        // This also ends the transaction, whose further commands are meant for that database.
         return Err("ERR a transaction cannot change its database".into());
     }
-    session.queue_reply(b"+OK\r\n", sink)
+    session.reply(change_database, args, sink)
+}
+
+fn change_database(
+    session: &mut Session,
+    args: Args,
+    dispatch: &mut Dispatch,
+    out: &mut Vec<u8>,
+) -> Result<(), Failure> {
+    session.database = database_in(args, &dispatch.shared)?;
+    write::ok(out);
+    Ok(())
+}
+
+fn database_in(args: Args, shared: &Shared) -> Result<Database, Failure> {
+    let database = Database::new(integer(&args[1])?).ok_or("ERR DB index is out of range")?;
+    if !database.is_zero() && !shared.is_gateway() {
+        return Err("ERR DB index is out of range; databases 1 to 15 need a gateway".into());
+    }
+    Ok(database)
 }
 
 /// A partition moves whole, so no client is ever sent `ASK`.
