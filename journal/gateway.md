@@ -93,6 +93,38 @@ Both ran when the cut ended, and the `GET` showed a value from after the deletio
 So named users get `TRYAGAIN` when all nodes are away for over 3 s, or just after the gateway was paused for that long. Other logins wait, as before.
 A request that came in those first 3 s can still run under the old rules, up to 10 s later.
 
+## Memory, and clients that delay others
+
+An outside test [took a gateway to 2 GB](checks-of-0.8.0.md#the-gateway) with replies that nobody read. A node frees a reply's memory once that is on the link, so it made the next at once. And the port's budget was a twentieth of the machine.
+
+| Option | Outcome |
+|---|---|
+| The node keeps its reservation until the gateway's client has read | The bound grows with the nodes, and a node would have to close a gateway's clients. |
+| The node holds a large reply until it is fetched | It needs a timeout, whose expiry makes a write ambiguous. |
+| Stop reading the link | That stalls every client of the link. |
+| **Chosen:** a call names the longest reply that it takes (rule G6) | The table undoes a longer one, as it already does when its own node has no room. The gateway reserves by the node's own budget, and guesses from the client's last replies. A wrong guess costs a second evaluation. |
+
+Blocked clients are exempt: two that were undone in turn could push each other to the back of the line for ever.
+
+A stuck partition did the same harm with requests. They wait for 10 s, and 128 MiB of them stopped the port from starting any. Now a short request may pass that bound, and large ones give up after 2 s. The two were not measured apart.
+
+One thread and five nodes on nine crowded cores, with 8 MiB values. The times are of one other client, which shares the idlers' partition. One run before, and three after.
+
+| Load | Peak MiB before | After | Its median and worst wait before, ms | After |
+|---|---|---|---|---|
+| 1 client leaves 200 replies unread | 1,805 | 102 to 110 | 68, 382 | 3, 64 to 165 |
+| 10 leave 1,000 each | 2,683 | 195 to 202 | 275, 1,671 | 4 to 6, 195 to 780 |
+| 100 leave 50 each | 2,705 | 235 to 299 | 1,238, 1,872 | 5 to 14, 301 to 1,816 |
+| The 3 s after those have left | | | 1,058, 1,785 | 3 to 4, 104 to 489 |
+| 30 send 7 MiB writes to a stuck partition | | 259 to 318 | 16, 5,011, and 3 errors | 3 to 5, 34 to 69 |
+
+The worst waits that remain are not traced. We guess that they are the first flights, of which the table builds every reply before it drops it.
+
+## For operators
+
+`/ready` needs most nodes, and not all: one node's death must not take every gateway out of its balancer. A stop waits for 15 s, where a node waits for 3, since a write that it cut off in a failover would be sent again elsewhere.
+A gateway cannot list itself in `CLUSTER SLOTS` unless it is told its address, since a port-forward can change the port. Hence `--cluster-address`.
+
 ## Speed
 
 One gateway thread, three nodes on three cores with their files in memory, 1,024 partitions, and `valkey-benchmark` on one core with random keys. The build had no LTO, and builds shared the hyperthreads,
@@ -109,17 +141,30 @@ which makes this machine about 1.5 times slower. Three runs; a fourth under `per
 
 One idle client's median `SET` took 0.75, 0.66 and 0.83 ms, against 0.52, 0.43 and 0.38 directly.
 
-**The aims are missed:** a core should pass 80,000 unpipelined requests a second or 400,000 pipelined, and add at most 0.3 ms. This one passes about 40,000 and 250,000 writes, and added 0.23, 0.23 and 0.46 ms.
+A core should pass 80,000 unpipelined requests a second or 400,000 pipelined, and add at most 0.3 ms. That version passed about 40,000 and 250,000 writes, and added 0.23, 0.23 and 0.46 ms.
 
 - Unpipelined, 65% of the time is the kernel's, for one read and one write on loopback. That alone is 16 µs here, so 62,000 a second is this machine's limit.
-- Pipelined, the router's maps miss the cache: two B-trees and a queue for each partition, and two allocations a request. Flows in one slab, found by a ring of numbers, are the next step.
+- Pipelined, the router's maps missed the cache: two B-trees and a queue for each partition, and two allocations a request.
 - About 15% went on looking for timeouts in every flow each 10 ms. A partition now looks each 100 ms. The table is from before that, and its gain was not measured.
 - Sessions are about 7% of a node's profile, and the relay 6%. The rest of the gap to direct pipelines is not traced. We guess that the tool's tags put each pipeline on one partition.
 - A direct client pays one comparison for each program, and a look for notes in each change. That was not timed.
+
+**Wrong guess:** that removing the trees and the allocations would mend that. It gained under a tenth. A request still followed four pointers to cold memory, one after another: lane, queue, flow and entry.
+Loading those for 32 requests at a time, in four passes, gained the rest. This is the gateway's CPU a request in µs, in three alternating runs, set up as above:
+
+| Load | Trees | Reused flows, and rule G6 | And prefetching | The kernel's part of that |
+|---|---|---|---|---|
+| Unpipelined `SET` | 25.4, 26.1, 24.5 | 24.7, 23.7, 24.7 | 24.9, 23.5, 28.2 | 16.4 to 19.2 |
+| Pipelined `SET` | 4.35, 4.30, 4.27 | 4.37, 4.04, 3.92 | 3.05, 3.44, 3.32 | 1.0 to 1.2 |
+| Pipelined `GET` | 2.92, 3.11, 2.77 | 2.83, 3.17, 3.04 | 2.23, 2.05, 2.28 | 0.55 |
+
+So a core's time is enough for 440,000 to 490,000 pipelined reads, or 290,000 to 330,000 writes. The runs themselves reached 355,000 to 446,000 and 158,000 to 173,000, with the gateway partly idle.
+**The aims for writes and for unpipelined requests are missed** on this machine. The kernel alone takes more than the 12.5 µs that the latter allows. A quiet machine and a full build were not tried.
 
 ## What stands in the way
 
 - If the gateway itself dies, its clients are where they were without it.
 - It has the admin password. For a node to trust it less, the node must check programs, and logins must go to a node.
-- A gateway reserves no memory for replies. A client that turns to huge ones is closed by the port's budget, after they have arrived.
+- The port's own work on a cold connection is most of the 8 µs that an unpipelined request takes outside the kernel.
+- A gateway keeps the memory that a burst has left free, within its bound.
 - All of a gateway's `PUBLISH`es go through one node, and are not slowed when that node's peers fall behind.
