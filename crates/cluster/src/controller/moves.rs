@@ -136,7 +136,7 @@ impl<'a> Throttle<'a> {
                     self.pace.may_copy(view, node, running)
                 }
                 ((_, node), &Step::HandOver(Some(to))) if node == to => {
-                    self.pace.may_take_active(view, node)
+                    partition.active().is_none_or(|from| self.pace.may_hand_over(view, from, to))
                 }
                 _ => true,
             };

@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use super::view::View;
-use super::weights::wait_of;
+use super::weights::{OVERLOAD_WAIT_MS, wait_of};
 use crate::{Load, MemberState};
 
 /// A node whose requests wait this long has no room.
 const SHORT_OF_ROOM_MS: Millis = 20;
 /// In a round, a node takes actives with this part of a mean node's load...
 const PART_WITH_ROOM: Load = 8;
-/// ...or with this part, if it has no room.
+/// ...or with this part, if it has no room and the giver is no worse off.
 const PART_WITHOUT_ROOM: Load = 100;
 /// A move that has begun goes on whatever the room. So a busy node runs only a few at a time.
 const BUSY_MOVES_PER_NODE: usize = 4;
@@ -57,9 +57,11 @@ impl Pace {
     }
 
     /// The last partition of a round may pass the limit, so that one of any load gets its turn.
-    pub fn may_take_active(&self, view: &View, node: NodeId) -> bool {
-        let part = if has_room(view, node) { PART_WITH_ROOM } else { PART_WITHOUT_ROOM };
-        self.mean_load.is_none_or(|mean| self.taken.get(&node).is_none_or(|&it| it < mean / part))
+    pub fn may_hand_over(&self, view: &View, from: NodeId, to: NodeId) -> bool {
+        let [giver_ms, taker_ms] = [from, to].map(|node| wait_of(view, node).unwrap_or(0));
+        let is_relief = giver_ms >= OVERLOAD_WAIT_MS && taker_ms < OVERLOAD_WAIT_MS;
+        let part = if is_relief || has_room(view, to) { PART_WITH_ROOM } else { PART_WITHOUT_ROOM };
+        self.mean_load.is_none_or(|mean| self.taken.get(&to).is_none_or(|&it| it < mean / part))
     }
 
     pub fn note_handover(&mut self, id: PartitionId, to: NodeId) {

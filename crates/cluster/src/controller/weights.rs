@@ -44,7 +44,7 @@ const UNEVEN_ROUNDS: u32 = 2;
 const LASTING_ROUNDS: u32 = 20;
 const MILD_WAIT_MS: Millis = 50;
 /// A node whose requests wait this long takes no load, and counts as overloaded for a while.
-const OVERLOAD_WAIT_MS: Millis = 100;
+pub(super) const OVERLOAD_WAIT_MS: Millis = 100;
 const OVERLOAD_MEMORY_ROUNDS: u32 = 20;
 /// A node with this many times its share waits longer than its peers even if it is as strong. So only
 /// an overload counts against it.

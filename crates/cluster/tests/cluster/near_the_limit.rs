@@ -124,6 +124,17 @@ fn a_node_gets_its_actives_back_in_steps_and_hardly_any_while_its_checkpoints_ar
 }
 
 #[test]
+fn a_node_whose_checkpoints_are_behind_still_relieves_overloaded_peers() {
+    let mut world = on_servers(&[115; 4], 0);
+    world.run(3_000);
+    world.kill(1);
+    world.run(3_000);
+    world.servers.get_mut(&1).unwrap().debt_percent = 100;
+    world.start(1);
+    world.run_until(6_000, |world| world.load_on(1) > FULL_LOAD / 2);
+}
+
+#[test]
 fn a_node_that_stops_hands_over_at_once_however_busy_its_peers_are() {
     let mut world = with_ample_room(0);
     world.servers.values_mut().for_each(|server| server.debt_percent = 100);
