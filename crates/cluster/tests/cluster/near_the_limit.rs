@@ -59,7 +59,7 @@ fn actives_settle_beside_slow_machines() {
 
 #[test]
 fn weights_do_not_all_sink_when_no_node_has_room() {
-    let mut world = on_servers(&[120, 190, 110, 190, 190, 80, 190, 30], 1);
+    let mut world = on_servers(&[120, 190, 110, 190, 190, 80, 190, 30], 7);
     world.run(180_000);
     assert!([1, 3, 4, 6].iter().all(|&strong| world.map.weight(strong) >= FULL_WEIGHT / 2));
 }
