@@ -78,7 +78,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [eviction](eviction.md) | Sold seats and replicas' items leave memory before holds and keys in use |
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
 | | [room-for-faults](room-for-faults.md) | What a kill, a return, a drain and moves cost beyond their CPU, and how weights came to settle |
-| | [warm-replicas](warm-replicas.md) | Why folding was deleted, why handovers are not paced, and gentler lending |
+| | [warm-replicas](warm-replicas.md) | Why folding was deleted, a first try at pacing handovers, and gentler lending |
 | | [link-cpu](link-cpu.md) | What a record costs on the links, and why frames are not acknowledged whole |
 | | [early-holds](early-holds.md) | How the allowances for clocks add up, and what can still mistime a hold |
 | | [witnesses](witnesses.md) | Asking fewer members for the time, and reads in one round trip |
@@ -173,7 +173,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | Speed | The rate at a p99 of 20 ms is no higher than 0.5.0's. Failovers under load, one hot key, and separate servers at their limit are slower. | [figures-0.6.0](figures-0.6.0.md), [separate-servers](separate-servers.md) |
 | Storage | Disk bytes a write, the speed of a refill, and the outage on full cores. Five minutes beside 5 GB were not run. | [figures-0.6.0](figures-0.6.0.md#the-targets-for-storage) |
 | Failures | While a zone catches up, p99 is 1.64 times what it was, against 1.5. Between sites, small servers wait over 30 ms. | [three-regions](three-regions.md), [separate-servers](separate-servers.md) |
-| Load | A weak node's actives keep moving. The write pace was not replaced. | [weights](weights.md), [write-credit](write-credit.md) |
+| Load | A few of a weak node's actives keep moving. The write pace was not replaced. | [weights](weights.md), [write-credit](write-credit.md) |
 | Collections | One line takes 83,000 to 95,000 joins a second, against 100,000. Writes to large keys are slower than Valkey's. | [collection-types](collection-types.md) |
 
 [Earlier releases](earlier-targets.md) missed others.

@@ -301,7 +301,8 @@ impl Controller {
         let mut admission = MoveAdmission::new(view);
         let mut limits = None;
         if view.now >= self.next_batch && !(self.dirty.is_empty() && self.requeued.is_empty()) {
-            self.next_batch = view.now + self.pace.batch_interval(view);
+            let intervals = self.pace.intervals_per_batch(view);
+            self.next_batch = view.now + intervals * view.settings.batch_interval;
             let busy = self.requeued.union(&self.dirty);
             limits = Some(throttle(view, &mut self.pace, &self.timers, busy));
             self.dirty.append(&mut self.requeued);

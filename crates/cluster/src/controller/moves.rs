@@ -91,6 +91,7 @@ pub(super) struct Throttle<'a> {
     view: &'a View,
     pace: &'a mut Pace,
     moves_per_node: usize,
+    returns_per_node: usize,
     taken: BTreeMap<(Work, NodeId), usize>,
 }
 
@@ -108,7 +109,10 @@ impl<'a> Throttle<'a> {
         let Settings { moves_per_node, lag_step, .. } = view.settings;
         let halvings = view.max_lag() / lag_step.max(1);
         let moves_per_node = (moves_per_node >> halvings.min(31)).max(1);
-        Self { view, pace, moves_per_node, taken: BTreeMap::new() }
+        // Batches that are rarer must be larger, or a return would take longer than its pace asks.
+        let returns_per_node =
+            view.settings.returns_per_node * pace.intervals_per_batch(view) as usize;
+        Self { view, pace, moves_per_node, returns_per_node, taken: BTreeMap::new() }
     }
 
     /// Counts the work that is under way in `partition`, or has been proposed for it.
@@ -143,7 +147,7 @@ impl<'a> Throttle<'a> {
             let limit = match need.0 {
                 Work::Handover if is_relief => usize::MAX,
                 Work::Handover => self.view.settings.handovers_per_node,
-                Work::Return => self.view.settings.returns_per_node,
+                Work::Return => self.returns_per_node,
                 Work::Sending | Work::Receiving => self.moves_per_node,
             };
             is_in_pace && self.taken.get(&need).is_none_or(|&taken| taken < limit)

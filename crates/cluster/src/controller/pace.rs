@@ -20,7 +20,7 @@ const PART_WITHOUT_ROOM: Load = 100;
 /// A move that has begun goes on whatever the room. So a busy node runs only a few at a time.
 const BUSY_MOVES_PER_NODE: usize = 4;
 /// Each change of the map costs every node some CPU, so busy ones get fewer and larger changes.
-const BUSY_BATCH_INTERVALS: Millis = 4;
+const BUSY_BATCH_INTERVALS: u64 = 4;
 /// A node with no room starts a move once in this many rounds.
 const ROUNDS_PER_MOVE_WITHOUT_ROOM: u64 = 2;
 
@@ -49,11 +49,11 @@ impl Pace {
         self.mean_load.map(|_| &self.loads[..])
     }
 
-    /// For how long steps are gathered into one change of the map.
-    pub fn batch_interval(&self, view: &View) -> Millis {
+    /// For how many batch intervals steps are gathered into one change of the map.
+    pub fn intervals_per_batch(&self, view: &View) -> u64 {
         let is_any_stopping = view.map.members().any(|it| it.state == MemberState::Stopping);
         let is_paced = self.mean_load.is_some() && !is_any_stopping;
-        view.settings.batch_interval * if is_paced { BUSY_BATCH_INTERVALS } else { 1 }
+        if is_paced { BUSY_BATCH_INTERVALS } else { 1 }
     }
 
     /// The last partition of a round may pass the limit, so that one of any load gets its turn.

@@ -135,6 +135,18 @@ fn a_node_whose_checkpoints_are_behind_still_relieves_overloaded_peers() {
 }
 
 #[test]
+fn a_node_that_was_slow_gets_its_actives_back_at_the_same_pace() {
+    let mut world = World::running(3, 768);
+    world.loads = (0..768).map(|id| (id, FULL_LOAD / 256)).collect();
+    world.write_rate = 0.0;
+    world.hang_disk(1);
+    world.run_until(3_000, |world| world.actives_of(1).is_empty());
+    world.end_sickness();
+    world.run_until(12_000, |world| world.actives_on(1) > 0);
+    world.run_until(4_500, |world| world.actives_on(1) == 256);
+}
+
+#[test]
 fn a_node_that_stops_hands_over_at_once_however_busy_its_peers_are() {
     let mut world = with_ample_room(0);
     world.servers.values_mut().for_each(|server| server.debt_percent = 100);
