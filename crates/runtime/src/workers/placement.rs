@@ -11,6 +11,8 @@ const WORTHWHILE: u32 = 8;
 const LIGHT: u32 = 55;
 /// ...once that has held for this many reviews in a row.
 const LIGHT_REVIEWS: u32 = 25;
+/// With more cores a waking worker mostly finds an idle one, and may need it to avoid a neighbour.
+const MAX_CONFINED_WORKERS: usize = 4;
 
 pub struct Placement {
     /// By stage.
@@ -46,7 +48,8 @@ impl Placement {
     /// The workers that have stages get equal shares. Any other may wake anywhere.
     pub fn core_share(&self, worker: WorkerId) -> CoreShare {
         let busy = (0..self.light_reviews.len()).filter(|it| self.owners.contains(it));
-        let index = busy.clone().position(|it| it == worker);
+        let has_few_cores = self.light_reviews.len() <= MAX_CONFINED_WORKERS;
+        let index = busy.clone().position(|it| it == worker).filter(|_| has_few_cores);
         index.map_or(CoreShare::default(), |index| CoreShare { index, of: busy.count() })
     }
 
@@ -112,13 +115,16 @@ mod tests {
     }
 
     #[test]
-    fn only_workers_that_have_stages_divide_the_cores() {
+    fn workers_that_have_stages_divide_a_few_cores() {
         let mut placement = Placement::new(3, 3);
         let shares = |placement: &Placement| [0, 1, 2].map(|it| placement.core_share(it));
         assert_eq!(shares(&placement), [CoreShare::default(); 3]);
         settle(&mut placement, &[20, 10, 100]);
         let [first, second] = [0, 1].map(|index| CoreShare { index, of: 2 });
         assert_eq!(shares(&placement), [first, second, CoreShare::default()]);
+        let mut many = Placement::new(MAX_CONFINED_WORKERS + 1, 3);
+        assert_eq!(settle(&mut many, &[20, 10, 100]).1, 1);
+        assert_eq!(shares(&many), [CoreShare::default(); 3]);
     }
 
     #[test]
