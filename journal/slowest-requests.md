@@ -8,7 +8,7 @@ A write meets about five cycles of 0.5 ms and a sync, so pacing alone allows a p
 ## Method
 
 Two sales differ by more than most changes gain. So a trial build read its settings from a file as it ran, and `scripts/trial` changed them every 2 s of one sale, and counted the second of each two.
-The build also noted every turn and job over 1.5 ms, by the clock and in CPU time, and how long late replies had waited before and after their evaluation. `TRIAL` is its last form.
+The build also noted every turn and job over 1.5 ms, by the clock and in CPU time, and how long late replies had waited before and after their evaluation. Its last form is the commit "Try settings of the workers in turns, within one sale".
 The sales ran alone on an idle machine of 32 cores, with 4 nodes of 3 cores. Each row is ten seconds of one sale. A setting inherits some backlog from the one before, and medians of like settings differ by up to 0.7 ms.
 
 ## What we found
@@ -78,7 +78,9 @@ In a run where the second client went on sending its backlog, that took 11 s, wh
 
 ## The build
 
-BUILD
+Fat LTO with one code generation unit **gains 4%**. Two clusters of `efac1a78` shared three cores flat out, one of each build, on a busy machine. In three such pairs it took 1.042, 1.036 and 1.038 times the writes of thin LTO.
+Two pairs in turns had shown 14%, but the machine was growing quieter. The build took 30 minutes of CPU, so the release profile is unchanged.
+Set `CARGO_PROFILE_RELEASE_LTO=fat` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` to have it.
 
 ## Wrong guesses
 
