@@ -44,6 +44,7 @@ mod space;
 mod store;
 mod sync_mark;
 mod threads;
+pub mod trial;
 mod upkeep;
 mod zeros;
 
