@@ -44,7 +44,6 @@ mod space;
 mod store;
 mod sync_mark;
 mod threads;
-pub mod trial;
 mod upkeep;
 mod zeros;
 

@@ -226,12 +226,7 @@ impl Rests {
             debt if stats.is_yielding => debt.yielding_share(),
             debt => debt.share(),
         };
-        crate::trial::follow_policy();
-        let rest = self.pacer.rest_after(began, now, share);
-        if rest.is_zero() && crate::trial::HALF.get() == 1 {
-            thread::yield_now();
-        }
-        thread::sleep(rest);
+        thread::sleep(self.pacer.rest_after(began, now, share));
     }
 }
 

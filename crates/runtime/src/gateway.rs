@@ -95,6 +95,6 @@ impl<T: Table> Gateway for NodeGateway<T> {
     }
 
     fn send_period(&self) -> Duration {
-        self.timing.send_period() * braidstream_log::trial::PORT_HOLD.get() as u32 / 8
+        self.timing.send_period()
     }
 }

@@ -91,7 +91,6 @@ pub fn run<A: Application, P: ClientPort>(
 ) -> anyhow::Result<()> {
     process::handle_panics();
     braidstream_log::Priority::Requests.apply();
-    braidstream_log::trial::start();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(2).thread_name("control").enable_all().build()?;
     let result = runtime.block_on(serve(path, Arc::new(config), application, open_port));

@@ -122,7 +122,6 @@ impl<T: Table> Wiring<T> {
     fn step(&mut self, node: &mut Node<T>) -> io::Result<()> {
         let now = self.timing.millis(Instant::now());
         self.control.check_for_revert().map_err(io::Error::other)?;
-        if braidstream_log::trial::ASK.get() == 1 && self.timing.cycle_period() >= 200_000 { node.expect_requests(); }
         let stepped = node.step(now, self);
         if node.replicator().is_reverted() {
             self.control.stop_as_reverted();
@@ -260,9 +259,7 @@ impl<T: Table> Host<T> for Wiring<T> {
 
     fn transmit(&mut self, replicator: &mut Replicator<RemoteTable<T>>) {
         self.control.set_told_position(replicator.told_position());
-        let mut period = self.timing.send_period();
-        if braidstream_log::trial::LINK_HOLD.get() == 0 && self.timing.cycle_period() > 0 { period = Duration::ZERO; }
-        self.sockets.transmit(replicator, period);
+        self.sockets.transmit(replicator, self.timing.send_period());
     }
 
     fn send_tasks(&mut self, shard: usize, tasks: Tasks<T>) {
@@ -286,7 +283,6 @@ impl<T: Table> Host<T> for Wiring<T> {
         if let Some(load) = &mut vitals.load {
             load.is_scanned = self.timing.is_scanned(Instant::now());
         }
-        self.timing.note_cpu();
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.distance = distance_to_most(&vitals.delays.distances_ms);
         // The vitals say which marks the answers take into account, so those go first.

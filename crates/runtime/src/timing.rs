@@ -25,9 +25,6 @@ pub struct Timing {
     send_period_nanos: AtomicU64,
     scanned_until: AtomicU64,
     cycle_period: AtomicU64,
-    stretch: AtomicU64,
-    used: parking_lot::Mutex<(u64, u64)>,
-    cores: u64,
 }
 
 /// The cycle period grows by this much for each waiting reply past the first few...
@@ -60,7 +57,6 @@ impl Timing {
             send_period_nanos: AtomicU64::new(0),
             scanned_until: AtomicU64::new(0),
             cycle_period: AtomicU64::new(0),
- stretch: AtomicU64::new(0), used: Default::default(), cores: braidstream_config::cores() as u64,
         }
     }
 
@@ -93,21 +89,9 @@ impl Timing {
     /// wait at a time, a pause would only slow the clients that await them. At a low rate it saves little.
     pub fn set_reply_rate(&self, per_milli: u64, wait: Duration) {
         let waiting = per_milli * wait.as_micros() as u64 / 1_000;
-        let period = (waiting.saturating_sub(FEW_REPLIES) * 1000 * braidstream_log::trial::REPLY.get())
-            .min(per_milli * 1000 * braidstream_log::trial::RATE.get() + self.stretch.load(Relaxed));
-        self.cycle_period.store(period.min(1000 * braidstream_log::trial::P.get() + self.stretch.load(Relaxed)), Relaxed);
-    }
-
-    pub fn note_cpu(&self) {
-        let (now, mut last) = (self.nanos(), self.used.lock());
-        if now < last.0 + 50_000_000 {
-            return;
-        }
-        let used = Duration::from(ClockId::CLOCK_PROCESS_CPUTIME_ID.now().unwrap()).as_nanos() as u64;
-        let percent = 100 * (used - last.1) / (now - last.0) / self.cores;
-        *last = (now, used);
-        let wanted = percent.saturating_sub(braidstream_log::trial::FROM.get()).min(10) * braidstream_log::trial::STRETCH.get() * 100;
-        self.stretch.store((self.stretch.load(Relaxed) + wanted) / 2, Relaxed);
+        let period = (waiting.saturating_sub(FEW_REPLIES) * PERIOD_PER_REPLY)
+            .min(per_milli * PERIOD_PER_RATE);
+        self.cycle_period.store(period.min(MAX_CYCLE_PERIOD), Relaxed);
     }
 
     pub fn send_period(&self) -> Duration {

@@ -125,7 +125,6 @@ pub struct Node<T: Table> {
     /// What the shards were last told of each partition.
     fullest_peers: Vec<Fullness>,
 
-    sums: [u64; 6],
     waiters: Waiters,
     replies: Replies,
     counters: Counters,
@@ -181,7 +180,6 @@ impl<T: Table> Node<T> {
             outgrown: Vec::new(),
             full_peers: Vec::new(),
             fullest_peers: vec![Fullness::HasRoom; identity.partitions],
-            sums: [0; 6],
             waiters: Waiters::new(identity.partitions),
             replies: Replies::default(),
             counters: Counters::default(),
@@ -491,7 +489,6 @@ impl<T: Table> Node<T> {
     fn do_upkeep(&mut self, host: &mut impl Host<T>) {
         let (now, settings) = (self.now, self.settings);
         self.vitals_due = now + settings.vitals_interval;
-        for (sum, own) in braidstream_log::trial::SUMS.iter().zip(std::mem::take(&mut self.sums)) { sum.fetch_add(own, std::sync::atomic::Ordering::Relaxed); }
         let mut links = self.replicator.link_statuses();
         links.retain(|it| {
             it.peer < FIRST_OBSERVER_ID && it.silent_for < settings.unresponsive_after
@@ -613,11 +610,6 @@ impl<T: Table> Node<T> {
     /// How long replies have lately waited for the other copies. Zero if there were none.
     pub fn confirmation_time(&self) -> std::time::Duration {
         self.meter.confirmation_time
-    }
-
-    /// Has the next step ask the time, though no shard has said that requests wait.
-    pub fn expect_requests(&mut self) {
-        self.time.ask_early();
     }
 
     /// How many of those there were.

@@ -156,22 +156,6 @@ impl<T: Table> Job<T> {
         self.partition
     }
 
-    pub fn kind(&self) -> &'static str {
-        match &self.work {
-            Work::Request { .. } => "request",
-            Work::Expire => "expire",
-            Work::Compact => "compact",
-            Work::Evict(_) => "evict",
-            Work::Task(it) => match it.task {
-                Task::Apply(_) => "apply",
-                Task::Freeze { .. } => "freeze",
-                Task::TakeStack(_) => "stack",
-                Task::Forget { .. } => "forget",
-                _ => "task",
-            },
-        }
-    }
-
     /// The request that it evaluates, if it does.
     pub fn request(&self) -> Option<Request> {
         match &self.work {

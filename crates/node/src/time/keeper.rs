@@ -188,10 +188,6 @@ impl Timekeeper {
         self.schedule.want_all();
     }
 
-    pub fn ask_early(&mut self) {
-        self.schedule.want_early();
-    }
-
     pub fn want(&mut self, shard: usize, wanted: &Wanted) {
         let [any, to_all] = &mut self.shards[shard];
         (any.wanted, to_all.wanted) = (wanted.round, wanted.round_to_all);

@@ -31,7 +31,6 @@ pub(crate) struct Wanted {
 pub(super) struct Schedule {
     pub peers: usize,
     is_wanted: bool,
-    is_early: bool,
     is_wanted_of_all: bool,
     /// The last round and when it was asked, and the same of those that went to all.
     last: (Round, Time),
@@ -51,10 +50,6 @@ impl Schedule {
         self.is_wanted_of_all |= wanted.round_to_all > self.last_to_all.0;
     }
 
-    pub fn want_early(&mut self) {
-        (self.is_wanted, self.is_early) = (true, true);
-    }
-
     pub fn want_all(&mut self) {
         self.is_wanted_of_all = true;
     }
@@ -66,7 +61,6 @@ impl Schedule {
 
     pub fn note_asked_few(&mut self, round: Round, now: Time, timeout: Time) {
         (self.last, self.is_wanted) = ((round, now), false);
-        self.is_early = false;
         self.deadlines.push_back((round, now + timeout));
     }
 
@@ -84,7 +78,6 @@ impl Schedule {
     pub fn due_to_few(&self) -> Time {
         match self.last {
             _ if !self.is_wanted => Time::MAX,
-            (_, asked_at) if self.is_early => asked_at + self.gap(),
             (round, asked_at) if round > self.answered => asked_at + self.gap().max(BATCHING_DELAY),
             (_, asked_at) => asked_at,
         }

@@ -124,15 +124,12 @@ impl<T: Table> ShardStage<T> {
                 // A batch is short, and keeps the shard locked.
                 timer.end_jobs();
                 shard.run_batch(workspace, |_, _| {});
-                let began = std::mem::replace(&mut now, timing.nanos());
-                let cpu = timer.read_cpu(now);
-                if now - began > 1_500_000 { braidstream_log::trial::note(format_args!("job-batch {} {}", (now - began) / 1000, cpu.unwrap_or(0) / 1000)); }
-                shard.finish_batch(now, cpu);
+                now = timing.nanos();
+                shard.finish_batch(now, timer.read_cpu(now));
                 continue;
             };
             timer.begin_job(now);
             drop(shard);
-            let kind = job.kind();
             let (began, finished) = (now, job.run(workspace));
             (shard, now) = (self.shard.lock(), timing.nanos().max(began));
             if now - began >= SLOW_REQUEST.as_nanos() as Nanos
@@ -142,9 +139,7 @@ impl<T: Table> ShardStage<T> {
                 _ = contain(|| host.port.note_slow(request, body, time));
             }
             // A table on disk also takes the shard's time by waiting for that.
-            let cpu = timer.read_cpu(now);
-            if now - began > 1_500_000 { braidstream_log::trial::note(format_args!("job-{kind} {} {}", (now - began) / 1000, cpu.unwrap_or(0) / 1000)); }
-            shard.finish(finished, now, cpu.filter(|_| !T::IS_DURABLE));
+            shard.finish(finished, now, timer.read_cpu(now).filter(|_| !T::IS_DURABLE));
         }
         timer.end_jobs();
         self.deadline.store(if now < end { shard.next_deadline() } else { 0 }, Relaxed);

@@ -119,7 +119,6 @@ impl<T: Table> Workers<T> {
         if watch.lacks_a_core() {
             return RECHECK_INTERVAL;
         }
-        braidstream_log::trial::note(format_args!("dismissed 0 0"));
         state.dismiss_thread();
         drop(state);
         if let Err(error) = self.fill(worker) {

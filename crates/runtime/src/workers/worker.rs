@@ -123,20 +123,8 @@ impl<T: Table> Workers<T> {
                 }
             }
             let rest = (state.began_at + self.timing.cycle_period()).saturating_sub(now);
-            let is_paced = braidstream_log::trial::SHARDS_PACED.get() == 1 || self.stages.bells.stages_of(id).next().is_some_and(|it| it < self.stages.loops.len());
-            let mut rest = rest;
-            if std::mem::take(&mut state.has_backlog) {
-                if braidstream_log::trial::BACKLOG_RESTS.get() == 1 && is_paced && rest >= SHORTEST_REST {
-                    // The tables go on with the rest of the period, and the loops wait.
-                    state.turns.extend(self.stages.bells.stages_of(id).filter(|&it| it >= self.stages.loops.len()).map(|it| (it, Turn::Whole, false)));
-                    continue;
-                }
-                rest = 0;
-            }
-            if is_paced && rest >= SHORTEST_REST {
+            if !std::mem::take(&mut state.has_backlog) && rest >= SHORTEST_REST {
                 std::thread::sleep(Duration::from_nanos(rest));
-                let late = self.timing.nanos() - now - rest;
-                if late > 1_500_000 { braidstream_log::trial::note(format_args!("overslept {} 0", late / 1000)); }
             }
             post.is_awake.store(false, SeqCst);
             self.await_work(id, &mut state.turns, workspace);
@@ -252,10 +240,6 @@ impl<T: Table> Workers<T> {
             }
         };
         let time = self.timing.nanos() - began;
-        if time > 1_500_000 {
-            let cpu = timer.read_cpu(began + time).unwrap_or(0);
-            braidstream_log::trial::note(format_args!("turn-{} {} {}", ["link", "port", "table"][kind as usize], time / 1000, cpu / 1000));
-        }
         self.stages.times.add(kind, time);
         (time, has_backlog)
     }
