@@ -5,7 +5,9 @@
 
 #![no_main]
 
-use braidstream_seats::commands::{Executor, Script, ScriptSource, Transaction, encode, lookup};
+use braidstream_seats::commands::{
+    Executor, Extent, Script, ScriptSource, Transaction, encode, lookup,
+};
 use braidstream_replication::State;
 use braidstream_seats::resp::{Args, ArgsBuf, Protocol, RequestError, RequestParser, parse_reply};
 use braidstream_seats::table::{Scratch, Table};
@@ -61,7 +63,7 @@ impl Server {
             b"scan" => {
                 encode::scan(str::from_utf8(args.get(1)?).ok()?.parse().ok()?, args, &mut program)
             }
-            b"dbsize" => encode::key_count(&mut program),
+            b"dbsize" => encode::key_count(Extent::Database, &mut program),
             name => {
                 let spec = lookup(name)?;
                 let body = args.get(1).filter(|_| spec.script == Some(ScriptSource::Body));

@@ -15,7 +15,7 @@ fn insist(cluster: &Cluster, lines: impl IntoIterator<Item = String>) {
     for line in lines {
         let words = Vec::from_iter(line.split(' '));
         until("a write succeeds", || {
-            !matches!(client.call(&seed, &words).unwrap(), Value::Error(_))
+            client.call(&seed, &words).is_ok_and(|reply| !matches!(reply, Value::Error(_)))
         });
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use braidstream_net::mailbox::Outbox;
 
 use super::{Failure, Flow, Session, quoted};
-use crate::commands::Refusal;
 use crate::gateway::uplinks;
 use crate::port::dispatch::Sink;
 use crate::port::limits::{SUBSCRIPTION_BYTES, SUBSCRIPTION_OVERHEAD_BYTES};
@@ -117,7 +116,8 @@ impl Drop for ConfirmationTurn {
 fn check_slot(channels: Args, shared: &Shared) -> Result<(), Failure> {
     let (slot, view) = (key_slot(&channels[0]), shared.view());
     if channels.iter().any(|channel| key_slot(channel) != slot) {
-        return Err(Refusal::CrossSlot.into());
+        // Channels belong to no database, so the usual advice would not help.
+        return Err("CROSSSLOT Keys in request don't hash to the same slot".into());
     }
     match view.listed_for(slot) {
         Some(member) if member.id == view.topology.myself => Ok(()),
