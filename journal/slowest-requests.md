@@ -8,7 +8,7 @@ A write meets about five cycles of 0.5 ms and a sync, so pacing alone allows a p
 ## Method
 
 Two sales differ by more than most changes gain. So a trial build read its settings from a file as it ran, and `scripts/trial` changed them every 2 s of one sale, and counted the second of each two.
-The build also noted every turn and job over 1.5 ms, by the clock and in CPU time, and how long late replies had waited before and after their evaluation. Its last form is the commit "Try settings of the workers in turns, within one sale".
+The build also noted every turn and job over 1.5 ms, by the clock and in CPU time, and how long late replies had waited before and after their evaluation. `ae17d624` is its last form.
 The sales ran alone on an idle machine of 32 cores, with 4 nodes of 3 cores. Each row is ten seconds of one sale. A setting inherits some backlog from the one before, and medians of like settings differ by up to 0.7 ms.
 
 ## What we found
