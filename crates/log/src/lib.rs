@@ -58,7 +58,7 @@ pub use inventory::{FileStamp, Watch};
 pub use load::{Cause, Damage, LoadProgress, Loaded, Restore, load, load_with};
 pub use log::Log;
 pub use options::Options;
-pub use priority::{Priority, give_way};
+pub use priority::Priority;
 pub use store::{IsStart, Monitor, Offer, Stats, Store, Wanted};
 pub use sync_mark::SyncMark;
 pub use threads::{Event, Threads};

@@ -1,20 +1,6 @@
 //! Tells the kernel which of a node's threads should go first when they share a core.
 //! `journal/one-loop.md` has the measurements.
 
-use std::cell::Cell;
-
-thread_local! {
-    pub(crate) static GIVES_WAY: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Lets a waiting thread have the core, if this one does upkeep that is not urgent. The kernel would
-/// take some milliseconds to see to that. Long work calls it every few hundred keys.
-pub fn give_way() {
-    if GIVES_WAY.get() {
-        std::thread::yield_now();
-    }
-}
-
 /// What a thread's work is to a request.
 #[derive(Clone, Copy)]
 pub enum Priority {

@@ -9,7 +9,7 @@ use parking_lot::MutexGuard;
 
 use crate::log_scrubber::LogScrubber;
 use crate::merges::Merger;
-use crate::priority::{GIVES_WAY, Priority, give_way};
+use crate::priority::Priority;
 use crate::scrubber::Scrubber;
 use crate::store::{Shared, State};
 use crate::upkeep::{Brake, LogBounds};
@@ -221,17 +221,12 @@ impl Rests {
             self.requests = (requests, now);
         }
         let is_quiet = now - self.requests.1 >= QUIET_AFTER;
-        let debt = (self.debt)(stats.debts);
-        GIVES_WAY.set(!is_quiet && debt.can_wait());
-        let share = match stats.is_yielding {
+        let share = match (self.debt)(stats.debts) {
             _ if is_quiet => 1.0,
-            true => debt.yielding_share(),
-            false => debt.share(),
+            debt if stats.is_yielding => debt.yielding_share(),
+            debt => debt.share(),
         };
-        match self.pacer.rest_after(began, now, share) {
-            Duration::ZERO => give_way(),
-            rest => thread::sleep(rest),
-        }
+        thread::sleep(self.pacer.rest_after(began, now, share));
     }
 }
 

@@ -1,6 +1,5 @@
 //! A table's image for a checkpoint, which is a [sorted run](braidstream_log::run), and loading one.
 
-use braidstream_log::give_way;
 use braidstream_log::run::{Block, Entries, Entry, Footer, Outgoing, Run, RunWriter, Stack};
 use braidstream_replication::{Malformed, Seqno, Snapshot};
 
@@ -10,7 +9,7 @@ use crate::table::items::Items;
 use crate::table::large::Rows;
 use crate::table::outcome::Outcome;
 use crate::table::snapshot::FrozenPages;
-use crate::table::sort::{ITEMS_PER_TURN, PREFETCH_ITEMS, digit, sort_backwards};
+use crate::table::sort::{PREFETCH_ITEMS, digit, sort_backwards};
 use crate::table::writer::Writer;
 use crate::table::{Effect, Row};
 
@@ -166,12 +165,7 @@ fn write_rows(
 /// The numbers are the sort's own.
 pub(super) fn sorted_backwards(pages: FrozenPages) -> Vec<(u64, Item)> {
     let mut items = Vec::new();
-    pages.for_each_item(|item| {
-        items.push((0, item.clone()));
-        if items.len().is_multiple_of(ITEMS_PER_TURN) {
-            give_way();
-        }
-    });
+    pages.for_each_item(|item| items.push((0, item.clone())));
     sort_backwards(&mut items, |item, depth| digit(&item.key()[depth..]), Item::prefetch);
     items
 }

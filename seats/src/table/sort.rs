@@ -4,12 +4,8 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use braidstream_log::give_way;
-
 /// How far ahead of the item being read its successors are prefetched.
 pub const PREFETCH_ITEMS: usize = 8;
-/// About how many items take a tenth of a millisecond, if they are not in the cache.
-pub const ITEMS_PER_TURN: usize = 2_048;
 /// How many bytes of the keys one pass orders them by.
 const DIGIT_BYTES: usize = 7;
 
@@ -22,16 +18,11 @@ pub fn sort_backwards<T>(
     prefetch: impl Fn(&T),
 ) {
     let mut unsorted: Vec<(Range<usize>, usize)> = vec![(0..items.len(), 0)];
-    let mut read = 0usize;
     while let Some((range, depth)) = unsorted.pop() {
         let (mut start, part) = (range.start, &mut items[range]);
         for index in 0..part.len() {
             part.get(index + PREFETCH_ITEMS).inspect(|(_, later)| prefetch(later));
             part[index].0 = digit_at(&part[index].1, depth);
-            read += 1;
-            if read.is_multiple_of(ITEMS_PER_TURN) {
-                give_way();
-            }
         }
         part.sort_unstable_by_key(|&(digit, _)| Reverse(digit));
         // No two keys are equal, so those with equal digits go on past them.

@@ -70,14 +70,9 @@ impl Debt {
         LEAST_SHARE + (1.0 - LEAST_SHARE) * self.urgency()
     }
 
-    /// Whether the work gives way to requests.
-    pub(crate) fn can_wait(self) -> bool {
-        self < MAX_YIELDING_DEBT
-    }
-
-    /// Its share while [requests are queued](crate::Store::set_yielding).
+    /// The same while [requests are queued](crate::Store::set_yielding).
     pub(crate) fn yielding_share(self) -> f64 {
-        if self.can_wait() { YIELDING_SHARE } else { self.share() }
+        if self < MAX_YIELDING_DEBT { YIELDING_SHARE } else { self.share() }
     }
 
     fn urgent_if(is_urgent: bool) -> Self {
