@@ -37,6 +37,7 @@ mod parity;
 mod pending_reads;
 mod plan;
 mod priority;
+mod read_ahead;
 mod rounds;
 pub mod run;
 mod scrubber;

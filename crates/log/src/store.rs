@@ -137,6 +137,8 @@ pub(crate) struct Supplied {
     pub position: Position,
     /// [`State::age`] at the time.
     pub age: u64,
+    /// The image is a [`ReadAhead`](crate::read_ahead::ReadAhead).
+    pub is_read_ahead: bool,
 }
 
 /// No lock on this is held across disk I/O.
@@ -455,7 +457,14 @@ impl Store {
         };
         state.stats.images_beneath += u64::from(is_start.is_some());
         let (position, age) = (self.appended, state.age());
-        state.supplied.push_back(Supplied { request, image, is_start, position, age });
+        state.supplied.push_back(Supplied {
+            request,
+            image,
+            is_start,
+            position,
+            age,
+            is_read_ahead: false,
+        });
         state.imaged = position;
         drop(state);
         self.shared.checkpointer_has_work.notify_one();

@@ -10,6 +10,7 @@ use parking_lot::MutexGuard;
 use crate::log_scrubber::LogScrubber;
 use crate::merges::Merger;
 use crate::priority::Priority;
+use crate::read_ahead::ReadAhead;
 use crate::scrubber::Scrubber;
 use crate::store::{Shared, State};
 use crate::upkeep::{Brake, LogBounds};
@@ -17,6 +18,9 @@ use crate::{Checkpointer, Damage, Debt, Debts, Error, Intake, Log, Pacer, Stats,
 
 /// Each waits for the disk about half the time, and several peers send at once.
 const INTAKE_THREADS: usize = 4;
+/// One thread of a large node cannot checkpoint all that its other cores take in.
+const CORES_PER_ENCODER: usize = 4;
+const MAX_ENCODERS: usize = 2;
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
 const IDLE_WAIT: Duration = Duration::from_millis(200);
 /// After this long with no commit and no lookup on disk, upkeep has nobody to yield to.
@@ -72,6 +76,11 @@ impl Threads {
         threads.start("merge", Arc::clone(&notify), |notify| run_merger(merger, notify))?;
         let scrubber = checkpointer.scrubber.take().expect("only the threads take it");
         threads.start("scrub", Arc::clone(&notify), |_| run_scrubber(scrubber, log_scrubber))?;
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        for _ in 0..MAX_ENCODERS.min(cores / CORES_PER_ENCODER) {
+            let shared = Arc::clone(&threads.shared);
+            threads.start("encode", Arc::clone(&notify), move |_| run_encoder(&shared))?;
+        }
         threads.start("checkpoint", notify, |notify| run_checkpointer(checkpointer, notify))?;
         Ok(threads)
     }
@@ -260,6 +269,25 @@ fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(
         }
         if state.stopping {
             break;
+        }
+    }
+    Ok(())
+}
+
+/// It keeps the priority of requests, since it runs only while they wait for it.
+fn run_encoder(shared: &Shared) -> Result<(), Error> {
+    while !shared.has_failed() && !shared.state.lock().stopping {
+        let mut state = shared.state.lock();
+        let slows_writers = shared.stats(&state).debts.checkpoints > Debt::URGENT;
+        let ahead = slows_writers.then(|| ReadAhead::claim(&mut state));
+        drop(state);
+        match ahead {
+            Some(Some(ahead)) => {
+                ahead.fill();
+                shared.checkpointer_has_work.notify_one();
+            }
+            Some(None) => thread::park_timeout(LONGEST_IMAGE_WAIT),
+            None => thread::park_timeout(IDLE_WAIT),
         }
     }
     Ok(())
