@@ -105,6 +105,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [load-counts-as-a-sync](load-counts-as-a-sync.md) | Why a copy stayed proven after it lost a write that it had loaded |
 | | [reads-from-disk](reads-from-disk.md) | Tables over runs: eviction, repeated jobs, ranks, scans and expiry |
 | | [upkeep](upkeep.md) | Checkpoints and merges get time by their debt, and merges go by level |
+| | [even-rounds](even-rounds.md) | A round frees the log as it goes and never waits for the brake, and replay goes in groups |
 | | [merges](merges.md), [copies-as-files](copies-as-files.md) | Merging runs, a full disk, and catch-up from files |
 | | [collection-types](collection-types.md) | Sorted sets, sets, lists and streams as rows |
 | | [blocking-reads](blocking-reads.md) | A blocking read is a series of ordinary requests |

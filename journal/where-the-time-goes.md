@@ -124,7 +124,7 @@ No server shut itself, expiry no longer shows at the disks, and the fill's merge
 2. **Slower machines are now relieved, but too much and too often.** Server 7, with 39% stolen, had no actives after 10 s. Servers 0, 2 and 5 went up and down by hundreds, so three others carried 1.6 times their share. No phase under load settled, the calm ones included.
 3. **The cluster was not in step at the end.** The returned server was by 121 s. But servers 2 and 5 then fell 40 to 80 s behind, so about a third of the partitions ran on two copies.
    Those two are the small rack, with 2,048 copies each against 1,365. Their one checkpoint thread wrote 40 to 50 MB/s, while it waited for a core a third of the time, and their brakes came on.
-   **Then upkeep itself stalled.** From 168 s, server 2 had its brake fully on and a log of 2.9 GB, yet its checkpoint thread was 6% busy and its disk 1%. So a round waits for something that the brake or the memory limit holds back. That is not traced.
+   **Then upkeep itself stalled.** From 168 s, server 2 had its brake fully on and a log of 2.9 GB, yet its checkpoint thread was 6% busy and its disk 1%. So a round waits for something that the brake or the memory limit holds back. It was [the log itself](even-rounds.md#a-stall-that-fed-itself).
 4. **In calm seconds, requests mostly wait.** A third of the cores is idle and no worker is over half busy, yet a request spends 42 ms in its node, and two or three threads are waiting for a core. A link's worst round trips are 30 to 60 ms.
    The tunnels take a seventh of the cores. The bare path was not timed beside it, so we cannot say how much of that wait is the network's.
 

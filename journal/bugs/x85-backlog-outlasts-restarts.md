@@ -25,6 +25,9 @@ Block reads rose from 0.3 or 0.5 a write to over 1.3. These are single runs on a
 
 With expiry from lists and no reads for sizes (`ea633cf3`), one run at 44,000 writes/s still took only 19,000, and ended with a backlog of 472,000. A node read at most 3,800 blocks a second. Builds were using the same physical cores, and we did not profile it.
 
+With [even rounds](../even-rounds.md) and paced actives (`4f36a163`), two runs took 28,000 and 25,000, and ended with backlogs of 325,000 and 373,000. The brake was off after the first 10 s, and the node that we watched mostly read under 1,500 blocks a second.
+The cores were 90% busy, two thirds of that in the workers, with no function over 5%. A write cost about 100 µs, while 10,000 to 20,000 requests a second were refused. One node had no actives for 15 s. Builds again shared the physical cores.
+
 **What failed.** We expected the fixes of [X84](x84-overload-gives-oom.md) to end it. At 44,000 writes/s the backlog was 443,000 to 558,000 with them (`8df7b4b2`), and 189,000 to 447,000 on 0.6.0, in three runs each.
 
 **Tests.** Those in `crates/node/src/shard/job/tests/backlogs.rs`, and `the_search_for_overdue_keys_looks_up_a_confirmed_hold_only_once`.
