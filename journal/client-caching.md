@@ -42,3 +42,32 @@ No server can help a client whose own process is frozen or out of reach, since t
 
 One table for each slot makes a partition's keys easy to drop. When the registry is full, slots are emptied in turn. A database past 0 has one slot, so it loses all its keys at once.
 Closed connections are swept from a key's readers when that list would grow, and the last client to leave empties the registry.
+
+## What it costs a write
+
+The limit is one load of a counter that nobody writes, and that is what staging does while nothing is cached. Otherwise it decodes the change again, and looks each key up under its slot's lock.
+
+One node on two cores took 150,000 `SET`s a second for 6 s, in optimised builds without LTO that took turns. The figure is the node's CPU time for each write. The machine was busy, and has no instruction counter.
+
+| | Runs | Median, µs | Range |
+|---|---|---|---|
+| Before | 14 | 7.98 | 7.27 to 8.54 |
+| No tracking client | 14 | 8.04 | 7.43 to 8.64 |
+| One client that tracks 50,000 other keys | 8 | 8.56 | 7.98 to 9.45 |
+
+The first two cannot be told apart. The third cost 0.45 µs more than the second, as a mean of pairs of runs.
+
+## Checks
+
+- `tests/caching` compares each mode's replies and pushes with Valkey's, and the keys that 2,000 random requests invalidate: at a node, and through a gateway in two databases.
+- Its seeded test caches counters at four nodes and a gateway, through a kill, a pause, a cut, moves and a paused gateway. In five seeds the stalest value was 0.18 to 0.35 s old at a node, and at most 0.05 s at the gateway. A paused process's own clients are timed from its waking.
+- Each of nine mutations failed its test, in debug builds. Four are found by the seeded test, with values 5 to 50 s stale.
+- node-redis works unchanged. redis-py refuses to cache unless `HELLO` says "redis" and 7.4 or later. We kept our own name, and the manual has the two lines that tell the library of it.
+- valkey-go was not run, for want of its module. Its sequence, `CLIENT CACHING YES` and then a transaction, is in the comparison with Valkey.
+- No test mends a table under a cached key.
+
+## What stands in the way
+
+- The keys that a gateway has registered stay at the node until they change or its link ends, so that node's writes go on paying after the gateway's clients have left.
+- A link that is over a second behind loses its lease, and the misses add to the load that delayed it. That was not measured.
+- `BCAST` and `REDIRECT` are missing, and so is caching in RESP2.

@@ -32,7 +32,8 @@ impl Client {
 
     pub fn tracking(address: &str) -> Self {
         let mut client = Self::connect(address).unwrap();
-        client.call("HELLO 3");
+        // A gateway that has no link yet would invalidate the first reads.
+        client.call("HELLO 3\nDBSIZE");
         assert_eq!(client.call("CLIENT TRACKING ON"), "OK");
         client
     }

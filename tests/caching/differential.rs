@@ -92,7 +92,7 @@ struct Side(Client, Wire);
 impl Side {
     fn connect(address: &str, login: &str) -> Self {
         let mut side = Self(Client::connect(address).unwrap(), Wire(connect(address)));
-        side.0.call(&format!("{login}\nHELLO 3"));
+        side.0.call(&format!("{login}\nHELLO 3\nDBSIZE"));
         assert_eq!(side.1.call(login), "OK");
         side
     }

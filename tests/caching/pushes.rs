@@ -86,12 +86,14 @@ fn the_same_name_in_another_database_invalidates_nothing() {
 
 #[test]
 fn an_invalidation_does_not_wait_behind_a_slow_reply() {
-    let rig = Rig::start(1);
+    let mut rig = Rig::start(3);
     let gateway = Gateway::start(&rig);
     let mut reader = Client::tracking(&gateway.address);
-    let [slow, seat] = [0, 1].map(|partition| rig.key(partition, "seat"));
+    let key_at = |node| (0..32).map(|it| rig.key(it, "seat")).find(|it| rig.active_of(it) == node);
+    let [slow, seat] = [0, 1].map(|node| key_at(node).unwrap());
     reader.call(&format!("GET {seat}"));
-    reader.send(&format!("EVAL \"while true do end\" 1 {slow}\nSET {seat} ada")).unwrap();
+    rig.cluster.pause(0).unwrap();
+    reader.send(&format!("SET {slow} ada\nSET {seat} ada")).unwrap();
     reader.expect_invalidation(&seat);
 }
 
