@@ -16,7 +16,7 @@ pub struct Key {
     deadlines: Vec<i64>,
 }
 
-fn read(connection: &mut Connection, key: &str) -> Option<Key> {
+fn read_collection(connection: &mut Connection, key: &str) -> Option<Key> {
     let mut call = |words: &[&str]| {
         connection.call(words).ok().filter(|reply| !matches!(reply, Value::Error(_)))
     };
@@ -24,7 +24,6 @@ fn read(connection: &mut Connection, key: &str) -> Option<Key> {
     let kind = show(&call(&["TYPE", key])?);
     let mut deadlines = vec![call(&["PEXPIRETIME", key])?.as_integer()?];
     let value = match &*kind {
-        "string" => show(&call(&["GET", key])?),
         "list" => show(&call(&["LRANGE", key, "0", "-1"])?),
         "zset" => show(&call(&["ZRANGE", key, "0", "-1", "WITHSCORES"])?),
         "stream" => show(&call(&["XINFO", "STREAM", key, "FULL", "COUNT", "0"])?),
@@ -47,6 +46,22 @@ fn read(connection: &mut Connection, key: &str) -> Option<Key> {
     Some(Key { value: format!("{kind} {value}"), deadlines })
 }
 
+/// Most keys are strings, which are read in one pipeline.
+fn read_all(connection: &mut Connection, keys: Vec<String>) -> Option<Vec<(String, Key)>> {
+    let requests = String::from_iter(keys.iter().map(|it| format!("GET {it}\nPEXPIRETIME {it}\n")));
+    connection.send_raw(requests.as_bytes()).ok()?;
+    let replies = keys.iter().map(|_| connection.receive().ok().zip(connection.receive().ok()));
+    let replies = replies.collect::<Option<Vec<_>>>()?;
+    let finish = |(key, (value, deadline)): (String, (OwnedReply, OwnedReply))| {
+        let found = match value {
+            Value::Bulk(_) => Key { value: show(&value), deadlines: vec![deadline.as_integer()?] },
+            _ => read_collection(connection, &key)?,
+        };
+        Some((key, found))
+    };
+    keys.into_iter().zip(replies).map(finish).collect()
+}
+
 /// `None` if a request failed, or the keys changed meanwhile.
 pub fn contents(rig: &Rig) -> Option<BTreeMap<String, Key>> {
     let (mut keys, mut count) = (BTreeMap::new(), 0);
@@ -57,9 +72,7 @@ pub fn contents(rig: &Rig) -> Option<BTreeMap<String, Key>> {
         loop {
             let page = connection.call(&["SCAN", &cursor]).ok()?;
             let [next, Value::Array(found)] = page.as_array()? else { return None };
-            for key in found.iter().map(show) {
-                keys.insert(key.clone(), read(&mut connection, &key)?);
-            }
+            keys.extend(read_all(&mut connection, found.iter().map(show).collect())?);
             cursor = show(next);
             if cursor == "0" {
                 break;
