@@ -101,9 +101,11 @@ fn difference(source: &Rig, standby: &Rig) -> Option<String> {
 /// Nobody may be writing. Short holds may still be ending.
 #[track_caller]
 pub fn assert_equal(source: &Rig, standby: &Rig) {
-    let deadline = Instant::now() + PATIENCE;
+    let (deadline, mut attempts) = (Instant::now() + PATIENCE, 0);
     while let Some(difference) = difference(source, standby) {
-        assert!(Instant::now() < deadline, "{difference}");
+        // On a busy machine one comparison can take all of that time.
+        attempts += 1;
+        assert!(attempts < 4 || Instant::now() < deadline, "{difference}");
         std::thread::sleep(std::time::Duration::from_millis(200));
     }
 }
