@@ -26,6 +26,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [java-go-and-carts](java-go-and-carts.md) | What Jedis needs, and two-phase commit for a cart in several slots |
 | | [functions](functions.md) | Libraries live beside the users in the map, and a call is a script |
 | | [everyday-commands](everyday-commands.md) | Valkey's own formats for sketches, places and payloads, and an export |
+| | [standby](standby.md) | Turns in the map and in each log decide which of two sites sells |
 | | [formats-of-0.8.0](formats-of-0.8.0.md) | What changes, runs and snapshots need for cheap upkeep, gateways and a standby |
 | | [older-programs](older-programs.md) | Run beside the last release only |
 | | [tail](tail.md) | A consumer is a replicator that counts for nothing |

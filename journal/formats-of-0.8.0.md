@@ -114,6 +114,8 @@ A database number in every entry would cost a flag that runs do not have, and a 
 
 ## The standby
 
+**This part was replaced when it was built.** [The standby](standby.md) has one note, which each partition logs by itself, and histories still have 64 branches.
+
 Its position is a note on each change that it makes. The map has its source and its mode.
 
 A switchover's record names the switch, and says that writes are closed or open again. While they are closed, nothing else is logged: no expiry, and no session.
@@ -164,6 +166,6 @@ The first draft (`3f064636`) had these. Each was found by reading, and none was 
 | Cluster version 3 | Built |
 | Data folder 6, and expiry from disk | Built |
 | Version 3 of a change and of a chunk, and a table's state | Built. Every observer gets version 2: `takes_version` is not built. |
-| Gateways | Built, with other records |
+| Gateways, and the standby | Built, with other records |
 | Databases | Built. Backups and observers needed no change. |
 | The rest | Not built |

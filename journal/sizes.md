@@ -49,4 +49,4 @@ Folding was deleted soon afterwards, for other reasons.
 
 - A collection from before version 3 stays estimated until it is made anew. While it is written and partly on disk, its partition is counted after every checkpoint, as in 0.7.0.
 - A partition whose runs' largest blocks add up to over 4 MiB is never counted.
-- No observer can ask for notes yet. The standby will need that.
+- No observer can ask for notes yet. A standby reads the keys that it replaces.
