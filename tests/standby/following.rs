@@ -225,3 +225,22 @@ fn followers_go_on_after_more_elections_than_a_copy_remembers() {
     restored.run(&format!("restore --from {}", source.path("backup").display()));
     assert_equal(&source, &restored);
 }
+
+#[test]
+fn deletions_that_one_request_could_not_read_from_disk_are_applied_in_smaller_steps() {
+    let (source, standby) = start_both(setup(1).partitions(1), short_of_memory(1).partitions(1));
+    let follower = follow(&source, &standby);
+    let keys = Vec::from_iter((0..200).map(|it| format!("{{a}}{it}")));
+    for (number, key) in keys.iter().enumerate() {
+        assert_ok(source.call(&["SET", key, &format!("{number:08}").repeat(128 << 10)]));
+    }
+    catch_up(&standby);
+    drop(follower);
+    until("they are evicted", || standby.node_status(0).usage.memory_bytes < 16 << 20);
+    assert_eq!(source.say(&format!("DEL {}", keys.join(" "))), "200");
+    let mut command = command("follow", &source, &standby);
+    command.stderr(std::fs::File::create(standby.path("follower")).unwrap());
+    let _follower = Process::spawn(command).unwrap();
+    until("they are deleted", || standby.say("DBSIZE") == "0");
+    assert_says(&standby.read("follower"), "from disk");
+}
