@@ -73,8 +73,6 @@ A gateway dials every seed that is not of its own cluster once a second, and mov
 A fault strikes after a step that the seed picks: the command is killed or frozen, the follower or a node or a whole site is killed, a site is frozen, or a rival cancels. Both sides are then compared through clients' commands.
 A frozen site stands in for a cut link. No test drops packets between the sites, and the simulator has no standby.
 
-RESULTS
-
 ## What stands in the way now
 
 - After a forced promotion, nothing stops the old source until somebody reaches it. A lease would, but the source would then wait for its standby.
