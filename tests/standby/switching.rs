@@ -123,3 +123,22 @@ fn rival_commands_leave_one_site_selling() {
     sleep(Duration::from_millis(300));
     traffic.check(&standby);
 }
+
+#[test]
+fn a_command_that_waits_for_the_standby_ends_once_that_has_taken_over() {
+    let (source, standby) = start_both(setup(1), setup(1));
+    let follower = follow(&source, &standby);
+    catch_up(&standby);
+    drop(follower);
+    source.say("SET seat ada");
+    // Its own follower starts only after 1.5 s.
+    let mut late = command("switch", &source, &standby);
+    late.stderr(std::fs::File::create(standby.path("late")).unwrap());
+    let mut late = Process::spawn(late).unwrap();
+    sleep(Duration::from_millis(500));
+    late.pause().unwrap();
+    standby.attempt("standby promote --accept-data-loss").unwrap();
+    late.signal(rustix::process::Signal::CONT).unwrap();
+    exit_of(&mut late);
+    assert!(!standby.read("late").contains("still behind"));
+}

@@ -117,7 +117,10 @@ impl Pair {
         let (started, mut partitions) = (Instant::now(), self.standby.partitions(standby));
         let mut waited = Duration::ZERO;
         loop {
-            let places = places(&partitions.read()?);
+            let answers = partitions.read()?;
+            let follows = answers.iter().all(|it| it.record.turn == standby.site.turn);
+            ensure!(follows, "another command has promoted the standby");
+            let places = places(&answers);
             let reached =
                 places.iter().zip(goal).map(|(own, &it)| own.map(|it| it.seqno) >= Some(it));
             let behind = reached.filter(|&it| !it).count();
