@@ -73,6 +73,30 @@ A gateway dials every seed that is not of its own cluster once a second, and mov
 A fault strikes after a step that the seed picks: the command is killed or frozen, the follower or a node or a whole site is killed, a site is frozen, or a rival cancels. Both sides are then compared through clients' commands.
 A frozen site stands in for a cut link. No test drops packets between the sites, and the simulator has no standby.
 
+| Run, with a debug build on a busy machine | Result |
+|---|---|
+| Seed 22, 100 switchovers | 174,226 acknowledged orders. None was lost or told twice, and the sides were equal after each round. The longest gap was 0.2 s with no fault, and 3.8 s with one. |
+| Seed 1 | It failed after 66, with no wrong answer. A frozen command woke after another had switched, and did not end within 60 s. By reading, it was waiting for a standby that now sold, and it now stops at once. The seed was not run that far again. |
+| 13 mutations | All are noticed, four by the seeded test. That misses a switchover which does not wait for the last writes, since its follower is too quick. A test with a paused follower notices it. |
+
+## Speed
+
+`scripts/far-standby BINARY --duration 30`, in turn with `--alone`, on one quiet 32-core machine: two clusters of 4 nodes and 2,048 partitions with their files in memory, and the on-sale at 300,000 writes/s.
+Relays add 60 ms to each round trip. They lose nothing and have no TCP window, so a real link is harder.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| The lag that is shown: median, and worst (s) | 0.42, 0.86 | 0.40, 0.71 | 0.41, 0.89 |
+| A switchover's pause under that load, as the command times it (s) | 1.3 | 1.3 | 1.4 |
+| The follower's cores | 0.46 | 0.48 | 0.47 |
+| The source's p50 alone, and followed (ms) | 6.3, 5.7 | 6.2, 5.8 | 4.7, 6.2 |
+| Its p99 alone, and followed (ms) | 24.5, 30.5 | 12.3, 16.1 | 8.6, 12.7 |
+
+The lag's floor is the link's 30 ms and two commits. Most of the rest is waiting by design: 25 ms at the source, 50 ms for a batch, 60 ms for the clocks, and up to 300 ms for the next question.
+
+**The aim that the source's p99 rises by at most a tenth was missed:** it rose by 25 to 47% in each pair. The runs alone differ among themselves by more than that, and the standby shared the host, so the cause is not known.
+The source's own new costs are the observer's streams, about 7,000 reads a second for the lag, and its kept deletions. They were not timed apart.
+
 ## What stands in the way now
 
 - After a forced promotion, nothing stops the old source until somebody reaches it. A lease would, but the source would then wait for its standby.
