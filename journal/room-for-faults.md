@@ -70,6 +70,9 @@ The exception for a much slower node therefore stays. It cost nothing there, and
 `--shape minute` ran at 100,000 writes/s on 12 crowded cores, once. Eight nodes lost 0.15 s, at 102 µs a write. **48 nodes lost 15.6 s**, at 125 µs, with no wrong answer.
 They had a quarter of a core each, and were overloaded before any fault. `rebalance` ended with an error that we did not keep, and the killed node was not healthy 10 s after its start. So that run shows neither the faults' cost nor the CPU's.
 
+At 25,000 writes/s on 14 cores, every step ended, within 6 s, and no answer was wrong. It lost 1.1 s, of which 0.8 in the moves. The median request took 41 ms.
+All the cores were full at that rate too, mostly in link turns that carried one write each. So on shared cores, a write's CPU says little about 48 nodes. The minute on 16 cores was not run.
+
 ## Wrong guesses
 
 - **That heirs are enough.** The sale's hot sections change in the very second of its kill, so they were chosen for the wrong load: 130, 134 and 88 thousand writes/s. Nothing then moved for 20 s, since a node was compared with its *typical* peer, which was overloaded too.
