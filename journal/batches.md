@@ -45,7 +45,7 @@ A write on an idle cluster had a p50 of 1.47 and 1.48 ms before, and of 1.67 and
 
 | Later change | Its own gain |
 |---|---|
-| The look-ahead into changes (`5c712752`) | **None that could be measured:** 1.00, 0.95 and 1.04 on the on-sale. Busy replicas then deferred their changes, so only a third of the copies could gain. It has not been timed since they apply them. If it gains nothing there either, remove it. |
+| The look-ahead into changes (`5c712752`) | **None that could be measured:** 1.00, 0.95 and 1.04 on the on-sale. Busy replicas then deferred their changes, so only a third of the copies could gain. It gained nothing once they applied them either, and is [removed](table-misses.md#each-change-by-itself). |
 | Small orders, and no walk over all slots (`e340143c`) | Not timed alone. The walk had 0.3 to 1.4% of the samples. |
 
 With all that had changed in the node by `6fed417f`, one such pair gave 0.80 of the CPU of `090d671d`. So the aim of 0.55 is missed by far. None of this was timed on a quiet machine, on 8 nodes, or at a p99 of 20 ms.

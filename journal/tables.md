@@ -76,7 +76,7 @@ Resident bytes beyond key and value, with 16-byte keys, at 1, 2 and 3 million it
 The goal of 64 holds on average, but not at every size. The table's own share is about 30 bytes,
 and 6 more with an expiry. The rest is the allocator's rounding, up to 31 bytes below 256 and 63
 above. jemalloc's was much the same. Slabs with finer classes would fix it, but would strand memory
-when sizes shift; we have not built them.
+when sizes shift. They were [built later](table-misses.md), for their speed.
 
 ## Large values
 
