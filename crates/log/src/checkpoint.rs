@@ -59,6 +59,11 @@ impl Checkpointer {
         self.scrubber.iter_mut().for_each(Scrubber::step);
     }
 
+    /// Whether a run in which a bad block was found has yet to be replaced.
+    pub fn has_damaged_run(&self) -> bool {
+        self.rounds.lock().catalog.manifest.slots.iter().any(|slot| slot.is_damaged())
+    }
+
     /// Call it once.
     pub fn intake(&self) -> Intake {
         Intake::new(&self.shared)

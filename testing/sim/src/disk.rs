@@ -38,6 +38,10 @@ impl Storage {
     pub fn is_synced(&self) -> bool {
         !self.is_log_busy
     }
+
+    pub fn has_damaged_run(&self) -> bool {
+        self.checkpointer.has_damaged_run()
+    }
 }
 
 /// A copy as the node loads it, and as the checks read the same entries. The number counts its deltas.

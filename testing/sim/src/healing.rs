@@ -194,6 +194,10 @@ impl<const DURABLE: bool> World<DURABLE> {
             });
             ensure!(is_idle, "node {id} has reservations, a sync or a backlog left");
             ensure!(node.hardware.idle_at() <= self.now, "node {id}'s network or disk has a queue");
+            // The table may not have heard yet of what the scrubber has found.
+            let storage = node.process.as_ref().and_then(|process| process.storage.as_ref());
+            let is_damaged = storage.is_some_and(Storage::has_damaged_run);
+            ensure!(!is_damaged || !stuck.is_empty(), "node {id} has not replaced a bad block");
         }
         let mut others = self.partition_ids().filter(|it| !stuck.contains(it));
         others.try_for_each(|partition| self.check_converged(partition))?;
