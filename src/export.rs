@@ -68,12 +68,19 @@ pub fn run(args: Args) -> Result<()> {
             compare_clocks(&mut server, &admin)?;
         }
         ensure!(bulk::read_marker(&admin)?.is_none(), "the cluster holds part of a restore");
-        Ok((owners, writes(&admin)?))
+        Ok((losses(&login, &owners)?, owners, writes(&admin)?, bulk::libraries(&admin)?))
     });
-    let (owners, writes_before) = checked.context("Nothing was exported")?;
-    copy(&admin, &login, &owners).context(INCOMPLETE)?;
+    let (losses_before, owners, writes_before, libraries) =
+        checked.context("Nothing was exported")?;
+    copy(&admin, &login, &owners, &libraries).context(INCOMPLETE)?;
     let is_still = writes(&admin).context(INCOMPLETE)? == writes_before;
     ensure!(is_still, "{INCOMPLETE}: a node was sent writes meanwhile, or has restarted");
+    let has_functions = bulk::libraries(&admin).context(INCOMPLETE)? == libraries;
+    ensure!(has_functions, "{INCOMPLETE}: the functions have changed meanwhile");
+    ensure!(
+        losses(&login, &owners).context(INCOMPLETE)? == losses_before,
+        "{INCOMPLETE}: Valkey has evicted keys, so raise its maxmemory, or it has restarted"
+    );
     let seconds = started.elapsed().as_secs_f64();
     Ok(print(&format!("exported {} keys in {seconds:.1} s", bulk::count_keys(&admin)?))?)
 }
@@ -109,11 +116,19 @@ fn writes(admin: &Admin) -> Result<Vec<u64>> {
     bulk::live_nodes(&status).map(of_node).chain(processes).collect()
 }
 
-fn copy(admin: &Admin, login: &Login, owners: &[String]) -> Result<()> {
-    let libraries = bulk::libraries(admin)?;
+/// Each server's process and its count of evictions, which change if it drops keys that it took.
+fn losses(login: &Login, owners: &[String]) -> Result<Vec<[Option<String>; 2]>> {
+    let of_server = |address: &String| {
+        let info = connect(login, address)?.info("default")?;
+        Ok(["run_id", "evicted_keys"].map(|name| info.get(name).map(String::from)))
+    };
+    BTreeSet::from_iter(owners).into_iter().map(of_server).collect()
+}
+
+fn copy(admin: &Admin, login: &Login, owners: &[String], libraries: &[String]) -> Result<()> {
     for address in BTreeSet::from_iter(owners) {
         let mut server = connect(login, address)?;
-        for code in &libraries {
+        for code in libraries {
             server.call(&[b"FUNCTION", b"LOAD", b"REPLACE", code.as_bytes()])?;
         }
     }

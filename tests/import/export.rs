@@ -59,7 +59,9 @@ fn every_type_and_size_reaches_a_cluster_whole_and_functions_come_back() {
 #[test]
 #[ignore = "needs valkey-server"]
 fn a_lost_connection_costs_no_key_but_a_write_meanwhile_fails_the_export() {
-    for write in [None, Some("del seat7")] {
+    let (deletion, load) = (["DEL", "seat7"], ["FUNCTION", "LOAD", LIBRARY]);
+    let deletion = (&deletion[..], "1", "was sent writes meanwhile");
+    for write in [None, Some(deletion), Some((&load[..], "one", "functions have changed"))] {
         let (rig, line) = behind_a_line();
         (0..100).for_each(|at| _ = rig.say(&format!("set seat{at} sold")));
         let mut valkey = Valkey::single(&[]);
@@ -67,13 +69,24 @@ fn a_lost_connection_costs_no_key_but_a_write_meanwhile_fails_the_export() {
         let command = rig.command(&flags(&valkey));
         let export = std::thread::spawn(|| outcome(command));
         line.wait_for_failure();
-        write.into_iter().for_each(|it| until("it is written", || rig.wire(0).call(it) == "1"));
+        if let Some((words, reply, _)) = write {
+            until("it is written", || show(&rig.wire(0).0.call(words).unwrap()) == reply);
+        }
         line.mend();
         match (write, export.join().unwrap()) {
-            (Some(_), refused) => assert_refused(refused, "was sent writes meanwhile"),
+            (Some((.., why)), refused) => assert_refused(refused, why),
             (None, done) => {
                 assert_eq!((done.map(drop), show(&valkey.say("DBSIZE"))), (Ok(()), "100".into()))
             }
         }
     }
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn an_export_fails_if_valkey_evicts_what_it_took() {
+    let (rig, value) = (start(1), "x".repeat(10_000));
+    (0..1_000).for_each(|at| _ = rig.say(&format!("set seat{at} {value}")));
+    let valkey = Valkey::single(&["--maxmemory", "8mb", "--maxmemory-policy", "allkeys-lru"]);
+    assert_refused(export(&rig, &valkey), "has evicted keys");
 }
