@@ -5,10 +5,12 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use braidstream_config::{Address, LogFormat};
+use braidstream_net::Transport;
 use braidstream_runtime::admin::Admin;
 use braidstream_runtime::logging;
 use braidstream_standby::{Ending, Options, Pair};
 
+use crate::init::authority::files_in;
 use crate::tail::LinkTls;
 use crate::target::Target;
 use crate::terminal::{interrupt_flag, print, warn};
@@ -71,6 +73,10 @@ struct Sites {
     #[command(flatten)]
     link_tls: LinkTls,
 
+    /// The `observer` folder of --node, to read its lost writes, if it is not that of --link-tls
+    #[arg(long, value_name = "DIR")]
+    node_link_tls: Option<PathBuf>,
+
     #[command(flatten)]
     access: Access,
 }
@@ -99,7 +105,12 @@ impl Access {
 impl Sites {
     fn pair(&self) -> Result<Pair> {
         let (source, standby) = (self.access.source(&self.source)?, self.access.target.admin()?);
-        Ok(Pair::new(source, standby, self.link_tls.transport()?))
+        let source_links = self.link_tls.transport()?;
+        let standby_links = match &self.node_link_tls {
+            Some(folder) => Transport::mutual_tls(&files_in(folder))?,
+            None => source_links.clone(),
+        };
+        Ok(Pair::new((source, source_links), (standby, standby_links)))
     }
 }
 

@@ -191,6 +191,30 @@ fn sites_may_have_their_own_passwords_and_certificates() {
 }
 
 #[test]
+fn a_lost_site_with_its_own_certificates_lists_its_lost_writes_and_follows() {
+    let (old, new) = start_both(setup(1).init(""), setup(1).init(""));
+    let line = |words: &str, source: &Rig, node: &Rig| {
+        let mut command = node.command(&format!("standby {words} --source {}", source.address(0)));
+        command.arg("--source-password-file").arg(source.path("admin-password"));
+        command
+    };
+    let start_follower = |words: &str, source: &Rig, node: &Rig| {
+        let mut command = line(words, source, node);
+        command.arg("--link-tls").arg(source.path("observer"));
+        command.arg("--node-link-tls").arg(node.path("observer"));
+        Process::spawn(command).unwrap()
+    };
+    let follower = start_follower("follow", &old, &new);
+    catch_up(&new);
+    drop(follower);
+    old.say("SET seat eve");
+    outcome(line("promote --accept-data-loss", &old, &new)).unwrap();
+    let _follower = start_follower("follow --lost-writes lost", &new, &old);
+    catch_up(&old);
+    assert_says(&old.read("lost"), "eve");
+}
+
+#[test]
 fn followers_go_on_after_more_elections_than_a_copy_remembers() {
     let (mut source, standby) = start_both(setup(1), setup(1));
     source.say("MSET {a}kept ada {a}refunded bob");

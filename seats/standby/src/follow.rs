@@ -124,7 +124,7 @@ impl Pair {
         let start = |it: &Cursor| it.place.filter(|_| !it.starts_anew);
         let records = cursors.iter().map(|it| start(it).map(|it| (it.seqno, it.branch)));
         let position = Position::after(records, &self.source.admin.status()?)?;
-        let (admin, transport) = (self.source.admin.clone(), self.transport.clone());
+        let (admin, transport) = (self.source.admin.clone(), self.source_links.clone());
         let mut consumer = Consumer::start(admin, transport, Some(position))?;
         let mut clocks = Clocks::new((&self.source.admin, &source), (&self.standby.admin, view));
         let new_senders = |entries| {

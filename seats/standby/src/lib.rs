@@ -39,13 +39,16 @@ use require;
 pub struct Pair {
     source: Cluster,
     standby: Cluster,
-    /// For the link ports of the one whose changes are read.
-    transport: Transport,
+    /// For the source's link ports.
+    source_links: Transport,
+    /// For the standby's, from which its lost writes are read.
+    standby_links: Transport,
 }
 
 impl Pair {
-    pub fn new(source: Admin, standby: Admin, transport: Transport) -> Self {
+    pub fn new(source: (Admin, Transport), standby: (Admin, Transport)) -> Self {
+        let ((source, source_links), (standby, standby_links)) = (source, standby);
         let (source, standby) = (Cluster::new(source, "--source"), Cluster::new(standby, "--node"));
-        Self { source, standby, transport }
+        Self { source, standby, source_links, standby_links }
     }
 }

@@ -42,7 +42,7 @@ impl Pair {
             let ends = (0..).zip(&ends);
             ends.filter(|(at, end)| position.seqno(*at) < Some(end.record.since)).count()
         };
-        let (admin, transport) = (self.standby.admin.clone(), self.transport.clone());
+        let (admin, transport) = (self.standby.admin.clone(), self.standby_links.clone());
         let mut consumer = Consumer::start(admin, transport, Some(position))?;
         let (mut touched, mut whole) =
             (vec![false; old.partitions], Vec::from_iter(is_known.iter().map(|it| !it)));
@@ -57,7 +57,10 @@ impl Pair {
             } else if std::mem::replace(&mut progress.0, consumer.catch_up_bytes()) < progress.0 {
                 progress.1 = Instant::now();
             }
-            ensure!(progress.1.elapsed() < PATIENCE, "the old source sends nothing more");
+            ensure!(
+                progress.1.elapsed() < PATIENCE,
+                "the old source sends nothing more; if it has its own CA, give --node-link-tls"
+            );
         }
         // Following the new source undoes them, and that would have been listed too.
         let role = self.standby.update(|_, _| Ok(true))?.site.role;

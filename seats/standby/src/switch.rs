@@ -236,7 +236,13 @@ impl Pair {
     }
 
     pub(crate) fn reversed(&self) -> Self {
-        Self { source: self.standby.clone(), standby: self.source.clone(), ..self.clone() }
+        let Self { source, standby, source_links, standby_links } = self.clone();
+        Self {
+            source: standby,
+            standby: source,
+            source_links: standby_links,
+            standby_links: source_links,
+        }
     }
 }
 
