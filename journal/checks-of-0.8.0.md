@@ -237,3 +237,28 @@ It did flag closed connections. Those that we traced were closed by a node that 
 
 **A wrong guess.** One run had six answers of 2.0 to 2.05 s, and we suspected that a request behind `WATCH` was dated anew. It is not. That recorder's slow disk also delayed the boot record, which the links write themselves since it belongs in memory.
 With that left out, the same seed's slowest answer took 1.8 s. So a boot record on a slow disk stalls its node whenever that saves its proofs.
+
+## The standby, databases, `export` and caching
+
+A model that wrote none of them followed the manual, with a release build of `4f36a163`, and then a debug build with its fixes. Each site had three nodes, 16 partitions and its own CA, on crowded cores with files in memory.
+The scripts are not in the repository. We did not spoil a record to show that their checks can fail.
+
+| Trial | Result |
+|---|---|
+| 52 switchovers, with clients writing to both sites. In most, the command, the follower or a node was killed, or the command or a whole site was frozen, or a second command or a `--cancel` ran. | All 78,249 acknowledged pushes are at the place that their reply named, and no refused one applied. Sales changed sides exactly 52 times. None of 1,104 holds was taken again early. A user, a function and database 3 arrived. |
+| 9 switchovers under one gateway for both sites, each beside a frozen second command | 28,257 `INCR`s counted with no gap, repeat or error, and the slowest took 0.46 s. A cached key was invalidated each time. |
+| 8 promotions: beside a frozen, a killed and a running source, and with a frozen follower. Then the list, and the way back. | The standby plus the list always gave the source's acknowledged state. Lists of changes had nothing needless. Lists of keys had up to 8 keys that both sites lacked. After the way back no key differed. Holds were 1 to 16 ms late. |
+| 22 commands that name another database's stored keys, or list keys, at a node and a gateway. `SORT`, functions, transactions and events as limited users. | No key was seen or changed without the right. |
+| `export` beside a gateway's write or a function's, to a full Valkey, to one with too few databases, and from a standby | Each fails, and says why. |
+| Cached reads beside `RESTORE`, `SORT STORE`, a function, a flush, a rename, expiries and frozen nodes | Each was invalidated. |
+
+| Found | Outcome |
+|---|---|
+| **`export` said `exported 3028 keys` to a Valkey that had evicted all but 1,320.** | It now compares each server's `evicted_keys` and `run_id` before and after. It still does not notice another client that deletes keys there. |
+| **`export` left out a function that was loaded meanwhile**, and succeeded. | It now compares the libraries too. |
+| With a CA for each site, as `init` makes them, a lost site could not follow again. That `follow` reads both sites' links, had one certificate, and hung in silence. | `--node-link-tls` gives the second. |
+| A frozen `switch` waited 59 s for a standby that had taken over. | Found by a seeded test too, and fixed in `477f91a9`. |
+| A cached `SORT_RO` stays stale when a key that its pattern names changes. | The manual now says so. |
+| A user of one database who may send `FUNCTION LOAD` changes the libraries of all. | The manual now says so. |
+
+Not tried: cut links, other than by freezing, clocks that differ, data on disk, and caching in a real library.

@@ -237,3 +237,23 @@ Another model, which wrote none of these three (`999ffac0`), read them beside th
 | `kills.rs` | As strict. Three times 35 blocks is more than the old 100, and no seat's lookup counts any more. Each model is seen on disk at its own moment, where the old test saw them in one pass. Neither shows that they are still there at the kill. |
 | The two tests of writes that compress well | As strict, but for one clause. Both sides of the large image's rule are asserted, and the late round must now really keep up. The old test also showed that a merge's bytes do not count against a round, and that merges still wait. These two have no merge. |
 | The size after expiry | Stricter: exact, where it was a rounded mean, and checked at two moments. |
+
+## With the features of 0.8.0
+
+A model that wrote none of these changes read them, and ran none for this.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `every_command_is_held_to_the_rules_...` | `147e935c`: `FCALL` is left out of the clause about scripts, as `EVAL` is. | As strict for every older command. `FCALL` is still checked alone and in a transaction. This test no longer demands that a script cannot call it. |
+| `each_pod_mounts_only_its_own_nodes_secret...` | `c1a5eeb3`: it reads a script's output. | Stricter: the same assertions, for five nodes, and more. |
+| `a_reply_that_the_client_caches_is_invalidated_right_behind_it` | `befbf27f`: replaced by `tracking_is_refused_where_no_invalidation_would_come` and `tests/caching`. | By design, and as strict. The modes are compared with Valkey's, and what is refused is still demanded. |
+| `every_kind_of_valkey_key_that_cannot_be_taken...` | `2f6b8089`: database 16, not 3 | By design, and as strict |
+| The texts of `CROSSSLOT` and `SELECT 1` | `2f6b8089`: longer | As strict: still exact |
+| `a_node_that_is_cut_off_honours_no_rules...` | `2f6b8089`: its user has `alldbs`. | As strict: more rights, and the same refusals |
+| `rules_mean_what_they_mean_on_valkey` | `2f6b8089`: our `db=0` stands for `alldbs`, and `FLUSHALL` may be refused for lack of databases. Later, `PFMERGE` is left out. | **Looser**, in part by design. A default of `alldbs` would pass here, as would a `FLUSHALL` that is allowed as on Valkey. `PFMERGE` is compared under no rules, and nothing here demands that it is stricter. Repair: assert our own answers for these three. |
+| `a_reply_that_is_too_long_to_keep...` | `9f04c171`: it reads the value first. | As strict. The first sending, with no room, has a new test. |
+| The standby's comparison | `ab7cb569`: strings are read in a pipeline. | As strict. A `GET` that gives no string leads to `TYPE`, and a string then fails the comparison. |
+| The same | `c530c736`: four attempts, even past the deadline | **Looser in time**, where a comparison takes over a third of that. Every key must still be equal in one whole pass. |
+| `weights_do_not_all_sink_when_no_node_has_room`, which its author did not list | `c47f4ed8`: seed 7, not 1 | The same assertion. The commit says that weights cannot sink with seed 1, which we did not check. Running both would settle it. |
+| Also unlisted: a test in `table/eviction.rs` fixes its hash seed | An unused key shared a bit with a used one, once in some hundreds of seeds. | The same assertions, under one seed |
+| Also unlisted: `backup/large_values.rs` | A request is repeated after a connection's error too, and not only after a refusal. | **Looser**: a closed connection there now passes. |
