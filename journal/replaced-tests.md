@@ -257,3 +257,13 @@ A model that wrote none of these changes read them, and ran none for this.
 | `weights_do_not_all_sink_when_no_node_has_room`, which its author did not list | `c47f4ed8`: seed 7, not 1 | The same assertion. The commit says that weights cannot sink with seed 1, which we did not check. Running both would settle it. |
 | Also unlisted: a test in `table/eviction.rs` fixes its hash seed | An unused key shared a bit with a used one, once in some hundreds of seeds. | The same assertions, under one seed |
 | Also unlisted: `backup/large_values.rs` | A request is repeated after a connection's error too, and not only after a refusal. | **Looser**: a closed connection there now passes. |
+
+## The simulator's rest, and the new commands' tests
+
+Another model, which wrote none of these, read them and ran none.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's `settle` (`109deb49`) | Seed 2388 failed with "a table has failed". The scrubber had found injected damage at 8,520 ms. The checker declared rest at 8,560 and forgot that read, and the table rightly failed at 8,561. Rest now also needs every damaged run to be replaced. | It only adds a condition. A first version waited for the corrupted file to go, and failed 10 of 1,885 seeds, since files are kept as spares. |
+| `differential/seeded` | Three more families, and 10 and 5 seeds for 8 and 4 | As strict. `BULKSCAN` is exempt, so nothing compares it between memory and disk. |
+| The eviction tests' fixed hash seed, and an expiry test without its workaround | | As strict, and stricter. Two tests in one process can set different seeds. |

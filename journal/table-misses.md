@@ -107,3 +107,10 @@ Letting batches take such flows brought them back, but showed no gain in one pai
 - Prefetching slots, items and filters is a quarter of the stage. Only fewer pages for a write would cut that.
 - A replica decodes each change three times, which is about 0.4 µs.
 - Each thread that has allocated, and each size of item, can keep one slab of 636 KiB that is nearly empty.
+
+## A second reading of the slabs
+
+Another model read the unsafe code, and found no use after free, double free or race. No sanitizer has checked it, since slabs are off under one. It found two leaks, which are not fixed:
+
+- A contained panic while an item is written loses its block, which pins that slab.
+- After a flush, each idle worker can hold 32 slabs, about 20 MiB, outside the tables' count.

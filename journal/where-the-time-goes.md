@@ -174,3 +174,46 @@ So no code can show a p99 of 20 ms on these machines, and most of a calm request
 1. **The brake came on beside idle cores.** From 70 s it was at 20 to 65% on servers 2 and 5, the small rack, and later on server 4. Their one checkpoint thread was their busiest, and a fifth of their cores was idle. The stall of the run before did not come back.
 2. **Relief overloaded the rest.** One sync of 300 ms took all of a server's actives away for 10 to 30 s, again and again. At the end four servers carried nearly everything, at twice the load that they started with, and some slots had no write for 50 s.
 3. The 300 moves took 125 s, since they now wait for room.
+
+### Again, with its causes addressed: `109deb49`
+
+The question, written before borrowing: do threads that encode under the brake, a quicker return of actives, unconfined workers and the cheaper tables end those outages?
+
+**No.** One run took **669,000 writes/s, and lost 99 seconds**, with no wrong answer. The hosts stole 17% of the time, and half of server 0 from start to end. The bare path then had a median of 26 ms and a p99 of 172 ms, and lost 0.8 of 20 seconds.
+
+| | fill, 100 s | first, 30 s | expiry, 40 s | moves, 30 s | kill, 50 s | drain, 30 s |
+|---|---|---|---|---|---|---|
+| Settled after, s: half / 90% / last | 39 / 42 / 43 | 0 / 0 / 0 | 0 / 0 / 39 | 29 / 29 / 29 | 49 / 49 / 49 | 27 / 29 / 29 |
+| The last server | 2 |  | 7 | 0 | 0 | 5 |
+| Cores, %: computing / kernel / network and others / stolen / idle | 23 / 8 / 11 / 17 / 42 | 26 / 8 / 17 / 19 / 30 | 31 / 9 / 17 / 18 / 25 | 34 / 10 / 16 / 16 / 25 | 36 / 11 / 13 / 15 / 25 | 38 / 12 / 12 / 17 / 21 |
+| Threads waiting for a core, cores | 1.6 | 2.6 | 3.5 | 4.1 | 5.1 | 5.9 |
+| The node's CPU for a write, µs | 222 | 32 | 36 | 40 | 48 | 48 |
+| Disk busy, % | 32 | 33 | 35 | 38 | 45 | 49 |
+| Disk written, MB/s | 157 | 50 | 75 | 82 | 81 | 86 |
+| Links sent, MB/s | 56 | 32 | 32 | 33 | 31 | 33 |
+| Mean sync, ms | 1.6 | 1.5 | 1.7 | 1.6 | 1.8 | 1.8 |
+| A link's worst round trip in 15 s, median, ms | 86 | 62 | 79 | 105 | 103 | 108 |
+| Mean wait in the node, ms | 277 | 71 | 106 | 146 | 226 | 231 |
+| Thousand writes/s |  | 698 | 696 | 681 | 634 | 647 |
+| Answers: p50 / p99, ms |  | 60 / 463 | 77 / 1028 | 110 / 4129 | 561 / 11338 | 416 / 11338 |
+| Lost seconds |  | 5.70 | 13.99 | 16.42 | 38.41 | 24.11 |
+
+| | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|---|
+| Thousand writes/s | 56 | 82 | 56 | 90 | 91 | 92 | 92 | 107 |
+| Busiest thread, % of a core | checkpoint 21 | worker 29 | checkpoint 45 | worker 42 | worker 42 | checkpoint 42 | worker 37 | worker 43 |
+| Cores, %: computing / kernel / network and others / stolen / idle | 20 / 9 / 6 / 50 / 16 | 33 / 10 / 16 / 10 / 31 | 42 / 11 / 15 / 14 / 18 | 29 / 9 / 18 / 7 / 37 | 36 / 10 / 13 / 23 / 17 | 41 / 13 / 15 / 4 / 27 | 34 / 9 / 19 / 12 / 26 | 31 / 9 / 16 / 14 / 29 |
+| Threads waiting for a core, cores | 4.4 | 3.7 | 5.0 | 2.4 | 5.4 | 6.2 | 3.9 | 3.4 |
+| The node's CPU for a write, µs | 41 | 41 | 76 | 33 | 41 | 46 | 37 | 30 |
+| Disk busy, % | 46 | 37 | 32 | 39 | 43 | 47 | 38 | 43 |
+| Disk written, MB/s | 60 | 63 | 103 | 76 | 62 | 110 | 64 | 66 |
+| Links sent, MB/s | 21 | 31 | 22 | 35 | 35 | 37 | 35 | 40 |
+| Mean sync, ms | 4.8 | 1.6 | 5.4 | 0.8 | 3.6 | 1.1 | 1.7 | 1.3 |
+| A link's worst round trip in 15 s, median, ms | 170 | 59 | 147 | 51 | 92 | 70 | 74 | 52 |
+| Mean wait in the node, ms | 208 | 164 | 253 | 65 | 216 | 199 | 110 | 115 |
+
+1. **The brake stayed nearly off**, but for server 2 at up to 33%. So the encoding threads seem to do their job.
+2. **A server with half its cores kept all 512 actives for 90 s.** At `d61ff3ba` such a server had none after 10 s, and that run lost 38 seconds. The [steadier weights](room-for-faults.md) are the suspect, so this may be a regression. Three runs on three sets of machines cannot show that.
+3. **After the kill the survivors were overloaded, with a quarter of their cores idle** and five or six threads waiting for one. Server 2, in the small rack, ended 34 s behind.
+
+The next step is to withhold half of one node's cores on one machine, where the versions can take turns.
