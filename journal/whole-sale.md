@@ -152,6 +152,21 @@ No code was changed. What stands in the way, largest first:
 3. Each new key asks every run's filter, so its cost grows with the stack. [Prefetching them](upkeep.md#wrong-guesses) gained nothing at 5 to 10 runs, and was not tried at 16.
 4. Each new stack starts a table's eviction anew, even after a merge, which makes nothing evictable. That was read from the code, and not timed.
 
+## The sale is held
+
+Each row is three runs with faults on a quiet machine, in turns with 0.7.0, which lost 127 to 163 seconds each time. [performance.md](../docs/performance.md#the-whole-sale) has the rest of the last row.
+
+| Commit | Lost seconds | p99, ms | CPU a write, µs | What came before it |
+|---|---|---|---|---|
+| `4947a4a1` | 106, 65, 73 | 10,000 | 36, 31, 31 | |
+| `0700d8d1` | 20, 11, 35 | 1,303, 766, 1,368 | 28, 27, 29 | [Workers](workers.md), [eviction by stages](eviction.md) and [warm replicas](warm-replicas.md) |
+| `5581bab5` | 0.029, 0.011, 0.017 | 13, 11, 11 | 25, 25, 25 | [Upkeep that yields](slowest-requests.md), [paced eviction](table-misses.md), [even rounds](even-rounds.md) and [paced moves](room-for-faults.md) |
+
+**We guessed that the faults need a write to cost 20 µs. They did not.** The cost fell by only a tenth. What went was the bursts: a round's eviction had taken a whole core for seconds, and that tipped each node over in each fault.
+The last step's changes were timed singly only without faults, or not at all, so their shares of this gain are not known. The paced moves alone lost 31 seconds in one run.
+
+A write is still three to four times its floor. The tables take 12 µs, the links 5, the port 3, checkpoints 3, and the log and merges 1 each. Checkpoints write 400 bytes, against 173.
+
 ## Decisions about the measure
 
 | Question | Choice | Why |
