@@ -65,7 +65,11 @@ fn the_lag_grows_without_a_follower_and_nothing_expires() {
 #[test]
 fn a_wrong_cluster_is_refused_and_left_as_it_was() {
     let (source, other) = start_both(setup(1), setup(1));
-    let (small, standby) = start_both(setup(1).partitions(4), setup(1));
+    // A second turn would never come on a machine that has room for one.
+    let [small, standby] = [setup(1).partitions(4), setup(1)].map(|setup| setup.start());
+    for rig in [&small, &standby] {
+        until("every node knows of sites", || rig.status().map.knows_sites());
+    }
     source.say("SET seat ada");
     assert_refused(attempt("follow", &source, &source), "are one cluster");
     assert_refused(attempt("follow", &source, &small), "need the same number");
