@@ -254,7 +254,7 @@ The scripts are not in the repository. We did not spoil a record to show that th
 
 | Found | Outcome |
 |---|---|
-| **`export` said `exported 3028 keys` to a Valkey that had evicted all but 1,320.** | It now compares each server's `evicted_keys` and `run_id` before and after. It still does not notice another client that deletes keys there. |
+| **`export` said `exported 3028 keys` to a Valkey that had evicted all but 1,320.** | It now compares each server's `evicted_keys` and `run_id` before and after. It also compares their counts of commands, so another client's write or deletion there fails it. |
 | **`export` left out a function that was loaded meanwhile**, and succeeded. | It now compares the libraries too. |
 | With a CA for each site, as `init` makes them, a lost site could not follow again. That `follow` reads both sites' links, had one certificate, and hung in silence. | `--node-link-tls` gives the second. |
 | A frozen `switch` waited 59 s for a standby that had taken over. | Found by a seeded test too, and fixed in `477f91a9`. |

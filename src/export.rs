@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use braidstream_config::Address;
 use braidstream_runtime::admin::Admin;
 use braidstream_seats::Database;
@@ -15,7 +15,7 @@ use indicatif::ProgressBar;
 
 use crate::target::Target;
 use crate::terminal::{print, progress_bar};
-use crate::valkey::{Info, Login, Server, Way, compare_clocks};
+use crate::valkey::{Info, Login, Server, Way, compare_clocks, writes};
 
 /// Each waits for the cluster and for Valkey in turn.
 const THREADS: usize = 16;
@@ -62,25 +62,26 @@ pub fn run(args: Args) -> Result<()> {
         own: args.to_cert.zip(args.to_key),
     })?;
     let checked = owners(&login).and_then(|owners| {
-        for address in BTreeSet::from_iter(&owners) {
-            let mut server = connect(&login, address)?;
-            ensure!(!server.text(&[b"INFO", b"keyspace"])?.contains("keys="), "{address} has keys");
-            compare_clocks(&mut server, &admin)?;
+        let infos = infos(&login, &owners)?;
+        for (address, info) in &infos {
+            ensure!(
+                !info.names_after("db").any(|it| it.parse::<u32>().is_ok()),
+                "{address} has keys"
+            );
+            compare_clocks(&mut connect(&login, address)?, &admin)?;
         }
         ensure!(bulk::read_marker(&admin)?.is_none(), "the cluster holds part of a restore");
-        Ok((losses(&login, &owners)?, owners, writes(&admin)?, bulk::libraries(&admin)?))
+        Ok((infos, owners, own_writes(&admin)?, bulk::libraries(&admin)?))
     });
-    let (losses_before, owners, writes_before, libraries) =
+    let (infos_before, owners, writes_before, libraries) =
         checked.context("Nothing was exported")?;
-    copy(&admin, &login, &owners, &libraries).context(INCOMPLETE)?;
-    let is_still = writes(&admin).context(INCOMPLETE)? == writes_before;
+    let sent = copy(&admin, &login, &owners, &libraries).context(INCOMPLETE)?;
+    let is_still = own_writes(&admin).context(INCOMPLETE)? == writes_before;
     ensure!(is_still, "{INCOMPLETE}: a node was sent writes meanwhile, or has restarted");
     let has_functions = bulk::libraries(&admin).context(INCOMPLETE)? == libraries;
     ensure!(has_functions, "{INCOMPLETE}: the functions have changed meanwhile");
-    ensure!(
-        losses(&login, &owners).context(INCOMPLETE)? == losses_before,
-        "{INCOMPLETE}: Valkey has evicted keys, so raise its maxmemory, or it has restarted"
-    );
+    let infos_after = infos(&login, &owners).context(INCOMPLETE)?;
+    ensure_all_is_kept(&infos_before, &infos_after, sent, libraries.len()).context(INCOMPLETE)?;
     let seconds = started.elapsed().as_secs_f64();
     Ok(print(&format!("exported {} keys in {seconds:.1} s", bulk::count_keys(&admin)?))?)
 }
@@ -105,7 +106,7 @@ fn owners(login: &Login) -> Result<Vec<String>> {
 }
 
 /// Each running node's process, and how many commands it has run that may write.
-fn writes(admin: &Admin) -> Result<Vec<u64>> {
+fn own_writes(admin: &Admin) -> Result<Vec<u64>> {
     let of_node = |address: String| {
         let reply = bulk::connect(admin, &address, bulk::TIMEOUT)?.call(&["INFO"])?;
         let info = Info::parse(reply.as_str().unwrap_or_default());
@@ -116,16 +117,38 @@ fn writes(admin: &Admin) -> Result<Vec<u64>> {
     bulk::live_nodes(&status).map(of_node).chain(processes).collect()
 }
 
-/// Each server's process and its count of evictions, which change if it drops keys that it took.
-fn losses(login: &Login, owners: &[String]) -> Result<Vec<[Option<String>; 2]>> {
-    let of_server = |address: &String| {
-        let info = connect(login, address)?.info("default")?;
-        Ok(["run_id", "evicted_keys"].map(|name| info.get(name).map(String::from)))
-    };
+fn infos(login: &Login, owners: &[String]) -> Result<BTreeMap<String, Info>> {
+    let of_server = |it: &String| Ok((it.clone(), connect(login, it)?.info("all")?));
     BTreeSet::from_iter(owners).into_iter().map(of_server).collect()
 }
 
-fn copy(admin: &Admin, login: &Login, owners: &[String], libraries: &[String]) -> Result<()> {
+/// Keys expire, so counting them proves nothing. Instead no server may have dropped one, or have run
+/// a write other than those that were sent.
+fn ensure_all_is_kept(
+    before: &BTreeMap<String, Info>,
+    after: &BTreeMap<String, Info>,
+    keys: u64,
+    libraries: usize,
+) -> Result<()> {
+    let mut restores = 0;
+    for ((address, before), after) in before.iter().zip(after.values()) {
+        let is_same = |name| before.get(name) == after.get(name);
+        ensure!(is_same("run_id"), "{address} has restarted");
+        ensure!(is_same("evicted_keys"), "{address} has evicted keys, so raise its maxmemory");
+        for (name, calls) in writes::commands(before, after).context(address.clone())? {
+            match name {
+                "restore" => restores += calls,
+                "function|load" if calls == libraries as u64 => {}
+                _ => bail!("another client ran {} on {address} meanwhile", name.to_uppercase()),
+            }
+        }
+    }
+    ensure!(restores == keys, "another client ran RESTORE on Valkey meanwhile");
+    Ok(())
+}
+
+/// Returns how many keys it sent.
+fn copy(admin: &Admin, login: &Login, owners: &[String], libraries: &[String]) -> Result<u64> {
     for address in BTreeSet::from_iter(owners) {
         let mut server = connect(login, address)?;
         for code in libraries {
@@ -144,7 +167,7 @@ fn copy(admin: &Admin, login: &Login, owners: &[String], libraries: &[String]) -
     };
     std::thread::scope(|scope| {
         let threads = Vec::from_iter((0..THREADS).map(|_| scope.spawn(work)));
-        threads.into_iter().try_for_each(|it| it.join().expect("copying does not panic"))
+        threads.into_iter().map(|it| it.join().expect("copying does not panic")).sum()
     })
 }
 
@@ -153,13 +176,16 @@ fn copy_partitions(
     mut writer: Writer,
     left: &Mutex<Vec<String>>,
     bar: &ProgressBar,
-) -> Result<()> {
-    let mut reader = BulkReader::new(admin);
+) -> Result<u64> {
+    let (mut reader, mut sent) = (BulkReader::new(admin), 0);
     for partition in std::iter::from_fn(|| left.lock().expect("no holder panics").pop()) {
-        reader.read_partition(&partition, |keys| writer.write(&keys))?;
+        reader.read_partition(&partition, |keys| {
+            sent += keys.len() as u64;
+            writer.write(&keys)
+        })?;
         bar.inc(1);
     }
-    Ok(())
+    Ok(sent)
 }
 
 struct Writer<'a> {

@@ -7,7 +7,6 @@ mod reader;
 mod source;
 mod stream;
 mod tally;
-mod writes;
 
 use std::path::PathBuf;
 use std::sync::Mutex;

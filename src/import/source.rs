@@ -9,10 +9,10 @@ use braidstream_seats::Database;
 use braidstream_seats::resp::{SLOT_COUNT, slot_ranges};
 use braidstream_seats::table::Kind;
 
-use super::writes;
 use crate::valkey::Info;
 use crate::valkey::Login;
 use crate::valkey::Server;
+use crate::valkey::writes;
 
 const ONE_SERVER: &str = "give --from an address of one primary, with no balancer before it";
 

@@ -4,6 +4,7 @@ mod clocks;
 mod info;
 mod login;
 mod server;
+pub mod writes;
 
 pub use self::clocks::{compare_clocks, live_node};
 pub use self::info::Info;

@@ -21,7 +21,7 @@ fn export(rig: &Rig, valkey: &Valkey) -> Outcome {
 
 #[test]
 #[ignore = "needs valkey-server"]
-fn every_type_and_size_reaches_a_cluster_whole_and_functions_come_back() {
+fn every_type_and_size_reaches_a_valkey_cluster_whole_and_functions_come_back() {
     let rig = Setup::nodes(3).partitions(8).edit(|it| it.memory_limit = Some(ByteSize::mib(32)));
     let (rig, mut random, mut keys) = (rig.start(), ChaCha8Rng::seed_from_u64(0), Vec::new());
     let ask = |request: &Request| resend(Twice::Harms, || rig.call(request));
@@ -58,7 +58,7 @@ fn every_type_and_size_reaches_a_cluster_whole_and_functions_come_back() {
 
 #[test]
 #[ignore = "needs valkey-server"]
-fn a_lost_connection_costs_no_key_but_a_write_meanwhile_fails_the_export() {
+fn a_lost_connection_costs_no_key_but_a_write_meanwhile_fails_the_export_to_valkey() {
     let (deletion, load) = (["DEL", "seat7"], ["FUNCTION", "LOAD", LIBRARY]);
     let deletion = (&deletion[..], "1", "was sent writes meanwhile");
     for write in [None, Some(deletion), Some((&load[..], "one", "functions have changed"))] {
@@ -89,4 +89,24 @@ fn an_export_fails_if_valkey_evicts_what_it_took() {
     (0..1_000).for_each(|at| _ = rig.say(&format!("set seat{at} {value}")));
     let valkey = Valkey::single(&["--maxmemory", "8mb", "--maxmemory-policy", "allkeys-lru"]);
     assert_refused(export(&rig, &valkey), "has evicted keys");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn an_export_fails_if_another_client_writes_to_valkey_but_not_if_it_reads() {
+    for (line, why) in [("FLUSHALL", "FLUSHALL"), ("DEL seat7", "DEL"), ("GET seat7", "")] {
+        let (rig, link) = behind_a_line();
+        (0..100).for_each(|at| _ = rig.say(&format!("set seat{at} sold")));
+        let mut valkey = Valkey::single(&[]);
+        link.fail_at("BULKGET");
+        let command = rig.command(&flags(&valkey));
+        let export = std::thread::spawn(|| outcome(command));
+        link.wait_for_failure();
+        valkey.say(line);
+        link.mend();
+        match (why, export.join().unwrap()) {
+            ("", done) => assert_eq!(done.map(drop), Ok(())),
+            (_, refused) => assert_refused(refused, &format!("another client ran {why}")),
+        }
+    }
 }

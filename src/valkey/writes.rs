@@ -1,5 +1,7 @@
 //! Whether a server has taken a write between two answers to `INFO all`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail, ensure};
 use braidstream_seats::commands::lookup;
 
@@ -26,17 +28,23 @@ pub fn ensure_none(before: &Info, after: &Info) -> Result<()> {
     if new == old && !has_saved {
         return Ok(());
     }
-    // A save or an expiry has changed that count, so go by the commands that have run. `INFO` was one.
-    let calls = |info: &Info, name: &str| info.count(&format!("cmdstat_{name}"), "calls");
-    ensure!(calls(after, "info") > calls(before, "info"), "it has not counted its commands");
-    let mut names = before.names_after("cmdstat_").chain(after.names_after("cmdstat_"));
-    match names.find(|name| calls(before, name) != calls(after, name) && !is_harmless(name)) {
+    // A save or an expiry has changed that count, so go by the commands that have run.
+    match commands(before, after)?.first_key_value() {
         Some(_) if new > old => bail!(WROTE),
-        Some(name) => {
+        Some((name, _)) => {
             bail!("it ran {} meanwhile, so it may have taken writes", name.to_uppercase())
         }
         None => Ok(()),
     }
+}
+
+/// The commands that have run and may write, and how often each did.
+pub fn commands<'a>(before: &'a Info, after: &'a Info) -> Result<BTreeMap<&'a str, u64>> {
+    let calls = |info: &Info, name: &str| info.count(&format!("cmdstat_{name}"), "calls");
+    ensure!(calls(after, "info") > calls(before, "info"), "it has not counted its commands");
+    let names = before.names_after("cmdstat_").chain(after.names_after("cmdstat_"));
+    let counts = names.map(|name| (name, calls(after, name).abs_diff(calls(before, name))));
+    Ok(counts.filter(|&(name, count)| count > 0 && !is_harmless(name)).collect())
 }
 
 /// `name` may be `command|subcommand`.
