@@ -52,7 +52,10 @@ Nodes keep it in memory and let it grow, so a dead follower raises the alert. In
 Tombstones lasted 30 to 60 s, so any longer cut would have copied everything, and the list of lost writes would have lacked deletions. A source with a standby now keeps them until their weight or a lack of memory ends them.
 
 A copy remembers 64 branches. Remembering more only moves the limit, and every checkpoint carries the list. So a follower that is further behind treats it as a forced election: it warns, and takes the partition whole.
-It is one line in the follower, and works against older nodes. The cost is that a cluster which went back to old folders, and then held 64 elections, gets a warning where it got an error. A standby then drops the writes that only it had.
+It is one line in the follower, and works against older nodes. The cost is that a cluster which went back to old folders, and then held 64 elections, gets a warning where it got an error. A backup keeps its earlier moments, and `tail` has printed its lines.
+
+**Wrong guess:** that a standby could do the same (`377b82f0`). It has no earlier moments, so it dropped the writes that only it had. It now stops, and goes on with `--accept-data-loss`.
+No proof can spare the operator that. A source that forgot the standby's branch, and one that never had it, hold the same 64 branches. A token that the follower leaves in the source's map would only cover the writes before the last token.
 
 ## Gateways
 

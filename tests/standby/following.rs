@@ -219,7 +219,7 @@ fn a_lost_site_with_its_own_certificates_lists_its_lost_writes_and_follows() {
 }
 
 #[test]
-fn followers_go_on_after_more_elections_than_a_copy_remembers() {
+fn after_more_elections_than_a_copy_remembers_a_standby_asks_and_the_rest_go_on() {
     let (mut source, standby) = start_both(setup(1), setup(1));
     source.say("MSET {a}kept ada {a}refunded bob");
     let follower = follow(&source, &standby);
@@ -241,7 +241,13 @@ fn followers_go_on_after_more_elections_than_a_copy_remembers() {
         source.tags.iter().for_each(|tag| drop(source.say(&format!("INCR {{{tag}}}starts"))));
     }
     source.say("SET {a}sold eve");
-    let _follower = follow(&source, &standby);
+    // The source might have lost this key by going back, and not by a refund.
+    let mut refused = follow(&source, &standby);
+    assert!(!exit_of(&mut refused).success());
+    assert_refused(attempt("follow", &source, &standby), "over 64 elections");
+    assert_eq!(stale(&standby, "GET {a}refunded"), "bob");
+    let _follower =
+        Process::spawn(command("follow --accept-data-loss", &source, &standby)).unwrap();
     catch_up(&standby);
     assert_equal(&source, &standby);
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use braidstream_admin::SiteView;
-use braidstream_cluster::{Partition, SiteRole};
+use braidstream_cluster::SiteRole;
 use braidstream_replication::{Assignment, REMEMBERED_BRANCHES};
 use braidstream_seats::gateway::Route;
 use braidstream_seats::table::standby::{Entries, Place};
@@ -180,16 +180,26 @@ impl Pair {
             |(place, is_kept): (Option<Place>, bool)| Cursor { place, starts_anew: !is_kept };
         let cursors = Vec::from_iter(places.into_iter().zip(is_kept).map(cursor));
         let map = self.source.admin.status()?.map;
-        let is_lost = |(cursor, (_, partition)): &(&Cursor, (_, &Partition))| {
-            let place = cursor.place.filter(|_| cursor.starts_anew);
-            place.is_some_and(|it| !is_only_forgotten(it, &partition.assignment))
-        };
-        let lost = cursors.iter().zip(map.partitions()).filter(is_lost).count();
+        let unknown =
+            cursors.iter().zip(map.partitions()).filter_map(|(cursor, (_, partition))| {
+                Some((cursor.place.filter(|_| cursor.starts_anew)?, &partition.assignment))
+            });
+        let (forgotten, lost): (Vec<_>, Vec<_>) =
+            unknown.partition(|&(place, assignment)| may_be_forgotten(place, assignment));
         require!(
-            lost == 0 || accepts_loss,
-            "the source has gone back: in {lost} partitions it lacks writes that the standby has. \
+            lost.is_empty() || accepts_loss,
+            "the source has gone back: in {} partitions it lacks writes that the standby has. \
              Either stop the source and promote the standby, or give those writes up with \
-             `standby follow --accept-data-loss`"
+             `standby follow --accept-data-loss`",
+            lost.len()
+        );
+        // A source that went back looks the same, and the standby then has the only copy.
+        require!(
+            forgotten.is_empty() || accepts_loss,
+            "{} partitions have had over {REMEMBERED_BRANCHES} elections since they were last \
+             followed, so the source cannot show that it has the standby's writes. Unless it was \
+             put back to old data folders since, `standby follow --accept-data-loss` loses nothing",
+            forgotten.len()
         );
         let applied = cursors.iter().map(|it| it.place.filter(|_| !it.starts_anew));
         shared.lag.lock().start_again(applied.map(|it| Some(it?.seqno)).collect());
@@ -290,7 +300,7 @@ impl Pair {
 }
 
 /// Whether the source has had so many elections since that it cannot tell the place, and none was forced.
-fn is_only_forgotten(place: Place, assignment: &Assignment) -> bool {
+fn may_be_forgotten(place: Place, assignment: &Assignment) -> bool {
     let epoch = place.branch.id.epoch;
     assignment.epoch > epoch + REMEMBERED_BRANCHES as u64 && Route::of(assignment).history <= epoch
 }
