@@ -262,17 +262,33 @@ fn rules_mean_what_they_mean_on_valkey() {
         assert_eq!(ours == "OK", theirs == "OK", "{edit}: {ours}, against {theirs}");
         let [ours, theirs] = both("ACL GETUSER ada");
         // Valkey's users start with every database.
+        assert!(ours.contains("db=0") && !ours.contains("alldbs"), "{edit}: {ours}");
         assert_eq!(ours.replace("db=0", "alldbs"), theirs.replace(" sanitize-payload", ""));
         for request in &requests {
             let [ours, theirs] = both(&format!("ACL DRYRUN ada {request}"));
-            // Only Valkey checks a subcommand's arity in a dry run.
-            assert!(
-                ours == theirs
-                    || theirs.contains("wrong number")
-                    || request.starts_with("flushall") && ours.ends_with("access database"),
-                "{edit}: {request}: {ours}, against {theirs}"
-            );
+            let is_right = match request.starts_with("flushall") && theirs == "OK" {
+                // It would empty the databases that this user lacks.
+                true => ours.ends_with("access database"),
+                // Only Valkey checks a subcommand's arity in a dry run.
+                false => ours == theirs || theirs.contains("wrong number"),
+            };
+            assert!(is_right, "{edit}: {request}: {ours}, against {theirs}");
         }
+    }
+}
+
+#[test]
+fn a_merge_of_sketches_reads_and_writes_its_destination_and_reads_its_sources() {
+    let rig = Rig::start(1);
+    let mut admin = rig.wire(0);
+    for (keys, is_allowed) in [
+        ("~all %R~one", true),
+        ("%R~all %R~one", false),
+        ("%W~all %R~one", false),
+        ("~all %W~one", false),
+    ] {
+        assert_eq!(admin.call(&format!("ACL SETUSER ada reset on nopass +@all {keys}")), "OK");
+        assert_eq!(admin.call("ACL DRYRUN ada PFMERGE all one") == "OK", is_allowed, "{keys}");
     }
 }
 

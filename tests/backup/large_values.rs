@@ -14,8 +14,9 @@ fn insist(cluster: &Cluster, lines: impl IntoIterator<Item = String>) {
     let (mut client, seed) = (Client::new(None, PATIENCE), cluster.client_address(0));
     for line in lines {
         let words = Vec::from_iter(line.split(' '));
-        until("a write succeeds", || {
-            client.call(&seed, &words).is_ok_and(|reply| !matches!(reply, Value::Error(_)))
+        until("a write succeeds", || match client.call(&seed, &words) {
+            Err(error) if error.to_string().contains("AMBIGUOUS") => false,
+            reply => !matches!(reply.unwrap(), Value::Error(_)),
         });
     }
 }
