@@ -1,5 +1,5 @@
 # From the repository's root: docker build --file deploy/Dockerfile --tag braidstream .
-# See docs/containers.md.
+# See docs/operations.md.
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .

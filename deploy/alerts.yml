@@ -1,4 +1,4 @@
-# Prometheus rules for a scrape job named "braidstream". docs/operations.md says what to do.
+# Prometheus rules for a scrape job named "braidstream". docs/recovery.md says what to do.
 groups:
   - name: braidstream
     rules:
@@ -40,7 +40,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Node {{ $labels.node }} has failed copies that are not rebuilt; see docs/monitoring.md"
+          summary: "Node {{ $labels.node }} has failed copies that are not rebuilt; see docs/recovery.md"
 
       - alert: BraidstreamLagOverTwoSeconds
         expr: braidstream_link_lag_milliseconds > 2000 and braidstream_link_up == 1

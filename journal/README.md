@@ -131,6 +131,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [containers](containers.md) | Three pods, the boot record's place, and the trial in namespaces |
 | | [import](import.md) | Plain scans of the source, and a check before anything is written |
 | | [bulk-write-fence](bulk-write-fence.md) | The nodes refuse the writes of a `restore` or `import` that is over |
+| | [manual](manual.md), [rules-in-full](rules-in-full.md) | A short manual, and where its details went |
 | | [switches](switches.md) | What is off by default, and why |
 | | [tls-provider](tls-provider.md) | aws-lc-rs |
 | Checking | [simulator](simulator.md) | How the simulator judges a run |
@@ -158,16 +159,17 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [checks-of-0.8.0](checks-of-0.8.0.md) | What testers tried against the fixes of 0.8.0, and what they found |
 | | [seeded-checks](seeded-checks.md) | Seeded checks of requests, folds and space |
 | | [earlier-scale](earlier-scale.md), [earlier-figures](earlier-figures.md), [earlier-targets](earlier-targets.md) | The figures and missed targets of earlier releases |
+| | [earlier-performance](earlier-performance.md) | Every run of 0.6.0 beside 0.5.0 and Valkey, and of the tools |
 | | [traffic](traffic.md) | The first runs of the other workloads |
 
-## Where the manual's figures come from
+## Where the earlier figures come from
 
 | Figures | Commit |
 |---|---|
-| [Performance](../docs/performance.md) and [other traffic](../docs/traffic.md) | `ff51c59e`, `caf7f865` and `39fbe91a`, against `7b301d6` |
-| [Separate machines](../docs/scale.md) | `ff51c59e`, against `7b301d6` |
-| [Subscribers](../docs/events.md#what-subscribers-cost) and [loading](../docs/storage.md#speed) | About `1f1e705` |
-| [Tail](../docs/tail.md#measured), and [backup and restore](../docs/backup.md#speed) | Between `3e201bd` and `39d09c9` |
+| [Performance](earlier-performance.md) and [other traffic](earlier-performance.md#workloads) | `ff51c59e`, `caf7f865` and `39fbe91a`, against `7b301d6` |
+| [Separate machines](separate-servers.md#the-figures-of-060) | `ff51c59e`, against `7b301d6` |
+| [Subscribers](earlier-performance.md#what-subscribers-cost) and [loading](earlier-performance.md#loading) | About `1f1e705` |
+| [Tail](earlier-performance.md#followers), and [backup and restore](earlier-performance.md#backup-and-restore) | Between `3e201bd` and `39d09c9` |
 | [Sick nodes](sick-nodes.md#the-later-trials) | `1493f1c` |
 
 ## Targets still missed

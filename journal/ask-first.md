@@ -1,6 +1,6 @@
 # Asking the members before every request
 
-[docs/time.md](../docs/time.md) describes the result. It replaces "confirming afterwards" in [the second design](cluster-time.md), and keeps
+[The manual](../docs/guarantees.md#time) describes the result. It replaces "confirming afterwards" in [the second design](cluster-time.md), and keeps
 that design's steady clocks and their steering. Models did all of this work.
 
 ## The problem

@@ -40,3 +40,22 @@ Their commands are refused during the cut anyway, so such a login is only marked
 - A script that is evaluated again, for any reason but missing blocks, is logged again.
 - The `NOPERM` of a queued or blocked command whose rules changed is not logged. Nor are the bulk writes of `restore`, `import` and `standby`.
 - Certificates have no revocation lists, and `status` does not report when the clients' CA ends. `bench` and `chaos` take no `--user` or certificate.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### The lines
+
+Nodes and gateways log these, with the target `audit`. A line has the user, the client's address and the name in its certificate.
+
+| Line | For | Most in 10 s |
+|---|---|---|
+| `a login failed` | A wrong password or a refused certificate | 200, and 20 for one user and host |
+| `a command was denied` | `NOPERM`, also in a script that catches it | The same |
+| `a client's change` | Changes of functions, and `FLUSHDB` of databases 1 to 15 | The same |
+| `an admin action` | Admin commands that change something, changes of users, flushes, `CLIENT KILL` and `UNBLOCK`, and `ACL LOG RESET` | 5,000 |
+
+The rest are counted by user and host, in `lines were left out`. A line can have a key's name, but no value or password, and no name of a user that does not exist.
+A script's denial is logged by the node that runs it, and again if it has to run again. Logins that succeed are not logged, and nor is what [a change of rules](../docs/operations.md#users) cuts short.
+The log is standard error, and is not synced. Send it to another machine, and keep `audit=info` in any `--log` filter.

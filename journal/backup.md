@@ -108,3 +108,58 @@ A server could ignore a bare tag as malformed, and then let a run overwrite its 
 
 The checksum is `Content-MD5`, on every write. A CRC would cost less CPU time, but its header is much newer, and a server may not know it. The cost was not measured.
 Backups, drops and a restore also worked on a SeaweedFS bucket with Object Lock enabled, and no retention set. Neither change has met Amazon's or Ceph's own server.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### Moments that cannot be restored
+
+Nodes keep changes in memory only. A backup that was away, crashed or fell behind gets
+[their net result](../docs/backup.md#snapshots), and has no moment in between. So each single run adds one moment, and a follower
+adds a stretch. A move, or its own clean restart within 10 s, usually does not break that. A node's crash does not, unless the follower
+is further behind than [the replicas remember](../docs/backup.md#snapshots). Asked for another time,
+`restore` changes nothing and names the nearest:
+
+```text
+error: the backup lacks the detail for 2027-03-01T09:59:58.000Z, because it was away or behind, or the nodes' clocks
+disagreed; the nearest times that it has are 2027-03-01T09:59:41.212Z and 2027-03-01T10:00:03.870Z
+```
+
+These moments are refused in the same way:
+
+| When | Until |
+|---|---|
+| The nodes that answer are too few to outvote a wrong clock | A member returns, or [that clock is right](cluster-time-rules.md#a-skewed-clock). A first backup cannot finish meanwhile. |
+| Most wall clocks were set back, so a time came twice | Time passes where it was before the step. Both turns of that stretch are refused, until the first is dropped. |
+| Most wall clocks were set either way, or most nodes were down at once, since the last moment | About a second later. |
+| Most nodes crashed | Up to 7 s after the crash. A single run waits for that. |
+
+Each node saves the times that it has been through. If most clocks are set back and most nodes lack those times, a time that came twice means the turn that the backup has.
+They lack them if they crash within 0.2 s of a step or a start, or with hung disks, or if no backup runs until they are replaced, have started 32 times, or have seen 16 more steps.
+
+A single run that can add no moment fails and says why, as it does if the cluster takes writes faster than it can store them, or if it gets no further for 60 s. A follower
+goes on, and warns once a minute. What either has stored still counts for a restore without `--until`.
+
+### Format
+
+Every file is the line `braidstream backup`, the version 2 (1 byte), and a zstd frame with a checksum.
+
+| File | Contents |
+|---|---|
+| `head` | JSON: which segments count, the position after them with its lineage, the moments that can be restored, and the time that has passed between them. It is replaced in one step, after those segments are durable. |
+| `NUMBER-0-RUN.segment` | About 4 MiB or half a second of the streams. It never changes. RUN is random, so no run overwrites another's files. |
+| `base` | JSON: which segments have been dropped, and what stands for them. |
+| `NUMBER-PART-RUN.segment` | A part of the net result of the segments up to NUMBER. |
+
+A segment is records, a byte 0, the three numbers of its name, a time by which all writes are in earlier segments, and the
+number 2^64 - 1. Version 0.2.0 has a guess there at when the segment was made. A record is a kind (1 byte), a partition and bytes, [encoded](../docs/protocol.md#encoding) as
+on the wire.
+
+| Kind | Bytes |
+|---|---|
+| 1 | Pairs of a seqno and [a change](../docs/protocol.md#a-change) (bytes). |
+| 2, 3 | None. A full or a partial snapshot starts. |
+| 4 | [A snapshot chunk](../docs/protocol.md#a-snapshot-chunk). |
+
+To copy a backup while it is written, copy `head` first, and drop nothing meanwhile.

@@ -1,6 +1,6 @@
 # What a machine remembers between processes
 
-[docs/time.md](../docs/time.md#restarts-and-reboots) describes the result. Models did all of this work.
+[cluster-time-rules](cluster-time-rules.md#restarts-and-reboots) describes the result. Models did all of this work.
 
 ## The problem
 

@@ -253,3 +253,155 @@ New kinds of fault would have changed every seed's deck. So every other cut drop
 | `--seed 71 --rate 5000 --faults 30` | 819,688 |
 
 It has not been shown that these cuts find K49 or K50 in version 0.2.0.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### The load
+
+A **section** is two seats and a counter in one slot. Each partition has two in use: one lives for
+about a second, and the other through whole restarts. A section gets bursts of four requests that
+race over two connections, and is replaced after 64, which keeps its history small enough to check.
+
+The requests are holds of one seat or both, confirmations, releases, `INCR`, a transaction, a
+script, `MGET`, and `MGET` under `READONLY STALE`. Three holds in ten expire, after 40 ms to 10 s. 3% of
+requests go to a random copy, as from a client with an old map, so that a deposed active is still
+asked. Nothing is resent. At the end, every section is read once more, and `verify` runs.
+
+Replies leave a connection in order, so a request that rightly waits can hide a wrong answer behind
+it. One partition in 13 therefore gets only writes, on connections of their own. Another gets reads
+at all its copies, and one write for each new active.
+
+A **chart** is a string that is edited and read in parts, with `APPEND`, `SETRANGE`, `SETBIT`, `GETRANGE`, `GETBIT`, `BITCOUNT`
+and `BITPOS`. It also has a sorted set, for `ZADD`, `ZRANK` and `ZPOPMIN`, and a queue, for `RPUSH`, `LPOP` and `LRANGE`.
+Charts get a sixth as many requests again, up to 6,700 a second. One in five is an **announcement**: a script or
+transaction that appends, sets a key of its own, its **receipt**, and sends that key's name with `PUBLISH` or `SPUBLISH`. A fifth
+of those then raise an error. A subscriber on each node notes the messages and the receipts' keyspace events, and one
+`CLUSTERSCAN` after another looks for the receipts.
+
+### Promises and checks
+
+Each section or chart is checked as one object by [porcupine-rs](https://crates.io/crates/porcupine-rs),
+against the model in `testing/check`, which the [simulator](../docs/testing.md#the-simulator) shares. `testing/chaos/tests/known_histories.rs` shows
+that each check can fail.
+
+| Promise | How the record checks it |
+|---|---|
+| Reads, writes and refusals are linearizable | Some order of the section's requests fits their times and replies. A section that the checker cannot finish fails the run. |
+| An acknowledged write is never lost or rolled back | It is in that order, which ends with the final read. |
+| A seat is never held twice | The model grants a hold only on a free seat. |
+| A hold lasts its time within 100 ms, whatever a minority of the clocks does | Its time starts between its request and its reply, by the recorder's own monotonic clock. A request answered over 100 ms before the earliest end must find it, and one sent over 100 ms after the latest must not. |
+| An expired hold never returns | It vanishes only once, for stale reads too. Only they may still show it when it is overdue. |
+| A command, transaction or script is all or nothing | It is one step over all three keys, and reads see all three. |
+| `MOVED`, `TRYAGAIN`, `UNAVAILABLE`, `LOADING` and `CLUSTERDOWN` mean "not applied" | Such requests are left out of the order. Every written value is unique, and counts are exact. |
+| `AMBIGUOUS` means "applied once, or never" | The write may take any later place, or none. So may one whose connection broke. |
+| One connection's requests take effect in order | The order must keep theirs, pipelined or not. |
+| No reply makes a library reorder a pipeline | Nothing runs behind a refused request of its burst and connection, and no `TRYAGAIN` has a request behind it. A read is `AMBIGUOUS` only ahead of a write. |
+| A replica applies changes in order, and shows no half snapshot | A stale read must equal a state that the order passes through before its reply. |
+| Reads from one replica never go backwards, even across its restart | They must take their places in the order in which they were sent. |
+| Messages and keyspace events tell only of committed changes | The receipt must be in its chart's final read. No message may come from a request that was answered `AMBIGUOUS`. |
+| They arrive at most once | No subscriber's connection hears the same one twice. They may be lost, but a run in which none of some kind came fails. |
+| Only a removed node refuses a subscription | No node that is a member at the end may have refused one. |
+| `CLUSTERSCAN` misses no key | Each scan must show every receipt that was acknowledged before it began, and none that did not commit. At least one must end. |
+| Every request is answered within 2 s | Only a pause or freeze that the harness made excuses a later answer. `chaos record` has [its own rule](#recording-on-separate-machines). |
+| Copies are equal | `verify` compares every partition at the end. |
+| The cluster heals by itself, from an old, empty or damaged disk too | It must be healthy within 60 s of each repair, with no operator command. |
+| A failed write or sync stops the node, and nothing else does | The node must exit within 10 s. Any other exit fails the run, as does a logged protocol violation or divergence. |
+| With one node dead, a restart of another strands nothing | Every partition must have an active again while the first is still dead. |
+| Restarted nodes go on without a missing one only on a word, and an old disk is not believed | `kill-all` is played twice. By default the cluster must ask for `vouch`, and wait for it. After that, or with `trust_boot_record`, every partition must have an active without the last node. Those that it shares with an old disk must wait. |
+| Nodes can be added and removed during other faults | The moves must end within 60 s of the repair, and the removed node must exit cleanly. |
+| A second process under a live node's name changes nothing | While it runs, no client may see an error, and no node may get a new incarnation or open a link. |
+| Blank founders do not found a second cluster | They must refuse a write. |
+| Failover is quick, and restarts and a leaderless Raft group go unnoticed | See [Trials](#trials). |
+
+Clients cannot see single streams, so this does not check their end messages, rollback points, credit
+or isolation; see [guarantees.md](../docs/guarantees.md). It also does not check hashes, sets, the stream type, `WATCH`, the order of messages, events other than `set`, or a stale
+read that shares its connection with writes.
+
+### Faults
+
+Every kind is dealt once before any is dealt again; `--kinds` narrows the deck. A fault strikes
+alone, during a move, during a catch-up, during the repair of another, or while a node is added or
+removed. Only one disk forgets anything until the cluster is healthy again.
+
+| Kinds | How |
+|---|---|
+| `kill` `pause` `kill-leader` `pause-leader` `clean-stop` | Signals |
+| `stall-one-then-kill` `stall-both-then-kill` | Replicas are paused, cut off or kept from syncing. Then their active loses power. |
+| `cut-node` `cut-leader` `cut-in-two` `cut-one-way` `cut-pair` `cut-links` `cut-control` | Proxies on every [route](../docs/configuration.md#addresses) hold back bytes and closes. Every other cut acts as if it dropped packets: each connection then goes on only at its next retransmission, so an abandoned one can deliver after its successor. `--cuts hold` or `drop` makes them all alike, with the same draws. Clients still reach every node. |
+| `delay` `loss` | The proxies add up to 600 ms each way, or stall and break connections at random. |
+| `clock-forward` `clock-back` | The wall clock jumps by up to 6 hours, and back at the repair. Half the time the node is killed in between. |
+| `clock-restart` `clock-restart-all` | One node, or every node, reboots, one of them with such a clock. |
+| `clock-flap` | One wall clock steps by a second and back, five times. The right clocks are always 50 ms apart. One hold is timed across this fault and the slews. |
+| `slew-one` `slew-all` | One node's clocks are slewed by 250 ms and back, or all nodes' forward by 500 ms for good, at a twelfth of a second each second. |
+| `step-all-in-restart` | Every process is killed, and all clocks go 30 s forward for good before the next ones start. |
+| `freeze-one` `freeze-two` | The process stands still for 150 ms to 6 s, and so do all its clocks. The repair sets only the wall clock right. |
+| `leap-one` `leap-two` | All its clocks leap ahead by 150 ms to 6 hours, with the same repair. Two nodes freeze or leap alike, and only in a cluster of six or more. One does so beside a dead node half the time. |
+| `power-loss-one` `power-loss-two` `power-loss-all` | For the last 100 to 300 ms, writes stay in the process until they are synced. The kill drops or tears them. File names are not affected. |
+| `empty-disk` `old-disk` `corrupt-log` `corrupt-checkpoint` `corrupt-raft` | The folder is changed while the node is down. A node has no checkpoint in its first half minute or so. |
+| `full-disk` `failed-sync` `slow-disk` | Writes fail, syncs fail, or both take 100 times as long. |
+| `hung-syncs` `throttled-disk` `throttled-disks` | No sync returns, or one disk or all take only 0.25 to 8 MiB/s. |
+| `late-packets` `stutter` | What a node sends to its peers is 50 ms late, or it runs for 20 ms in every 320. |
+| `crash-loop` `two-dead` | A node starts every 2 s and dies while it loads, or two stay dead. |
+| `kill-all` `kill-all-old-disk` | Every process is killed, and all but one start again. In the second, one of those has a folder from up to a second earlier. |
+| `replace-node` `replace-dead-node` | A node is added and another removed, each during another fault. Or one dies for good, and a new one takes its place. |
+| `impostor-one` `impostor-some` `impostor-all` | The folders of running nodes are copied, and the copies wait for 3 to 6 s on other ports. They are then recovered as a copy, and run for 3 s. |
+| `blank-founders` | All the founders' configs run a second time, on other ports and with no data. |
+
+The kinds from `hung-syncs` to `two-dead`, the clock restarts and `step-all-in-restart` last 5 to 10 s. They end by
+recovery, with no kill.
+
+The node has no fault hooks. Clock and disk faults come from a small library, `testing/chaos/shim`,
+that `chaos` preloads into it. That needs the usual dynamically linked build. It shifts the wall clock and the monotonic
+ones, and the deadlines of timed waits with them. A wait that is under way ends when it would have.
+
+Tests get the same faults, under any load, from `braidstream_chaos::lab::Lab`.
+
+### Trials
+
+The nodes have default settings, and the client asks for map changes every 25 ms. A **gap** is the
+longest time in which some partition acknowledged no write, or no read if it is mostly read.
+It includes the load's own spacing, of up to 170 ms at the full rate, so the limits need a rate of
+at least 50 requests/s per partition.
+
+| Trial | Gap limit | Who may see an error |
+|---|---|---|
+| 20 kills, at least 5 of the Raft leader | 1 s | Only partitions with a copy on that node |
+| 20 silent failures: a pause, or a cut from all peers | 2 s | The same |
+| A rolling restart of all nodes | 1 s | Nobody |
+| All control routes cut for over 5 s, so that Raft has no leader | 1 s | Nobody |
+
+Stale reads and requests that go astray on purpose are not counted as errors here.
+
+### Recording on separate machines
+
+Use a test cluster: the recorder leaves its keys, which start with `chaos:`, behind. It needs a
+client port without TLS, from `init --plaintext-clients`. Its scan walks other clients' keys too, so beside millions
+of those the recorder can run for minutes after its load. It gives up a scan that then stays in one partition for 60 s.
+
+```sh
+braidstream chaos record history --node db0.example:7000 --password-file cluster/password --seconds 600 --deaths deaths
+braidstream chaos check history
+```
+
+Meanwhile, cut power and networks by any means, step a minority of the clocks, and add or remove
+nodes. Have every member running again by the end. Do not slow down the recorder's own network, or
+answers will be late.
+
+A power loss closes no connection, so tell the recorder of each. Once the node is dead, and before you
+start it again, append its client address to the `--deaths` file: `echo db0.example:7000 >> deaths`.
+The recorder dates the line by its own clock. It ignores one if the same process answers before and after,
+and the run fails on one that names no node.
+
+The recorder asks each node every 25 ms which process it is. A request may take over 2 s in two
+cases only, and `chaos check` counts each:
+
+- **Its process died.** It got no reply, and the process at the other end of its connection was
+  provably gone within 2 s of it: a new process had answered by then. Or the port had refused a
+  probe, or the `--deaths` file had named the node, and the next answer came from a new process.
+- **Its node was silent.** The node ignored probes for over 1 s during the request, as one that is
+  paused or has no power does.
+
+The file takes about 15 bytes a request, and `testing/chaos/src/history.rs` describes its format.
+Older files are still checked, for what they hold: they have no charts, and those of release 0.1.0 lack their holds' times.

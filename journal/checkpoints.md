@@ -14,7 +14,7 @@ allowed 1.5 times the data. On 2 GB of data, random overwrites took the folder t
   writing a whole image from memory, so nothing is read back.
 
 One node, 2 GB of 200-byte values in 4,096 partitions, 8 loading threads, by the commands in
-[storage.md](../docs/storage.md#speed). The folder was on a memory file system, and the 32-core machine was shared, at load
+[storage.md](earlier-performance.md#loading). The folder was on a memory file system, and the 32-core machine was shared, at load
 averages of 15 to 55. Each row is one run, so trust the bytes and not the times.
 
 | Load | Design | Logged, MB | Checkpoints, MB | Longest log, MB | Largest folder, MB | Restart, s |
@@ -107,7 +107,7 @@ We expected the plain move to fail without the throttle, as it had in 0.1.0. Wit
 
 ## Loading 20 GB
 
-The folder was that of [storage.md](../docs/storage.md#speed), at `1f1e705`. The loads ran one after another on the same folder,
+The folder was that of [storage.md](earlier-performance.md#loading), at `1f1e705`. The loads ran one after another on the same folder,
 each killed once it had loaded.
 
 | Machine | Cores | Time, s | User CPU, s | Kernel, s |

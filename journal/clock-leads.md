@@ -1,6 +1,6 @@
 # The map remembers where each wall clock was
 
-[docs/time.md](../docs/time.md#when-most-wall-clocks-are-set) describes the result. Models did all of this work.
+[cluster-time-rules](cluster-time-rules.md#when-most-wall-clocks-are-set) describes the result. Models did all of this work.
 
 ## The problem
 

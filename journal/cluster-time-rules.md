@@ -1,6 +1,6 @@
 # The exact rules of cluster time
 
-[docs/time.md](../docs/time.md) had all of this, and a newcomer could not find in it what to do. It now has what users need, and this page has the rules as of 0.8.0.
+[The manual](../docs/guarantees.md#time) had all of this, and a newcomer could not find in it what to do. It now has what users need, and this page has the rules as of 0.8.0.
 The options that lost are in the entries for [the clocks](cluster-time.md), [asking first](ask-first.md), [witnesses](witnesses.md), [slews](slews.md), [right clocks that differ](clock-spread.md),
 [huge steps](bugs/new-huge-step-mended-by-reboots.md), [leads](clock-leads.md), [reboots and resets](early-holds.md) and [the boot record](boot-record.md).
 
@@ -31,7 +31,7 @@ If most of the partition's copies were among those that answered, a read or a re
 | A node's steady clock is off | It moves just far enough to be among most members' clocks, by answers that are no older than the first to show it off. One that was behind, as after a freeze, also [regains its old distance from its wall clock](freezes-add-up.md), once that is right and as far as the answers allow. One that hears too few members to know, or hears them late, is told by a peer that hears most. |
 | The two halves of a cluster disagree | Once all members answer and most wall clocks agree, the half that is ahead goes back to those clocks. If that is not far enough, the [clock lag](#when-most-wall-clocks-are-set) grows by the rest. |
 | A minority of members is down | That costs nothing while the clocks are right, and no Raft leader is needed. But too few may be left to outvote a wrong clock. |
-| Most members do not answer | The node serves only stale reads. All else gets `TRYAGAIN`, even in a partition that has all its copies, since the others may have [recovered without this node](../docs/operations.md#losing-a-site). |
+| Most members do not answer | The node serves only stale reads. All else gets `TRYAGAIN`, even in a partition that has all its copies, since the others may have [recovered without this node](../docs/recovery.md#losing-a-site). |
 
 Every member counts towards "most", with two exceptions: one that has been dead for `rebuild_delay`, which `status` calls `lost`, and one that was added and has never had a copy. An added node takes its time
 from the others, and gets no copy until most have answered it.
@@ -82,7 +82,7 @@ Right clocks differ a little, so one wrong clock could make it seem that most ha
 ## Restarts and reboots
 
 Restarting a process does not move its steady clock, even if the wall clock was stepped meanwhile. Once most members have agreed with that clock, the node
-saves it in the [boot record](../docs/operations.md#restarts-and-reboots), and the next process on the same boot goes on from there.
+saves it in the [boot record](../docs/recovery.md#restarts-and-reboots), and the next process on the same boot goes on from there.
 While no process runs, the steady clock may follow the wall clock by the usual 100 ppm, which is 60 ms in 10 minutes.
 
 After a reboot, or without that file, the steady clock starts at the wall clock less the lag and the node's lead. If that is before the floor or after the year 2100,
@@ -102,3 +102,45 @@ then get `TRYAGAIN`, and `status` says that a node "has booted". Other requests 
 - The member answers, or becomes `lost`.
 - You force an election without it.
 - You run `braidstream reset-clock ID --yes` for any node that has booted. Do so only if no wall clock was set forward while the machines were off.
+
+## As an operator sees it
+
+This describes commit `121f299e`.
+
+### A skewed clock
+
+A node is **skewed** while its wall clock is over 500 ms from the cluster's. It goes on serving, but `status` names it and does not say `healthy`.
+The metric is `braidstream_clock_skew_milliseconds`.
+
+**Set the clock right.** A step is safe. The cluster is then healthy again by itself, after at most about as long as the clock was off.
+
+With nodes down or links cut, too few may answer to outvote a wrong clock. An error of over 60 ms then delays or refuses requests, and `status` says which clocks a node hears.
+
+| The wrong clock | What waits, or is refused |
+|---|---|
+| A wall clock that is behind | `TIME`, `PTTL`, new holds with a relative expiry, and keys that are overdue by less than the error |
+| A wall clock that is over 90 ms ahead | `TIME` and absolute expiries |
+| A steady clock | Any of these |
+
+In a cluster of one or two nodes, every clock must be right. The [known issues](../docs/known-issues.md#wrong-clocks) list other delays.
+
+### Clocks that are apart
+
+If `status` says that a node "hears clocks that are 300.0 s apart", too few nodes run to tell which steady clock is right.
+That happens when a machine is frozen, or boots with a wrong clock, while another is down.
+
+1. Set every wall clock right.
+2. Start any nodes that are missing.
+3. If that is not possible, reset each node of which `status` says that "its own is ahead":
+
+   ```sh
+   braidstream reset-clock 1          # says how far it would move
+   braidstream reset-clock 1 --yes
+   ```
+
+That takes the node back to the others' time, so it cuts no hold short. If its time was the right one, holds last longer by the gap.
+If you know that the node that is behind was frozen, name that one and add `--was-frozen`. Holds then keep their length, but end early by the gap if you were wrong.
+
+`reset-clock` needs the admin password, but no restart and no Raft leader.
+
+`cargo test --test surroundings clocks` tests this page on real nodes. The journal has [the exact rules](cluster-time-rules.md), and the options that lost.

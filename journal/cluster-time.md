@@ -1,6 +1,6 @@
 # Cluster time
 
-[docs/time.md](../docs/time.md) describes the result. This is the second design; the first is at the end. Its steady clocks
+[The manual](../docs/guarantees.md#time) describes the result. This is the second design; the first is at the end. Its steady clocks
 stand. Its way of confirming a time gave way to [asking first](ask-first.md). [Slews](slews.md), [right clocks that differ](clock-spread.md) and [restarts](boot-record.md) came later.
 
 ## The problem

@@ -12,7 +12,7 @@ No container engine was at hand, so the options were judged by reading. Only the
 
 ## The trial
 
-A throwaway script read the manifest and the Dockerfile, and ran [three nodes in namespaces](../docs/containers.md#what-was-tested). A hosts file stood in for DNS.
+A throwaway script read the manifest and the Dockerfile, and ran [three nodes in namespaces](../docs/operations.md#containers). A hosts file stood in for DNS.
 The nodes had 4,096 partitions, and shared two cores with one redis-py client on a busy machine, so the times are only hints. There were two runs.
 
 | Fault | Until `/ready` | The client's errors in each run |

@@ -167,3 +167,86 @@ Three of the first 26 survived 1,200 seeds. Each showed a gap in the simulator, 
 - Most failed seeds were again the simulated operator's. It did not leave a node out when `recover` said so, and did not force elections after a partial drill.
 - We expected to make seeds cheaper by profiling. In a release build no function took over 6% of the time. With debug assertions, openraft's checks of its own state through the `validit` crate took at least 12%.
   So the long search turns off only those. It keeps the other assertions, one of which found the two processes that voted.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### What a seed does
+
+It founds a cluster of 1 to 6 nodes, in one seed of four amid faults. Then come up to two storms, and in about one seed of three, a disaster.
+In one seed of twenty, a new machine takes over a running node's host name instead, and the old process must stop.
+In four more, one peer goes on resolving the name to the old machine, amid cuts.
+
+Seeds from 2,000,000,000 on put the nodes in three regions, up to 300 ms apart. Nothing may change while all is well, and the leader's region must be replaced within 1 s and four round trips.
+Seeds from 3,000,000,000 on instead reboot five copies, one of them with a very slow disk. No election may go ahead before that node has registered.
+Seeds from 1,000,000,000 on found 5 to 7 nodes with three or five copies, and may change that number as a storm begins. Once a cluster with five has healed,
+two of its nodes are killed or paused, or all lose power and one stays off. The rest must elect and commit by themselves.
+Seeds from 4,000,000,000 on move two nodes of three, and run the third's old disk with their snapshots. Back in its cluster, it must be fenced if it has served, and otherwise catch up.
+
+#### Storms
+
+A storm is up to 16 faults in quick succession. When it ends, every cut is mended and every node is started.
+
+| Of | Faults |
+|---|---|
+| Processes | Kill, also of all, and just after a write; power loss, which peers do not notice; clean stop; pause |
+| Boot records | Even seeds set `trust_boot_record`. In the others, a record may be reverted with its disk. In half of the storms a restart keeps its record, even beside an old disk. In some stories all are killed and a bare majority of the voters restarts. Without the setting it must first wait for `vouch`. It must then commit, unless one of them has gone back, has run elsewhere, or died before it had caught up. One may die up to 2 s early. If it has lost its vote by then, they must wait for the missing voter. |
+| The network | Cuts of one direction, a pair, a node, or many pairs; a split in two; resets; late packets. Half of the cuts lose packets, and a closed connection then delivers up to 12 s late, or never ends. |
+| Disks | Slow; blank or old, at most one in a storm; old copies of the partitions on most of them. An old disk may be from before a move or a recovery. In one story two of five voters go back in a power loss, and the third that had their entries starts late. |
+| Addresses | A node starts at a new address, and `move` comes at once or after the storm. |
+| Second processes | A *twin* of a node at another address, while the first runs, is paused or is cut off, with or without a `move`; a *clone*, whose config is unchanged; another application at the node's own address |
+| Operators | Adding and removing nodes, cancelling that, `found` again, and enough entries to compact the log |
+
+#### Disasters
+
+In each of these, two lineages of the cluster exist at once.
+
+| Disaster | What happens | Variations |
+|---|---|---|
+| A second founding | All the founders are emptied out of the others' reach, and founded again. | |
+| A drill | Copies of the folders start at new addresses, in reach of the real nodes. `recover --copy` comes up to 6 s later. | Only some folders are copied. Some or all real nodes are stopped. A storm hits the drill. Real nodes start on the drill's folders by mistake. |
+| A whole move | The folders go to new machines for `recover --replace`. The old machines then come in reach. | They were never stopped. Only one of them is in reach. Two of three restart in reach, and must be fenced before they serve. |
+| A lost site | Half of the voters or more are lost. The rest run `recover --replace`, and the lost ones return. | They were only cut off. They return for a moment during the command. They were recovered too, and that recovery was abandoned, or named under `--replace`, or neither. |
+
+The first run of a `recover` may die before any of its requests, or lose a survivor to a crash. It may also race a second operator, who may name fewer nodes.
+A recovered cluster may meet three more storms, in which it grows and a disk goes back.
+
+#### The operator
+
+After each storm or disaster, the simulated operator does only what the [manual](../docs/operations.md) says.
+
+| Sees | Does |
+|---|---|
+| A node runs at an address that the map does not have | `move` |
+| Two processes of one node | Stops one. If a process has served and its node has been moved, it must stop by itself first. |
+| No leader for 5 s, and a node asks for `recover --replace` | Runs it with every member, but only if a node has left its address or was the only voter. Otherwise the seed fails. |
+| `recover` fails | Runs it again. If told to, it leaves a node out, or names the lineages of the earlier runs. In a drill it never names the real cluster. |
+| A member's folder missed a recovery | Empties it. If its lineage was replaced, the node must be fenced first. |
+| A partition waits for lost copies | `force-election`, but only after most disks have gone back, or after a recovery |
+
+### What is checked
+
+The simulator keeps its own record of the operators' commands. It compares that with the maps, registrations and standings that each node is shown,
+with the messages that each sends, and with its disk. The rules are those of the [architecture](../docs/architecture.md).
+
+| Rule | Check |
+|---|---|
+| One lineage has one log (F2, F5, N3) | In a lineage, a map version has one content, and nothing goes backwards between versions. A registration or a commit gives a map newer than any shown before it was asked for. No incarnation is given twice. No node answers another lineage's request for a vote or for entries. |
+| Only a command makes a lineage (N1) | Blank nodes make no map. `found` founds nothing once there is one, or without every founder. A blank clone or stranger stays blank. |
+| Only a command changes an address (N2) | No process sends a Raft message or registers at an address that no command gave to its lineage. No node is moved while it is alive or has a vote. |
+| `recover` states its intent (N3) | A lineage replaces what was named, what that had replaced, and the unfinished runs before it. It begins only after every survivor's disk has it. Of two that share a survivor, one replaces the other. |
+| Replaced and conflicting lineages are fenced (N3) | All their nodes are fenced within 30 s of a meeting, and still after a restart. A fenced or prepared node sends no Raft message. No other node is ever fenced, so a copy never fences its original. |
+| Elections (F4) | No copy is elected that is behind an epoch which the map knows to be committed, unless that was forced. |
+| Liveness | No process stops without a reason. Within 30 s of a storm's end, every member is up and has the newest map and the right voters, leavers are gone, an entry commits, and every partition is healthy. |
+
+### What it leaves out
+
+- TLS, name lookups and the Raft file's framing do not run here. `crates/control/src/host.rs` is the boundary.
+- The plan of `recover` and each node's steps are the real code. The command that calls them in turn is the simulator's own. It does not look for omitted members that still answer.
+- No folder comes from an earlier release.
+- A copy of a partition is only the epoch of its last branch, and catches up at once. While a given-up node is a member, partitions must serve, but need not be healthy.
+- Clocks keep their rate.
+- Two parts of F5 need longer chains of faults than a search meets: promising the highest ballot, and dropping a dead run's
+  acknowledgement. An exhaustive model checks those (`cargo test -p braidstream-control model`).
+- Three cases that no node can detect are not tried: a clone of a sole founder, a drill at identical addresses in another network, and an old site that no survivor ever reaches.

@@ -5,7 +5,7 @@ The nodes shared one disk, which took about 12 GB at 1.4 GB/s, and then about 0.
 
 ## Against 0.2.0
 
-Each request waits until most members have [told their time](../docs/time.md). The other figures on this page are from 0.2.0, which did not.
+Each request waits until most members have [told their time](../docs/guarantees.md#time). The other figures on this page are from 0.2.0, which did not.
 These are three runs of each version in turn, at 700,000 writes/s with every answer checked:
 
 ```sh
@@ -37,7 +37,7 @@ braidstream compare --rates 700000,900000 --valkey-rates 170000,200000 --read-ba
 
 This machine met the bound at neither rate, and shed load in the first two runs at 900,000. Its host took 2 to 5% of the cores' time.
 At 700,000 the nodes write 0.6 GB/s of log and checkpoints, which is more than the disk sustains. Runs that
-[end before it slows down](#workloads), or that [keep their files in memory](../docs/tail.md#measured), have a p99 of 5 to 11 ms at that rate.
+[end before it slows down](#workloads), or that [keep their files in memory](earlier-performance.md#followers), have a p99 of 5 to 11 ms at that rate.
 Give each node a disk of its own.
 
 ## Through a rebalance and a crash
@@ -122,4 +122,4 @@ scripts/costs --duration 8 --idle 6 --rate 700000
 | Bytes a write, at 700,000 on-sale writes/s | 384 on the links; 975 with clients' traffic and TCP/IP headers |
 | Replication buffers then | At most 9 MiB a node |
 
-`--tls` adds TLS between the nodes, whose cost has not been measured on this build. [tail.md](../docs/tail.md#measured) has the cost of `tail`.
+`--tls` adds TLS between the nodes, whose cost has not been measured on this build. [earlier-performance](earlier-performance.md#followers) has the cost of `tail`.

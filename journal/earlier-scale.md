@@ -1,6 +1,6 @@
 # Earlier builds at scale
 
-Runs that have not been repeated on the present code. [scale.md](../docs/scale.md) has those that have.
+Runs that have not been repeated on the present code. [separate-servers](separate-servers.md#the-figures-of-060) has those that have.
 
 ## The on-sale
 
@@ -95,7 +95,7 @@ writes/s. That load came from one machine, whose network may also have been the 
 
 - After `kill -9` of one node under 2.4 million writes/s, no write waited longer than 106 ms, or
   222 ms on a slower set (one run each). A silent failure takes longer, and was not timed at this size.
-- [`chaos record` and `check`](../docs/chaos.md) passed on 6.5 million requests in 65 s, through four power
+- [`chaos record` and `check`](../docs/testing.md#chaos) passed on 6.5 million requests in 65 s, through four power
   losses and four 3 s pauses (one run).
 
 ## Many nodes on one machine
@@ -126,7 +126,7 @@ p99 of 32 ms. That is one run of `scripts/outage --load='--rate 700000' --warm 3
 ## Large data
 
 A node of 20 GB restarted in 12.6 s on 8 loading threads, from a memory file system. **Extrapolated** from the worst run,
-200 GB takes about 230 s. [storage.md](../docs/storage.md#speed) has the runs and the command.
+200 GB takes about 230 s. [storage.md](earlier-performance.md#loading) has the runs and the command.
 
 ### A long run
 
@@ -193,7 +193,7 @@ These are single runs of 30 s at 1,400,000 writes/s, which is near those machine
   spread by count, not by load.
 - **One thread** on each node logs every record and releases every reply.
 - **One hot key** lives in one partition, on one thread.
-- **Past 8 nodes**, requests wait a little longer for [the members' times](../docs/time.md#how-it-is-kept): up to 10 ms with 48.
+- **Past 8 nodes**, requests wait a little longer for [the members' times](cluster-time-rules.md#how-it-is-kept): up to 10 ms with 48.
 
 ### For half an hour
 
@@ -216,4 +216,4 @@ million items (one run each):
 | Overhead | 55 | 38 | 29 | 66 | 59 | 91 |
 
 The spread comes mostly from the allocator's size classes. A busy node also holds about 400 MB that
-does not depend on its data, and [some mapped in advance](../docs/configuration.md#tuning). [memory.md](../docs/memory.md) has the bound.
+does not depend on its data, and [some mapped in advance](../docs/configuration.md#environment). [The manual](../docs/operations.md#memory-and-disk) has the bound.

@@ -1,6 +1,6 @@
 # When clocks leave a choice, holds end late
 
-[docs/time.md](../docs/time.md) describes the result. A model did this work.
+[The manual](../docs/guarantees.md#time) describes the result. A model did this work.
 
 ## The problem
 

@@ -9,7 +9,7 @@ The aim: a waiting room keeps half of its speed while three times the memory is 
 
 ## The design
 
-[memory.md](../docs/memory.md#what-stays-in-memory) has the rules. There are three parts.
+[The table below](#what-stays-in-memory) has the rules. There are three parts.
 
 - **A table remembers uses**, in two sets of bits that a key's hash chooses, for 30 to 60 s. They take at most 2 bytes for each key in memory, and none until the first use.
   Reading a string that has a deadline is no use. Otherwise every sold seat would pass for a hot key, since its sale reads the hold.
@@ -58,3 +58,25 @@ So the room stays in memory. Beside the sale it has two thirds of the speed that
 - A string with a deadline is never in use, so a hot cache entry goes with the holds.
 - Written memory is computed from the unwritten records' length, without what arranges them. With tiny keys it is overstated, and the costly stages come early.
 - The three parts were not measured apart, nor was the number of holds that a whole sale now reads back.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### What stays in memory
+
+A [checkpoint](one-pace.md#checkpoints) writes changed keys to sorted files, called **runs**. Two things cannot be evicted: changes that no checkpoint has written yet, and the runs' indexes and filters. Other keys stay while there is room.
+A key is **in use** for about a minute after a request has found it in memory, unless it is a string with an expiry, such as a hold. A collection that is being written is in use on its replicas too. An evicted key does not return when it is read.
+
+| When memory in use reaches this much of the limit | The node |
+|---|---|
+| 1/2 | Evicts unused keys that have no expiry, and then replicas' unused keys. That takes at most 5% of a table thread's time here, and more as memory fills. |
+| 5/8 | If keys that are already written take half of the limit: evicts actives' other unused keys, and last the keys in use. It also does so if a whole checkpoint leaves 13/16 in use. |
+| 11/16 | Starts a checkpoint, so that more can be evicted, unless those keys are still leaving. |
+| 13/16 | Evicts and writes it at full speed, and [slows writers](one-pace.md#the-pace-of-upkeep). It accepts no new [snapshot](memory-limit.md#snapshots) from a peer, until a whole checkpoint has been written and 5 s have passed. |
+| All | Makes writes wait for the checkpoint, or get `TRYAGAIN`. If there is no room 5 s after a whole checkpoint that had little to write, the node is [full](memory-limit.md#at-the-limit). |
+| All, and 32 MiB | Takes nothing more from its peers, and falls behind. |
+
+Only the node's own actives wait for its checkpoint, and partitions that cannot commit without it. If that takes over a second and its peers are well, it is [slow](sick-nodes.md#when-a-node-is-slow), and gives up its actives.
+
+A cache of recently read disk blocks takes what is left of 3/4 of the limit, and at least a sixteenth of it. After a restart, only the keys that were in the log are in memory.

@@ -104,3 +104,19 @@ The data's size was within 0.3% of the restored cluster's. Steps back of all clo
 - A hash on disk with an overdue field is still read: its head, and the rows of its deadlines.
 - Runs of 0.7.0 get no lists until they are merged anyway, and cost what they did until then.
 - A long key is stored twice if it expires.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### The walk
+
+The active walks each run's list of deadlines, and so reads one block for about a hundred holds. For each that is overdue:
+
+1. If memory has the key, memory decides.
+2. If the filters of all newer runs deny it, it is deleted unread, unless a change to it is staged.
+3. If both filters of a newer run admit it, it has been replaced. That is wrong once in 2³², and the dead key then stays until it is touched, and is never served.
+4. Otherwise it is looked up.
+
+A hash with an overdue field is read. In a run of 0.7.0, which has no list, the data blocks with due keys are read.
+The deletions note how far the search has come, and a new active starts there.

@@ -1,6 +1,6 @@
 # The figures of 0.6.0
 
-[performance.md](../docs/performance.md) and [traffic.md](../docs/traffic.md) list every run. This entry holds them against the targets. A model made the measurements.
+[earlier-performance](earlier-performance.md) lists every run. This entry holds them against the targets. A model made the measurements.
 
 ## Method
 
@@ -38,8 +38,8 @@ Ratios are of medians. The first four rows are for 8 nodes on 8 cores.
 | One client's `GET` on 48 nodes | Within 1.5 times that on 8 | 1.15. For 0.5.0 it is 3.1. | Met |
 | p99 at 20,000 a second on 48 nodes | The same | 1.6. For 0.5.0 it is 8.4. | **Missed** |
 | Outage on 96 nodes | Under 1 s | 0.23 to 0.55 s | Met, as by 0.5.0 |
-| p99 at 1,400,000 on 8 servers | Half of 0.5.0's | [Worse than 0.5.0's](../docs/scale.md) | **Missed** |
-| p99 at 700,000 through a kill, on 32 small servers | Half of 0.5.0's | [Neither version keeps up](../docs/scale.md) | **Missed** |
+| p99 at 1,400,000 on 8 servers | Half of 0.5.0's | [Worse than 0.5.0's](separate-servers.md#the-figures-of-060) | **Missed** |
+| p99 at 700,000 through a kill, on 32 small servers | Half of 0.5.0's | [Neither version keeps up](separate-servers.md#the-figures-of-060) | **Missed** |
 | An idle write | No slower | 1.05 against 0.99 ms | **Missed** |
 | Other workloads, Lua, transactions, TLS on links | None loses over 10% | `counter` loses 40%, and 23% on 32 cores. The others lose nothing. | **Missed** |
 | Clients' TLS, and publish/subscribe | The same | | Not measured |
@@ -53,12 +53,12 @@ Only the first three rows were measured here. The others are single runs of earl
 | Disk bytes a write | At most 650 | 842, 908 and 896 of log and checkpoints. 0.5.0 had 965, 1,048 and 1,228. | **Missed** |
 | The same with holds of 10 minutes | Report it | 1,230 to 1,521, but only in the first 15 s | Not measured in full |
 | Writes resume after a kill | Within 0.5 s | 0.20 to 0.27 s on 32 cores. 1.10, 0.59 and 0.45 s on 8 full cores. | Met on 32, **missed** on 8 |
-| 30 GB in a limit of 4 GiB, after a kill | Serves within 10 s | [1.2 s](../docs/memory.md#how-much-memory-the-data-needs) | Met |
+| 30 GB in a limit of 4 GiB, after a kill | Serves within 10 s | [1.2 s](reads-from-disk.md#how-much-memory-the-data-needs) | Met |
 | Small keys on one node | As many as the disk takes, aiming at a billion | 724 million | Short of the aim |
 | On-sale beside 5 GB a node | 90% of the empty rate, for 5 minutes | [91% for 20 s](reads-from-disk.md) | Not measured in full |
 | Cold reads beside it | p99 rises by at most half | [No clean pair](reads-from-disk.md) | Not measured |
 | Refilling a node | 4 times as fast as 0.5.0, with at most twice the p99 | [2.2 times](copies-as-files.md), with 1.1 times the p99 | **Missed** |
-| `chaos` with five times the memory | Passes | [chaos.md](../docs/chaos.md) has the flags | Not run here |
+| `chaos` with five times the memory | Passes | [Testing](../docs/testing.md#chaos) has the flags | Not run here |
 
 ## Past the bound
 

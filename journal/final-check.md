@@ -1,7 +1,7 @@
 # The promises, checked again on the finished code
 
 Each check was made by readers who wrote none of the system, so the judgements are model-labelled.
-[docs/guarantees.md](../docs/guarantees.md#what-is-checked) sums up the latest, which comes first here. The sections from
+[docs/guarantees.md](../docs/testing.md) sums up the latest, which comes first here. The sections from
 `6dd35c6` on are about the node before it was rebuilt. There, the check on `82ae3aa` found a real bug. On `27557b1` no answer
 was wrong, but the 8-machine run failed its check of the 2 s limit. `6dd35c6` changed that check, and not the node. The change
 proved less strict, and was taken back.
@@ -179,8 +179,8 @@ after 64.1 s. No page of the docs gives the 64 s. Cluster time had no part in th
 in halves, or within 0.3 s of its repair. A copy of the checker that lets holds last longer in those 8.3 s finds nothing else. The ten
 answers that `bench` printed are all "free seat refused", which fits; the others are unknown. The likely cause: a node hears just five clocks
 of eight, the one that is 90 s behind among them. It then takes an overdue key for live, and not for one in doubt. `8e46855` did not change that
-rule, and [docs/time.md](../docs/time.md#how-it-is-kept) allows it when too few answer to outvote a wrong clock. But
-[docs/chaos.md](../docs/chaos.md) promises 100 ms under these faults. Either the node should wait or refuse there, or that promise is too wide.
+rule, and [the rule](cluster-time-rules.md#how-it-is-kept) allows it when too few answer to outvote a wrong clock. But
+[the manual](../docs/testing.md#chaos) promises 100 ms under these faults. Either the node should wait or refuse there, or that promise is too wide.
 
 Not covered: `chaos sick`, the stream tests, and all that the check on `0e9b826` left out but the simulator and the tests of stepped clocks.
 
@@ -355,7 +355,7 @@ The ledger was refused in a seat store's place, and no answer of the others was 
 | `chaos`: stale reads may show overdue holds | Needed, but it also passed one whose holder had been told that it was over. That fails again. |
 | The HTTP tests always closed their side first | Weaker. They now do both. |
 | The deleted model of cluster time | Replaced by the simulator, except for a clock that runs fast. That now has a test on real nodes. |
-| The simulator's bounds on time; `chaos`'s time in doubt | Looser only after a clock fault, and never for early ends while most clocks are right. The one excuse is the freeze and leap in docs/time.md. |
+| The simulator's bounds on time; `chaos`'s time in doubt | Looser only after a clock fault, and never for early ends while most clocks are right. The one excuse is the freeze and leap in the manual. |
 | The ledger's checkpoints and trims, the idle image, the hot move, limits on moves, stuck jobs, a removed key | As strict as at first, or stricter. |
 | Tests side by side, `--deaths`, two nodes' restart, the frozen node, the model's founding, when evaluations are noted | As strict. |
 

@@ -1,6 +1,6 @@
 # A forced election outwaits the old active (rule T4)
 
-[The manual](../docs/operations.md#waiting-partitions) describes the result. Models did all of this work.
+[The manual](../docs/recovery.md#waiting-partitions) describes the result. Models did all of this work.
 
 ## The problem
 

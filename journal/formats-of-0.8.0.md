@@ -43,7 +43,7 @@ In runs and in chunks of version 3, a collection's head has the size of its rows
 
 ## Expiry from disk
 
-[expiry-from-lists](expiry-from-lists.md) has the options, and [storage.md](../docs/storage.md#sorted-runs) the bytes. What is built is simpler than the draft: there are no cancellations.
+[expiry-from-lists](expiry-from-lists.md) has the options, and [storage.md](../docs/storage.md#formats) the bytes. What is built is simpler than the draft: there are no cancellations.
 
 - A run lists its deadlines in blocks of type 5, which follow an index block. A block of type 6 describes them, and has a **second filter**, of the keys that may replace older runs' holds.
   Both are derived from the entries, so every writer of runs gets them. One that writes on top of other runs names those with `RunWriter::lay_over`, or expiry looks up each hold that it replaces.

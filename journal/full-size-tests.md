@@ -74,7 +74,7 @@ Lending does not explain these:
   In the second it got 48, and 4,642 requests lost their connection. `bench` itself closes its connections to a silent node that has no slots, which may be why. The stalls are not traced.
 - **Four cases with scripts made a write wait 258 to 598 ms** with pinned actives. An earlier release had [36 to 204 ms](noisy-clients.md#on-a-quiet-machine) on 32 quiet cores. We do not know whether the code or the ten missing cores are the cause.
 
-And in `walks`, lending ended the noisy client's own `SCAN`, once its node's requests were said to wait 1.5 s. The [manual](../docs/health.md#while-a-client-scans) allows that.
+And in `walks`, lending ended the noisy client's own `SCAN`, once its node's requests were said to wait 1.5 s. The [manual](weights.md#while-a-client-scans) allows that.
 
 ### Their replacement
 

@@ -99,7 +99,7 @@ A non-voter writes its map up to once a second, so the uncompressed form was too
 
 - `verdict/tests.rs` builds 1,200 processes from ten lineages, every standing, and maps from before and after a move and a removal. It checks all 1.44 million pairs against the rules, stated as facts of that history.
 - `tests/{lineages,moves,upgrade}.rs` in `crates/control` run real control planes. The last uses Raft files that 0.5.0 wrote, for a cluster and its drill.
-- The [control simulator](../docs/control-simulator.md) runs the real planning and steps of `recover`, and `tests/identity` the commands.
+- The [control simulator](../docs/testing.md#the-control-planes-simulator) runs the real planning and steps of `recover`, and `tests/identity` the commands.
 - Seven real nodes of 0.5.0 were upgraded once as they were, and once after four of them had taken over. Both clusters came back healthy with the keys that they had, and the three given-up nodes were fenced.
 
 `crates/control` had 21 modules in one import cycle, and now has no cycle. We had expected it to shrink, and it grew from 6,300 lines to 6,900 without its test files.

@@ -67,7 +67,7 @@ to be sure. Counting page faults by thread settled it: table threads took 2,000 
 What was freed before the option was set had already scheduled a purge. One purge at the start cancels it, and the count
 is back under 300 (one run).
 
-Prefaulting keeps its place, with a [switch](../docs/configuration.md#tuning). At 400,000 writes/s, p99 was 16 and 16 ms with
+Prefaulting keeps its place, with a [switch](../docs/configuration.md#environment). At 400,000 writes/s, p99 was 16 and 16 ms with
 it, and 89 and 41 ms without, for about 240 MiB more on each node. Those runs shared their machine, and came before that
 fix. For staying off the interrupts' core we have only the [earlier figures](slow-requests.md).
 
@@ -120,3 +120,98 @@ compression. With only the bytes written so far as the sign of a large one, the 
 
 The waves reach the ceiling (three more runs peaked at 2,312 to 2,359 MiB), so they pass because a compaction takes under 750 ms at this size. On a node of 200 GB one
 would take far longer, and we have not measured it: waves as fast as these could get `OOM` meanwhile.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### The default
+
+A starting node takes the smallest of these, subtracts 512 MiB, and uses 60% of the rest as its limit:
+
+- the machine's memory;
+- `memory.max` and `memory.high` of its cgroup and of every one above it, or their cgroup v1 limit. These are a container's
+  limit, and a unit's or slice's `MemoryMax` and `MemoryHigh`;
+- its limits on address space and data: `ulimit -v` and `-d`, or `LimitAS` and `LimitDATA`.
+
+A container with its own cgroup namespace cannot see the cgroup v2 limits above it. If only its pod has a limit, set
+`memory_limit`.
+
+### At the limit
+
+A node's **capacity** is the data that [its disk has room for](merges.md#space), or its `data_limit` if that is less.
+
+| When | The node |
+|---|---|
+| The process holds much more memory than its data needs. Under heavy writes it may hold a sixth of the limit more. | Returns free memory to the system. If that is not enough, it spills the unsent part of each snapshot to a file, and defragments its keys in the background. Fragmented parts of the heap get no new huge pages until they fill or empty. |
+| Memory reaches 15/16 of the limit, or the data 15/16 of the capacity | Deletes expired keys as fast as it can, and drops tombstones, the records of deleted keys, after a second or two. Without those, a replica that was away needs a whole copy, and a `WATCH` of a missing key may fail sooner. |
+| The data reaches the capacity, or the process 1.25 times the limit plus 384 MiB | Makes writes wait while it frees room: for up to 750 ms in the first case, and 5 s in the second. A write that has waited 1.5 s gets `TRYAGAIN`. |
+| That wait has freed no room | Is [**full**](../docs/operations.md#slow-and-busy-nodes). Commands that may add data get `OOM`. Reads, deletions and changes of expiry go on. While the process is too large, it defragments again after each large deletion, and otherwise ever more rarely. |
+
+The last two rows apply to every partition that has a copy on the node, wherever its active is, and to no other. Writes that
+were already in flight still arrive, so the data can overshoot by some MiB, plus one large write from each active.
+
+### Moves and rebuilds
+
+**A copy moves to a node only if all that node's copies would then fit in 90% of its capacity.** Every copy that the cluster map assigns to the node counts in full, even if it is not filled yet, or its nodes are down.
+
+The map records each partition's size and each node's capacity. The Raft leader updates the sizes when their errors add up to 1% of the smallest capacity, which takes about half a second.
+
+| A move whose target has no room | What happens |
+|---|---|
+| Rebuilds a copy, adds one, or empties a node | It goes to a node that has room. A lost copy may then share a rack with another, and `status` says so. If no node has room, it waits, and `status` names its target. |
+| Only evens out or shuffles | It is dropped once no move has run for 5 s, and `rebalance` says so. |
+| Had started, but the target's copies have since grown too much | It stops, and is then treated as above. |
+
+So losing a node does not fill the others: its partitions go on with two copies until there is room for a
+third. Delete keys, or add a node with `rebalance --add`, which works while moves wait for room.
+For a rebuild to finish without that, keep nodes under 90% × (N − 1)/N of their capacity: 79% with 8 nodes.
+
+A [forced election](../docs/recovery.md#waiting-partitions) gives a second copy to each partition that has only one left, and may use all of a node's capacity for that. The room
+is reserved while those partitions wait, so moves can then wait for nodes that are well under 90%.
+
+### A node that returns
+
+A node's partitions keep growing while it is down, and might no longer fit when it returns. To prevent that, its `data_limit` still applies while it is down or catching up: its partitions get `OOM` when they reach it, and `status` says so.
+That ends once the node has been down for `rebuild_delay`, or is being removed.
+
+The size of its disk does not apply meanwhile, since a full disk may be why it died. So a node can still return with too little room: if its disk is too small, its `data_limit` was lowered,
+or it was down for longer than `rebuild_delay`. Then:
+
+1. The node catches up the copies that fit in its capacity, plus a sixteenth and 4 MiB.
+2. Its other copies are rebuilt on nodes that have room, where the racks allow.
+3. Any partitions that are left stay on two copies. `status` says so, and the node is not ready. Delete keys, give the node more room, or add a node, in its rack if it has one.
+
+If such a partition comes to need its third copy, the node takes it even without room. That happens after a power loss, and when another copy has died, been silent for about a second, or been stopping or not syncing for 3 s.
+On a busy machine, a disk stall of 2.5 s has been enough. Writes may be refused for up to 5 s before the transfer begins, and then until it ends. If a disk syncs only every few seconds, that can be 10 s or more.
+
+### Snapshots
+
+A node takes snapshots for a quarter of its limit at a time, but at least 64 MiB and at least two. A partial one counts as its changes. The others wait, unless commits need them. No checkpoint writes a copy that is receiving one, so that copy's unwritten changes do not make the node full.
+
+A replica that [needs a **snapshot**](short-absences.md#a-copy-that-is-behind) keeps its old keys until all of that has arrived. It takes the first 8 MiB, plus a
+thirty-second of the partition's size, into memory. The rest waits in a file, and is loaded in one final step, which also drops the old
+keys. So memory never holds the partition twice, even if one hash tag has most of the data.
+
+| Limit | One tag holds | All of it changed while the replica was away | Bound | Most resident on any node |
+|---|---|---|---|---|
+| 2,048 MiB | 75% | To values of the same size | 3,174 MiB | 2,410 MiB |
+| 2,048 MiB | 75% | To values of another size | 3,174 MiB | 2,630 MiB |
+
+These are single runs of `cargo test --test memory hot_tag -- --ignored --nocapture`. No write to another
+partition was refused.
+
+The final step takes about as long as loading the snapshot would, and longer if it must defragment. Meanwhile the replica
+is not in step, and delays or refuses stale reads of that partition.
+
+### What it does not bound
+
+- Scripts are slower on a collection that is on disk. One that draws hundreds of random members one by one, as with `SPOP`, can reach its time limit: draw them with one command.
+- A returning node that has to take a copy it has no room for can pass its capacity.
+- Defragmenting takes time in proportion to the number of keys. If values change size faster than that, writes get
+  `OOM` below the limit until it is done.
+- A checkpoint keeps old values in memory until it has written them. If a large partition is
+  overwritten faster than the disk takes its checkpoint, writes can get `OOM` below the limit until that is done.
+- A move needs room for a copy's counted size, although the copy takes less on disk. So the last few copies that would fit on a disk may not be moved there.
+
+`cargo test --test memory` checks this page on real nodes. The [journal](memory-limit.md) has the figures.

@@ -7,7 +7,7 @@ And a full disk stopped the node, which was bearable only while memory filled fi
 
 ## The design
 
-[storage.md](../docs/storage.md#merges) has the rules. The numbers in this table are calculated, not measured: 200 GB in 1,536 copies, and about 360 KB a copy from each round.
+[storage.md](#which-runs-are-merged) has the rules. The numbers in this table are calculated, not measured: 200 GB in 1,536 copies, and about 360 KB a copy from each round.
 
 | Which runs to merge | Runs a lookup probes | Times a byte is rewritten | Verdict |
 |---|---|---|---|
@@ -74,3 +74,49 @@ These are only hints: one run each of `scripts/costs --nodes 3 --partitions 2048
 - A restart forgets a bad block, until a read or the scrubber finds it again. It is never served.
 - Nodes that share a file system each count all of its free space as their own.
 - Merges do not compress, though [that would save a fifth](sorted-runs.md#what-it-costs).
+
+## In detail
+
+This describes commit `121f299e`.
+
+### Which runs are merged
+
+A merge replaces consecutive runs of one partition with one. It drops older versions, the rows of deleted collections, and purged tombstones that hide nothing.
+
+| Which runs | When |
+|---|---|
+| The newest runs | Six have been merged equally often. If the result would be a sixth of its kind, those five join in. Runs that a start found are grouped by size. |
+| All but the oldest twelve | The stack has 24. |
+| The runs in the most wasteful files | Waste is over half of the rest plus 256 MiB, or the [disk is tight](#space). A stack that is an eighth garbage is merged whole, and other runs are only moved. |
+| One run that 0.6.0 wrote, to give it [parity](../docs/storage.md#formats) | No other merge is due, and the disk is not tight. |
+
+Garbage is estimated by asking the newer runs' filters about 32 keys from the indexes. Purged tombstones count as garbage too. Those in the runs are purged, whatever their age, once they take half as much as the data.
+
+Merges have one thread. One of over 8 MiB and one smaller can take turns on it, and each holds 256 KiB for each of its runs. Of values over 1 MiB it keeps only a few, and reads the others again when it needs them.
+About 256 MiB of them share a file, and take effect together when the manifest is replaced. A restart repeats the unfinished ones. An old file stays until no snapshot reads it.
+
+### Space
+
+Allow **2.5 times the node's keys and values, plus 2 GiB**. Count each key as 10 bytes longer than it is. With less, merges rewrite more to keep waste low.
+A copy that is being replaced by a snapshot counts up to three times. Records that [wait for a catch-up](short-absences.md#a-copy-that-is-behind) take up to 8 GiB more, if that is free.
+Freed segments and up to 2 GiB of freed checkpoint files are reused. While checkpoints hang or fall far behind, the folder stops growing once the [log is full](one-pace.md#the-pace-of-upkeep).
+
+A node's capacity is what its folder takes plus what the file system has free. Of that it keeps:
+
+| For | Size |
+|---|---|
+| The log, and files being written | A quarter, from 384 MiB to 4 GiB, and never over half |
+| A merge | The largest partition's runs |
+| What overwrites leave until a merge | A sixteenth of the checkpoint files |
+
+The rest is for checkpoint files, and `braidstream_disk_room_bytes` shows what is left of it.
+
+| When | Then |
+|---|---|
+| The room is under a quarter of the checkpoint files | Merges free every file that is an eighth waste. |
+| Unwritten changes would take half of the room, and an eighth of what is kept for the log | All writes wait for a round, as when memory is short. |
+| Merges are behind: the checkpoint files take 2.25 times the data, plus 768 MiB unless the room is as small as in the first row. Waste that a start found does not count. | All writes wait for the merges, and up to 5 s more for their room. The node is [slow](../docs/operations.md#slow-and-busy-nodes) if that lasts. A replica falls behind, if its partitions have a majority without it. If a death ends that, it catches up as far as the merges can spare the space. |
+| No room is left | The seat store refuses growth with `OOM`. Reads and deletions go on, and merges free all waste. Room returns some seconds after a deletion. |
+| A round no longer fits, as when another program has taken its room | It gives up its file, and leaves the log room. Writes wait for 5 s, and then only growth is refused. The round goes on once deletions or more space let it fit. Only deleting keys that it has yet to write helps. Its size is an estimate, so it is also tried about every 10 s, which can refuse deletions for a moment. |
+| Under 384 MiB are free, beside what the running merges need. A small disk keeps less. | The log is [full](one-pace.md#the-pace-of-upkeep), and the node goes on once there is space. |
+| A write or a sync fails, as when another program takes the rest at once | The node stops with an error. Nothing that was synced is lost. Free some space and start it again. |

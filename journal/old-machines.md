@@ -72,3 +72,23 @@ A member whose old disk has served with such snapshots is [fenced or refused](bu
 That holds after a restart too, by its folder's [provenance](provenance.md).
 
 Snapshots that the cluster holds back [cannot replace it](bugs/new-snapshots-replace-a-live-cluster.md). Those that no call has reached since their start can, since to them it is a lost site.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### Replacing the CA
+
+Finish each step everywhere before you start the next.
+
+| Step | Run | Then copy | `trusted_cas` in `status --json` |
+|---|---|---|---|
+| 1. Trust both | `braidstream certs new-ca --dir cluster` | `ca.pem` to every node, observer and client | 2 |
+| 2. Renew | `braidstream certs reissue --dir cluster` | `node.pem` and `node.key` to each node and observer | 2 |
+| 3. Trust the new one | `braidstream certs drop-old-ca --dir cluster` | `ca.pem` again | 1 |
+
+Step 1 moves the old key to `retired-ca-<time>.key`. Delete that after step 3.
+
+It also has the old CA sign the new one, in `former-cas.pem`, and step 2 appends that to each `node.pem`. So machines that the cluster has left, and that
+trust only the old CA, can still be [fenced](../docs/recovery.md#new-addresses-and-disasters). They are told only the lineage and the members' addresses, and nothing that they say is believed.
+Without the old CA's key, wipe such machines first. Or append the old CA's certificate, and its certificate for the new CA, to `node.pem` under the PEM label `FORMER_CA`.

@@ -126,3 +126,50 @@ if one loop and slices do not make it win, take it out. An idle write was also a
 
 Acknowledging and journaling whole frames would remove a part of the link thread's 21%. A replica would still visit each partition's state to check and keep a record,
 and the active to commit it. In a later profile checkpoints took 9%, and applying changes at least as much. Replicas that fold and longer rounds should therefore come first.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### Checkpoints
+
+A round starts when the log reaches 256 MiB or a sixteenth of the data, plus up to a third at random. Each restart counts as 128 MiB of that. It also starts
+when that much data, and an eighth of the whole, has been deleted. It adds a layer to each partition that has changed,
+the least recently written first, and frees the log as it goes. Under load, rounds follow each other without a pause.
+
+Beside runs, a round waits for at most 512 MiB of log plus that third. It always waits that long if most blocks of the last round had keys with an expiry, since fewer holds then reach the disk. [The log's bounds](#the-pace-of-upkeep) count at most 4 GiB of data. A round also starts at once while memory is short, when it would write a quarter of the [disk's room](merges.md#space),
+and after 2 s when the disk has no room or a run has arrived. A partition that has runs gets only deltas and carried entries: [merges](merges.md#which-runs-are-merged) take the place of whole images.
+
+| Layer | Holds | Written when |
+|---|---|---|
+| Delta | The items and tombstones that changed since the last layer | Usually |
+| Whole image | Everything. It replaces the stack. | The stack is 2 to 3 times the partition's size or has 64 to 127 layers, or it is idle in files that are three quarters dead, or the files are 1.5 times the data plus 256 MiB. In the last case the oldest images go first, and only enough of them. |
+| Carried entries | The partition's own entries, copied out of the log | The copy has given no image while the log grew by a quarter of a round: it is receiving a snapshot, or its table has hung. Or its table failed after it was asked for one. |
+
+When such a copy's stack is due to be replaced, it gives a whole image of what it had before the snapshot, and only the
+snapshot's entries are carried. A hung table's layers and entries are copied into one layer.
+
+A delta needs the tombstones since the last layer, so tables keep them.
+
+Each finished file is published by replacing the manifest, once the log is synced past its layers. A restart resumes the
+round and repeats at most one file. Three frozen images wait behind the one being written. A round that is [behind](#the-pace-of-upkeep) asks ahead for up to a 64th of its images more.
+
+### The pace of upkeep
+
+Rounds and merges work in small steps, and rest between them. Each has a **debt**, which is the highest of its rows here, and rises evenly from one column to the next.
+
+| Work | By | 0%: it runs an eighth of the time | 100%: it never rests | 200%: writers are slowest |
+|---|---|---|---|---|
+| Rounds | The log | 256 MiB, or 512 beside runs | 768 MiB plus a fifth of the data | Another 512 MiB and an eighth of the data |
+| | Memory in use | 10/16 of the limit | 13/16 | The limit, if a round would free much |
+| Merges | The deepest stack | 8 runs | 28 runs | |
+| | The checkpoint files | Half of [their bound](merges.md#space) | 7/8 | That bound |
+
+Below 90%, both all but stop for up to 4 s while most requests wait 8 ms or more, as after a failover.
+Neither rests on a tight disk, or while nobody commits or reads from disk. Nor does the image of a partition with a sixteenth of the data, since it keeps overwritten values in memory.
+
+Above 100%, a node of four cores or more encodes images on further threads, and the **brake** slows the log, down to 16 MiB/s or one commit in 250 ms. That is not held against the disk, and holds up no round: the log commits at once what a round waits for, but the node acts on that only in its turn. `top` shows the debt and the brake, as do
+`braidstream_checkpoint_debt_percent`, `braidstream_merge_debt_percent` and `braidstream_brake_percent`.
+
+After another 256 MiB the log is **full** if the folder, without the checkpoint file being written, also takes 1.75 GiB plus 2.5 times the data. Deleted data counts until the log that was written beside it is freed.
+Until a round has freed some of it, the node acts as if its disk had hung: it confirms nothing, refuses requests with `TRYAGAIN`, and is [slow](../docs/operations.md#slow-and-busy-nodes), so its partitions go on without it.

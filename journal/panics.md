@@ -12,7 +12,7 @@ That was deliberate: a thread that unwound had once left its partition stuck on 
 ## What is contained
 
 A panic is caught only where we know what it can have damaged, and that is thrown away. Every other panic still aborts.
-docs/embedding.md and docs/monitoring.md have the tables. These cases took thought:
+[Embedding](../docs/embedding.md#the-table) and [Recovery](../docs/recovery.md#panics) say what each costs. These cases took thought:
 
 - **Staging.** The first plan was that a panic in any method with `&mut self` fails the copy. But a client resends, so a request that panics
   in `stage` would have failed each copy in turn. Staging touches only the overlay. So the table discards that, the tenure ends, and the next opens once the log is committed.

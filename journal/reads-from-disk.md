@@ -58,7 +58,7 @@ partition might never end. So the table remembers the key.
 | Before (`91ac686`) | 32.1, 30.4, 30.1 | 10.4, 7.3, 7.7 |
 | After (`dad1959`) | 30.2, 30.3, 29.6 | 7.1, 7.4, 9.3 |
 
-[memory.md](../docs/memory.md#measured) has the runs of `scripts/on-disk` at `2c11b37`, on that machine. With 5 GB on each node, the on-sale kept 91% of its rate, but over 20 s, where the aim was 5 minutes.
+[The tables below](#measured) have the runs of `scripts/on-disk` at `2c11b37`, on that machine. With 5 GB on each node, the on-sale kept 91% of its rate, but over 20 s, where the aim was 5 minutes.
 Each of these others is one run too:
 
 - At `dad1959`, over 30 s, it fell from 430,000 to 365,000 writes/s, with 6 million `OOM` replies. Writes have waited for checkpoints since, and other things changed too.
@@ -112,3 +112,50 @@ Each `SPOP` bisects by rank through every run. Bounds from the indexes alone cou
 - A bad block is found only when something reads it. If no other copy has what is in it, or the others need a whole snapshot, the partition waits for an operator.
 - Each run costs a new key one probe of a filter. In one profile of the on-sale over 14 million sold seats, that was about 3% of the node's CPU.
 - Replicas still apply their changes. Folding them at a checkpoint was not tried.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### Keys on disk
+
+A request for an evicted key waits for one read of about 4 KiB. Only that connection's later requests to the same partition wait with it.
+A request for a key that does not exist almost never reads the disk. A replica reads a key only to edit it: a change says how much the data grows.
+
+- A script is run again from its start whenever it needs a block from disk. Its declared keys are read together, so declare them all.
+- Requests that wait for the disk may together hold 128 MiB of blocks, plus a sixteenth of the limit. Past that, those that hold over 64 KiB get `TRYAGAIN`.
+- One request may hold 128 MiB plus a 32nd of the limit, and past that gets `ERR`. Split it. Each scattered key or member takes about 10 KiB, and a value is read whole even to be tested or removed.
+- `DBSIZE` is exact, and so is the data's size. That is estimated only for data from before 0.8.0, after `mend`, and for a hash whose fields with deadlines were deleted while on disk.
+  The partition is then [counted](store-recovery.md#reading-runs), which takes 90 s or more for each GB on the node.
+- `SCAN` may give a key twice. A partition remembers the positions of up to 4,096 scans, and an older scan starts that partition again.
+- A copy that meets [a bad block](../docs/recovery.md#bad-blocks) fails, and is rebuilt from its peers.
+
+### How much memory the data needs
+
+Indexes and filters never leave memory. They take about **2.5 bytes a key plus 1.3% of the values**, and 3 more for a hold that has been replaced, until a merge drops it, and `braidstream_index_bytes` shows them. Collections with long keys, and names that share long prefixes, take up to 4%.
+Keep that under half of the limit. Beyond half, every key without an expiry is evicted, and beyond 11/16 checkpoints run without pause.
+
+**Extrapolated** from 120 MiB for 28 million seats, 200 GB of them (1.2 billion) need 5 GiB of indexes, and so a limit of 10 GiB. A machine of 32 GB gets a default limit of about 17 GiB.
+
+### Measured
+
+`scripts/on-disk` sells seats with values of 50 to 250 bytes, in 1,024 partitions. These are single runs on one 32-core AMD EPYC virtual machine, whose one disk all the nodes shared.
+
+| Nodes | Limit | Seats on each | On-sale, flat out for 20 s | Healthy after a kill of all | Most resident, of the bound |
+|---|---|---|---|---|---|
+| 3 | 1 GiB | None | 448,000 writes/s | 1.9 s | 1,454 of 1,843 MiB |
+| 3 | 1 GiB | 28 million, 5 GB | 406,000 writes/s | 2.6 s | 1,672 of 1,843 MiB |
+
+Flat out is an overload: both runs had a p99 of 0.6 s, and some `TRYAGAIN`.
+
+At 100,000 writes/s on the 5 GB, the p99 was 7.4 ms over 15 s, and then 5.3 ms beside 10,000 reads a second of random sold seats. An empty node was [refilled](copies-as-files.md#what-it-gains) in 12 s under those writes.
+
+With `--nodes 1`, each node was killed as soon as it was filled. The last ran beside the others, with `--value-bytes 4 8 --fill-seconds 630`. The page cache holds none of the data, since I/O is direct.
+
+| Limit | Seats | Filled in | Healthy after a kill | Most resident, of the bound |
+|---|---|---|---|---|
+| 4 GiB | 17.7 million, 3 GB (two runs) | 11 s | 0.9 s | 3,097 of 5,837 MiB |
+| 4 GiB | 177 million, 30 GB | 281 s | 1.2 s | 3,761 of 5,837 MiB |
+| 8 GiB | 724 million small ones | 630 s | 1.8 s | 6,970 of 11,162 MiB |
+
+Larger data has not been measured.

@@ -50,3 +50,30 @@ They were written from the design before the nodes' side existed, and 95 of 100 
 - A node that came back to its old address after a `move` said so in its log, but not in `status --json` or the metrics.
 
 The first fixture of a drill from 0.3.0 proved nothing, because 0.5.0 refused it too: it worked out the missing dates by replaying the short Raft log. With the original's log compacted, 0.5.0 takes the drill's node in as a voter.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### What `recover` checks
+
+`recover` asks each node under `--nodes` itself, prints its plan, and changes nothing unless you answer `yes`. Scripts can give `--yes`.
+It needs `--accept-data-loss` only if the plan leaves out a member, or names one with an empty data folder.
+It trusts you that the folders are current: it cannot know of writes that were made after they were copied.
+
+| It refuses when | What to do |
+|---|---|
+| A named node does not answer | Start it, or leave it out. |
+| A named node has a Raft leader | That cluster is alive. Use `move`, `rebalance` or `force-election`. |
+| `--replace` does not name the lineage of a named node | Check the address. If you do mean to end both lineages, name both: `--replace 7f3a,c01d`. |
+| With `--replace`, a member that is left out still answers, or a moved one answers at its old address | Stop it, or name it. Anything that answers there counts, even a proxy, but a fenced node does not. So run the command on a machine that can reach the old addresses. |
+| With `--replace`, a named node has heard of a move or removal that the named folders lack | They may be old snapshots beside a live cluster: switch them off. If that cluster has no leader, name its nodes too. If it has since been lost for good, restart the named nodes. |
+| With `--replace`, a named node is fenced for having served with old snapshots | Leave it out, or empty its `data`. If no other data is left, use `--copy`. |
+| With `--replace`, another process answers at the address in a named node's config | The named node is a clone. Give it addresses of its own. |
+| With `--copy`, a named node is at its recorded address | That may be the original. Give the copy addresses of its own. |
+
+If `recover` is interrupted, in a drill too:
+
+1. Run the same command again.
+2. If it says that the nodes have a leader, the recovery was done. Use [`force-election`](../docs/recovery.md#waiting-partitions) for any partitions that still wait.
+3. If `status` shows a new lineage but no leader, run `recover --replace` with that new lineage.

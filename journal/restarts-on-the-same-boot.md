@@ -1,6 +1,6 @@
 # A restart on the same boot is like a pause
 
-Rule F9, which [now needs a setting](trusting-the-boot-record.md). [The manual](../docs/operations.md#restarts-and-reboots) describes the result. Models did all of this work.
+Rule F9, which [now needs a setting](trusting-the-boot-record.md). [The manual](../docs/recovery.md#restarts-and-reboots) describes the result. Models did all of this work.
 
 ## The problem
 

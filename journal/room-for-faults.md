@@ -1,6 +1,6 @@
 # Room for faults
 
-[Node health](../docs/health.md#changes-under-load) says what was built.
+[Node health](#changes-under-load) says what was built.
 
 ## The problem
 
@@ -89,3 +89,17 @@ All the cores were full at that rate too, mostly in link turns that carried one 
 - Moves between nodes with no room are slow: 150 took 32 s, and on those servers 300 took 125 s.
 - A snapshot is still merged by its sender and indexed by its receiver, for 16% of a core at 20 MB/s. Sending the runs as files was not built, since the pace hides that cost.
 - Replicas evict their holds first, so new actives read 5,000 to 9,000 blocks a second, against 1,000.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### Changes under load
+
+Once the mean node has a load of 20%, the cluster [spares its busy nodes](room-for-faults.md):
+
+- The actives of a node that dies or is drained are shared out so that the others' load is even.
+- A node takes actives in steps of an eighth of the mean load, twice a second. So a drain takes about 2 s, and a return 4 s.
+- A node has **no room** while its requests queue, or its [checkpoints' debt](one-pace.md#the-pace-of-upkeep) is 100%. It then begins one move a second, and its steps are twelve times smaller, unless they relieve an overloaded node.
+
+Failovers, stops and the rebuilding of lost copies wait for nothing.

@@ -10,7 +10,7 @@ ranking took the thread, the queue never shrank, and refused clients kept it ful
 |---|---|
 | Fair queueing of flows, by the greater of their partition's and their connection's use | Rejected on paper. Each job changes the rank of every flow of a hot partition. |
 | Deficit round robin in two stages, connections and then partitions | Rejected on paper. A noisy connection escapes its account by parking requests in partitions. |
-| A few lanes by a connection's cost, shared by time, with plain turns inside each | Chosen. Requests in a lane are alike enough to take turns by count, so nothing is ranked. [The manual](../docs/architecture.md#sharing-a-node) has the lanes. |
+| A few lanes by a connection's cost, shared by time, with plain turns inside each | Chosen. Requests in a lane are alike enough to take turns by count, so nothing is ranked. [The manual](#sharing-a-node) has the lanes. |
 
 ## What crowds changed
 
@@ -104,3 +104,46 @@ that must be refused at once waited behind its connection's slow job.
 - While a connection waits in a crowded partition's line, its requests to other partitions wait too. Their replies would anyway.
 - The short tests still compare rates from two moments, so a neighbour that takes two thirds of the cores in between fails them.
 - The health judgement needed no change in these runs.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### Sharing a node
+
+One client's slow scripts must not delay another's quick commands. So a shard schedules by measured cost (`crates/node/src/shard`):
+
+1. It times every job or batch: by its thread's CPU time, or by elapsed time if the table is on disk.
+2. A **flow** is one connection's requests to one shard, in order. The shard puts each flow in a **lane**, by the cost of the connection's last 32 requests.
+3. The lane that has used the least time goes next. Upkeep's time counts eightfold until it has been behind for 200 ms.
+4. Within a lane, a flow queues at the partition of its first request, and the partitions take turns. So choosing a job costs the same however many wait.
+
+| Lane | Holds | Pauses while this many slow jobs run |
+|---|---|---|
+| quick | Connections whose requests average under 0.1 ms. They are run 32 at a time. | 8 |
+| pipelined | The same, with 32 or more waiting. | 8 |
+| middling | Under 0.8 ms. | 8 |
+| slow | Under 6.4 ms. | 2 |
+| costly | The rest. | 1 |
+| new | Connections that have run nothing on this shard. The newest goes first, so a crowd of costly ones delays only the newcomers in its midst. | 2 |
+| upkeep | Applying changes, snapshots, expiry and compaction. A table that is behind joins up to 16 KiB of changes in one job. | No limit |
+
+- **Batches.** The two quick lanes run cheap requests, such as holds and short transactions, 32 at a time with no job for each (`shard/batch.rs`).
+  Short committed changes go likewise. After a slow batch, its connections are timed request by request for a while.
+- **Admission.** `crates/node/src/admission` names each reason for which a request waits, with its deadline and its refusal. None waits over 1.5 s.
+  A partition that cannot take a request does not hold up the flow: the connection's requests to it are set aside.
+- **Overload.** The port reads up to 2 MiB ahead on a connection, to know when requests arrive, and gives backlogs a bounded part of each round.
+  Once a connection has had an overdue request, fewer of its requests reach the shard, and the port itself refuses those that have waited 1 s.
+- **A slow job** blocks only its own table. After 5 ms a spare thread takes over the worker's stages, and so the shard's other tables, unless the job has only been
+  waiting for a core. After 750 ms the partition refuses requests. A shard can have 32 slow jobs.
+- **Replies** over 4 KiB need reserved memory: 64 MiB for a connection, and 256 MiB for the node. If there is none, the reply is dropped,
+  and its request is redone when there is room. The last of that memory is kept for connections that have sent no further request. Connections that do not read are closed to make room.
+- **Changes.** A table may have 4 MiB staged, or be 4 MiB behind its stream. Past that its requests, or its stream, wait. A stuck table keeps no other waiting.
+
+All of a node's tables also share one **write budget** for staged changes, so that a small write never queues behind seconds of bulk (`crates/node/src/admission/write_budget`):
+
+- The budget is what the node has lately committed in 250 ms, from 1 to 32 MiB. A reserve of half as much again is handed out in small shares.
+- Connections that need more wait in turn. A waiting write is refused once it could hardly commit in time.
+- Small changes skip that queue: one of up to 16 KiB for each connection, and any of up to 256 bytes until 4 MiB are staged.
+- A disk may have high latency and still good throughput. So changes that have crossed the network, and wait only for disks, may exceed the budget: up to what was committed in 750 ms, and 8 MiB in all.
+- The changes of a partition that is stuck, or has given them up for lack of a majority, count only against the 32 MiB.

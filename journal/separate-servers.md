@@ -9,7 +9,7 @@ One machine left three questions open. Each was written down before any machines
 | With sites 12, 55 and 65 ms apart, is a write's median wait inside the cluster under 30 ms? Does losing the actives' site, while the far one is behind, cost no acknowledged write and under 10 s? | [The median of 31 ms](three-regions.md#results) includes Python relays, which also hide the delay from TCP. | Nine 2-core servers and one load machine |
 | Those nine had a median of 44 ms, with busy cores. Is it under 30 ms with cores to spare? | The same | Three 8-core servers and one load machine |
 
-[scale.md](../docs/scale.md) has the answers. The five clusters took 77 core-hours. Both versions were built with the release profile, and had the same load generator.
+[The figures below](#the-figures-of-060) have the answers. The five clusters took 77 core-hours. Both versions were built with the release profile, and had the same load generator.
 Only the power cuts used a build without link-time optimisation.
 
 ## Power cuts
@@ -42,7 +42,7 @@ The gap of 75 s was no stuck election. Every partition had an active in 61 of th
 
 ## Eight servers
 
-We expected the gains of [one machine](../docs/performance.md#eight-nodes-on-eight-cores) to carry over. They did not. A node took 2% more CPU than 0.5.0's at 700,000, and 6% more at 1,400,000.
+We expected the gains of [one machine](earlier-performance.md#eight-nodes-on-eight-cores) to carry over. They did not. A node took 2% more CPU than 0.5.0's at 700,000, and 6% more at 1,400,000.
 With 8 cores a node has table threads, so [the one loop](one-loop.md) is not in use.
 
 | At 1,400,000, over all nodes | 0.5.0 | `ff51c59e` |
@@ -88,7 +88,7 @@ One 32-core machine does not show the loss. It appeared only at these machines' 
 
 ### The runs
 
-The method is that of [scale.md](../docs/scale.md#the-on-sale), on other machines, for 43 core-hours. The build is the release of `3c7b2c25`. The flags of the 0.5.0 build are unknown.
+The method is that of [the on-sale below](#the-on-sale), on other machines, for 43 core-hours. The build is the release of `3c7b2c25`. The flags of the 0.5.0 build are unknown.
 Each second we sampled the metrics, each thread's CPU time, and the kernel's disk counters. These are all the runs, in order. No answer was wrong, with 1% of the keys read back.
 
 Servers 0 and 2 get the most requests. **Stolen** is the CPU time that their hosts withheld. A request that gets no answer counts as 10 s.
@@ -122,12 +122,12 @@ So most of the wait is before the node reads a request, where `braidstream_reque
 That server still had two idle cores, but its link thread was running or waiting for a core 81 to 96% of the time. More connections made things worse.
 
 **It is not the balancer.** `pin_actives` did not cure it. Under load, no weight fell except those of nodes that were called slow.
-That is by design: where peers take 30 ms, a node [must take ten times as long](../docs/health.md#load-and-weight) to lose weight. So the balancer did not help either.
+That is by design: where peers take 30 ms, a node [must take ten times as long](weights.md#load-and-weight) to lose weight. So the balancer did not help either.
 
 **Merges and folds do not start it.** Merging began after 22 to 28 s, and the run without folding fell behind too.
 
 **The disks were not slow.** In the 3 s before each of the 15 verdicts, the device's mean write took under 0.6 ms, and its mean flush under 0.3 ms.
-But each time, checkpoints were late, and the log was 41 to 53% of the way through [the range in which it is slowed](../docs/storage.md#checkpoints).
+But each time, checkpoints were late, and the log was 41 to 53% of the way through [the range in which it is slowed](one-pace.md#checkpoints).
 We computed that from the sizes of the log and the data, since no metric shows the brake. Halfway, it allows 64 MiB/s, which is less than these nodes log.
 The node reports that "its disk kept a sync waiting", and gives all its actives to peers that are nearly full themselves. Requests went unanswered only in runs with such a verdict.
 
@@ -154,3 +154,95 @@ Next we would start the brake later where rounds start later, and give it a metr
 
 It ran once, after the third run with defaults, and found all 4,096 partitions equal in 14 s. The nodes held 5,148 to 5,661 MiB before it. Five grew by at most 1 MiB, and the others by 96, 192 and 194 MiB.
 They were far below their `memory_limit`, so this does not repeat the power cuts' test of the bound.
+
+## The figures of 0.6.0
+
+These are release builds of `ff51c59e` on AMD EPYC virtual machines, with TLS between the nodes. An idle round trip takes 2 to 3 ms, through tunnels
+that use the servers' own cores. The machines' speeds differ by up to a factor of 2, so compare figures only within a table.
+[The whole sale on eight servers](where-the-time-goes.md) has newer code.
+
+| Target | Result |
+|---|---|
+| Power cuts lose no acknowledged write | Met, in 73 cuts |
+| A p99 of 20 ms at 700,000 writes/s | **Missed:** 53 to 56 ms |
+| Half of 0.5.0's p99, on 8 servers at 1,400,000 | **Missed:** it is worse than 0.5.0's |
+| Half of 0.5.0's p99, on 32 small servers at 700,000 through a kill | **Missed:** it is under half in two runs of three, but neither version keeps up |
+| A median of under 30 ms inside a cluster of three sites | **Missed** on 2-core servers. On 8-core ones the mean is 28 to 29 ms. |
+| A lost site costs no acknowledged write, and under 10 s | Met: 1.7 to 2.1 s |
+
+### The on-sale
+
+Eight 8-core servers take the load of eight 4-core machines, with default settings. Each run has a fresh cluster and lasts 60 s, with checkpoints and
+expiry at work. The versions took turns. Every answer is checked, and none was wrong.
+
+```sh
+braidstream bench --node HOST:7000 --rate EIGHTH --pace-us 1000 --threads 2 --connections 2 --pipeline 4096 \
+  --read-back 1 --warmup 3 --duration 60 --start-at UNIX_TIME --json part.json    # on each load machine
+braidstream bench --merge part*.json
+```
+
+| Writes/s | Version | p50 (ms) | p99 (ms) | Cores a server |
+|---|---|---|---|---|
+| 400,000 | This one | 24 | 51 | 2.2 |
+| | Valkey 9.1 | 41 | 2,654 | 2.9 |
+| 700,000 | This one | 28, 28, 28 | 55, 56, 53 | 2.7 |
+| | 0.5.0 | 30, 26, 26 | 72, 59, 59 | 2.6 |
+| 1,400,000 | This one | 70, 73, 80 | 3,490, 672, 5,669 | 3.7 |
+| | 0.5.0 | 62, 52, 59 | 655, 389, 383 | 3.5 |
+
+1,400,000 is these machines' limit. This version fell 1 to 2% short of it in two runs.
+
+Valkey had 16 shards of 3 copies with `appendfsync always`, and its load had `--waitaof --connections 8`.
+Offered 700,000, it took about 660,000, and requests timed out.
+
+### On 32 small servers
+
+The servers have 2 cores each, and four machines send the load. One node is killed 5 s into each run, and started 5 s later.
+The versions took turns, and no answer was wrong. A request that gets no answer counts as 10 s.
+
+| Offered | Version | Taken, thousands a second | p50 (ms) | p99 (ms) | Longest that a slot had no write (s) |
+|---|---|---|---|---|---|
+| 300,000 for 15 s | This one | 300, 299, 300 | 63, 63, 63 | 266, 350, 240 | 0.8, 2.8, 0.5 |
+| | 0.5.0 | 300, 300, 300 | 78, 79, 77 | 185, 195, 172 | 0.5, 0.4, 0.4 |
+| 700,000 for 20 s | This one | 691, 693, 694 | 111, 116, 119 | 7,274, 2,982, 2,458 | 26, 6.4, 5.6 |
+| | 0.5.0 | 661, 675, 677 | 142, 126, 133 | 10,000, 10,093, 8,356 | 27, 27, 18 |
+
+The servers were about 90% busy at both rates, but a node used only 0.5 to 0.7 cores. The tunnels and the host had the rest.
+
+### Through power cuts
+
+Five 4-core servers with 1,024 partitions and a `memory_limit` of 256 MiB were offered 100,000 on-sale writes/s. Each ended with four to six times that much data.
+Every 4 to 14 s, one, two or all of them lost power. A cut kills the node, drops what ext4 has not written out, and removes the [boot record](../docs/recovery.md#restarts-and-reboots).
+It tears no 4 KiB block. Seven times, a node came back with an empty folder.
+
+| Run | Cuts of one, two and all | Acknowledged writes | Keys read back | Wrong answers | Failed starts | Unequal copies |
+|---|---|---|---|---|---|---|
+| As above | 10, 6, 8 | 20.9 million | 12.9 million | 0 | 0 | 0 |
+| With `pin_actives` | 10, 6, 8 | 24.2 million | 14.8 million | 0 | 0 | 0 |
+| Without direct I/O | 6, 11, 8 | 19.3 million | 12.7 million | 0 | 0 | 0 |
+| A control, also without `fdatasync` | 0, 0, 1 | 0.3 million | | **14,830** | 0 | 0 |
+
+The cluster did not keep up with so many cuts. It took 73,000 to 85,000 writes/s, and had not cleared its backlog when the load ended, 25 to 35 s after the last cut.
+
+### Three sites
+
+The round trips between the sites are 12, 55 and 65 ms. The actives and the load are [at one end of the shortest](../docs/operations.md#copies-and-racks), so a write needs at least 24 ms.
+The wait inside is the mean of `braidstream_request_duration_seconds`, whose buckets are too wide to give a median.
+
+| Each site has | Writes/s | Mean wait inside (ms) | The client's p50 (ms) | The client's p99 (ms) |
+|---|---|---|---|---|
+| One 8-core server, in runs of 6 s | 2,000 | 26.6, 26.9, 25.6 | 29.1, 29.3, 28.4 | 38, 53, 36 |
+| | 20,000 | 28.4, 28.6, 27.8 | 31.1, 31.0, 29.6 | 40, 42, 45 |
+| Three 2-core servers, in the median second of 13 | 20,000 | 40, 41, 45 | 44, 44, 46 | 70, 71, 75 |
+
+The nine small servers then lost the actives' site, three times. It was cut off from the far site for 0.7 s, then from everything, and then lost power.
+No slot went without a write for more than 2.1, 1.9 and 1.7 s. Every key was read back, none was lost, and the copies were equal once the site had returned.
+Without the site, the client's p50 was 159 to 165 ms.
+
+### What limits it
+
+- **The network.** A write takes two round trips, and more packets make these tunnels slower. At 1,400,000 they take one to two of a server's eight cores.
+- **The slowest server sets p99.** Every client talks to every server, and a connection's replies keep their order.
+  [Weights](weights.md#load-and-weight) did not relieve that server at 1,400,000.
+- **One thread** on each node logs every record and releases every reply.
+- **One hot key** lives in one partition, on one thread.

@@ -81,3 +81,37 @@ One run of the whole sale, cut to 80 s, had collapsed before its kill on that bu
 - A stream that waited for a read of its records slept for good if they were given up meanwhile and no write followed. The simulator found it (seed 411).
   We had woken streams at each event that could end such a wait, and missed one. Now each sweep wakes every stream that has committed records to send, also if they are still in memory for an observer.
 - A copy that caught up by records gave up its reservation while its node held catch-ups back, and nothing then woke its stream. 2,500 seeds had passed, and the simulator found it once other changes had reshuffled them (`0241a71f`).
+
+## In detail
+
+This describes commit `121f299e`.
+
+### A copy that is behind
+
+A copy that was away, or is slow, is sent the records that it missed. An active keeps 32 MiB of them in memory, over all its partitions, and the rest in files that have no name.
+The same holds for what a partition logs while its snapshot is under way. **A copy that takes records a third faster than they are written slows nobody.**
+
+| It gets a snapshot instead if | The snapshot has |
+|---|---|
+| Its records came to more than the partition takes, or the active's files reached 8 GiB or half of the disk's room | The items that changed. They pass through its log and its memory. |
+| The active that kept them has restarted, or handed the partition over | The same |
+| Those items would take over half of the active's `memory_limit`, or their tombstones are gone | A whole run |
+
+Catch-up is [upkeep](one-pace.md#the-pace-of-upkeep), unless commits wait for it. A node begins the next partitions once it has applied the last. While requests keep a node busy, its snapshots take an eighth of a core for moves,
+and about half a core for partitions that are short of a copy.
+
+A slower copy would never get in step. So once it has fallen back by 64 MiB, or the files had no room and another snapshot must follow, the partition's writes are slowed
+to a third of the rate at which the copy takes data, until it is in step. Its reads go on, and so do other partitions, though replies on one connection keep their order.
+
+Snapshots may still not shrink: they hold whole items, and whole partitions while memory is short. From the fourth on, writes are then slowed until
+those made during one snapshot come to at most 16 MiB. A partition of gigabytes then takes few writes, and may refuse some, until the copy is in step.
+
+A copy that takes less than 8 MiB/s slows nothing, and stays behind until it recovers or the writes ease. Nor does an
+observer. A snapshot whose link drops [goes on where it stopped](../docs/protocol.md#snapshots).
+
+### Sending a copy
+
+A copy that needs everything, as in a move or a refill, is sent one run if the active's runs take 512 KiB or more. The active merges its runs and its unwritten changes as it sends.
+The receiver checks every entry and their order, builds its own index and filters, and writes a file. Neither side holds more than a few MiB of it in memory, and none of it enters the log.
+
+Once the file is synced, one batch of the log ends the snapshot and names the file. A crash before that leaves the old copy, and the next start removes the file. The next round puts it in the manifest.

@@ -11,7 +11,7 @@ A killed node cost clients 0.1 s. In release 0.1.0, one that was alive but unwel
 | It ran for 20 ms in every 320 | A p99 of 6.7 s |
 
 [Failure detection](failure-detection.md) takes care not to call a slow node dead, so it could not help.
-[Node health](../docs/health.md) describes what was built.
+[Node health](../docs/operations.md#slow-and-busy-nodes) describes what was built.
 
 ## Who judges, and against what
 
@@ -136,3 +136,109 @@ within 2 s, and the actives were home 12 to 17 s after the fault.
 | Ten minutes flat out, and ten with all disks throttled under 100,000 plain writes/s, on one 8-core machine | No election, and `status` was not healthy from 2 s on. The throttled disks could not carry that load, and most writes were refused. |
 | A slow disk and late packets on separate machines | See [earlier-scale](earlier-scale.md#with-a-sick-node). |
 | Two of 8 nodes dead, at 300,000 writes/s | From 3 s on, writes that shared connections with the stuck partitions had a p99 of 9.8 ms, and none was refused. Run `cargo test --release --test isolation -- --ignored stuck_partitions`. |
+
+## In detail
+
+This describes commit `121f299e`.
+
+### What `status` says
+
+`status` begins with `healthy` only if every partition has an active, it has all its copies, those are proven and in
+step, every member that [counts](../docs/guarantees.md#time) is up and has links to most of the others, and no node has one of these conditions. It names the node and the reason, as do `top` and
+`conditions` in `status --json`. A cluster of one or two nodes is healthy with as many copies.
+
+| Condition | Meaning | `/ready` | Metric |
+|---|---|---|---|
+| slow | It is much slower than its peers, or was in the last 7 s. It gives up its actives. | 503 | `braidstream_slow`, by `cause` |
+| overloaded | For a second or more, its process, disk, tables or checkpoints have been 250 ms behind, or requests have queued for 50 ms on most of its connections and partitions (5 ms, above 50,000 requests/s). It is not slow. It sheds load only if its peers have room. | 200, with the reason | `braidstream_overloaded` |
+| full | It is at its [capacity or its `memory_limit`](memory-limit.md#at-the-limit), and the partitions that it holds refuse writes. | 200, with the reason | `braidstream_data_bytes`, `braidstream_memory_bytes` |
+| skewed | [Its clock is wrong](cluster-time-rules.md#a-skewed-clock). | 200, with the reason | `braidstream_clock_skew_milliseconds` |
+| lagging | It causes a second or more of lag. | Not affected: only its peers know. | `braidstream_link_lag_milliseconds`, by `peer` |
+
+**Lag** is the age of the oldest committed change that a replica has not applied. The `lag ms` column,
+and `caused_lag_ms` in JSON, show it beside the node that causes it. That is the replica's node, unless
+the active's is slow or has more of the lagging links. A node that is being filled by a move is not blamed.
+
+### When a node is slow
+
+| Cause | Measure | At least | Times its peers' | For |
+|---|---|---|---|---|
+| `process` | How late its link [stage](workers.md#threads) runs | 80 ms | 5 | 0.5 s |
+| `disk` | How long its log waits for a sync, or its oldest unfinished read has taken | 100 ms | 10 | 0.9 s |
+| `disk` | The quickest of its last four reads | 50 ms | 10 | 0.9 s |
+| `tables` | How long a shard leaves its queue unread | 250 ms | 10 | 0.9 s |
+| `network` | The median round trip that its peers measure, less the distance between their racks | 35 ms | 3 | 1 s |
+| `checkpoints` | How long writes have waited for a checkpoint to free memory or log | 750 ms | 10 | 0.5 s |
+
+These do not make a node slow:
+
+- **Trouble that is shared.** The comparison is with the second slowest peer. A costly partition slows its
+  three nodes alike, and an overload slows them all. Half of the nodes or more are never slow at once.
+- **Distance.** The distance between two [racks](../docs/operations.md#copies-and-racks) is the shortest round trip of any link between them, since that link began.
+  So a node that is alone in its rack, and whose packets were late from the start, is taken to be far.
+- **Its clients' cost.** Slow scripts get [threads of their own](scheduler.md#sharing-a-node), and the time that requests
+  queue is never held against a node.
+- **Extra work.** A node that is being filled, or that has twice the [load](weights.md#load-and-weight) or the bytes to send of its second busiest peer, may be
+  four times over the figures for disk, tables and network.
+- **A full network.** Bulk leaves in short bursts, which pings pass. The node's [weight](weights.md#load-and-weight) falls instead.
+- **A hiccup.** One stall is never enough, and time within the limits cancels twice as much outside them.
+
+### What happens then
+
+1. The node hands over all its actives at once, which needs no sync of its own and costs no error. If that
+   takes 300 ms, or its process is stalling, the other copies elect without it. Its writes in flight then
+   have an unknown outcome, as after a crash.
+2. If it leads the Raft group, it passes that on. A leader that stalls twice in a second is replaced by the other voters.
+3. It keeps its copies. Writes do not wait for its catch-up. Elections do not wait for it, and pick it only if the others cannot decide alone.
+4. After 7 s of being well, or a restart, it is no longer slow. Its actives return 2 s later, a few at a time.
+5. Each relapse within 30 minutes doubles those 2 s, up to 32 s. A node that lost its actives for lack of links waits in the same way, from when its links last changed. A new Raft leader starts the count again.
+
+While a node is slow, its partitions may have only two copies that keep up. Fix it, or remove it with
+`rebalance --remove ID`; its copies are not rebuilt unasked. Stopping it starts the `rebuild_delay`.
+
+If another node is dead, the partitions on both have no majority. They answer `TRYAGAIN` at once from when the slow node has
+synced nothing for 750 ms, until it syncs again. A stall that most nodes share is waited for instead.
+
+### Drain a node
+
+```sh
+braidstream drain 3 --password-file cluster/admin-password          # returns when node 3 has no actives
+braidstream drain 3 --undo --password-file cluster/admin-password   # returns when it has them back
+```
+
+A drained node keeps its copies in step, and the cluster stays healthy. The drain outlasts restarts. The node
+serves a partition only while no other copy can, and a drain that would cover all the copies of a partition
+is refused. If no active moves for 20 s, the command fails and says why, and the drain stays in force.
+
+### What it cannot judge
+
+- Judging and moving need a Raft leader, and at least three live nodes.
+- A node that is 35 ms or more from most of its peers, and three times as far as they are from each other,
+  is slow for good. Keep a cluster's nodes at like distances.
+- Three nodes that turn slow in the same way at the same moment look like a costly partition. They keep
+  their actives, and are reported only if they are overloaded or lagging.
+- A node still receives and stores all its copies' changes, whatever its weight. If that alone is too much for it, replace it.
+- A hot partition stays even on a weak node. Drain the node to move it.
+- A node that can carry none of its partitions gets one back about every 45 s, and loses it again.
+- Stale reads, subscribers and followers do not count as load.
+- A node sees only the requests that it has read. Time that they wait in a client does not count as overload.
+
+### Measuring it
+
+`braidstream chaos sick FAULT` starts 8 local nodes under on-sale load, and makes one of them unwell. It
+prints each second's p99, and the longest that any slot went without a write. Every other trial hits the
+Raft leader.
+
+| Command | It fails unless |
+|---|---|
+| `chaos sick hung-syncs`, `throttled-disk`, `late-packets` or `stutter` | No gap reaches 1.5 s, and every second after the third has a p99 under 20 ms. From 2 s on, `status` names that node and no other. Its actives leave, and come back after the fault. |
+| The same with `--intermittent --seconds 60` | The same, with the fault lifted for every other 5 s. No active comes back in between. |
+| `chaos sick throttled-disks` or `overload`, with `--trials 1 --seconds 600` | No partition has an election, and from 2 s on `status` is not healthy. |
+
+`scripts/balance weak RATE` halves one node's cores, and `scripts/balance venue RATE` opens 24 hot slots, mostly on two nodes.
+[The journal](weights.md#a-weak-node-and-a-venue) has such runs.
+
+On separate machines, run `bench` and cause the fault by other means. Its `gap` line is the same measure.
+[The journal](earlier-scale.md#with-a-sick-node) has such runs.
+
+The limit on p99 is not shown to hold, and a stutter once missed the limit on gaps. [The journal](#the-later-trials) has those trials.

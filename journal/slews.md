@@ -1,6 +1,6 @@
 # Slewed clocks, and oscillators that drift
 
-Fixed. [docs/time.md](../docs/time.md#when-most-wall-clocks-are-set) describes the result. Models did all of this work.
+Fixed. [cluster-time-rules](cluster-time-rules.md#when-most-wall-clocks-are-set) describes the result. Models did all of this work.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A layer was a snapshot's chunks in hash order, so it could only be read whole. All data had to stay in memory, and a restart had to read all of it. By
-[the measured figures](../docs/storage.md#speed), 200 GB would take about 260 GB of memory and 150 s to load. This step changes only the format. Everything is still
+[the measured figures](earlier-performance.md#loading), 200 GB would take about 260 GB of memory and 150 s to load. This step changes only the format. Everything is still
 loaded, and no node reads an index or a filter yet.
 
 ## Our own files, or an engine
@@ -24,7 +24,7 @@ and the fake disk. The index in memory would take 13 GB at 200 GB, must be loade
 
 ## The design
 
-[storage.md](../docs/storage.md#sorted-runs) has the bytes.
+[storage.md](../docs/storage.md#formats) has the bytes.
 
 - **The table makes the blocks, and the store only lays them end to end.** A block travels as a chunk of an image. So rounds, carried entries, spooling and the handling of
   damage are unchanged, and another application's chunks are stored as before.

@@ -4,7 +4,7 @@
 
 On 8 separate 8-core servers, `3d89793` had a p99 of 25 to 29 ms at 700,000 on-sale writes/s, 131 to 144 ms at 1.4 million, and did not
 hold 2.1 million. Its one link thread was about 70% busy at 1.4 million, with a third of the machine idle. The aim was three
-times the rate at the same p99. [scale.md](../docs/scale.md) has the result, which misses that.
+times the rate at the same p99. [separate-servers](separate-servers.md#the-figures-of-060) has the result, which misses that.
 
 The figures after the next section are from runs of 7 to 15 s on one set of machines, with TLS on the links. CPU is the node process's, as a
 percentage of one core. One server's host was noisy, and p99 varied by a factor of 2 between like runs.

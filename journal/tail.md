@@ -38,7 +38,7 @@ the replicator replaces.
 ## What an observer costs a node
 
 At 700,000 writes/s a stuck `tail` raised writes' p99 from 19 to 28 ms to 32 to 38, and a live one more. The figures since these
-changes are in docs/tail.md. They were made together, so their shares are not known.
+changes are in [earlier-performance](earlier-performance.md#followers). They were made together, so their shares are not known.
 
 | Cause | Change |
 |---|---|

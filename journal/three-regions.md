@@ -54,7 +54,7 @@ a late answer to one pre-vote counts for the next, and an election's time double
 The simulator's median is 27 ms, with a p99 of 30, on three nodes or nine. Two round trips, or 24 ms, are the floor while the time is asked first.
 Losing the site while the far one is 0.6 s behind stops writes for 1.4 to 1.5 s, and losing one of three zones for 0.95 s.
 
-[Real processes](../docs/operations.md#three-regions) meet the bounds on the gaps. **Their clients' median is 31 ms, which still misses 30.** That includes four passes through Python relays.
+[Real processes](../docs/operations.md#copies-and-racks) meet the bounds on the gaps. **Their clients' median is 31 ms, which still misses 30.** That includes four passes through Python relays.
 These are medians in ms of three runs each, with nine nodes and 20,000 writes a second for 5 s. All but the first row had a 32-core AMD EPYC virtual machine to themselves.
 
 | Each on top of the one before | Median | CPU of the whole run, s | Judgement |

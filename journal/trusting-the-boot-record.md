@@ -1,6 +1,6 @@
 # Nothing that can go back with a machine vouches for it (rules F9 and F10)
 
-[The manual](../docs/operations.md#restarts-and-reboots) describes the result. Models did all of this work.
+[The manual](../docs/recovery.md#restarts-and-reboots) describes the result. Models did all of this work.
 
 ## The problem
 

@@ -16,7 +16,7 @@ Merges wrote 960 bytes for a write, over twice what checkpoints gave them.
 
 ## The controller
 
-[storage.md](../docs/storage.md#the-pace-of-upkeep) has the rules. It is a function of the store's present sizes, and has no state.
+[storage.md](one-pace.md#the-pace-of-upkeep) has the rules. It is a function of the store's present sizes, and has no state.
 
 | Question | Choice | The other options |
 |---|---|---|

@@ -56,3 +56,42 @@ Every program that uses `WATCH` needs a second client, or the line in the config
 ## Tests
 
 `tests/routing/watch_modes.rs` on real nodes, and `tests/clients/lost_watch.py` with redis-py's health check.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### The modes
+
+**The default login cannot use `WATCH`.** Prefer a script or `SET IFEQ`, which need no special login, and take fewer round trips.
+
+The reason is that a watch belongs to one connection. Most libraries can silently reconnect, or follow a `MOVED`, between `WATCH` and `EXEC`. On Valkey the
+transaction then runs unguarded, and a seat can be sold twice. What every library does repeat on a new connection is its login, so here the login says whether a watch is required:
+
+| Mode | Who has it | `WATCH` | `EXEC` |
+|---|---|---|---|
+| `refused` | The default login | An error, and the connection's next `EXEC` fails too | Runs |
+| `required` | The login `watch` | Works | `EXECABORT`, unless this connection watches every key that the transaction writes |
+| `unguarded` | The default login, with `watch = "unguarded"` in the [config](../docs/configuration.md) | Works | Runs, as on Valkey, even if the watch was lost |
+
+So make a second client for watched transactions. It logs in as `watch`, with the usual password, or with any if clients need none:
+
+```python
+watcher = redis.RedisCluster(host="127.0.0.1", port=7000, username="watch", password="none")
+with watcher.pipeline(transaction=True) as transaction:
+    transaction.watch(seat, order)
+    if transaction.get(seat) == token:
+        transaction.multi()
+        transaction.persist(seat).hset(order, "seat", seat).execute()
+```
+
+- After nil, start again from `WATCH`. phpredis gives that nil as an array of `false`, so test an element. After any error between `WATCH` and `EXEC`, end the watch first. A watched `EXEC` that was not applied answers nil, never `MOVED` or `TRYAGAIN`.
+- Name all the keys in one `WATCH`, before you read them, and end it with `EXEC` or `UNWATCH`. **A second `WATCH` is refused**, and ends the first. Unless the first one's slot has moved meanwhile, that connection can then never watch again, so make a new client.
+  The same follows from a watched transaction that writes only unwatched keys.
+- ioredis and node-redis send `UNWATCH` to any node. One that finds no watch gets `ASK`, which takes it from node to node. So **send it alone, never in a pipeline, and await it** before the next `WATCH`. Otherwise it can miss the old watch or end the new one. Make a new client if it fails, and allow more redirections than there are nodes: the default is 16. One node's client raises that `ASK`, which is harmless there.
+  iovalkey gets no such help: end its watches with a transaction that only reads a watched key.
+- The login `watch` may read as usual, but may write only in transactions. Otherwise a library could send the second half of a transaction to another node, as plain writes.
+- The keys that a queued `EVAL` or `EVALSHA` declares count as written. If it writes another key that is not watched, `EXEC` fails and nothing is applied. A transaction that writes no key needs no watch.
+- Give each caller a connection of its own. Callers who share one are refused as soon as their watches overlap. ioredis, node-redis, valkey-glide and redis-rs share one unless you make a client for each.
+- After a `WATCH` that failed or was redirected, the connection's next `EXEC` on that slot fails too, however much later: with nil if it watches other keys, and otherwise with `EXECABORT`. `UNWATCH` clears that.
+- A connection gets one error in place of `MOVED` after a `WATCH` that its login may not send. The library would follow the `MOVED` to a node that knows nothing of that.

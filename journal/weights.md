@@ -1,6 +1,6 @@
 # One weight for each node
 
-[Node health](../docs/health.md#load-and-weight) says what was built. This entry says why.
+[Node health](#load-and-weight) says what was built. This entry says why.
 
 ## The problem
 
@@ -157,3 +157,56 @@ A median weighted by cost would have shown it too, but would also blame every lo
 
 A node whose links kept failing got its actives back at once each time, and each cut cost 1.4 s. Counting every change of links would
 punish each start, when they come up one by one. So a relapse is counted when the controller takes an active from a node for lack of links.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### Load and weight
+
+`status` and `top` show each node's `load` and `weight`, and a note says what has moved and why:
+
+```text
+node 3 has a weight of 42%, and has lent 271 actives to other nodes: its network was full, and its requests waited for 71 ms, against 4 ms on its peers
+```
+
+The cluster is still `healthy` then. The JSON has `load_percent`, `typical_wait_ms`, `weight_percent` and `low_weight` for each node, and `lent` for the cluster.
+
+**Load** is the work of a node's actives: their requests' time in the tables, 2 µs more for each request, and the time that their changes and
+replies would take at 1 Gbit/s. So 100% is one busy thread or one full gigabit, and a large server can carry more.
+A node's **share** is the total load times its part of all the weights.
+
+Twice a second, the Raft leader looks for nodes that should shed load:
+
+| The node | When | For | Its weight |
+|---|---|---|---|
+| Has a full network | Its requests wait, and changes queue on half of its links or more | 1 s | Falls by 30%, and up to all from a wait of 400 ms |
+| Cannot keep up otherwise, as for lack of CPU | Its requests wait, and that wait is not shrinking | 3 to 10 s | Falls by 30 to 45% a second |
+| Has a little too much | Its requests wait 15 ms, while a peer with less load has room | 1 s | Stays |
+| Is busy | It has 1.25 times its share, and a load of 20% or more apart from a hot partition | 3 s | Stays |
+
+Requests **wait** if those of most of the node's partitions take 8 ms, and several times as long as on a typical peer: 1.2 to 5 times, by how loaded they all are.
+If the peers' requests have lately waited 15 ms too, the cluster is **tight**. A weight then falls only for twice their worst wait, and adds at most 5% to their load.
+While most nodes are overloaded, only one that has waited for 10 s with under 80% of its share sheds load.
+
+The node then **lends** what it has beyond its share to other copies:
+
+- It picks heavy partitions and runs of neighbours, so that few actives move and clients' slot maps stay small.
+- Each is an ordinary handover: requests wait, get `MOVED`, and see no error. Only on a full network does an election end a late handover: after 1 s, or after 300 ms if requests already wait 400 ms.
+- A **hot** partition stays, and its neighbours leave. That is one with over half of its node's load, and more than the mean node's.
+- A busy node lends only within the [preferred racks](../docs/operations.md#copies-and-racks). One with a low weight may go beyond them.
+- A node whose own requests wait 100 ms takes nothing.
+- With even load, or with room to spare, nothing moves. [`pin_actives`](../docs/configuration.md) turns lending off.
+
+After 9 s without shedding, the node may take load again. Each relapse within 30 minutes lengthens that, up to 39 s, or up to 4 minutes for a node that is only busy.
+Its weight then rises by 5 points a second, but only once its requests have been nearly as quick as its peers' for 4 s, or up to 32 s after relapses. In a tight cluster it rises once in 15 s, or in 4 minutes after rises that failed.
+Lent actives come home as they fit in its share, and all do once its weight is 100% and the load is even or light.
+
+#### While a client scans
+
+A move [ends a `SCAN`](../docs/commands.md#listing-and-deleting-all-keys) with an error, and `KEYS` and the flushes too. So for 10 s after each step of one, on any node, a node of full weight:
+
+- lends only if its requests wait, and either its network is full or most of its partitions have requests;
+- does not get back what it has lent.
+
+A program that scans without a break therefore leaves load uneven until requests wait. `CLUSTERSCAN` survives moves, and delays none.

@@ -6,7 +6,7 @@ One 32-core machine holds only half of that cluster, on three cores a node, with
 ## Method
 
 This is [the whole sale](whole-sale.md) twice over: 4,096 partitions, 60 million sold seats, and then 180 s at 700,000 writes/s, with holds of 30 to 60 s.
-300 partitions move at 70 s. Server 1 is killed at 100 s and starts 10 s later, and server 2 is drained at 150 s. Eight 4-core machines send the load, as in [scale.md](../docs/scale.md#the-on-sale).
+300 partitions move at 70 s. Server 1 is killed at 100 s and starts 10 s later, and server 2 is drained at 150 s. Eight 4-core machines send the load, as in [separate-servers](separate-servers.md#the-on-sale).
 
 **The data is not at full size.** The servers had 24 GB of free disk, where the customer has 200 GB of data a node. So `memory_limit` is 2 GiB, and each ends with 8 to 13 GB.
 They are in racks of 3, 3 and 2, so servers 2 and 5 have half again as many copies as the others. They are AMD EPYC virtual machines on shared hosts, and their network is tunnels that run on their own cores.

@@ -1,6 +1,6 @@
 # Workers: one loop that spreads over the cores
 
-[docs/architecture.md](../docs/architecture.md#threads) describes the result.
+[docs/architecture.md](#threads) describes the result.
 
 ## The problem
 
@@ -119,3 +119,49 @@ After the lost wake-up of `98330402`, we looked for others, in bells, hand-overs
 - **A worker woke too soon.** One that had a shard rounded its wait down to a whole millisecond, and then polled without sleeping until its loop's deadline. It now rounds up.
   In debug builds on a busy machine, at 20 writes/s, 856 and 661 polls in 2 s found nothing, and now 571 and 572. At 1,500 writes/s there was no difference, and none in CPU at either rate.
 - **Left as it is:** a replaced thread becomes a spare only once its successor takes a turn. If that worker has given all its stages away, the thread and its buffers wait until it gets one.
+
+## In detail
+
+This describes commit `121f299e`.
+
+### Threads
+
+| Name | How many | Job |
+|---|---|---|
+| `worker` | One for each core or stage, and spares | Takes the turns of its stages, which are below. |
+| `link`, `port-N` | 1, and `client_threads` | Only wait for their stages to end. |
+| `watchdog` | 1 | Gives a worker another thread if its job is [slow](scheduler.md#sharing-a-node). |
+| `log` | 1 | Compresses, writes and syncs journal batches. |
+| `checkpoint` | 1 | Encodes and writes images, and reclaims the log. |
+| `encode` | One for each 4 cores, up to 2 | Encodes images for it while the brake is on. |
+| `scrub` | 1 | Reads the stored data in turn, to find bad blocks. |
+| `merge` | 1 | Merges runs. |
+| `intake` | 4 | Checks the runs that peers send, and writes them to files. |
+| `read` | Up to 32 | Reads the blocks that tables lack, and the records that wait on disk. |
+| `send` | Up to 4 | Encodes snapshots of keys on disk, at the pace of upkeep. A `read` thread does if commits or an observer wait. |
+| `control` | 2, and some for blocking calls | Raft, heartbeats, dialing, admin requests, HTTP, and passing on `PUBLISH`. Never on a write's way. |
+| `digest` | 1 | Reads whole copies for `verify`, one at a time. |
+| `relay` | 1 | Passes gateways' requests to the shards. |
+| `door` | 1 | Accepts clients. |
+| `handshakes` | As many as client threads | Runs clients' TLS handshakes, newest first. |
+| `lookup` | One for each name being resolved | Name lookups. |
+| `logger` | 1 | Writes log lines, so that no other thread waits for standard error. |
+| `courier` | 1, once somebody has subscribed | Matches [messages and keyspace events](../docs/clients.md#messages-and-events) with subscribers. |
+| `script-ticker` | 1 | Marks time for running scripts. |
+| `free` | 1, once needed | Frees the rows of a large collection that was deleted. |
+| `memory`, `headroom` | 1 each | [Measures and returns memory](../docs/operations.md#memory-and-disk), and [takes page faults in advance](../docs/configuration.md#environment). |
+| `load` | 4 for each shard and some more, at a start | Replays images and the log. |
+
+A request's work is cut into **stages**. Each belongs to one worker at a time (`crates/runtime/src/workers`).
+
+| Stage | How many | Job |
+|---|---|---|
+| port | `client_threads` | Reads, parses and answers its share of the clients. |
+| table | `table_threads` shards | Evaluates requests, applies changes, expires keys, and encodes and absorbs snapshots. |
+| link | 1 | Owns every partition's log and all the links, and decides when a reply may leave. |
+
+At first one worker has them all. In each cycle it reads the links, serves the port, runs jobs for up to 3 ms, and sends on the links. So a request involves only that thread and the log's.
+A worker that is over 80% busy gives a stage to the idlest one, and two that are under 55% together for half a second merge. So a node uses a further core only when it needs one.
+On up to four cores, the workers that have stages keep off each other's cores.
+
+Where threads share a core, the log goes first, and checkpoints and merges last (`crates/log/src/priority.rs`).

@@ -1,4 +1,4 @@
-"""A Celery transport that follows its queues from node to node. See docs/job-queues.md.
+"""A Celery transport that follows its queues from node to node. See README.md.
 
 Celery's own Redis transport knows one server, and its worker ends at the first `MOVED`.
 """

@@ -5,6 +5,149 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 "A limit" means that what is left of the bug breaks one of [the guarantees' assumptions](../../docs/guarantees.md#limits). "A quirk" means that it is [a library's own](../../docs/clients.md#quirks).
 
+## Open issues
+
+[The manual](../../docs/known-issues.md) has the worst of these. Most have a test that is expected to fail: search the code for `known bug:`.
+
+### Losses and wrong answers
+
+- With no other current copy, bad sectors can [cost more than their own keys](../gaps-in-runs.md#what-is-left): the older keys in their range, or rarely the whole copy.
+- Celery's own transport strands jobs under the default login, and BullMQ repeats or strands them beside a large backlog. In a gateway's database both work unchanged, given [a user of their own](../../docs/clients.md#job-queues).
+- A member that has served with old snapshots of other machines can pass for a plain old disk. That takes the loss of just its `raft` folder, or its death within one sync of joining them. [More](../provenance.md#what-is-left)
+- If half of the machines or more have just booted or frozen, holds can end late in a few ways that are not proven to be limits. Only the simulator and unit tests have shown them. [More](../clock-limits.md#earlier-seeds)
+- Old machines are not fenced if their CA was replaced without its key, or by 0.6.0. [More](../../docs/operations.md#replace-the-ca)
+- `restore --until` can give the wrong turn of a time that came twice, if most nodes [have no record of the step](../backup.md#moments-that-cannot-be-restored). [More](../repeated-times.md#what-is-left)
+- If a source goes back to old data folders, and then holds over 64 elections of a partition, its standby drops the writes that only it had. `tail` and backups only warn there. [More](../standby.md)
+- `export` does not notice if another client deletes keys at the destination meanwhile.
+
+### Full and hung disks
+
+- A disk that another program has filled, so that not even the log has room, refuses `DEL` until it gets more space. [More](x40-unwritten-changes-wedge-disks.md)
+- If another program leaves too little disk for a node's unwritten changes, deletions get `TRYAGAIN` for some seconds. [More](x40-unwritten-changes-wedge-disks.md)
+- If another program leaves too little disk for a node's unwritten changes, deleting older keys frees no room. Growth gets `OOM` until the newly written keys are deleted, or the disk gets more space. [More](new-round-that-fits-is-suspended.md)
+- If a node dies while another's disk is full of waste, and that has too little space left to catch up, their partitions refuse even reads until its merges end, which has taken 8 to over 28 s. Beyond three nodes, other partitions' writes can use that space up. [More](new-death-beside-waste-stops-reads.md)
+- A size that is [estimated](../reads-from-disk.md#keys-on-disk) is never counted in a partition with values of megabytes. A rebuild can then fill a disk.
+- Members that share their first 128 KiB stay in memory. [More](x36-long-names-in-the-index.md)
+- Under 100 MB/s of overwrites on crowded cores, a folder has passed its bound by 2%. [More](../checks-of-0.7.0.md#the-testers-scripts)
+- A second manifest in one folder that can be neither read nor renamed stops its node at every start. [More](x46-unopenable-checkpoint.md)
+- After a manifest could not be read, a disk that is over half full may lack room for its refill. If such a start, or one with an unreadable log, ends before it registers, its copies count as lost, and may need a forced election. [More](x06-read-error-erases-copy.md)
+
+### Operators' tools
+
+- Running an interrupted `restore` again can take over twenty times as long as a first run. [More](new-second-restore-is-slow.md)
+- `status` can name a node with an empty disk in its advice to `vouch`, which then refuses. Leave that node out.
+- An admin command that is under way as the Raft leader stops says that its outcome is unknown. Run it again.
+- A removed node that starts with an empty disk is refused, but does not exit. Stop it. [More](new-removed-node-runs-on.md)
+- `promtool check metrics` 2.42 rejects the metric of type `info`. Prometheus itself takes it.
+- For a node whose process has reached its ceiling, `status` names the `memory_limit`, though its data is below that. [More](new-idle-node-stays-full.md)
+
+### Elections that do not end
+
+- After a reboot of all, a node whose link port is blocked keeps the partitions in which it has the longest log, and they serve nothing. [More](x14-unlinked-node-keeps-winning.md)
+
+### Several failures at once
+
+- If one node of three dies over half a second before the other two, those two must both return. The first and one other are not enough, even if `status` offers `vouch`. [More](../restarts-on-the-same-boot.md)
+- If one voter of three dies, and a second restarts before the first has lost its vote, all partitions wait until the first returns or an operator runs `vouch`. So they do with two of five, and a third. Losing the vote takes up to 1 s if the process of one of three died, and otherwise about 4 s. With `trust_boot_record`, this takes a reboot. [More](k52-restart-after-a-death.md)
+- If one node of three is cut off, and a second dies before the cut ends, nothing fails over until the second returns or an operator runs [`recover`](../../docs/recovery.md#losing-a-site). This takes a cut of over 3 s, or one of half a second that resets the node's connections. No data is lost. [More](new-live-voter-demoted.md)
+- With no Raft majority, writes in flight at a partition that has stopped wait 1.75 s, once. [More](../stopped-partitions.md)
+
+### Wrong clocks
+
+- After a power loss that one member does not survive, holds and `TIME` get `TRYAGAIN` until it returns or is lost, or an operator acts. [More](new-reboots-outvote-a-running-clock.md)
+- `XADD *` and group reads stop while both the steady and the wall clocks are apart. Setting the wall clocks right ends it. [More](new-job-queues-stop-with-time.md)
+- Beside a dead node, one machine's freeze stops new holds until `reset-clock`. Any other rule would mistime them. [More](new-clocks-apart-beside-a-dead-node.md)
+- While a node is down, one machine whose oscillator is over 100 ppm slow makes `TIME`, absolute expiries and in the end new holds fail. [More](../slews.md)
+- With right clocks over 60 ms apart and a third that is ahead too, `TIME` and absolute expiries are refused until that one is set right. `status` says so. [More](../clock-spread.md)
+- Beside a dead node, new holds can wait or be refused after a reboot sets a clock right by under 560 ms, and after some steps back. [More](../clock-leads.md#what-it-costs)
+- While one clock is 100 ms slow or more, and a node is down or far away, a read of many holds that keep ending gets `TRYAGAIN` for as long as other clients use its partition. With a larger error, so do `PTTL`, and `TIME` in a script. Set the clock right. [More](new-reads-of-a-row-starve.md)
+- While one wall clock of three is behind, new holds wait for the slower link, and a cut link stops the holds of one node or two. With two nodes, all wait or are refused. `status` says so, and setting the clock right ends it. [More](new-slow-clock-delays-holds.md)
+- While a node is down, a step of the other wall clocks by 60 to 90 ms can leave `TIME` and absolute expiries refused until it returns. `status` says so. [More](new-equal-clocks-refuse-time.md)
+- If most clocks go back by under 500 ms and one stays, new holds wait out the difference until that one is set too. [More](../clock-spread.md)
+- With slow links and right clocks nearly 60 ms apart, a small step of all, or freezes and power cuts, can leave `TIME` and absolute expiries refused for minutes. [More](new-small-step-is-not-followed.md)
+
+### Disks and damaged copies
+
+- If a partition's only current copy has a bad block that the other copies need, the partition waits for [an operator](../../docs/recovery.md#bad-blocks). `mend` fetches at most 24 MiB, and cannot mend two copies with bad blocks in one collection. If the active dies while it mends, its folder may have to be emptied. [More](../bad-blocks.md)
+- A node that returns with a smaller disk or a lower `data_limit` may have no room for a copy. If no other node has room either, and another copy then fails for a second, the node takes the copy all the same, and refuses writes with `OOM`. [More](new-passing-stall-fills-node.md)
+- If syncs stall for seconds while a node restarts without room for one of its copies, its partitions can refuse growth with `OOM` for some seconds. [More](new-return-brings-passing-oom.md)
+- A script that draws hundreds of random members, one by one, from a collection on disk can reach its time limit. [More](../reads-from-disk.md)
+- If a panic fails a partition's active while its only good copy is behind, the partition waits until the node that `status` names is restarted. [More](../panics.md#what-is-left)
+- A bug that panics in expiring a key fails each active of its partition in turn. [More](../panics.md#what-is-left)
+- While a bulk load fills most nodes' disks of about 40 MB/s or less, other clients' small writes take up to about 0.9 s. At 4 MB/s, many of them get errors, `AMBIGUOUS` included. [More](../write-credit.md)
+- When commits take about 600 ms or more, as with 300 ms added to every write of most disks, heavy writers get `TRYAGAIN` for part of a load that the disks could carry. At 1 s a commit they get half of its rate or less. Light loads of small writes go on. [More](new-pace-collapses-on-slow-commits.md)
+- A copy that is not a third faster than its partition's writes slows that partition while it catches up. One whose node is marked slow does not, so a move to it may never end. [More](../copies-as-files.md)
+- A dry run of `recover` just after a quick fill may not warn of a lack of room.
+- The sizes in the map lag behind deletions. A `rebalance` just after a large one may leave copies where they are for lack of room. Run it again. So may one just after a node has declined a copy.
+- Nodes that share a file system each count all of its free space. [More](../merges.md)
+- A node stops if another program changes its files, but not if that falls between its own write to the file and the sync, which on a busy node is most of the time. The checksums then find the damage only when that file is next read. [More](new-write-to-open-log-unnoticed.md)
+
+### Slow networks and weak nodes
+
+- A few of a weak node's actives move back and forth, ever more rarely. Only a model has shown that, and no long run. A node that can carry none gets one back about every 45 s, and loses it again. [More](../weights.md)
+- A program that runs `SCAN` at least every 10 s [keeps load uneven](../weights.md#while-a-client-scans) until requests wait. `status` does not say so. `CLUSTERSCAN` delays nothing.
+- A loader that fills a shared uplink can get `AMBIGUOUS` with no fault. In simulation that happened in 1 run of 24 at 80 Mbit/s, and in nearly every run at 24 Mbit/s. [More](../weights.md#what-repeated-runs-corrected)
+- In simulation, a node that can receive only slowly can stop a partition for 1.9 s. [More](../simulator-faults-and-hardware.md#what-the-scenarios-show)
+
+### Overload
+
+- On virtual servers whose hosts withhold a fifth of their time, a crash at the peak overloads the survivors for minutes, though cores are idle. Some slots have had no write for 50 s. A server with half its cores can keep its actives, and one slow sync can take them all. [More](../where-the-time-goes.md#after-the-second-speed-work)
+- Between nodes with no cores to spare, moves wait for room, and have taken two minutes. [More](../room-for-faults.md)
+- Flat out, one hot key runs in no batches, and takes about 30% less than it could. [More](../table-misses.md)
+- Old deadlines on disk can delay the `expired` events of other keys by some seconds.
+- A boot record on a disk that hangs blocks the node's links. Keep it in memory.
+- A failover under heavy load [can pass 1 s](../earlier-performance.md#through-a-rebalance-and-a-crash) on nodes with no cores to spare. [More](../warm-replicas.md)
+- Offered several times its rate, a cluster can fall to about half of it, and clients that resend can keep it slow for over 8 s afterwards. [More](../admission.md)
+- If its machine becomes overloaded after `demo` has chosen its rate, the rebalance can last as long as the overload, and client errors then fail the demo. [More](new-demo-blames-loans-on-moves.md)
+- On crowded cores, a loaded node's healthy disk can be called slow. So was one, once, in a stall of a disk that all nodes shared. [More](../checks-of-0.7.0.md#the-testers-scripts)
+- Beside a flood of 8 MiB writes, other clients got `AMBIGUOUS` with no fault, when a node stalled for 0.1 to 0.2 s and was called slow. Beside a flood of costly scripts, a write waited up to 0.6 s. [More](../full-size-tests.md)
+- A client that scans fast enough to overload its node can make actives move, which ends its `SCAN` with an error. Use `CLUSTERSCAN`.
+- With data of several times `memory_limit`, repeated restarts under heavy load can leave [a backlog that outlasts them](../separate-servers.md#through-power-cuts). Lower the load until it clears. [More](x85-backlog-outlasts-restarts.md)
+- On machines with too few cores, partitions have gone up to 8 s without an active, and answers have taken up to 3.6 s or been `AMBIGUOUS` with no fault. No answer was wrong. [More](k73-unexplained-pauses.md)
+- Under a crowd of clients, a node may keep only half of its best rate. A connection that opens amid a crowd of new ones with costly scripts can wait 1.5 s, or get `TRYAGAIN`. [More](k74-crowds.md)
+- While many connections leave large replies unread, a script that reads `TIME` and has a large reply holds up its partition until some are closed. Other requests have waited 0.6 s, and one client's rate fell 14-fold. [More](../checks-of-0.8.0.md#the-last-fixes)
+- An upload of megabytes can wait over 2 s among hundreds that are as long. [More](../request-age.md#what-is-left)
+- If clients' buffers are half full, and a pipeline of thousands of requests waits at a node with no majority, moves on, and then meets a partition that is still stuck, its last requests can be answered after up to 2.9 s, not 2. No answer is wrong. [More](new-pipeline-stalls-twice.md)
+- In a storm of 12,000 TLS clients on a two-core node, 7% were still not connected after 15 s, in one run of three. [More](../tls-handshakes.md)
+- While clients leave over 192 MiB of large replies unread and another waits for that memory, a client that reads a large reply at under about 300 kB/s can lose its connection. [More](new-steady-reader-is-closed.md)
+
+### Clients
+
+- A TLS 1.2 client with AES-GCM loses its connection after 2^24 records, and with it a reply. That is from reading rustls. Use TLS 1.3.
+- A client that sends a removed node nothing for 10 s gets a connection error at its next request there, and then recovers as after a kill. [More](new-quiet-client-misses-farewell.md)
+- With `watch = "unguarded"`, if a connection's `WATCH` was redirected, and its next transaction is a plain one on that slot, that gets `EXECABORT`, however much later it comes. `UNWATCH` avoids it. [More](new-plain-transaction-gets-nil.md)
+
+### Gateways
+
+- Its `TRYAGAIN` and `AMBIGUOUS` speak of a missing majority even when only its own link is cut.
+
+### Commands
+
+- After many large elements with names of over about 55 bytes are overwritten or deleted on disk, a listing can meet the limit on blocks, until a merge. [More](new-scan-loads-old-values.md)
+- Over 4,096 scans at once of one partition on disk may never end, or fewer with keys of over 32 bytes. [More](new-many-scans-never-end.md)
+- `HLEN`, `HGETALL` and the like get one `TRYAGAIN` for each 10,000 expired fields of that hash that are not yet deleted. [More](new-collections-below-their-limits.md)
+- `INFO` does not count the keys that have an expiry, and shows `expires=-1`.
+
+### Tests
+
+- These have no expected-failure test yet:
+  - Delays: lagging checkpoints, actives that keep moving, the entries that compare rates or times, and those that take crowded or too few cores.
+  - Tools and clients: gateways, the advice to vouch for an empty node, `promtool`, TLS 1.2, what `status` says of a node at its ceiling, a `rebalance` just after a declined copy, and the demo's errors under overload.
+- The data simulator has only small collections, forces only elections that lose nothing, and by our reading never gives a copy a stand-in.
+- Seen, but not traced: drains that took over 60 s on saturated disks beside a stalling node, and `OOM` for 4 s after a replica full of waste restarted beside a frozen one.
+- About 1 in 10,000 of the data simulator's seeds fails, and 1 in 1,000 of those with storms of freezes, mostly since its checks do not excuse every case in which [most clocks are not right](../../docs/guarantees.md#limits). None of those lost a write. [More](../clock-limits.md#earlier-seeds)
+- The last long search of the control simulator failed in about 1 seed of 7,000. The causes that were traced are fixed, but no search as long has run since. [More](../seeds-of-0.7.0.md#the-control-simulator)
+- The simulator's scenario of a narrow downlink misses its bound in 40 of 150 seeds. CI runs three that pass.
+- Six of the 44 full-size tests, which CI does not run, fail. Another 13 were replaced, and have not run at full size. [More](../full-size-tests.md)
+- The last long runs of `chaos` and `chaos trials` each failed one check of recovery. [More](../checks-of-0.7.0.md)
+- Two mutations are not noticed by the tests that they name. Most of those that only a simulator can notice have not been run on this code. [More](../checks-of-0.8.0.md#mutations)
+- Once, on a crowded machine, redis-py took 5.4 s to recover from a kill, where its test allows 2 s. It is not traced, and about 100 more tries did not repeat it.
+- Some tests can fail on a machine that is [crowded](../steady-tests.md), or that [stalls](new-tests-on-a-stalled-machine.md) for about a second.
+- [A few tests](../replaced-tests.md) are looser than they were.
+- No container engine has run [the Dockerfile or the manifest's pods](../../docs/operations.md#containers).
+
+## Reports
+
 | Rank | State | Bug |
 |---|---|---|
 | 1 | A quirk | [ioredis reorders commands that are not awaited](new-ioredis-reorders-unawaited-commands.md) |

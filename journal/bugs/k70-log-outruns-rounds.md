@@ -18,7 +18,7 @@ however small they were, and the folder holds two rounds of log.
 | 4,096 | 1,886 | 1,246 | 2,240 |
 | 16,384 | 3,984 | 2,898 | 2,240 |
 
-**Push-back.** Once the log is long, its thread rests after each commit, in proportion to what it wrote ([the sizes](../../docs/storage.md#checkpoints)). To the node that is a slower disk, so
+**Push-back.** Once the log is long, its thread rests after each commit, in proportion to what it wrote ([the sizes](../one-pace.md#checkpoints)). To the node that is a slower disk, so
 admission, credit and health need nothing new, and a replica slows its actives too. The tester's case then peaked at 1,630 MiB, and wrote 115 MB/s (one run, as above).
 
 Stopping the log at the bound was rejected at first. A round waits for the log to sync, and to grow past a busy copy, and ten seconds without a commit would be an outage.

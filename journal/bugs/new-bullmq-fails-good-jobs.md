@@ -2,7 +2,7 @@
 
 Ranks 1 and 2. Fixed by a recipe: without it, both still happen. **Found by** a tester, a model, with 24 workers.
 
-| How it showed | Cause | [The manual's code](../../docs/job-queues.md) |
+| How it showed | Cause | [The manual's code](../../docs/clients.md#job-queues) |
 |---|---|---|
 | After nine cuts, up to 29 jobs were `failed`, though no handler threw | BullMQ takes any error in recording a completion for the job's own, unless it is a connection's | Marks the cluster's errors as a connection's, so it records the completion again |
 | After 11 restarts of all nodes, 8 to 11 workers did no more jobs | BullMQ waits for its blocking client to end. ioredis never ends if it hears of a node while it disconnects | Disconnects again |

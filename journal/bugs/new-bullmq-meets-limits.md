@@ -10,7 +10,7 @@ Workers with 1,500 active jobs were killed, and new ones did none of those. With
 
 **Cause.** One script takes back the whole stalled set, passes the limit of 50 ms, and is undone each time. It searches the active list once for each job, so its work is quadratic, and a higher limit would gain little.
 
-**Fix.** [The manual](../../docs/job-queues.md) has a handler for that error, which runs BullMQ's own script on 100 active jobs at a time. That script leaves alone a job that still has its lock.
+**Fix.** [The manual](../../docs/clients.md#job-queues) has a handler for that error, which runs BullMQ's own script on 100 active jobs at a time. That script leaves alone a job that still has its lock.
 
 **Tests.** `check_stalled` in `tests/clients/bullmq_jobs.py` runs the manual's text on 4,000 jobs. `expect_failures_without_settings` shows the rest.
 

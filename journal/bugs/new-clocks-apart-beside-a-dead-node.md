@@ -2,7 +2,7 @@
 
 Rank 2. Open, since every other rule mistimes holds. A model listed it from the manual.
 
-**How it shows.** Two nodes of three run, and B's steady clock is *g* behind A's. New holds get `TRYAGAIN` until the third returns, or an operator runs [`reset-clock`](../../docs/time.md#clocks-that-are-apart).
+**How it shows.** Two nodes of three run, and B's steady clock is *g* behind A's. New holds get `TRYAGAIN` until the third returns, or an operator runs [`reset-clock`](../cluster-time-rules.md#clocks-that-are-apart).
 
 **Why it stays.** Each way to get there has a twin, in which both nodes read the same clocks and B's is the right one. A process cannot tell a leap from a pause.
 

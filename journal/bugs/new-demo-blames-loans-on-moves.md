@@ -6,7 +6,7 @@ Near its machine's limit, `demo` failed with about 20 kB of "catch-up data for u
 
 **Found by** two of five runs on 32 cores, at 620,000 writes a second. We did not trace those two runs.
 
-**Cause.** The cluster [hands over actives](../../docs/health.md) of busy or slow nodes, with or without a rebalance. Each handover opens new streams,
+**Cause.** The cluster [hands over actives](../../docs/operations.md#slow-and-busy-nodes) of busy or slow nodes, with or without a rebalance. Each handover opens new streams,
 and whatever the new active has logged by then counts as catch-up. The demo took all such bytes for the work of its moves.
 We traced each copy in two runs that had such bytes, on 12 cores of a crowded machine:
 

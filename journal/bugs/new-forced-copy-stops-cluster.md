@@ -8,7 +8,7 @@ Shown by `a_forced_copy_that_was_written_to_does_not_stop_a_cluster_that_never_w
 ## Until 0.5.0
 
 If you run `force-election` on a copy of a node's disk and also write to it, and that machine later reaches the real cluster, the real nodes stop as given up.
-[The manual](../../docs/operations.md#losing-a-site) has the way back. A copy that was only read now stops itself.
+[The manual](../../docs/recovery.md#losing-a-site) has the way back. A copy that was only read now stops itself.
 
 **Found by** the tester (a model) who tried to break [telling given-up nodes](new-given-up-never-told.md), which caused it.
 

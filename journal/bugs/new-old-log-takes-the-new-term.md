@@ -49,7 +49,7 @@ in a later term or has committed a "newer" entry. A survivor that had already vo
 - Every survivor leaves the old lineage before any begins the new one. So no node is a voter of both groups.
 - Nodes of different lineages do not admit each other, so no term passes between them.
 
-**Tests.** `a_node_that_missed_the_recovery_never_learns_its_term` in `crates/control/src/tests/lineages.rs` has an old voter call a survivor, as in step 1. The [simulator](../../docs/control-simulator.md) brings the lost nodes
+**Tests.** `a_node_that_missed_the_recovery_never_learns_its_term` in `crates/control/src/tests/lineages.rs` has an old voter call a survivor, as in step 1. The [simulator](../../docs/testing.md#the-control-planes-simulator) brings the lost nodes
 back in the middle of a `recover`, and fails a seed if any vote or entry passes between two lineages.
 
 ## Wrong guesses

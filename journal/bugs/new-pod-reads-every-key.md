@@ -1,6 +1,6 @@
 # Each pod could read every node's key
 
-Rank 3. Fixed in the manifest, which no Kubernetes cluster has run. [What was checked](../../docs/containers.md#what-was-tested).
+Rank 3. Fixed in the manifest, which no Kubernetes cluster has run. [What was checked](../../docs/operations.md#containers).
 
 **Found by** a model, from reading.
 

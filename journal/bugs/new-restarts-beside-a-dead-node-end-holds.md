@@ -3,7 +3,7 @@
 Rank 1. Fixed by [the boot record](../boot-record.md), which also shows why reboots cannot be. The rest of this entry is from before that.
 
 If most clocks are slow and one node of three is down, setting the other two right and restarting them one by one ends holds early by the clocks' error,
-even with clean stops. `status` warns of it, and [the docs](../../docs/time.md#clocks-that-are-apart) say how long to wait before any start.
+even with clean stops. `status` warns of it, and [the docs](../cluster-time-rules.md#clocks-that-are-apart) say how long to wait before any start.
 
 A tester, a model, found it by doing what `status` advised. Three nodes were 300 s slow, and node 2 was dead. Node 1 was set right and restarted, then node 0.
 All 20 seats were sold again, 25 s into holds of 240 s. With node 2 up, none was. 0.3.0 does the same.

@@ -4,7 +4,7 @@ Partly fixed, in the tests. Found by three runs of CI, and traced by a model.
 
 **How it showed.** When 34 identity tests first ran together, a new node missed the 3 s that `rebalance --add` gives it, `recover` timed out, or a port was not open.
 
-**Cause.** Each node [maps 320 MiB in advance](../../docs/configuration.md#tuning), as in 0.6.0. In this virtual machine a first touch took 0.2 to 3.4 s of CPU for each GiB, and those tests start over a hundred nodes at once.
+**Cause.** Each node [maps 320 MiB in advance](../../docs/configuration.md#environment), as in 0.6.0. In this virtual machine a first touch took 0.2 to 3.4 s of CPU for each GiB, and those tests start over a hundred nodes at once.
 Three of the tests that had failed, side by side on four busy cores, twice each way:
 
 | `BRAIDSTREAM_PREFAULT` | Nodes' peak memory | Kernel's CPU | User CPU | Wall |

@@ -2,7 +2,7 @@
 
 Rank 1. Fixed, except for [what a gap costs](../gaps-in-runs.md#what-is-left). Found by reading, and shown by a tester, a model.
 
-**How it showed.** One bad byte, a dead second copy and [the runbook](../../docs/monitoring.md#after-a-bad-block) lost 3,000 sales, where the block held about 20.
+**How it showed.** One bad byte, a dead second copy and [the runbook](../../docs/recovery.md#bad-blocks) lost 3,000 sales, where the block held about 20.
 Two copies with different bad blocks both failed, and neither could rebuild the other.
 
 **Cause.** A snapshot could not leave a block out, so the only way on was to give up the whole copy.

@@ -6,7 +6,7 @@ Half of the tickets won 90% of the draws. After the first fix, reads of 60 ms st
 
 **Found by** a tester of repeated attempts, a model.
 
-**Cause.** Each attempt got a later time, so the script drew again until it met a key in memory. The first fix kept the time for only 40 ms, since [time.md](../../docs/time.md) promises that `TIME` is within 40 ms of the requests that ran before it on the partition.
+**Cause.** Each attempt got a later time, so the script drew again until it met a key in memory. The first fix kept the time for only 40 ms, since [the manual](../../docs/guarantees.md#time) promises that `TIME` is within 40 ms of the requests that ran before it on the partition.
 
 **Fix.** A request that has read `TIME` keeps that time, whatever it waits for. The partition's requests that are over 40 ms later wait for it, so the promise holds.
 Expiry does not wait: it goes by that limit, or a stream of such scripts would starve it. The request gets a new time only in another tenure, or after a step of the clocks.

@@ -6,7 +6,7 @@ Rank 2. Fixed by a recipe, whose transport [stops a worker](../script-time.md) t
 
 **Cause.** Celery uses `WATCH` only to put jobs back, so it meets the refusal late. The login `watch` does not suit it, since it makes plain writes and writes unwatched keys. The manual did not mention Celery.
 
-**Fix.** [The manual](../../docs/job-queues.md) gives it a user with `watch=unguarded`. A lost watch can then only put a job back twice.
+**Fix.** [The manual](../../docs/clients.md#job-queues) gives it a user with `watch=unguarded`. A lost watch can then only put a job back twice.
 Its transport is not made for clusters either, so `examples/celery` has one that follows the queue's slot.
 
 | Other option | Judgement (on paper) |

@@ -1,4 +1,4 @@
-//! A follower, through the procedures of docs/operations.md that stop nodes.
+//! A follower, through the procedures of docs/recovery.md that stop nodes.
 
 use std::fs;
 use std::net::Ipv4Addr;

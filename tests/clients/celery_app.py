@@ -1,4 +1,4 @@
-"""Celery as docs/job-queues.md sets it up. TAG holds the base port, a tag and a file of results."""
+"""Celery as examples/celery sets it up. TAG holds the base port, a tag and a file of results."""
 
 import os
 import time

@@ -23,7 +23,8 @@ fn it_is_ready_while_it_reaches_most_nodes_and_its_manual_names_real_metrics() {
     assert_says(&gateway.wire().call("mget a b"), "-CROSSSLOT");
     until("it is ready", || get(http, "/ready").ends_with("\r\nready\n"));
     until("it has counted", || get(http, "/metrics").contains("_total{kind=\"CROSSSLOT\"} 1\n"));
-    let (metrics, manual) = (get(http, "/metrics"), include_str!("../../docs/gateway.md"));
+    let (metrics, page) = (get(http, "/metrics"), include_str!("../../docs/configuration.md"));
+    let (_, manual) = page.split_once("### A gateway's metrics").unwrap();
     let names = Vec::from_iter(manual.split('`').filter(|it| it.starts_with("braidstream_")));
     assert!(names.len() >= 3);
     names.into_iter().for_each(|name| assert_says(&metrics, &format!("\n{name}")));

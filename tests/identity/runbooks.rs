@@ -1,4 +1,4 @@
-//! Follows the runbooks of docs/operations.md, on a cluster that `init` wrote, with passwords and
+//! Follows the runbooks of docs/recovery.md, on a cluster that `init` wrote, with passwords and
 //! TLS. The commands are taken from the page. The tests do the steps that it gives only in words.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use crate::operator::Nodes;
 
-const MANUAL: &str = include_str!("../../docs/operations.md");
+const MANUAL: &str = include_str!("../../docs/recovery.md");
 /// The page's hosts, such as `db0.example`, get loopback addresses.
 const HOST_NAMES: [&str; 3] = ["db", "new", "test"];
 

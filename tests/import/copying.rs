@@ -54,7 +54,7 @@ fn every_type_of_collection_arrives_as_valkey_has_it() {
     }
 }
 
-/// The steps of docs/operations.md.
+/// The steps of docs/backup.md.
 #[test]
 #[ignore = "needs valkey-server"]
 fn a_valkey_cluster_with_tls_is_cut_over_exactly() {

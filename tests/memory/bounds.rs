@@ -70,7 +70,7 @@ struct Store {
 }
 
 impl Store {
-    /// By the formula in `docs/memory.md`.
+    /// By the formula in `docs/operations.md`.
     fn bytes(&self) -> u64 {
         self.lots.values().map(|it| it.0).sum()
     }

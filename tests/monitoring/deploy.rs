@@ -12,7 +12,7 @@ const ALERTS: &str = include_str!("../../deploy/alerts.yml");
 const ALERT_TESTS: &str = include_str!("../../deploy/alerts.test.yml");
 const DASHBOARD: &str = include_str!("../../deploy/dashboard.json");
 const MANIFEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/deploy/kubernetes/manifest");
-const MANUAL: &str = include_str!("../../docs/monitoring.md");
+const MANUAL: &str = include_str!("../../docs/configuration.md");
 
 fn words_starting<'a>(start: &str, text: &'a str) -> BTreeSet<&'a str> {
     let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
@@ -31,7 +31,8 @@ fn every_metric_that_is_named_exists_on_a_node() {
     let text = three_nodes().metrics_text(0);
     let samples = text.lines().filter_map(|line| Some(line.split_once('{')?.0));
     let exported = BTreeSet::from_iter(samples);
-    for file in [ALERTS, DASHBOARD, MANUAL] {
+    let (manual, _) = MANUAL.split_once("### A gateway's metrics").unwrap();
+    for file in [ALERTS, DASHBOARD, manual] {
         let named = words_starting("braidstream_", file);
         assert!(named.len() > 5);
         assert_eq!(Vec::from_iter(named.difference(&exported)), [] as [&&str; 0]);

@@ -1,4 +1,4 @@
-//! One address for plain Redis clients. See `docs/gateway.md` and `journal/gateway.md`.
+//! One address for plain Redis clients. See `docs/clients.md` and `journal/gateway.md`.
 //!
 //! A gateway is the [client port](crate::port) with no tables behind it. Each of its threads has a
 //! [`Router`] and a link to every node, whose relay hands the programs to the shards.

@@ -1,4 +1,4 @@
-//! Every bound of the port. `docs/clients.md` lists those that a client can meet.
+//! Every bound of the port. `docs/commands.md` lists the main ones that a client can meet.
 
 use std::time::Duration;
 

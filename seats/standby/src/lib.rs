@@ -1,4 +1,4 @@
-//! Keeps one cluster as a copy of another, and lets it take over. docs/standby.md has the promises.
+//! Keeps one cluster as a copy of another, and lets it take over. See docs/recovery.md.
 //!
 //! It keeps nothing itself. Each step reads the two maps and the partitions' records, and makes one
 //! change that is refused if those have moved on. So any command may be killed, or run twice at once.

@@ -1,4 +1,4 @@
-//! Follows the committed changes of all of a cluster's partitions. docs/tail.md has the promises.
+//! Follows the committed changes of all of a cluster's partitions. docs/backup.md has the promises.
 //!
 //! ```no_run
 //! use std::time::Duration;

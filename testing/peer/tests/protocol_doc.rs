@@ -1,4 +1,4 @@
-//! docs/protocol.md says what the code does.
+//! docs/protocol.md and its example frames say what the code does.
 
 use braidstream_peer::{frame, parts};
 use braidstream_replication::wire::{
@@ -10,6 +10,7 @@ use braidstream_replication::{Branch, Fullness, History, HistoryId, LinkError, S
 use braidstream_seats::table::{Effect, Entry, Scratch, Table, Value, decode_chunk};
 
 const DOC: &str = include_str!("../../../docs/protocol.md");
+const EXAMPLES: &str = include_str!("../example-frames.md");
 const PARTITION: u16 = 300;
 const LINK_WINDOW: u64 = 8 << 20;
 const STREAM_WINDOW: u64 = 2 << 20;
@@ -19,7 +20,7 @@ const BRANCHES: [Branch; 2] = [
 ];
 
 fn example_frames() -> Vec<Vec<u8>> {
-    let blocks = DOC.split("```hex\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let blocks = EXAMPLES.split("```hex\n").skip(1).map(|rest| rest.split("```").next().unwrap());
     let bytes = |block: &str| {
         let words =
             block.lines().flat_map(|line| line.split('#').next().unwrap().split_whitespace());

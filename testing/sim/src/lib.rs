@@ -1,5 +1,5 @@
 //! Runs whole clusters of the production node, store and controller on a fake network, disk and
-//! clock, and checks the promises after every step. See docs/simulator.md.
+//! clock, and checks the promises after every step. See docs/testing.md.
 //!
 //! A seed picks a `shape` and drives a `world`. `turn`, `shards`, `disk`, `network` and `control` stand in
 //! for a node's threads and for Raft. `faults`, `aimed`, `clock_faults`, `sickness` and `clients` act on them,

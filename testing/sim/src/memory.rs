@@ -1,4 +1,4 @@
-//! Nodes whose data reaches their memory limit, and what docs/memory.md promises of them (D2).
+//! Nodes whose data reaches their memory limit, and what docs/operations.md promises of them (D2).
 //!
 //! The checks measure the tables themselves, and ask no node whether it is full.
 

@@ -1,4 +1,4 @@
-// BullMQ's settings from docs/job-queues.md.
+// BullMQ's settings from examples/bullmq/README.md.
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -12,12 +12,13 @@ export const isStock = process.argv.includes("stock");
 export const hasUser = process.argv.includes("user");
 
 /**
- * Runs a block of the manual's code.
+ * Runs a block of that page's code.
  * @param {string} start
  * @param {Record<string, unknown>} variables
  */
 export function runRecipe(start, variables) {
-  const manual = readFileSync(new URL("../../../docs/job-queues.md", import.meta.url), "utf8");
+  const page = new URL("../../../examples/bullmq/README.md", import.meta.url);
+  const manual = readFileSync(page, "utf8");
   const recipe = manual.split(/```(?:js\n)?/).find((block) => block.startsWith(start));
   assert(recipe);
   new Function(...Object.keys(variables), recipe)(...Object.values(variables));

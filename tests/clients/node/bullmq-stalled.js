@@ -1,4 +1,4 @@
-// Takes back thousands of jobs whose workers have died, with the recipe of docs/job-queues.md.
+// Takes back thousands of jobs whose workers have died, with the recipe of examples/bullmq.
 // With the argument "stock" it has none, and prints BullMQ's first error.
 // With "user" it has none either, and must succeed.
 

@@ -1,5 +1,5 @@
 // Each line of input has a key, and perhaps a process. It sends that key an ioredis pipeline, kills
-// the process at the first MOVED, and prints the outcome. The setting is docs/clients.md#pipelines'.
+// the process at the first MOVED, and prints the outcome. The setting is docs/clients.md#quirks'.
 
 import { createInterface } from "node:readline";
 import { Cluster } from "ioredis";

@@ -1,4 +1,4 @@
-//! The fixed seeds, or with `SEEDS=A..B` any others. docs/control-simulator.md has the commands.
+//! The fixed seeds, or with `SEEDS=A..B` any others. docs/testing.md has the commands.
 
 mod child;
 mod search;

@@ -11,7 +11,7 @@ use super::collections::{self, COLLECTION_KEYS};
 
 /// Every partition has these keys: three seats and a counter.
 pub const KEYS: [&str; model::KEYS] = ["{k}a", "{k}b", "{k}c", "{k}n"];
-/// A key counts as its value, its name and about 50 bytes. See docs/memory.md.
+/// A key counts as its value, its name and about 50 bytes.
 const BYTES_PER_KEY: u64 = 64;
 
 pub fn words(command: &Command) -> Vec<Vec<u8>> {
