@@ -17,8 +17,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - If half of the machines or more have just booted or frozen, holds can end late in a few ways that are not proven to be limits. Only the simulator and unit tests have shown them. [More](../clock-limits.md#earlier-seeds)
 - Old machines are not fenced if their CA was replaced without its key, or by 0.6.0. [More](../../docs/operations.md#replace-the-ca)
 - `restore --until` can give the wrong turn of a time that came twice, if most nodes [have no record of the step](../backup.md#moments-that-cannot-be-restored). [More](../repeated-times.md#what-is-left)
-- If a source goes back to old data folders, and then holds over 64 elections of a partition, its standby drops the writes that only it had. `tail` and backups only warn there. [More](../standby.md)
-- `export` does not notice if another client deletes keys at the destination meanwhile.
 
 ### Full and hung disks
 
