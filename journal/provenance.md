@@ -18,8 +18,7 @@ Terms, ballots, epochs and incarnations are all counted, so both sides draw the 
 No side serves before its processes have registered, each with a random token. So a folder notes its **provenance**: its own registration, synced before it serves, and the newest of any member.
 A folder that has missed a departure is of the cluster's past, so the cluster must know both. If it does not, the folder is fenced.
 
-- The newest registration covers a process that is drawn in while it runs. It is written without waiting, since a slow disk must not hold up a failover.
-  If the map has forgotten it, it is passed over. Otherwise one member's crash loop would fence every node that was away.
+- The newest registration covers a process that is drawn in while it runs. [At first](#three-ways-past-it) it was written without waiting, and passed over once the map had forgotten it.
 - The handshake checks this, and so does the process itself before it serves, in case a peer that was behind has admitted it.
 
 ## The wrong guess: that this was enough
@@ -42,9 +41,32 @@ The earlier entries stay, so the folder still has a map for `recover`.
 With that, 800 seeds passed. In 209 the member was fenced, and in 591 it caught up by itself.
 Of 2,000 more, five failed in the story itself, which had not expected a `recover` during the founding's storm. They pass now.
 
+## Three ways past it
+
+Two were known, and had expected-failure tests. We found the third in reading, while fixing those.
+
+| A member that had served with snapshots passed for an old disk if | Now |
+|---|---|
+| It lost its Raft file, which alone had the provenance | The data's label has it too, as a second frame that 0.7.0 skips. A start takes the later of the two. Data with neither file was already refused. |
+| It was drawn in while it ran, and died within one sync of the first foreign registration | The data path gets a map with a new registration only once the disk has noted that. |
+| It was drawn in while it ran, and the snapshot's real node had since started 16 times, or once and then been removed | A forgotten registration counts as foreign. The 16 removed nodes that started last keep all of theirs. |
+
+For the second, these were weighed on paper:
+
+| Option | Verdict |
+|---|---|
+| Refuse the new process's link until the sync | Of five members, a second that was drawn in can pass its work on. |
+| Hold the log's next write until the sync | Every node's writes would stall at each restart of a peer, and snapshots reach the disk by another way. |
+| **Hold the map** | Chosen. Writes go on under the old map, and nothing of the new one can reach the disk first. |
+
+A registration now reaches each data path three syncs later. A failover has no registration, so it waits only if it comes just behind one.
+Fencing every folder with data and no Raft file was not built: one bad sector in that file would need an operator.
+
 ## What is left
 
-- A plain old disk that has missed a departure, and 16 starts of its own node, is fenced and must be emptied.
-- Folders note nothing before cluster version 3, so snapshots from before the upgrade are judged as in 0.7.0.
-- The provenance is in the Raft file. A folder that served with snapshots, and then lost just that file, passes for an old disk.
-- A process that is drawn in while it runs, and dies within one sync of the first foreign registration, is only rewound.
+No wrong answer is known, for folders of this release. These cost time:
+
+- A plain old disk is fenced, and must be emptied, if it has missed a departure and 16 starts of its own node, or of the member that had started last. Only an operator makes a departure.
+- A node whose disk hangs keeps its map from the next registration on, until the disk returns. Its redirections can be out of date meanwhile.
+
+Folders note nothing before cluster version 3, so snapshots from before the upgrade are judged as in 0.7.0. That is a [limit](older-programs.md#what-this-release-cannot-do-for-them).

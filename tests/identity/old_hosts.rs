@@ -163,24 +163,20 @@ fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_has_restarted_sin
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_has_lost_its_raft_folder() {
     let (mut live, _) = with_a_member_that_has_sold_with_snapshots();
     std::fs::remove_dir_all(live.data_dir(2).join("raft")).unwrap();
-    assert!(fences_node_2_at_its_start(&mut live), "known bug: its provenance was in that folder");
+    assert!(fences_node_2_at_its_start(&mut live), "its provenance was only in that folder");
 }
 
-/// A process that is drawn in while it runs notes its provenance without waiting. If it dies
-/// first, its log has the foreign sale and its Raft file has nothing, which is what this sets up.
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_member_that_has_sold_with_snapshots_is_fenced_although_it_died_before_noting_that() {
+fn a_member_that_has_sold_with_snapshots_is_fenced_although_its_raft_file_has_gone_back() {
     let (mut live, old) = with_a_member_that_has_sold_with_snapshots();
     let raft_file = |site: &Site| site.data_dir(2).join("raft/log");
     std::fs::copy(raft_file(&old), raft_file(&live)).unwrap();
     // Its boot record would take the copy for a loss of what was synced.
     std::fs::remove_dir_all(live.folder().runtime_dir(2)).unwrap();
-    assert!(fences_node_2_at_its_start(&mut live), "known bug: its provenance was not synced");
+    assert!(fences_node_2_at_its_start(&mut live), "only the Raft file was asked");
 }
 
 #[test]

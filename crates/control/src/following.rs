@@ -73,7 +73,8 @@ pub async fn label_data(node: &Node, map: &Map) -> Result<(), Error> {
 /// Notes under which registrations the folder serves, or fences it if it has served under foreign
 /// ones (N3). A peer that was behind may have admitted it.
 ///
-/// Only the first map waits for the disk, since a slow one must not hold up a failover (H2).
+/// A new registration may be a snapshot's, so the data path sees it only once the disk has it. Other
+/// maps do not wait, since a slow disk must not hold up a failover (H2).
 pub async fn note_provenance(node: &Node, map: &Map) -> Result<(), Error> {
     let noted = node.identity.provenance();
     let Some(new) = map.provenance(node.id).filter(|&it| Some(it) != noted) else { return Ok(()) };
@@ -82,10 +83,9 @@ pub async fn note_provenance(node: &Node, map: &Map) -> Result<(), Error> {
         return std::future::pending().await;
     }
     let change = Change::Provenance(new);
-    let is_first = *node.process.incarnation.borrow() == 0;
-    match is_first {
-        true => node.store.change_and_sync(change).await.map_err(Error::raft),
-        false => node.store.change(change, None).await.map_err(Error::raft),
+    match noted.is_some_and(|it| it.has_registrations_of(&new)) {
+        true => node.store.change(change, None).await.map_err(Error::raft),
+        false => node.store.change_and_sync(change).await.map_err(Error::raft),
     }
 }
 

@@ -4,7 +4,7 @@
 use std::io;
 use std::time::Duration;
 
-use braidstream_cluster::Lineage;
+use braidstream_cluster::{Lineage, Provenance};
 use braidstream_net::Holder;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -85,10 +85,17 @@ pub trait Disk: Send {
     /// Fails if another program has removed or changed the file since the last write.
     fn check(&self) -> io::Result<()>;
 
-    /// The label of the data beside the Raft file, which outlasts that file (N2). Call it after `read`.
-    fn data_lineage(&self) -> Option<Lineage>;
+    /// Call it after `read`.
+    fn label(&self) -> Label;
 
-    fn set_data_lineage(&mut self, lineage: &Lineage) -> io::Result<()>;
+    fn set_label(&mut self, label: Label) -> io::Result<()>;
+}
+
+/// Says whose data lies beside the Raft file, and outlasts that file (N2, N3).
+#[derive(Clone, Default, PartialEq)]
+pub struct Label {
+    pub lineage: Option<Lineage>,
+    pub provenance: Option<Provenance>,
 }
 
 /// A few hundred bytes that outlast the process, but not the machine's boot. They must never go

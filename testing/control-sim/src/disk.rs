@@ -3,10 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use braidstream_cluster::Lineage;
 use braidstream_cluster::LineageId;
 use braidstream_control::Error;
-use braidstream_control::host::Disk;
+use braidstream_control::host::{Disk, Label};
 use braidstream_replication::{Epoch, PartitionId};
 use parking_lot::Mutex;
 
@@ -70,11 +69,11 @@ fn lose_end<T>(written: &mut Vec<T>) {
 
 impl Disk for MemoryDisk {
     /// No data lies beside this file.
-    fn data_lineage(&self) -> Option<Lineage> {
-        None
+    fn label(&self) -> Label {
+        Label::default()
     }
 
-    fn set_data_lineage(&mut self, _: &Lineage) -> io::Result<()> {
+    fn set_label(&mut self, _: Label) -> io::Result<()> {
         Ok(())
     }
 

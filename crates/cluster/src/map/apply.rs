@@ -253,8 +253,8 @@ impl Map {
             return Err(CommandError::Stale);
         }
         self.note_departure(node);
-        self.forget_registrations(node);
         Arc::make_mut(&mut self.members).remove(&node);
+        self.forget_registrations();
         Arc::make_mut(&mut self.absences).remove(&node);
         Arc::make_mut(&mut self.sizes).capacities.remove(&node);
         Arc::make_mut(&mut self.behind).remove(&node);

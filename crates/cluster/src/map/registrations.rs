@@ -40,6 +40,17 @@ pub struct Provenance {
     newest: (NodeId, Registration),
 }
 
+impl Provenance {
+    /// Rises with each that one folder notes in one lineage.
+    pub fn date(&self) -> (u64, Incarnation) {
+        (self.departures, self.newest.1.0)
+    }
+
+    pub fn has_registrations_of(&self, other: &Self) -> bool {
+        (self.own, self.newest) == (other.own, other.newest)
+    }
+}
+
 impl Registrations {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -50,11 +61,7 @@ impl Registrations {
     pub fn disown(&self, folder: &Provenance, departures: u64) -> bool {
         let of = |node| self.0.get(&node).into_iter().flatten();
         let is_known = |(node, registration)| of(node).any(|&it| it == registration);
-        // One member's crash loop must not put the others' folders under suspicion.
-        let (node, Registration(incarnation, _)) = folder.newest;
-        let is_forgotten = of(node).next().is_none_or(|oldest| incarnation < oldest.0);
-        departures > folder.departures
-            && !(is_known(folder.own) && (is_known(folder.newest) || is_forgotten))
+        departures > folder.departures && !(is_known(folder.own) && is_known(folder.newest))
     }
 }
 
@@ -88,9 +95,13 @@ impl Map {
         }
     }
 
-    /// The last one stays, since a cluster without keys can add the node again, with its folder.
-    pub(super) fn forget_registrations(&mut self, node: NodeId) {
-        if let Some(known) = Arc::make_mut(&mut self.registrations).0.get_mut(&node) {
+    /// Thins out those of removed nodes, but for the nodes that started last, which an absent member
+    /// may have noted. Each keeps one, since a cluster without keys can add it again, with its folder.
+    pub(super) fn forget_registrations(&mut self) {
+        let all = Arc::make_mut(&mut self.registrations).0.iter_mut();
+        let mut removed = Vec::from_iter(all.filter(|it| !self.members.contains_key(it.0)));
+        removed.sort_by_key(|(_, known)| known.back().map(|it| it.0));
+        for (_, known) in removed.into_iter().rev().skip(REMEMBERED) {
             known.drain(..known.len().saturating_sub(1));
         }
     }

@@ -290,20 +290,31 @@ fn a_folder_is_disowned_if_it_or_a_peer_registered_apart_from_the_cluster() {
 }
 
 #[test]
-fn only_its_own_nodes_restarts_make_a_folder_too_old_to_be_known() {
+fn a_folder_is_known_until_its_node_or_the_newest_member_has_started_16_times() {
     let mut old = with_movable_members(3);
     restart(&mut old, 0, 0..1);
-    let mut real = old.clone();
-    restart(&mut real, 0, 1..100);
-    restart(&mut real, 2, 0..15);
     let moved = |map: &Map| {
         let mut map = map.clone();
         move_in_turn(&mut map, 1, 10..11);
         map
     };
-    assert!(!disowns(&moved(&real), &old));
-    restart(&mut real, 2, 15..16);
-    assert!(disowns(&moved(&real), &old) && !disowns(&real, &old));
+    for node in [0, 2] {
+        let mut real = old.clone();
+        restart(&mut real, 0, 1..16);
+        restart(&mut real, 2, 0..15);
+        assert!(!disowns(&moved(&real), &old));
+        restart(&mut real, node, 16..17);
+        assert!(disowns(&moved(&real), &old) && !disowns(&real, &old));
+    }
+}
+
+#[test]
+fn a_foreign_registration_is_noticed_however_often_its_node_has_started_since() {
+    let (mut real, mut fork) = (with_movable_members(3), with_movable_members(3));
+    restart(&mut fork, 0, 500..501);
+    restart(&mut real, 0, 0..100);
+    move_in_turn(&mut real, 1, 10..11);
+    assert!(disowns(&real, &fork));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use braidstream_log::FileStamp;
 
 const MAGIC: &[u8; 8] = b"BRAIDRFT";
 const FORMAT_VERSION: u32 = 2;
-const FRAME_HEADER_BYTES: usize = 12;
+pub const FRAME_HEADER_BYTES: usize = 12;
 /// Overwriting zeros leaves the file's size alone, so a sync needs no file system journal commit.
 const ZEROED_AHEAD_BYTES: usize = 256 << 10;
 

@@ -4,20 +4,18 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use braidstream_cluster::Lineage;
 use braidstream_config::Config;
 use braidstream_log::is_media_error;
 
 use super::file::{self, Contents, FrameFile};
-use super::format1;
-use super::label::{self, Label};
+use super::{format1, label};
 use crate::Error;
-use crate::host::Disk;
+use crate::host::{Disk, Label};
 use crate::packing;
 
 pub struct Folder {
     data: PathBuf,
-    data_lineage: Option<Lineage>,
+    label: Label,
     log: PathBuf,
     /// `None` until the first `replace`.
     file: Option<FrameFile>,
@@ -31,7 +29,7 @@ impl Folder {
     pub fn new(config: &Config) -> Self {
         Self {
             data: config.data_dir.clone(),
-            data_lineage: None,
+            label: Label::default(),
             log: log_path(config),
             file: None,
         }
@@ -86,24 +84,24 @@ impl Disk for Folder {
         let (frames, path) = (self.read_frames()?, self.label_path());
         let failed = |cause| Error::disk(&path, &cause);
         match label::read(&path).map_err(failed)? {
-            Label::Known(lineage) => self.data_lineage = lineage,
-            Label::Unknown if !frames.is_empty() => {}
-            Label::Unknown if self.holds_data().map_err(failed)? => {
+            Some(label) => self.label = label,
+            None if !frames.is_empty() => {}
+            None if self.holds_data().map_err(failed)? => {
                 return Err(Error::UnknownLineage { path: self.data.clone() });
             }
-            Label::Unknown => label::write(&path, None).map_err(failed)?,
+            None => label::write(&path, &self.label).map_err(failed)?,
         }
         Ok(frames)
     }
 
-    fn data_lineage(&self) -> Option<Lineage> {
-        self.data_lineage.clone()
+    fn label(&self) -> Label {
+        self.label.clone()
     }
 
-    fn set_data_lineage(&mut self, lineage: &Lineage) -> io::Result<()> {
-        if self.data_lineage.as_ref() != Some(lineage) {
-            label::write(&self.label_path(), Some(lineage))?;
-            self.data_lineage = Some(lineage.clone());
+    fn set_label(&mut self, label: Label) -> io::Result<()> {
+        if self.label != label {
+            label::write(&self.label_path(), &label)?;
+            self.label = label;
         }
         Ok(())
     }

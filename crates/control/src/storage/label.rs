@@ -1,37 +1,42 @@
-//! The file `<data>/lineage`, which says whose data this is even if the Raft file is lost (N2).
+//! The file `<data>/lineage`, which says whose data this is even if the Raft file is lost (N2, N3).
 //!
-//! It is one [frame](super::file) of JSON: a lineage, or `null` while the node has served none.
+//! Its first [frame](super::file) is JSON: a lineage, or `null` while the node has served none. A
+//! second has the provenance, if there is one.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
-use braidstream_cluster::Lineage;
 use braidstream_config::open_private;
 use braidstream_log::is_media_error;
 
-use super::file::{frame_at, put_frame, sync_parent};
+use super::file::{FRAME_HEADER_BYTES, frame_at, put_frame, sync_parent};
+use crate::host::Label;
 
-pub enum Label {
-    /// The file is damaged or missing. Versions up to 0.6.0 wrote none.
-    Unknown,
-    Known(Option<Lineage>),
-}
-
-pub fn read(path: &Path) -> io::Result<Label> {
+/// `None` if the file is damaged or missing. Versions up to 0.6.0 wrote none.
+pub fn read(path: &Path) -> io::Result<Option<Label>> {
     match fs::read(path) {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound || is_media_error(&cause) => {
-            Ok(Label::Unknown)
-        }
-        bytes => Ok(frame_at(&bytes?)
-            .and_then(|body| serde_json::from_slice(body).ok())
-            .map_or(Label::Unknown, Label::Known)),
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound || is_media_error(&cause) => Ok(None),
+        bytes => Ok(parse(&bytes?)),
     }
 }
 
-pub fn write(path: &Path, lineage: Option<&Lineage>) -> io::Result<()> {
+fn parse(bytes: &[u8]) -> Option<Label> {
+    let first = frame_at(bytes)?;
+    // A damaged provenance must not pass for none.
+    let provenance = match &bytes[FRAME_HEADER_BYTES + first.len()..] {
+        [] => None,
+        rest => Some(serde_json::from_slice(frame_at(rest)?).ok()?),
+    };
+    Some(Label { lineage: serde_json::from_slice(first).ok()?, provenance })
+}
+
+pub fn write(path: &Path, label: &Label) -> io::Result<()> {
     let (draft, mut bytes) = (path.with_extension("draft"), Vec::new());
-    put_frame(&mut bytes, &serde_json::to_vec(&lineage)?);
+    put_frame(&mut bytes, &serde_json::to_vec(&label.lineage)?);
+    if let Some(provenance) = &label.provenance {
+        put_frame(&mut bytes, &serde_json::to_vec(provenance)?);
+    }
     let mut file = open_private(File::options().write(true).truncate(true), &draft)?;
     file.write_all(&bytes)?;
     file.sync_all()?;

@@ -15,6 +15,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use braidstream_cluster::Provenance;
 use braidstream_config::Config;
 use braidstream_log::Watch;
 use openraft::storage::IOFlushed;
@@ -28,7 +29,7 @@ pub use self::machine::Machine;
 pub use self::recorded::RecordedDisk;
 pub use self::stored::{Change, FOUNDING, Stored, first_voters};
 use crate::Error;
-use crate::host::{Disk, Host};
+use crate::host::{Disk, Host, Label};
 use crate::packing::{pack, unpack};
 use crate::types::Types;
 
@@ -75,12 +76,15 @@ impl Store {
             let (cluster, node) = stored.owner;
             return Err(Error::ForeignData { path, cluster, node });
         }
-        let label = disk.data_lineage();
-        if let Some(other) = label.as_ref().filter(|it| !stored.fits_data_of(it)) {
+        let Label { lineage, provenance } = disk.label();
+        if let Some(other) = lineage.as_ref().filter(|it| !stored.fits_data_of(it)) {
             return Err(Error::MixedLineages { path: config.data_dir.clone(), lineage: other.id });
         }
         let own = stored.data_lineage.as_ref().or(stored.lasting_lineage());
-        stored.data_lineage = label.or(own.cloned());
+        stored.data_lineage = lineage.or(own.cloned());
+        // Either file may have been lost, or have gone back.
+        stored.provenance =
+            provenance.into_iter().chain(stored.provenance).max_by_key(Provenance::date);
         stored.forget_runs_if_blank();
         Self::create(path, stored, disk)
     }
@@ -100,7 +104,9 @@ impl Store {
         mut disk: Box<dyn Disk>,
     ) -> Result<(Self, Writer), Error> {
         if stored.lasting_lineage().is_none() {
-            (stored.lineage, stored.fence) = (stored.data_lineage.clone(), None);
+            stored.lineage = stored.data_lineage.clone();
+            // That it has forked is true of the data, whatever became of the Raft file.
+            stored.fence.take_if(|it| !it.has_forked);
         }
         replace(&mut *disk, &stored).map_err(|cause| Error::disk(&path, &cause))?;
         let file =
@@ -215,14 +221,23 @@ impl File {
         if let Some(stored) = replacement {
             replace(&mut **disk, &stored)?;
         }
+        for change in &changes {
+            if let &Change::Provenance(provenance) = change {
+                let label = Label { provenance: Some(provenance), ..disk.label() };
+                disk.set_label(label)?;
+            }
+        }
         if changes.is_empty() { Ok(()) } else { disk.append(&pack(&changes)?) }
     }
 }
 
 fn replace(disk: &mut dyn Disk, stored: &Stored) -> io::Result<()> {
     // The label goes first, since the new Raft file no longer fits the old one.
-    if let Some(lineage) = &stored.data_lineage {
-        disk.set_data_lineage(lineage)?;
+    if stored.data_lineage.is_some() {
+        disk.set_label(Label {
+            lineage: stored.data_lineage.clone(),
+            provenance: stored.provenance,
+        })?;
     }
     disk.replace(&pack(stored)?)
 }

@@ -3,11 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
-use braidstream_cluster::Lineage;
 use crc_fast::{CrcAlgorithm, Digest};
 
 use crate::Error;
-use crate::host::Disk;
+use crate::host::{Disk, Label};
 use crate::inheritance::Inheritance;
 
 /// Puts a checksum of the whole file in the boot record before each write returns.
@@ -60,12 +59,12 @@ impl Disk for RecordedDisk {
         self.disk.check()
     }
 
-    fn data_lineage(&self) -> Option<Lineage> {
-        self.disk.data_lineage()
+    fn label(&self) -> Label {
+        self.disk.label()
     }
 
-    fn set_data_lineage(&mut self, lineage: &Lineage) -> io::Result<()> {
-        self.disk.set_data_lineage(lineage)
+    fn set_label(&mut self, label: Label) -> io::Result<()> {
+        self.disk.set_label(label)
     }
 }
 

@@ -183,9 +183,9 @@ fn an_address_is_still_called_a_hundred_moves_later() {
     eventually("it is called", || old_machine.accept().ok());
 }
 
-/// Its Raft file is current but for the provenance, as if a peer that was behind had filled it.
-#[test]
-fn a_folder_with_a_foreign_provenance_is_fenced_before_it_serves_although_it_was_admitted() {
+/// Node 2 is stopped. Its Raft file is current but for the provenance, as if a peer that was behind
+/// had filled it.
+fn with_a_foreign_provenance() -> Cluster {
     let mut cluster = Cluster::new(4, 0);
     cluster.start_all(0..4);
     await_the_latest_version(&cluster);
@@ -204,7 +204,44 @@ fn a_folder_with_a_foreign_provenance_is_fenced_before_it_serves_although_it_was
     cluster.on(2, async |it| it.node().store.change_and_sync(foreign).await).unwrap();
 
     cluster.kill(2);
+    cluster
+}
+
+fn assert_node_2_is_fenced_at_its_start(mut cluster: Cluster) {
     cluster.start(2);
     cluster.await_reason(2, "is fenced");
     assert!(!cluster.map(2).is_bootstrapped());
+}
+
+#[test]
+fn a_folder_with_a_foreign_provenance_is_fenced_before_it_serves_although_it_was_admitted() {
+    assert_node_2_is_fenced_at_its_start(with_a_foreign_provenance());
+}
+
+#[test]
+fn a_foreign_provenance_outlasts_the_raft_file() {
+    let cluster = with_a_foreign_provenance();
+    std::fs::remove_file(cluster.log_file(2)).unwrap();
+    assert_node_2_is_fenced_at_its_start(cluster);
+}
+
+#[test]
+fn the_data_path_sees_a_peers_registration_only_once_the_disk_has_it() {
+    let mut cluster = Cluster::new(5, 0);
+    cluster.start_all(0..5);
+    await_the_latest_version(&cluster);
+    cluster.settle();
+    let [slow, restarted, ..] = cluster.all_but(&[cluster.leader()])[..] else { unreachable!() };
+    let (node, old) = (cluster.control(slow).node(), cluster.registered(restarted));
+    node.store.stall(|| {
+        cluster.kill(restarted);
+        cluster.start(restarted);
+        let heard = || node.feed.latest().map.member(restarted).unwrap().incarnation;
+        eventually("it hears of the registration", || (heard() > old).then_some(()));
+        std::thread::sleep(A_WHILE / 4);
+        assert_eq!(cluster.incarnation_seen(slow, restarted), old);
+    });
+    eventually("it is published", || {
+        (cluster.incarnation_seen(slow, restarted) > old).then_some(())
+    });
 }

@@ -203,7 +203,9 @@ fn dismissal(lineage: &Lineage, own: &Introduction, peer: &Introduction) -> Opti
     let (node, newer) = (own.id(), &peer.roster);
     let knows_more = knows_more_departures(peer, own);
     let is_newer = knows_more || newer.date() >= own.roster.date() && own.roster.has(&peer.info);
-    if own.roster.log_id.is_none() || !is_newer || knows_more_departures(own, peer) {
+    // Data that has lost its Raft file still has its provenance.
+    let is_blank = own.roster.log_id.is_none() && !has_forked(own, peer);
+    if is_blank || !is_newer || knows_more_departures(own, peer) {
         return None;
     }
     let is_certain =
