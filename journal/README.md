@@ -66,7 +66,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [cluster-time-rules](cluster-time-rules.md) | The exact rules, and where the 100 ms go |
 | | [clock-limits](clock-limits.md) | The seeds in which the lag rose, the proofs of what is left, and the wait for NTP |
 | | [freezes-add-up](freezes-add-up.md) | Why many freezes on slow links leave cluster time behind |
-| | [repeated-times](repeated-times.md) | Why the map cannot tell a backup that a time came twice |
+| | [repeated-times](repeated-times.md) | Why the map cannot tell a backup that a time came twice, and what a backup does when the nodes have forgotten |
 | | [boot-record](boot-record.md) | What a machine remembers between processes, and `reset-clock` |
 | | [who-counts](who-counts.md) | Which members count, and where a new process gets its time |
 | Speed | [speed](speed.md) | One replicator against shards that share nothing, and the thread that was really full |

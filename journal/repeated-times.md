@@ -34,15 +34,38 @@ The map would have had one merit: it outlasts the replacement of every node.
 
 No format changes.
 
+## Records that do not reach back
+
+A node keeps 16 turns of each of 32 processes, and a new folder has none. If no backup ran until most nodes had lost the record of a step, `restore` gave the first turn in silence.
+
+| Option | Verdict |
+|---|---|
+| Sum up the dropped turns by their deepest fall | It needs no operator, but a replaced node's sum is still lost. Not built. |
+| Keep that sum in the map | The map misses most steps, as above. Not built. |
+| Refuse every earlier moment for good | Replacing the machines between two nightly runs would cost the whole history. |
+| **Refuse them until the operator adds `--trust-clocks`** | Chosen. One rule in the backup covers dropped turns, dropped processes, and lost or new folders. The nodes do not change. |
+
+Turns are numbered, so the backup sees whether a node has all of them since the last sighting. Unless most of that time's members do, it marks the moments before as unchecked.
+A node with a part of the way also no longer outvotes one that saw a step. Later moments are as after a backup's first run: they mean the last turn of their time.
+
+The backup's head has two more optional fields.
+
 ## What is left
 
-Each needs most clocks to be set back, and most nodes to lack the record:
+**A time that comes again while the machines are off.** Take two runs, in which the power fails at 10:00 and the nodes start at 11:00 by their clocks.
 
-- They crash within 0.2 s and a sync of a step or a start, or after their disks have hung for 2 s. Ending that would make requests wait for this file.
-- No backup runs until they have been replaced, have started 32 times, or have seen 16 more steps. Any bounded history has such a case. `a_step_back_is_remembered_however_many_follow` is expected to fail.
+| | Run 1 | Run 2 |
+|---|---|---|
+| Meanwhile | An hour passes. | The clocks are set back to 9:00, and two hours pass. |
+| `--until 9:30` must be | Restored | Refused, since it may mean the second 9:30, when the state was that of 10:00 |
 
-The restore is then that of one turn, and never a mix of both.
+No process runs in between, and a boot resets the monotonic clock, so the disks and all later readings are the same. This breaks "most clocks are right", and is a limit.
+
+A step in the last 0.2 s and a sync before the power fails, or while most disks hang, is its edge. The nodes have run in the second turn, and have not saved that.
+Requests could wait for the file. In run 2 that would refuse the first instant after 9:00, and leave the rest of the hour as it is, so it ends the fault in no run. It was not built, since the members' answers about the time would then wait for disks.
+
+The restore is always that of one turn, and never a mix of both.
 
 ## Tests
 
-`a_time_just_before_a_power_cut_is_refused_if_it_comes_again` and `a_step_is_seen_by_nodes_that_were_only_cut_off` were expected to fail, and now pass. `seats/backup/src/turns.rs` has three new ones.
+In `tests/backup/clocks.rs`, the two that begin with `a_time_that_may_have_come_twice` lose the record, and `a_time_that_came_again_while_the_machines_were_off_is_refused` has the limit. `seats/backup/src/turns.rs` has the votes.

@@ -17,6 +17,10 @@ pub struct Args {
     #[arg(long, value_name = "TIME")]
     until: Option<Time>,
 
+    /// Say that this time did not come twice, if the nodes no longer know
+    #[arg(long, requires = "until")]
+    trust_clocks: bool,
+
     #[command(flatten)]
     memory: Memory,
 
@@ -26,8 +30,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let (place, admin) = (Place::open(&args.from)?, args.target.admin()?);
+    let (memory_bytes, progress) = (args.memory.impose()?, progress_bar("steps"));
     let Restored { time, keys, expired_keys, bytes } =
-        restore(&place, &admin, args.until, args.memory.impose()?, &progress_bar("steps"))?;
+        restore(&place, &admin, args.until, args.trust_clocks, memory_bytes, &progress)?;
     let size = terminal::bytes(bytes);
     Ok(print(&format!(
         "restored to {time}: {keys} keys, {size}; {expired_keys} have since expired"

@@ -170,6 +170,73 @@ fn a_time_that_came_twice_is_refused_though_the_nodes_have_restarted() {
     assert_eq!(site.restored(&format!("--from b --until {early}")), Contents::new());
 }
 
+/// The backup has only the first turn, and the record of the second is gone.
+fn a_forgotten_step_back_is_refused(forget: impl Fn(&mut Lab)) {
+    let site = Site::new();
+    let mut lab = start(&site, 1, 2);
+    let backup = format!("backup --to b {}", node(&lab.cluster));
+    site.run(&backup);
+    let (_, twice) = site.spans("b")[0];
+    lab.turn(0, Knob::ClockSeconds, -20).unwrap();
+    await_saved_turn(&lab, |[from, to]| from < twice.0 - 10_000 && from <= to);
+    say(&lab.cluster, ["SET seat ada"]);
+    forget(&mut lab);
+    site.run(&backup);
+    let (_, later) = site.spans("b").pop().unwrap();
+
+    let (target, until) = (site.cluster(1, 2), format!("--from b --until {twice}"));
+    site.refuses(&format!("restore {until} {}", node(&target)), "add --trust-clocks");
+    assert_eq!(site.restored(&format!("{until} --trust-clocks")), Contents::new());
+    assert_eq!(site.restored(&format!("--from b --until {later}")), contents(&lab.cluster));
+}
+
+#[test]
+fn a_time_that_may_have_come_twice_is_refused_if_the_nodes_have_lost_their_records() {
+    a_forgotten_step_back_is_refused(|lab| {
+        lab.cluster.power_off_all().unwrap();
+        fs::remove_file(turns_path(lab)).unwrap();
+        lab.turn(0, Knob::ClockSeconds, 60).unwrap();
+        lab.cluster.start_all().unwrap();
+        lab.cluster.wait_healthy(PATIENCE).unwrap();
+    });
+}
+
+#[test]
+fn a_time_that_may_have_come_twice_is_refused_however_many_steps_follow() {
+    a_forgotten_step_back_is_refused(|lab| {
+        let address = lab.cluster.client_address(0);
+        let turn =
+            |lab: &Lab| Some(lab.cluster.admin().node_status(&address, false).ok()?.clock_turn);
+        for minutes in 1..=18 {
+            let before = wait_for(|| turn(lab));
+            lab.turn(0, Knob::ClockSeconds, 60 * minutes).unwrap();
+            wait_for(|| turn(lab).filter(|&it| it > before));
+        }
+    });
+}
+
+/// To the nodes it is a plain stop: journal/repeated-times.md.
+#[test]
+#[should_panic(expected = "known limit:")]
+fn a_time_that_came_again_while_the_machines_were_off_is_refused() {
+    let site = Site::new();
+    let mut lab = start(&site, 1, 2);
+    let backup = format!("backup --to b {}", node(&lab.cluster));
+    site.run(&backup);
+    let (_, twice) = site.spans("b")[0];
+    say(&lab.cluster, ["SET seat ada"]);
+    lab.cluster.power_off_all().unwrap();
+    let step_ms = now().0 - twice.0 + 100;
+    lab.turn(0, Knob::WallMicros, -1_000 * step_ms as i64).unwrap();
+    sleep(Duration::from_millis(step_ms));
+    lab.cluster.start_all().unwrap();
+    lab.cluster.wait_healthy(PATIENCE).unwrap();
+    site.run(&backup);
+    let target = site.cluster(1, 2);
+    let restore = format!("restore --from b --until {twice} {}", node(&target));
+    assert!(site.attempt(&restore).is_err(), "known limit: it gives the first turn");
+}
+
 fn turns_path(lab: &Lab) -> PathBuf {
     lab.cluster.data_dir(0).join("turns.json")
 }

@@ -56,9 +56,9 @@ fn start_after_a_move(site: &Site, mut cluster: Cluster) -> Cluster {
     cluster
 }
 
-/// `newest` is the flags that give the state that the fixture ends with.
-fn check_first_and_last(site: &Site, newest: &str) {
-    let show = |flags: &str| format!("{:?}", site.restored(&format!("--from b{flags}")));
+/// `newest` is the flags that give the state that the fixture ends with. Both restores get `more`.
+fn check_first_and_last(site: &Site, newest: &str, more: &str) {
+    let show = |flags: &str| format!("{:?}", site.restored(&format!("--from b{flags}{more}")));
     let (start, _) = site.spans("b")[0];
     assert_eq!(
         show(&format!(" --until {start}")),
@@ -74,7 +74,7 @@ fn check_first_and_last(site: &Site, newest: &str) {
 fn a_backup_of_format_1_restores_to_each_of_its_moments() {
     let site = Site::new();
     shell(r#"cp -r "$FIXTURES/backup-1" b"#, &site.path(""));
-    check_first_and_last(&site, "");
+    check_first_and_last(&site, "", "");
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn a_backup_of_version_0_5_0_follows_the_upgrade_and_refuses_other_clusters() {
 fn a_backup_of_version_0_6_0_restores_to_each_of_its_moments() {
     let site = Site::new();
     shell(r#"cp -r "$FIXTURES/backup-0.6.0/b" b"#, &site.path(""));
-    check_first_and_last(&site, "");
+    check_first_and_last(&site, "", "");
 }
 
 /// Gives `tail` the position that the earlier version stored in the backup's head.
@@ -129,7 +129,7 @@ fn restore_and_add_to(fixture: &str, start: impl FnOnce(&Site, Cluster) -> Clust
     let site = Site::new();
     shell(&format!(r#"cp -r "$FIXTURES/{fixture}/b" b"#), &site.path(""));
     site.run("backup --to b --check");
-    check_first_and_last(&site, "");
+    check_first_and_last(&site, "", "");
     let (_, last) = site.spans("b").pop().unwrap();
 
     save_position_for_tail(&site);
@@ -146,7 +146,10 @@ fn restore_and_add_to(fixture: &str, start: impl FnOnce(&Site, Cluster) -> Clust
     }
     site.run(&backup);
     site.run("backup --to b --check");
-    check_first_and_last(&site, &format!(" --until {last}"));
+    // Those versions' nodes kept no record of their clocks, so any time may have come again since.
+    let (until, target) = (format!(" --until {last}"), site.cluster(1, 2));
+    site.refuses(&format!("restore --from b{until} {}", node(&target)), "add --trust-clocks");
+    check_first_and_last(&site, &until, " --trust-clocks");
     let expected = contents(&source);
     assert!(expected.len() == 3 && site.restored("--from b") == expected);
     site.run("backup --to b --drop-older-than 0s");

@@ -90,7 +90,7 @@ impl Surveyor {
             let copies: usize = nodes.iter().map(|node| node.partitions.len()).sum();
             let time = time.and_then(|Sighting { time, .. }| match last {
                 Some(last) => last.followed_by(time, &self.status),
-                None => Ok((Sighting::new(time, &self.status), Passage::Broken(Vec::new()))),
+                None => Ok((Sighting::new(time, &self.status), Passage::Forgotten(Vec::new()))),
             });
             return Ok(Goal {
                 time,

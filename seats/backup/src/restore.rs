@@ -57,15 +57,23 @@ pub struct Restored {
 }
 
 /// Restores the state at `until`, or else the newest, with about `memory_bytes` of keys in memory.
+/// `trusts_clocks` is the operator's word that they have not been set back past `until`.
 pub fn restore(
     place: &Place,
     admin: &Admin,
     until: Option<Time>,
+    trusts_clocks: bool,
     memory_bytes: u64,
     progress: &ProgressBar,
 ) -> Result<Restored> {
     let catalog = Catalog::load(place)?;
     let wanted = catalog.point(until)?;
+    ensure!(
+        trusts_clocks || !until.is_some_and(|time| catalog.timeline().is_unchecked(time)),
+        "{} may have come twice. Between two later runs of the backup, most nodes were replaced, or \
+         lost the record of their clocks. If those were not set back past it, add --trust-clocks",
+        wanted.time
+    );
     ensure_seat_store(&admin.status()?.nodes)?;
     let found = read_marker(admin)?;
     let earlier = earlier_attempt(admin, found.as_deref(), &catalog, until)?;

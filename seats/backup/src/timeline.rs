@@ -18,6 +18,9 @@ pub struct Timeline {
     spans: Vec<Span>,
     #[serde(default)]
     gaps: Vec<Gap>,
+    /// So many spans are from before a way that the nodes had forgotten. Their times may have come again.
+    #[serde(default)]
+    unchecked_spans: usize,
     pub last_sighting: Option<Sighting>,
     /// No snapshot has come since the last span ended, so it can grow.
     is_open: bool,
@@ -109,10 +112,13 @@ impl Timeline {
             }
             // The clocks may have been set. These segments belong to neither side.
             (Passage::Steady, None) => self.is_open = false,
-            (Passage::Broken(stretches), _) => {
+            (Passage::Broken(stretches) | Passage::Forgotten(stretches), _) => {
                 stretches.iter().for_each(|times| self.add_gap(times.clone()));
                 self.is_open = false;
             }
+        }
+        if matches!(passage, Passage::Forgotten(_)) {
+            self.unchecked_spans = self.spans.len();
         }
     }
 
@@ -156,6 +162,11 @@ impl Timeline {
         self.stretches().filter(|&(from, to)| from <= time && time <= to).count() > 1
     }
 
+    /// Whether `time` may have come again, with no node left to say so.
+    pub fn is_unchecked(&self, time: Time) -> bool {
+        self.spans.iter().take(self.unchecked_spans).any(|span| span.has(time))
+    }
+
     /// Whether the newest time came twice, and one that is `wait` later has not come yet.
     pub fn is_repeat_over_within(&self, wait: Duration) -> bool {
         self.complete.is_some_and(|Point { time, .. }| {
@@ -182,6 +193,7 @@ impl Timeline {
         let has_it = |span: &Span| span.after <= point.whole && span.has(point.time);
         let first = self.spans.iter().rposition(has_it).unwrap_or(0);
         self.spans.drain(..first);
+        self.unchecked_spans = self.unchecked_spans.saturating_sub(first);
         self.gaps.retain(|gap| gap.spans_before > first);
         self.gaps.iter_mut().for_each(|gap| gap.spans_before -= first);
         if let Some(span) = self.spans.first_mut() {
@@ -304,6 +316,16 @@ mod tests {
         assert!(line.at(Time(25)).is_err() && line.at(Time(50)).is_err());
         line.start_at(line.aged(Duration::from_millis(12)).unwrap());
         assert_eq!(line.moments(), [Time(48)..=Time(60)]);
+    }
+
+    #[test]
+    fn only_moments_before_a_forgotten_way_are_unchecked() {
+        let mut line = line_of(&[(1, None), (10, None), (20, None)]);
+        line.reach(point(30, 3, 4), true, &Passage::Forgotten(Vec::new()));
+        line.reach(point(40, 4, 5), true, &Passage::Steady);
+        assert_eq!([15, 40].map(|time| line.is_unchecked(Time(time))), [true, false]);
+        line.start_at(line.at(Time(40)).unwrap());
+        assert!(!line.is_unchecked(Time(40)));
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub struct Sighting {
     turns: BTreeMap<NodeId, TurnId>,
     /// Any process with a higher one has started since. Backups of 0.6.0 do not say.
     last_incarnation: Option<Incarnation>,
+    /// How many members counted. Backups of 0.7.0 do not say.
+    members: Option<usize>,
 }
 
 /// How time got from one sighting to the next.
@@ -33,6 +35,8 @@ pub enum Passage {
     Steady,
     /// It has jumped, or may have. These stretches are known to have passed.
     Broken(Vec<RangeInclusive<Time>>),
+    /// So are these, but too few nodes remember all the way, and any other time may have passed too.
+    Forgotten(Vec<RangeInclusive<Time>>),
 }
 
 impl Sighting {
@@ -40,7 +44,7 @@ impl Sighting {
         let nodes = status.nodes.iter().filter(|node| node.incarnation > 0 && node.map_version > 0);
         let turns = nodes.map(|node| (node.id, (node.incarnation, node.clock_turn))).collect();
         let last_incarnation = status.map.counted().map(|it| it.incarnation).max();
-        Self { time, turns, last_incarnation }
+        Self { time, turns, last_incarnation, members: Some(status.map.counted().count()) }
     }
 
     /// It takes most members' word. In a rolling restart too few may have run throughout, so then one
@@ -73,23 +77,42 @@ impl Sighting {
         // Otherwise all that saw a step might be missing, and no later sighting would ask them.
         let have_most_answered = status.map.most_members(|id| next.turns.contains_key(&id));
         ensure!(have_most_answered, "too few nodes answer to tell whether their clocks were set");
-        let way_of = |id| status.node(id).and_then(|node| self.way_of(node, time));
-        let ways = Vec::from_iter(status.map.counted().filter_map(|it| way_of(it.info.id)));
+        let nodes = || status.map.counted().filter_map(|it| status.node(it.info.id));
+        let ways = Vec::from_iter(nodes().filter_map(|node| self.way_of(node, time)));
+        let whole_ways = nodes().filter(|node| self.is_remembered_by(node)).count();
         // Most members saw each time that was served, and those whose ways are unknown may be among them.
         let members = status.map.counted().count();
-        let witnesses = (members / 2 + 1).saturating_sub(members - ways.len()).max(1);
-        Ok((next, Passage::Broken(shared_by(witnesses, &ways))))
+        let witnesses = (members / 2 + 1).saturating_sub(members - whole_ways).max(1);
+        let stretches = shared_by(witnesses, &ways);
+        Ok(match whole_ways > self.members.unwrap_or(members) / 2 {
+            true => (next, Passage::Broken(stretches)),
+            false => (next, Passage::Forgotten(stretches)),
+        })
+    }
+
+    /// Whether `node` still has all its turns since this sighting. It keeps only so many, and none
+    /// from before its folder was new.
+    fn is_remembered_by(&self, node: &NodeStatus) -> bool {
+        let processes = processes_of(node);
+        let ran_last = || {
+            let incarnations = processes.iter().map(|it| it.incarnation).filter(|&it| it > 0);
+            Some((incarnations.filter(|&it| Some(it) <= self.last_incarnation).max()?, 0))
+        };
+        let Some(sighted) = self.turns.get(&node.id).copied().or_else(ran_last) else {
+            return false;
+        };
+        let mut since = processes.iter().filter(|it| it.incarnation >= sighted.0);
+        since.next().is_some_and(|it| it.incarnation == sighted.0 && first_turn(it) <= sighted.1)
+            && since.all(|it| first_turn(it) == 0)
     }
 
     /// What `node` has been through from this sighting to `time`, in all its processes.
     fn way_of(&self, node: &NodeStatus, time: Time) -> Option<Vec<RangeInclusive<Time>>> {
-        let mut turns = node.clock_turns.clone();
-        let [_, end] = turns.last_mut()?;
+        let mut processes = processes_of(node);
+        let [_, end] = processes.last_mut()?.turns.last_mut()?;
         *end = time.0.min(*end);
-        let present = ProcessTurns { incarnation: node.incarnation, turn: node.clock_turn, turns };
-        let processes = node.earlier_clock_turns.iter().chain([&present]);
-        let turns =
-            Vec::from_iter(processes.flat_map(numbered_turns).filter(|(_, [from, to])| from <= to));
+        let turns = processes.iter().flat_map(numbered_turns);
+        let turns = Vec::from_iter(turns.filter(|(_, [from, to])| from <= to));
         let sighted = self.turns.get(&node.id).copied().or_else(|| self.guess_turn(&turns))?;
         let since_sighting = turns.into_iter().filter(|&(id, _)| id >= sighted);
         let stretch = |(id, [from, to]): (TurnId, [u64; 2])| match id == sighted {
@@ -112,9 +135,22 @@ impl Sighting {
     }
 }
 
+/// The oldest first, and the present one last.
+fn processes_of(node: &NodeStatus) -> Vec<ProcessTurns> {
+    let (incarnation, turns) = (node.incarnation, node.clock_turns.clone());
+    let present = ProcessTurns { incarnation, turn: node.clock_turn, turns };
+    node.earlier_clock_turns.iter().cloned().chain([present]).collect()
+}
+
+/// The number of the oldest that it has kept.
+fn first_turn(process: &ProcessTurns) -> u64 {
+    (process.turn + 1).saturating_sub(process.turns.len() as u64)
+}
+
 fn numbered_turns(process: &ProcessTurns) -> impl Iterator<Item = (TurnId, [u64; 2])> {
-    let first = (process.turn + 1).saturating_sub(process.turns.len() as u64);
-    (first..).map(|turn| (process.incarnation, turn)).zip(process.turns.iter().copied())
+    (first_turn(process)..)
+        .map(|turn| (process.incarnation, turn))
+        .zip(process.turns.iter().copied())
 }
 
 /// The times that at least `witnesses` of the ways go through, in rising order.
@@ -165,7 +201,9 @@ mod tests {
     }
 
     fn stretches(passage: Passage) -> Option<Vec<[u64; 2]>> {
-        let Passage::Broken(stretches) = passage else { return None };
+        let (Passage::Broken(stretches) | Passage::Forgotten(stretches)) = passage else {
+            return None;
+        };
         Some(stretches.iter().map(|it| [it.start().0, it.end().0]).collect())
     }
 
@@ -222,7 +260,7 @@ mod tests {
     /// The way from time 100 to 800, of processes that did not answer at the sighting.
     fn way_of_absent_nodes(last_incarnation: Incarnation, way: &[[u64; 2]]) -> Vec<[u64; 2]> {
         let (turns, last_incarnation) = (BTreeMap::new(), Some(last_incarnation));
-        let first = Sighting { time: Time(100), turns, last_incarnation };
+        let first = Sighting { time: Time(100), turns, last_incarnation, members: None };
         stretches(first.followed_by(Time(800), &status([(2, way); 3])).unwrap().1).unwrap()
     }
 
@@ -255,6 +293,46 @@ mod tests {
         );
     }
 
+    /// Whether the way is forgotten once `forget` has happened to so many nodes, which have all turned.
+    fn is_forgotten(nodes: usize, forget: fn(&mut NodeStatus)) -> bool {
+        let mut after = status([(1, &[[0, 700], [690, 900]]); 3]);
+        after.nodes.iter_mut().take(nodes).for_each(forget);
+        let first = Sighting::new(Time(100), &status([STEADY; 3]));
+        matches!(first.followed_by(Time(800), &after).unwrap().1, Passage::Forgotten(_))
+    }
+
+    #[test]
+    fn the_way_is_forgotten_once_most_nodes_lack_any_turn_of_it() {
+        fn restart(node: &mut NodeStatus) {
+            node.earlier_clock_turns = processes_of(node);
+            node.incarnation += 1;
+        }
+        assert!(!is_forgotten(3, restart));
+        let ways_to_forget: [fn(&mut NodeStatus); 3] = [
+            |node| node.clock_turn += 1,
+            |node| node.incarnation += 1,
+            |node| {
+                restart(node);
+                node.clock_turn += 1;
+            },
+        ];
+        for (index, forget) in ways_to_forget.into_iter().enumerate() {
+            assert!(!is_forgotten(1, forget) && is_forgotten(2, forget), "{index}");
+        }
+    }
+
+    /// Node 1 saw the step to time 40 too, before it lost its folder.
+    #[test]
+    fn a_node_with_a_new_folder_outvotes_no_step() {
+        let after =
+            status([(1, &[[0, 700], [40, 900]]), (2, &[[750, 900]]), (1, &[[0, 120], [780, 900]])]);
+        let first = Sighting::new(Time(100), &status([STEADY; 3]));
+        assert_eq!(
+            stretches(first.followed_by(Time(800), &after).unwrap().1),
+            Some(vec![[40, 800]])
+        );
+    }
+
     #[test]
     fn a_minority_that_may_have_missed_a_step_gives_no_sighting() {
         let mut after = status([(2, &[[500, 900]]), STEADY, STEADY]);
@@ -269,7 +347,7 @@ mod tests {
         let mut status = status([STEADY, new, new]);
         for (since, passed) in [(None, true), (Some(101), true), (Some(100), false)] {
             status.nodes[0].clock_agreed_since = since;
-            let expected = passed.then(|| vec![[500, 800]]);
+            let expected = passed.then(|| vec![[101, 800]]);
             assert_eq!(stretches(first.followed_by(Time(800), &status).unwrap().1), expected);
         }
     }

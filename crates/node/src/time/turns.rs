@@ -74,20 +74,11 @@ impl Turns {
 mod tests {
     use super::*;
 
+    /// By that a backup knows that it has been told only a part of the way.
     #[test]
-    #[should_panic(expected = "known bug:")]
-    fn a_step_back_is_remembered_however_many_follow() {
-        let is_remembered = |later_steps| {
-            let mut turns = Turns::default();
-            turns.note_most(900, [900; 2]);
-            turns.jump(900, 100, 0);
-            for time in (1_000..).step_by(1_000).take(later_steps) {
-                turns.note_most(time, [time; 2]);
-                turns.jump(time, time - 30, 0);
-            }
-            turns.until(99_000, 0).iter().any(|&[from, _]| from == 100)
-        };
-        assert!(is_remembered(MAX_ENDED));
-        assert!(is_remembered(MAX_ENDED + 1), "known bug: the oldest turn is dropped");
+    fn turns_that_are_dropped_still_count() {
+        let mut turns = Turns::default();
+        (0..=MAX_ENDED).for_each(|_| turns.jump(900, 100, 0));
+        assert_eq!(turns.until(900, 0).len() as u64, turns.number);
     }
 }
