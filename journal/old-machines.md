@@ -63,6 +63,20 @@ Clients carry no lineage, but they do carry their login. So `recover --replace` 
 
 An operator who cannot be sure of the old machines can already change the passwords, and the runbook now says so.
 
+## A CA that was replaced without its key
+
+An old machine believes only callers that its CA has signed, and the old CA [signs the new one](bugs/x12-new-ca-ends-fencing.md) for that. Without its key, take two runs:
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| The caller | Is the cluster, under a new CA, and has no secret of the old one left | Is a stranger who has made a CA, and has learnt the lineage and the addresses |
+| The machines that it calls | Are old, and must stop | Are the cluster, and must go on |
+
+They get the same bytes in both. So such machines are out of the cluster's reach, which is the limit above.
+
+`certs new-ca` used to print a warning and go on. It now changes nothing until the operator adds `--old-machines-are-wiped`.
+Keeping each node's old key would need no such word, but nodes that are added later have none, and those keys expire. Whoever issues certificates without `certs` gets no refusal.
+
 ## What is left
 
 Old nodes sell only if they are most of the members in their own map, their folders have no seal, and no call from the cluster reaches them, from a second after their start until one does.

@@ -44,6 +44,10 @@ enum Action {
         /// Its key
         #[arg(long, value_name = "FILE", requires = "cert")]
         key: Option<PathBuf>,
+
+        /// Say that every machine which the cluster has left is wiped. Needed without the old CA's key
+        #[arg(long)]
+        old_machines_are_wiped: bool,
     },
     /// Finish replacing the CA: trust only the one that signs
     DropOldCa,
@@ -72,12 +76,12 @@ pub fn run(Args { dir, action }: Args) -> Result<()> {
     }));
     match action {
         Action::Reissue { only, days } => reissue(&dir, holders, &only, days),
-        Action::NewCa { cert, key } => {
+        Action::NewCa { cert, key, old_machines_are_wiped } => {
             let authority = match cert.zip(key) {
                 Some((cert, key)) => Authority::from_files(&cert, &key)?,
                 None => Authority::generate(configs[0].cluster_id)?,
             };
-            add_authority(&dir, &holders, authority)
+            add_authority(&dir, &holders, authority, old_machines_are_wiped)
         }
         Action::DropOldCa => drop_old_authorities(&dir, &holders),
     }
@@ -114,17 +118,25 @@ fn reissue(dir: &Path, mut holders: Vec<Holder>, only: &[String], days: u16) -> 
     Ok(print("Copy both files to each host. They are in use within 10 s, with no restart.")?)
 }
 
-fn add_authority(dir: &Path, holders: &[Holder], mut authority: Authority) -> Result<()> {
+fn add_authority(
+    dir: &Path,
+    holders: &[Holder],
+    mut authority: Authority,
+    are_old_machines_wiped: bool,
+) -> Result<()> {
     authority.issue(Subject::Observer, DEFAULT_DAYS)?;
     let mut old = braidstream_net::certificates(&dir.join(CA_CERT))?;
     old.retain(|certificate| !authority.trusted.contains(certificate));
     authority.trusted.extend(old);
     match Authority::load(dir) {
         Ok(old) => old.vouch_for(&authority, dir)?,
-        Err(cause) => print(&format!(
-            "The old CA cannot sign the new one: {cause:#}. Machines that the cluster has left \
-             can then no longer be fenced, so wipe them before `certs reissue`."
-        ))?,
+        Err(cause) => ensure!(
+            are_old_machines_wiped,
+            "the old CA cannot sign the new one: {cause:#}. Machines that the cluster has left, and \
+             their snapshots, could then not be fenced, and might sell from old data. Put the old \
+             key in {}, or wipe them and add --old-machines-are-wiped",
+            dir.join(CA_KEY).display()
+        ),
     }
     // The old key may be the operator's own, and its only copy.
     let (key, now) = (dir.join(CA_KEY), UNIX_EPOCH.elapsed()?.as_millis());

@@ -11,6 +11,6 @@ The old node checks the chain as ever, so no stranger can fence it. No port of a
 Keeping each node's retired key would need no signature. It was not built: nodes that are added later would have none.
 
 **Cost.** Whoever has the old CA's key and an abandoned address learns the lineage and the members' addresses.
-A CA that was replaced without its key, or by 0.6.0, has signed nothing, so its machines are [out of reach](../old-machines.md#what-is-left).
+A CA that was replaced without its key, or by 0.6.0, has signed nothing, so its machines are [out of reach](../old-machines.md#a-ca-that-was-replaced-without-its-key).
 
 **Test.** `old_hosts_are_fenced_after_the_ca_has_been_replaced_twice`.

@@ -240,10 +240,12 @@ fn with_old_hosts_under_a_former_ca(has_old_key: bool) -> Runbook {
     book.stop_nodes("cluster", 0..3);
     book.shell("cp -r cluster old");
     (0..3).for_each(|id| book.change_host("cluster", id, &ip_of("new", id)));
+    let mut steps = ["new-ca", "reissue", "drop-old-ca"].repeat(2);
     if !has_old_key {
         book.shell("rm cluster/ca.key");
+        steps[0] = "new-ca --old-machines-are-wiped";
     }
-    for step in ["new-ca", "reissue", "drop-old-ca"].repeat(2) {
+    for step in steps {
         book.shell(&format!("braidstream certs {step} --dir cluster"));
     }
     book.start_nodes("cluster", 0..3);
@@ -266,9 +268,18 @@ fn old_hosts_are_fenced_after_the_ca_has_been_replaced_twice() {
     book.finish();
 }
 
-/// Version 0.6.0 leaves the same files even with the key, since it has the old CA sign nothing.
 #[test]
-#[should_panic(expected = "known bug:")]
+fn the_ca_is_replaced_without_its_key_only_on_the_operators_word() {
+    let mut book = Runbook::start("Move a node", 3);
+    book.shell("rm cluster/ca.key && cp cluster/ca.pem before.pem");
+    book.shell("braidstream certs new-ca --dir cluster 2>&1 | grep 'add --old-machines-are-wiped'");
+    book.shell("cmp cluster/ca.pem before.pem && test ! -e cluster/ca.key");
+}
+
+/// The operator's word is false, and to the old hosts the cluster is a stranger:
+/// journal/old-machines.md. Version 0.6.0 leaves the same files even with the key.
+#[test]
+#[should_panic(expected = "known limit:")]
 fn old_hosts_are_fenced_after_the_ca_has_been_replaced_without_its_key() {
     let book = with_old_hosts_under_a_former_ca(false);
     let has_settled = |it: &NodeStatus| it.fenced || it.incarnation != 0;
@@ -278,7 +289,7 @@ fn old_hosts_are_fenced_after_the_ca_has_been_replaced_without_its_key() {
     // Time for several calls from the new hosts.
     std::thread::sleep(std::time::Duration::from_secs(2));
     let are_fenced = eventually("they answer", || old_hosts(&book)).iter().all(|it| it.fenced);
-    assert!(are_fenced, "known bug: they trust no caller, and serve their old data");
+    assert!(are_fenced, "known limit: they trust no caller, and serve their old data");
 }
 
 /// All the founders of a cluster that has sold a seat run with empty data folders.
