@@ -23,7 +23,12 @@ It names only redis-py, so a node could know it by its keys' names alone. We bui
 | Allow `WATCH` of one key that ends in `unacked` (`799c69a6`) | All are done | Works | Any program's key of that name can lose its watch in silence. |
 | Refuse the write of `unacked_mutex`, a lock that a worker takes as it starts (`7518cb72`) | The worker fails before it does a job | Fails | It stops test suites that work today, and checks the name of every key that is written. |
 
-Both names can be configured, so neither is complete. That transport also fails at the first move, so production needs the example's anyway. The stranded jobs stay in `unacked`, and the worker logs the refusal.
+Both names can be configured, so neither is complete. That transport also fails at the first move, so production needs the example's anyway. The stranded jobs stayed in `unacked`, and the worker logged the refusal.
+
+We then took the first way after all, with one more condition: **the transaction must have an `HDEL` of that key**, as both of Celery's do. Any other program gets the usual refusal at its first `EXEC`, so it cannot come to rely on the watch.
+A lost watch there puts a job back twice, which Celery allows. The second way lost on reading its transport again: only a worker with an event loop takes the lock at its start. Others take it once they are idle, with jobs in hand.
+
+A key that `unacked_key` has renamed is still refused. Its `WATCH` has the bytes of one that guards a seat, and the node must answer before it sees more. The example's transport exits at its start then.
 
 ## BullMQ
 
@@ -41,3 +46,11 @@ The most is 1 s, since a request must be answered in 2. So the threshold moves, 
 
 We expected twenty times the time to take back twenty times the jobs. But each is searched for in the list of active jobs, so the cost is quadratic.
 In a development build on a crowded machine, 2,000 took 334 ms, 3,000 passed, and 4,000 did not fit in 1 s.
+
+## Why no limit is enough
+
+Take two scripts that have each run for as long as their login allows. One is BullMQ's, and would end a moment later. The other never ends. Nothing tells them apart in general, and the second must be stopped, since it holds its partition and every request is answered in 2 s.
+BullMQ's script does a whole backlog's work, so for every limit there is a backlog that passes it. Refusing BullMQ under the default login would only move that to 1 s, and would stop small queues at an upgrade.
+
+So this is a limit, and no wrong answer: the script is undone, its error says why, and every job stays in its list until a recipe takes it back in batches.
+BullMQ's own reaction to an outage is [a quirk](bugs/new-bullmq-fails-good-jobs.md), which no reply can change. `check_no_settings` shows for both libraries that they fail at their start with only an address.

@@ -84,7 +84,10 @@ class Channel(stock.Channel):
     health_check_interval = 3
 
     def basic_consume(self, *args: Any, **options: Any) -> object:  # noqa: ANN401
-        """A worker needs `WATCH` only to put jobs back, when a refusal would strand them."""
+        """A worker needs `WATCH` only to put jobs back, when a refusal would strand them.
+
+        Every login may watch the usual key, but not one that `unacked_key` has renamed.
+        """
         with self.conn_or_acquire() as client, client.pipeline() as pipeline:
             try:
                 pipeline.watch(self.unacked_key)

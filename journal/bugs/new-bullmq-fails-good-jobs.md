@@ -12,4 +12,4 @@ With the recipe, the tester's script passed in two runs of cuts and one of resta
 
 **Cost.** It patches a private method of BullMQ, so it holds only for the version in the manual.
 
-**Tests.** `check_outage` and `expect_failures_without_settings`, in `tests/clients/bullmq_jobs.py`. They inject the two events.
+**Tests.** `check_outage` and `expect_outages_to_upset_it`, in `tests/clients/bullmq_jobs.py`. They inject the two events.

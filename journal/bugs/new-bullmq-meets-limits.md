@@ -12,7 +12,7 @@ Workers with 1,500 active jobs were killed, and new ones did none of those. With
 
 **Fix.** [The manual](../../docs/clients.md#job-queues) has a handler for that error, which runs BullMQ's own script on 100 active jobs at a time. That script leaves alone a job that still has its lock.
 
-**Tests.** `check_stalled` in `tests/clients/bullmq_jobs.py` runs the manual's text on 4,000 jobs. `expect_failures_without_settings` shows the rest.
+**Tests.** `check_stalled` in `tests/clients/bullmq_jobs.py` runs the manual's text on 4,000 jobs. `expect_backlogs_to_meet_the_limit` shows the rest.
 
 ## Large flows
 

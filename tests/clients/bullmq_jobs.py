@@ -34,20 +34,29 @@ def check_outage(nodes: Nodes) -> None:
     require([] if outcomes.split() == ["completed"] * 3 + ["ended"] else [outcomes])
 
 
-def expect_failures_without_settings(nodes: Nodes) -> None:
-    """Known bug: its scripts meet the limits, and outages fail jobs and stop connections."""
+def check_no_settings(nodes: Nodes) -> None:
+    run("node", PROGRAMS / "bullmq-no-settings.js", HOST, nodes.port)
+
+
+def expect_backlogs_to_meet_the_limit(nodes: Nodes) -> None:
+    """One script does all of a backlog's work, so some backlog passes any limit on scripts."""
     for program in ("bullmq-backlog.js", "bullmq-stalled.js"):
         error = run("node", PROGRAMS / program, "stock", HOST, nodes.port)
         require([] if "exceeded its limit" in error or "may search" in error else [error])
+    print("known limit: BullMQ's scripts were stopped beside a backlog")
+
+
+def expect_outages_to_upset_it(nodes: Nodes) -> None:
+    """Without the manual's code it fails jobs and stops connections, whatever the nodes answer."""
     outcomes = run("node", PROGRAMS / "bullmq-outage.js", "stock", HOST, nodes.port)
     require([] if outcomes.split() == ["completed", "failed", "failed", "stuck"] else [outcomes])
     pids = map(nodes.pid, range(NODES))
     run("node", PROGRAMS / "bullmq-reconnect.js", "stock", *pids, HOST, nodes.port)
     nodes.wait_healthy()
-    print("known bug: BullMQ failed without the manual's settings")
+    print("quirk: BullMQ failed in an outage without the manual's settings")
 
 
 def expect_clean_to_fail(nodes: Nodes) -> None:
-    """Known bug: to remove even one waiting job, `clean` searches the whole queue in one script."""
+    """To remove even one waiting job, `clean` searches the whole queue in one script."""
     run("node", PROGRAMS / "bullmq-clean.js", HOST, nodes.port)
-    print("known bug: BullMQ could not clean a long queue of waiting jobs")
+    print("known limit: BullMQ could not clean a long queue of waiting jobs")

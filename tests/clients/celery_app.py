@@ -14,6 +14,7 @@ app.conf.update(
     broker_transport_options={
         "nodes": [(HOST, int(port) + node) for node in range(NODES)],
         "global_keyprefix": f"{{{tag}}}",
+        "unacked_key": os.environ.get("UNACKED_KEY", "unacked"),
     },
     task_acks_late=True,
 )

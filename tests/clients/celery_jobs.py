@@ -119,35 +119,49 @@ def check_logins(nodes: Nodes) -> None:
     client, settings = connect(nodes.port), f"{nodes.port} logins {nodes.folder / 'never'}"
     add_job = "from celery_app import task\ntask.apply_async([1], countdown=600)"
     default = ["env", "CELERY_BROKER_URL=redis://cluster", *PYTHON]
+    renamed = ["env", "UNACKED_KEY=taken", *default]
     with process([*default, "-c", add_job], settings) as child:
         require(["the job was refused"] if child.wait(PATIENCE_S) else [])
     log = nodes.folder / "celery.log"
-    with log.open("w") as file, process([*default, *WORKER.split()], settings, file.fileno()) as it:
+    with log.open("w") as file, process([*renamed, *WORKER.split()], settings, file.fileno()) as it:
         require([] if it.wait(PATIENCE_S) else ["the worker reported no failure"])
     require([] if "watch=unguarded" in log.read_text() else [log.read_text()])
     require([] if client.llen("{logins}celery") == 1 else ["the default login took a job"])
-    with process([*PYTHON, *WORKER.split()], settings) as worker:
-        wait_until("a prefetched job", lambda: client.hlen("{logins}unacked") == 1)
-        worker.terminate()
-        worker.wait(PATIENCE_S)
-    require([] if client.llen("{logins}celery") == 1 else ["the job is stranded"])
+    for login in (PYTHON, default):
+        with process([*login, *WORKER.split()], settings) as worker:
+            wait_until("a prefetched job", lambda: client.hlen("{logins}unacked") == 1)
+            worker.terminate()
+            worker.wait(PATIENCE_S)
+        require([] if client.llen("{logins}celery") == 1 else ["the job is stranded"])
 
 
-def expect_own_transport_to_strand_a_job(nodes: Nodes) -> None:
-    """Known bug: it sends its first `WATCH` only as it stops, and the default login may not."""
+def check_own_transport(nodes: Nodes) -> None:
+    """It sends its first `WATCH` only as it stops, or once a dead worker's job is overdue."""
     tag, client = show_on_node(nodes.port, NODE, "own"), connect(nodes.port)
-    program = f"""if True:
-        from celery import Celery
-        app = Celery(broker="redis://{HOST}:{nodes.port + NODE}")
-        app.conf.broker_transport_options = dict(global_keyprefix="{{{tag}}}")
-        app.send_task("charge")
-        channel = app.connection().default_channel
-        assert channel.basic_get("celery")
-        channel.qos.restore_unacked_once()
-    """
-    log = nodes.folder / "celery.log"
-    with log.open("w") as file, process([*PYTHON, "-c", program], tag, file.fileno()) as child:
-        child.wait(PATIENCE_S)
-    jobs = client.llen(f"{{{tag}}}celery"), client.hlen(f"{{{tag}}}unacked")
-    require([] if jobs == (0, 1) and "WATCH" in log.read_text() else [f"{jobs} {log.read_text()}"])
-    print("known bug: Celery's own transport stranded a job under the default login")
+    for queued, put_back in enumerate(("restore_unacked_once", "restore_visible"), 1):
+        program = f"""if True:
+            from celery import Celery
+            app = Celery(broker="redis://{HOST}:{nodes.port + NODE}")
+            options = dict(global_keyprefix="{{{tag}}}", visibility_timeout=-60)
+            app.conf.broker_transport_options = options
+            app.send_task("charge")
+            channel = app.connection().default_channel
+            assert channel.basic_get("celery")
+            channel.qos.{put_back}()
+            import os; os._exit(0)
+        """
+        with process([*PYTHON, "-c", program], tag) as child:
+            require([f"{put_back} failed"] if child.wait(PATIENCE_S) else [])
+        jobs = client.llen(f"{{{tag}}}celery"), client.hlen(f"{{{tag}}}unacked")
+        require([] if jobs == (queued, 0) else [f"after {put_back}, {jobs} are queued and taken"])
+
+
+def check_no_settings(nodes: Nodes) -> None:
+    """With only a node's address, neither a producer nor a worker gets as far as a job."""
+    broker, log = f"redis://{HOST}:{nodes.port}", nodes.folder / "celery.log"
+    producer = ["-c", f"from celery import Celery\nCelery(broker='{broker}').send_task('charge')"]
+    for words in (producer, f"-m celery -b {broker} worker --concurrency 1".split()):
+        with log.open("w") as file, process([*PYTHON, *words], "", file.fileno()) as child:
+            require([] if child.wait(PATIENCE_S) else ["it reported no failure"])
+        said = log.read_text()
+        require([] if "CrossSlot" in said or "MovedError" in said else [said])

@@ -58,6 +58,25 @@ fn the_default_login_may_not_watch_whatever_its_library() {
 }
 
 #[test]
+fn the_default_login_may_watch_celerys_taken_jobs_only_to_put_one_back() {
+    let rig = Rig::start(1);
+    let (mut worker, put_back) = (rig.wire(0), "hdel {q}unacked job");
+    for is_raced in [false, true] {
+        assert_eq!(rig.prepare("hset {q}unacked job 1"), "1");
+        assert_eq!(worker.call("watch {q}unacked"), "OK");
+        if is_raced {
+            assert_eq!(rig.prepare("hset {q}unacked other 1"), "1");
+        }
+        assert_eq!(transact(&mut worker, put_back), if is_raced { "Null" } else { "1" });
+    }
+    for other in ["hset {q}unacked seat ann", "hdel {q}seats 7"] {
+        assert_eq!(worker.call("watch {q}unacked"), "OK");
+        assert_says(&transact(&mut worker, other), "discarded because WATCH is refused");
+    }
+    assert_says(&worker.call("watch {q}unacked {q}seat"), "-ERR WATCH is refused");
+}
+
+#[test]
 fn a_library_that_ignores_the_refusal_is_not_redirected_before_its_exec() {
     let rig = Rig::start(3);
     assert_eq!(rig.prepare("set seat bob nx"), "OK");

@@ -34,6 +34,9 @@ const MOVED_SINCE_WATCH: &str =
     "ERR keys have moved since WATCH; start again, after UNWATCH if this repeats";
 /// These send `UNWATCH` to any node, since it names no key.
 const UNWATCH_ANYWHERE: [&str; 2] = ["ioredis", "node-redis"];
+/// Celery keeps the jobs that it has taken in a hash whose name ends so. It first watches that as a
+/// worker stops, to put them back, and a refusal would strand them. A lost watch only repeats a job.
+const TAKEN_JOBS: &[u8] = b"unacked";
 /// About what a set spends on a key, beside its bytes.
 const KEY_OVERHEAD_BYTES: usize = 48;
 
@@ -50,6 +53,9 @@ pub(super) struct Watches {
     unwatched_write: Option<String>,
     /// A `MOVED` would take the `EXEC` to a node that does not know that its `WATCH` was refused.
     hides_moved: bool,
+    /// The [`TAKEN_JOBS`] that the mode `Refused` has let it watch, until it queues an `HDEL` of them.
+    /// Any other program fails at its first `EXEC`, and so cannot come to rely on such a watch.
+    taken_jobs: Option<Box<[u8]>>,
     /// Whether a queued command writes one of `keys`.
     has_watched_write: bool,
     /// The slot of the `WATCH`, and the view's count of reshuffles then.
@@ -79,7 +85,7 @@ impl Watches {
     }
 
     pub fn allocated_bytes(&self) -> usize {
-        self.key_bytes
+        self.key_bytes + self.taken_jobs.as_ref().map_or(0, |key| key.len())
     }
 
     /// Whether a move explains why its caller has not ended it here.
@@ -141,14 +147,19 @@ impl Session {
 
     pub(super) fn begin_watch<'a>(
         &mut self,
-        keys: impl Iterator<Item = &'a [u8]>,
+        mut keys: impl Iterator<Item = &'a [u8]>,
         view: &View,
     ) -> Result<(), Failure> {
         match self.watch_mode {
-            WatchMode::Refused => {
-                self.watches.note_refusal();
-                return Err(self.account().map_or(WATCH_REFUSED, |_| NAMED_WATCH_REFUSED).into());
-            }
+            WatchMode::Refused => match (keys.next(), keys.next()) {
+                (Some(key), None) if key.ends_with(TAKEN_JOBS) => {
+                    self.watches.taken_jobs = Some(key.into());
+                }
+                _ => {
+                    self.watches.note_refusal();
+                    return Err(self.watch_refusal().into());
+                }
+            },
             WatchMode::Required if self.is_shared => return Err(SHARED_WATCH_REFUSED.into()),
             WatchMode::Required if self.is_watching => {
                 self.is_shared = !self.watches.is_left_behind(view);
@@ -165,6 +176,10 @@ impl Session {
             WatchMode::Unguarded => {}
         }
         Ok(())
+    }
+
+    fn watch_refusal(&self) -> &'static str {
+        self.account().map_or(WATCH_REFUSED, |_| NAMED_WATCH_REFUSED)
     }
 
     /// An `UNWATCH` that is sent on can come back, and would end a watch that was pipelined behind it.
@@ -198,6 +213,9 @@ impl Session {
     }
 
     pub(super) fn note_queued_writes(&mut self, spec: &Spec, args: Args) {
+        let takes_from =
+            |key: &[u8]| args[0].eq_ignore_ascii_case(b"hdel") && args.get(1) == Some(key);
+        self.watches.taken_jobs.take_if(|key| takes_from(key));
         if self.watch_mode != WatchMode::Required {
             return;
         }
@@ -229,6 +247,8 @@ impl Session {
             }
             // It may be a plain transaction after all, whose sender does not look for nil.
             "a WATCH was refused".to_owned()
+        } else if self.watches.taken_jobs.is_some() {
+            self.watch_refusal().trim_start_matches("ERR ").to_owned()
         } else if let Some(key) = &self.watches.unwatched_write {
             let user = self.account().map_or("watch", |account| &account.name);
             format!(
