@@ -98,6 +98,22 @@ Where holds end late in these, half of the clocks or more are wrong or have just
 At `090d671d`, seeds 37925, 38034, 16905, 210252 and 301564 all pass, though we know of no fix. Changes redraw the runs, so a seed makes a poor expected failure.
 `crates/node/src/time/keeper/tests/late_holds.rs` plays the kinds of 38034, 37925 and 210252 by hand, and holds end 230, 250 and 280 ms late. Seed 301564 is of a kind that [cannot be fixed](clock-leads.md#what-cannot-be-fixed).
 
+### Why those three are limits
+
+In each, node A's clock counts as one that kept running, and B and C then boot. Each has a twin in which A is right, and the wall clocks of B and C stepped forward in their boot. Rule T3 demands that they go back to A there.
+
+| Kind | The run, in which B and C are right | Its twin |
+|---|---|---|
+| 38034 | A's machine freezes for 230 ms while the answers that confirm it are under way. | No freeze, and a step of 230 ms |
+| 37925 | A boots 250 ms behind. Its questions take no time, and the answers 300 ms. | A is right, questions take 250 ms and answers 50. A step of 250 ms. |
+| 210252 | A has been frozen for 1,025 ms. Questions to it take no time, and its answers 280 ms. | No freeze, questions take 280 ms and answers none. A step of 1,305 ms. |
+
+A frozen machine's clocks stop with it, and only a whole round trip can be measured. So every node reads and hears the same in the run and in its twin, for as long as the links stay as they are.
+A rule that ends a hold any sooner in the run ends it that much early in the twin, and sells a seat twice. The tests now play both, and assert that the clock is the same, and is right in the twin.
+
+A quick answer that comes later would show the last kind's 280 ms. But holds have started from the earlier time by then, and going forward would end those early.
+A refusal would be the one other way out. It frees the seat no sooner, and would stop all holds in the twin, where the cluster is right today. That was not built.
+
 ### Old answers of guesses
 
 In 4544 nodes 1 and 2 answered node 0 as guesses, and a cut held those answers up for 1.3 s. Meanwhile both were confirmed. When the cut healed, node 0 counted three guesses of four, and went back 768 ms to the frozen node 3.
