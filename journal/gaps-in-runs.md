@@ -71,6 +71,33 @@ The simulator's copies have no standing, so it takes no fallback, but for [one a
 - Without an outline, a bad footer or entry with a bad duplicate still costs the copy. There is none at the first start on an older folder, for a run that has just arrived from a peer, on a disk with no room for it, or for entries of over 2 KiB.
 - Two bad sectors in a layer without a run cost what came after it, as in the log. If it is the first and has no outline, that is the whole copy.
 
+### None of that is lost in silence
+
+In each case the partition refuses, and keeps its files, until an operator adds `--accept-data-loss`. To check that, we started one real node with the only copy of 2 partitions 196 times, each after a reboot.
+Before each start we spoilt up to four stretches of its runs, manifest or log: 2 to 4 sectors at an index, a footer, a file's start or anywhere, or a whole file. In about 60% the outlines were gone too.
+
+| About 580 keys, overwritten and deleted over five rounds | Starts |
+|---|---|
+| All were right | 71 |
+| Some were right, and the rest refused | 23 |
+| All were refused | 102 |
+| Any was wrong or missing | 0 |
+
+The last 160 kB of that log held other keys. Harm to the very end of the only log looks like a torn write, and is [the limit](bad-blocks.md#why-they-cannot-be-kept).
+
+### Why the first two are limits
+
+Take two runs that differ only in one write: in the first, a seat was released and sold again. Then spoil every sector that knows of it.
+
+| That write was in | What knew of it | So no rule can vouch for |
+|---|---|---|
+| A block of a run | The block, and each copy of its filter | Any older key in the block's range |
+| The entries around a run, where acknowledged changes wait until they are known to be committed | Each copy of those entries | Any key of the partition |
+
+What is left is the same in both runs, and the older run names a buyer who is right in only one. A further copy of the index or the entries moves the case to further sectors.
+
+The third is no limit. Keys that were written whole after the damage could be kept, though the copy would then hold a state that never was. It stays a known bug.
+
 ## Tests
 
 `bad_sectors_cost_only_the_keys_between_their_neighbours` spoils up to seven stretches in each of three runs, with zeros, noise or `EIO`, and half of them at an index, a footer or a run's start.

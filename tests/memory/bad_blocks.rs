@@ -5,6 +5,7 @@ mod absent_nodes;
 use std::fs;
 use std::path::PathBuf;
 
+use braidstream_cluster::WaitReason::CopiesLost;
 use braidstream_config::ByteSize;
 use braidstream_rig::{Rig, assert_says, show, within};
 use braidstream_seats::resp::Value;
@@ -307,6 +308,41 @@ fn two_bad_sectors_with_keys_and_their_index_cost_only_the_keys_near_them() {
     assert!(seats.len() < SEATS as usize / 10, "{seats:?}");
 }
 
+fn remove_outlines(rig: &Rig) {
+    let manifest = rig.cluster.data_dir(0).join("manifest");
+    let bytes = fs::read(&manifest).unwrap();
+    let outlines = memchr::memmem::find(&bytes, b"outlines").unwrap();
+    fs::write(manifest, &bytes[..outlines - outlines % 4096]).unwrap();
+}
+
+#[test]
+fn the_only_copy_serves_nothing_once_it_counts_as_empty() {
+    let mut rig = start(1);
+    sell_seats(&rig);
+    push_into_runs(&rig, &[0]);
+    stop_all(&mut rig, &[0]);
+    remove_outlines(&rig);
+    for file in fs::read_dir(rig.cluster.data_dir(0)).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("checkpoint") {
+            let mut bytes = fs::read(file.path()).unwrap();
+            for footer in Vec::from_iter(memchr::memmem::find_iter(&bytes, b"BSR\x07")) {
+                bytes[footer..footer + 4].fill(0);
+            }
+            // The parity follows the last of them.
+            let end = bytes.len().saturating_sub(4 * 4096);
+            bytes[end..].fill(b'!');
+            fs::write(file.path(), bytes).unwrap();
+        }
+    }
+    // The second start must not take what the first has left for a sound copy.
+    for _ in 0..2 {
+        rig.cluster.start(0).unwrap();
+        rig.wait_until(|status| status.waiting.iter().any(|it| it.reason == CopiesLost));
+        assert_unserved(&rig, &key(0));
+        stop_all(&mut rig, &[0]);
+    }
+}
+
 /// The seats' run has no outline, as in a folder of 0.7.0, so the start leaves a gap in it.
 #[test]
 fn a_gap_costs_only_the_keys_between_its_neighbours() {
@@ -314,10 +350,7 @@ fn a_gap_costs_only_the_keys_between_its_neighbours() {
     sell_seats(&rig);
     push_into_runs(&rig, &[0]);
     stop_all(&mut rig, &[0]);
-    let manifest = rig.cluster.data_dir(0).join("manifest");
-    let bytes = fs::read(&manifest).unwrap();
-    let outlines = memchr::memmem::find(&bytes, b"outlines").unwrap();
-    fs::write(manifest, &bytes[..outlines - outlines % 4096]).unwrap();
+    remove_outlines(&rig);
     spoil_index_after(&value(&key(SEATS - 1)), &rig, 0, 1);
     start_until_failed(&mut rig, &[0], 1);
     assert_unserved(&rig, &key(SEATS - 1));

@@ -294,7 +294,7 @@ fn a_start_gives_the_runs_of_earlier_releases_their_outlines() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn a_gap_costs_no_key_that_only_an_older_run_has() {
     let Stored { disk, files, mut items } = store();
     let (middle, (name, bytes)) = (open(&disk.fork()).runs()[1].clone(), &files[1]);
@@ -303,16 +303,22 @@ fn a_gap_costs_no_key_that_only_an_older_run_has() {
     disk.add_unreadable_part(*name, index - SECTOR_BYTES as u64..index + 1);
     let left = mended(&open(&disk), None);
     let lost = items.keys().filter(|key| !left.contains_key(*key)).count();
-    assert!(lost == 0, "known bug: with its filter gone, the gap may have replaced {lost} of them");
+    assert!(
+        lost == 0,
+        "known limit: with its filter gone, the gap may have replaced {lost} of them"
+    );
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
+#[should_panic(expected = "known limit:")]
 fn a_run_with_no_outline_opens_without_its_footer_and_the_duplicate() {
     let Stored { disk, files, .. } = store();
     let (name, bytes) = &files[2];
     disk.edit(*name, |it| it[places(bytes, b"BSR\x07")[0]..].fill(0));
     open(&disk.fork());
     disk.edit(FileName::Manifest, |bytes| bytes.truncate(places(bytes, b"outlines")[0] - 8));
-    assert!(start(&disk).copies[0].entries == AROUND, "known bug: the copy counts as empty");
+    assert!(
+        start(&disk).copies[0].entries == AROUND,
+        "known limit: its entries may have replaced any key"
+    );
 }
