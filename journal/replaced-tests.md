@@ -267,3 +267,16 @@ Another model, which wrote none of these, read them and ran none.
 | The simulator's `settle` (`109deb49`) | Seed 2388 failed with "a table has failed". The scrubber had found injected damage at 8,520 ms. The checker declared rest at 8,560 and forgot that read, and the table rightly failed at 8,561. Rest now also needs every damaged run to be replaced. | It only adds a condition. A first version waited for the corrupted file to go, and failed 10 of 1,885 seeds, since files are kept as spares. |
 | `differential/seeded` | Three more families, and 10 and 5 seeds for 8 and 4 | As strict. `BULKSCAN` is exempt, so nothing compares it between memory and disk. |
 | The eviction tests' fixed hash seed, and an expiry test without its workaround | | As strict, and stricter. Two tests in one process can set different seeds. |
+
+## The last wrong answers
+
+These are their author's own verdicts.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The control simulator's `lose` | Lost machines are stopped if a survivor is being removed. In seed 524 they ran on, finished that removal, and fenced the survivors. A new wait for the disk had redrawn the seed. | By design: that is [a stated cost](lineages.md). No check changed, and other lost sites still run on. |
+| `only_its_own_nodes_restarts_make_a_folder_too_old_to_be_known` | The newest member's 16 starts now do so too. | By design: the old rule [let a foreign folder in](provenance.md#three-ways-past-it). Both bounds are exact. |
+| `restore_and_add_to`, for backups of 0.2.0 to 0.5.0 | After the upgrade, an old moment is refused, and is then restored with `--trust-clocks`. | By design, with the same contents |
+| `when_most_have_restarted_only_one_...` | The time from 101 to 500 counts as passed too. | Stricter: nodes with no record no longer outvote one that has it. |
+| `a_step_back_is_remembered_however_many_follow`, an expected failure | Replaced by `a_time_that_may_have_come_twice_is_refused_however_many_steps_follow` | It demands the refusal itself, on a real node. |
+| `check_logins` | The worker that must exit has a renamed key. With the usual one, the default login must put its job back. | By design, and as strict |

@@ -74,7 +74,7 @@ Without enough answers, the partition waits until an operator vouches for the di
 - Twice a second, every member calls the addresses that recoveries left, and those of the last 64 moves and removals. The members share the older ones, and each calls all of them in turn.
 - A new process listens for such calls for 1 s before it registers, unless most voters serve already. It registers in no map that lacks a move or removal that it has heard of, and admits no peer while both lack it.
 - A committed move or removal outranks a later map without it, also after a restart. A member that has served in such a map is fenced.
-- To show that, a folder notes its *provenance*: its own registration, before it serves, and the newest. If it has missed a move or removal, the map must have those among each member's last 16.
+- To show that, a folder notes its *provenance*: its own registration and the newest, each before its data path hears of it, in both the Raft file and the data's label. If it has missed a move or removal, the map must have those among each member's last 16.
   Such a folder also *rewinds* before it is admitted: it drops the runs and Raft entries that it has taken since it last noted a registration.
 - `recover --replace` lets the named nodes listen for 1 s too. It starts from no map that lacks a move or removal that they have heard of, and takes no member that was fenced for serving in one.
 - Folders of a release without lineages elect no leader before `upgrade`. They are fenced if they start at an address that their cluster has left.

@@ -11,15 +11,11 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Losses and wrong answers
 
-- With no other current copy, bad sectors can [cost more than their own keys](../gaps-in-runs.md#what-is-left): the older keys in their range, or rarely the whole copy.
-- Celery's own transport strands jobs under the default login, and BullMQ repeats or strands them beside a large backlog. In a gateway's database both work unchanged, given [a user of their own](../../docs/clients.md#job-queues).
-- A member that has served with old snapshots of other machines can pass for a plain old disk. That takes the loss of just its `raft` folder, or its death within one sync of joining them. [More](../provenance.md#what-is-left)
-- If half of the machines or more have just booted or frozen, holds can end late in a few ways that are not proven to be limits. Only the simulator and unit tests have shown them. [More](../clock-limits.md#earlier-seeds)
-- Old machines are not fenced if their CA was replaced without its key, or by 0.6.0. [More](../../docs/operations.md#replace-the-ca)
-- `restore --until` can give the wrong turn of a time that came twice, if most nodes [have no record of the step](../backup.md#moments-that-cannot-be-restored). [More](../repeated-times.md#what-is-left)
+- If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. That gives up all its later writes too, and rarely the whole copy.
 
 ### Full and hung disks
 
+- If a node's disk hangs and another node starts, the first keeps its old map until the disk returns. Its redirections and users' rules can be out of date meanwhile. [More](../provenance.md#what-is-left)
 - A disk that another program has filled, so that not even the log has room, refuses `DEL` until it gets more space. [More](x40-unwritten-changes-wedge-disks.md)
 - If another program leaves too little disk for a node's unwritten changes, deletions get `TRYAGAIN` for some seconds. [More](x40-unwritten-changes-wedge-disks.md)
 - If another program leaves too little disk for a node's unwritten changes, deleting older keys frees no room. Growth gets `OOM` until the newly written keys are deleted, or the disk gets more space. [More](new-round-that-fits-is-suspended.md)
@@ -45,6 +41,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Several failures at once
 
+- A node that has missed a move or removal, and 16 starts of itself or of the member that had started last, is fenced and must be emptied. [More](../provenance.md#what-is-left)
 - If one node of three dies over half a second before the other two, those two must both return. The first and one other are not enough, even if `status` offers `vouch`. [More](../restarts-on-the-same-boot.md)
 - If one voter of three dies, and a second restarts before the first has lost its vote, all partitions wait until the first returns or an operator runs `vouch`. So they do with two of five, and a third. Losing the vote takes up to 1 s if the process of one of three died, and otherwise about 4 s. With `trust_boot_record`, this takes a reboot. [More](k52-restart-after-a-death.md)
 - If one node of three is cut off, and a second dies before the cut ends, nothing fails over until the second returns or an operator runs [`recover`](../../docs/recovery.md#losing-a-site). This takes a cut of over 3 s, or one of half a second that resets the node's connections. No data is lost. [More](new-live-voter-demoted.md)
@@ -249,7 +246,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [After a reboot of all, a node without links kept its partitions](x14-unlinked-node-keeps-winning.md) |
 | 2 | Partly fixed | [X40: unwritten changes filled every disk for good](x40-unwritten-changes-wedge-disks.md) |
 | 2 | Partly fixed | [X42: holds shrank the counted data to 1%](x42-holds-shrink-the-counted-size.md) |
-| 2 | Partly fixed | [X62: Celery strands its jobs when a worker restarts](x62-celery-strands-jobs.md) |
+| 2 | Fixed | [X62: Celery strands its jobs when a worker restarts](x62-celery-strands-jobs.md) |
 | 2 | A quirk | [X63: BullMQ's workers stop after pauses](x63-bullmq-workers-stop.md) |
 | 2 | Partly fixed | [X64: a backlog makes BullMQ repeat jobs, and stops the waiting room](x64-backlogs-pass-the-script-limit.md) |
 | 1 | Fixed | [`mend` gave up keys that a running copy had intact](new-mend-gives-up-intact-keys.md) |

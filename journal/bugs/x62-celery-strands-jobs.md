@@ -1,6 +1,6 @@
 # X62: Celery strands its jobs when a worker restarts
 
-Rank 2. Fixed by a recipe, whose transport [stops a worker](../script-time.md) that has the default login. With Celery's own transport and that login it still happens.
+Rank 2. Fixed: every login [may now watch](../script-time.md#celery) the key that Celery needs. At first a recipe gave it a user of its own.
 
 **Found by** a tester (a model): 32 of 40 jobs were never done.
 
