@@ -274,7 +274,7 @@ These are their author's own verdicts.
 
 | Test | Change | Verdict |
 |---|---|---|
-| The control simulator's `lose` | Lost machines are stopped if a survivor is being removed. In seed 524 they ran on, finished that removal, and fenced the survivors. A new wait for the disk had redrawn the seed. | By design: that is [a stated cost](lineages.md). No check changed, and other lost sites still run on. |
+| The control simulator's `lose` | Lost machines are stopped if a survivor's removal has been asked for. In seed 524 they ran on, finished that removal, and fenced the survivors. A new wait for the disk had redrawn the seed. | By design: that is [a stated cost](lineages.md). No check changed, and other lost sites still run on. |
 | `only_its_own_nodes_restarts_make_a_folder_too_old_to_be_known` | The newest member's 16 starts now do so too. | By design: the old rule [let a foreign folder in](provenance.md#three-ways-past-it). Both bounds are exact. |
 | `restore_and_add_to`, for backups of 0.2.0 to 0.5.0 | After the upgrade, an old moment is refused, and is then restored with `--trust-clocks`. | By design, with the same contents |
 | `when_most_have_restarted_only_one_...` | The time from 101 to 500 counts as passed too. | Stricter: nodes with no record no longer outvote one that has it. |

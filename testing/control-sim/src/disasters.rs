@@ -314,9 +314,10 @@ fn copy_folders(world: &mut World, originals: &[MachineId], site: Site) -> Vec<M
 /// These machines become the second site, out of the others' reach.
 fn lose(world: &mut World, lost: &[MachineId], are_stopped: bool) {
     // If they finished removing a survivor, they would fence the survivors: journal/lineages.md.
-    let (map, survivors) = (world.history.newest(Main), all_but(world, lost));
-    let is_leaving = |&it: &MachineId| map.member(world.node(it)).is_some_and(|it| it.removing);
-    let are_stopped = are_stopped || survivors.iter().any(is_leaving);
+    let map = world.history.newest(Main);
+    let mut survivors = all_but(world, lost).into_iter().map(|it| world.node(it));
+    let is_leaving = |node| world.leavers.contains(&node) && map.member(node).is_some();
+    let are_stopped = are_stopped || survivors.any(is_leaving);
     tracing::info!(?lost, are_stopped, "are lost");
     world.network.cut_apart(lost, &all_but(world, lost));
     for &machine in lost {
