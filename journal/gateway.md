@@ -78,6 +78,15 @@ One home node would have been less to send, but misses the other nodes' events. 
 **Wrong guess:** that a sharded message could simply go to its slot's node. A tester froze that node, and a connection's second message arrived behind its tenth, which had gone through the next active. Channels on different nodes need no fault for that.
 Now every message of a gateway thread goes through one node, and the slot's node gets a copy for its own subscribers alone. Closing subscribers at each change of route would not do: the late message could reach their next subscription.
 
+**The same wrong guess again:** that one node would keep the order. When the gateway loses that node it takes another, and the first can still pass on what it held. [The promise check](promise-check.md) saw a message come 3.6 s late, behind a later one.
+Each message now has a stamp of 10 to 12 bytes: the gateway's thread, and how many links that has lost. A subscriber's process remembers each thread's newest stamp, and closes the subscribers of a message with an older one.
+
+| Option | Why it lost |
+|---|---|
+| Close the clients that have published through the lost node | Their other writes would be in doubt, which a gateway exists to prevent. |
+| Wait before using another node | A frozen node can wake at any time. |
+| Number every message | A sharded message goes straight to its slot's node, and so passes plain ones with no fault. That would close subscribers for nothing. |
+
 ## Rights behind a cut
 
 A node that is cut off refuses named users. A gateway did not, and it queues requests. A tester cut its links, deleted a user, and 7 s later sent that user's `GET` and `SET`.

@@ -1,7 +1,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use braidstream_rig::{Rig, Setup, Wire, assert_says, show, until};
+use braidstream_rig::{Rig, Setup, Wire, assert_says, eventually, show, until};
 
 use crate::support::Gateway;
 
@@ -126,5 +126,37 @@ fn a_connections_sharded_messages_arrive_once_and_in_order() {
             let heard = show(&wire.0.receive().unwrap());
             assert!(heard.contains(text), "{heard} came in place of {text}");
         }
+    }
+}
+
+#[test]
+fn a_message_that_a_frozen_node_held_does_not_follow_later_ones() {
+    let mut rig = Rig::start(3);
+    let gateway = Gateway::start_by(rig.command("gateway --listen 127.0.0.1:0 --threads 1"));
+    // A subscription waits for all links, so the gateway then publishes through the first node.
+    let (mut publisher, _) = (gateway.wire(), subscribe(&gateway, "subscribe released"));
+    publisher.call("publish released 0");
+    rig.cluster.pause(0).unwrap();
+    publisher.call("publish released held");
+
+    let mut subscriber = eventually("it publishes through another node", || {
+        let mut subscriber = rig.wire(1);
+        subscriber.0.call(&["subscribe", "released"]).ok()?;
+        let next = std::thread::spawn(move || (subscriber.0.receive(), subscriber));
+        while !next.is_finished() {
+            publisher.call("publish released later");
+            sleep(Duration::from_millis(100));
+        }
+        let (heard, subscriber) = next.join().unwrap();
+        show(&heard.ok()?).ends_with("later").then_some(subscriber)
+    });
+    rig.cluster.resume(0).unwrap();
+    until("the node publishes again", || {
+        rig.wire(0).call("publish released end").parse::<u8>().is_ok()
+    });
+    while let Ok(heard) = subscriber.0.receive().map(|it| show(&it))
+        && !heard.ends_with("end")
+    {
+        assert_eq!(heard, "message released later");
     }
 }

@@ -174,7 +174,8 @@ mod tests {
     fn a_message_that_is_on_its_way_does_not_reach_a_mailbox_that_has_left() {
         let [stays, leaves] =
             [(); 2].map(|()| Arc::new(Mailbox::new(Protocol::Resp2, None, || {})));
-        let message = Message { is_sharded: false, channel: b"on-its-way", payload: b"sold" };
+        let message =
+            Message { is_sharded: false, channel: b"on-its-way", payload: b"sold", stamp: None };
         let mut topics = Vec::new();
         for mailbox in [&stays, &leaves] {
             subscribe(Kind::Channel, message.channel, mailbox).unwrap();

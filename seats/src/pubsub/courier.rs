@@ -13,6 +13,7 @@ use super::board::{self, Topic};
 use super::key_events::{self, KeyEvents};
 use super::mailbox::{Mailbox, read_mail, waiting_bytes};
 use super::messages::{self, Message};
+use super::stamps::NewestStamps;
 use crate::commands::glob;
 
 /// Past this much work in its queue, messages are lost, and every subscriber is dropped.
@@ -182,6 +183,7 @@ struct Round {
     topics: Vec<Arc<Topic>>,
     /// Those whose owners have yet to be woken.
     filled: Vec<Arc<Mailbox>>,
+    stamps: NewestStamps,
 }
 
 impl Round {
@@ -192,6 +194,8 @@ impl Round {
         } else {
             board::find(message, &mut self.topics, |it| glob::is_match(it, message.channel));
         }
+        // Nobody may hear a message that later ones have passed, so it is lost (rule E1).
+        let is_late = message.stamp.is_some_and(|it| self.stamps.note(it));
         for topic in &self.topics {
             for subscriber in &topic.subscribers {
                 while waiting_bytes() > MAX_WAITING_BYTES {
@@ -199,7 +203,14 @@ impl Round {
                     thread::sleep(Duration::from_millis(1));
                 }
                 let is_reached = reach != Reach::NoGateways || !subscriber.mailbox.is_gateway;
-                if is_reached && subscriber.put(topic, message) {
+                let tell = || {
+                    if is_late {
+                        subscriber.mailbox.close()
+                    } else {
+                        subscriber.put(topic, message)
+                    }
+                };
+                if is_reached && tell() {
                     self.filled.push(subscriber.mailbox.clone());
                 }
             }

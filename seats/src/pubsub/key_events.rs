@@ -139,7 +139,7 @@ impl KeyEvents {
             for (start, end, payload) in [(KEYSPACE, key, event), (KEYEVENT, event, key)] {
                 start_channel(channel, start, database);
                 channel.extend_from_slice(end);
-                visit(Message { is_sharded: false, channel, payload });
+                visit(Message { is_sharded: false, channel, payload, stamp: None });
             }
         }
     }

@@ -9,6 +9,7 @@ use super::Kind;
 use super::board::Topic;
 use super::key_events::key_in;
 use super::messages::Message;
+use super::stamps::Stamp;
 use crate::acl::{Account, Permissions};
 use crate::resp::{Protocol, Value, parse_reply, write};
 
@@ -22,12 +23,21 @@ const PUSHES: [&str; 3] = ["message", "pmessage", "smessage"];
 pub fn read_mail(mut mail: &[u8], mut visit: impl FnMut(Message, (Kind, &[u8]))) {
     while let Ok(Some((Value::Array(words), length))) = parse_reply(mail) {
         mail = &mail[length..];
+        let stamp = match words[..] {
+            [.., Value::Integer(publisher), Value::Integer(lost_links)] => {
+                Some(Stamp { publisher: publisher as u64, lost_links: lost_links as u64 })
+            }
+            _ => None,
+        };
         let words = Vec::from_iter(words.iter().filter_map(Value::as_bytes));
         if let ([push, name, ..], [.., channel, payload]) = (&words[..], &words[..])
             && let Some(kind) =
                 Kind::ALL.into_iter().find(|&it| PUSHES[it as usize].as_bytes() == *push)
         {
-            visit(Message { is_sharded: kind == Kind::Shard, channel, payload }, (kind, name));
+            visit(
+                Message { is_sharded: kind == Kind::Shard, channel, payload, stamp },
+                (kind, name),
+            );
         }
     }
 }
@@ -130,13 +140,19 @@ impl Subscriber {
             return false;
         }
         let (before, is_pattern) = (mail.len(), topic.kind == Kind::Pattern);
-        write::push(mail, self.mailbox.protocol, 3 + usize::from(is_pattern));
+        let stamp = message.stamp.filter(|_| self.mailbox.is_gateway);
+        let words = 3 + usize::from(is_pattern) + stamp.map_or(0, |_| 2);
+        write::push(mail, self.mailbox.protocol, words);
         write::bulk(mail, PUSHES[topic.kind as usize]);
         if is_pattern {
             write::bulk(mail, &topic.name);
         }
         write::bulk(mail, message.channel);
         write::bulk(mail, message.payload);
+        if let Some(Stamp { publisher, lost_links }) = stamp {
+            write::integer(mail, publisher as i64);
+            write::integer(mail, lost_links as i64);
+        }
         WAITING_BYTES.fetch_add(mail.len() - before, Relaxed);
         *counted += mail.len() - before;
         before == 0

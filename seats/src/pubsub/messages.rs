@@ -1,27 +1,38 @@
 //! Published messages, on their way from a table thread to the port, and to other nodes.
 //!
 //! ```text
-//! messages := (is-sharded bytes(channel) bytes(payload))*
+//! messages := (flags (publisher lost-links)? bytes(channel) bytes(payload))*
 //! answer   := reply | MARK bytes(messages) reply
 //! ```
 
-use braidstream_replication::codec::{Reader, put_bytes};
+use braidstream_replication::codec::{Reader, put_bytes, put_varint};
+
+use super::stamps::Stamp;
 
 /// The most that one request may publish.
 pub const MAX_PUBLISHED_BYTES: usize = 1 << 20;
 /// No reply starts with it.
 const MARK: u8 = 0;
+const IS_SHARDED: u8 = 1;
+/// Only a gateway sets it, so no node of an earlier release meets it.
+const HAS_STAMP: u8 = 2;
 
 #[derive(Clone, Copy)]
 pub struct Message<'a> {
     pub is_sharded: bool,
     pub channel: &'a [u8],
     pub payload: &'a [u8],
+    pub stamp: Option<Stamp>,
 }
 
 impl Message<'_> {
     pub fn put(self, messages: &mut Vec<u8>) {
-        messages.push(self.is_sharded.into());
+        let flags = if self.is_sharded { IS_SHARDED } else { 0 };
+        messages.push(flags | self.stamp.map_or(0, |_| HAS_STAMP));
+        if let Some(Stamp { publisher, lost_links }) = self.stamp {
+            put_varint(messages, publisher);
+            put_varint(messages, lost_links);
+        }
         put_bytes(messages, self.channel);
         put_bytes(messages, self.payload);
     }
@@ -31,8 +42,15 @@ impl Message<'_> {
 pub fn read(messages: &[u8]) -> impl Iterator<Item = Message<'_>> {
     let mut reader = Reader(messages);
     std::iter::from_fn(move || {
-        let is_sharded = reader.byte().ok()? != 0;
-        Some(Message { is_sharded, channel: reader.bytes().ok()?, payload: reader.bytes().ok()? })
+        let flags = reader.byte().ok()?;
+        let stamp = match flags & HAS_STAMP {
+            0 => None,
+            _ => {
+                Some(Stamp { publisher: reader.varint().ok()?, lost_links: reader.varint().ok()? })
+            }
+        };
+        let (channel, payload) = (reader.bytes().ok()?, reader.bytes().ok()?);
+        Some(Message { is_sharded: flags & IS_SHARDED != 0, channel, payload, stamp })
     })
 }
 

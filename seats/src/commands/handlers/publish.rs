@@ -7,11 +7,11 @@ use crate::pubsub::messages::{MAX_PUBLISHED_BYTES, Message};
 use crate::resp::Args;
 
 pub fn publish(call: &mut Call, args: Args) -> Outcome {
-    send(call, Message { is_sharded: false, channel: &args[0], payload: &args[1] })
+    send(call, Message { is_sharded: false, channel: &args[0], payload: &args[1], stamp: None })
 }
 
 pub fn spublish(call: &mut Call, args: Args) -> Outcome {
-    send(call, Message { is_sharded: true, channel: &args[0], payload: &args[1] })
+    send(call, Message { is_sharded: true, channel: &args[0], payload: &args[1], stamp: None })
 }
 
 /// Replies with the number of its subscribers on this node.

@@ -32,6 +32,7 @@ use crate::gateway::process::{Cluster, Reach};
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
 use crate::gateway::{Call, Route, Router, Timeouts};
 use crate::port::{LOST_MESSAGES, partition_of};
+use crate::pubsub::stamps::Stamp;
 use crate::pubsub::{board, courier, messages};
 use crate::resp::key_slot;
 
@@ -62,6 +63,7 @@ pub struct Uplinks {
     attempts: BTreeMap<String, Attempt>,
     /// The link that carries its clients' messages, which keeps their order, and when it last did.
     publisher: Option<(NodeId, Instant)>,
+    stamp: Stamp,
     has_lost_messages: bool,
     scratch: Box<[u8]>,
     next_beat: Instant,
@@ -202,6 +204,7 @@ impl Uplinks {
             subscriptions: (index == 0).then(Subscriptions::new),
             attempts: BTreeMap::new(),
             publisher: None,
+            stamp: Stamp { publisher: rand::random(), lost_links: 0 },
             has_lost_messages: false,
             scratch: vec![0; READ_BYTES].into(),
             next_beat: Instant::now(),
@@ -247,10 +250,12 @@ impl Uplinks {
 
     /// All go through one node, which keeps their order. That passes no sharded one on to its peers,
     /// so the slot's node gets a copy for its own subscribers.
-    fn route_messages(&mut self, all: &[u8], now: Instant) {
-        self.publish(all, now);
+    fn route_messages(&mut self, unstamped: &[u8], now: Instant) {
+        let (mut all, stamp) = (Vec::new(), Some(self.stamp));
+        messages::read(unstamped).for_each(|it| messages::Message { stamp, ..it }.put(&mut all));
+        self.publish(&all, now);
         let (routes, publisher) = (&self.atlas.chart.routes, self.publisher.map(|it| it.0));
-        for message in messages::read(all).filter(|it| it.is_sharded) {
+        for message in messages::read(&all).filter(|it| it.is_sharded) {
             let route = routes[usize::from(partition_of(key_slot(message.channel), routes.len()))];
             let node = route.active.filter(|&node| Some(node) != publisher);
             if let Some(link) = node.and_then(|node| self.links.get_mut(&node)) {
@@ -361,6 +366,7 @@ impl Uplinks {
         for (node, reason) in failures {
             tracing::warn!(node, %reason, "the link to a node has ended");
             self.links.remove(&node);
+            self.stamp.lost_links += 1;
             self.atlas.router.handle_link_down(node);
             self.waits.handle_link_down(node);
             leases::invalidate_keys_at(node, &self.atlas.chart.routes);
