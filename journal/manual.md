@@ -23,3 +23,24 @@ Most of the saving is not deletion. These parts moved, unchanged but for their l
 Flags are left to `--help`, and an embedder's optional methods to `cargo doc`. The changelog went from 13,000 words to 3,500. It keeps the tables of formats and the upgrade steps, and lost the lists of old fixes, which have their reports in [bugs](bugs/README.md).
 
 **Found while writing.** A cluster folder from 0.7.0 or earlier has no `gateway` folder, and no command makes one. The changelog has the steps by hand.
+
+## An operator's trial
+
+A model that had not seen the code followed the manual alone, on loopback addresses and without systemd, Docker, Kubernetes or S3. It deployed three nodes with TLS and a gateway, sold 710 seats with redis-py, and lost a disk. It then took a backup and restored it, added and removed nodes, and made users.
+By the changelog it upgraded a cluster of 0.7.0 with 300 seats, and added a gateway. Every seat was right after each step. After reading the source, it also ran a standby's switchover and takeover between two CAs.
+
+| Where it had to guess, or was misled | The manual now |
+|---|---|
+| The changelog's `certs reissue gateway` failed, since it lacked `--dir`. | Has the whole command |
+| Nothing said how to choose ports. | Gives `HOST:PORT` and the other ports' offsets |
+| A balancer cannot reach the gateway's `/ready`, which `init` puts on loopback. | Says to give `--public-metrics` |
+| After a removal the gateways still name the old nodes, and one that knows only those never starts. | Says to update `--node` |
+| Changing a rack meant editing `[[members]]`, which another page forbade, and also needs a restart. | Has the steps |
+| The example user could not run the scripts for seats, and its line needs quotes in a shell. Nothing said how to use a saved `ACL LIST`. | Has a whole command, and the way back |
+| The example of adding one node leads to `CANNOT LOSE rack a`. | Warns of that |
+| A healthy cluster had a node with no actives. | Says that this can last 32 s |
+| The standby's commands left out five flags. With only the two that `promote` was said to need, it could not stop a source with another CA. | Keeps the flags in shell variables, and names the others |
+
+It also reworded about 70 sentences that it could not follow at first reading, and added "member", "leader", "stream" and "listing" to the terms. The pages grew by about 300 words, net of the repetitions that it cut.
+
+**Left as it is.** "Snapshot", "move", "fence" and "stream" each have two meanings, which only the context tells apart. The rules in the architecture page are too terse to read without the code.
