@@ -21,6 +21,8 @@ struct Second {
     logged_mib: f64,
     /// The part of it in which a round ran.
     busy: f64,
+    /// The part of it in which a merge ran.
+    merging: f64,
     brake: f64,
     /// Before compression.
     log_bytes: u64,
@@ -35,9 +37,12 @@ struct Writes {
     memory_bytes: u64,
     /// The size of the image that a round has frozen.
     frozen_bytes: u64,
+    /// What a merge can write in a second, if there is always one to do.
+    merge_mib: Option<f64>,
 }
 
-const PLAIN: Writes = Writes { compression: 1.0, memory_bytes: u64::MAX, frozen_bytes: 0 };
+const PLAIN: Writes =
+    Writes { compression: 1.0, memory_bytes: u64::MAX, frozen_bytes: 0, merge_mib: None };
 
 fn run(seed: u64, offered_mib: impl Fn(usize) -> f64, speed_mib: f64) -> Vec<Second> {
     run_with(PLAIN, seed, offered_mib, speed_mib)
@@ -54,6 +59,7 @@ fn run_with(
     let (mut random, options) = (Xoshiro256PlusPlus::seed_from_u64(seed), Options::new(1, 0));
     let mut now = Instant::now();
     let (mut pacer, mut wakes_at) = (Pacer::new(now), now);
+    let (mut merge_pacer, mut merge_wakes_at, mut merged_bytes) = (Pacer::new(now), now, 0);
     // The running round has what it has yet to write, and the log that it will free.
     let (mut log_bytes, mut round) = (0.0, None::<(f64, f64)>);
     Vec::from_iter((0..300).map(|number| {
@@ -63,6 +69,8 @@ fn run_with(
             let stats = Stats {
                 memory_debt: Debt::of(log_bytes as u64, &memory_marks),
                 frozen_bytes: if round.is_some() { writes.frozen_bytes } else { 0 },
+                checkpoint_written_bytes: merged_bytes,
+                merge_written_bytes: merged_bytes,
                 ..stats((log_bytes / writes.compression) as u64)
             };
             let debts = Debts::of(&stats, &options);
@@ -78,6 +86,13 @@ fn run_with(
                 let ended = wakes_at + Duration::from_secs_f64(took);
                 wakes_at = ended + pacer.rest_after(wakes_at, ended, debts.checkpoints.share());
                 (*left, second.busy) = (*left - STEP_BYTES, second.busy + took);
+            }
+            while let Some(merge_mib) = writes.merge_mib.filter(|_| merge_wakes_at < now) {
+                let took = STEP_BYTES / MIB / merge_mib;
+                let ended = merge_wakes_at + Duration::from_secs_f64(took);
+                let rest = merge_pacer.rest_after(merge_wakes_at, ended, debts.merges.share());
+                (merge_wakes_at, second.merging) = (ended + rest, second.merging + took);
+                merged_bytes += STEP_BYTES as u64;
             }
             log_bytes -= round.take_if(|(left, _)| *left <= 0.0).map_or(0.0, |(_, freed)| freed);
             second.logged_mib += logged / MIB;
@@ -131,6 +146,16 @@ fn a_late_round_outruns_writes_that_compress_well() {
         assert!(seconds.iter().all(|it| it.log_bytes < writes.memory_bytes), "seed {seed}");
         assert!(mean(&seconds, |it| it.logged_mib) > 95.0, "seed {seed}");
     }
+}
+
+#[test]
+fn a_merge_neither_delays_a_late_round_nor_is_hurried_with_it() {
+    let alone = Writes { compression: 100.0, memory_bytes: 2 << 30, ..PLAIN };
+    let [alone, merged] = [alone, Writes { merge_mib: Some(800.0), ..alone }]
+        .map(|writes| run_with(writes, 0, |_| 100.0, 150.0));
+    assert!(most(&merged, |it| it.busy) > 0.4, "no round was late");
+    assert!(alone.iter().zip(&merged).all(|(a, b)| (a.busy, a.log_bytes) == (b.busy, b.log_bytes)));
+    assert!(merged.iter().all(|it| (0.1..0.15).contains(&it.merging)));
 }
 
 #[test]
