@@ -23,6 +23,9 @@ const FLAGS: usize = 4096;
 pub(crate) struct Meter {
     /// Journal batches that are not synced, with when each was issued.
     unsynced: VecDeque<(u64, Millis)>,
+    synced_at: Millis,
+    /// The longest that the disk has had work and finished none, since the last vitals.
+    longest_silence_ms: Millis,
     /// For each shard, when it was pinged, if it has yet to answer.
     pinged_at: Vec<Option<Millis>>,
     worst: Delays,
@@ -41,6 +44,8 @@ impl Meter {
         let (unsynced, worst, confirmed, confirmation_time) = Default::default();
         Self {
             unsynced,
+            synced_at: 0,
+            longest_silence_ms: 0,
             pinged_at: vec![None; shards],
             worst,
             confirmed,
@@ -76,11 +81,14 @@ impl Meter {
 
     pub fn note_synced(&mut self, batch: u64, now: Millis) {
         self.note_oldest_unsynced(now);
+        self.synced_at = now;
         while self.unsynced.pop_front_if(|(issued, _)| *issued <= batch).is_some() {}
     }
 
     pub fn note_reading(&mut self, delay: ReadDelay) {
-        self.worst.disk_ms = self.worst.disk_ms.max(delay.unfinished.as_millis() as Millis);
+        let read_ms = delay.unfinished.as_millis() as Millis;
+        self.worst.disk_ms = self.worst.disk_ms.max(read_ms);
+        self.longest_silence_ms = self.longest_silence_ms.max(read_ms);
         self.worst.reads_ms = delay.least.as_millis() as Millis;
     }
 
@@ -126,14 +134,22 @@ impl Meter {
     fn note_oldest_unsynced(&mut self, now: Millis) {
         let age = self.unsynced.front().map_or(0, |(_, issued_at)| now - issued_at);
         self.worst.disk_ms = self.worst.disk_ms.max(age);
+        self.longest_silence_ms = self.longest_silence_ms.max(age.min(now - self.synced_at));
     }
-}
 
-/// Syncs have waited while the log rested for `log_pause`, which is no fault of the disk.
-pub(crate) fn blame_checkpoints(delays: &mut Delays, log_pause: Millis, memory_wait: Millis) {
-    let paused = log_pause.min(delays.disk_ms);
-    delays.disk_ms -= paused;
-    delays.checkpoints_ms = paused.max(memory_wait);
+    /// Call it after each [`take`](Self::take). The brake rests the log for `log_pause` after each
+    /// commit, so that batches queue for many commits. The disk then answers only for one.
+    pub fn blame_checkpoints(
+        &mut self,
+        delays: &mut Delays,
+        log_pause: Millis,
+        memory_wait: Millis,
+    ) {
+        let commit_ms = std::mem::take(&mut self.longest_silence_ms).saturating_sub(log_pause);
+        let braked_ms = if log_pause > 0 { delays.disk_ms.saturating_sub(commit_ms) } else { 0 };
+        delays.disk_ms -= braked_ms;
+        delays.checkpoints_ms = braked_ms.max(memory_wait);
+    }
 }
 
 /// Samples how long requests wait to be evaluated. No two samples share a partition or a
@@ -199,8 +215,23 @@ mod tests {
         meter.note_issued(1, 0);
         meter.note_synced(1, 190);
         let mut delays = meter.take(&[], 0, 200);
-        blame_checkpoints(&mut delays, 180, 0);
+        meter.blame_checkpoints(&mut delays, 180, 0);
         assert_eq!((delays.disk_ms, delays.checkpoints_ms), (10, 180));
+    }
+
+    #[test]
+    fn a_queue_behind_the_brake_is_not_held_against_the_disk_but_a_hang_is() {
+        let blame = |log_pause, now| {
+            let mut meter = Meter::new(1);
+            (1..=7).for_each(|batch| meter.note_issued(batch, 0));
+            (1..=6).for_each(|batch| meter.note_synced(batch, 100 * batch));
+            let mut delays = meter.take(&[], 0, now);
+            meter.blame_checkpoints(&mut delays, log_pause, 0);
+            (delays.disk_ms, delays.checkpoints_ms)
+        };
+        assert_eq!(blame(60, 600), (40, 560));
+        assert_eq!(blame(60, 1_600), (940, 660));
+        assert_eq!(blame(0, 600), (600, 0));
     }
 
     #[test]

@@ -23,7 +23,7 @@ use crate::isolation::{Doubts, Isolation};
 use crate::load_meter::LoadMeter;
 use crate::memory::{Memory, Supply};
 use crate::messages::{Order, Pressure, Task};
-use crate::meter::{Meter, blame_checkpoints};
+use crate::meter::Meter;
 use crate::panics::contain;
 use crate::proofs::bitmap_of;
 use crate::redirects::Answers;
@@ -521,7 +521,8 @@ impl<T: Table> Node<T> {
         self.store.iter().for_each(|it| it.set_yielding(is_yielding));
         self.replicator.set_yielding(is_yielding);
         let stats = self.store.as_ref().map(|store| store.stats()).unwrap_or_default();
-        blame_checkpoints(&mut delays, stats.log_pause_millis, self.memory.checkpoint_wait(now));
+        let memory_wait = self.memory.checkpoint_wait(now);
+        self.meter.blame_checkpoints(&mut delays, stats.log_pause_millis, memory_wait);
         let is_debt_understood = self.map.cluster_version() >= 3;
         let debt = if is_debt_understood { stats.debts.checkpoints.value() * 100.0 } else { 0.0 };
         for (partition, waiter) in self.waiters.firsts() {
