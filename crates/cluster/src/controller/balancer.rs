@@ -104,10 +104,11 @@ impl Balancer {
             return Vec::new();
         }
         let serving = view.map.partitions().filter_map(|(_, it)| it.active()).collect();
-        let peaks = self.trends.iter().map(|(&node, trend)| (node, trend.peak_ms())).collect();
+        let recent = self.trends.iter().map(|(&node, it)| (node, it.recent())).collect();
         let mut commands = Vec::new();
         for (node, standing) in loads.standings() {
-            let Some(waits) = Waits::measure(view, node, &serving, &peaks) else { continue };
+            let waits = Waits::measure(view, node, &serving, &recent, are_most_overloaded);
+            let Some(waits) = waits else { continue };
             let trend = self.trends.entry(node).or_default();
             let (low, role) = trend.review(view, node, waits, standing, are_most_overloaded);
             if low != view.map.low_weight(node) {

@@ -59,7 +59,9 @@ impl Pace {
     /// The last partition of a round may pass the limit, so that one of any load gets its turn.
     pub fn may_hand_over(&self, view: &View, from: NodeId, to: NodeId) -> bool {
         let [giver_ms, taker_ms] = [from, to].map(|node| wait_of(view, node).unwrap_or(0));
-        let is_relief = giver_ms >= OVERLOAD_WAIT_MS && taker_ms < OVERLOAD_WAIT_MS;
+        // On busy hosts every request waits, so that no node ever has room.
+        let long_ms = if is_in_debt(view, to) { OVERLOAD_WAIT_MS } else { SHORT_OF_ROOM_MS };
+        let is_relief = giver_ms >= long_ms && taker_ms < giver_ms.min(OVERLOAD_WAIT_MS);
         let part = if is_relief || has_room(view, to) { PART_WITH_ROOM } else { PART_WITHOUT_ROOM };
         self.mean_load.is_none_or(|mean| self.taken.get(&to).is_none_or(|&it| it < mean / part))
     }
@@ -84,7 +86,11 @@ impl Pace {
 /// A node that has just caught up has no requests to wait, so only its debt shows that it is full.
 /// The vitals come five times as often as the load reports, and show a queue sooner.
 fn has_room(view: &View, node: NodeId) -> bool {
-    view.load(node).is_none_or(|it| it.debt_percent < 100)
+    !is_in_debt(view, node)
         && wait_of(view, node).is_none_or(|wait| wait < SHORT_OF_ROOM_MS)
         && !view.is_overloaded(node)
+}
+
+fn is_in_debt(view: &View, node: NodeId) -> bool {
+    view.load(node).is_some_and(|it| it.debt_percent >= 100)
 }

@@ -2,13 +2,14 @@
 //!
 //! A weak node and a busy one need the same remedy, so nothing here tells them apart.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use braidstream_replication::{Millis, NodeId};
 
 use super::view::{View, backed_off, is_recent};
 use crate::balance::Standing;
-use crate::{FULL_WEIGHT, LoadReport, LoadRole, LowWeight, Settings, WeightCause};
+use crate::{FULL_WEIGHT, Load, LoadReport, LoadRole, LowWeight, Settings, WeightCause};
 
 /// A node is behind if its requests wait for this long, and this many times as long as its peers'.
 const LONG_WAIT_MS: Millis = 8;
@@ -40,8 +41,10 @@ const TIGHT_ROUNDS: u32 = 10;
 /// Evening the load out cannot overshoot, so it needs little proof.
 const UNEVEN_ROUNDS: u32 = 2;
 /// In an overload the long queues wander from node to node, and a checkpoint makes requests wait a
-/// little for some seconds. Either means something only if it lasts.
-const LASTING_ROUNDS: u32 = 20;
+/// little for some seconds. So a node's *lasting* wait is the one that it had in this many of the
+/// last [`PEAK_ROUNDS`].
+const LASTING_ROUNDS: usize = 20;
+/// A shorter wait counts only if it is a lasting one.
 const MILD_WAIT_MS: Millis = 50;
 /// A node whose requests wait this long takes no load, and counts as overloaded for a while.
 pub(super) const OVERLOAD_WAIT_MS: Millis = 100;
@@ -49,9 +52,6 @@ const OVERLOAD_MEMORY_ROUNDS: u32 = 20;
 /// A node with this many times its share waits longer than its peers even if it is as strong. So only
 /// an overload counts against it.
 const HEAVY_LEVEL: f64 = 1.5;
-/// In an overload the queue forms at the busiest node, however strong it is. One that has the queue
-/// while it carries less than this part of its share is weak.
-const WEAK_LEVEL: f64 = 0.8;
 /// What is left of a weight after a fall, by the wait from which that applies.
 const FALLS: [(Millis, f64); 3] =
     [(LowWeight::URGENT_WAIT_MS, 0.0), (100, STEEP_FALL), (0, GENTLE_FALL)];
@@ -84,8 +84,8 @@ pub(super) struct Trend {
     uneven_at: Option<Millis>,
     /// Its wait in the last round.
     wait_ms: Millis,
-    /// Its waits in the last [`PEAK_ROUNDS`].
-    waits_ms: VecDeque<Millis>,
+    /// Its wait and its load in each of the last [`PEAK_ROUNDS`].
+    rounds: VecDeque<(Millis, Load)>,
     overloaded_rounds_left: u32,
     shed_at: Option<Millis>,
     /// How many times in a row it had to shed again soon after it could take load.
@@ -96,6 +96,14 @@ pub(super) struct Trend {
     doubt: u32,
 }
 
+/// A node's waits, and its mean load, in the last [`PEAK_ROUNDS`].
+#[derive(Clone, Copy, Default)]
+pub(super) struct Recent {
+    peak_ms: Millis,
+    lasting_ms: Millis,
+    load: Load,
+}
+
 /// A node's wait beside that of a typical peer.
 #[derive(Clone, Copy)]
 pub(super) struct Waits {
@@ -104,6 +112,11 @@ pub(super) struct Waits {
     /// The longest that a typical peer's has lately been. Only for [`WeightCause::Requests`] is it
     /// more than `peers_ms`.
     peers_peak_ms: Millis,
+    /// The node's [lasting](LASTING_ROUNDS) wait, and a typical peer's.
+    lasting_ms: Millis,
+    peers_lasting_ms: Millis,
+    /// It has lately had less load than a typical peer.
+    carries_less: bool,
     /// The shortest of any peer.
     least_ms: Millis,
     peers: usize,
@@ -119,23 +132,38 @@ impl Waits {
         view: &View,
         node: NodeId,
         serving: &BTreeSet<NodeId>,
-        peaks_ms: &BTreeMap<NodeId, Millis>,
+        recent: &BTreeMap<NodeId, Recent>,
+        are_most_overloaded: bool,
     ) -> Option<Self> {
         let peers = view.nodes.keys().filter(|&&peer| peer != node && view.takes_actives(peer));
-        // A peer with no actives has no wait, however weak it is. So it counts only for want of others.
-        let are_few_serving = peers.clone().filter(|peer| serving.contains(peer)).count() < 2;
-        let peers = peers.filter(|peer| are_few_serving || serving.contains(peer));
+        // A peer that has been relieved has a short wait, however weak it is, and one with no actives
+        // has none. So they count only for want of others.
+        let relief =
+            |peer: &NodeId| (!serving.contains(peer), view.map.low_weight(*peer).is_some());
+        let mut reliefs = Vec::from_iter(peers.clone().map(relief));
+        reliefs.sort_unstable();
+        let most_relief = *reliefs.get(1)?;
+        let peers = peers.filter(|peer| relief(peer) <= most_relief);
         let mut waits = Vec::from_iter(peers.clone().filter_map(|&peer| wait_of(view, peer)));
         waits.sort_unstable();
         let peers_ms = *waits.get(waits.len() / 2).filter(|_| waits.len() > 1)?;
-        let cause = match full_part_of_links(view, node) >= 0.5 {
+        // Changes also queue for a node that lacks CPU, and overloaded peers cannot take all that it has.
+        let cause = match full_part_of_links(view, node) >= 0.5 && !are_most_overloaded {
             true => WeightCause::Network,
             false => WeightCause::Requests,
         };
-        let mut peaks = Vec::from_iter(peers.clone().filter_map(|peer| peaks_ms.get(peer)));
-        peaks.sort_unstable();
-        let peak = peaks.get(peaks.len() / 2).filter(|_| cause == WeightCause::Requests);
-        let peers_peak_ms = peak.map_or(peers_ms, |&&peak| peak.max(peers_ms));
+        let typical = |measure: fn(&Recent) -> u64| {
+            let mut all =
+                Vec::from_iter(peers.clone().filter_map(|it| recent.get(it).map(measure)));
+            all.sort_unstable();
+            all.get(all.len() / 2).copied().unwrap_or(0)
+        };
+        let peers_peak_ms = match cause {
+            WeightCause::Requests => typical(|it| it.peak_ms).max(peers_ms),
+            WeightCause::Network => peers_ms,
+        };
+        let (peers_lasting_ms, peers_load) = (typical(|it| it.lasting_ms), typical(|it| it.load));
+        let own = recent.get(&node).copied().unwrap_or_default();
         let load = view.load(node)?.total();
         let is_busy = load >= view.settings.busy_load;
         let is_choked = |node| full_part_of_links(view, node) > 0.5;
@@ -143,8 +171,19 @@ impl Waits {
             view.load(peer).is_some_and(|it| it.total() > load) && !is_choked(peer)
         };
         let is_narrow = is_choked(node) && 2 * peers.filter(does_better).count() > waits.len();
-        let (own_ms, least_ms, peers) = (wait_of(view, node)?, waits[0], waits.len());
-        Some(Self { own_ms, peers_ms, peers_peak_ms, least_ms, peers, cause, is_busy, is_narrow })
+        Some(Self {
+            own_ms: wait_of(view, node)?,
+            peers_ms,
+            peers_peak_ms,
+            lasting_ms: own.lasting_ms,
+            peers_lasting_ms,
+            carries_less: own.load < peers_load,
+            least_ms: waits[0],
+            peers: waits.len(),
+            cause,
+            is_busy,
+            is_narrow,
+        })
     }
 
     fn is_crowded(self) -> bool {
@@ -175,6 +214,15 @@ impl Waits {
     fn shows_weakness(self) -> bool {
         let is_unusual = self.own_ms as f64 >= PEAK_RATIO * self.peers_peak_ms as f64;
         self.is_long() && (is_unusual || !self.are_peers_tight())
+    }
+
+    /// Chance and checkpoints are no part of a lasting wait. So a small ratio is proof enough, however
+    /// long the peers wait, as they all do on machines whose hosts withhold time.
+    fn stays_long(self) -> bool {
+        let ratio = if self.is_busy { BUSY_RATIO } else { WAIT_RATIO };
+        self.lasting_ms >= LONG_WAIT_MS
+            && self.lasting_ms as f64 >= ratio * self.peers_lasting_ms as f64
+            && self.is_at_least(ratio)
     }
 
     /// Between short and long a weight stays as it is, which is where a weak node comes to rest.
@@ -247,9 +295,12 @@ impl Trend {
         let is_loaded = waits.cause == WeightCause::Network
             || view.load(node).map_or(0, LoadReport::total) >= settings.noticeable_load;
         let is_heavy = standing.level >= HEAVY_LEVEL && waits.own_ms < OVERLOAD_WAIT_MS;
-        let is_excused =
-            (weight.is_none() && is_heavy) || (are_most_overloaded && standing.level > WEAK_LEVEL);
-        let is_behind = waits.shows_weakness() && is_loaded && !is_excused && standing.movable > 0;
+        let is_excused = weight.is_none() && is_heavy;
+        // Near the limit the queues form at the busiest nodes, however strong they are.
+        let is_near_limit = are_most_overloaded || waits.are_peers_tight();
+        let stays_behind = waits.stays_long() && (waits.carries_less || !is_near_limit);
+        let is_weak = waits.shows_weakness() || stays_behind;
+        let is_behind = is_weak && is_loaded && !is_excused && standing.movable > 0;
         let last_wait_ms = std::mem::replace(&mut self.wait_ms, waits.own_ms);
         let is_draining = waits.cause == WeightCause::Requests
             && waits.own_ms >= CROWDED_WAIT_MS
@@ -279,17 +330,22 @@ impl Trend {
         let has_fallen_too_little = weight.is_some()
             && waits.own_ms >= OVERLOAD_WAIT_MS
             && self.shed_at.is_some_and(|at| (view.now - at) / settings.load_interval() == 2);
-        let is_mild = waits.own_ms < MILD_WAIT_MS;
+        let is_mild =
+            waits.cause == WeightCause::Requests && weight.is_none() && waits.own_ms < MILD_WAIT_MS;
         let may_pass = waits.have_peers_recovered() && waits.own_ms < LowWeight::URGENT_WAIT_MS;
         let rounds_needed = match waits.cause {
-            _ if are_most_overloaded => LASTING_ROUNDS,
             WeightCause::Network if has_fallen_too_little => 1,
-            WeightCause::Requests if weight.is_none() && is_mild => LASTING_ROUNDS,
             WeightCause::Requests if weight.is_none() && may_pass => TIGHT_ROUNDS,
             WeightCause::Requests if weight.is_none() => OTHER_ROUNDS,
             _ => NETWORK_ROUNDS,
         };
-        if is_behind && !is_draining && self.behind_rounds >= rounds_needed {
+        let is_acute = waits.shows_weakness()
+            && !(is_mild || are_most_overloaded)
+            && self.behind_rounds >= rounds_needed;
+        let lasting_time = LASTING_ROUNDS as Millis * settings.load_interval();
+        let has_lasted =
+            stays_behind && self.shed_at.is_none_or(|at| view.now - at >= lasting_time);
+        if is_behind && !is_draining && (is_acute || has_lasted) {
             // The next report is mostly from before the handovers.
             self.behind_rounds = 0;
             if std::mem::take(&mut self.has_risen) {
@@ -304,7 +360,7 @@ impl Trend {
             (weight, LoadRole::Sheds)
         } else if self.is_resting(view, node) || is_behind || waits.own_ms >= OVERLOAD_WAIT_MS {
             (weight, LoadRole::Keeps)
-        } else if is_calm && !are_most_overloaded && self.calm_rounds.is_multiple_of(2) {
+        } else if is_calm && self.calm_rounds.is_multiple_of(2) {
             // Near the limit, a rise shows only in the node's next checkpoint.
             if waits.are_peers_tight() && weight.is_some() {
                 self.calm_rounds = 0;
@@ -320,8 +376,9 @@ impl Trend {
 
     /// Call it once in each round. Returns whether the node counts as overloaded.
     pub fn note_overload(&mut self, view: &View, node: NodeId) -> bool {
-        self.waits_ms.push_front(wait_of(view, node).unwrap_or(0));
-        self.waits_ms.truncate(PEAK_ROUNDS);
+        let load = view.load(node).map_or(0, LoadReport::total);
+        self.rounds.push_front((wait_of(view, node).unwrap_or(0), load));
+        self.rounds.truncate(PEAK_ROUNDS);
         self.overloaded_rounds_left = match wait_of(view, node) {
             Some(OVERLOAD_WAIT_MS..) => OVERLOAD_MEMORY_ROUNDS,
             _ => self.overloaded_rounds_left.saturating_sub(1),
@@ -334,11 +391,15 @@ impl Trend {
     }
 
     pub fn is_tight(&self) -> bool {
-        self.peak_ms() >= TIGHT_WAIT_MS
+        self.recent().peak_ms >= TIGHT_WAIT_MS
     }
 
-    pub fn peak_ms(&self) -> Millis {
-        self.waits_ms.iter().copied().max().unwrap_or(0)
+    pub fn recent(&self) -> Recent {
+        let mut waits = Vec::from_iter(self.rounds.iter().map(|&(wait, _)| wait));
+        waits.sort_unstable_by_key(|&it| Reverse(it));
+        let longest_in = |rounds: usize| waits.get(rounds - 1).copied().unwrap_or(0);
+        let load = self.rounds.iter().map(|&(_, load)| load / waits.len() as Load).sum();
+        Recent { peak_ms: longest_in(1), lasting_ms: longest_in(LASTING_ROUNDS), load }
     }
 
     /// A node that has shed takes nothing for as long as one that was slow. One that was only busy, and

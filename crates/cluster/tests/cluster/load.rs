@@ -236,6 +236,20 @@ fn in_an_overload_only_a_node_that_carries_less_and_stays_far_behind_is_relieved
 }
 
 #[test]
+fn in_an_overload_a_node_whose_changes_queue_sheds_no_more_than_one_that_lacks_cpu() {
+    let mut world = evenly_loaded(5, 160, BUSY);
+    world.loads.extend(world.actives_of(WEAK).into_iter().map(|id| (id, BUSY / 40)));
+    for node in 0..5 {
+        let delays = world.delays.entry(node).or_default();
+        (delays.queue_ms, delays.requests) = (10, 10_000);
+    }
+    let load = world.load_on(WEAK);
+    world.capacities.insert(WEAK, (load, WeightCause::Network));
+    world.run_until(12_000, |world| world.wait_on(WEAK) < 10);
+    assert!(world.load_on(WEAK) > load / 2);
+}
+
+#[test]
 fn a_narrow_node_is_relieved_whether_it_has_less_load_than_its_peers_or_more() {
     for own_load in [300, 3_000] {
         let mut world = evenly_loaded(3, 24, 8_000);

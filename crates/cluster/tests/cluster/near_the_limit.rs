@@ -1,6 +1,6 @@
 //! What faults and slow machines cost a cluster that has little room to spare (rules H6 and H7).
 
-use braidstream_cluster::{Command, FULL_LOAD, FULL_WEIGHT, Load, Rebalance, Step};
+use braidstream_cluster::{Command, Delays, FULL_LOAD, FULL_WEIGHT, Load, Rebalance, Step};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -59,9 +59,59 @@ fn actives_settle_beside_slow_machines() {
 
 #[test]
 fn weights_do_not_all_sink_when_no_node_has_room() {
-    let mut world = on_servers(&[120, 190, 110, 190, 190, 80, 190, 30], 7);
-    world.run(180_000);
-    assert!([1, 3, 4, 6].iter().all(|&strong| world.map.weight(strong) >= FULL_WEIGHT / 2));
+    for seed in [1, 7] {
+        let mut world = on_servers(&[120, 190, 110, 190, 190, 80, 190, 30], seed);
+        world.run(180_000);
+        let weights = [1, 3, 4, 6].map(|strong| world.map.weight(strong));
+        assert!(weights.iter().all(|&it| it >= FULL_WEIGHT / 2), "seed {seed}: {weights:?}");
+    }
+}
+
+/// Every request takes 40 ms, and some of that in a queue. So all the nodes count as overloaded,
+/// though most have room.
+fn on_busy_hosts(capacities: &[Load], seed: u64) -> World {
+    let mut world = on_servers(capacities, seed);
+    for (&node, server) in &mut world.servers {
+        server.host_wait_ms = 40;
+        world.delays.insert(node, Delays { queue_ms: 10, requests: 10_000, ..Delays::default() });
+    }
+    world
+}
+
+#[test]
+fn slow_machines_are_relieved_though_busy_hosts_make_every_request_wait() {
+    for seed in 0..3 {
+        let mut world = on_busy_hosts(&[80, 190, 100, 190, 190, 190, 190, 190], seed);
+        world.run(40_000);
+        let (handovers, late) = cost_of(&mut world, 60_000);
+        assert!(handovers < 50 && late < 1.5, "seed {seed}: {handovers} handovers, {late} s late");
+    }
+}
+
+#[test]
+fn a_machine_that_is_slow_no_more_gets_its_weight_back_on_busy_hosts() {
+    let mut world = on_busy_hosts(&[60, 190, 190, 190], 0);
+    world.run_until(60_000, |world| world.map.weight(0) < 60);
+    world.servers.get_mut(&0).unwrap().capacity = world.servers[&1].capacity;
+    world.run_until(240_000, |world| world.map.weight(0) == FULL_WEIGHT);
+}
+
+#[test]
+fn equal_machines_on_busy_hosts_keep_their_actives_though_the_busiest_have_queues() {
+    for (seed, capacity) in (0..).zip([90, 110, 120, 130]) {
+        let (handovers, late) = cost_of(&mut on_busy_hosts(&[capacity; 8], seed), 120_000);
+        assert!(handovers == 0 && late > 10.0, "{capacity}: {handovers} handovers, {late} s late");
+    }
+}
+
+#[test]
+fn a_node_on_a_busy_host_gets_its_actives_back_from_peers_that_wait_longer() {
+    let mut world = on_busy_hosts(&[190; 4], 0);
+    world.run(3_000);
+    world.kill(1);
+    world.run(1_000);
+    world.start(1);
+    world.run_until(10_000, |world| world.actives_on(1) > PARTITIONS_PER_NODE * 3 / 4);
 }
 
 #[test]

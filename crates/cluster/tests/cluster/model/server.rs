@@ -19,6 +19,8 @@ pub struct Server {
     pub capacity: Load,
     /// See [`LoadReport::debt_percent`](braidstream_cluster::LoadReport::debt_percent).
     pub debt_percent: u8,
+    /// What its host and its network add to every request, whatever the load.
+    pub host_wait_ms: Millis,
     /// The load that waited too long, times the seconds for which it did.
     pub late: f64,
     first_checkpoint: Millis,
@@ -49,6 +51,7 @@ impl Server {
 
     pub fn wait_ms(&self) -> Millis {
         (IDLE_WAIT_MS / (1.0 - self.utilisation.min(0.9)) + self.backlog_ms) as Millis
+            + self.host_wait_ms
     }
 
     /// A node reports only the load that it has served.
