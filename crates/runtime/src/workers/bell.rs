@@ -38,6 +38,10 @@ impl Bells {
         self.bells.len()
     }
 
+    pub fn owner_of(&self, stage: StageId) -> WorkerId {
+        self.owners[stage].load(Ordering::Acquire)
+    }
+
     pub fn stages_of(&self, worker: WorkerId) -> impl Iterator<Item = StageId> {
         (0..self.owners.len()).filter(move |&it| self.owners[it].load(Ordering::Acquire) == worker)
     }

@@ -3,13 +3,15 @@
 //! A node's work is cut into stages: the links, each loop of the client port, and each shard. A
 //! worker waits for its stages, and takes their turns in a cycle. At first one worker has them all, so
 //! a request crosses no thread but the log's. A busy worker gives stages to the others, which keep them
-//! until the load has fallen. The workers that have stages divide a small node's cores.
+//! until the load has fallen. The workers that have stages divide a small node's cores, and help one
+//! that is behind.
 //!
 //! A worker whose thread is in a slow job gets another thread. So that job keeps only its own thread
 //! and table, whatever makes it slow (rule I3).
 
 mod affinity;
 mod bell;
+mod help;
 mod job_watch;
 mod loop_stage;
 mod placement;

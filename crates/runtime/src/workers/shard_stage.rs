@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use super::StageId;
 use super::bell::Bells;
+use super::help::Help;
 use super::job_watch::JobTimer;
 use crate::link_thread::Message;
 use crate::port::{ClientPort, SLOW_REQUEST, deliver};
@@ -80,6 +81,7 @@ pub struct ShardStage<T: Table> {
     deadline: AtomicU64,
     /// Those that are under way. All but one are in slow jobs.
     turns: AtomicUsize,
+    pub(super) help: Help,
     surroundings: Surroundings<T>,
 }
 
@@ -89,6 +91,7 @@ impl<T: Table> ShardStage<T> {
             shard: Mutex::new(shard),
             deadline: AtomicU64::new(0),
             turns: AtomicUsize::new(0),
+            help: Help::default(),
             surroundings,
         })
     }
@@ -102,7 +105,13 @@ impl<T: Table> ShardStage<T> {
             return Millis::MAX;
         }
         let has_input = !self.surroundings.queue.inputs.lock().is_empty();
-        if has_input { 0 } else { self.deadline.load(Relaxed) }
+        let deadline = if has_input { 0 } else { self.deadline.load(Relaxed) };
+        deadline.max(self.help.helped_until().div_ceil(1_000_000))
+    }
+
+    /// Whether another worker than its own could take its next turn.
+    pub(super) fn takes_help(&self, now: Nanos) -> bool {
+        self.turns.load(Relaxed) == 0 && self.help.is_welcome(now)
     }
 
     /// Runs jobs until there is none, or it is `end`. Returns whether the time ran out.
@@ -139,7 +148,11 @@ impl<T: Table> ShardStage<T> {
                 _ = contain(|| host.port.note_slow(request, body, time));
             }
             // A table on disk also takes the shard's time by waiting for that.
-            shard.finish(finished, now, timer.read_cpu(now).filter(|_| !T::IS_DURABLE));
+            let cpu_time = timer.read_cpu(now).filter(|_| !T::IS_DURABLE);
+            if finished.request().is_some() {
+                self.help.note_request((now - began).min(cpu_time.unwrap_or(Nanos::MAX)), now);
+            }
+            shard.finish(finished, now, cpu_time);
         }
         timer.end_jobs();
         self.deadline.store(if now < end { shard.next_deadline() } else { 0 }, Relaxed);

@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use super::affinity::CoreShare;
+use super::help::Backlog;
 use super::job_watch::{JobTimer, JobWatch, SLOW_JOB};
 use super::times::Kind;
 use super::{LINKS, StageId, WorkerId, Workers};
@@ -33,6 +34,7 @@ fn time_for_jobs(loop_time: Nanos) -> Nanos {
 #[repr(align(128))]
 pub struct Post {
     pub state: Mutex<State>,
+    backlog: Backlog,
     is_awake: AtomicBool,
     /// Since the watchdog last asked.
     has_woken: AtomicBool,
@@ -63,7 +65,8 @@ pub struct State {
 impl Post {
     pub fn new(stages: usize) -> Self {
         let state = Mutex::new(State { spent: vec![0; stages], ..State::default() });
-        Self { state, is_awake: AtomicBool::new(true), has_woken: AtomicBool::new(false) }
+        let (is_awake, has_woken) = (AtomicBool::new(true), AtomicBool::new(false));
+        Self { state, backlog: Backlog::new(), is_awake, has_woken }
     }
 
     pub fn has_been_awake(&self) -> bool {
@@ -98,6 +101,9 @@ impl<T: Table> Workers<T> {
                 state.current = stage;
                 let job_time = time_for_jobs(state.last_loop_time);
                 let (time, has_backlog) = MutexGuard::unlocked(&mut state, || {
+                    if self.stages.bells.owner_of(stage) != id {
+                        return (self.help(stage, job_time, timer, workspace), false);
+                    }
                     let taken =
                         self.take_turn(stage, turn, is_readable, job_time, timer, workspace);
                     // A thread that has replaced this one sleeps with the state locked.
@@ -122,16 +128,22 @@ impl<T: Table> Workers<T> {
                     cores.apply(None);
                 }
             }
-            let rest = (state.began_at + self.timing.cycle_period()).saturating_sub(now);
-            if !std::mem::take(&mut state.has_backlog) && rest >= SHORTEST_REST {
-                std::thread::sleep(Duration::from_nanos(rest));
+            let mut helped = None;
+            if !std::mem::take(&mut state.has_backlog) {
+                post.backlog.note_break();
+                helped = self.shard_to_help(id, now);
+                let rest = (state.began_at + self.timing.cycle_period()).saturating_sub(now);
+                if helped.is_none() && rest >= SHORTEST_REST {
+                    std::thread::sleep(Duration::from_nanos(rest));
+                }
             }
             post.is_awake.store(false, SeqCst);
-            self.await_work(id, &mut state.turns, workspace);
+            self.await_work(id, helped, &mut state.turns, workspace);
             post.is_awake.store(true, SeqCst);
             post.has_woken.store(true, SeqCst);
             self.threads.wake_watchdog();
             state.began_at = self.timing.nanos();
+            post.backlog.note_cycle(state.began_at);
             state.last_loop_time = std::mem::take(&mut state.loop_time);
         }
     }
@@ -139,10 +151,10 @@ impl<T: Table> Workers<T> {
     /// Only a stage's own worker gives it away, between cycles. So no two ever wait for the same one.
     fn review(&self, id: WorkerId, state: &mut State, now: Nanos) {
         let interval = now - std::mem::replace(&mut state.reviewed_at, now);
-        let load =
-            |stage| (stage, (100 * std::mem::take(&mut state.spent[stage]) / interval) as u32);
+        let load = |stage| (stage, (100 * state.spent[stage] / interval) as u32);
         let mut placement = self.placement.lock();
         let loads = Vec::from_iter(self.stages.bells.stages_of(id).map(load));
+        state.spent.fill(0);
         // A stage that has come since has no load here yet, and would make the worker look idle.
         if std::mem::replace(&mut state.stage_count, loads.len()) < loads.len() {
             return;
@@ -152,6 +164,38 @@ impl<T: Table> Workers<T> {
             tracing::debug!(stage, worker, ?loads, "a stage moves");
             self.stages.bells.hand_over(stage, worker);
         }
+    }
+
+    /// A shard that has work, while its own worker is behind and has another stage to serve.
+    fn shard_to_help(&self, id: WorkerId, now: Nanos) -> Option<StageId> {
+        let (bells, first) = (&self.stages.bells, self.stages.loops.len());
+        // An idle worker is soon given a stage, which is better.
+        bells.stages_of(id).next()?;
+        (first..first + self.shards.len()).find(|&stage| {
+            let owner = bells.owner_of(stage);
+            self.posts[owner].backlog.is_behind(now)
+                && bells.stages_of(owner).any(|other| other != stage)
+                && self.shard(stage).takes_help(now)
+                && self.is_due(stage)
+        })
+    }
+
+    /// Takes a turn of another worker's shard, and returns how long that took.
+    fn help(
+        &self,
+        stage: StageId,
+        job_time: Nanos,
+        timer: &mut JobTimer,
+        workspace: &mut Workspace<T>,
+    ) -> Nanos {
+        let (shard, now) = (self.shard(stage), self.timing.nanos());
+        if !(shard.takes_help(now) && shard.help.begin((now, now + job_time))) {
+            return 0;
+        }
+        let (time, _) = self.take_turn(stage, Turn::Whole, false, job_time, timer, workspace);
+        shard.help.end();
+        self.stages.bells.ring(stage);
+        time
     }
 
     /// Whether the stage has work, other than on its sockets.
@@ -166,6 +210,7 @@ impl<T: Table> Workers<T> {
     fn await_work(
         &self,
         id: WorkerId,
+        helped: Option<StageId>,
         turns: &mut Vec<(StageId, Turn, bool)>,
         workspace: &mut Workspace<T>,
     ) {
@@ -187,6 +232,10 @@ impl<T: Table> Workers<T> {
                 turns.push((stage, Turn::Whole, false));
                 until = until.min(due);
             }
+        }
+        if let Some(stage) = helped {
+            shards.push((stage, Turn::Whole, false));
+            until = now;
         }
         if until > now {
             workspace.shrink();
