@@ -25,6 +25,7 @@ mod fuzzing;
 mod image_file;
 mod intake;
 mod inventory;
+pub mod kept_core;
 mod layer;
 mod load;
 mod log;

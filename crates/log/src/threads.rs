@@ -14,7 +14,9 @@ use crate::read_ahead::ReadAhead;
 use crate::scrubber::Scrubber;
 use crate::store::{Shared, State};
 use crate::upkeep::{Brake, LogBounds};
-use crate::{Checkpointer, Damage, Debt, Debts, Error, Intake, Log, Pacer, Stats, SyncMark};
+use crate::{
+    Checkpointer, Damage, Debt, Debts, Error, Intake, Log, Pacer, Stats, SyncMark, kept_core,
+};
 
 /// Each waits for the disk about half the time, and several peers send at once.
 const INTAKE_THREADS: usize = 4;
@@ -151,6 +153,7 @@ fn run_log(mut log: Log, notify: &Notify) -> Result<(), Error> {
         }
         let Stats { syncs, log_written_bytes, .. } = state.stats;
         drop(state);
+        kept_core::avoid();
         let started = Instant::now();
         log.write()?;
         let (token, ended) = (log.sync()?, Instant::now());
@@ -236,6 +239,7 @@ impl Rests {
             debt => debt.share(),
         };
         thread::sleep(self.pacer.rest_after(began, now, share));
+        kept_core::avoid();
     }
 }
 
@@ -283,6 +287,7 @@ fn run_encoder(shared: &Shared) -> Result<(), Error> {
         drop(state);
         match ahead {
             Some(Some(ahead)) => {
+                kept_core::avoid();
                 ahead.fill();
                 shared.checkpointer_has_work.notify_one();
             }

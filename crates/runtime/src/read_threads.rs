@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
 
-use braidstream_log::{Pacer, Priority};
+use braidstream_log::{Pacer, Priority, kept_core};
 use braidstream_node::{Read, ShardInput, Table};
 use parking_lot::{Condvar, Mutex};
 
@@ -104,6 +104,7 @@ impl<T: Table> ReadThreads<T> {
                 continue;
             };
             drop(state);
+            kept_core::avoid();
             let pace = read.cores().filter(|_| is_upkeep).map(|cores| (cores, Instant::now()));
             let mut done = read.run();
             if let Some((cores, began)) = pace {

@@ -1,7 +1,7 @@
 //! Which worker has which stage. It reads no clock and starts no thread.
 
 use super::affinity::CoreShare;
-use super::{StageId, WorkerId};
+use super::{LINKS, StageId, WorkerId};
 
 /// Loads are in percent of a core. A worker with more than this gives a stage away...
 const BUSY: u32 = 80;
@@ -48,9 +48,17 @@ impl Placement {
     /// The workers that have stages get equal shares. Any other may wake anywhere.
     pub fn core_share(&self, worker: WorkerId) -> CoreShare {
         let busy = (0..self.light_reviews.len()).filter(|it| self.owners.contains(it));
-        let has_few_cores = self.light_reviews.len() <= MAX_CONFINED_WORKERS;
-        let index = busy.clone().position(|it| it == worker).filter(|_| has_few_cores);
+        let index = busy.clone().position(|it| it == worker).filter(|_| self.has_few_cores());
         index.map_or(CoreShare::default(), |index| CoreShare { index, of: busy.count() })
+    }
+
+    /// On a larger node the links are the limit, so once they need a whole worker, that gets a core.
+    pub fn keeps_core_for_links(&self) -> bool {
+        !self.has_few_cores() && self.stages_of(self.owners[LINKS]).eq([LINKS])
+    }
+
+    fn has_few_cores(&self) -> bool {
+        self.light_reviews.len() <= MAX_CONFINED_WORKERS
     }
 
     fn stages_of(&self, worker: WorkerId) -> impl Iterator<Item = StageId> {
@@ -125,6 +133,18 @@ mod tests {
         let mut many = Placement::new(MAX_CONFINED_WORKERS + 1, 3);
         assert_eq!(settle(&mut many, &[20, 10, 100]).1, 1);
         assert_eq!(shares(&many), [CoreShare::default(); 3]);
+    }
+
+    #[test]
+    fn only_links_that_fill_a_worker_of_a_large_node_keep_a_core() {
+        let keeps = |workers, loads: [u32; 3]| {
+            let mut placement = Placement::new(workers, loads.len());
+            settle(&mut placement, &loads);
+            placement.keeps_core_for_links()
+        };
+        assert!(keeps(MAX_CONFINED_WORKERS + 1, [75, 20, 30]));
+        assert!(!keeps(MAX_CONFINED_WORKERS + 1, [20, 10, 100]));
+        assert!(!keeps(MAX_CONFINED_WORKERS, [75, 20, 30]));
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use braidstream_log::kept_core;
 use braidstream_node::{Nanos, Table, Workspace};
 use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -123,10 +124,7 @@ impl<T: Table> Workers<T> {
             let now = self.timing.nanos();
             if now >= state.reviewed_at + REVIEW_INTERVAL {
                 self.review(id, &mut state, now);
-                let cores = self.placement.lock().core_share(id);
-                if std::mem::replace(&mut state.cores, cores) != cores {
-                    cores.apply(None);
-                }
+                self.choose_cores(id, &mut state);
             }
             let mut helped = None;
             if !std::mem::take(&mut state.has_backlog) {
@@ -163,6 +161,20 @@ impl<T: Table> Workers<T> {
             state.stage_count -= 1;
             tracing::debug!(stage, worker, ?loads, "a stage moves");
             self.stages.bells.hand_over(stage, worker);
+        }
+    }
+
+    fn choose_cores(&self, id: WorkerId, state: &mut State) {
+        let placement = self.placement.lock();
+        let (cores, keeps_core) = (placement.core_share(id), placement.keeps_core_for_links());
+        drop(placement);
+        if std::mem::replace(&mut state.cores, cores) != cores {
+            cores.apply(None);
+        }
+        match self.stages.bells.owner_of(LINKS) == id {
+            true if keeps_core => kept_core::keep(),
+            true => kept_core::release(),
+            false => kept_core::avoid(),
         }
     }
 
