@@ -28,6 +28,15 @@ With expiry from lists and no reads for sizes (`ea633cf3`), one run at 44,000 wr
 With [even rounds](../even-rounds.md) and paced actives (`4f36a163`), two runs took 28,000 and 25,000, and ended with backlogs of 325,000 and 373,000. The brake was off after the first 10 s, and the node that we watched mostly read under 1,500 blocks a second.
 The cores were 90% busy, two thirds of that in the workers, with no function over 5%. A write cost about 100 µs, while 10,000 to 20,000 requests a second were refused. One node had no actives for 15 s. Builds again shared the physical cores.
 
+**Why it does not clear.** We counted each node's work in three further runs, of `121f299e` and of the same with [help between workers](../backlogs.md). They took 32,000, 17,000 and 30,000 writes/s, the second on crowded cores.
+For the first 5 to 15 s the quieter two took 50,000 to 70,000 a second, until the holds of that time left memory. From then on the backlog stayed near 5 to 7 s of the load, for two reasons.
+
+- **A buyer who is that late has lost the hold**, which lasts 5 to 10 s. The confirmation is rightly refused, and counts as no write. So 25,000 writes/s, or 4/7 of the load, can mean that every request is answered.
+- **Each request is then dearer.** No hold ends early, so by arithmetic they need about all of the 128 MiB, and are evicted. Late nodes read 0.5 to 0.9 blocks for a write and expired 1.1 to 2.8 keys, where their calm peer read 0.02 and expired 0.13.
+  With the same CPU, that peer took 17,500 writes/s, and they took 5,700. Their profiles differ only by those lookups.
+
+So the load has two stable states, and these cores can carry only the cheap one. We expect no order of jobs to change that. It takes far cheaper lookups, memory for whole holds, or a client that drops what is stale.
+
 **What failed.** We expected the fixes of [X84](x84-overload-gives-oom.md) to end it. At 44,000 writes/s the backlog was 443,000 to 558,000 with them (`8df7b4b2`), and 189,000 to 447,000 on 0.6.0, in three runs each.
 
 **Tests.** Those in `crates/node/src/shard/job/tests/backlogs.rs`, and `the_search_for_overdue_keys_looks_up_a_confirmed_hold_only_once`.
