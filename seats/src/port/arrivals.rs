@@ -8,6 +8,8 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
+use braidstream_replication::prefetch::prefetch;
+
 use crate::port::limits::{NEGLIGIBLE_WAIT, PIPELINE_BYTES};
 
 /// The time is noted whenever this much more has moved.
@@ -30,6 +32,11 @@ pub(crate) struct Arrivals {
 }
 
 impl Arrivals {
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.runs.as_slices().0.as_ptr());
+    }
+
     /// `is_first` says that no whole request waits before these bytes.
     pub fn note_read(&mut self, bytes: usize, is_first: bool, is_drained: bool, now: Instant) {
         self.read_bytes += bytes as u64;

@@ -1,6 +1,7 @@
 //! One client's socket: when to read it, what to write to it, and how to close it.
 
 use std::net::Shutdown;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::pubsub::messages;
@@ -8,6 +9,7 @@ use crate::resp::{MAX_REQUEST_BYTES, RequestParser};
 use braidstream_net::{Holdback, LastSend, Stream};
 use braidstream_node::panics::{Panicked, contain};
 use braidstream_node::{Answer, Refusal, Reply, Request, Ticket};
+use braidstream_replication::prefetch::{prefetch, prefetch_at};
 use mio::Registry;
 use mio::event::Event;
 use smallvec::SmallVec;
@@ -37,6 +39,8 @@ const RATIONED_GROWTH: usize = 8;
 const REQUESTS_PER_CLOCK_READ: usize = 8;
 /// A longer request can use up a turn by itself, as when a user's rules are matched against it.
 const PLAIN_REQUEST_BYTES: usize = 1024;
+/// A hold's length.
+const SHORT_REQUEST_BYTES: usize = 192;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -113,6 +117,18 @@ impl Connection {
             dispatch.program.clear();
             self.evict("serving it caused a panic", dispatch);
         })
+    }
+
+    /// Starts to load what a short request and its reply reach through its pointers.
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        self.socket.iter().for_each(|it| prefetch(Arc::as_ptr(it.stream.socket())));
+        prefetch_at(self.input.as_ptr().cast::<[u8; SHORT_REQUEST_BYTES]>());
+        self.parser.prefetch();
+        self.session.prefetch();
+        self.output.prefetch_for(self.output.next_sequence());
+        self.arrivals.prefetch();
+        self.stopwatch.prefetch();
     }
 
     pub fn handle_event(&mut self, event: &Event) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use braidstream_node::Reservation;
+use braidstream_replication::prefetch::prefetch;
 
 use crate::port::limits::KEPT_BUFFER_BYTES;
 use crate::port::phpredis;
@@ -60,6 +61,14 @@ pub(crate) struct Output {
 impl Output {
     pub fn next_sequence(&self) -> u32 {
         self.first.wrapping_add(self.places.len() as u32)
+    }
+
+    /// Starts to load this request's place, and where its reply goes if that is the next to leave.
+    #[inline]
+    pub fn prefetch_for(&self, sequence: u32) {
+        let place = self.places.get(sequence.wrapping_sub(self.first) as usize);
+        prefetch(place.map_or(self.places.as_slices().0.as_ptr(), std::ptr::from_ref));
+        prefetch(self.ordered.as_ptr_range().end);
     }
 
     /// Keeps a place for a reply that comes later, and returns its sequence number.

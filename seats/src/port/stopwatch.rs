@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
+use braidstream_replication::prefetch::prefetch;
 use braidstream_runtime::admin::Histogram;
 
 use crate::port::output::Output;
@@ -20,6 +21,11 @@ struct Turn {
 }
 
 impl Stopwatch {
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.0.as_slices().0.as_ptr());
+    }
+
     /// The latest `requests` were read at `began`.
     pub fn start(&mut self, requests: u32, output: &Output, began: Instant) {
         if requests > 0 {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use braidstream_net::{Poller, Stream};
 use braidstream_node::panics::contain;
 use braidstream_node::{Answer, Reply, Ticket};
+use braidstream_replication::prefetch::prefetch_all;
 use braidstream_runtime::EventLoop;
 use mio::{Interest, Token};
 use slab::Slab;
@@ -23,6 +24,10 @@ use crate::port::long_requests::LongRequests;
 use crate::port::session::Session;
 use crate::port::shared::Shared;
 use crate::resp::write;
+
+/// So many connections, or answers, are loaded into the cache together (`journal/cold-connections.md`).
+const PREFETCHED_CONNECTIONS: usize = 8;
+const PREFETCHED_ANSWERS: usize = 32;
 
 /// What a port thread can be sent.
 pub(crate) enum Message {
@@ -96,6 +101,14 @@ impl Entry {
             }
         }
     }
+}
+
+/// Overlaps these connections' cache misses. One of many has left the cache since its last turn.
+#[inline]
+fn prefetch(entries: &Slab<Entry>, indexes: impl Iterator<Item = usize> + Clone) {
+    let next = indexes.take(PREFETCHED_CONNECTIONS).filter_map(|index| entries.get(index));
+    next.clone().for_each(prefetch_all);
+    next.for_each(|entry| entry.connection.prefetch_buffers());
 }
 
 pub(crate) struct Worker {
@@ -211,6 +224,8 @@ impl Worker {
     }
 
     fn handle_events(&mut self) {
+        let indexes = self.poller.events().map(|event| event.token().0);
+        indexes.filter_map(|index| self.entries.get(index)).for_each(prefetch_all);
         for event in self.poller.events() {
             let Token(index) = event.token();
             if let Some(entry) = self.entries.get_mut(index) {
@@ -224,22 +239,7 @@ impl Worker {
     fn handle_messages(&mut self) {
         while let Some(message) = self.poller.inbox().receive() {
             match message {
-                Message::Answers(answers) => {
-                    for Answer { request, outcome } in answers {
-                        let Some(Entry { connection, .. }) =
-                            self.entries.get_mut(request.ticket.connection as usize)
-                        else {
-                            tracing::error!(
-                                ?request,
-                                "the node answered a request that nobody sent"
-                            );
-                            continue;
-                        };
-                        let reply =
-                            connection.take_outcome(request, outcome, &self.dispatch.shared);
-                        self.handle_reply(request.ticket, reply);
-                    }
-                }
+                Message::Answers(answers) => self.handle_answers(answers),
                 Message::AdminAnswer(ticket, response) => {
                     let mut reply = Vec::new();
                     match response {
@@ -275,6 +275,29 @@ impl Worker {
                 }
             }
         }
+    }
+
+    fn handle_answers(&mut self, answers: Vec<Answer>) {
+        let mut answers = answers.into_iter();
+        for done in 0.. {
+            if done % PREFETCHED_ANSWERS == 0 {
+                self.prefetch_for(answers.as_slice());
+            }
+            let Some(Answer { request, outcome }) = answers.next() else { break };
+            let Some(entry) = self.entries.get_mut(request.ticket.connection as usize) else {
+                tracing::error!(?request, "the node answered a request that nobody sent");
+                continue;
+            };
+            let reply = entry.connection.take_outcome(request, outcome, &self.dispatch.shared);
+            self.handle_reply(request.ticket, reply);
+        }
+    }
+
+    fn prefetch_for(&self, answers: &[Answer]) {
+        let tickets = answers.iter().take(PREFETCHED_ANSWERS).map(|it| it.request.ticket);
+        let next = tickets.filter_map(|it| Some((self.entries.get(it.connection as usize)?, it)));
+        next.clone().map(|(entry, _)| entry).filter(|it| !it.is_touched).for_each(prefetch_all);
+        next.for_each(|(entry, ticket)| entry.connection.output().prefetch_for(ticket.sequence));
     }
 
     fn handle_reply(&mut self, ticket: Ticket, reply: Reply) {
@@ -326,9 +349,12 @@ impl Worker {
             self.give_turn(index);
         }
         // One turn can queue megabytes of scripts, so connections are closed before any more come.
-        while !self.is_overdrawn()
-            && let Some(index) = self.ready.caught_up.pop_front()
-        {
+        for done in 0.. {
+            if done % PREFETCHED_CONNECTIONS == 0 {
+                prefetch(&self.entries, self.ready.caught_up.iter().copied());
+            }
+            let may_go_on = !self.is_overdrawn();
+            let Some(index) = self.ready.caught_up.pop_front_if(|_| may_go_on) else { break };
             self.offer_turn(index);
         }
         let until = Instant::now() + BACKLOG_TIME;
@@ -450,7 +476,10 @@ impl Worker {
 
     fn settle_touched(&mut self) {
         let mut touched = std::mem::take(&mut self.touched);
-        for index in touched.drain(..) {
+        for (done, &index) in touched.iter().enumerate() {
+            if done % PREFETCHED_CONNECTIONS == 0 {
+                prefetch(&self.entries, touched[done..].iter().copied());
+            }
             let entry = &mut self.entries[index];
             entry.is_touched = false;
             if entry.connection.hold_back(&mut self.dispatch.holdback) {
@@ -464,6 +493,7 @@ impl Worker {
             }
             self.review(index);
         }
+        touched.clear();
         self.touched = touched;
         if self.is_overdrawn() {
             self.close_largest();

@@ -1,5 +1,7 @@
 //! The incremental request parser.
 
+use braidstream_replication::prefetch::prefetch;
+
 use crate::resp::{Args, ArgsBuf, Span, inline};
 
 /// The longest argument.
@@ -71,6 +73,11 @@ impl Default for RequestParser {
 }
 
 impl RequestParser {
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        prefetch(self.spans.as_ptr());
+    }
+
     /// Sets a limit of up to [`MAX_REQUEST_BYTES`] on multibulk requests, as before `AUTH`.
     pub fn set_max_request_bytes(&mut self, limit: usize) {
         self.max_request_bytes = limit.min(MAX_REQUEST_BYTES);

@@ -13,6 +13,7 @@ use std::time::Instant;
 
 use braidstream_net::{ClientAccess, Login, PasswordAge};
 use braidstream_node::panics::contain;
+use braidstream_replication::prefetch::prefetch;
 use mio::net::TcpStream;
 
 use crate::Database;
@@ -143,6 +144,13 @@ impl Session {
         let mut line = String::new();
         self.client().iter().for_each(|client| client.describe(access, now, &mut line));
         line
+    }
+
+    /// Starts to load what each request looks at, other than the session itself.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(&self.identity.library);
+        self.client().inspect(|client| prefetch(&client.is_killed));
     }
 
     pub(super) fn is_killed(&self) -> bool {
