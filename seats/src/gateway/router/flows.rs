@@ -53,6 +53,12 @@ impl Flows {
         prefetch_all(&self.all[id.0 as usize]);
     }
 
+    /// The map offers no prefetch, but lookups that follow each other closely overlap too.
+    #[inline]
+    pub fn load_for_end(&self, id: FlowId) {
+        std::hint::black_box(self.ids.get(&self.all[id.0 as usize].0));
+    }
+
     /// [Fails](Flow::fail) the requests that it still has.
     #[inline]
     pub fn end(&mut self, id: FlowId, context: &mut Context) {

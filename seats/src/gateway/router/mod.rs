@@ -190,7 +190,9 @@ impl Router {
     fn take_arrived(&mut self) {
         let mut arrived = std::mem::take(&mut self.arrived);
         let lanes = arrived.iter().map(|(id, _)| self.index_of(id.partition));
-        self.prefetch(lanes, |place, lane| lane.flow_of(arrived[place].0.number));
+        let ids = self.prefetch(lanes, |place, lane| lane.flow_of(arrived[place].0.number));
+        // Most flows end with their first answer.
+        ids.into_iter().for_each(|id| self.flows.load_for_end(id));
         for (id, outcome) in arrived.drain(..) {
             let index = self.index_of(id.partition);
             self.lanes[index].handle_answer(id.number, outcome, &mut self.flows, &mut self.context);
@@ -205,13 +207,14 @@ impl Router {
         &self,
         lanes: impl Iterator<Item = usize> + Clone,
         flow_of: impl Fn(usize, &Lane) -> Option<FlowId>,
-    ) {
+    ) -> SmallVec<[FlowId; GROUP]> {
         let lanes = lanes.map(|index| &self.lanes[index]);
         lanes.clone().for_each(prefetch_all);
         lanes.clone().for_each(Lane::prefetch_queues);
         let ids = lanes.enumerate().filter_map(|(place, lane)| flow_of(place, lane));
         let ids = SmallVec::<[_; GROUP]>::from_iter(ids.inspect(|&id| self.flows.prefetch(id)));
         ids.iter().for_each(|&id| self.flows[id].prefetch_first());
+        ids
     }
 
     /// Give it a node's map before the answers that the node sent after it had that map.
