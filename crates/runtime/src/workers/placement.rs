@@ -16,7 +16,7 @@ const MAX_CONFINED_WORKERS: usize = 4;
 
 pub struct Placement {
     /// By stage.
-    pub owners: Vec<WorkerId>,
+    owners: Vec<WorkerId>,
     loads: Vec<u32>,
     /// By worker.
     light_reviews: Vec<u32>,

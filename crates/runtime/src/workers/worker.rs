@@ -157,14 +157,7 @@ impl<T: Table> Workers<T> {
         if std::mem::replace(&mut state.stage_count, loads.len()) < loads.len() {
             return;
         }
-        // The links and the port stay with the first worker, and the shards take the others in turn.
-        let (loops, workers) = (self.stages.loops.len(), self.posts.len());
-        let home = |stage: StageId| {
-            stage.checked_sub(loops).map_or(0, |it| (1 + it % (workers - 1).max(1)) % workers)
-        };
-        let moves = loads.iter().map(|it| (it.0, home(it.0))).filter(|it| it.1 != id);
-        for (stage, worker) in moves {
-            placement.owners[stage] = worker;
+        for (stage, worker) in placement.review(id, &loads) {
             state.stage_count -= 1;
             tracing::debug!(stage, worker, ?loads, "a stage moves");
             self.stages.bells.hand_over(stage, worker);
