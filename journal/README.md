@@ -96,6 +96,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [threads](threads.md), [pacing](pacing.md) | What that replaced: lent tables, and pauses between turns |
 | | [slow-requests](slow-requests.md) | Interrupts, page faults and handbacks: where the tail came from |
 | | [table-misses](table-misses.md) | Slabs for small items, prefetched filters, and paced eviction |
+| | [cold-connections](cold-connections.md) | The port prefetches connections; one hot key; every workload beside 0.7.0 |
 | | [tables](tables.md) | Shared items in copy-on-write pages, and the allocator |
 | | [rows](rows.md) | Large hashes as rows, the tree that holds them, and how to add a type |
 | | [panics](panics.md) | What a bug that one request reaches may cost, and how a failed copy is rebuilt |
