@@ -217,3 +217,8 @@ The question, written before borrowing: do threads that encode under the brake, 
 3. **After the kill the survivors were overloaded, with a quarter of their cores idle** and five or six threads waiting for one. Server 2, in the small rack, ended 34 s behind.
 
 The next step is to withhold half of one node's cores on one machine, where the versions can take turns.
+
+## A zone goes dark, with real holds
+
+The question, written before borrowing: do eight 8-core servers in three zones 2 ms apart, with TLS and real disks, hold 700,000 writes/s with holds of 5 to 10 minutes, while a zone of three goes dark and returns? And does 0.7.0, on the same machines?
+One machine has neither the cores nor the room for that many live holds.
