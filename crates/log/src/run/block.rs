@@ -35,17 +35,34 @@ struct Decoded {
 type Span = (u32, u32);
 
 impl DataBlock {
+    /// It takes no more memory than it needs. Counting first costs far less than growing and shrinking.
+    pub(super) fn new(block: &[u8]) -> Result<Self, Malformed> {
+        let mut buffer = Vec::new();
+        let encoded = entries_in(block, &mut buffer)?;
+        let (mut count, mut length) = (0, encoded.0.len());
+        encoded.try_for_each(|Entry { key, subkey, .. }| {
+            let shares_key = count > 0 && subkey.is_some();
+            length += subkey.map_or(0, <[u8]>::len) + if shares_key { 0 } else { key.len() };
+            count += 1;
+            Ok(())
+        })?;
+        let mut this =
+            Self { bytes: Vec::with_capacity(length), entries: Vec::with_capacity(count) };
+        this.fill(encoded).map(|()| this)
+    }
+
     /// Replaces the contents, and keeps the allocations.
     pub fn decode(&mut self, block: &[u8]) -> Result<(), Malformed> {
-        let (Self { bytes, entries }, mut buffer) = (self, Vec::new());
-        entries.clear();
-        let encoded = match (Block::read(block, &mut buffer)?, split_header(block)) {
-            (Block::Data(entries), _) => entries,
-            (_, Some((DEADLINES, _, body))) => Entries(body.0),
-            _ => return Err(Malformed),
-        };
-        bytes.clear();
-        bytes.reserve(encoded.0.len() + encoded.0.len() / BYTES_PER_SPARE);
+        let mut buffer = Vec::new();
+        self.entries.clear();
+        let encoded = entries_in(block, &mut buffer)?;
+        self.bytes.clear();
+        self.bytes.reserve(encoded.0.len() + encoded.0.len() / BYTES_PER_SPARE);
+        self.fill(encoded)
+    }
+
+    fn fill(&mut self, encoded: Entries) -> Result<(), Malformed> {
+        let Self { bytes, entries } = self;
         bytes.extend_from_slice(encoded.0);
         let mut put = |name: &[u8]| {
             bytes.extend_from_slice(name);
@@ -85,11 +102,6 @@ impl DataBlock {
             value: (0, 0),
             ..self.entries[0]
         }];
-    }
-
-    pub(super) fn shrink_to_fit(&mut self) {
-        self.bytes.shrink_to_fit();
-        self.entries.shrink_to_fit();
     }
 
     #[inline]
@@ -153,5 +165,13 @@ impl DataBlock {
             value: bytes(entry.value),
             existed: entry.existed,
         }
+    }
+}
+
+fn entries_in<'a>(block: &'a [u8], buffer: &'a mut Vec<u8>) -> Result<Entries<'a>, Malformed> {
+    match (Block::read(block, buffer)?, split_header(block)) {
+        (Block::Data(entries), _) => Ok(entries),
+        (_, Some((DEADLINES, _, body))) => Ok(Entries(body.0)),
+        _ => Err(Malformed),
     }
 }

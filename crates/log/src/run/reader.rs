@@ -317,16 +317,14 @@ impl Run {
     /// Waits for the disk, unless the block is cached.
     pub fn read(&self, block: usize) -> Result<Arc<DataBlock>, BadBlock> {
         let (file, part) = (self.layer.file, self.part(block));
-        let (mut buffer, mut decoded) = (Vec::new(), DataBlock::default());
+        let mut buffer = Vec::new();
         let (files, data_block) = (&self.files, (block < self.block_count()).then_some(block));
         files.cache.get_or_read((file, part.start), || {
             files.block_reads.fetch_add(1, Relaxed);
             read_block(files, file, part, &mut buffer)
-                .and_then(|block| decoded.decode(block).map_err(invalid))
+                .and_then(|block| DataBlock::new(block).map(Arc::new).map_err(invalid))
                 .inspect_err(|_| self.failed_lookups.lock().extend(data_block))
-                .map_err(|error| self.fail(error))?;
-            decoded.shrink_to_fit();
-            Ok(Arc::new(decoded))
+                .map_err(|error| self.fail(error))
         })
     }
 
