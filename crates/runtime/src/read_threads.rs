@@ -31,8 +31,6 @@ struct Pool<T: Table> {
 struct State<T: Table> {
     lines: Lines<(Read, Arc<ShardQueue<T>>)>,
     threads: usize,
-    /// A thread has been called, and has not yet looked at the lines.
-    is_calling: bool,
 }
 
 /// Reads in the background have a line of their own, and the two lines take turns. A thousand
@@ -60,7 +58,7 @@ impl<R> Lines<R> {
 impl<T: Table> ReadThreads<T> {
     pub fn new() -> Arc<Self> {
         let pool = || Pool {
-            state: Mutex::new(State { lines: Lines::new(), threads: 0, is_calling: false }),
+            state: Mutex::new(State { lines: Lines::new(), threads: 0 }),
             has_work: sleepers::condvar(),
         };
         let pacer = Mutex::new(Pacer::new(Instant::now()));
@@ -73,6 +71,8 @@ impl<T: Table> ReadThreads<T> {
 
     pub fn start(self: &Arc<Self>, read: Read, shard: Arc<ShardQueue<T>>) {
         let is_upkeep = read.cores().is_some();
+        let (name, max_threads) =
+            if is_upkeep { ("send", SENDING_THREADS) } else { ("read", MAX_THREADS) };
         let mut state = self.pool(is_upkeep).state.lock();
         let line = state.lines.line(read.is_background);
         // On a hung disk, the reads of requests that have been refused would pile up.
@@ -82,22 +82,10 @@ impl<T: Table> ReadThreads<T> {
             line.reserve(wanted);
         }
         line.push_back((read, shard));
-        self.call_a_thread(is_upkeep, &mut state);
-    }
-
-    /// One at a time, and each calls the next if reads are left. So threads wake only as fast as
-    /// they get cores, and the shards seldom pay for that.
-    fn call_a_thread(self: &Arc<Self>, is_upkeep: bool, state: &mut State<T>) {
-        if std::env::var_os("X_ALL").is_some() {
-            state.is_calling = false;
-        }
-        let (name, max_threads) =
-            if is_upkeep { ("send", SENDING_THREADS) } else { ("read", MAX_THREADS) };
-        state.is_calling = state.is_calling || self.pool(is_upkeep).has_work.notify_one();
-        if !state.is_calling && state.threads < max_threads {
+        if !self.pool(is_upkeep).has_work.notify_one() && state.threads < max_threads {
             let this = Arc::clone(self);
             match spawn_thread(name, move || this.serve(is_upkeep)) {
-                Ok(_) => (state.threads, state.is_calling) = (state.threads + 1, true),
+                Ok(_) => state.threads += 1,
                 Err(error) => tracing::warn!(%error, "cannot start a thread to read the disk"),
             }
         }
@@ -107,24 +95,14 @@ impl<T: Table> ReadThreads<T> {
         if is_upkeep {
             Priority::Background.apply();
         }
-        if std::env::var_os("X_BATCH").is_some() {
-            unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
-        }
-        let (pool, mut was_called) = (self.pool(is_upkeep), true);
+        let pool = self.pool(is_upkeep);
         loop {
             let mut state = pool.state.lock();
-            state.is_calling &= !std::mem::take(&mut was_called);
             sleepers::give_up_pages(&mut state);
             let Some((read, shard)) = state.lines.pop() else {
                 pool.has_work.wait(&mut state);
-                was_called = true;
                 continue;
             };
-            if std::env::var_os("X_ALL").is_none()
-                && state.lines.lines.iter().any(|line| !line.is_empty())
-            {
-                self.call_a_thread(is_upkeep, &mut state);
-            }
             drop(state);
             kept_core::avoid();
             let pace = read.cores().filter(|_| is_upkeep).map(|cores| (cores, Instant::now()));
