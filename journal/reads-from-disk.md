@@ -159,3 +159,22 @@ With `--nodes 1`, each node was killed as soon as it was filled. The last ran be
 | 8 GiB | 724 million small ones | 630 s | 1.8 s | 6,970 of 11,162 MiB |
 
 Larger data has not been measured.
+
+## What a block costs
+
+On [eight servers with real holds](where-the-time-goes.md#with-2-gib-a-node-121f299e), a block took 53 µs of the read threads, 31 of them in the kernel, and late buyers needed one each. Decoding its entries takes about 3 µs, and a direct read perhaps 10.
+The rest was growing and shrinking the block's buffers, opening its file, and four switches between threads.
+
+We overloaded three nodes of one core, with their files on a disk: `scripts/sale BINARY --nodes 3 --cores 3 --partitions 64 --memory-limit '64 MiB' --sold-seats 0 --rate 42000 --duration 30 --hold-seconds 60..120 --faults none --dir .`
+The machine was busy, the builds had no link-time optimisation, and the figures are the quotient of two rounded ones. So only a tenth or more means anything.
+
+| | µs a block | Thousand writes/s | µs a block at 22,000 writes/s |
+|---|---|---|---|
+| Before | 68, 71 | 32.2, 31.1 | 86 |
+| **Kept:** count the entries, and allocate once (`a80f888a`) | 59 | 32.9 | 83, 78 |
+| And wake one thread at a time, which wakes the next (`b65e506f`) | 61, 64 | 33.8, 32.8 | 76, 79 |
+| And `SCHED_BATCH`, so that a woken thread takes no worker's core (the same commit) | 54 | 34.7 | 75 |
+
+The last may gain a tenth, but makes a read wait for a time slice on a busy core, and one run did not settle that.
+
+**What stands in the way** is a thread for each read. One thread that hands the kernel a batch of reads would spare the switches. It needs another `Disk` interface, and the fault injection of `chaos` catches only `pread`. It was not built.

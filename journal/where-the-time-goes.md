@@ -222,3 +222,18 @@ The next step is to withhold half of one node's cores on one machine, where the 
 
 The question, written before borrowing: do eight 8-core servers in three zones 2 ms apart, with TLS and real disks, hold 700,000 writes/s with holds of 5 to 10 minutes, while a zone of three goes dark and returns? And does 0.7.0, on the same machines?
 One machine has neither the cores nor the room for that many live holds.
+
+### With 2 GiB a node: `121f299e`
+
+**It fell behind within a minute, with no fault**, and took about 560,000 writes/s. We ended the run after 300 s, before the zone went dark, since the disks had 12 to 19 GB of their 24. The hosts stole 60% of servers 2 and 4, which rightly lost their actives.
+
+| Server 7, in cores | At 5 s | At 50 s | At 200 s |
+|---|---|---|---|
+| Thousand writes/s | 96 | 145 | 94 |
+| Thousand blocks read a second | 0 | 29 | 40 |
+| The workers: running, and waiting for a core | 1.5, 0.5 | 2.7, 3.9 | 2.7, 3.9 |
+| The read threads: running, and waiting for a core | 0, 0 | 1.6, 10.8 | 2.1, 12.9 |
+| Idle | 3.9 | 1.4 | 1.0 |
+
+**Wrong guess:** that the whole sale's holds of 30 to 60 s stand for longer ones. Its buyers decide within 12 s, while their holds are in memory. With real holds they take 12 to 120 s, and 2 GiB kept about 25 s of writes.
+So each decision read a block, which came to 0.43 a write, at [53 µs each](reads-from-disk.md#what-a-block-costs). That is as much again as all the rest of a write.

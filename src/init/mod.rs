@@ -44,6 +44,7 @@ pub struct Args {
     #[arg(long, value_name = "RACK,...", value_delimiter = ',')]
     racks: Vec<String>,
 
+    /// How many partitions the keys are spread over. It cannot be changed later
     #[arg(long, default_value_t = DEFAULT_PARTITIONS)]
     partitions: u32,
 
