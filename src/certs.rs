@@ -27,7 +27,7 @@ pub struct Args {
 enum Action {
     /// Write new keys and certificates
     Reissue {
-        /// Node ids, "observer" or "gateway". All of them by default
+        /// Node ids, "observer" or "gateway", whose folder is made if it is missing. All of them by default
         #[arg(value_name = "ID")]
         only: Vec<String>,
 
@@ -68,6 +68,12 @@ pub fn run(Args { dir, action }: Args) -> Result<()> {
         "{} holds no cluster with certificates; give the --dir of `init`",
         dir.display()
     );
+    // Before 0.8.0, `init` wrote no folder for gateways.
+    if matches!(&action, Action::Reissue { only, .. } if only.iter().any(|it| it == GATEWAY_DIR))
+        && !dir.join(GATEWAY_DIR).exists()
+    {
+        gateway::write_folder(&dir, &configs, &[])?;
+    }
     let (mut holders, names) = (holders(&folder, &configs)?, gateway::names(&dir)?);
     holders.extend(names.as_deref().map(|names| Holder {
         name: GATEWAY_DIR.into(),

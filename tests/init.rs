@@ -47,6 +47,23 @@ fn a_cluster_across_hosts_is_protected_and_its_secrets_are_private() {
     assert!(Config::load(&folder.join("plain/node0/config.toml")).unwrap().client_tls.is_none());
 }
 
+#[test]
+fn a_cluster_from_before_gateways_gets_their_folder_only_when_that_is_asked_for() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, gateway) = (folder.path(), folder.path().join("c/gateway"));
+    braidstream(folder, "init --dir c --hosts a.test,b.test,c.test").unwrap();
+    let read = |name| fs::read_to_string(gateway.join(name)).unwrap();
+    let settings = || ["environment", "names", "admin-password", "ca.pem"].map(read);
+    let from_init = settings();
+    fs::remove_dir_all(&gateway).unwrap();
+
+    braidstream(folder, "certs reissue --dir c").unwrap();
+    assert!(!gateway.exists());
+    braidstream(folder, "certs reissue gateway --dir c").unwrap();
+    assert_eq!(settings(), from_init);
+    assert!(read("node.pem").contains("CERTIFICATE"));
+}
+
 #[tokio::test]
 async fn a_node_added_later_is_trusted_by_the_founders() {
     let folder = tempfile::tempdir().unwrap();
