@@ -91,6 +91,10 @@ fn a_bad_library_is_refused_and_replaces_nothing() {
     assert_eq!([client.call("function delete one"), node.call("function delete one")], ["OK"; 2]);
     assert_says(&client.call("function delete one"), "Library not found");
     assert_says(&client.call("fcall f 0"), "Function not found");
+
+    let large = |n| library(&format!("l{n}"), &format!("f{n}"), n) + &" ".repeat(60 << 10);
+    let replies = Vec::from_iter((0..20).map(|n| load(&mut node, &[], &large(n))));
+    assert_says(&replies[19], "libraries of functions together may take 1048576 bytes");
 }
 
 #[test]

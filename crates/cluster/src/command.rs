@@ -128,6 +128,8 @@ pub enum CommandError {
     StillVotes(NodeId),
     #[error("node {0} is recorded at other addresses")]
     WrongAddress(NodeId),
-    #[error("all users' rules together may take {MAX_USERS_BYTES} bytes at most")]
+    #[error(
+        "all users' rules and libraries of functions together may take {MAX_USERS_BYTES} bytes at most"
+    )]
     UsersTooLarge,
 }
