@@ -32,6 +32,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - `status` can name a node with an empty disk in its advice to `vouch`, which then refuses. Leave that node out.
 - An admin command that is under way as the Raft leader stops says that its outcome is unknown. Run it again.
 - A removed node that starts with an empty disk is refused, but does not exit. Stop it. [More](new-removed-node-runs-on.md)
+- If a node of either site falls silent during the pause of `standby switch`, neither site sells for up to 13 s. [More](../checks-of-0.8.0.md#upgrades-and-the-newest-features)
 - `promtool check metrics` 2.42 rejects the metric of type `info`. Prometheus itself takes it.
 - For a node whose process has reached its ceiling, `status` names the `memory_limit`, though its data is below that. [More](new-idle-node-stays-full.md)
 
