@@ -262,3 +262,64 @@ The scripts are not in the repository. We did not spoil a record to show that th
 | A user of one database who may send `FUNCTION LOAD` changes the libraries of all. | The manual now says so. |
 
 Not tried: cut links, other than by freezing, clocks that differ, data on disk, and caching in a real library.
+
+## Upgrades and the newest features
+
+A model that wrote none of it tested a release build of `121f299e`, on five crowded cores with files in memory. **It saw no loss and no wrong answer.** The scripts are not in the repository.
+
+### Upgrades
+
+The old release wrote 54,000 keys of every type, small and large, with expiring fields, stream groups and 42,000 holds. Nodes had 16 MiB of memory, and three to four times as much data.
+Three writers changed all types throughout, beside `bench` at 1,500 writes/s. Each write also went to Valkey, as the model. The old `tail` and `backup --follow` ran across the upgrade, and were then replaced.
+
+| From | Steps | Faults |
+|---|---|---|
+| 0.7.0, with TLS, and with 32 or 4,096 partitions | One node at a time | Each new node's first three starts were killed. Half way: a kill of an old node, of a new one, and of all. |
+| 0.7.0, with plain clients | All at once, after a kill of all | The same first starts |
+| 0.6.0, with TLS | All at once, after a clean stop | The same |
+| 0.6.0, with TLS | To 0.7.0 and on, one node at a time | None |
+
+Each cluster then lost a disk, and had all its nodes killed. Five things equalled the model, in every key, expiry and element: the cluster, the replay of `tail`, a backup that only the old release wrote,
+and the followed backup before and after the upgrade. Deleting one field fails that comparison.
+In each run `tail` showed about 32,000 old keys expire, nearly all of them unread. None was early. The median was deleted 0.5 s late, and the last up to 12 s, where all nodes were down for about 10 s.
+
+Two earlier runs failed for faults of the script: it used the old `bench`, which takes `UNAVAILABLE` for a wrong answer, and it read keys as they expired.
+In a mixed cluster, functions, gateways, standbys, `export` and the new rules are refused with the reason. Replacing the last old node by a new machine also ends the upgrade.
+
+### Features
+
+| Trial | Result |
+|---|---|
+| 17 kinds of client certificate, and none, at a node and a gateway. Among them: another CA of the same name, expired, not yet valid, a server's, two names, and built-in users' names. | Only valid ones with a user's name logged in. A TLS session did not resume after its certificate expired, or its CA was withdrawn. |
+| Users that are turned off, demoted or deleted; named admins; 3,000 failed logins and as many denials | Rights ended as documented. The log had no password or value, a key's name could not forge a line, and the floods were counted exactly. |
+| Caching in the plain and `OPTIN` modes, at four nodes and a gateway, each in a network namespace. 94 faults: kills, freezes, drains, and cuts one way or both. | Of 34,935 cached values that a write overtook, the stalest lasted 0.96 s. A client's own frozen process was excused. Dropping 1% of invalidations fails the check. |
+| Functions through kills of all, a lost disk, absences, cuts, backups and a drop | Every node and restore had the latest libraries, and a restore beside a clashing one failed. A node that is cut off confirms no change. |
+| `RESTORE` of 31,400 damaged payloads with right checksums, and 31 made by hand | No panic, and no refusal changed the key. The 10,774 that it took came through `verify`, a restart, a backup and `export`, and Valkey took each one's `DUMP`. Of the streams, 20 then read otherwise than on Valkey, and 39 did after use. The eight that we read differed only in a counter of 2^63 or more, or in the key that an error names. |
+| 46 switchovers, 2 cancelled ones and 9 promotions, with data on disk. Links were cut for 1 to 20 s, one way or both, within a site or between it and the follower, the command or a gateway. 28 cuts were aimed at the pause. | Of 106,986 acknowledged pushes, switchovers lost none. Promotions lost 14,081, and `lost` listed each. No refused one applied. The follower fenced the old source within 2.2 s of the cut's end. |
+
+### Stock programs
+
+| Programs | Result |
+|---|---|
+| Django, Dramatiq, express-session, Laravel, redis-py and Sidekiq, in database 1 | Pass unchanged |
+| RQ and arq | Pass as a user with `watch=unguarded`. The login `watch` is not enough. |
+| Socket.IO through two gateways behind haproxy; a cluster client at one address; node-redis's cache; functions; twelve everyday commands | Pass |
+| 100 ioredis buyers at a gateway, through 67 kills, 67 freezes and 66 drains, one at a time | 1,515,176 sales, with no error, duplicate or loss |
+| 2,500 workers that wait on 100 queues | All still wait. |
+| 1,000 such workers, with 50 jobs a second | On quiet cores each job is taken once, within 11 ms. On crowded ones the workers got 4,184 errors, and 33 pushes failed. |
+| Jedis 5.1, and redisc 1.1 | Pass the flow, its faults and the TLS examples, with 22,088 holds |
+| Prometheus's Redis exporter | **Fails**, since `INFO` says `expires=-1` |
+
+A count of the keys with an expiry needs a new number in each change and run. Memory alone is no estimate, since eviction takes sold seats first, and the runs' lists of deadlines include keys that were replaced. So it stays unknown.
+
+### Found
+
+| Found | Outcome |
+|---|---|
+| An upgraded cluster had no `gateway` folder, and its operator had to write three files. | `certs reissue gateway` writes it. |
+| A node that fell silent during a switchover's pause made that last 11 to 13 s, in five trials of seven. One that was already silent made it 2.1 to 2.4 s. | A known issue, with no test. By our reading, the command waits out one timeout for that node. |
+| A library past the limit of 1 MiB was refused for the size of users' rules. | The error names both. |
+| The manual revoked a certificate with `CLIENT KILL`, which reaches one node. It also gave `bench` flags that it lacks. | Corrected |
+| A gateway that is cut off can say that a library exists, or does not, by its old map. | Left. It changes nothing then. |
+
+Not tried: upgrades with five copies, from before 0.6.0, with backups on S3, or on real disks through power cuts; sites whose clocks differ; caching with `OPTOUT` or at its memory limit; and the audit log as JSON.
