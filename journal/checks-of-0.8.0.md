@@ -140,7 +140,8 @@ Once, just after a kill of one node in five, `rebalance` failed with the advice 
 
 **Seed 712138** failed for a request that was refused in plain moves. It went to a node that had been removed and restarted, and waited there for 1,471 of its 1,500 ms.
 The node was then added again, and had no link to the active yet. So it answered `Unavailable`, where it would have answered `Loading`, which the check allows.
-We excused that in the check (`eecce2be`), and took it back, since it made the check looser. The seed still fails. Nothing was applied, and the refusal says so.
+We excused that in the check (`eecce2be`), and took it back, since it made the check looser. Nothing was applied, and the refusal says so.
+On `4861fee2` this seed and 2934 pass, but only because other changes have redrawn them. Both were refusals, and neither cause is fixed. Seeds 2,700,000 to 2,702,999 passed there.
 
 **`deletions_are_taken_with_a_few_mib_free`** failed once in CI, when its node stopped on a full disk. The filling disk started a round, and the ballast took the space between that round's measurement and its write.
 

@@ -62,6 +62,9 @@ For the second, these were weighed on paper:
 A registration now reaches each data path three syncs later. A failover has no registration, so it waits only if it comes just behind one.
 Fencing every folder with data and no Raft file was not built: one bad sector in that file would need an operator.
 
+The first version only refused a folder that had lost its Raft file, for ever. A fence was set only on a node that had a Raft log, and kept only there.
+With the changes, the control simulator passed 6,000 new seeds, and 1,500 with snapshots. It has no data beside the Raft file, so only the tests in `moves.rs` and `old_hosts.rs` cover the label.
+
 ## What is left
 
 No wrong answer is known, for folders of this release. These cost time:

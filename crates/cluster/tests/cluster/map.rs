@@ -309,6 +309,24 @@ fn a_folder_is_known_until_its_node_or_the_newest_member_has_started_16_times() 
 }
 
 #[test]
+fn a_folder_is_known_until_16_nodes_that_started_after_its_newest_are_removed_too() {
+    let mut real = crate::placement::cluster((0..20).map(info).collect(), 1);
+    real.apply(&Command::RaiseClusterVersion(3)).unwrap();
+    restart(&mut real, 2, 0..1);
+    restart(&mut real, 3, 0..1);
+    let old = real.clone();
+    for node in 3..20 {
+        restart(&mut real, node, 1..2);
+        let (add, remove) = (Vec::new(), vec![node]);
+        crate::placement::carry_out(
+            &mut real,
+            braidstream_cluster::Rebalance::EvenOut { add, remove },
+        );
+        assert_eq!(disowns(&real, &old), node == 19, "{node}");
+    }
+}
+
+#[test]
 fn a_foreign_registration_is_noticed_however_often_its_node_has_started_since() {
     let (mut real, mut fork) = (with_movable_members(3), with_movable_members(3));
     restart(&mut fork, 0, 500..501);
