@@ -323,4 +323,6 @@ A count of the keys with an expiry needs a new number in each change and run. Me
 | The manual revoked a certificate with `CLIENT KILL`, which reaches one node. It also gave `bench` flags that it lacks. | Corrected |
 | A gateway that is cut off can say that a library exists, or does not, by its old map. | Left. It changes nothing then. |
 
+On a build of `4b147e00`, which has the later fixes of start-up, the four upgrades passed again. So did the functions, 15 more faults of caching, and 6 more changes of site.
+
 Not tried: upgrades with five copies, from before 0.6.0, with backups on S3, or on real disks through power cuts; sites whose clocks differ; caching with `OPTOUT` or at its memory limit; and the audit log as JSON.
