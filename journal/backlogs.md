@@ -17,13 +17,13 @@ The other had the links and the port. It spent 75 to 95% of its core on small ba
 
 **The limit** is the rate flat out, where all batches are large: 140,000 writes/s or more on such a node. It fell behind at about 100,000.
 
-Now a worker that has no backlog takes turns of a shard whose own worker has had no break for 2 ms. Its loops then have fewer turns, as on [one core](one-loop.md).
+Now a worker that has no backlog takes turns of a shard whose own worker has had no break for 8 ms. Its loops then have fewer turns, as on [one core](one-loop.md).
 A shard that has lately run a request of 1 ms gets no help, since the next could hold up the helper's links.
 
 | Six nodes on 12 cores, no faults: a second's median p99, ms | 480,000 writes/s | 490,000 | 500,000 |
 |---|---|---|---|
 | As it was | 107 | 85 | 132 |
-| **Help** | 49 | 40 | 60 |
+| **Help**, after 2 ms | 49 | 40 | 60 |
 | Help, after 1 ms | 43 | | |
 | Help, in turns of half the length | 102 | | |
 | No help, and cycles 0.8 ms apart, not 0.4 | 74 | | |
@@ -35,8 +35,25 @@ A shard that has lately run a request of 1 ms gets no help, since the next could
 Each column is one sale, with 7 or 8 seconds for each cell. Like seconds differ tenfold, so only the first two rows, which agree three times, show much. CPU for a write hardly changed.
 
 - **Spacing by the wait** adds nothing to help, and 4 ms to the median. It was not kept.
-- **Compression feeds an overload.** A commit that takes 300 µs counts as a slow disk's, even if it was only large, or lost its core. The late node's log thread then took 17 to 31% of a core, against 7.
-  Counting a commit as quick if its thread never slept ends that. But it helps only files in memory, which no user has, and a test's tiny folder then passed its bound by 16 bytes. It was not kept.
+- **Compression may feed an overload.** A commit that takes 300 µs counts as a slow disk's, even if it was only large, or lost its core. Late nodes' log threads took 17 to 31% of a core, against 7, but [new pages](#the-loss-was-mostly-the-machines) may explain that too.
+  Counting a commit as quick if its thread never slept helps only files in memory, and a test's tiny folder then passed its bound by 16 bytes. It was not kept.
+
+### The loss was mostly the machine's
+
+A quiet virtual machine of 32 cores then ran the minute with its faults, on 16 cores. One release build had the changes as settings, with help after 2 ms. No answer was wrong.
+
+| Run on that machine | Help | Lost seconds | p50 / p99, ms | CPU a write, µs | Of that, `headroom` and the log |
+|---|---|---|---|---|---|
+| **First** | No | **4.3** | 18 / 289 | 21.2 | **1.7 and 2.3** |
+| Second | Yes | 0.002 | 6.8 / 14.8 | 18.3 | 0.06 and 1.2 |
+| Third, with the rule for compression | Yes | 0.003 | 7.0 / 16.8 | 18.6 | 0.07 and 1.2 |
+| Fifth | No | 0.002 | 5.2 / 12.3 | 17.7 | 0.06 and 1.3 |
+| Sixth | Yes | 0.002 | 6.6 / 15.2 | 17.9 | 0.07 and 1.2 |
+
+**The aims of 0.25 s and 20 ms are met, and help is not the reason.** The first run was the first to touch the machine's memory. Its late nodes spent 40 to 70% of a core in the two threads that take new pages, for the heap and for the files.
+We infer that the host had yet to back those pages. The busy machine's `headroom` took 0.5 to 1 µs in every run. Three earlier runs of `121f299e`, on another quiet machine, had lost 0.9 to 1.3 s each, and we cannot say whether that had the same cause.
+
+**Help also cost 1.5 ms of the median and 3 of the p99 where no node was full**, against one run without. Ordinary bursts of upkeep last 2 ms. So it now waits for 8.
 
 ## Eight cores: the links had half a core
 
@@ -62,6 +79,7 @@ One node had five or six cores, and shared them with two or three programs that 
 | Time slices of 3 ms for those, and a shorter one for the links | 63 / 5.5 | 69 / 6.8 | |
 
 Pinning gains most, but the kernel can then not move the links away from another program, or from another node's links. One of its seconds had a p99 of 133 ms.
+On a quiet machine, three nodes of eight cores with four such neighbours each took 500,000 writes/s. The figures were 61 / 4.9 as it was, 59 / 4.8 with the kept core, and 54 / 4.4 when pinned.
 **The links were never full in these sales**, so they show the direction, and not what the servers gain.
 
 ### What else grew on those servers
@@ -95,11 +113,12 @@ The on-sale's last 5 s are mostly the load's own doing. Its requests had by then
 ## Wrong guesses
 
 - **That the cores were simply too few.** They were full, but a quarter of one went to batches that were smaller than they needed to be.
+- **That the faults were the cause.** The lost seconds lay in calm stretches too, on whichever node was taking new pages.
 - That a lock limited the large nodes. Their threads were runnable, and not asleep.
 - That some one function grows with a backlog. Profiles of a calm node and of its overloaded peer differ only by the lookups in runs, and no function has over 4%.
 
 ## What stands in the way
 
-- A node of two cores still has about 10% to spare at 87,500 writes/s, and a fault gives it 14% more.
+- The busiest node of two cores has about 10% to spare through the faults. A machine that is a fifth slower loses seconds.
 - The links are one thread. Every change of every copy passes through it, so a node in a small rack meets that limit first, and giving its actives away hardly helps.
 - Loads are measured by the clock, so on a crowded host eight workers each have 40% of a core's work. Fewer would queue less.

@@ -9,8 +9,9 @@ use braidstream_node::Nanos;
 
 use super::job_watch::SLOW_JOB;
 
-/// A worker that has had no break for this long is behind. Help costs a shard its caches.
-const PATIENCE: Nanos = 2_000_000;
+/// A worker that has had no break for this long is behind. Help delays the helper's links, which a
+/// shorter burst does not repay.
+const PATIENCE: Nanos = 8_000_000;
 /// After a request that took this much CPU time, the next could keep the helper's links waiting...
 const COSTLY_REQUEST: Nanos = 1_000_000;
 /// ...so its shard gets no help for this long.
