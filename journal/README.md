@@ -151,6 +151,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [unsafe-code](unsafe-code.md) | What the unsafe code rests on, and one data race |
 | | [limits-and-bugs](limits-and-bugs.md) | Telling a limit from a bug or a library's quirk, and the promises that other pages took back |
 | | [final-check](final-check.md) | The promise check on the finished code |
+| | [promise-check](promise-check.md) | The promises of 0.8.0, checked against what clients saw, and those that were not |
 | Measuring | [load-generator](load-generator.md) | A load that checks every answer |
 | | [valkey-comparison](valkey-comparison.md) | Setting Valkey up in its own favour |
 | | [figures-0.6.0](figures-0.6.0.md) | Every target for speed and storage, met or missed, and what to try next |
