@@ -225,6 +225,13 @@ impl Waits {
             && self.is_at_least(ratio)
     }
 
+    /// In an overload the long queues wander, and by chance stay longer at one node than at the next.
+    /// So only a wait that lasts beyond the peers' worst means anything, and far beyond if that was long.
+    fn stands_out_in_overload(self) -> bool {
+        let ratio = if self.peers_peak_ms >= OVERLOAD_WAIT_MS { PEAK_RATIO } else { 1.0 };
+        self.lasting_ms as f64 >= ratio * self.peers_peak_ms as f64
+    }
+
     /// Between short and long a weight stays as it is, which is where a weak node comes to rest.
     fn is_short(self) -> bool {
         if self.are_peers_tight() {
@@ -298,7 +305,9 @@ impl Trend {
         let is_excused = weight.is_none() && is_heavy;
         // Near the limit the queues form at the busiest nodes, however strong they are.
         let is_near_limit = are_most_overloaded || waits.are_peers_tight();
-        let stays_behind = waits.stays_long() && (waits.carries_less || !is_near_limit);
+        let stays_behind = waits.stays_long()
+            && (waits.carries_less || !is_near_limit)
+            && (waits.stands_out_in_overload() || !are_most_overloaded);
         let is_weak = waits.shows_weakness() || stays_behind;
         let is_behind = is_weak && is_loaded && !is_excused && standing.movable > 0;
         let last_wait_ms = std::mem::replace(&mut self.wait_ms, waits.own_ms);

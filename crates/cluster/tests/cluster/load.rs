@@ -236,6 +236,28 @@ fn in_an_overload_only_a_node_that_carries_less_and_stays_far_behind_is_relieved
 }
 
 #[test]
+fn in_an_overload_a_queue_that_favours_one_node_but_visits_all_moves_nothing() {
+    for (usual, favoured, longest) in [(50, 180, 120), (20, 50, 70)] {
+        let mut world = evenly_loaded(5, 160, BUSY);
+        world.loads.extend(world.actives_of(WEAK).into_iter().map(|id| (id, BUSY / 40)));
+        for node in 0..5 {
+            let delays = world.delays.entry(node).or_default();
+            (delays.queue_ms, delays.requests) = (10, 10_000);
+        }
+        for visited in (1..5).cycle().take(30) {
+            for node in 0..5 {
+                let wait = if node == visited { longest } else { usual };
+                let (wait, load) =
+                    (if node == WEAK { favoured } else { wait }, world.load_on(node));
+                let capacity = load + 2 * load / (wait - 2);
+                world.capacities.insert(node, (capacity, WeightCause::Requests));
+            }
+            assert_nothing_moves(&mut world, 1_000);
+        }
+    }
+}
+
+#[test]
 fn in_an_overload_a_node_whose_changes_queue_sheds_no_more_than_one_that_lacks_cpu() {
     let mut world = evenly_loaded(5, 160, BUSY);
     world.loads.extend(world.actives_of(WEAK).into_iter().map(|id| (id, BUSY / 40)));
