@@ -59,11 +59,16 @@ fn actives_settle_beside_slow_machines() {
 
 #[test]
 fn weights_do_not_all_sink_when_no_node_has_room() {
-    for seed in [1, 7] {
-        let mut world = on_servers(&[120, 190, 110, 190, 190, 80, 190, 30], seed);
+    let little_room = [120, 190, 110, 190, 190, 80, 190, 30];
+    let less_room = [110, 170, 100, 170, 170, 80, 170, 30];
+    for (capacities, seed) in [(little_room, 1), (little_room, 7), (less_room, 1)] {
+        let mut world = on_servers(&capacities, seed);
         world.run(180_000);
         let weights = [1, 3, 4, 6].map(|strong| world.map.weight(strong));
-        assert!(weights.iter().all(|&it| it >= FULL_WEIGHT / 2), "seed {seed}: {weights:?}");
+        assert!(
+            weights.iter().all(|&it| it >= FULL_WEIGHT / 2),
+            "{capacities:?}, {seed}: {weights:?}"
+        );
     }
 }
 
