@@ -55,6 +55,13 @@ We infer that the host had yet to back those pages. The busy machine's `headroom
 
 **Help also cost 1.5 ms of the median and 3 of the p99 where no node was full**, against one run without. Ordinary bursts of upkeep last 2 ms. So it now waits for 8.
 
+Two more sales on the busy machine compared those, with ten seconds for each cell. Neither filled a node for long, so they show only that 8 ms does no clear harm, and may trim the worst seconds.
+
+| p50 / a second's median p99 / the worst, ms | No help | After 2 ms | After 8 ms |
+|---|---|---|---|
+| 410,000 writes/s, with a load that was often late itself | 6.7 / 26 / 68 | 6.9 / 20 / 64 | 7.4 / 20 / 95 |
+| 490,000 | 7.3 / 17 / 103 | 8.4 / 20 / 32 | 7.9 / 19 / 29 |
+
 ## Eight cores: the links had half a core
 
 The servers' samples have each stage's time, and each thread's wait for a core.
