@@ -88,11 +88,11 @@ impl<T: Table> Shard<T> {
         self.is_plain_flow(turn) && self.first_plain_request(turn.flow).is_some()
     }
 
-    /// It may have been set aside: a deep pipeline to one partition stays so for as long as it lasts.
     #[inline]
     fn is_plain_flow(&self, Turn { flow, lane, .. }: Turn) -> bool {
         let flow = &self.flows[flow];
         lane.is_quick()
+            && flow.aside.is_none()
             && flow.awaits.is_none()
             && self.lanes.is_trusted(flow.client)
             && !self
@@ -104,7 +104,7 @@ impl<T: Table> Shard<T> {
     /// The flow's first request, if it is cheap and nothing stands in its way.
     #[inline(always)]
     fn first_plain_request(&self, id: FlowId) -> Option<Request> {
-        let Queued { batch, index, earlier_time } = self.flows[id].requests.front()?;
+        let Queued { batch, index, .. } = self.flows[id].requests.front()?;
         let (request, body) = batch.get(*index);
         let slot = &self.slots[self.slot_of(request.partition)];
         let verdict = slot.judge(request, self.pressure, &self.settings, self.millis());
@@ -113,7 +113,6 @@ impl<T: Table> Shard<T> {
             && !request.allows_stale
             && slot.round_for(batch) <= self.time.answered()
             && slot.kept_times.is_empty()
-            && earlier_time.is_none()
             && !self.flows.is_behind_others(id, request.partition)
             && self.breaks.refusal_of(request).is_none()
             && T::is_cheap(body)
