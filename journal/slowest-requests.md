@@ -27,7 +27,7 @@ At 300,000 writes/s, with 20 million sold seats. Each row adds to the one above,
 | As it was | 6.5 | 29 / 272 | 2 | 33.7 | |
 | Fewer hops | 6.3 | 29 / 259 | 3 | 34.0 | No |
 | **A shard's upkeep yields to requests** (`c4e3d67c`) | 5.7 | 16 / 44 | 8 | 32.5 | Yes |
-| Stages stay where they are: links and port, shard, shard | 4.9 | 16 / 116 | 6 | 31.9 | No |
+| Stages stay where they are: links and port, shard, shard (`338ec5ae`, written again for later code) | 4.9 | 16 / 116 | 6 | 31.9 | No |
 | **Each worker on a core of its own** (`6032af37`) | 4.1 | 11 / 17 | 10 | 30.3 | Yes |
 | In place of that, checkpoints and merges in `SCHED_IDLE` | 4.3 | 11 / 146 | 9 | 30.9 | No |
 | In place of that, cycles 0.8 ms apart, and not 0.4 | 7.0 | 15 / 27 | 7 | 31.2 | No |
@@ -68,7 +68,7 @@ With these, [room for faults](room-for-faults.md), and the tables' and checkpoin
 | 8 nodes on 8 cores, at a p99 of 20 ms | 700,000 writes/s | **Missed.** At 600,000 they keep up, at 12.7 µs a write, but with a p99 of 30 to 340 ms. |
 | Flat out for 6 s on 8, 16 and 24 cores | 1, 1.6 and 2.1 times | **Missed:** 837,000, 1,149,000 and 1,686,000, or 1.37 and 2.01 times. |
 
-The first two are a tenth below [earlier runs](workers.md), on another machine of the same kind. No pair was run to say why.
+The first two are a tenth below [earlier runs](workers.md), on another machine of the same kind. No pair was run to say why, but [those runs' replicas put off their changes](cold-connections.md#the-tenth-that-was-lost-flat-out).
 
 ## Overload
 

@@ -81,6 +81,7 @@ For other workloads, two clusters ran flat out on the same three cores, once. Th
 **One hot key has lost 30% of its rate, flat out, and that is not mended.** A build with the first three changes had lost nothing. In the later one, `perf` finds no batch of requests at all, though it does at 100,000 writes/s.
 By reading, a flow that has once been set aside never runs in a batch, and a deep pipeline stays aside. We guess that upkeep's yielding now lets the partition's backlog fill.
 Letting batches take such flows brought them back, but showed no gain in one pair of runs on a busy machine: 4.0 µs, against 3.4. It was left out, also since two tests of isolation failed with it on an overloaded machine, and were not run without it.
+[Later runs](cold-connections.md#one-hot-key) did not confirm the 30%.
 
 [The waiting room](eviction.md#measured) answered 82,000 to 86,000 requests a second alone, and 41,000 to 51,000 beside the sale, when its client had cores apart from the nodes'. `efac1a78` did the same. So it keeps about half, and owes nothing to this work.
 

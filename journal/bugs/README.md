@@ -90,7 +90,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - On virtual servers whose hosts withhold a fifth of their time, a crash at the peak overloads the survivors for minutes, though cores are idle. Some slots have had no write for 50 s. A server with half its cores can keep its actives, and one slow sync can take them all. [More](../where-the-time-goes.md#after-the-second-speed-work)
 - Between nodes with no cores to spare, moves wait for room, and have taken two minutes. [More](../room-for-faults.md)
-- Flat out, one hot key runs in no batches, and takes about 30% less than it could. [More](../table-misses.md)
+- Beside 0.7.0, one hot key is about a tenth slower, and a write on an idle cluster takes 0.07 to 0.3 ms longer. Bursts of a few seconds, flat out, may be up to a fifth slower. [More](../cold-connections.md#beside-070)
 - Old deadlines on disk can delay the `expired` events of other keys by some seconds.
 - A boot record on a disk that hangs blocks the node's links. Keep it in memory.
 - A failover under heavy load [can pass 1 s](../earlier-performance.md#through-a-rebalance-and-a-crash) on nodes with no cores to spare. [More](../warm-replicas.md)
