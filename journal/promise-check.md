@@ -39,6 +39,7 @@ A round starts up to four faults at once, and the cluster must then be healthy w
 | A | `121f299e` | All but large partitions and two sites, which ran by themselves and passed | 201 | One message out of order |
 | B | `547e1f60`, without LTO | All | 171 | No wrong answer. Limits on time were passed. |
 | C | The same, and B's seed | Direct, gateways and calm, with first claim on their cores | 98 | Deaf subscribers at nodes that were not yet added. Every limit on time held. |
+| D | The same | Gateways, on crowded cores again | 19 | No wrong answer. Once it stayed overloaded for over 60 s. |
 
 In B a kill cost a gap of 1.3 s, and a pause 2.8 s. One node refused requests after another's disk had hung, and the gateways' cluster was not healthy within 60 s, which ended that scenario after 3 faults.
 The machine's load was then about 200. `status` called nodes overloaded that used 2 to 4% of their time, since their tables kept requests waiting for up to 0.9 s. C was made to tell the machine from the code, and points to the machine.
@@ -73,11 +74,11 @@ The figures are what run A checked, unless they name another.
 | Memory and disk stay in their bounds, `DBSIZE` is exact, and no node exits or panics | Samples, a scan at rest, and the logs | Each scenario | Held |
 | A request is answered in 2 s, or 10 s at a gateway | Reply times, less the pauses of its node and of the recorder. A gateway was allowed 12 s. | 265,713 in B | Held |
 | One fault costs a short gap, and through a gateway no error | Probes of every partition | 10 trials, and 13 in C | Held. **Gaps were too long in B.** |
-| The cluster heals by itself | `status` | 58 rounds | Held. **Late once in B.** |
+| The cluster heals by itself | `status` | 58 rounds | Held. **Late once in B, and in D.** |
 
 ## Can the checks fail?
 
-A run falsifies its own record in 29 ways, such as a doubled or lost write, two requests in the other order, a hold that ends 150 ms early, and an invalidation that is 2.2 s late. Each of the three runs noticed every way, though a later write sometimes hid a single try.
+A run falsifies its own record in 29 ways, such as a doubled or lost write, two requests in the other order, a hold that ends 150 ms early, and an invalidation that is 2.2 s late. A, B and C each noticed every way, though a later write sometimes hid a single try.
 One more scenario gives all three nodes an old disk, so that the cluster really loses writes. The order check, the check of keys on disk, and the lists of both gateways and direct clients each reported that.
 
 Nothing was falsified for the queues, the collections' scans, the users, the comparison with Valkey, or the bounds on memory and disk.
@@ -94,6 +95,7 @@ Nothing was falsified for the queues, the collections' scans, the users, the com
 | Three nodes on five cores, with six times their memory, were offered 40,000 writes/s. After a cut and a kill of all they stayed overloaded until the load ended, 60 s later. Every answer was right. | It looks like [the known backlog](bugs/x85-backlog-outlasts-restarts.md), and we did not trace it. The scenario now offers 25,000. It and the two others with much data on disk go on to the next fault if overload is the only complaint, and must be healthy at rest. |
 
 **The recorder's own mistakes.** It blamed nodes for closing a named library's connection while cut off, which is documented. It blamed a killed gateway for closes that it noticed 100 ms late, and a lone node for its truthful `WAITAOF`. It also counted keys while holds were still expiring.
+In a last run, on a trial build, it blamed 44 keys' events that `tail` did not bear out. The five that we traced were of acknowledged holds that came and went behind a snapshot. With such keys excused the record passes, and doubled events still fail.
 
 We also read the newest core for races and lost entries: the slabs, removal from a page, reading images ahead, freeing the log during a round, replay in groups, and the batches of filters. We found none.
 
@@ -101,6 +103,7 @@ We also read the newest core for races and lost entries: the slabs, removal from
 
 | Promise | Why, or what checks it |
 |---|---|
+| Anything, on the commits after `547e1f60` | They change the workers, the reads from disk and the weights. |
 | The brief's four on single streams: isolation, refusals while loading, the exact rollback, and one end message | Clients cannot see streams. We saw only that copies end equal, and that no node logs a violation. See the [stream tests](../docs/testing.md). |
 | 700,000 writes/s on 4,096 partitions, and 48 nodes | Our loads were 10,000 to 40,000 requests a second, on at most 1,024 partitions. |
 | A disk keeps what it has synced | No sync was real. A power cut held writes back and then killed the process, so none was torn. |
