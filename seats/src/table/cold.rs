@@ -57,8 +57,11 @@ impl Items {
             }
             let disk = self.residency.cold().expect("the table is cold");
             let is_guess = match self.get(key) {
-                // Rows on disk are not counted one by one.
-                Some(item) => item.rows().is_some_and(|rows| rows.generation == 0),
+                // Rows on disk are not counted one by one. Those in memory are estimated unless their
+                // size is recorded, and the total may have another figure, from a count or a snapshot.
+                Some(item) => item.rows().is_some_and(|rows| {
+                    rows.generation == 0 || item.record().value().and_then(Value::size).is_none()
+                }),
                 None if prior.existed == Some(true) => {
                     let StoredSize { value_bytes, is_exact } = disk.size_of(key.bytes);
                     // A small guess is the safer, since it takes nothing off other keys.

@@ -224,6 +224,23 @@ fn a_count_mends_the_size_of_a_collection_in_constant_use() {
     }
 }
 
+#[test]
+fn a_size_is_a_guess_once_an_estimate_has_been_taken_off_a_count() {
+    let mut pair = Pair::at_version_2();
+    pair.set("order", 2_000);
+    pair.write_and_evict();
+    pair.restart_without_state(pair.stack.whole_bytes());
+    pair.add_members(0);
+    pair.write();
+    pair.recount();
+    pair.for_each("fans", |txn, key| _ = txn.delete(key));
+    let (counted, right) = (pair.replica.data_bytes(), pair.active.table.data_bytes());
+    assert!(counted == right || !pair.replica.has_exact_size(), "{counted} for {right}");
+    pair.write();
+    pair.recount();
+    assert_eq!(pair.replica.data_bytes(), right);
+}
+
 /// After sets were deleted that lay among large values, or among equal ones.
 fn after_deleting_sets_among(mut pair: Pair, values: u32, length: usize) -> Pair {
     for number in 0..values {
