@@ -24,7 +24,10 @@ pub struct Relayed {
 
 impl Relayed {
     pub fn start(nodes: u32, partitions: u32) -> Self {
-        let setup = Setup::nodes(nodes).edit(|it| it.table_threads = Some(2));
+        // These tests aim at certain streams, and follow no `MOVED`. Under load the balancer would now
+        // and then lend one of those partitions. A failover still moves it, and fails the test.
+        let setup =
+            Setup::nodes(nodes).edit(|it| (it.table_threads, it.pin_actives) = (Some(2), true));
         let mut rig = setup.partitions(partitions).turn(Turn::shared()).open();
         let subject = nodes - 1;
         let link_address = rig.cluster.config(subject).me().link.to_string();
