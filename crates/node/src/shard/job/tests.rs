@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod evicting;
+mod given_up;
 mod images;
 mod kept_times;
 mod redirects;
@@ -15,6 +16,7 @@ use crate::{Reads, RequestBatch, TableSnapshot, Ticket};
 /// A request whose reply needs a reservation.
 const LARGE_REPLY: &[u8] = b"large reply";
 const LARGE_WRITE: &[u8] = b"large write";
+const SMALL_WRITE: &[u8] = b"small write";
 /// A request that asks whether a hold has ended whose last millisecond is 995.
 const ENDING_HOLD: &[u8] = b"ending hold";
 
@@ -47,6 +49,7 @@ impl Table for ColdClock {
             [] => _ = self.reads.block(&self.stack.runs()[0], 0),
             LARGE_REPLY => reply.resize(1 << 20, 0),
             LARGE_WRITE => return Ok(&[0; 1 << 20]),
+            SMALL_WRITE => return Ok(b"change"),
             ENDING_HOLD => _ = call.time.is_after(995),
             _ => {}
         }
