@@ -159,6 +159,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [cost-of-fixes](cost-of-fixes.md) | What the fixes since 0.6.0 cost in speed |
 | | [seeds-of-0.7.0](seeds-of-0.7.0.md) | The long runs of both simulators before 0.7.0 |
 | | [checks-of-0.7.0](checks-of-0.7.0.md) | The last checks before 0.7.0, and those that failed |
+| | [long-tests-of-0.8.0](long-tests-of-0.8.0.md) | The simulators' searches, recovery times, 48 nodes and the mutations |
 | | [checks-of-0.8.0](checks-of-0.8.0.md) | What testers tried against the fixes of 0.8.0, and what they found |
 | | [seeded-checks](seeded-checks.md) | Seeded checks of requests, folds and space |
 | | [earlier-scale](earlier-scale.md), [earlier-figures](earlier-figures.md), [earlier-targets](earlier-targets.md) | The figures and missed targets of earlier releases |
@@ -189,7 +190,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 ### Checks still owed
 
-- No long search of the simulators has run since [0.7.0](seeds-of-0.7.0.md). Six [full-size tests](full-size-tests.md) fail, and 13 that were replaced have not run at full size.
+- The simulators have had [under a tenth of their long search](long-tests-of-0.8.0.md). One [full-size test](full-size-tests.md) fails, and two failed once and are not traced.
 - `.ci/run` has not passed five times in a row on one commit, nor beside 16 busy loops. `cargo test` has not been run on 2 cores.
 - Only a third of the mutations were [run on 0.7.0](checks-of-0.7.0.md).
 - `power_losses_during_checkpoints_lose_no_seat` has waited in vain for a checkpoint beside the tests that write gigabytes. A busy disk is the likely cause, but that is not proven.

@@ -114,6 +114,16 @@ A rule that ends a hold any sooner in the run ends it that much early in the twi
 A quick answer that comes later would show the last kind's 280 ms. But holds have started from the earlier time by then, and going forward would end those early.
 A refusal would be the one other way out. It frees the seat no sooner, and would stop all holds in the twin, where the cluster is right today. That was not built.
 
+### A late clock that becomes an early hold
+
+In seed 1001701, on `121f299e`, two limits follow each other, and a hold ends 109 ms early.
+
+1. One clock of three freezes, and is 174 ms behind. The other two boot beside it, and go back to it.
+2. A hold starts by that time. The map has the new lead of only one of the two.
+3. All three lose power, 280 ms after the second went back. They boot by their wall clocks, and so gain the 174 ms again.
+
+To the nodes that is [a step just before the power fails](clock-leads.md#what-cannot-be-fixed). The check excuses that only after a real step, so the seed still fails. We read this from the trace, and tried no change.
+
 ### Old answers of guesses
 
 In 4544 nodes 1 and 2 answered node 0 as guesses, and a cut held those answers up for 1.3 s. Meanwhile both were confirmed. When the cut healed, node 0 counted three guesses of four, and went back 768 ms to the frozen node 3.

@@ -1,43 +1,77 @@
-# The full-size tests on 0.6.0
+# The full-size tests
 
-These are the 44 ignored tests that CI never runs, without measurements, fixture makers and those that need other programs. **25 passed and 19 failed.** No failure was a wrong answer or a lost write.
-The failures are all 18 cases of the noisy clients, and the deep pipelines.
+These are the 45 ignored tests that CI never runs, without measurements, fixture makers and those that need other programs. @SUMMARY@
 
-Each result is that of the test's first run, in a release build. To repeat one, run `cargo test --release --test PROGRAM -- --ignored --exact NAME`, with `-p braidstream-control --lib` for the guard's model.
+Each result is that of the test's first run. To repeat one, run `cargo test --release --test PROGRAM -- --ignored --exact NAME`, with `-p braidstream-control --lib` for the guard's model.
+The simulators, `chaos trials` and the mutations are [on another page](long-tests-of-0.8.0.md).
 
-**No test had the 32 quiet cores that some ask for.** Runs on 6 and 10 cores shared a 32-core machine at a load of about 25 to 75. Those on 22 had `chaos` on the other ten.
-Runs on 10 and 22 cores kept their files on tmpfs, so they say nothing of a disk. The two commits have the same product code, and only `3c7b2c25` was built with link-time optimisation.
+| Machine | Build | What else ran |
+|---|---|---|
+| Own: 32 virtual cores and a disk | `121f299e`, release | Nothing, but its host withheld up to a fifth of the CPU time in the first eight tests |
+| Part: 15 cores, or 5, with files in memory | `91b4016b`, release with no link-time optimisation, or a debug build just after `76425380` | Builds at idle priority, on a host whose other cores were crowded |
+| Crowded: 17 cores | The same two | Builds and other tests, at a load of 100 to 250 |
 
-| Program | Test | Commit | Cores | Result |
-|---|---|---|---|---|
-| backup | `histories::a_follower_outlasts_an_outage_in_which_only_a_new_node_answers` | `447d6ef5` | 6 | Passed |
-| control | `guard::model::checks::larger_groups_of_faults_are_safe` | `447d6ef5` | 10 | Passed |
-| events | `key_events::a_million_holds_that_lapse_together_are_each_told_once` | `447d6ef5` | 6 | Passed |
-| isolation | `dead_nodes::stuck_partitions_barely_delay_a_shared_connection_in_a_full_on_sale` | `3c7b2c25` | 22 | Passed |
-| isolation | `overload::full::a_crowd_of_holds_after_a_pause` | `3c7b2c25` | 10 | Passed |
-| isolation | `overload::full::a_crowd_that_sends_at_once_to_one_section` | `3c7b2c25` | 10 | Passed |
-| isolation | `overload::full::deep_pipelines` | `3c7b2c25` | 10 | **Failed:** [other clients were too slow](#deep-pipelines) |
-| isolation | `overload::full::slow_scripts_on_many_partitions` | `3c7b2c25` | 10 | Passed |
-| isolation | `overload::full::three_times_the_capacity` | `3c7b2c25` | 10 | Passed |
-| ledger | `memory::it_holds_ten_times_its_memory` | `447d6ef5` | 10 | Passed |
-| memory | `a_full_replica_stops_only_its_own_partitions::full` | `447d6ef5` | 10 | Passed |
-| memory | `a_rebuild_waits_for_room::full` | `447d6ef5` | 10 | Passed |
-| memory | `a_restart_makes_no_room_for_a_rebuild::full` | `447d6ef5` | 10 | Passed |
-| memory | `clients_that_do_not_read_cost_no_writes::full` | `447d6ef5` | 6 | Passed |
-| memory | `expiry_keeps_up_with_holds_of_many_seats::full` | `447d6ef5` | 10 | Passed |
-| memory | `hot_tag::a_replica_returns_within_the_bound_at_full_size` | `447d6ef5` | 10 | Passed |
-| memory | `hot_tag::a_replica_returns_within_the_bound_to_values_of_another_size` | `447d6ef5` | 10 | Passed |
-| memory | `tombstones_go_before_a_write_is_refused::full` | `447d6ef5` | 10 | Passed |
-| memory | `waves_of_other_sizes_reuse_memory_and_give_it_back::full` | `447d6ef5` | 10 | Passed |
-| port | `flow_control::long_requests_also_wait_for_senders_that_halt_for_moments` | `447d6ef5` | 6 | Passed |
-| storage | `checkpoints::partitions_go_on_without_a_node_whose_checkpoints_hang` | `447d6ef5` | 10 | Passed |
-| streams | `leaks::a_hundred_thousand_reconnects_leave_nothing_behind` | `447d6ef5` | 10 | Passed |
-| streams | `loading::a_node_loading_4_gb_refuses_every_stream` | `447d6ef5` | 10 | Passed, [as replaced](#the-replaced-loading-test) |
-| streams | `slow_consumers::a_minute_with_a_replica_that_takes_a_tenth` | `3c7b2c25` | 22 | Passed |
-| streams | `slow_consumers::a_minute_with_a_replica_that_takes_nothing` | `3c7b2c25` | 22 | Passed |
-| streams | `slow_consumers::a_minute_with_a_stalled_stream` | `3c7b2c25` | 22 | Passed |
+All of these builds are from before the last changes to the workers, the reads from disk and the weights.
 
-## Noisy clients
+| Program | Test | Machine | Result |
+|---|---|---|---|
+| streams | `slow_consumers::a_minute_with_a_replica_that_takes_a_tenth` | Own | Passed. The others lagged 575 ms at most. |
+| streams | `slow_consumers::a_minute_with_a_stalled_stream` | Own | Passed, with 127 ms |
+| streams | `slow_consumers::a_minute_with_a_replica_that_takes_nothing` | Own | **Failed**, and was [replaced](#a-replica-that-takes-nothing) |
+| streams | `leaks::a_hundred_thousand_reconnects_leave_nothing_behind` | Crowded | Passed |
+| streams | `loading::a_node_loading_4_gb_refuses_every_stream` | Part | Passed |
+| isolation | `noisy_clients::full::*`, 18 cases | Own | [17 passed, and **one failed**](#noisy-clients-on-080) |
+| isolation | `dead_nodes::stuck_partitions_barely_delay_a_shared_connection_in_a_full_on_sale` | Own | **Failed**, [not traced](#two-that-are-not-traced) |
+| isolation | `overload::full::a_crowd_of_holds_after_a_pause` | Own | **Failed**, [not traced](#two-that-are-not-traced) |
+| isolation | `overload::full::a_crowd_that_sends_at_once_to_one_section` | Own | Passed |
+| isolation | `overload::full::deep_pipelines` | Own | Passed. The others got 998 of their 1,000 writes a second, and 493 on 0.6.0. |
+| isolation | `overload::full::slow_scripts_on_many_partitions` | Own | Passed |
+| isolation | `overload::full::three_times_the_capacity` | Own | Passed |
+| standby | `seeded::a_hundred_switchovers`, seed 1 | Crowded, debug | Passed |
+@ROWS@
+
+@NOTRUN@
+
+## A replica that takes nothing
+
+We had kept only the end of the first run's output, which lacked the cause. On 15 cores the test failed twice more, because a lag probe got `MOVED`. In the second of those we polled `status`, and the balancer had lent up to 82 actives.
+
+The probes aim at fixed streams, so the stream tests now set `pin_actives`. Their loads and bounds are the same, and a failover or a slow node still moves a partition and fails them. They no longer run beside the balancer.
+With that setting the test passed on 15 cores, at 319,734 writes/s. The others lagged 485 ms at most.
+
+## Two that are not traced
+
+Their messages were lost in the same way. Each ran to its usual end, so a last check failed. We ran both again on 15 cores to see which, and they passed. That does not clear them.
+
+| Test | Its bound | The second run | Our guess for the first |
+|---|---|---|---|
+| Stuck partitions | A p99 of 50 ms, and no refusal | 23 ms, and none | Withheld CPU time, or a loan, since its writers follow no `MOVED` either. It also checks for wrong answers, and we cannot rule one out. |
+| A crowd after a pause | 80% of the best rate | 69,338 of 72,089 a second | None. The host withheld almost nothing then. |
+
+## Noisy clients on 0.8.0
+
+No other client got an error, and `status` complained of no node. The gap is another client's longest wait for a write, and may be 250 ms.
+
+| Case | Gap, ms | Case | Gap, ms |
+|---|---|---|---|
+| `churn` | 71 | `large_writes` | 79 |
+| `crowd` | 53 | `listings` | 49 |
+| `empty_repeats` | 66 | `none` | 32 |
+| `endless_scripts_on_all_partitions` | **438** | `searches` | 28 |
+| `endless_scripts_on_dozens_of_partitions` | 104 | `similar_arguments` | 95 |
+| `hash_writes` | 30 | `slow_compiles` | 79 |
+| `joined_strings` | 28 | `stale_reads` | 40 |
+| `large_reads` | 45 | `unread_replies` | 35 |
+| `large_transactions` | 70 | `walks` | 45 |
+
+The one that fails is the only one whose scripts run in the on-sale's own partitions. Each holds its partition for 50 ms of CPU time, and a pipeline's replies leave in order. So we think that a pipeline waits for several in turn, but have not shown it.
+On 15 cores the gap was 659 ms, and `status` called a node overloaded. It is not fixed.
+
+## On 0.6.0
+
+Of the 44 tests then, 25 passed. The 18 noisy clients and the deep pipelines failed, on 10 or 22 cores of a crowded machine.
+
+### Noisy clients
 
 These are `noisy_clients::full::*` in `isolation`, on `3c7b2c25` and 22 cores. **All failed.**
 
@@ -76,7 +110,7 @@ Lending does not explain these:
 
 And in `walks`, lending ended the noisy client's own `SCAN`, once its node's requests were said to wait 1.5 s. The [manual](weights.md#while-a-client-scans) allows that.
 
-### Their replacement
+#### Their replacement
 
 The loads and bounds are the same, and the balancer stays on. The short forms, which CI runs, still forbid any move. At full size:
 
@@ -89,7 +123,7 @@ We tried the 13 cases only on 3 nodes and four crowded cores, at 15,000 writes/s
 `hash_writes`, `churn` and `stale_reads` had no loan, and missed the bounds on time. The last also got 13 `TRYAGAIN`. With a node stopped for 2 s, `none` failed with "partitions failed over".
 `a_failover_does_not_pass_for_a_loan_even_once_the_actives_are_back` checks that in CI, with a kill.
 
-## Deep pipelines
+### Deep pipelines
 
 Eight clients, each with one write open, got 493 of their 1,000 writes a second beside 256 pipelines of 1,000. They had no error. So a write took 16 ms, and the test needs 8. It has [failed so before](bugs/k74-crowds.md).
 
@@ -98,7 +132,7 @@ So requests wait for the client thread and the table thread. Our earlier guess, 
 
 We saw no sign that this is new. Beside `valkey-benchmark` with as many pipelines, on two partitions, the median `INCR` took 17.9 and 14.1 ms on 0.5.0, and 17.6 and 14.2 ms on 0.6.0, in alternate runs on the same 10 cores.
 
-## The replaced loading test
+### The replaced loading test
 
 The old `a_node_loading_4_gb_refuses_every_stream` had failed five runs of five, and was not run again. Its fill did not follow `MOVED`. It also relied on a long load, and a start now reads only the runs' indexes and the log.
 

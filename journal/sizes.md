@@ -44,9 +44,11 @@ Folding was deleted soon afterwards, for other reasons.
   Counting in whole merges instead would be no less code, and data that hardly changes never gets one. So the count stays, and runs only after a guess.
 - **That the active always knows what it replaces.** It deletes an overdue field without reading its value, on purpose: thousands may expire at once, and each may be large. A test caught the first version reading 203 blocks in one step.
   Such a hash now loses its recorded size for good, and is estimated as in 0.7.0. The field's size could go in its row of the index by deadline, but observers would then see a row that is documented as empty.
+- **That only rows on disk make a guess.** A copy took its own estimate of a hash in memory off a total that had come with a snapshot, and held the active's. The simulator's seed 1004515 left it 39 bytes off for good.
+  Any change to a collection with no recorded size now leads to a count, if its table has keys on disk. What those further counts cost was not measured.
 
 ## What is left
 
-- A collection from before version 3 stays estimated until it is made anew. While it is written and partly on disk, its partition is counted after every checkpoint, as in 0.7.0.
+- A collection from before version 3 stays estimated until it is made anew. While it is written and its partition is partly on disk, that is counted after every checkpoint, as in 0.7.0.
 - A partition whose runs' largest blocks add up to over 4 MiB is never counted.
 - No observer can ask for notes yet. A standby reads the keys that it replaces.

@@ -79,7 +79,7 @@ A frozen site stands in for a cut link. No test drops packets between the sites,
 | Run, with a debug build on a busy machine | Result |
 |---|---|
 | Seed 22, 100 switchovers | 174,226 acknowledged orders. None was lost or told twice, and the sides were equal after each round. The longest gap was 0.2 s with no fault, and 3.8 s with one. |
-| Seed 1 | It failed after 66, with no wrong answer. A frozen command woke after another had switched, and did not end within 60 s. By reading, it was waiting for a standby that now sold, and it now stops at once. The seed was not run that far again. |
+| Seed 1 | It failed after 66, with no wrong answer. A frozen command woke after another had switched, and did not end within 60 s. By reading, it was waiting for a standby that now sold, and it now stops at once. The seed has since passed all 100. |
 | 13 mutations | All are noticed, four by the seeded test. That misses a switchover which does not wait for the last writes, since its follower is too quick. A test with a paused follower notices it. |
 
 ## Speed
