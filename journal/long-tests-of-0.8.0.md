@@ -5,13 +5,13 @@ Each result is a first run's.
 
 ## The simulators
 
-The aim was 100,000 new seeds of each. They had the idle time of a machine at a load of 100 to 250, so **under a tenth ran**. The builds were optimised, with assertions and overflow checks.
+The aim was 100,000 new seeds of each. They had the idle time of a machine at a load of 100 to 250, so **only about an eighth ran**. The builds were optimised, with assertions and overflow checks.
 
 | Simulator | Seeds | Failed |
 |---|---|---|
 | Data | 1,000,000 to 1,007,999 | 2 |
-| Data, with the fix below | 1,008,000 to @DEND@ | @DFAIL@ |
-| Control | 1,000,000 to @CEND@ | 0 |
+| Data, with the fix below | 1,008,000 to 1,010,999 | 0 |
+| Control | 1,000,000 to 1,012,999 | 0 |
 
 | Seed | Failure | Outcome |
 |---|---|---|
@@ -47,11 +47,31 @@ Their CPU is 1.2 times that of the 8, but that flatters them: nodes that are beh
 ## Mutations
 
 100 mutations were new since 0.7.0, and not among [the 190 that had run](checks-of-0.8.0.md#mutations). We took those of durability, order and exactly-once first. A simulator had at most 600 seeds for each.
-The named tests were not run without their mutation, except by CI.
+We did not run the named tests without their mutation. CI does.
 
-@MUT@
+**69 ran.**
 
-One was not noticed: "a write whose job was given up passes a refused read". It now has a test, `a_write_that_was_given_up_is_still_reported_with_its_change`, which does notice it.
+| File in `testing/mutations` | New | Ran | Rules of those that did not |
+|---|---|---|---|
+| `caching.toml` | 9 | 0 | C1, C2, C3 |
+| `cluster.toml` | 12 | 12 |  |
+| `expiry.toml` | 14 | 14 |  |
+| `gateway.toml` | 22 | 17 | G4, G5, G7 |
+| `node.toml` | 8 | 8 |  |
+| `old_disks.toml` | 2 | 2 |  |
+| `reads.toml` | 2 | 2 |  |
+| `replication.toml` | 9 | 8 | S10 |
+| `sizes.toml` | 2 | 0 | D2 |
+| `standby.toml` | 14 | 0 | B1, B2, B3, B4, B5, B6 |
+| `storage.toml` | 6 | 6 |  |
+
+One is marked as redundant, and survived. The others were noticed, but these only once they named a test in place of the simulator:
+
+| Mutation | Test |
+|---|---|
+| W9, a write whose job was given up passes a refused read | A new one: `a_write_that_was_given_up_is_still_reported_with_its_change` |
+| D1, a copy that only keeps up with the writes is never waited for | Its own, which its entry had left out |
+| S10, a long replay keeps to a part of the catch-up window | The same |
 
 The two older ones that go unnoticed still have no test that notices them:
 

@@ -97,7 +97,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - Offered several times its rate, a cluster can fall to about half of it, and clients that resend can keep it slow for over 8 s afterwards. [More](../admission.md)
 - If its machine becomes overloaded after `demo` has chosen its rate, the rebalance can last as long as the overload, and client errors then fail the demo. [More](new-demo-blames-loans-on-moves.md)
 - On crowded cores, a loaded node's healthy disk can be called slow. So was one, once, in a stall of a disk that all nodes shared. [More](../checks-of-0.7.0.md#the-testers-scripts)
-- Beside a flood of 8 MiB writes, other clients got `AMBIGUOUS` with no fault, when a node stalled for 0.1 to 0.2 s and was called slow. Beside a flood of costly scripts, a write waited up to 0.6 s. [More](../full-size-tests.md)
+- Beside a flood of costly scripts in all partitions, other clients' writes have waited 0.44 s, and 0.66 s on too few cores. [More](../full-size-tests.md#noisy-clients-on-080)
 - A client that scans fast enough to overload its node can make actives move, which ends its `SCAN` with an error. Use `CLUSTERSCAN`.
 - With data of several times `memory_limit`, repeated restarts under heavy load can leave [a backlog that outlasts them](../separate-servers.md#through-power-cuts). Lower the load until it clears. [More](x85-backlog-outlasts-restarts.md)
 - On machines with too few cores, partitions have gone up to 8 s without an active, and answers have taken up to 3.6 s or been `AMBIGUOUS` with no fault. No answer was wrong. [More](k73-unexplained-pauses.md)
@@ -133,11 +133,11 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - The data simulator has only small collections, forces only elections that lose nothing, and by our reading never gives a copy a stand-in.
 - Seen, but not traced: drains that took over 60 s on saturated disks beside a stalling node, and `OOM` for 4 s after a replica full of waste restarted beside a frozen one.
 - About 1 in 10,000 of the data simulator's seeds fails, and 1 in 1,000 of those with storms of freezes, mostly since its checks do not excuse every case in which [most clocks are not right](../../docs/guarantees.md#limits). None of those lost a write. [More](../clock-limits.md#earlier-seeds)
-- The last long search of the control simulator failed in about 1 seed of 7,000. The causes that were traced are fixed, but no search as long has run since. [More](../seeds-of-0.7.0.md#the-control-simulator)
+- The last long search of the control simulator failed in about 1 seed of 7,000. The causes that were traced are fixed, and 13,000 new seeds have passed since. [More](../long-tests-of-0.8.0.md#the-simulators)
 - The simulator's scenario of a narrow downlink misses its bound in 40 of 150 seeds. CI runs three that pass.
-- Six of the 44 full-size tests, which CI does not run, fail. Another 13 were replaced, and have not run at full size. [More](../full-size-tests.md)
-- The last long runs of `chaos` and `chaos trials` each failed one check of recovery. [More](../checks-of-0.7.0.md)
-- Two mutations are not noticed by the tests that they name. Most of those that only a simulator can notice have not been run on this code. [More](../checks-of-0.8.0.md#mutations)
+- Of the 45 full-size tests, which CI does not run, one fails on a time limit, two failed once and are not traced, and 11 have not run on 0.8.0. [More](../full-size-tests.md)
+- The last long run of `chaos` [failed on time limits](../checks-of-0.8.0.md#the-core-from-outside), on a crowded machine. `chaos trials` [passed](../long-tests-of-0.8.0.md#recovery), at half its length.
+- Two mutations are not noticed by the tests that they name. 31 new ones have not been run, nor have most of the older ones that only a simulator can notice. [More](../long-tests-of-0.8.0.md#mutations)
 - Once, on a crowded machine, redis-py took 5.4 s to recover from a kill, where its test allows 2 s. It is not traced, and about 100 more tries did not repeat it.
 - Some tests can fail on a machine that is [crowded](../steady-tests.md), or that [stalls](new-tests-on-a-stalled-machine.md) for about a second.
 - [A few tests](../replaced-tests.md) are looser than they were.
