@@ -190,7 +190,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 ### Checks still owed
 
-- The simulators have had [about an eighth of their long search](long-tests-of-0.8.0.md). One [full-size test](full-size-tests.md) fails, and two failed once and are not traced.
+- The simulators have had [about a seventh of their long search](long-tests-of-0.8.0.md). One [full-size test](full-size-tests.md) fails, and two failed once and are not traced.
 - `.ci/run` has not passed five times in a row on one commit, nor beside 16 busy loops. `cargo test` has not been run on 2 cores.
 - Only a third of the mutations were [run on 0.7.0](checks-of-0.7.0.md).
 - `power_losses_during_checkpoints_lose_no_seat` has waited in vain for a checkpoint beside the tests that write gigabytes. A busy disk is the likely cause, but that is not proven.

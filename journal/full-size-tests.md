@@ -1,6 +1,6 @@
 # The full-size tests
 
-These are the 45 ignored tests that CI never runs, without measurements, fixture makers and those that need other programs. **30 passed, 4 failed and 11 have not run on 0.8.0.**
+These are the 45 ignored tests that CI never runs, without measurements, fixture makers and those that need other programs. **34 passed, 4 failed and 7 have not run on 0.8.0.**
 
 Each result is that of the test's first run. To repeat one, run `cargo test --release --test PROGRAM -- --ignored --exact NAME`, with `-p braidstream-control --lib` for the guard's model.
 The simulators, `chaos trials` and the mutations are [on another page](long-tests-of-0.8.0.md).
@@ -32,13 +32,13 @@ All of these builds are from before the last changes to the workers, the reads f
 | events | `key_events::a_million_holds_that_lapse_together_are_each_told_once` | Crowded, debug | Passed |
 | storage | `checkpoints::partitions_go_on_without_a_node_whose_checkpoints_hang` | Crowded, debug | Passed |
 | memory | `a_full_replica_stops_only_its_own_partitions::full` | Part, debug | Passed |
+| memory | `a_rebuild_waits_for_room::full` | Part, debug | Passed |
+| memory | `a_restart_makes_no_room_for_a_rebuild::full` | Part, debug | Passed |
+| memory | `tombstones_go_before_a_write_is_refused::full` | Part, debug | Passed |
+| memory | `clients_that_do_not_read_cost_no_writes::full` | Part, debug | Passed |
 
 These passed on 0.6.0, and have not run since: the control plane's `larger_groups_of_faults_are_safe`, and:
 
-- memory: `a_rebuild_waits_for_room::full`
-- memory: `a_restart_makes_no_room_for_a_rebuild::full`
-- memory: `tombstones_go_before_a_write_is_refused::full`
-- memory: `clients_that_do_not_read_cost_no_writes::full`
 - memory: `waves_of_other_sizes_reuse_memory_and_give_it_back::full`
 - memory: `expiry_keeps_up_with_holds_of_many_seats::full`
 - memory: `hot_tag::a_replica_returns_within_the_bound_at_full_size`

@@ -5,13 +5,13 @@ Each result is a first run's.
 
 ## The simulators
 
-The aim was 100,000 new seeds of each. They had the idle time of a machine at a load of 100 to 250, so **only about an eighth ran**. The builds were optimised, with assertions and overflow checks.
+The aim was 100,000 new seeds of each. They had the idle time of a machine at a load of 100 to 250, so **only about a seventh ran**. The builds were optimised, with assertions and overflow checks.
 
 | Simulator | Seeds | Failed |
 |---|---|---|
 | Data | 1,000,000 to 1,007,999 | 2 |
-| Data, with the fix below | 1,008,000 to 1,010,999 | 0 |
-| Control | 1,000,000 to 1,012,999 | 0 |
+| Data, with the fix below | 1,008,000 to 1,012,999 | 0 |
+| Control | 1,000,000 to 1,014,999 | 0 |
 
 | Seed | Failure | Outcome |
 |---|---|---|
@@ -49,7 +49,7 @@ Their CPU is 1.2 times that of the 8, but that flatters them: nodes that are beh
 100 mutations were new since 0.7.0, and not among [the 190 that had run](checks-of-0.8.0.md#mutations). We took those of durability, order and exactly-once first. A simulator had at most 600 seeds for each.
 We did not run the named tests without their mutation. CI does.
 
-**69 ran.**
+**79 ran.**
 
 | File in `testing/mutations` | New | Ran | Rules of those that did not |
 |---|---|---|---|
@@ -60,9 +60,9 @@ We did not run the named tests without their mutation. CI does.
 | `node.toml` | 8 | 8 |  |
 | `old_disks.toml` | 2 | 2 |  |
 | `reads.toml` | 2 | 2 |  |
-| `replication.toml` | 9 | 8 | S10 |
-| `sizes.toml` | 2 | 0 | D2 |
-| `standby.toml` | 14 | 0 | B1, B2, B3, B4, B5, B6 |
+| `replication.toml` | 9 | 9 |  |
+| `sizes.toml` | 2 | 2 |  |
+| `standby.toml` | 14 | 7 | B2, B3, B4, B5, B6 |
 | `storage.toml` | 6 | 6 |  |
 
 One is marked as redundant, and survived. The others were noticed, but these only once they named a test in place of the simulator:

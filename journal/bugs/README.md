@@ -133,11 +133,11 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - The data simulator has only small collections, forces only elections that lose nothing, and by our reading never gives a copy a stand-in.
 - Seen, but not traced: drains that took over 60 s on saturated disks beside a stalling node, and `OOM` for 4 s after a replica full of waste restarted beside a frozen one.
 - About 1 in 10,000 of the data simulator's seeds fails, and 1 in 1,000 of those with storms of freezes, mostly since its checks do not excuse every case in which [most clocks are not right](../../docs/guarantees.md#limits). None of those lost a write. [More](../clock-limits.md#earlier-seeds)
-- The last long search of the control simulator failed in about 1 seed of 7,000. The causes that were traced are fixed, and 13,000 new seeds have passed since. [More](../long-tests-of-0.8.0.md#the-simulators)
+- The last long search of the control simulator failed in about 1 seed of 7,000. The causes that were traced are fixed, and 15,000 new seeds have passed since. [More](../long-tests-of-0.8.0.md#the-simulators)
 - The simulator's scenario of a narrow downlink misses its bound in 40 of 150 seeds. CI runs three that pass.
-- Of the 45 full-size tests, which CI does not run, one fails on a time limit, two failed once and are not traced, and 11 have not run on 0.8.0. [More](../full-size-tests.md)
+- Of the 45 full-size tests, which CI does not run, one fails on a time limit, two failed once and are not traced, and 7 have not run on 0.8.0. [More](../full-size-tests.md)
 - The last long run of `chaos` [failed on time limits](../checks-of-0.8.0.md#the-core-from-outside), on a crowded machine. `chaos trials` [passed](../long-tests-of-0.8.0.md#recovery), at half its length.
-- Two mutations are not noticed by the tests that they name. 31 new ones have not been run, nor have most of the older ones that only a simulator can notice. [More](../long-tests-of-0.8.0.md#mutations)
+- Two mutations are not noticed by the tests that they name. 21 new ones have not been run, nor have most of the older ones that only a simulator can notice. [More](../long-tests-of-0.8.0.md#mutations)
 - Once, on a crowded machine, redis-py took 5.4 s to recover from a kill, where its test allows 2 s. It is not traced, and about 100 more tries did not repeat it.
 - Some tests can fail on a machine that is [crowded](../steady-tests.md), or that [stalls](new-tests-on-a-stalled-machine.md) for about a second.
 - [A few tests](../replaced-tests.md) are looser than they were.
