@@ -88,7 +88,7 @@ Nothing was falsified for the queues, the collections' scans, the users, the com
 | Found | Outcome |
 |---|---|
 | **A gateway's message arrived 3.6 s late, behind a later one of its connection**, after the node that carried it was cut off. | Fixed. The recorder met it once, and not again in 26 faults aimed at it, so only the project's own test guards it well. |
-| **Subscribers at two nodes that waited to be added heard nothing for 8.3 s**, and were disconnected only when those joined. Nothing bounds that time. | Open, with a test that is expected to fail. Such a node is in no slot map. Closing subscribers wherever there is no map would also hit every member that is starting, and we could not test that in time. |
+| **Subscribers at two nodes that waited to be added heard nothing for 8.3 s**, and were disconnected only when those joined. Nothing bounds that time. | Fixed. A node with no map closes a subscriber, as one that is cut off does. That includes a member that is starting, and libraries connect again. Subscribers to keyspace events stay, since those are the node's own. |
 | By reading: a gateway's sharded message can pass its plain ones, on the way to a node's own subscriber. | The manual now says so. |
 | A node's `INFO` counts the keys of databases 1 to 15 under `db0`. `DBSIZE` and `SCAN` are right. | Left. |
 | After a switchover, `PEXPIRETIME` was 1 to 4 ms later, and came back after the next. | The manual allows the link's delay. That scenario's check now allows 100 ms. |

@@ -28,7 +28,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Operators' tools
 
-- A node that has been started, but not yet added, accepts subscribers. They hear nothing, and are disconnected only once it is added. [More](../promise-check.md#what-was-found)
 - Running an interrupted `restore` again can take over twenty times as long as a first run. [More](new-second-restore-is-slow.md)
 - `status` can name a node with an empty disk in its advice to `vouch`, which then refuses. Leave that node out.
 - An admin command that is under way as the Raft leader stops says that its outcome is unknown. Run it again.

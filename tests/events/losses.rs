@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use braidstream_chaos::lab::network::{Path, Plane, Trouble};
-use braidstream_rig::{PATIENCE, Rig, Setup, show, until, was_closed};
+use braidstream_rig::{PATIENCE, Rig, Setup, until, was_closed};
 
 fn is_control_between(path: &Path, a: u32, b: u32) -> bool {
     path.plane == Plane::Control && path.touches(a) && path.touches(b)
@@ -83,13 +83,11 @@ fn a_clean_stop_of_another_node_delivers_its_messages_and_closes_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_that_has_yet_to_be_added_takes_no_subscriber() {
     let mut rig = Rig::start(1);
     let node = rig.cluster.add_node().unwrap();
     rig.cluster.start(node).unwrap();
     rig.wait_for_log(node, "this node is not a member");
     let reply = rig.wire(node).0.call(&["SUBSCRIBE", "news"]);
-    let is_subscribed = reply.is_ok_and(|it| show(&it) == "subscribe news 1");
-    assert!(!is_subscribed, "known bug: it hears nothing, and stays until the node is added");
+    assert!(was_closed(&reply), "{reply:?}");
 }

@@ -327,7 +327,7 @@ impl Session {
             // Libraries that try the cluster first fall back on these very words.
             return Err("ERR This instance has cluster support disabled".into());
         }
-        if own.subscribes() && !sink.dispatch.shared.cut_off_from().is_empty() {
+        if own.subscribes() && subscriptions::would_miss_messages(args, &sink.dispatch.shared) {
             return self.send_subscriber_away(args, &sink.dispatch.shared);
         }
         let flow = self.run(own, args, sink);

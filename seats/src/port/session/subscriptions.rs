@@ -14,7 +14,7 @@ use crate::port::refusal::CUT_OFF;
 use crate::port::shared::{Role, Shared};
 use crate::port::topology::Member;
 use crate::pubsub::mailbox::Mailbox;
-use crate::pubsub::{Kind, board};
+use crate::pubsub::{Kind, board, key_events};
 use crate::resp::{Args, Protocol, key_slot, write};
 
 /// A connection has this only while it has at least one.
@@ -67,6 +67,15 @@ fn kind_of(command: &[u8], verb: &str) -> Kind {
     let prefix = &command[..command.len() - verb.len()];
     let is_named = |kind: &Kind| prefix.eq_ignore_ascii_case(kind.prefix().as_bytes());
     Kind::ALL.into_iter().find(is_named).expect("the table has only these names")
+}
+
+/// No peer sends any to a node that is cut off, or that the cluster has yet to admit. A node's
+/// keyspace events are its own, so one that is starting misses none.
+pub(super) fn would_miss_messages(args: Args, shared: &Shared) -> bool {
+    let needs_peers = kind_of(&args[0], "subscribe") != Kind::Shard
+        && !args.skip(1).iter().all(key_events::is_only_for_events);
+    !shared.cut_off_from().is_empty()
+        || needs_peers && !shared.is_gateway() && !shared.view().has_map()
 }
 
 pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
@@ -157,7 +166,7 @@ impl Session {
         self.subscriptions = None;
     }
 
-    /// How a node that is cut off meets a subscription. Most libraries keep trying after a lost
+    /// How a node that misses messages meets a subscription. Most libraries keep trying after a lost
     /// connection, and give up at an error. valkey-glide does the opposite.
     pub(super) fn send_subscriber_away(
         &self,
