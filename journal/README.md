@@ -81,6 +81,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [eviction](eviction.md) | Sold seats and replicas' items leave memory before holds and keys in use |
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
 | | [room-for-faults](room-for-faults.md) | What a kill, a return, a drain and moves cost beyond their CPU, and how weights came to settle |
+| | [uneven-servers](uneven-servers.md) | Why a server with stolen cores kept its actives, and why the brake passed for a slow disk |
 | | [warm-replicas](warm-replicas.md) | Why folding was deleted, a first try at pacing handovers, and gentler lending |
 | | [link-cpu](link-cpu.md) | What a record costs on the links, and why frames are not acknowledged whole |
 | | [early-holds](early-holds.md) | How the allowances for clocks add up, and what can still mistime a hold |

@@ -235,7 +235,7 @@ Another model, which wrote none of these three (`999ffac0`), read them beside th
 | Test | Verdict |
 |---|---|
 | `kills.rs` | As strict. Three times 35 blocks is more than the old 100, and no seat's lookup counts any more. Each model is seen on disk at its own moment, where the old test saw them in one pass. Neither shows that they are still there at the kill. |
-| The two tests of writes that compress well | As strict, but for one clause. Both sides of the large image's rule are asserted, and the late round must now really keep up. The old test also showed that a merge's bytes do not count against a round, and that merges still wait. These two have no merge. |
+| The two tests of writes that compress well | As strict, but for one clause. Both sides of the large image's rule are asserted, and the late round must now really keep up. The old test also showed that a merge's bytes do not count against a round, and that merges still wait. These two have no merge. `a_merge_neither_delays_a_late_round_nor_is_hurried_with_it` has since restored it. |
 | The size after expiry | Stricter: exact, where it was a rounded mean, and checked at two moments. |
 
 ## With the features of 0.8.0
@@ -254,7 +254,7 @@ A model that wrote none of these changes read them, and ran none for this.
 | `a_reply_that_is_too_long_to_keep...` | `9f04c171`: it reads the value first. | As strict. The first sending, with no room, has a new test. |
 | The standby's comparison | `ab7cb569`: strings are read in a pipeline. | As strict. A `GET` that gives no string leads to `TYPE`, and a string then fails the comparison. |
 | The same | `c530c736`: four attempts, even past the deadline | **Looser in time**, where a comparison takes over a third of that. Every key must still be equal in one whole pass. |
-| `weights_do_not_all_sink_when_no_node_has_room`, which its author did not list | `c47f4ed8`: seed 7, not 1 | The same assertion. The commit says that weights cannot sink with seed 1, which we did not check. Running both would settle it. |
+| `weights_do_not_all_sink_when_no_node_has_room`, which its author did not list | `c47f4ed8`: seed 7, not 1 | The same assertion. The commit says that weights cannot sink with seed 1, which we did not check. It now runs both, and a case with less room. |
 | Also unlisted: a test in `table/eviction.rs` fixes its hash seed | An unused key shared a bit with a used one, once in some hundreds of seeds. | The same assertions, under one seed |
 | Also unlisted: `backup/large_values.rs` | A request is repeated after a connection's error too, and not only after a refusal. | **Looser**: a closed connection there now passes. |
 

@@ -63,7 +63,7 @@ This has run on real servers once, and was not judged there: [slow verdicts](#wh
 ## An overload still moves nothing
 
 `chaos sick overload` ran for 90 s on 4 nodes and 5 cores, once before these changes and once after. Neither run had an election.
-The exception for a much slower node therefore stays. It cost nothing there, and without it a slow machine is never relieved while its peers queue for 5 ms. That gain is shown only in the model.
+The exception for a much slower node therefore stays. It cost nothing there, and without it a slow machine is never relieved while its peers queue for 5 ms. That gain was shown only in the model, and [the rule has since changed](uneven-servers.md#an-overload).
 
 ## 48 nodes
 
@@ -84,7 +84,7 @@ All the cores were full at that rate too, mostly in link turns that carried one 
 ## What stands in the way
 
 - **A slow verdict takes all of a node's actives**, for 9 to 39 s, whether or not its peers have room. On eight servers with a quarter of their time stolen, late syncs and checkpoints brought such verdicts again and again, and four nodes ended up with all the load.
-  Under load, a disk that is only late should lower a weight instead. That changes a promise, and was not built.
+  Under load, a disk that is only late should lower a weight instead. That changes a promise, and was not built. Those syncs [turned out to be the brake](uneven-servers.md#the-causes).
 - **A lasting overload feeds itself.** Nodes with full shards took as few as 1,400 writes/s, and refused the rest. The profile was flat, and we did not find the cause.
 - Moves between nodes with no room are slow: 150 took 32 s, and on those servers 300 took 125 s.
 - A snapshot is still merged by its sender and indexed by its receiver, for 16% of a core at 20 MB/s. Sending the runs as files was not built, since the pace hides that cost.

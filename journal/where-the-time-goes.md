@@ -216,7 +216,7 @@ The question, written before borrowing: do threads that encode under the brake, 
 2. **A server with half its cores kept all 512 actives for 90 s.** At `d61ff3ba` such a server had none after 10 s, and that run lost 38 seconds. The [steadier weights](room-for-faults.md) are the suspect, so this may be a regression. Three runs on three sets of machines cannot show that.
 3. **After the kill the survivors were overloaded, with a quarter of their cores idle** and five or six threads waiting for one. Server 2, in the small rack, ended 34 s behind.
 
-The next step is to withhold half of one node's cores on one machine, where the versions can take turns.
+The next step is to withhold half of one node's cores on one machine, where the versions can take turns. [That cleared the steadier weights](uneven-servers.md), and found the causes.
 
 ## A zone goes dark, with real holds
 
