@@ -237,3 +237,41 @@ One machine has neither the cores nor the room for that many live holds.
 
 **Wrong guess:** that the whole sale's holds of 30 to 60 s stand for longer ones. Its buyers decide within 12 s, while their holds are in memory. With real holds they take 12 to 120 s, and 2 GiB kept about 25 s of writes.
 So each decision read a block, which came to 0.43 a write, at [53 µs each](reads-from-disk.md#what-a-block-costs). That is as much again as all the rest of a write.
+
+### With 12 GiB a node, in turns with 0.7.0
+
+`9c6b4262` has [the relief of uneven servers](uneven-servers.md) and [the links' own core](backlogs.md). Each version ran once, on the same machines, whose round trip is 2 ms at the least. At 130 s a zone of three servers was cut off for 30 s.
+The disks allow only 220 s, so buyers decided, but **no hold reached its end**. No answer was wrong, with 2% of the keys read back.
+
+| | First 60 s | Calm, 70 s | Dark, 31 s | Back, 59 s | All |
+|---|---|---|---|---|---|
+| 0.7.0: thousand writes/s | 695 | 700 | 418 | 630 | 640 |
+| p50 and p99, ms | 80, 3,064 | 102, 5,997 | 2,933, 10,879 | 255, 11,469 | |
+| Lost seconds | 24.6 | 35.6 | 30.3 | 45.2 | 135.7 |
+| Stolen, % | 19 | 17 | 12 | 11 | |
+| `9c6b4262`: thousand writes/s | 699 | 700 | 636 | 713 | 694 |
+| p50 and p99, ms | 46, 1,556 | 39, 344 | 261, 10,617 | 105, 10,551 | |
+| Lost seconds | 10.6 | 7.0 | 22.3 | 29.5 | 69.4 |
+| Stolen, % | 22 | 16 | 8 | 12 | |
+
+**The zone cost about 43 lost seconds beyond the calm rate, where the aim was 2.** Writes went on within 2 s of the cut. But five servers then had to take everything, and one of them, which had been losing half its time, had under 80 actives.
+The other four carried 120,000 to 230,000 writes/s each, and the backlog cleared 25 s after the zone returned. So at this rate eight such servers have no room to lose three.
+
+### The whole sale again: `9c6b4262`
+
+On the same machines, with 2 GiB a node and the faults of the earlier runs. One run took **698,000 writes/s and lost 29 seconds**, against 99 before, with no wrong answer. No slot went over 3.7 s without a write.
+The hosts stole 11% of the time, against 17%, so not all of that gain is the code's. The bare path did not start on these machines, and we did not find out why.
+
+| | first, 30 s | expiry, 40 s | moves, 30 s | kill, 50 s | drain, 30 s |
+|---|---|---|---|---|---|
+| Cores, %: computing / kernel / network and others / stolen / idle | 28 / 8 / 17 / 16 / 32 | 32 / 9 / 18 / 12 / 29 | 34 / 10 / 18 / 11 / 27 | 36 / 11 / 18 / 10 / 26 | 36 / 11 / 17 / 8 / 28 |
+| Threads waiting for a core, cores | 2.4 | 3.2 | 3.9 | 4.9 | 4.6 |
+| The node's CPU for a write, µs | 34 | 37 | 40 | 42 | 43 |
+| Disk busy, % | 34 | 37 | 39 | 40 | 43 |
+| A link's worst round trip in 15 s, median, ms | 30 | 37 | 40 | 43 | 46 |
+| Mean wait in the node, ms | 48 | 40 | 46 | 80 | 96 |
+| Thousand writes/s | 698 | 701 | 700 | 700 | 690 |
+| Answers: p50 / p99, ms | 46 / 659 | 43 / 151 | 46 / 279 | 57 / 1065 | 66 / 1655 |
+| Lost seconds | 2.45 | 1.99 | 2.64 | 11.48 | 10.71 |
+
+Three quarters of the loss came after the kill. The busiest survivors then led 120,000 writes/s, while the returned server and one with 30% stolen led about 40,000.
