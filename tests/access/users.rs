@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use braidstream_chaos::lab::Knob;
 use braidstream_rig::{Rig, Setup, Twice, Wire, assert_says, connect, resend, show, until};
 use braidstream_seats::acl::catalog::{CATEGORIES, entries};
 use braidstream_seats::commands::{COMMANDS, Keys};
@@ -314,4 +315,27 @@ fn a_password_that_one_node_has_just_added_can_be_removed_at_another() {
         assert!(!reply.contains("no such password"), "round {round}");
     }
     until("a refusal", || operators[0].call("ACL SETUSER ada <never").contains("no such password"));
+}
+
+/// A peer's registration waits for the disk, and so does every later map.
+#[test]
+fn a_node_whose_hung_disk_holds_up_its_map_honours_no_deleted_user() {
+    let mut rig = Setup::nodes(5).partitions(8).shim().start();
+    let mut operator = rig.wire(0);
+    assert_eq!(operator.call("ACL SETUSER ada on >secret allchannels +@all"), "OK");
+    let mut ada = rig.wire(4);
+    until("the user is known", || ada.call("AUTH ada secret") == "OK");
+    until("the user may publish", || ada.call("PUBLISH news early") == "0");
+
+    rig.turn(4, Knob::Stalled, 1).unwrap();
+    rig.cluster.kill(3).unwrap();
+    rig.clear_log(3);
+    rig.cluster.start(3).unwrap();
+    rig.wait_for_log(3, "registered with the Raft group");
+    until("the user is deleted", || operator.call("ACL DELUSER ada").parse::<u8>().is_ok());
+    until("the user is refused", || ada.call("PUBLISH news late").starts_with("-CLUSTERDOWN"));
+
+    rig.turn(4, Knob::Stalled, 0).unwrap();
+    until("the node gives out maps", || !rig.wire(4).call("CLUSTER SLOTS").starts_with('-'));
+    until("the user is unknown", || rig.wire(4).call("AUTH ada secret").starts_with("-WRONGPASS"));
 }

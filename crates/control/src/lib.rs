@@ -210,6 +210,11 @@ impl Control {
         self.process.map.subscribe()
     }
 
+    /// Whether a newer map than that waits for this node's disk.
+    pub fn is_map_held(&self) -> bool {
+        self.process.is_map_held.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Whether the node may serve. On any change, it must close all its links.
     pub fn service(&self) -> watch::Receiver<Service> {
         self.process.service.subscribe()

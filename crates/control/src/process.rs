@@ -48,6 +48,8 @@ pub struct Process {
     /// An operator has stated that its disk has forgotten nothing (F9).
     pub is_vouched_for: watch::Sender<bool>,
     pub map: watch::Sender<Map>,
+    /// A newer one waits for the disk.
+    pub is_map_held: AtomicBool,
     pub service: watch::Sender<Service>,
     /// For `recover` and `vouch`, which have no leader to ask.
     pub tickets: Tickets,
@@ -83,6 +85,7 @@ impl Process {
             was_outbid: AtomicBool::new(false),
             is_vouched_for: watch::Sender::new(false),
             map: watch::Sender::default(),
+            is_map_held: AtomicBool::new(false),
             service: watch::Sender::default(),
             tickets: Tickets::new(),
             listed: Mutex::default(),

@@ -47,6 +47,7 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
             return Err(Error::Superseded);
         }
         process.inheritance.update(|it| it.succession.confirm(map, node.run));
+        process.is_map_held.store(true, Relaxed);
         following::label_data(&node, map).await?;
         following::note_provenance(&node, map).await?;
         following::keep_new_copies(&node, &kept, &applied).await?;
@@ -54,6 +55,7 @@ pub async fn register_and_publish(node: Arc<Node>) -> Result<Infallible, Error> 
             node.store.acquit().await.map_err(Error::raft)?;
         }
         publish(&node, map);
+        process.is_map_held.store(false, Relaxed);
         if *process.incarnation.borrow() == 0 {
             tracing::info!(incarnation, "registered with the Raft group");
             process.incarnation.send_replace(incarnation);

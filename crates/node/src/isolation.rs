@@ -12,7 +12,7 @@ const CUT_OFF_AFTER: Millis = 1_000;
 pub(crate) struct Doubts {
     /// Those without a link, if they are enough to go on without this node.
     pub unlinked: Vec<NodeId>,
-    /// Those that have named a newer map, or that no longer hear this node.
+    /// Those that have named a newer map or no longer hear this node, or all while its disk holds one up.
     pub ahead: Vec<NodeId>,
     /// Those whose links have just begun, and that have named no map yet.
     pub silent: Vec<NodeId>,

@@ -242,6 +242,10 @@ impl<T: Table> Host<T> for Wiring<T> {
         read_clocks()
     }
 
+    fn is_map_held(&self) -> bool {
+        self.control.is_map_held()
+    }
+
     fn save_clock(&mut self, clock: SavedClock) {
         self.clock_store.as_mut().expect("it is made with the node").save(clock);
     }

@@ -46,6 +46,11 @@ impl<const DURABLE: bool> Host<WatchedTable<DURABLE>> for Turn<'_, DURABLE> {
         self.process.inputs.pop_front()
     }
 
+    /// Its control plane has no disk.
+    fn is_map_held(&self) -> bool {
+        false
+    }
+
     fn save_clock(&mut self, clock: braidstream_node::SavedClock) {
         self.world.machine(self.process.id.node).clock.saved = Some(clock);
         // Answers from before a freeze may have confirmed a guess.

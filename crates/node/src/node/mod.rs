@@ -42,6 +42,8 @@ use crate::{
 pub trait Host<T: Table> {
     fn poll_input(&mut self) -> Option<Input<T>>;
     fn clocks(&mut self) -> Clocks;
+    /// Whether a newer map waits for this node's disk.
+    fn is_map_held(&self) -> bool;
     /// Keeps this until the machine reboots, for [`ClusterClock::restore`] in the next process.
     fn save_clock(&mut self, clock: SavedClock);
     /// The same, for [`Node::restore_proofs`]. It must also [narrow](crate::SetAside::narrowed) its
@@ -465,7 +467,7 @@ impl<T: Table> Node<T> {
     }
 
     /// Returns whether every gate needs a review.
-    fn review_isolation(&mut self) -> bool {
+    fn review_isolation(&mut self, is_map_held: bool) -> bool {
         let version = self.map.version();
         self.replicator.announce_map_version(version, |peer| !self.map.is_alive(peer));
         let mut doubts = Doubts::default();
@@ -476,9 +478,10 @@ impl<T: Table> Node<T> {
                 None => doubts.silent.push(peer),
             }
         }
-        // The leader does not hear this node, so nothing says that maps and messages still come.
+        // If the leader does not hear this node, nothing says that maps and messages still come.
+        // Nor do peers name the newer map that a hung disk keeps from it.
         let state = self.map.member(self.identity.node).map(|member| member.state);
-        if matches!(state, Some(MemberState::Down | MemberState::Lost)) {
+        if is_map_held || matches!(state, Some(MemberState::Down | MemberState::Lost)) {
             let alive = self.map.members().filter(|member| member.state.is_alive());
             doubts.ahead.extend(alive.map(|member| member.info.id));
         }
@@ -499,7 +502,7 @@ impl<T: Table> Node<T> {
         let reachable = peers.chain([(self.identity.node, self.last_issued, self.last_counted)]);
         let reachable = reachable.map(|(node, given, synced)| Progress { node, given, synced });
         let has_changed = self.gates.note_reachable(&Vec::from_iter(reachable), &self.map, now);
-        if self.review_isolation() || has_changed {
+        if self.review_isolation(host.is_map_held()) || has_changed {
             (0..self.identity.partitions).for_each(|index| self.review_gate(index as PartitionId));
         }
         self.replicator.set_unreliable(self.unreliable_nodes());
