@@ -123,6 +123,7 @@ pub async fn move_cluster(world: &mut World) {
     lose(world, &old, percent(60));
     recover(world, Main, &new, replacing(world, &[Main])).await;
     world.settle(Main).await;
+    wipe_if_needed(world);
     meet(world);
     await_fences(world, Second).await;
     go_on(world).await;
@@ -190,8 +191,10 @@ pub async fn lose_site(world: &mut World) {
     }
     if percent(50) {
         world.settle(Main).await;
+        wipe_if_needed(world);
         meet(world);
     } else {
+        wipe_if_needed(world);
         world.network.join(&world.in_use(), &world.in_use());
         some_of(&left, 30).into_iter().for_each(|it| world.kill(it));
         world.start_all(&world.at(Second));
@@ -246,6 +249,17 @@ async fn recover_twice(
         recover(world, Main, &world.members(Main), replacing(world, &[Main, Second])).await;
     }
     go_on(world).await;
+}
+
+/// Lost nodes that have finished removing a survivor would fence the survivors, so docs/recovery.md
+/// has the operator wipe them.
+fn wipe_if_needed(world: &mut World) {
+    let maps = world.history.newest_of_replaced(Main);
+    let is_removed = |&it: &MachineId| maps.iter().any(|map| map.was_removed(world.node(it)));
+    if world.history.survivors(Main).iter().any(is_removed) {
+        tracing::info!("the lost nodes have removed a survivor, and are wiped");
+        world.at(Second).into_iter().for_each(|it| world.retire(it));
+    }
 }
 
 /// The sites come in reach of each other. Sometimes only one node of the second does, and it must
@@ -313,11 +327,6 @@ fn copy_folders(world: &mut World, originals: &[MachineId], site: Site) -> Vec<M
 
 /// These machines become the second site, out of the others' reach.
 fn lose(world: &mut World, lost: &[MachineId], are_stopped: bool) {
-    // If they finished removing a survivor, they would fence the survivors: journal/lineages.md.
-    let map = world.history.newest(Main);
-    let mut survivors = all_but(world, lost).into_iter().map(|it| world.node(it));
-    let is_leaving = |node| world.leavers.contains(&node) && map.member(node).is_some();
-    let are_stopped = are_stopped || survivors.any(is_leaving);
     tracing::info!(?lost, are_stopped, "are lost");
     world.network.cut_apart(lost, &all_but(world, lost));
     for &machine in lost {

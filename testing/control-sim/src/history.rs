@@ -196,6 +196,13 @@ impl History {
         self.0.lock().current(site).map(|order| order.maps.newest()).unwrap_or_default()
     }
 
+    /// The newest map shown in each lineage that the site's has replaced.
+    pub fn newest_of_replaced(&self, site: Site) -> Vec<Map> {
+        let orders = self.0.lock();
+        let is_replaced = |it: &&Order| orders.current(site).is_some_and(|own| own.replaces(it));
+        orders.0.iter().filter(is_replaced).map(|it| it.maps.newest()).collect()
+    }
+
     pub fn versions(&self) -> Versions {
         let version = |order: &Order| Some((order.id?, order.maps.newest().version()));
         Versions(self.0.lock().0.iter().filter_map(version).collect())
