@@ -98,7 +98,7 @@ Where holds end late in these, half of the clocks or more are wrong or have just
 At `090d671d`, seeds 37925, 38034, 16905, 210252 and 301564 all pass, though we know of no fix. Changes redraw the runs, so a seed makes a poor expected failure.
 `crates/node/src/time/keeper/tests/late_holds.rs` plays the kinds of 38034, 37925 and 210252 by hand, and holds end 230, 250 and 280 ms late. Seed 301564 is of a kind that [cannot be fixed](clock-leads.md#what-cannot-be-fixed).
 
-### Why those three are limits
+### Why those three cannot end on time
 
 In each, node A's clock counts as one that kept running, and B and C then boot. Each has a twin in which A is right, and the wall clocks of B and C stepped forward in their boot. Rule T3 demands that they go back to A there.
 
@@ -113,6 +113,8 @@ A rule that ends a hold any sooner in the run ends it that much early in the twi
 
 A quick answer that comes later would show the last kind's 280 ms. But holds have started from the earlier time by then, and going forward would end those early.
 A refusal would be the one other way out. It frees the seat no sooner, and would stop all holds in the twin, where the cluster is right today. That was not built.
+
+For that reason a second reader counts them as bugs again. The nodes do see that the clocks disagree, and a request for a hold that ends between the two readings could wait, or be refused. That is right in both runs, and the guarantees allow it.
 
 ### A late clock that becomes an early hold
 

@@ -23,7 +23,7 @@ These cases were close:
 | A gap costs older keys | First a bug, since another copy of the index would end it. But that only [moves the case](gaps-in-runs.md#why-the-first-two-are-limits), so it is a limit. |
 | Celery's own transport, and BullMQ's backlogs | Bugs. They come from our refusal of `WATCH` and our limit on scripts, and Valkey has neither. Celery's is [fixed](script-time.md#celery), and some backlog passes [any limit](script-time.md#why-no-limit-is-enough). |
 | Small rises of the clock lag | A limit. [They read like a step](clock-limits.md#small-rises-of-the-lag), and move no hold. |
-| Data seed 4544, and the others in which a guess follows a frozen clock | Bugs, though we first counted them under "most clocks are right". They break that assumption, but have no proof, and 4544 was then [fixed](clock-limits.md#old-answers-of-guesses). A test of a seed would break with each new draw, so there is none. The other three kinds [now have proofs](clock-limits.md#why-those-three-are-limits). |
+| Data seed 4544, and the others in which a guess follows a frozen clock | Bugs, though we first counted them under "most clocks are right". They break that assumption, but have no proof, and 4544 was then [fixed](clock-limits.md#old-answers-of-guesses). A test of a seed would break with each new draw, so there is none. The other three kinds [cannot end on time](clock-limits.md#why-those-three-cannot-end-on-time), but could wait, so they stay bugs. |
 | A library's `KEYS` is refused after a move | None of the three. It is a decision, and gives no wrong answer. |
 
 ## The pages that disagreed

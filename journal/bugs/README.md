@@ -12,10 +12,11 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 ### Losses and wrong answers
 
 - If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. That gives up all its later writes too, and rarely the whole copy.
+- If two of three machines boot beside one whose clock froze or is behind, over slow links, holds can end late by that error: about 0.3 s in the tests. The nodes could wait while the clocks disagree, and do not. [More](../clock-limits.md#why-those-three-cannot-end-on-time)
 
 ### Full and hung disks
 
-- If a node's disk hangs and another node starts, the first keeps its old map until the disk returns. Its redirections and users' rules can be out of date meanwhile. [More](../provenance.md#what-is-left)
+- If a node's disk hangs and another node starts, the first counts as cut off until the disk returns. [More](../provenance.md#what-is-left)
 - A disk that another program has filled, so that not even the log has room, refuses `DEL` until it gets more space. [More](x40-unwritten-changes-wedge-disks.md)
 - If another program leaves too little disk for a node's unwritten changes, deletions get `TRYAGAIN` for some seconds. [More](x40-unwritten-changes-wedge-disks.md)
 - If another program leaves too little disk for a node's unwritten changes, deleting older keys frees no room. Growth gets `OOM` until the newly written keys are deleted, or the disk gets more space. [More](new-round-that-fits-is-suspended.md)

@@ -1,7 +1,8 @@
 //! Holds that end late when two of three machines have just booted with right clocks.
 //!
 //! Each test has a twin run, in which those clocks have stepped instead. The nodes read and hear the
-//! same in both, so whatever ends the holds sooner ends the twin's early: journal/clock-limits.md.
+//! same in both, so whatever ends the holds sooner ends the twin's early. Only waiting or refusing
+//! would be right in both: journal/clock-limits.md.
 
 use super::*;
 
@@ -26,11 +27,11 @@ fn assert_is_on_time(run: Outcome, twin: Outcome) {
         "they look alike, and the twin is on time"
     );
     let late = run.now - run.steady;
-    assert!(late <= TOLERANCE as Time, "known limit: holds end {late} ms late");
+    assert!(late <= TOLERANCE as Time, "known bug: holds end {late} ms late");
 }
 
 #[test]
-#[should_panic(expected = "known limit:")]
+#[should_panic(expected = "known bug:")]
 fn a_guess_that_froze_while_its_answers_were_under_way_takes_no_other_back() {
     let mut first = Asker::one_of(3);
     [1, 2].into_iter().for_each(|peer| first.hear(peer, 0, 0));
@@ -39,7 +40,7 @@ fn a_guess_that_froze_while_its_answers_were_under_way_takes_no_other_back() {
 }
 
 #[test]
-#[should_panic(expected = "known limit:")]
+#[should_panic(expected = "known bug:")]
 fn a_guess_that_slow_answers_confirm_while_it_is_behind_takes_no_other_back() {
     // Each round takes 300 ms.
     let run = |error: Time, question_delay: Time, step: Time| {
@@ -58,7 +59,7 @@ fn a_guess_that_slow_answers_confirm_while_it_is_behind_takes_no_other_back() {
 }
 
 #[test]
-#[should_panic(expected = "known limit:")]
+#[should_panic(expected = "known bug:")]
 fn a_guess_goes_back_to_a_frozen_survivor_by_no_more_than_its_freeze() {
     let (round_trip, freeze) = (280, 1_025);
     let run = |freeze: Time, question_delay: Time, step: Time| {
