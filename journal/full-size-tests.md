@@ -50,7 +50,7 @@ These passed on 0.6.0, and have not run since: the control plane's `larger_group
 
 We had kept only the end of the first run's output, which lacked the cause. On 15 cores the test failed twice more, because a lag probe got `MOVED`. In the second of those we polled `status`, and the balancer had lent up to 82 actives.
 
-The probes aim at fixed streams, so the stream tests now set `pin_actives`. Their loads and bounds are the same, and a failover or a slow node still moves a partition and fails them. They no longer run beside the balancer.
+The probes aim at fixed streams, so this test now sets `pin_actives`. Its load and bounds are the same, and a failover or a slow node still moves a partition and fails it. It no longer runs beside the balancer.
 With that setting the test passed on 15 cores, at 319,734 writes/s. The others lagged 485 ms at most.
 
 ## Two that are not traced

@@ -70,6 +70,6 @@ With the changes, the control simulator passed 6,000 new seeds, and 1,500 with s
 No wrong answer is known, for folders of this release. These cost time:
 
 - A plain old disk is fenced, and must be emptied, if it has missed a departure and 16 starts of its own node, or of the member that had started last. Only an operator makes a departure.
-- A node whose disk hangs keeps its map from the next registration on, until the disk returns. After a second it counts as cut off. At first it did not, and [honoured a deleted user](checks-of-0.8.0.md#the-last-fixes).
+- A node whose disk hangs keeps its map from the next registration on, until the disk returns. After a second it counts as cut off. At first it did not, and [honoured a deleted user](checks-of-0.8.0.md#a-review-before-the-release).
 
 Folders note nothing before cluster version 3, so snapshots from before the upgrade are judged as in 0.7.0. That is a [limit](older-programs.md#what-this-release-cannot-do-for-them).

@@ -24,10 +24,12 @@ pub struct Relayed {
 
 impl Relayed {
     pub fn start(nodes: u32, partitions: u32) -> Self {
-        // These tests aim at certain streams, and follow no `MOVED`. Under load the balancer would now
-        // and then lend one of those partitions. A failover still moves it, and fails the test.
-        let setup =
-            Setup::nodes(nodes).edit(|it| (it.table_threads, it.pin_actives) = (Some(2), true));
+        Self::start_with(nodes, partitions, false)
+    }
+
+    pub fn start_with(nodes: u32, partitions: u32, is_pinned: bool) -> Self {
+        let setup = Setup::nodes(nodes)
+            .edit(|it| (it.table_threads, it.pin_actives) = (Some(2), is_pinned));
         let mut rig = setup.partitions(partitions).turn(Turn::shared()).open();
         let subject = nodes - 1;
         let link_address = rig.cluster.config(subject).me().link.to_string();

@@ -52,7 +52,10 @@ const FULL: Size = Size {
 };
 
 fn endure(trouble: Trouble, size: Size) {
-    let mut rig = Relayed::start(size.nodes, size.partitions);
+    // The probes follow no `MOVED`, and in this one case the balancer lends their partitions. A
+    // failover still moves one, and fails the test.
+    let is_pinned = trouble == ReplicaTakesNothing && size.offered_rate > LIGHT_LOAD;
+    let mut rig = Relayed::start_with(size.nodes, size.partitions, is_pinned);
     let (subject, victim) = (rig.subject, rig.flowing(0, rig.subject)[0]);
     let load = rig.workload(WorkloadName::OnSale, size.offered_rate);
     let watch = watch_the_others(&rig, trouble, victim);
