@@ -326,3 +326,29 @@ A count of the keys with an expiry needs a new number in each change and run. Me
 On a build of `4b147e00`, which has the later fixes of start-up, the four upgrades passed again. So did the functions, 15 more faults of caching, and 6 more changes of site.
 
 Not tried: upgrades with five copies, from before 0.6.0, with backups on S3, or on real disks through power cuts; sites whose clocks differ; caching with `OPTOUT` or at its memory limit; and the audit log as JSON.
+
+## A review before the release
+
+These ran real processes of a release build of `9c6b4262`, on five cores of a crowded machine, with files in memory. A preloaded library hung syncs, or added 300 ms to each. The scripts are not in the repository.
+Six writers read each acknowledged value back at every node, which had to give it or refuse. None of 27,000 writes was lost, and none of 110,000 such reads was stale. Most rows ran once.
+
+| What | Result |
+|---|---|
+| A disk of five nodes hangs, a peer restarts, and a user is deleted | **The hung node went on honouring that user**, and gave out its old slot map. See below. |
+| A rolling restart of three nodes beside a slow disk | No operator. Writes paused for 1.5 and 4.2 s, and on `121f299e` for 1.2 and 3.1 s. |
+| All three reboot with slow disks | They served after 30 s, and on `121f299e` after 27 s. |
+| Kills at five moments of a slow disk's wait for a registration | No operator |
+| Of three nodes, one hangs and another restarts | No writes until the disk returns, as on `121f299e` |
+| After a move, a folder lacks its `raft` folder or label, has an old or cut label, or is old or empty. A node misses 18 starts of a peer, misses a move and loses its Raft file, or hangs through a move and is killed. | None was fenced, and the copies were equal. |
+| Six nodes: three pairs reboot in turn, two rolling restarts, and a reboot of all | No operator |
+| `restore --until` after a rolling restart, a reboot of all, and two new disks of three | Right. It asked for `--trust-clocks` only once the third node had restarted too. |
+| `new-ca` with an empty key, and another cluster's | Refused, with `ca.pem` unchanged |
+| `export` beside `DEL`, `FLUSHALL`, a script, `SWAPDB` and `GETEX`, and beside expiries | It fails for all five, and passes beside expiries. |
+| A standby's source goes back to an old folder, and has 68 elections | `follow` refuses, and the standby keeps its only copy. |
+| Messages through a gateway, while nodes freeze 12 times | All 207,382 were heard in order. On `121f299e`, 11 of 172,488 were not. |
+| Eight ways around Celery's exception for `WATCH` | No other key can be watched. A transaction that watches a hash whose name ends in `unacked`, and deletes from it, may write other keys too. That is unguarded, as Celery needs. |
+
+**The hung node.** A registration waits for the disk, and every later map waits behind it. Peers name each new map only to a member that is down, so the node was not always cut off. `121f299e` was right.
+Now a node whose disk has held up a map for a second counts as cut off. Naming every map to every peer would do too, but would also cut off a node that is only short of CPU. So a restart beside syncs of over a third of a second can now send that node's clients away for a moment. We did not time that on real disks.
+
+We also read how [workers help each other](backlogs.md), and found no race. Two turns of one shard can now overlap without a slow job. But a job owns its tables, and all else, the sending of results included, happens under the shard's lock. Only a stage's owner hands it over, between cycles, so nobody helps a loop.

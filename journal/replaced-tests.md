@@ -280,3 +280,29 @@ These are their author's own verdicts.
 | `when_most_have_restarted_only_one_...` | The time from 101 to 500 counts as passed too. | Stricter: nodes with no record no longer outvote one that has it. |
 | `a_step_back_is_remembered_however_many_follow`, an expected failure | Replaced by `a_time_that_may_have_come_twice_is_refused_however_many_steps_follow` | It demands the refusal itself, on a real node. |
 | `check_logins` | The worker that must exit has a renamed key. With the usual one, the default login must put its job back. | By design, and as strict |
+
+## A second reading of all changes since `121f299e`
+
+A model that wrote none of them read every change to a test, story or mutation. It wrote the three repairs below, and nobody has read those.
+
+| Test | Verdict |
+|---|---|
+| The control simulator's `lose` | **Looser than needed, and repaired.** It hid no fault. With the old story, seed 524 fails because the old lineage has removed a survivor and fences it. The guarantees of `121f299e` state that, and the rule has not changed. But the new story stopped 3 of the 35 lost sites that would have run on in 1,000 seeds, and only that one finishes a removal. Now all run on, and one that has finished is wiped before the sites meet, as the manual tells the operator. Seeds 0 to 3,499 pass. Nothing simulates an operator who does not wipe it. |
+| `pin_actives` in the stream tests | **Looser, and partly repaired.** The probes were wrong to fail at a `MOVED`, but only one full-size test did. All the others run beside the balancer again. That one is still looser, and probes that follow loans would mend it. |
+| `a_member_that_has_sold_with_snapshots_...`, twice | Stricter: expected failures now pass. The second no longer plays a death before the sync, since the label has the provenance. `the_data_path_sees_a_peers_registration_only_once_the_disk_has_it` covers that. The simulator's disk has no label, so no seed tries one. |
+| `a_folder_is_known_until_...`, `restore_and_add_to`, `when_most_have_restarted_only_one_...`, the standby after 64 elections | By design. Each demands a further refusal, and the old contents after it. |
+| `turns_that_are_dropped_still_count` | It checks less than the expected failure that it replaces. The new test on a real node demands the refusal. |
+| `check_logins`, `check_own_transport` | Stricter |
+| `rules_mean_what_they_mean_on_valkey`, `insist`, `weights_do_not_all_sink_...`, the pacer's merges | Stricter. They make good what the readings above found. |
+| Two tests of `export`, renamed | The same, and CI now runs them. |
+| Tests that read the manual, and mutations whose lines changed | As strict |
+
+Some expected failures became limits. We asked of each whether a refusal could avoid the wrong answer, without refusing runs that show no sign of a fault.
+
+| Test | Verdict |
+|---|---|
+| The three in `late_holds.rs` | **Bugs again.** The twins show that no rule ends those holds on time. But in both runs the nodes see clocks that disagree, and [could wait](clock-limits.md#why-those-three-cannot-end-on-time). We did not ask the same of the older limits of clocks, and some may fall to it. |
+| The two in `bad_sectors.rs` | Limits. What the sectors held is gone, and the partition does refuse. |
+| The CA without its key | A limit. The command refuses, so it takes a false word. The old machines hear only a stranger. |
+| BullMQ's backlogs, and its outages | A limit and a quirk. The script is refused and undone, and the rest is the library's. |
+| A time that came again while the machines were off | A limit, narrowly. It looks like any stop of all nodes. Demanding `--trust-clocks` for every moment before such a stop would avoid it. |
