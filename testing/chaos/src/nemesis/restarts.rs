@@ -12,7 +12,7 @@ const UNVOUCHED_MILLIS: u64 = 3000;
 
 impl Nemesis {
     /// Every partition must serve without the late node, except those that it shares with a node
-    /// whose folder has gone back. Those must wait.
+    /// whose folder has gone back. With three copies, those must wait.
     ///
     /// It is played twice: with an operator who vouches for the disks, and with trusted boot records.
     pub(super) fn restart_all_but_one(&mut self, kind: Kind) -> Result<()> {
@@ -61,7 +61,9 @@ impl Nemesis {
             self.vouch_once_it_is_needed(&restarted)?;
         }
 
-        let must_wait = |copies: &[u32]| [late, other].iter().all(|it| copies.contains(it));
+        // Of five copies, the other three are a majority.
+        let must_wait =
+            |copies: &[u32]| copies.len() < 5 && [late, other].iter().all(|it| copies.contains(it));
         let shared = map.partitions().filter(|(_, it)| must_wait(&it.assignment.copies)).count();
         let waiting = if goes_back { shared } else { 0 };
         self.wait_until(&format!("serve all but {waiting} partitions (rule F9)"), |status| {
