@@ -352,3 +352,11 @@ Six writers read each acknowledged value back at every node, which had to give i
 Now a node whose disk has held up a map for a second counts as cut off. Naming every map to every peer would do too, but would also cut off a node that is only short of CPU. So a restart beside syncs of over a third of a second can now send that node's clients away for a moment. We did not time that on real disks.
 
 We also read how [workers help each other](backlogs.md), and found no race. Two turns of one shard can now overlap without a slow job. But a job owns its tables, and all else, the sending of results included, happens under the shard's lock. Only a stage's owner hands it over, between cycles, so nobody helps a loop.
+
+**`chaos`, with that fix.** None of three short runs of all kinds passed, at 1,500 requests/s and 4,096 partitions. None showed a loss or a wrong answer, though only the last got as far as checking its whole history.
+
+| Failure | Cause |
+|---|---|
+| Five nodes drew five copies, and a move was refused, since no node lacked a copy. | The tool's. Give `--copies 3`, or more nodes. |
+| After `kill-all-old-disk` with five copies, no partition waited. | [The check was wrong](replaced-tests.md#a-second-reading-of-all-changes-since-121f299e). It passes now, with three copies and with five. |
+| Impostors' trials showed gaps of 9 s, about their whole length, with no error. | The same on `121f299e`. Probably that rate leaves some partitions without a write: with 256 partitions the gaps were under 0.8 s. We did not trace it. |

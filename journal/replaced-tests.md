@@ -283,7 +283,7 @@ These are their author's own verdicts.
 
 ## A second reading of all changes since `121f299e`
 
-A model that wrote none of them read every change to a test, story or mutation. It wrote the three repairs below, and nobody has read those.
+A model that wrote none of them read every change to a test, story or mutation. It wrote the repairs below, and nobody has read those.
 
 | Test | Verdict |
 |---|---|
@@ -296,6 +296,8 @@ A model that wrote none of them read every change to a test, story or mutation. 
 | `rules_mean_what_they_mean_on_valkey`, `insist`, `weights_do_not_all_sink_...`, the pacer's merges | Stricter. They make good what the readings above found. |
 | Two tests of `export`, renamed | The same, and CI now runs them. |
 | Tests that read the manual, and mutations whose lines changed | As strict |
+| `a_node_that_has_yet_to_be_added_takes_no_subscriber` | Stricter: an expected failure now passes. |
+| `chaos`'s `kill-all-old-disk`, which the reader changed | With five copies it demanded that partitions wait for one late and one old node, and failed on `121f299e` too. But three sound copies are a majority. It now demands that exactly none waits. With three copies it is the same. |
 
 Some expected failures became limits. We asked of each whether a refusal could avoid the wrong answer, without refusing runs that show no sign of a fault.
 
