@@ -74,8 +74,10 @@ fn kind_of(command: &[u8], verb: &str) -> Kind {
 pub(super) fn would_miss_messages(args: Args, shared: &Shared) -> bool {
     let needs_peers = kind_of(&args[0], "subscribe") != Kind::Shard
         && !args.skip(1).iter().all(key_events::is_only_for_events);
-    !shared.cut_off_from().is_empty()
-        || needs_peers && !shared.is_gateway() && !shared.view().has_map()
+    // One that is fenced or removed will never be admitted, and `subscribe` says so.
+    let is_out = shared.is_fenced() || shared.is_removed();
+    let is_waiting = !shared.is_gateway() && !is_out && !shared.view().has_map();
+    !shared.cut_off_from().is_empty() || needs_peers && is_waiting
 }
 
 pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
