@@ -256,6 +256,9 @@ impl<T: Table> Shard<T> {
             slot.weight_reported = slot.weight_done;
             let done = Report::Done(slot.weight_done);
             self.report(partition, done);
+            // A catch-up's reservation ends with its last record. By then the node must know about
+            // what it brought, or it would give the same room to another.
+            self.report_size(index);
         }
         match effect {
             Effect::Absorbed { generation, is_good } => {

@@ -292,13 +292,18 @@ impl<T: Table> Shard<T> {
             if slot.unwritten_bytes >= MANY_UNWRITTEN_BYTES {
                 self.results.unwritten.push((partition, slot.unwritten_bytes));
             }
-            let bytes = slot.data_bytes;
-            if slot.is_loaded
-                && slot.reported_bytes.is_none_or(|it| it.abs_diff(bytes) > bytes / SIZE_STEPS)
-            {
-                slot.reported_bytes = Some(bytes);
-                self.results.reports.push((partition, Report::Size(bytes)));
-            }
+            self.report_size(index);
+        }
+    }
+
+    fn report_size(&mut self, index: usize) {
+        let (partition, slot) = (self.partition_in(index), &mut self.slots[index]);
+        let bytes = slot.data_bytes;
+        if slot.is_loaded
+            && slot.reported_bytes.is_none_or(|it| it.abs_diff(bytes) > bytes / SIZE_STEPS)
+        {
+            slot.reported_bytes = Some(bytes);
+            self.results.reports.push((partition, Report::Size(bytes)));
         }
     }
 

@@ -99,3 +99,13 @@ fn a_change_is_not_applied_only_after_every_waiting_write_has_been_tried_again()
     let untried = std::iter::from_fn(|| shard.flows.pop(Lane::New)).count();
     assert!(untried > 900, "{} waiting writes went first", 1_000 - untried);
 }
+
+#[test]
+fn a_table_that_takes_megabytes_tells_its_size_without_being_asked() {
+    for (changes, tells) in [(1, false), (20, true)] {
+        let mut shard = shard_behind_by(1..=changes, 100_000, None);
+        jobs_of(&mut shard);
+        let is_size = |(_, it): &(_, _)| matches!(it, crate::messages::Report::Size(_));
+        assert_eq!(shard.results.reports.iter().any(is_size), tells);
+    }
+}
