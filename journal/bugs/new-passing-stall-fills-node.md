@@ -49,6 +49,9 @@ for it, and sends them with no offer. That is within the memory bound, but more 
 In 13 of those 27, the node took both copies. We did not trace whether twelve needed offers or the controller forced it. The other 14 were [a passing `OOM`](new-return-brings-passing-oom.md).
 So the tests in which a copy declines now keep their folders in `/dev/shm`, where they meet only their own faults. The system is unchanged.
 
+**A third way, with no stall.** In CI for 0.8.0 a returning node declined one copy, and then took both. A catch-up by records gave up its reservation with its last record, but shards told their tables' sizes only when pinged.
+A retry in between found the room free. That run's log fits this, and does not prove it: 72 repeats passed. With sizes told only every 3 s, the test failed 8 runs of 8. A shard now also tells a size with each megabyte that it has applied, and those 8 pass.
+
 **Tests.** `a_copy_without_room_stays_behind_through_stalls_that_pass_but_not_one_that_lasts` in `crates/replication/tests/scenarios/offers.rs`, and
 `a_stall_of_another_copy_that_passes_does_not_fill_the_node` in `tests/memory/declined.rs`. Both fail without the fix.
 `partitions_stop_at_the_limit_of_a_node_that_is_away_so_that_no_later_fault_overfills_it` in `tests/memory/uncounted.rs` checks that nothing is left to decline.
