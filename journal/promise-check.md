@@ -2,7 +2,7 @@
 
 A model that had written none of the code listed what the brief and the manual of `121f299e` promise. It then recorded what clients sent and got back while real nodes failed under load, and checked the record against each promise.
 It found **no lost write, no seat held twice and no mistimed hold**. It found one wrong order, of a gateway's published messages, and [fixed that](gateway.md#blocking-reads-and-subscribers) itself in `547e1f60`. So that fix has had no outside reader.
-One gap is left: a node that has yet to be added keeps subscribers that hear nothing.
+A second model made the checks stricter, and [repeated them after the last fixes](#the-repeat). It found no loss either, but three smaller promises that are not kept.
 
 The recorder is written in Python, and shares no code with [`chaos`](chaos.md). It is not in the repository.
 
@@ -91,19 +91,55 @@ Nothing was falsified for the queues, the collections' scans, the users, the com
 | **Subscribers at two nodes that waited to be added heard nothing for 8.3 s**, and were disconnected only when those joined. Nothing bounds that time. | Fixed. A node with no map closes a subscriber, as one that is cut off does. That includes a member that is starting, and libraries connect again. Subscribers to keyspace events stay, since those are the node's own. |
 | By reading: a gateway's sharded message can pass its plain ones, on the way to a node's own subscriber. | The manual now says so. |
 | A node's `INFO` counts the keys of databases 1 to 15 under `db0`. `DBSIZE` and `SCAN` are right. | Left. |
-| After a switchover, `PEXPIRETIME` was 1 to 4 ms later, and came back after the next. | The manual allows the link's delay. That scenario's check now allows 100 ms. |
-| Three nodes on five cores, with six times their memory, were offered 40,000 writes/s. After a cut and a kill of all they stayed overloaded until the load ended, 60 s later. Every answer was right. | It looks like [the known backlog](bugs/x85-backlog-outlasts-restarts.md), and we did not trace it. The scenario now offers 25,000. It and the two others with much data on disk go on to the next fault if overload is the only complaint, and must be healthy at rest. |
+| After a switchover, `PEXPIRETIME` was 1 to 4 ms later, and came back after the next. | The manual then allowed the link's delay, and the check was given 100 ms. [The repeat](#the-repeat) undid that. |
+| Three nodes on five cores, with six times their memory, were offered 40,000 writes/s. After a cut and a kill of all they stayed overloaded until the load ended, 60 s later. Every answer was right. | It looks like [the known backlog](bugs/x85-backlog-outlasts-restarts.md), and we did not trace it. The scenario was lowered to 25,000, and it and two others went on to the next fault if overload was the only complaint. [The repeat](#the-repeat) undid both. |
 
 **The recorder's own mistakes.** It blamed nodes for closing a named library's connection while cut off, which is documented. It blamed a killed gateway for closes that it noticed 100 ms late, and a lone node for its truthful `WAITAOF`. It also counted keys while holds were still expiring.
 In a last run, on a trial build, it blamed 44 keys' events that `tail` did not bear out. The five that we traced were of acknowledged holds that came and went behind a snapshot. With such keys excused the record passes, and doubled events still fail.
 
 We also read the newest core for races and lost entries: the slabs, removal from a page, reading images ahead, freeing the log during a round, replay in groups, and the batches of filters. We found none.
 
+## The repeat
+
+A second model, which had written neither the code nor the recorder, read each check that had been loosened after it fired, beside the manual. It changed them before its runs, and nobody has read its changes.
+
+| Had been loosened | Verdict | Now |
+|---|---|---|
+| The sale offered 25,000 writes/s, for 40,000. | A failing test was made easier. | 40,000 |
+| Three scenarios accepted overload as healed. | Looser: an overloaded cluster is not healthy. | Healthy within 60 s, under load |
+| Any events passed, for a key that was written behind a snapshot. | A right reason, but too wide. | One stretch of events may be missing from `tail`, and each needs a hidden request that can cause it. |
+| Any node could close a library's connection, in most rounds. | Looser: only one that is cut off may. | Only a node that is faulty, or lacks links to a majority, and for 3 s after |
+| A connection could close up to 500 ms after its gateway's kill. | A right reason, but it covered the next process too. | Only one that was dialled before the restart |
+| A gateway had 12 s to answer. | Looser: the manual says 10 s. | 10.25 s, since it only gives up at 10 s |
+| A switchover could move a key's stated end by 100 ms. | Looser: the manual no longer allows any move. | Any move is reported. The order is judged apart from that. |
+| A subscriber could be deaf at a node that was not yet added. | That has been fixed. | A violation |
+
+One older excuse stays: a key's events go unjudged if a snapshot has that key, or its partition has several. In E, 0.4% of the events were excused in one of these ways.
+
+Two more fixes landed during run E, so F was made of their commit. Each is one run of all scenarios, on a release build and a new seed. The machine's load was 24 to 86, and other work shared E's cores for its first three minutes.
+
+| Run | Code | Seed | Faults | Requests checked for loss and order | Writes lost, or seats held twice |
+|---|---|---|---|---|---|
+| E | `c92c091c` | 460819 | 320 | 6.8 million | None |
+| F | `a4bcbc87` | 779902 | 332 | 6.7 million | None |
+
+These are all the failures. Every other promise above held in both runs, each noticed all 33 kinds of false record, and no subscriber was deaf.
+
+| Run | Failure | What the record shows | Verdict |
+|---|---|---|---|
+| F | **The sale was not healthy within 60 s.** | All three nodes were killed during a cut, and one lost its disk. It had caught up within 23 s, but all stayed overloaded, with waits of up to 0.7 s. They were healthy only after the load had ended. Every answer was right. In E the slowest healing took 37 s. | **Not kept.** It fits [the known backlog](bugs/x85-backlog-outlasts-restarts.md), with data of eight times the memory. We took no profile. |
+| F | **A clean stop cost one request its connection.** | The node handed over its actives, redirected clients for 500 ms, and exited. A client had sent `WATCH` before the stop, and sent its transaction 1 ms before the close. | **Not kept.** The manual says that a rolling restart causes no error. |
+| E, F | **A switchover moved `PEXPIRETIME`**, in 25 of 659 and 35 of 549 groups of keys. | By 1 or 2 ms. With that allowed, every group has an order, and every hold ends in time. | **Not kept**, though [by design](standby.md#deadlines). The manual did not say so. |
+| F | Two running nodes closed connections on 63 requests. | A cut parted them from two of the six nodes. A third had restarted, and had no link yet. So they did lack a majority, and logged that they were cut off. | Kept. The stricter check wrongly counts a running process as linked. |
+| E | The search for one order gave up. | 20 of those 21 requests had lost their connections. With a higher limit on the search, the same record gave an order in 3 s. | Kept |
+
+**Upgrades** to `a4bcbc87` passed all 121 checks, in one run with clusters and backups of the older releases: 0.7.0 one node at a time and after a crash, and 0.6.0 both stopped and by way of 0.7.0.
+
 ## Not checked
 
 | Promise | Why, or what checks it |
 |---|---|
-| Anything, on the commits after `547e1f60` | They change the workers, the reads from disk and the weights. |
+| Anything, on the commits after `a4bcbc87` | The last run was of that commit. |
 | The brief's four on single streams: isolation, refusals while loading, the exact rollback, and one end message | Clients cannot see streams. We saw only that copies end equal, and that no node logs a violation. See the [stream tests](../docs/testing.md). |
 | 700,000 writes/s on 4,096 partitions, and 48 nodes | Our loads were 10,000 to 40,000 requests a second, on at most 1,024 partitions. |
 | A disk keeps what it has synced | No sync was real. A power cut held writes back and then killed the process, so none was torn. |

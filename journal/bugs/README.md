@@ -13,6 +13,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. That gives up all its later writes too, and rarely the whole copy.
 - If two of three machines boot beside one whose clock froze or is behind, over slow links, holds can end late by that error: about 0.3 s in the tests. The nodes could wait while the clocks disagree, and do not. [More](../clock-limits.md#why-those-three-cannot-end-on-time)
+- A switchover to a standby can move a key's `PEXPIRETIME` by the link's delay: 1 to 4 ms in the tests. [More](../promise-check.md#the-repeat)
 
 ### Full and hung disks
 
@@ -111,6 +112,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Clients
 
+- A request that reaches a stopping node just as it exits, half a second after its handover, loses its connection. So a rolling restart can cost a client an error. [More](../promise-check.md#the-repeat)
 - A TLS 1.2 client with AES-GCM loses its connection after 2^24 records, and with it a reply. That is from reading rustls. Use TLS 1.3.
 - A client that sends a removed node nothing for 10 s gets a connection error at its next request there, and then recovers as after a kill. [More](new-quiet-client-misses-farewell.md)
 - With `watch = "unguarded"`, if a connection's `WATCH` was redirected, and its next transaction is a plain one on that slot, that gets `EXECABORT`, however much later it comes. `UNWATCH` avoids it. [More](new-plain-transaction-gets-nil.md)
