@@ -89,7 +89,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Overload
 
-- On virtual servers whose hosts withhold a fifth of their time, a crash at the peak overloads the survivors for minutes, though cores are idle. Some slots have had no write for 50 s. The nodes of a smaller rack hold more copies, yet [lead as many partitions](../uneven-servers.md#what-stands-in-the-way), and fall behind first. [More](../where-the-time-goes.md#after-the-second-speed-work)
+- If buyers decide after their holds have left memory, the disk reads can overload a cluster for the rest of the sale. [More](../where-the-time-goes.md#with-2-gib-a-node-121f299e)
+- At the peak, on virtual servers with busy hosts, a lost zone overloads some survivors while others have room. Slots have had no write for 23 s. The nodes of a smaller rack hold more copies, yet [lead as many partitions](../uneven-servers.md#what-stands-in-the-way), and fall behind first. [More](../where-the-time-goes.md#after-the-second-speed-work)
 - `chaos sick overload` failed 1 short run of 4, since three actives were lent as the overload ended. [More](../uneven-servers.md#an-overload)
 - Between nodes with no cores to spare, moves wait for room, and have taken two minutes. [More](../room-for-faults.md)
 - Beside 0.7.0, one hot key is about a tenth slower, and a write on an idle cluster takes 0.07 to 0.3 ms longer. Bursts of a few seconds, flat out, may be up to a fifth slower. [More](../cold-connections.md#beside-070)
