@@ -79,3 +79,12 @@ The two older ones that go unnoticed still have no test that notices them:
 |---|---|
 | F5, a change leaves a sole voter | A voter that is being removed makes up the number while it has copies, so its test never reaches the rule. That takes a replacement that has its copies, but lacks the Raft log. |
 | S7, a far link has the snapshot window of a near one | A far link's windows are also stretched up to fourfold, which is enough for its test's refill. It costs only time. |
+
+## On the release's code
+
+These ran once each, on `a4bcbc87`. [The promise check and the upgrades](promise-check.md#the-repeat) did too.
+
+| Check | Result |
+|---|---|
+| `chaos --faults 200 --rate 80000 --seed 36864`, on 20 cores, with files in memory | Passed, with 89.1 million requests |
+| `cargo install --locked --git`, outside the checkout, and then `demo` | Passed |

@@ -195,3 +195,22 @@ In the varied sale a rival sends a bare `MSETNX`. With `PEXPIRE` behind it in a 
 
 The `minute` shapes, the varied sale, TLS and unpipelined clients have run only at small sizes. Nor is the highest rate known at which 0.7.0 holds the whole sale.
 While a version loses nearly every second, compare writes a second, or lower `--rate`.
+
+## Before the last tuning
+
+[The manual](../docs/performance.md#the-whole-sale) has the release's runs. These are of the code before [the last changes to the workers](backlogs.md) and [the weights](uneven-servers.md), on another host of the same kind.
+
+| With faults | 0.7.0 | `5581bab5` |
+|---|---|---|
+| Thousand writes/s | 158, 159, 168 | 350, 350, 350 |
+| p50 (ms) | Timeouts, at 10 s | 4.7, 4.5, 4.7 |
+| p99 (ms) | The same | 13.2, 10.8, 11.1 |
+| Seconds with a p99 within 20 ms, of 180 | 2, 2, 2 | 174, 178, 179 |
+| Lost seconds | 148, 148, 142 | 0.029, 0.011, 0.017 |
+| CPU a write (µs) | 59, 58, 56 | 25, 25, 25 |
+| A node's peak memory (GiB) | 2.46, 2.39, 2.39 | 2.53, 2.69, 2.53 |
+| The 150 moves (s) | 24, 40, 23 | 10, 10, 12 |
+| From the killed node's start until healthy (s) | Never | 4.0, 3.1, 3.9 |
+
+On a quiet host the two do not differ by more than their runs do. The release's third run lost 7.0 s while its host withheld 5.6%, and 5.6 s of that came before any fault. So three cores a node leave little room for a busy host. We have no such run of `5581bab5` to compare it with.
+One more run of the release's code, on a working machine, lost 13 s. All but 0.3 s of that fell in the calm part, beginning as we started a build and eight test clusters there.
