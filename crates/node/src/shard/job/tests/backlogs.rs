@@ -105,7 +105,6 @@ fn a_table_that_takes_megabytes_tells_its_size_without_being_asked() {
     for (changes, tells) in [(1, false), (20, true)] {
         let mut shard = shard_behind_by(1..=changes, 100_000, None);
         jobs_of(&mut shard);
-        let is_size = |(_, it): &(_, _)| matches!(it, crate::messages::Report::Size(_));
-        assert_eq!(shard.results.reports.iter().any(is_size), tells);
+        assert_eq!(shard.slots[0].reported_bytes.is_some(), tells);
     }
 }
