@@ -137,10 +137,6 @@ async fn handle(node: &Node, caller: NodeId, request: Request) -> Reply {
         Request::Found(founding) => founding::answer(node, founding).await,
         Request::Open => founding::open(node).await,
         Request::SilentFounders => Reply::SilentFounders(founding::silent_founders(node).await),
-        Request::Broadcast(notes) => {
-            node.process.incoming.deliver(&notes);
-            Reply::Nothing
-        }
         Request::Notes(batch) => broadcasts::answer(node, batch).await,
         Request::Upgrade => {
             node.identity.allow_upgrade();

@@ -71,8 +71,6 @@ pub enum Request {
     /// Asks the opener to found the cluster (N1).
     Open,
     Ping,
-    /// Notes for the application, before cluster version 3.
-    Broadcast(Vec<bytes::Bytes>),
     /// Numbered notes for the application.
     Notes(Batch),
     /// Asks which founders do not answer this node.

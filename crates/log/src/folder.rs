@@ -18,7 +18,7 @@ use crate::pending_reads::PendingReads;
 use crate::{Disk, Error, File, FileName, ReadDelay, Watch, is_media_error};
 
 /// Covers every file of the store. Raise it when any of their layouts changes.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 /// The files of every format since are valid in the current one, so only the number has to change.
 const FIRST_FORMAT: u32 = 1;
 const IDENTITY_FILE: &str = "identity.json";

@@ -39,11 +39,6 @@ impl Databases {
         self.0 & 1 << database.number() != 0
     }
 
-    /// Whether a node of 0.7.0 can read its rule.
-    pub fn is_old(self) -> bool {
-        self == Self::ALL || self == Self::default()
-    }
-
     pub fn rule(self) -> String {
         let numbers = Database::all().filter(|&it| self.has(it)).map(|it| it.to_string());
         match self {

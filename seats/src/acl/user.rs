@@ -165,15 +165,6 @@ impl User {
         flags
     }
 
-    /// A rule of its own that a node of 0.7.0 cannot read, if it has any.
-    pub fn new_rule(&self) -> Option<&'static str> {
-        let mut selectors = [&self.root].into_iter().chain(&self.selectors);
-        let of_databases = selectors.any(|it| !it.databases.is_old()).then_some("db=");
-        let of_logins =
-            self.is_admin.then_some("role=").or(self.takes_certificate.then_some("certificate="));
-        self.script_time.map(|_| "script-time").or(of_databases).or(of_logins)
-    }
-
     /// The rules that make it from a new user. This is what the map stores.
     pub fn rules(&self) -> Vec<String> {
         let mut rules = self.flags();

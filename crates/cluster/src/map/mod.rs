@@ -26,9 +26,9 @@ use crate::{
 /// A release that adds a command, a field of the map or another shared format raises this. Its
 /// leader raises the map's number once every member has said that it knows the new one, and uses
 /// the new format only from then on. So the nodes can be upgraded in turn.
-pub const CLUSTER_VERSION: u32 = 3;
-/// That of 0.7.0. A peer that knows less is not admitted. Its data folder still opens.
-pub const OLDEST_PEER_VERSION: u32 = 2;
+pub const CLUSTER_VERSION: u32 = 4;
+/// That of 0.8.0. A peer that knows less is not admitted. Its data folder still opens.
+pub const OLDEST_PEER_VERSION: u32 = 3;
 pub const MAX_PARTITIONS: u32 = 16_384;
 /// Partitions are shared between versions of the map in chunks of this many.
 const CHUNK: usize = 64;

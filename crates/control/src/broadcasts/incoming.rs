@@ -40,7 +40,7 @@ impl Incoming {
         progress.has_sent_all |= batch.is_last;
     }
 
-    pub fn deliver(&self, notes: &[Bytes]) {
+    fn deliver(&self, notes: &[Bytes]) {
         if let Some(listener) = self.listener.get() {
             notes.iter().for_each(|note| listener(note));
         }

@@ -54,10 +54,6 @@ pub async fn follow_members(control: Control) {
     let me = control.process.config.node_id;
     loop {
         let map = maps.borrow_and_update().clone();
-        if map.cluster_version() != last.cluster_version() {
-            // New queues report what an older format may have lost now, and not at the next note.
-            control.process.outgoing.follow(&control, Vec::new());
-        }
         control.process.outgoing.follow(&control, live_peers(&map, me).collect());
         for (peer, run) in live_peers(&last, me) {
             match map.member(peer).filter(|it| it.token == run).map(|it| it.state) {

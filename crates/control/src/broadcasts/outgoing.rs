@@ -28,8 +28,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long calls go through another member before the direct way is tried again.
 const DETOUR_TIME: Duration = Duration::from_secs(10);
-/// Nodes of earlier cluster versions take only notes without numbers.
-const NUMBERED_SINCE: u32 = 3;
 
 /// A peer's process. The next process of the same node gets a new queue.
 type Peer = (NodeId, RunId);
@@ -182,12 +180,7 @@ async fn drain(control: Control, peer @ (receiver, _): Peer, wake: Arc<Notify>) 
 /// Returns false if the batch must be sent again.
 async fn call(control: &Control, via: NodeId, batch: Batch) -> bool {
     let peers = &control.node().peers;
-    if control.process.map.borrow().cluster_version() >= NUMBERED_SINCE {
-        return matches!(peers.call(via, Request::Notes(batch), TIMEOUT).await, Ok(Reply::Nothing));
-    }
-    // A call that got no answer may have arrived, and without numbers a second would repeat it.
-    peers.call(batch.receiver, Request::Broadcast(batch.notes), TIMEOUT).await.ok();
-    true
+    matches!(peers.call(via, Request::Notes(batch), TIMEOUT).await, Ok(Reply::Nothing))
 }
 
 fn weight(note: &Bytes) -> usize {

@@ -8,6 +8,7 @@ use braidstream_replication::wire::LogMark;
 use openraft::raft::VoteRequest;
 
 use super::cluster::{A_WHILE, Cluster, PATIENCE, eventually};
+use crate::broadcasts::Batch;
 use crate::tickets::TICKET_LIFETIME;
 use crate::types::Vote;
 use crate::wire::{Envelope, RaftRequest, Reply, Request};
@@ -24,7 +25,10 @@ fn a_note_that_a_later_one_has_overtaken_is_dropped() {
         let (old, new) = (admission.dial(1).await.unwrap().0, admission.dial(1).await.unwrap().0);
         // The numbers are beyond those of the node's own calls.
         for (mut stream, call, note) in [(new, u64::MAX, "second"), (old, u64::MAX - 1, "first")] {
-            let request = admission.seal(1, call, Request::Broadcast(vec![note.into()])).unwrap();
+            // Each has a run of its own, so that the notes' numbers drop neither.
+            let (run, notes) = (call, vec![note.into()]);
+            let batch = Batch { sender: 0, run, receiver: 1, first: 0, notes, is_last: false };
+            let request = admission.seal(1, call, Request::Notes(batch)).unwrap();
             framing::write(&mut stream, &request).await.unwrap();
             framing::read::<Envelope<Reply>>(&mut stream).await.ok();
         }

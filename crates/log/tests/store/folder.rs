@@ -153,8 +153,8 @@ fn another_nodes_folder_is_refused() {
 fn a_newer_or_unidentified_folder_is_refused() {
     let root = tempfile::tempdir().unwrap();
     let identity = root.path().join("identity.json");
-    fs::write(&identity, r#"{"format": 7, "owner": []}"#).unwrap();
-    assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownFormat { found: 7, .. })));
+    fs::write(&identity, r#"{"format": 8, "owner": []}"#).unwrap();
+    assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownFormat { found: 8, .. })));
     fs::write(&identity, "{").unwrap();
     assert!(matches!(Folder::open(&root, IDENTITY), Err(Error::UnknownOwner { .. })));
     fs::remove_file(&identity).unwrap();
@@ -174,7 +174,7 @@ fn a_folder_of_format_1_is_marked_as_format_3_even_after_an_interrupted_attempt(
     assert_eq!(fs::read_to_string(&path).unwrap(), old);
 
     Folder::open(&root, IDENTITY).unwrap().watch().check().unwrap();
-    assert!(fs::read_to_string(&path).unwrap().contains(r#""format": 6"#));
+    assert!(fs::read_to_string(&path).unwrap().contains(r#""format": 7"#));
     assert_eq!(Folder::identity(&root).unwrap(), Some(IDENTITY));
 }
 

@@ -526,8 +526,7 @@ impl<T: Table> Node<T> {
         let stats = self.store.as_ref().map(|store| store.stats()).unwrap_or_default();
         let memory_wait = self.memory.checkpoint_wait(now);
         self.meter.blame_checkpoints(&mut delays, stats.log_pause_millis, memory_wait);
-        let is_debt_understood = self.map.cluster_version() >= 3;
-        let debt = if is_debt_understood { stats.debts.checkpoints.value() * 100.0 } else { 0.0 };
+        let debt = stats.debts.checkpoints.value() * 100.0;
         for (partition, waiter) in self.waiters.firsts() {
             self.load_meter.note_wait(partition, now.saturating_sub(waiter.arrived_at));
         }

@@ -275,12 +275,6 @@ impl UserEdit for Edit {
             Change::Set(name, rules) => {
                 let old = users.by_name.get(name).map_or(&[][..], |old| &old.rules);
                 let user = User::default().with_rules(old)?.with_rules(rules)?;
-                // A node that cannot read a user's rules lets it do nothing.
-                if let Some(rule) = user.new_rule()
-                    && self.shared.view().topology.cluster_version < 3
-                {
-                    return Err(format!("{rule} needs every node to run 0.8.0 or later"));
-                }
                 BTreeMap::from([(name.clone(), Some(user.rules()))])
             }
             Change::Delete(names) => {
