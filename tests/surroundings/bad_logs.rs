@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use braidstream_chaos::lab::Knob;
 use braidstream_rig::{Rig, eventually};
@@ -135,6 +136,20 @@ fn a_log_that_goes_bad_under_its_node_is_replaced() {
     fs::write(file, "").unwrap();
     assert!(!restart(&mut rig));
     assert_filled(&rig);
+}
+
+/// After a crash, that would pass for a torn write.
+#[test]
+fn damage_to_the_last_write_before_a_clean_stop_is_noticed() {
+    let mut rig = running(1);
+    fill(&rig);
+    let file = segment(&rig);
+    assert!(rig.cluster.stop(NODE, Duration::from_secs(60)).unwrap().success());
+    let mut bytes = fs::read(&file).unwrap();
+    let has_payload = |block: &&mut [u8]| block.starts_with(b"BS") && block[4..8] != [0; 4];
+    bytes.chunks_mut(4096).rfind(has_payload).unwrap()[32] ^= 1;
+    fs::write(file, bytes).unwrap();
+    assert!(restart(&mut rig), "the write is lost in silence");
 }
 
 /// Starts the node, whose bad inode now also refuses to be renamed.

@@ -230,6 +230,7 @@ async fn serve<A: Application, P: ClientPort>(
     control.end_broadcasts().await;
     control.stop().await;
     outbox.send(Message::Exit);
+    admin.storage.close().await;
     tracing::info!("stopped");
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod turns;
 
+use std::mem::ManuallyDrop;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,9 @@ const LOADERS_PER_TABLE_THREAD: usize = 4;
 /// A node takes about one snapshot at a time from each peer, and holds this much of it in memory.
 const SPOOL_FLOOR_BYTES: u64 = 8 << 20;
 
+/// How long a node that stops waits for its disk.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// What the store tells the node's status.
 pub struct Storage {
     pub progress: LoadProgress,
@@ -38,6 +42,8 @@ pub struct Storage {
     pub staged_excerpt: StagedExcerpt,
     pub turns: OnceLock<SavedTurns>,
     record: Arc<DiskRecord>,
+    /// Dropping them could wait for ever on a stuck disk, so only [`Self::close`] does.
+    threads: Mutex<Option<ManuallyDrop<Threads>>>,
 }
 
 /// Takes the folder's lock, and checks whose it is.
@@ -61,7 +67,17 @@ impl Storage {
     pub fn new(record: Arc<DiskRecord>) -> Self {
         let (progress, monitor, log_at_start, sync_times, turns, staged_excerpt) =
             Default::default();
-        Self { progress, monitor, log_at_start, sync_times, turns, staged_excerpt, record }
+        let threads = Mutex::default();
+        Self { progress, monitor, log_at_start, sync_times, turns, staged_excerpt, record, threads }
+    }
+
+    /// Seals the log, so that the next start cannot take damage at its end for a torn write.
+    pub async fn close(&self) {
+        let threads = self.threads.lock().take();
+        let closing = tokio::task::spawn_blocking(|| drop(threads.map(ManuallyDrop::into_inner)));
+        if tokio::time::timeout(CLOSE_TIMEOUT, closing).await.is_err() {
+            tracing::warn!("the disk does not answer, so the log may end as after a crash");
+        }
     }
 
     /// Returns only if the store fails or loses its files, which must stop the node (rule W1).
@@ -130,13 +146,13 @@ impl Storage {
         self.monitor.get_or_init(|| loaded.store.monitor());
         outbox.send(Message::Input(Input::Loaded(copies, loaded.store)));
 
-        let (fail, mut failure) = mpsc::channel(1);
+        let ((fail, mut failure), this) = (mpsc::channel(1), Arc::clone(&self));
         let threads = Threads::spawn(loaded.log, loaded.checkpointer, move |event| match event {
             Event::Synced(batch, mark) => {
-                self.record.save_sync_mark(mark);
+                this.record.save_sync_mark(mark);
                 outbox.send(Message::Input(Input::Synced { batch, position: mark.position }));
             }
-            Event::CommitTook(time) => self.sync_times.lock().record(time, 1),
+            Event::CommitTook(time) => this.sync_times.lock().record(time, 1),
             Event::ImageWanted => outbox.send(Message::Wake),
             Event::Damaged(damage) => {
                 tracing::error!(%damage, "the data folder is damaged; repairing from the peers");
@@ -150,8 +166,7 @@ impl Storage {
             }
             Event::Failed(error) => drop(fail.try_send(error)),
         })?;
-        // Joining them could wait for ever on a stuck disk, and nothing unsynced was promised.
-        std::mem::forget(threads);
+        *self.threads.lock() = Some(ManuallyDrop::new(threads));
         let error = failure.recv().await.context("the store's threads have ended")?;
         Err(error).context("the node must stop")
     }
