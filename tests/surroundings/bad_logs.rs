@@ -194,7 +194,6 @@ fn a_node_is_refilled_beside_a_manifest_that_keeps_its_name_for_good() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_second_manifest_that_cannot_be_renamed_stops_no_node() {
     let mut rig = running(1);
     fill(&rig);
@@ -205,8 +204,14 @@ fn a_second_manifest_that_cannot_be_renamed_stops_no_node() {
     await_operator(&rig);
     rig.cluster.kill(NODE).unwrap();
     let second = numbered_manifest(&rig).expect("the two have traded names");
-    let _fault = break_inode(&mut rig, &second);
-    assert!(loads_though_the_name_is_kept(&mut rig), "known bug: names are traded only once");
+    let fault = break_inode(&mut rig, &second);
+    assert!(loads_though_the_name_is_kept(&mut rig), "names are traded only once");
+    restart_while_waiting(&mut rig);
+    drop(fault);
+    for _ in 0..2 {
+        assert!(!restart(&mut rig));
+        assert_filled(&rig);
+    }
 }
 
 #[test]

@@ -1,13 +1,15 @@
 //! The data folder on a real file system: its lock, its identity and its files.
 
+use std::collections::BTreeSet;
 use std::fs::{self, TryLockError};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::SystemTime;
 use std::{fmt, io};
 
 use braidstream_replication::NodeId;
+use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl, fstatvfs};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -64,7 +66,8 @@ pub struct Folder {
     inventory: Arc<Inventory>,
     reads: Arc<PendingReads>,
     /// A manifest whose inode is damaged may refuse to be renamed, so its name gets a new meaning.
-    traded: OnceLock<FileName>,
+    /// These have each traded names with the manifest of their time, so in the order of their numbers.
+    traded: Mutex<BTreeSet<FileName>>,
 }
 
 struct DirectFile(fs::File, Arc<PendingReads>);
@@ -96,7 +99,7 @@ impl Folder {
             .map_err(cannot_open)?;
         let (inventory, reads, traded) = Default::default();
         let folder = Self { path: path.clone(), handle, inventory, reads, traded };
-        folder.find_trade().map_err(cannot_open)?;
+        folder.find_trades().map_err(cannot_open)?;
         match Self::read_identity(&path)? {
             Some((found, FORMAT)) if found == expected => {}
             // Before any other file changes: the older program would take a new one for damage.
@@ -169,26 +172,22 @@ impl Folder {
         braidstream_durable::write(&self.path.join(IDENTITY_FILE), text)
     }
 
-    fn find_trade(&self) -> io::Result<()> {
+    fn find_trades(&self) -> io::Result<()> {
         for entry in fs::read_dir(&self.path)? {
             let name = entry?.file_name();
             let other = name.to_str().and_then(|it| FileName::parse(it.strip_prefix(TRADED_WITH)?));
-            other.inspect(|&other| _ = self.traded.set(other));
+            self.traded.lock().extend(other);
         }
         Ok(())
     }
 
-    /// Turns the store's name for a file into the folder's, and back.
-    fn translate(&self, name: FileName) -> FileName {
-        match self.traded.get() {
-            Some(&other) if name == FileName::Manifest => other,
-            Some(&other) if name == other => FileName::Manifest,
-            _ => name,
-        }
+    /// The store's name for a file of the folder.
+    fn meaning_of(&self, name: FileName) -> FileName {
+        self.traded.lock().iter().fold(name, trade)
     }
 
     fn path_of(&self, name: FileName) -> PathBuf {
-        self.path.join(self.translate(name).to_string())
+        self.path.join(self.traded.lock().iter().rfold(name, trade).to_string())
     }
 
     fn open_direct(&self, name: FileName, options: &mut fs::OpenOptions) -> io::Result<DirectFile> {
@@ -216,6 +215,15 @@ impl Folder {
     }
 }
 
+/// What a name becomes when `manifest` and `other` trade theirs.
+fn trade(name: FileName, &other: &FileName) -> FileName {
+    match name {
+        FileName::Manifest => other,
+        _ if name == other => FileName::Manifest,
+        _ => name,
+    }
+}
+
 impl Disk for Folder {
     fn sync_found(&self) -> io::Result<()> {
         braidstream_durable::sync_contents_named(&self.path, |name| {
@@ -229,7 +237,7 @@ impl Disk for Folder {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().and_then(FileName::parse) {
-                let name = self.translate(name);
+                let name = self.meaning_of(name);
                 match entry.metadata() {
                     // The log thread has just renamed it for reuse.
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -260,12 +268,14 @@ impl Disk for Folder {
     }
 
     fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
-        let set_aside_as = (from == FileName::Manifest).then_some(to);
+        let may_trade = from == FileName::Manifest && self.traded.lock().last() < Some(&to);
+        let set_aside_as = may_trade.then_some(to);
         let (from, to) = (self.path_of(from), self.path_of(to));
         let entry = self.inventory.take(&from);
         self.inventory.take(&to);
         match (fs::rename(from, &to), set_aside_as) {
-            (Err(error), Some(name)) if is_media_error(&error) && self.traded.set(name).is_ok() => {
+            (Err(error), Some(name)) if is_media_error(&error) => {
+                self.traded.lock().insert(name);
                 return braidstream_durable::write(
                     &self.path.join(format!("{TRADED_WITH}{name}")),
                     "",
