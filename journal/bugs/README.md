@@ -25,7 +25,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - A size that is [estimated](../reads-from-disk.md#keys-on-disk) is never counted in a partition with values of megabytes. A rebuild can then fill a disk.
 - Members that share their first 128 KiB stay in memory. [More](x36-long-names-in-the-index.md)
 - Under 100 MB/s of overwrites on crowded cores, a folder has passed its bound by 2%. [More](../checks-of-0.7.0.md#the-testers-scripts)
-- A second manifest in one folder that can be neither read nor renamed stops its node at every start. [More](x46-unopenable-checkpoint.md)
 - After a manifest could not be read, a disk that is over half full may lack room for its refill. If such a start, or one with an unreadable log, ends before it registers, its copies count as lost, and may need a forced election. [More](x06-read-error-erases-copy.md)
 
 ### Operators' tools

@@ -10,7 +10,7 @@ Rank 2. Fixed. Found by a tester, a model.
 
 A manifest that cannot even be renamed keeps the name that a new one needs. An empty file then says that `manifest` and `manifest-N` have traded their meanings, which has the effect of the rename.
 
-**What is left.** A second such manifest in one folder stops the node. Nothing is given up.
+A second such manifest stopped the node [until 0.9.0](k19-080-second-manifest-that-keeps-its-name.md).
 
 **Cost.** Its space is lost until `fsck`.
 
