@@ -94,7 +94,8 @@ impl Header {
             (Role::Fence, _) => {
                 reply.push(FENCED);
                 if let Some(session) = session.filter(|it| it.knows_all_of(self.fence)) {
-                    write_requests(session.requests(), reply);
+                    let asked = session.requests().filter(|it| it.0 >= self.floor);
+                    write_requests(Vec::from_iter(asked).into_iter(), reply);
                 }
                 return true;
             }

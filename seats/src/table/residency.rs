@@ -112,7 +112,9 @@ impl Table {
     pub fn open(stack: Stack) -> Self {
         let mut table = Self::default();
         let Some(footer) = stack.runs().first().map(|run| run.footer()) else { return table };
-        let (count, state) = (footer.key_count as usize, stack.state().map(Metadata::decode));
+        // If that fails the stack is damaged, and so the copy fails.
+        let state = stack.read_state().ok().flatten();
+        let (count, state) = (footer.key_count as usize, state.as_deref().map(Metadata::decode));
         let has_lost_state = !matches!(state, Some(Ok(_)))
             && !stack.runs()[0].has_old_layout()
             && !stack.is_damaged();
@@ -177,7 +179,9 @@ impl Table {
 
     /// Becomes [`Self::open`] of these runs, and keeps its settings.
     pub fn reopen(&mut self, stack: Stack) {
-        self.cluster_version = std::mem::replace(self, Self::open(stack)).cluster_version;
+        let old = std::mem::replace(self, Self::open(stack));
+        (self.cluster_version, self.session_charge) = (old.cluster_version, old.session_charge);
+        self.charge_sessions();
     }
 
     /// Its runs, if it has any, and all of it as one run.

@@ -4,7 +4,7 @@
 //! record := FENCE gateway number previous-fence floor time | REQUEST gateway number floor [KEPT reply]
 //! ```
 //!
-//! Any copy may forget a session at any time, but only whole.
+//! Any copy may forget a session at any time, but only whole. It may also drop any reply's bytes.
 
 use std::collections::VecDeque;
 
@@ -24,9 +24,10 @@ const TABLE_REPLY_BYTES: usize = 2 << 20;
 const TABLE_REQUESTS: usize = 2 * MAX_REMEMBERED;
 /// A gateway keeps its numbers this close to its floor. A session with more is forgotten.
 pub const MAX_REMEMBERED: usize = 64 << 10;
-const MAX_SESSIONS: usize = 1024;
-/// A gateway that has died closes nothing, so other gateways' fences clear its session away.
-const UNUSED_LIFETIME: UnixMillis = 600_000;
+/// The same. It is more than the links that a node takes, so only dead gateways' sessions go.
+const TABLE_SESSIONS: usize = 16 << 10;
+/// A reply up to this long takes no memory of its own.
+const SHORT_REPLY_BYTES: usize = 16;
 /// An idle session keeps room for this many requests.
 const KEPT_CAPACITY: usize = 16;
 
@@ -38,6 +39,10 @@ const KEPT: u8 = 1;
 pub type GatewayId = u64;
 /// Counts what one gateway sends to one partition, from 1. None is sent twice.
 pub type Number = u64;
+/// Counts the times that a table's sessions have been [aged](Sessions::age), about once a second.
+pub type Visits = u32;
+
+type Remembered = (Number, Option<SmallVec<[u8; SHORT_REPLY_BYTES]>>);
 
 /// The note that a gateway's request leaves on its change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +57,7 @@ pub struct Record<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event<'a> {
     /// From now on only requests that name this fence run. The gateway's last ones named `previous`.
+    /// Only 0.8.0 goes by the time.
     Fence { previous: Number, time: UnixMillis },
     /// With its reply, unless that was too long.
     Request(Option<&'a [u8]>),
@@ -96,33 +102,82 @@ pub fn read_id(reader: &mut Reader) -> Result<GatewayId, Malformed> {
     Ok(GatewayId::from_le_bytes(bytes.try_into().map_err(|_| Malformed)?))
 }
 
-/// The sessions of one partition, the latest used last.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// The sessions of one partition.
+#[derive(Debug, Default)]
 pub struct Sessions {
+    /// By gateway.
     list: Vec<Session>,
+    totals: Totals,
+    /// How many records it has applied.
+    records: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Totals {
     requests: usize,
+    /// How many requests there is room for.
+    capacity: usize,
     reply_bytes: usize,
 }
 
+impl Totals {
+    fn add(&mut self, session: &Session) {
+        self.requests += session.requests.len();
+        self.capacity += session.requests.capacity();
+        self.reply_bytes += session.reply_bytes;
+    }
+
+    fn remove(&mut self, session: &Session) {
+        self.requests -= session.requests.len();
+        self.capacity -= session.requests.capacity();
+        self.reply_bytes -= session.reply_bytes;
+    }
+
+    fn of(list: &[Session]) -> Self {
+        let mut totals = Self::default();
+        list.iter().for_each(|it| totals.add(it));
+        totals
+    }
+}
+
+/// Equal if they say the same, however long ago each was used.
+impl PartialEq for Sessions {
+    fn eq(&self, other: &Self) -> bool {
+        let (mut ours, mut theirs) = (Vec::new(), Vec::new());
+        self.write(&mut ours);
+        other.write(&mut theirs);
+        ours == theirs
+    }
+}
+
+impl Clone for Sessions {
+    /// A clone has no spare capacity.
+    fn clone(&self) -> Self {
+        let list = self.list.clone();
+        Self { totals: Totals::of(&list), list, records: self.records }
+    }
+}
+
 /// One gateway's dealings with one partition.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Session {
     gateway: GatewayId,
     /// The latest fence.
     pub fence: Number,
     /// The fence since which this copy has missed no record.
     known_since: Number,
-    /// The time of the first fence, of any gateway, after its last record. 0 if there has been none.
-    unused_since: UnixMillis,
+    /// Its last record's place among the table's.
+    last_record: u64,
+    unused_for: Visits,
     /// By number.
-    requests: VecDeque<(Number, Option<SmallVec<[u8; 16]>>)>,
+    requests: VecDeque<Remembered>,
     reply_bytes: usize,
 }
 
 impl Session {
     fn new(gateway: GatewayId, fence: Number) -> Self {
-        let (unused_since, requests, reply_bytes) = Default::default();
-        Self { gateway, fence, known_since: fence, unused_since, requests, reply_bytes }
+        let (last_record, unused_for, requests, reply_bytes) = Default::default();
+        Self { gateway, fence, known_since: fence, last_record, unused_for, requests, reply_bytes }
     }
 
     /// Whether it has every request that was logged behind this fence, down to the floor.
@@ -161,6 +216,26 @@ impl Session {
         self.requests.insert(self.requests.len() - later, request);
         self.reply_bytes += length(reply);
     }
+
+    fn drop_replies_over(&mut self, longest: usize) {
+        for (_, reply) in &mut self.requests {
+            self.reply_bytes -= length(reply.take_if(|it| it.len() > longest).as_deref());
+        }
+    }
+
+    fn apply(&mut self, Record { gateway, number, floor, event }: Record) {
+        match event {
+            Event::Request(reply) => self.remember(number, reply),
+            // An active that had forgotten the session has let an old fence in.
+            Event::Fence { .. } if number <= self.fence => {}
+            Event::Fence { previous, .. } if self.knows_all_of(previous) => self.fence = number,
+            Event::Fence { .. } => *self = Self::new(gateway, number),
+        }
+        self.raise_floor(floor);
+        if self.requests.is_empty() {
+            self.requests.shrink_to_fit();
+        }
+    }
 }
 
 fn length(reply: Option<&[u8]>) -> usize {
@@ -173,7 +248,11 @@ impl Sessions {
     }
 
     pub fn get(&self, gateway: GatewayId) -> Option<&Session> {
-        self.list.iter().rfind(|it| it.gateway == gateway)
+        self.place_of(gateway).ok().map(|at| &self.list[at])
+    }
+
+    fn place_of(&self, gateway: GatewayId) -> Result<usize, usize> {
+        self.list.binary_search_by_key(&gateway, |it| it.gateway)
     }
 
     /// A record that it cannot read may be any session's, so it then forgets them all.
@@ -184,95 +263,130 @@ impl Sessions {
         }
     }
 
-    fn apply(&mut self, Record { gateway, number, floor, event }: Record) {
-        let known = self.list.iter().rposition(|it| it.gateway == gateway).map(|it| self.take(it));
-        let mut session = match (known, event) {
+    fn apply(&mut self, record: Record) {
+        let at = match (self.place_of(record.gateway), record.event) {
+            (Ok(at), _) => at,
             // It opens nothing, since this copy may have missed earlier ones.
-            (None, Event::Request(_)) => return,
-            (Some(mut session), Event::Request(reply)) => {
-                session.remember(number, reply);
-                session
+            (Err(_), Event::Request(_)) => return,
+            (Err(at), Event::Fence { .. }) => {
+                self.list.insert(at, Session::new(record.gateway, record.number));
+                at
             }
-            // An active that had forgotten the session has let an old fence in.
-            (Some(session), Event::Fence { .. }) if number <= session.fence => session,
-            (Some(session), Event::Fence { previous, .. }) if session.knows_all_of(previous) => {
-                Session { fence: number, ..session }
-            }
-            (_, Event::Fence { .. }) => Session::new(gateway, number),
         };
-        session.raise_floor(floor);
-        session.unused_since = 0;
-        if let Event::Fence { time, .. } = event {
-            self.forget_unused(time);
-        }
+        self.records += 1;
+        let session = &mut self.list[at];
+        self.totals.remove(session);
+        session.apply(record);
+        (session.last_record, session.unused_for) = (self.records, 0);
         if session.requests.len() <= MAX_REMEMBERED {
-            self.add(session);
+            self.totals.add(session);
+        } else {
+            self.list.remove(at);
         }
-        while self.requests > TABLE_REQUESTS {
-            self.take(0);
+        if self.totals.requests > TABLE_REQUESTS || self.list.len() > TABLE_SESSIONS {
+            self.forget_while(|sessions, it| {
+                it.requests > TABLE_REQUESTS || sessions > TABLE_SESSIONS / 8 * 7
+            });
         }
-        if self.reply_bytes > TABLE_REPLY_BYTES {
-            self.drop_replies();
-        }
-    }
-
-    fn take(&mut self, index: usize) -> Session {
-        let session = self.list.remove(index);
-        self.requests -= session.requests.len();
-        self.reply_bytes -= session.reply_bytes;
-        session
-    }
-
-    fn add(&mut self, session: Session) {
-        self.requests += session.requests.len();
-        self.reply_bytes += session.reply_bytes;
-        self.list.push(session);
-    }
-
-    fn forget_unused(&mut self, now: UnixMillis) {
-        self.list.iter_mut().filter(|it| it.unused_since == 0).for_each(|it| it.unused_since = now);
-        let is_old = |it: &Session| now.saturating_sub(it.unused_since) > UNUSED_LIFETIME;
-        while self.list.len() >= MAX_SESSIONS || self.list.first().is_some_and(is_old) {
-            self.take(0);
+        if self.totals.reply_bytes > TABLE_REPLY_BYTES {
+            self.drop_replies_down_to(TABLE_REPLY_BYTES);
         }
     }
 
+    /// Forgets the sessions, and drops the replies, that have been unused for these many calls.
+    pub(super) fn age(&mut self, (of_sessions, of_replies): (Visits, Visits)) {
+        self.list.retain_mut(|session| {
+            session.unused_for += 1;
+            if session.unused_for > of_replies && session.reply_bytes > 0 {
+                session.drop_replies_over(0);
+            }
+            session.unused_for <= of_sessions
+        });
+        self.list.shrink_to(2 * self.list.len());
+        self.totals = Totals::of(&self.list);
+    }
+
+    /// The sessions' places, from the one that was used longest ago.
+    fn by_last_use(&self) -> Vec<usize> {
+        let mut places = Vec::from_iter(0..self.list.len());
+        places.sort_by_key(|&at| self.list[at].last_record);
+        places
+    }
+
+    /// `is_too_much` takes the number of sessions that are left, and their totals.
     #[cold]
-    fn drop_replies(&mut self) {
-        for session in self.list.iter_mut().filter(|it| it.reply_bytes > 0) {
-            if self.reply_bytes > TABLE_REPLY_BYTES {
-                session.requests.iter_mut().for_each(|(_, reply)| *reply = None);
-                self.reply_bytes -= std::mem::take(&mut session.reply_bytes);
+    fn forget_while(&mut self, is_too_much: impl Fn(usize, Totals) -> bool) {
+        let (mut is_kept, mut left) = (vec![true; self.list.len()], self.list.len());
+        for at in self.by_last_use() {
+            if is_too_much(left, self.totals) {
+                self.totals.remove(&self.list[at]);
+                (is_kept[at], left) = (false, left - 1);
             }
         }
+        let mut is_kept = is_kept.into_iter();
+        self.list.retain(|_| is_kept.next() == Some(true));
+        self.list.shrink_to_fit();
+    }
+
+    /// Until its [own bytes](Self::own_bytes) are no more.
+    pub(super) fn forget_down_to(&mut self, bytes: usize) {
+        self.forget_while(|sessions, it| own_bytes(sessions, it.capacity) > bytes);
+    }
+
+    /// Long replies go first.
+    #[cold]
+    pub(super) fn drop_replies_down_to(&mut self, bytes: usize) {
+        let places = self.by_last_use();
+        for longest in [SHORT_REPLY_BYTES, 0] {
+            for &at in &places {
+                let session = &mut self.list[at];
+                if self.totals.reply_bytes > bytes && session.reply_bytes > 0 {
+                    self.totals.remove(session);
+                    session.drop_replies_over(longest);
+                    self.totals.add(session);
+                }
+            }
+        }
+    }
+
+    /// What it takes beside its replies.
+    #[inline]
+    pub(super) fn own_bytes(&self) -> usize {
+        own_bytes(self.list.capacity(), self.totals.capacity)
     }
 
     #[inline]
-    pub fn memory_bytes(&self) -> usize {
-        self.list.len() * size_of::<Session>()
-            + self.requests * size_of::<(Number, Option<SmallVec<[u8; 16]>>)>()
-            + self.reply_bytes
+    pub(super) fn reply_bytes(&self) -> usize {
+        self.totals.reply_bytes
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        for session in &self.list {
+        for session in self.by_last_use().into_iter().map(|at| &self.list[at]) {
             out.extend_from_slice(&session.gateway.to_le_bytes());
-            let Session { fence, known_since, unused_since, .. } = *session;
-            [fence, known_since, unused_since].into_iter().for_each(|it| put_varint(out, it));
+            // To 0.8.0, the last says that it has just been used.
+            [session.fence, session.known_since, 0].into_iter().for_each(|it| put_varint(out, it));
             write_requests(session.requests(), out);
         }
     }
 
     pub fn read(bytes: &[u8]) -> Result<Self, Malformed> {
-        let (mut sessions, mut reader) = (Self::default(), Reader(bytes));
+        let (mut list, mut reader) = (Vec::new(), Reader(bytes));
         while !reader.is_empty() {
             let mut session = Session::new(read_id(&mut reader)?, reader.varint()?);
-            (session.known_since, session.unused_since) = (reader.varint()?, reader.varint()?);
+            (session.known_since, _) = (reader.varint()?, reader.varint()?);
+            session.last_record = list.len() as u64;
             read_requests(&mut reader, |number, reply| session.remember(number, reply))?;
-            sessions.add(session);
+            list.push(session);
         }
-        Ok(sessions)
+        list.sort_by_key(|it| it.gateway);
+        list.shrink_to_fit();
+        Ok(Self { totals: Totals::of(&list), records: list.len() as u64, list })
     }
+}
+
+#[inline]
+fn own_bytes(sessions: usize, requests: usize) -> usize {
+    sessions * size_of::<Session>() + requests * size_of::<Remembered>()
 }
 
 /// The numbers must rise.
@@ -305,8 +419,8 @@ pub fn read_requests<'a>(
 mod tests {
     use super::*;
 
-    fn fence(sessions: &mut Sessions, gateway: GatewayId, time: UnixMillis) {
-        let event = Event::Fence { previous: 0, time };
+    fn fence(sessions: &mut Sessions, gateway: GatewayId) {
+        let event = Event::Fence { previous: 0, time: 1 };
         sessions.apply(Record { gateway, number: 1, floor: 1, event });
     }
 
@@ -324,17 +438,31 @@ mod tests {
     #[test]
     fn only_sessions_that_stay_unused_are_cleared_away() {
         let mut sessions = Sessions::default();
-        (1..=3).for_each(|gateway| fence(&mut sessions, gateway, 1));
+        (1..=3).for_each(|gateway| fence(&mut sessions, gateway));
+        sessions.age((1, 1));
         request(&mut sessions, 1, 2, b"+OK");
-        fence(&mut sessions, 4, 2 + UNUSED_LIFETIME);
-        assert_eq!([1, 2, 3, 4].map(|it| sessions.get(it).is_some()), [true, false, true, true]);
+        fence(&mut sessions, 4);
+        sessions.age((1, 1));
+        assert_eq!([1, 2, 3, 4].map(|it| sessions.get(it).is_some()), [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_crowd_of_gateways_pushes_out_no_session_that_is_in_use() {
+        let mut sessions = Sessions::default();
+        for dead in 0..2 * TABLE_SESSIONS as GatewayId {
+            fence(&mut sessions, dead);
+        }
+        let live = (1..=10_000).map(|it| it << 32);
+        live.clone().for_each(|gateway| fence(&mut sessions, gateway));
+        assert!(live.clone().all(|gateway| sessions.get(gateway).is_some()));
+        assert!(sessions.list.len() <= TABLE_SESSIONS);
     }
 
     #[test]
     fn at_its_bounds_it_drops_replies_or_whole_sessions_and_never_single_numbers() {
         let mut sessions = Sessions::default();
         for (gateway, count) in (0..1_100).map(|it| (it, if it % 100 == 99 { 30_000 } else { 3 })) {
-            fence(&mut sessions, gateway, 1);
+            fence(&mut sessions, gateway);
             (2..2 + count).for_each(|number| request(&mut sessions, gateway, number, &[0; 30]));
         }
         let mut state = Vec::new();

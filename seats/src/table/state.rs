@@ -20,6 +20,7 @@ use crate::table::metadata::{Metadata, RecordedSize};
 use crate::table::outcome::{Outcome, builds_on_old_value};
 use crate::table::pending::Pending;
 use crate::table::recount::Recount;
+use crate::table::session_memory::Charge;
 use crate::table::sessions::Sessions;
 use crate::table::snapshot::{Chunk, read_chunk};
 use crate::table::writer::Writer;
@@ -39,6 +40,7 @@ pub struct Table {
     pub(crate) items: Items,
     pub(crate) pending: Pending,
     pub metadata: Metadata,
+    pub(super) session_charge: Charge,
     pub(super) mark: Option<Box<Mark>>,
     pub(crate) events: StagedEvents,
     pub(crate) wait_queues: WaitQueues,
@@ -107,6 +109,7 @@ impl Table {
             if let Note::Session(record) = note {
                 let committed = || Box::new(self.metadata.sessions.clone());
                 self.pending.sessions.get_or_insert_with(committed).apply_note(record);
+                self.charge_sessions();
             } else if let Note::Site(record) = note {
                 self.pending.site = super::standby::decode(record).ok();
                 // Blocked clients must learn that the partition has stopped selling.
@@ -131,6 +134,9 @@ impl Table {
     /// in that order.
     pub fn apply_all<'a>(&mut self, changes: impl Iterator<Item = (Seqno, &'a [u8])> + Clone) {
         changes.clone().for_each(|(_, change)| self.metadata.follow(change));
+        if !self.metadata.sessions.is_empty() {
+            self.charge_sessions();
+        }
         if let Some(time) = changes.clone().next().and_then(|(_, change)| change_time(change)) {
             self.age_uses(time);
         }
@@ -213,7 +219,7 @@ impl Table {
         self.items.live.bytes
             + self.items.tombstones.bytes
             + self.index_bytes()
-            + self.metadata.sessions.memory_bytes()
+            + self.session_bytes()
     }
 
     /// The tombstones' part of that.
@@ -241,6 +247,7 @@ impl Table {
     pub fn replacement(&self) -> Self {
         let mut table = Self { cluster_version: self.cluster_version.clone(), ..Self::default() };
         table.items.residency = self.items.residency.of_replacement();
+        table.session_charge = self.session_charge.sibling();
         table
     }
 
@@ -279,7 +286,8 @@ impl State for Table {
         let (deadlines, history) = (self.deadlines.clone(), self.history);
         let cluster_version = self.cluster_version.clone();
         let metadata = self.metadata.clone();
-        Self { hasher, items, metadata, deadlines, history, cluster_version, ..Self::default() }
+        let fork = Self { session_charge: self.session_charge.sibling(), ..Self::default() };
+        Self { hasher, items, metadata, deadlines, history, cluster_version, ..fork }
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
@@ -299,6 +307,7 @@ impl State for Table {
         drop(writer);
         let (metadata, size) = state.unzip();
         self.metadata = metadata.unwrap_or_default();
+        self.charge_sessions();
         // A table that has every key in memory has counted for itself.
         if let Some(RecordedSize { total, is_guess }) = size.filter(|_| self.is_cold()) {
             (self.items.total, self.items.residency.recount) = (total, Recount::default());

@@ -286,7 +286,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
 
     /// Sessions, and the indexes of runs, would outweigh four keys. So the ballast stands in for them.
     fn memory_bytes(&self) -> u64 {
-        let left_out = self.seats.index_bytes() + self.seats.metadata.sessions.memory_bytes();
+        let left_out = self.seats.index_bytes() + self.seats.session_bytes();
         Table::memory_bytes(&self.seats) - left_out as u64 + self.ballast_bytes
     }
 

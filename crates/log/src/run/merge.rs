@@ -243,21 +243,21 @@ pub(crate) struct MergedRun {
     below: Vec<Arc<Run>>,
     purged: Seqno,
     pub writer: RunWriter,
+    /// The run whose state it takes over at its end.
+    pub(super) state_source: Option<Arc<Run>>,
 }
 
 impl MergedRun {
     /// `runs` are newest first.
     pub fn new(runs: &[Arc<Run>], below: &[Arc<Run>]) -> Self {
         let footer = Footer { since: runs[runs.len() - 1].footer().since, ..runs[0].footer() };
-        let mut merged = Self::of(Merge::new(runs, 0), footer, below);
-        runs[0].state().inspect(|state| merged.writer.set_state(state));
-        merged
+        Self { state_source: Some(runs[0].clone()), ..Self::of(Merge::new(runs, 0), footer, below) }
     }
 
     pub fn of(merge: Merge, footer: Footer, below: &[Arc<Run>]) -> Self {
         let mut writer = RunWriter::new(footer);
         writer.lay_over(below);
-        Self { merge, below: below.to_vec(), purged: footer.purged, writer }
+        Self { merge, below: below.to_vec(), purged: footer.purged, writer, state_source: None }
     }
 
     /// Deals with one entry. Returns whether any is left.
@@ -267,6 +267,9 @@ impl MergedRun {
             return Ok(true);
         }
         let Some(entry) = self.merge.peek()? else {
+            if let Some(run) = &self.state_source {
+                run.read_state()?.inspect(|state| self.writer.set_state(state));
+            }
             self.writer.finish();
             return Ok(false);
         };

@@ -29,7 +29,8 @@ pub struct Run {
     pub(super) index: Index,
     /// `None` if it is from before format 6, or the start could not read all of that or of the index.
     directory: Option<Directory>,
-    state: Option<Vec<u8>>,
+    /// Whether it has a state that the start could read.
+    has_state: bool,
     id: u64,
     footer: Footer,
     tombstone_bytes: u64,
@@ -100,10 +101,10 @@ impl Run {
             }
             data_at = last.as_ref().unwrap_or(place).end;
         }
-        let state = state.as_ref().map(read).transpose()?.flatten().and_then(|it| state_in(&it));
+        let has_state = state.as_ref().map(read).transpose()?.flatten().is_some();
         // A list would name keys that the gaps have taken.
         let directory = directory.filter(|_| !has_lost_index);
-        let mut run = Self::new(files, layer, footer_block, (index, directory, state));
+        let mut run = Self::new(files, layer, footer_block, (index, directory, has_state));
         run.has_lost_index = has_lost_index;
         Ok(Arc::new(run))
     }
@@ -112,7 +113,7 @@ impl Run {
         files: &Arc<Files>,
         layer: Layer,
         footer_block: Vec<u8>,
-        (mut index, directory, state): (Index, Option<Directory>, Option<Vec<u8>>),
+        (mut index, directory, has_state): (Index, Option<Directory>, bool),
     ) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         files.pin(layer.file);
@@ -123,7 +124,7 @@ impl Run {
         Self {
             index,
             directory,
-            state,
+            has_state,
             id,
             footer,
             tombstone_bytes,
@@ -151,8 +152,17 @@ impl Run {
     }
 
     /// What the table had beside its keys. `None` if it gave nothing, or the start could not read that.
-    pub fn state(&self) -> Option<&[u8]> {
-        self.state.as_deref()
+    ///
+    /// It waits for the disk. A state can take megabytes, and only a start or a merge needs it.
+    pub fn read_state(&self) -> Result<Option<Vec<u8>>, BadBlock> {
+        let layout = Layout::read(&self.footer_block).expect("it was checked");
+        let Some(Range { start, end }) = layout.state.filter(|_| self.has_state) else {
+            return Ok(None);
+        };
+        let part = self.start + start..self.start + end;
+        read_block(&self.files, self.layer.file, part, &mut Vec::new())
+            .map(state_in)
+            .map_err(|error| self.fail(error))
     }
 
     /// Whether it was written before data folders had format 6.
@@ -180,8 +190,7 @@ impl Run {
 
     pub fn memory_bytes(&self) -> usize {
         let directory_bytes = self.directory.as_ref().map_or(0, Directory::memory_bytes);
-        let state_bytes = self.state().map_or(0, <[u8]>::len);
-        size_of::<Self>() + self.index.memory_bytes() + directory_bytes + state_bytes
+        size_of::<Self>() + self.index.memory_bytes() + directory_bytes
     }
 
     /// What its entries would take with nothing shared or compressed.
@@ -433,7 +442,7 @@ pub(super) fn invalid(_: Malformed) -> io::Error {
 pub(crate) struct RunOpener {
     index: Index,
     directory: Directory,
-    state: Option<Vec<u8>>,
+    has_state: bool,
     footer: Option<Vec<u8>>,
     lists_deadlines: bool,
     /// The blocks that no index or directory has described yet.
@@ -459,7 +468,7 @@ impl RunOpener {
                 self.unindexed.start = before.start;
             }
             _ if !before.is_empty() => return Err(Malformed),
-            super::STATE => self.state = state_in(block),
+            super::STATE => self.has_state = true,
             _ => {
                 self.lists_deadlines = Layout::read(block)?.lists_deadlines;
                 self.footer = Some(block.to_vec());
@@ -475,7 +484,7 @@ impl RunOpener {
     /// `None` unless the run is complete. It cannot be read until its layer is on disk.
     pub fn finish(self, files: &Arc<Files>, layer: Layer) -> Option<Arc<Run>> {
         let is_complete = self.is_complete();
-        let parts = (self.index, self.lists_deadlines.then_some(self.directory), self.state);
+        let parts = (self.index, self.lists_deadlines.then_some(self.directory), self.has_state);
         Some(Run::new(files, layer, self.footer.filter(|_| is_complete)?, parts).into())
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Counted, MergedRun, Run};
+use super::{BadBlock, Counted, MergedRun, Run};
 use crate::files::Files;
 use crate::image_file::ImageWriter;
 use crate::{FakeDisk, Options};
@@ -33,8 +33,8 @@ impl Stack {
     }
 
     /// The table's state at the newest run. An older run's would be out of date.
-    pub fn state(&self) -> Option<&[u8]> {
-        self.runs.first()?.state()
+    pub fn read_state(&self) -> Result<Option<Vec<u8>>, BadBlock> {
+        self.runs.first().map_or(Ok(None), |run| run.read_state())
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -54,9 +54,10 @@ impl Stack {
         Self { whole_bytes, ..self.clone() }
     }
 
-    /// For tests: the same keys in one run, which has no [state](Self::state).
+    /// For tests: the same keys in one run, which has no [state](Self::read_state).
     pub fn without_state(&self) -> Self {
         let mut merged = MergedRun::new(&self.runs, &[]);
+        merged.state_source = None;
         merged.writer.set_state(&[]);
         while merged.step().expect("the runs are intact") {}
         let run = on_fake_disk(std::iter::from_fn(|| merged.writer.take_block()).collect());

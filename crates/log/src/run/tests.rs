@@ -269,12 +269,25 @@ fn only_the_newest_runs_state_counts() {
         let blocks = blocks(Footer { since: seqno - 1, seqno, ..Footer::default() }, |run| {
             state.inspect(|state| run.set_state(state));
         });
-        assert!(opened_both_ways(blocks.clone()).iter().all(|run| run.state() == state));
+        let runs = opened_both_ways(blocks.clone());
+        assert!(runs.iter().all(|run| run.read_state().unwrap().as_deref() == state));
         stack.with_run(blocks)
+    };
+    let is_in = |stack: &Stack, state: Option<&[u8]>| {
+        let merged = stack.merged(0..stack.runs().len());
+        [stack, &merged].iter().all(|it| it.read_state().unwrap().as_deref() == state)
     };
     let states = [Some(&b"old"[..]), Some(b"new")];
     let stack = (1..).zip(states).fold(Stack::default(), with_run);
-    assert_eq!([stack.state(), stack.merged(0..2).state()], [states[1]; 2]);
-    let stack = with_run(stack, (3, None));
-    assert_eq!([stack.state(), stack.merged(0..3).state()], [None; 2]);
+    assert!(is_in(&stack, states[1]));
+    assert!(is_in(&with_run(stack, (3, None)), None));
+}
+
+#[test]
+fn a_runs_state_takes_no_memory() {
+    let bytes = [1, 1 << 20].map(|length| {
+        let blocks = blocks(Footer::default(), |run| run.set_state(&vec![7; length]));
+        opened_both_ways(blocks).map(|run| run.memory_bytes())
+    });
+    assert_eq!(bytes[0], bytes[1]);
 }

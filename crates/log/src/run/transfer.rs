@@ -52,7 +52,7 @@ impl Outgoing {
         Self { merged, footer, whole_bytes, has_entries: true, mending: None, state: None }
     }
 
-    /// Also sends the table's [state](Stack::state), which nodes before cluster version 3 refuse.
+    /// Also sends the table's [state](Stack::read_state), which nodes before cluster version 3 refuse.
     pub fn with_state(self, state: Vec<u8>) -> Self {
         Self { state: Some(state), ..self }
     }

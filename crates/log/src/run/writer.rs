@@ -85,7 +85,7 @@ impl RunWriter {
         self.deadlines.replaced = Replaced::in_runs(wanted.cloned());
     }
 
-    /// What the table has beside its keys, for [`Run::state`].
+    /// What the table has beside its keys, for [`Run::read_state`].
     pub fn set_state(&mut self, state: &[u8]) {
         self.state = Some(block(STATE, 0, state));
     }

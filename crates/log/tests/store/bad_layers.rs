@@ -345,7 +345,7 @@ fn a_run_whose_list_and_state_are_bad_keeps_its_keys_and_their_deadlines() {
     let (disk, layer) = with_image(image_of(run));
     let sector_of =
         |text: &[u8]| layer.windows(4).position(|it| it == text).unwrap() / SECTOR_BYTES;
-    assert_eq!(opened_run(&disk).unwrap().state(), Some(&b"state"[..]));
+    assert_eq!(opened_run(&disk).unwrap().read_state(), Ok(Some(b"state".to_vec())));
 
     // The parity would give back one.
     (0..2).for_each(|at| overwrite(&disk, sector_of(b"BSR\x05") + 1 + at));
@@ -357,5 +357,5 @@ fn a_run_whose_list_and_state_are_bad_keeps_its_keys_and_their_deadlines() {
     [b"BSR\x06", b"BSR\x08"].into_iter().for_each(|text| overwrite(&disk, sector_of(text)));
     let run = opened_run(&disk).unwrap();
     let found = run.due_blocks().into_iter().map(|due| run.read(due.number).unwrap().len() as u64);
-    assert_eq!((found.sum::<u64>(), run.state()), (HOLDS, None));
+    assert_eq!((found.sum::<u64>(), run.read_state()), (HOLDS, Ok(None)));
 }
