@@ -48,7 +48,7 @@ impl Table {
     }
 
     fn evict_from(&mut self, page: usize, eviction: Eviction) {
-        let Self { items, pending, deadlines, .. } = self;
+        let Self { items, pending, search, .. } = self;
         let written = items.residency.written();
         let is_spare = |recency: &Recency, slot: &Slot| match eviction {
             Eviction::WithoutDeadlines if slot.due() != NEVER => false,
@@ -60,7 +60,7 @@ impl Table {
             let seqno = slot.item().expect("a full slot").raw().seqno;
             let is_needed = seqno > written || slot.key().and_then(|it| pending.get(it)).is_some();
             if slot.due() != NEVER && !is_needed {
-                deadlines.note_evicted(seqno);
+                search.deadlines.note_evicted(seqno);
             }
             is_needed
         });

@@ -2,7 +2,9 @@
 
 use crate::pubsub::key_events::KeyEvents;
 use crate::table::change::Encoder;
+use crate::table::disk::Deadlines;
 use crate::table::hasher::{Key, OwnedKey};
+use crate::table::items::Items;
 use crate::table::pending::Pending;
 use crate::table::{Note, Scratch, Swept, Table, UnixMillis};
 
@@ -20,6 +22,25 @@ pub struct Expired<'a> {
     pub more: bool,
     /// `None` if each effect is the expiry of a key.
     pub events: Option<KeyEvents>,
+}
+
+/// How far the search has come. A pass and its cursors mean nothing apart: a new pass over used
+/// cursors would note keys as swept that it has never seen.
+#[derive(Clone)]
+pub(super) struct Search {
+    pub deadlines: Box<Deadlines>,
+    pub pass: Pass,
+    /// The hashes in which the pass has found a field to be due.
+    pub due_hashes: Vec<OwnedKey>,
+}
+
+impl Search {
+    /// For a new table, whose keys are all on disk.
+    pub fn over(items: &Items) -> Self {
+        let mut deadlines = Box::<Deadlines>::default();
+        deadlines.note_evicted(items.seqno);
+        Self { deadlines, pass: Pass::default(), due_hashes: Vec::new() }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,12 +78,13 @@ impl Table {
         scratch: &'a mut Scratch,
     ) -> Expired<'a> {
         let work = budget.min(MAX_EXPIRY_BUDGET);
-        if !self.due_hashes.is_empty() {
+        if !self.search.due_hashes.is_empty() {
             return self.expire_due_fields(now, work, scratch);
         }
         self.prepare_step(now);
         let encoder = scratch.encoder(now, self.writes_notes());
-        let Self { hasher, items, pending, deadlines, due_hashes, pass, .. } = self;
+        let Self { hasher, items, pending, search: Search { deadlines, pass, due_hashes }, .. } =
+            self;
         let mut step = Step { now, work, has_deletions: false, encoder, pending, due_hashes };
         if let Phase::Runs(began) = pass.phase {
             let in_memory = |key: &[u8]| Some(items.get(hasher.key(key))?.raw().seqno);
@@ -82,7 +104,7 @@ impl Table {
 
     /// Follows the stack, and begins a pass if none is under way.
     fn prepare_step(&mut self, now: UnixMillis) {
-        let Self { items, deadlines, pass, metadata, .. } = self;
+        let Self { items, metadata, search: Search { deadlines, pass, .. }, .. } = self;
         if let Some(disk) = items.residency.cold() {
             let latest = std::cmp::max_by_key(metadata.swept, pass.swept, |it| it.seqno);
             deadlines.follow(disk.stack(), latest);

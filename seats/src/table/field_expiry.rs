@@ -127,7 +127,7 @@ impl Table {
         mut work: usize,
         scratch: &'a mut Scratch,
     ) -> Expired<'a> {
-        let (mut txn, mut left) = (self.begin(now, scratch), &self.due_hashes[..]);
+        let (mut txn, mut left) = (self.begin(now, scratch), &self.search.due_hashes[..]);
         txn.events = Some(KeyEvents::default());
         while let Some((key, rest)) = left.split_last().filter(|_| work > 0) {
             let key = key.as_key();
@@ -137,10 +137,10 @@ impl Table {
                 (left, work) = (rest, work.saturating_sub(work_units(key.bytes)));
             }
         }
-        let left = if txn.lacks_blocks() { self.due_hashes.len() } else { left.len() };
+        let left = if txn.lacks_blocks() { self.search.due_hashes.len() } else { left.len() };
         let events = txn.events.take();
         let change = txn.finish().expect("the budget keeps it small");
-        self.due_hashes.truncate(left);
-        Expired { change, more: left > 0 || self.pass.is_unfinished(), events }
+        self.search.due_hashes.truncate(left);
+        Expired { change, more: left > 0 || self.search.pass.is_unfinished(), events }
     }
 }

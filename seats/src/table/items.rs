@@ -96,8 +96,8 @@ pub struct Items {
     uncompacted: Vec<(OwnedKey, Vec<u8>)>,
 }
 
-impl Default for Items {
-    fn default() -> Self {
+impl Items {
+    pub fn new(residency: Residency) -> Self {
         Self {
             pages: vec![Page::holding(Vec::new(), 0)],
             total: Tally::default(),
@@ -105,7 +105,7 @@ impl Default for Items {
             tombstones: Tally::default(),
             seqno: 0,
             purged: 0,
-            residency: Residency::default(),
+            residency,
             recency: Recency::default(),
             unimaged_bytes: 0,
             imaged_bytes: 0,
@@ -119,9 +119,7 @@ impl Default for Items {
             uncompacted: Vec::new(),
         }
     }
-}
 
-impl Items {
     /// The low bits that choose the page for a hash.
     #[inline]
     pub fn page_mask(&self, hash: u32) -> u32 {

@@ -23,6 +23,7 @@
 mod change;
 mod cold;
 mod collection;
+mod construction;
 mod digest;
 mod disk;
 mod draft;

@@ -13,8 +13,8 @@ use braidstream_replication::Seqno;
 use triomphe::Arc;
 
 use crate::table::disk::Disk;
-use crate::table::items::Tally;
-use crate::table::metadata::{Metadata, RecordedSize};
+use crate::table::items::{Items, Tally};
+use crate::table::metadata::RecordedSize;
 use crate::table::recount::Recount;
 use crate::table::{ITEM_OVERHEAD_BYTES, Table, TableImage};
 
@@ -107,20 +107,14 @@ impl Residency {
     }
 }
 
-impl Table {
-    /// A table that has all its keys in these runs.
-    pub fn open(stack: Stack) -> Self {
-        let mut table = Self::default();
-        let Some(footer) = stack.runs().first().map(|run| run.footer()) else { return table };
-        // If that fails the stack is damaged, and so the copy fails.
-        let state = stack.read_state().ok().flatten();
-        let (count, state) = (footer.key_count as usize, state.as_deref().map(Metadata::decode));
-        let has_lost_state = !matches!(state, Some(Ok(_)))
-            && !stack.runs()[0].has_old_layout()
-            && !stack.is_damaged();
-        let (metadata, size) = state.and_then(Result::ok).unwrap_or_else(|| {
+impl Items {
+    /// All on disk, in a stack that is not empty. `size` is from the state of its newest run.
+    pub(super) fn in_runs(stack: &Stack, size: Option<RecordedSize>) -> Self {
+        let footer = stack.runs()[0].footer();
+        let count = footer.key_count as usize;
+        let size = size.unwrap_or_else(|| {
             let bytes = stack.whole_bytes() as usize + count * (ITEM_OVERHEAD_BYTES - 1);
-            (Metadata::default(), RecordedSize { total: Tally { count, bytes }, is_guess: true })
+            RecordedSize { total: Tally { count, bytes }, is_guess: true }
         });
         let (bytes, mut recount) =
             (if count > 0 { size.total.bytes } else { 0 }, Recount::default());
@@ -128,26 +122,21 @@ impl Table {
             recount.note_guess(footer.seqno);
             recount.note_image(footer.seqno, bytes);
         }
-        (table.metadata, table.items.total) = (metadata, Tally { count, bytes });
-        (table.items.seqno, table.items.purged) = (footer.seqno, footer.purged);
-        table.items.residency = Residency {
+        let mut items = Self::new(Residency {
             is_cold: footer.seqno > 0,
             recount,
             table_id: footer.table_id,
             last_table_id: Arc::new(footer.table_id.into()),
             imaged: Some(footer.seqno),
             ..Residency::default()
-        };
-        table.deadlines.note_evicted(footer.seqno);
-        table.take_stack(stack);
-        // It does not know yet whether a copy is away and needs its tombstones.
-        table.items.purged = footer.purged;
-        if has_lost_state {
-            table.count_keys_of_databases();
-        }
-        table
+        });
+        items.total = Tally { count, bytes };
+        (items.seqno, items.purged) = (footer.seqno, footer.purged);
+        items
     }
+}
 
+impl Table {
     /// Takes its runs after an image has been added to them, or some have been merged or found damaged.
     /// It ignores those of a table that it has replaced.
     pub fn take_stack(&mut self, stack: Stack) {
@@ -175,13 +164,6 @@ impl Table {
         if is_damaged {
             disk.reads.fail();
         }
-    }
-
-    /// Becomes [`Self::open`] of these runs, and keeps its settings.
-    pub fn reopen(&mut self, stack: Stack) {
-        let old = std::mem::replace(self, Self::open(stack));
-        (self.cluster_version, self.session_charge) = (old.cluster_version, old.session_charge);
-        self.charge_sessions();
     }
 
     /// Its runs, if it has any, and all of it as one run.

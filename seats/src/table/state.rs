@@ -10,10 +10,9 @@ use braidstream_replication::{Malformed, PartitionId, Seqno, State};
 use crate::blocking::WaitQueues;
 use crate::pubsub::key_events::StagedEvents;
 use crate::table::change::{change_time, is_valid};
-use crate::table::disk::Deadlines;
 use crate::table::eviction::EvictionHand;
-use crate::table::expiry::Pass;
-use crate::table::hasher::{KeyHasher, OwnedKey};
+use crate::table::expiry::Search;
+use crate::table::hasher::KeyHasher;
 use crate::table::image::{TableImage, absorb_block};
 use crate::table::items::Items;
 use crate::table::metadata::{Metadata, RecordedSize};
@@ -32,8 +31,7 @@ use crate::table::{
 /// Pages that one call of [`Table::purge_tombstones`] sweeps.
 const SWEEP_STEPS_PER_PURGE: usize = 16;
 
-/// One partition's keys.
-#[derive(Default)]
+/// One partition's keys. Only [`construction`](super::construction) makes one.
 pub struct Table {
     pub(crate) partition: PartitionId,
     pub(crate) hasher: KeyHasher,
@@ -44,10 +42,7 @@ pub struct Table {
     pub(super) mark: Option<Box<Mark>>,
     pub(crate) events: StagedEvents,
     pub(crate) wait_queues: WaitQueues,
-    pub(super) deadlines: Box<Deadlines>,
-    pub(super) pass: Pass,
-    /// The hashes in which that has found a field to be due.
-    pub(super) due_hashes: Vec<OwnedKey>,
+    pub(super) search: Search,
     pub(super) hand: EvictionHand,
     pub(super) history: HistoryId,
     pub(super) cluster_version: ClusterVersion,
@@ -58,8 +53,8 @@ pub struct Table {
 #[derive(Clone, Copy)]
 pub(super) struct HistoryId(pub u64);
 
-impl Default for HistoryId {
-    fn default() -> Self {
+impl HistoryId {
+    pub fn new() -> Self {
         // A gateway takes a watch along to the next active, whose table must not pass for this one.
         static NEXT: LazyLock<AtomicU64> = LazyLock::new(|| rand::random::<u64>().into());
         Self(NEXT.fetch_add(1, Ordering::Relaxed))
@@ -74,11 +69,6 @@ pub struct Mark {
 }
 
 impl Table {
-    /// An empty table of a cluster whose members all read notes.
-    pub fn with_notes() -> Self {
-        Self { cluster_version: ClusterVersion::new(FIRST_VERSION_WITH_NOTES), ..Self::default() }
-    }
-
     pub fn follow_cluster_version(&mut self, version: ClusterVersion) {
         self.cluster_version = version;
     }
@@ -243,14 +233,6 @@ impl Table {
         self.items.unwritten_bytes()
     }
 
-    /// An empty table to take this one's place.
-    pub fn replacement(&self) -> Self {
-        let mut table = Self { cluster_version: self.cluster_version.clone(), ..Self::default() };
-        table.items.residency = self.items.residency.of_replacement();
-        table.session_charge = self.session_charge.sibling();
-        table
-    }
-
     /// Moves some items to new allocations, and returns whether others are left. The allocator fills
     /// one of its pages after another, so the rest of them are empty once every table has done this.
     pub fn compact(&mut self) -> bool {
@@ -278,16 +260,7 @@ impl State for Table {
     }
 
     fn fork(&self) -> Self {
-        let (hasher, mut items) = (self.hasher.clone(), self.items.clone());
-        if items.residency.imaged.is_some() {
-            items.count_as_imaged();
-        }
-        items.residency = self.items.residency.of_fork(items.seqno);
-        let (deadlines, history) = (self.deadlines.clone(), self.history);
-        let cluster_version = self.cluster_version.clone();
-        let metadata = self.metadata.clone();
-        let fork = Self { session_charge: self.session_charge.sibling(), ..Self::default() };
-        Self { hasher, items, metadata, deadlines, history, cluster_version, ..fork }
+        self.forked()
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
