@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use socket2::SockRef;
 
-use crate::handshakes::{Guest, HandshakeThread};
+use crate::handshakes::{Guest, HandshakeThread, MAX_RECEIVED_BYTES};
 use crate::{ClientAccess, Keepalive, Stream};
 
 /// How long to wait for a guest's thread to close it, before the next guest is tried.
@@ -83,12 +83,19 @@ impl Door {
         serve: impl Fn(Stream, Place) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let serve: Serve = Arc::new(serve);
-        let threads = (0..handshake_threads).map(|_| HandshakeThread::start(guard, serve.clone()));
+        let room = MAX_RECEIVED_BYTES / handshake_threads;
+        let threads =
+            (0..handshake_threads).map(|_| HandshakeThread::start(guard, serve.clone(), room));
         let threads = threads.collect::<io::Result<Vec<_>>>()?;
         let serve = move |socket, place: Place| match (Stream::unbuffered(socket), access.tls()) {
             (Ok(stream), None) => serve(stream, place),
             (Ok(stream), tls) => {
-                threads[place.arrival as usize % threads.len()].add(Guest { stream, place, tls });
+                threads[place.arrival as usize % threads.len()].add(Guest {
+                    stream,
+                    place,
+                    tls,
+                    received: 0,
+                });
             }
             (Err(error), _) => tracing::debug!(%error, "a client left before it was served"),
         };

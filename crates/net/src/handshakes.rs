@@ -2,8 +2,9 @@
 //!
 //! After a failover, more clients dial than can be greeted before they give up. In order of arrival,
 //! each would be greeted just too late. So the newest goes first, and none that has left is greeted.
-//! The [`Door`](crate::Door) bounds how many wait.
+//! The [`Door`](crate::Door) bounds how many wait, and a budget what they have sent.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use crate::{Place, Poller, Stream};
 
 /// Nothing here depends on the time.
 const LONG_SLEEP: Duration = Duration::from_secs(3600);
+/// What a port's unfinished handshakes may have received. An ordinary client sends 2 KiB at first.
+pub(crate) const MAX_RECEIVED_BYTES: usize = 48 << 20;
 
 /// A connection that has yet to finish its handshake.
 pub(crate) struct Guest {
@@ -27,6 +30,8 @@ pub(crate) struct Guest {
     pub place: Place,
     /// Taken when the handshake begins.
     pub tls: Option<Arc<ServerConfig>>,
+    /// The bytes of its handshake so far, which rustls may keep until the end.
+    pub received: usize,
 }
 
 enum Message {
@@ -41,10 +46,12 @@ pub(crate) struct HandshakeThread {
 }
 
 impl HandshakeThread {
-    pub fn start(guard: Guard, serve: Serve) -> io::Result<Self> {
+    /// `room` is its share of [`MAX_RECEIVED_BYTES`].
+    pub fn start(guard: Guard, serve: Serve, room: usize) -> io::Result<Self> {
         let (outbox, poller) = Poller::new()?;
-        let (guests, ready) = Default::default();
-        let handshakes = Handshakes { poller, guests, arrivals: 0, ready, guard, serve };
+        let (guests, ready, sizes, received) = Default::default();
+        let handshakes =
+            Handshakes { poller, guests, arrivals: 0, ready, sizes, received, room, guard, serve };
         let thread = thread::Builder::new().name("handshakes".into()).spawn(|| handshakes.run())?;
         Ok(Self { outbox, thread: Some(thread) })
     }
@@ -75,6 +82,11 @@ struct Handshakes {
     arrivals: usize,
     /// The guests whose sockets have news.
     ready: BTreeSet<Turn>,
+    /// What each guest that waits has sent, and its number. The last is the first to be closed.
+    sizes: BTreeSet<(usize, Reverse<usize>)>,
+    /// The sum of those sizes.
+    received: usize,
+    room: usize,
     guard: Guard,
     serve: Serve,
 }
@@ -120,16 +132,32 @@ impl Handshakes {
     }
 
     fn take_turn(&mut self, arrival: usize) {
-        let Some(mut guest) = self.guests.remove(&arrival) else { return };
+        let Some(mut guest) = self.remove(arrival) else { return };
         let mut outcome = Err(ErrorKind::ConnectionAborted.into());
         (self.guard)(&mut || outcome = guest.shake_hands());
         match outcome.and_then(|()| self.poller.registry().deregister(&mut guest.stream)) {
             Ok(()) => (self.serve)(guest.stream, guest.place),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                self.guests.insert(arrival, guest);
-            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.keep(arrival, guest),
             Err(error) => tracing::debug!(%error, "a client's TLS handshake failed"),
         }
+    }
+
+    fn keep(&mut self, arrival: usize, guest: Guest) {
+        self.received += guest.received;
+        self.sizes.insert((guest.received, Reverse(arrival)));
+        self.guests.insert(arrival, guest);
+        while self.received > self.room
+            && let Some(&(_, Reverse(largest))) = self.sizes.last()
+        {
+            self.remove(largest);
+        }
+    }
+
+    fn remove(&mut self, arrival: usize) -> Option<Guest> {
+        let guest = self.guests.remove(&arrival)?;
+        self.sizes.remove(&(guest.received, Reverse(arrival)));
+        self.received -= guest.received;
+        Some(guest)
     }
 }
 
@@ -139,7 +167,7 @@ impl Guest {
             self.stream.start_tls(rustls::ServerConnection::new(tls).map_err(io::Error::other)?);
         }
         let address = self.stream.socket().peer_addr()?;
-        self.stream.shake_hands().inspect_err(|error| {
+        self.stream.shake_hands(&mut self.received).inspect_err(|error| {
             if let Some(cause @ (Error::NoCertificatesPresented | Error::InvalidCertificate(_))) =
                 error.get_ref().and_then(|it| it.downcast_ref())
             {

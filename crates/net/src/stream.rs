@@ -78,13 +78,14 @@ impl Stream {
     }
 
     /// Gives `WouldBlock` until the handshake is over. Its last read may take in the first requests
-    /// too, and no event follows for those.
-    pub(crate) fn shake_hands(&mut self) -> io::Result<()> {
+    /// too, and no event follows for those. It adds what it reads to `received`.
+    pub(crate) fn shake_hands(&mut self, received: &mut usize) -> io::Result<()> {
         let Some(session) = &mut self.session else { return Ok(()) };
         while session.is_handshaking() {
             send_some(session, self.socket.get_mut())?;
-            if session.read_tls(&mut self.socket)? == 0 {
-                return Err(ErrorKind::UnexpectedEof.into());
+            match session.read_tls(&mut self.socket)? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                bytes => *received += bytes,
             }
             process_records(session, self.socket.get_mut())?;
         }

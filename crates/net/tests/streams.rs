@@ -2,7 +2,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use braidstream_config::{ClientTls, NodeTls};
@@ -13,6 +13,7 @@ use braidstream_net::{
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use mio::{Events, Interest, Poll, Token};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -141,6 +142,10 @@ impl TlsPort {
     const GUESTS: usize = 32;
 
     fn open() -> Self {
+        Self::for_clients(0)
+    }
+
+    fn for_clients(max_clients: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let NodeTls { ca, cert, key } = certificates(folder.path());
         let mut tls = PortTls::load(&ClientTls { cert, key, client_ca: None }, NODE_NAME).unwrap();
@@ -149,8 +154,7 @@ impl TlsPort {
         let resolver = &mut Arc::make_mut(&mut tls.server).cert_resolver;
         *resolver = Arc::new(Greeted(resolver.clone(), greet));
         let access = ClientAccess::new(ClientCredentials { tls: Some(tls), ..Default::default() });
-        let config =
-            DoorConfig { max_clients: 0, access, handshake_threads: 1, guard: |step| step() };
+        let config = DoorConfig { max_clients, access, handshake_threads: 1, guard: |step| step() };
         let listener = bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = listener.local_addr().unwrap();
         let door = Door::open(listener, config, move |stream, place| {
@@ -204,6 +208,36 @@ fn waiting_handshakes_are_bounded_and_run_newest_first_and_never_for_a_client_th
         Vec::from_iter(port.greeted.iter().take(4)),
         [NODE_NAME, "third", "second", "first"]
     );
+}
+
+#[test]
+fn unfinished_handshakes_that_pass_their_budget_are_closed_and_ordinary_ones_are_not() {
+    const CROWD: usize = 900;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let port = TlsPort::for_clients(2 * CROWD);
+    let mut oldest = port.dial(NODE_NAME);
+    // A ClientHello that claims 65,000 bytes, in records that bring 60,000.
+    let mut hello = vec![0; 60_000];
+    hello[..4].copy_from_slice(&[1, 0, 0xfd, 0xe8]);
+    let header = |part: &[u8]| [[22, 3, 1].as_slice(), &(part.len() as u16).to_be_bytes()].concat();
+    let records =
+        Vec::from_iter(hello.chunks(15_000).map(|it| [&header(it), it].concat())).concat();
+    let crowd = Vec::from_iter((0..CROWD).map(|_| {
+        let mut socket = TcpStream::connect(port.address).unwrap();
+        socket.write_all(&records).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        socket
+    }));
+    let is_open =
+        |it: &&TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while crowd.iter().filter(is_open).count() * records.len() > 48 << 20 {
+        assert!(Instant::now() < deadline, "it keeps them all");
+        thread::sleep(Duration::from_millis(20));
+    }
+    oldest.flush().unwrap();
+    port.served.recv().unwrap();
 }
 
 #[test]
