@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use braidstream_config::{Address, ClientTls, LogFormat};
 use braidstream_net::{ClientAccess, ClientCredentials, PortTls};
 use braidstream_runtime::admin::{Admin, GatewayStatus, spawn_http};
@@ -63,6 +63,12 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_client_ca: Option<PathBuf>,
 
+    // Saves TLS's CPU time. Off, since the passwords and the data then cross the network in clear;
+    // use it on a network that you trust. See the config key of the same name.
+    /// Let other machines connect with no TLS
+    #[arg(long, conflicts_with = "tls_cert")]
+    plaintext_clients: bool,
+
     /// [default: one for each core, and 4 at most]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
@@ -83,10 +89,16 @@ pub fn run(args: Args) -> Result<()> {
     let tls = certificate.as_mut().and_then(Certificate::load_if_changed).transpose()?;
     let cores = std::thread::available_parallelism()?.get();
     let threads = args.threads.map_or(cores.min(MAX_DEFAULT_THREADS), usize::from);
+    let (listener, gateway) = (bind(&args.listen).context("--listen")?, Arc::new(OnceLock::new()));
+    ensure!(
+        listener.local_addr()?.ip().is_loopback() || tls.is_some() || args.plaintext_clients,
+        "--listen is {}, so the passwords and the data would cross the network in clear; give \
+         --tls-cert and --tls-key, or --plaintext-clients if you trust the network",
+        args.listen
+    );
     let Args { database, cluster_address, .. } = args;
     let options =
         Options { database, cluster_address, ..options(args.target.admin()?, tls, threads)? };
-    let (listener, gateway) = (bind(&args.listen).context("--listen")?, Arc::new(OnceLock::new()));
     if let Some(address) = &args.http {
         let (gateway, interrupted) = (gateway.clone(), interrupted.clone());
         spawn_http(bind(address).context("--http")?, move || status(gateway.get(), &interrupted))?;

@@ -45,6 +45,8 @@ fn a_cluster_across_hosts_is_protected_and_its_secrets_are_private() {
 
     braidstream(folder, "init --dir plain --hosts a.test --plaintext-clients").unwrap();
     assert!(Config::load(&folder.join("plain/node0/config.toml")).unwrap().client_tls.is_none());
+    let flags = fs::read_to_string(folder.join("plain/gateway/environment")).unwrap();
+    assert!(flags.contains("--plaintext-clients"), "{flags}");
 }
 
 #[test]

@@ -42,6 +42,8 @@ pub fn write_folder(dir: &Path, configs: &[Config], extra_names: &[String]) -> R
         let files = node_files();
         let (cert, key) = (files.cert.display(), files.key.display());
         flags += &format!(" --ca {CA_CERT} --tls-cert {cert} --tls-key {key}");
+    } else if model.plaintext_clients {
+        flags += " --plaintext-clients";
     }
     save(&folder.join("environment"), &format!("FLAGS=\"{flags}\"\n"))
 }

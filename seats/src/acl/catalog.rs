@@ -55,7 +55,8 @@ const UPDATES: Needs = Keys(BOTH, BOTH);
 const MOVES: Needs = Keys(BOTH, WRITE);
 const STORES: Needs = Keys(WRITE, READ);
 
-/// Categories, needs, and the commands that have them.
+/// Categories, needs, and the commands that have them. Gateways send nodes a bit for each command,
+/// in this order, so a new one goes last.
 #[rustfmt::skip]
 const GROUPS: &[(&str, Needs, &str)] = &[
     ("read string fast", READS, "get mget"),
@@ -89,9 +90,10 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("write set sortedset list slow dangerous", Sorts, "sort"),
     ("read set sortedset list slow dangerous", Sorts, "sort_ro"),
     ("keyspace read fast", READS, "ttl pttl expiretime pexpiretime"),
-    ("keyspace read fast", Listing, "dbsize bulkcount"),
+    ("keyspace read fast", Listing, "dbsize"),
+    ("keyspace read fast", EveryDatabase(READ), "bulkcount"),
     ("keyspace read slow", Listing, "scan clusterscan randomkey"),
-    ("keyspace read slow dangerous", EveryKey(READ), "bulkscan bulkget"),
+    ("keyspace read slow dangerous", EveryDatabase(READ), "bulkscan bulkget"),
     ("slow", Listing, "cluster|countkeysinslot cluster|getkeysinslot"),
     ("admin fast dangerous", Nothing, "role"),
     ("keyspace read slow dangerous", Listing, "keys"),
@@ -162,7 +164,8 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("slow scripting", UPDATES, "eval evalsha fcall"),
     ("slow scripting", READS, "eval_ro evalsha_ro fcall_ro"),
     ("slow scripting", Nothing, "function|list function|kill"),
-    ("write slow scripting", Nothing, "function|load function|delete function|flush"),
+    // All users share the libraries, whose code runs with each caller's rights.
+    ("write slow scripting", EveryDatabase(BOTH), "function|load function|delete function|flush"),
     ("slow scripting", Nothing, "script|exists script|flush script|load"),
     ("fast transaction", PEEKS, "watch"),
     ("fast transaction", Nothing, "multi discard unwatch"),
@@ -187,8 +190,7 @@ const GROUPS: &[(&str, Needs, &str)] = &[
     ("admin slow dangerous", Nothing, "acl|setuser acl|deluser acl|getuser acl|dryrun"),
     ("admin slow dangerous", Nothing, "acl|list acl|users"),
     // The logs have others' keys, and a node's status has its hot keys.
-    ("admin slow dangerous", EveryDatabase(READ), "slowlog|get acl|log"),
-    ("admin slow dangerous", EveryKey(READ), "braid"),
+    ("admin slow dangerous", EveryDatabase(READ), "slowlog|get acl|log braid"),
 ];
 
 /// Valkey's commands that this store lacks. A rule may name them, so that rules can be carried over.

@@ -6,10 +6,10 @@ use std::net::TcpListener;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use braidstream_config::{Address, Listings};
 use braidstream_net::mailbox::Outbox;
-use braidstream_net::{Asker, ClientAccess};
+use braidstream_net::{Asker, ClientAccess, ClientCredentials};
 use braidstream_node::{ReplyMemory, RequestBatch, Settings, UnixMillis};
 use braidstream_replication::Millis;
 use braidstream_runtime::admin::{Admin, GatewayStatus};
@@ -28,6 +28,8 @@ use crate::port::{Config, Port};
 
 /// A pipeline's replies come from many nodes, and may wait this long to leave together.
 const SEND_PERIOD: Duration = Duration::from_micros(200);
+const NO_PASSWORD: &str = "other machines can reach this gateway, and the cluster has no password; \
+    set `password` in every node's config, or listen on loopback";
 
 #[derive(Clone)]
 pub struct Options {
@@ -69,6 +71,8 @@ pub(super) struct Cluster {
     pub reaches: Mutex<Vec<Reach>>,
     cluster_address: Option<Address>,
     access: ClientAccess,
+    /// Other machines can reach its port.
+    is_exposed: bool,
     started: Instant,
     port: OnceLock<Weak<Port>>,
 }
@@ -100,6 +104,8 @@ impl Gateway {
             memory_limit,
         } = options;
         let welcome = greet_seeds(&admin)?;
+        let is_exposed = !listener.local_addr()?.ip().is_loopback();
+        ensure!(!is_exposed || has_password(&welcome.logins), NO_PASSWORD);
         let config = Config {
             threads,
             max_connections,
@@ -123,6 +129,7 @@ impl Gateway {
             cluster_address,
             reply_memory: ReplyMemory::new(&Settings::default()),
             access,
+            is_exposed,
             started,
             port,
         });
@@ -191,6 +198,9 @@ impl Cluster {
     }
 
     pub fn take_logins(&self, logins: &Logins) {
+        if self.is_exposed && !has_password(logins) {
+            return tracing::warn!("keeping the old passwords: {NO_PASSWORD}");
+        }
         self.access.change(|credentials| logins.apply_to(credentials));
     }
 
@@ -220,6 +230,12 @@ fn greet_seeds(admin: &Admin) -> Result<Welcome> {
     let better =
         |old: Welcome, new: Welcome| if new.chart.outranks(&old.chart) { new } else { old };
     answers.into_iter().flatten().reduce(better).ok_or_else(|| anyhow!(failures.join("; ")))
+}
+
+fn has_password(logins: &Logins) -> bool {
+    let mut credentials = ClientCredentials::default();
+    logins.apply_to(&mut credentials);
+    credentials.password.is_some()
 }
 
 fn own_uplinks() -> Outbox<Message> {

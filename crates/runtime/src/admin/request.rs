@@ -153,14 +153,13 @@ pub struct Excerpt {
 }
 
 impl Request {
-    /// True of every request but those listed here, which only look.
+    /// True of every request but those listed here, which only look, and see no user or value.
     pub fn needs_admin_password(&self) -> bool {
         !matches!(
             self,
             Self::Status { .. }
                 | Self::Map
                 | Self::Members
-                | Self::Remains
                 | Self::SwapListed(_)
                 | Self::Mark { .. }
                 | Self::Digests { .. }
@@ -179,6 +178,7 @@ impl Request {
             && !matches!(
                 self,
                 Self::Ticket
+                    | Self::Remains
                     | Self::Site
                     | Self::Branches(_)
                     | Self::StandbyLag { .. }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use braidstream_cluster::{Map, UserChanges, Users};
-use braidstream_net::NotAdmin;
 use braidstream_net::audit::Actor;
 use braidstream_runtime::UserEdit;
 
@@ -202,11 +201,9 @@ fn random_password(bits: i64) -> Result<String, Failure> {
         .collect())
 }
 
-/// A named user who could change users could give itself every key.
 fn is_admin(session: &Session, shared: &Shared) -> bool {
-    let login = session.login.as_ref().filter(|_| session.user.is_none());
-    session.is_named_admin()
-        || login.is_some_and(|it| shared.config.access.require_admin(it) != Err(NotAdmin::NotGiven))
+    // Where nobody has a password, every connection counts as having the admin's.
+    session.is_named_admin() || session.user.is_none() && session.has_admin_password(shared)
 }
 
 fn change(session: &mut Session, subcommand: &Subcommand, sink: &mut Sink) -> Result<(), Failure> {
@@ -214,9 +211,7 @@ fn change(session: &mut Session, subcommand: &Subcommand, sink: &mut Sink) -> Re
     if !is_admin(session, &shared) {
         let name = if subcommand.name() == "setuser" { "acl|setuser" } else { "acl|deluser" };
         session.note_denial(name, Denial::Command(name), sink.dispatch);
-        return Err("NOPERM only the default user may change users, and needs the admin password \
-                    if there is one; so may a user with role=admin"
-            .into());
+        return Err("NOPERM changing users needs the admin password, or role=admin".into());
     }
     let change = match subcommand.name() {
         "setuser" => {
