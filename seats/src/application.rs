@@ -5,13 +5,14 @@ use std::ops::ControlFlow;
 
 use braidstream_log::run::Stack;
 use braidstream_node::{
-    Application, Call, ClusterVersion, Digest, Eviction, Expired, Reads, UnixMillis, Upcoming,
+    Application, Call, ClusterVersion, Decline, Digest, Eviction, Expired, Reads, UnixMillis,
+    Upcoming,
 };
 use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
 use crate::Database;
 use crate::caching::registry;
-use crate::commands::{Executor, for_each_key, is_cheap, split_header};
+use crate::commands::{Executed, Executor, for_each_key, is_cheap, split_header};
 use crate::gateway::header::{Header, ReplyLimit};
 use crate::pubsub::key_events::{Event, KeyEvents};
 use crate::pubsub::{board, courier, messages, unanswered};
@@ -116,7 +117,10 @@ impl braidstream_node::Table for Table {
             return Ok(self.answer_follower(call, scratch, reply));
         }
         let gate = self.gate(call.is_stale_read);
-        if gate != Gate::Open && self.turns_away(gate, &call, reply) {
+        if gate != Gate::Open
+            && let Some(refusal) = self.turns_away(gate, &call)
+        {
+            call.decline(Decline::Refused(refusal));
             return Ok(&[]);
         }
         let mut txn = match call.is_stale_read || gate == Gate::Closed {
@@ -132,8 +136,12 @@ impl braidstream_node::Table for Table {
             Some(None) => return Ok(txn.finish().expect("it is empty")),
             header => header.flatten(),
         };
-        let mut published = executor.execute(program, &mut txn, protocol, reply);
-        if ReplyLimit::enforce(call.request.tag, &mut txn, reply, reply_start) {
+        let Executed { mut published, declined } =
+            executor.execute(program, &mut txn, protocol, reply);
+        if let Some(how) = declined {
+            call.decline(how);
+            header = None;
+        } else if ReplyLimit::enforce(call.request.tag, &mut txn, reply, reply_start) {
             (header, published) = (None, Vec::new());
         }
         if !published.is_empty() {

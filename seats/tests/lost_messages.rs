@@ -67,8 +67,15 @@ fn a_table_that_is_replaced_with_untold_events_closes_their_subscribers() {
     let (words, mut body) = (ArgsBuf::from_iter([&b"SET"[..], b"seat", b"ada"]), Vec::new());
     encode::command(lookup(b"set").unwrap(), words.args(), None, &mut body).unwrap();
     let (mut table, mut workspace, time) = (Table::default(), Default::default(), &1.into());
-    let call =
-        Call { request, body: &body, now: 1, time, is_stale_read: false, is_memory_full: false };
+    let call = Call {
+        request,
+        body: &body,
+        now: 1,
+        time,
+        is_stale_read: false,
+        is_memory_full: false,
+        declined: &Default::default(),
+    };
     let change = table.evaluate(call, &mut workspace, &mut Vec::new()).unwrap();
     braidstream_node::Table::stage(&mut table, 1, change).unwrap();
     table.discard_staged();

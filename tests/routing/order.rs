@@ -1,6 +1,6 @@
 //! Libraries reorder a pipeline after a needless refusal, or a redirection to a dead node.
 
-use braidstream_rig::{PATIENCE, Rig, until};
+use braidstream_rig::{PATIENCE, Rig, eventually, until};
 
 #[test]
 fn a_failover_elsewhere_refuses_nothing_whatever_the_library() {
@@ -49,4 +49,24 @@ fn nobody_is_sent_to_an_active_that_is_out_of_reach() {
     until("it redirects no more", || !client.call("llen jobs").starts_with("-MOVED"));
     let reply = client.call("llen jobs");
     assert!(reply.starts_with("-TRYAGAIN") || reply.starts_with("-CLUSTERDOWN"), "{reply}");
+}
+
+#[test]
+fn a_command_waits_for_many_expired_fields_to_be_deleted_and_no_write_passes_it() {
+    let mut rig = Rig::start(1);
+    let mut client = rig.wire(rig.holders("hall")[0]);
+    assert_eq!(client.call("hset {hall}holds sold ada"), "1");
+    let end = client.call("time").split(' ').next().unwrap().parse::<u64>().unwrap() + 3;
+    for part in 0..10 {
+        let fields = Vec::from_iter((0..5_000).map(|seat| format!("{part}.{seat} bob"))).join(" ");
+        client.call(&format!("hsetex {{hall}}holds exat {end} fields 5000 {fields}"));
+    }
+    while client.call("hexists {hall}holds 0.0") == "1" {}
+    let replies = eventually("they get their turn", || {
+        client.send("rename {hall}holds {hall}old\nhset {hall}holds new 1");
+        Some([client.receive(), client.receive()])
+            .filter(|both| !both.iter().all(|it| it.starts_with("-UNAVAILABLE slow requests")))
+    });
+    assert_eq!(replies, ["OK", "1"]);
+    assert_eq!(client.call("hlen {hall}old"), "1");
 }

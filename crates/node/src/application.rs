@@ -1,11 +1,13 @@
 //! What an application supplies: how a request becomes a reply and a change, and a table that
 //! applies changes and gives and takes snapshots.
 
+use std::cell::Cell;
 use std::io;
 
 use braidstream_log::run::{Entry, Outgoing, Stack};
 use braidstream_replication::{MAX_CHANGE_BYTES, PartitionId, Seqno, Snapshot};
 
+use crate::Refusal;
 use crate::{ClusterVersion, Moment, Reads, Request, UnixMillis};
 
 pub trait Application: Send + Sync + 'static {
@@ -58,7 +60,7 @@ pub trait Table: Sized + Send + 'static {
 
     /// Appends the request's reply, and returns its change, which is empty if it makes none. It sees
     /// the staged changes unless it is a stale read. The result may be dropped, and the call repeated.
-    /// A change over 16 MiB is dropped, and the request [refused](crate::Refusal::TooLarge).
+    /// A change over 16 MiB is dropped, and the request [refused](Refusal::TooLarge).
     fn evaluate<'w>(
         &self,
         call: Call,
@@ -313,6 +315,25 @@ pub struct Call<'a> {
     pub is_stale_read: bool,
     /// It should be refused if it would take memory.
     pub is_memory_full: bool,
+    /// What [`Self::decline`] was told. It starts empty.
+    pub declined: &'a Cell<Option<Decline>>,
+}
+
+impl Call<'_> {
+    /// Has the node drop the reply, and do this in its place.
+    pub fn decline(&self, how: Decline) {
+        self.declined.set(Some(how));
+    }
+}
+
+/// Why an evaluation has no reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decline {
+    /// Its change is dropped, and the requests behind it share the refusal (rule W9).
+    Refused(Refusal),
+    /// Its change is only upkeep that must come first. It is evaluated again behind that, for as
+    /// long as a request may wait.
+    NotYet,
 }
 
 #[derive(Clone, Copy)]

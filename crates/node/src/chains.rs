@@ -50,8 +50,9 @@ impl Chains {
 
     /// What the port must answer by itself to the request at this position.
     #[inline]
-    pub fn refusal_at(&self, partition: PartitionId, position: u64) -> Option<Refusal> {
-        self.restarts.get(&partition).filter(|it| position < it.position).map(|it| it.refusal)
+    pub fn refusal_at(&self, request: Request, position: u64) -> Option<Refusal> {
+        let restart = self.restarts.get(&request.partition).filter(|it| position < it.position)?;
+        Some(restart.refusal).filter(|it| it.covers(request))
     }
 
     /// Until [`Self::note_arrived`], all further requests to its partition are refused.
@@ -61,6 +62,13 @@ impl Chains {
             let restart = Restart { chain: self.latest, position: u64::MAX, refusal };
             self.restarts.insert(request.partition, restart);
             self.unplaced.push(request.partition);
+        } else if request.chain.is_some()
+            && refusal.covers(Request { may_write: false, ..request })
+            && let Some(restart) = self.restarts.get_mut(&request.partition)
+            && !restart.refusal.covers(Request { may_write: false, ..request })
+        {
+            // Answers come in any order, and the first one may have spared the reads.
+            restart.refusal = refusal;
         }
     }
 
@@ -123,7 +131,8 @@ impl Breaks {
         let chain = request.chain.filter(|_| !self.latest.is_empty())?;
         let known = self.latest.get(&(request.ticket.client(), request.partition))?;
         let is_behind = chain == known.chain && known.ticket.precedes(request.ticket);
-        (is_behind || chain < known.chain).then_some(known.refusal)
+        ((is_behind && known.refusal.covers(request)) || chain < known.chain)
+            .then_some(known.refusal)
     }
 
     /// A request that had arrived before a break is overdue by `answer_limit` after it. It may not
@@ -180,11 +189,29 @@ mod tests {
         chains.note_arrived(10);
         // The rest of a broken chain does not break the next, or a busy connection would never recover.
         chains.note_refusal(second, MOVED);
-        assert_eq!([9, 10].map(|position| chains.refusal_at(0, position)), [Some(MOVED), None]);
-        assert_eq!(chains.refusal_at(1, 9), None);
+        assert_eq!(
+            [9, 10].map(|position| chains.refusal_at(second, position)),
+            [Some(MOVED), None]
+        );
+        assert_eq!(chains.refusal_at(request(&chains, 1, 2), 9), None);
         assert_eq!(breaks.refusal_of(request(&chains, 0, 2)), None);
         chains.note_idle();
         assert_eq!(breaks.refusal_of(request(&chains, 0, 2)), None);
+    }
+
+    #[test]
+    fn a_full_node_refuses_the_writes_behind_a_refused_one_and_serves_the_reads() {
+        let (mut chains, mut breaks) = (Chains::new(1), Breaks::default());
+        let [earlier, first, write] = [0, 1, 2].map(|sequence| request(&chains, 0, sequence));
+        let behind = [write, Request { may_write: false, ..write }];
+        breaks.note_refusal(first, Refusal::Full, 0);
+        chains.note_refusal(first, Refusal::Full);
+        assert_eq!(behind.map(|it| breaks.refusal_of(it)), [Some(Refusal::Full), None]);
+        assert_eq!(behind.map(|it| chains.refusal_at(it, 0)), [Some(Refusal::Full), None]);
+        breaks.note_refusal(earlier, MOVED, 0);
+        chains.note_refusal(earlier, MOVED);
+        assert_eq!(behind.map(|it| breaks.refusal_of(it)), [Some(MOVED); 2]);
+        assert_eq!(behind.map(|it| chains.refusal_at(it, 0)), [Some(MOVED); 2]);
     }
 
     #[test]

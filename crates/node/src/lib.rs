@@ -29,6 +29,7 @@ pub mod panics;
 mod proofs;
 mod reads;
 mod redirects;
+mod refusal;
 mod remote;
 mod request;
 mod restore;
@@ -45,7 +46,7 @@ mod waiters;
 
 pub use admission::{Refusals, ReplyMemory, Reservation, WriteBudget};
 pub use application::{
-    Application, Call, Digest, Eviction, Expired, Table, TableSnapshot, Upcoming,
+    Application, Call, Decline, Digest, Eviction, Expired, Table, TableSnapshot, Upcoming,
 };
 pub use chains::{Chain, Chains};
 pub use cluster_version::ClusterVersion;
@@ -54,8 +55,9 @@ pub use messages::{Results, Tasks, Usage};
 pub use node::{Counters, Host, Input, Node};
 pub use proofs::Proofs;
 pub use reads::{Lack, PinBudget, Pins, Progress, Read, ReadDone, Reads};
+pub use refusal::{Code, Refusal};
 pub use remote::RemoteTable;
-pub use request::{Answer, Refusal, Replies, Reply, Request, RequestBatch, Ticket};
+pub use request::{Answer, Replies, Reply, Request, RequestBatch, Ticket};
 pub use restore::Restored;
 pub use set_aside::{SetAside, copies_gone_back};
 pub use settings::Settings;

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use braidstream_replication::prefetch::{prefetch_all, prefetch_slice};
-use braidstream_replication::{Millis, NodeId, PartitionId};
+use braidstream_replication::{Millis, PartitionId};
 use smallvec::SmallVec;
 
 use crate::messages::of_like_size;
 use crate::time::Round;
-use crate::{Chain, Reservation};
+use crate::{Chain, Refusal, Reservation};
 
 /// Names a request until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -131,69 +131,6 @@ pub struct Reply {
 impl From<Vec<u8>> for Reply {
     fn from(bytes: Vec<u8>) -> Self {
         Self { bytes: SmallVec::from_vec(bytes), reservation: None }
-    }
-}
-
-/// Why the node answers in the application's place. Each means "not applied", except `Ambiguous`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
-    /// This other node is the active.
-    Moved(NodeId),
-    /// The partition cannot commit now, or most members do not answer.
-    Unavailable,
-    /// It depends on the time, and the members that answer disagree about that.
-    TimeInDoubt,
-    /// The request's turn did not come in time, or there was no memory for its reply.
-    Overloaded,
-    /// This copy has not caught up.
-    Loading,
-    /// The node has been fenced, or is in the middle of a recovery.
-    Fenced,
-    /// Its change is over [`MAX_CHANGE_BYTES`](braidstream_replication::MAX_CHANGE_BYTES).
-    TooLarge,
-    /// It needs more blocks from disk than one request may keep in memory.
-    ReadsTooMuch,
-    /// The application panicked while it evaluated the request or staged its change.
-    Panicked,
-    /// A panic has left this copy's table unfit for use, and no other copy has taken over.
-    CopyFailed,
-    /// No majority confirmed the write in time. It may still apply. An unconfirmed read gets this
-    /// too, if such a write of its connection is behind it.
-    Ambiguous,
-}
-
-impl Refusal {
-    /// Whether the same request may succeed later or elsewhere, and is known not to have applied.
-    pub fn invites_resend(self) -> bool {
-        !matches!(self, Self::TooLarge | Self::ReadsTooMuch | Self::Panicked | Self::Ambiguous)
-    }
-
-    /// A code and a reason, for a client. `Moved` gets this only if the active's address is unknown.
-    pub fn message(self) -> &'static str {
-        match self {
-            Self::Moved(_) | Self::Unavailable => {
-                "TRYAGAIN the partition has no majority now; nothing was applied"
-            }
-            Self::TimeInDoubt => {
-                "TRYAGAIN the clocks of the nodes that answer disagree; nothing was applied"
-            }
-            Self::Overloaded => {
-                "TRYAGAIN slow requests or large replies are in the way; nothing was applied"
-            }
-            Self::Loading => "LOADING this copy has not caught up yet",
-            Self::Fenced => {
-                "CLUSTERDOWN this node is fenced or being recovered; nothing was applied"
-            }
-            Self::TooLarge => "ERR a request may change at most 16 MiB; nothing was applied",
-            Self::ReadsTooMuch => {
-                "ERR a request may read at most 128 MiB from disk, plus a 32nd of memory_limit; nothing was applied"
-            }
-            Self::Panicked => "ERR internal error, see the node's log; nothing was applied",
-            Self::CopyFailed => {
-                "TRYAGAIN this copy of the partition has failed; nothing was applied"
-            }
-            Self::Ambiguous => "AMBIGUOUS no majority confirmed the write; it may still apply",
-        }
     }
 }
 

@@ -165,8 +165,15 @@ impl Shard {
                 }),
             );
             for (index, body) in group {
-                let call =
-                    Call { request, body, now, time, is_stale_read: false, is_memory_full: false };
+                let call = Call {
+                    request,
+                    body,
+                    now,
+                    time,
+                    is_stale_read: false,
+                    is_memory_full: false,
+                    declined: &Default::default(),
+                };
                 let partition = &mut self.partitions[index];
                 self.reply.clear();
                 let change =

@@ -10,6 +10,8 @@
 
 use std::time::Instant;
 
+use crate::resp::{Protocol, write};
+
 /// Sends a program to the node, as a request that arrived at the given time.
 pub type Submit = Box<dyn Fn(&[u8], Instant) + Send + Sync>;
 
@@ -53,6 +55,18 @@ pub enum Purpose {
 pub enum Cancellation {
     WithNil,
     WithError(&'static str),
+    /// The port decides what its client is told.
+    Withdrawn,
+}
+
+impl Cancellation {
+    pub fn write_reply(self, out: &mut Vec<u8>, protocol: Protocol) {
+        match self {
+            Self::WithNil => write::null_array(out, protocol),
+            Self::WithError(text) => write::error(out, text),
+            Self::Withdrawn => out.extend_from_slice(super::WITHDRAWN),
+        }
+    }
 }
 
 impl Attempts {

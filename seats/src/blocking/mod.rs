@@ -24,6 +24,8 @@ use crate::table::{Collection, Kind, Txn, Value};
 /// Starts the reply to an attempt that goes on waiting. No other reply does. If anything follows, it
 /// is the program for later attempts.
 pub const STILL_WAITING: u8 = 1;
+/// The whole reply to an attempt that its port has [withdrawn](Cancellation::Withdrawn).
+pub const WITHDRAWN: &[u8] = &[6];
 
 /// What a waiter wants from one key.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -74,8 +74,15 @@ impl World {
             tag: 0,
         };
         let (time, mut reply) = (&1.into(), Vec::new());
-        let call =
-            Call { request, body, now: 1, time, is_stale_read: false, is_memory_full: false };
+        let call = Call {
+            request,
+            body,
+            now: 1,
+            time,
+            is_stale_read: false,
+            is_memory_full: false,
+            declined: &Default::default(),
+        };
         let change = self.table.evaluate(call, &mut self.workspace, &mut reply).unwrap().to_vec();
         (reply, change)
     }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::blocking::{Cancellation, GONE, Need, Purpose, STILL_WAITING, WaitQueues, Waiter, Want};
+use crate::blocking::{GONE, Need, Purpose, STILL_WAITING, WaitQueues, Waiter, Want};
 use crate::commands::call::{Call, Failure, Outcome};
 use crate::commands::handlers::streams::reads;
 use crate::commands::program::Command;
@@ -113,8 +113,10 @@ fn serve(
     let has_rival = WaitQueues::has_rival(waiter, needs, call.txn);
     let mut has_supply = || needs.iter().any(|need| need.supply(call.txn) > 0);
     match waiter.purpose() {
-        Purpose::Cancel(Cancellation::WithError(text)) => return Err(Failure::text(text)),
-        Purpose::Cancel(Cancellation::WithNil) => return call.reply_null_array().map(|()| true),
+        Purpose::Cancel(how) => {
+            how.write_reply(call.out, call.protocol);
+            return Ok(true);
+        }
         // It runs in any case, so that a malformed request or a key of another type fails at once.
         Purpose::Start => {}
         _ if has_rival => return Ok(false),

@@ -8,6 +8,7 @@ use crate::Database;
 use crate::resp::{Args, ArgsBuf, Protocol, parse_integer, write};
 use crate::stats::{self, Lookups};
 use crate::table::{Txn, WriteError};
+use braidstream_node::Decline;
 use braidstream_replication::Malformed;
 
 use crate::commands::lua::Budget;
@@ -29,6 +30,8 @@ pub(crate) enum Failure {
     Command(Cow<'static, [u8]>),
     /// The whole program must be undone.
     Program(Vec<u8>),
+    /// The same, and the node then answers in its place, or runs it again.
+    Declined(Decline),
 }
 
 pub(crate) const WRONG_TYPE: Failure =
@@ -43,10 +46,17 @@ impl Failure {
         Self::Command(Cow::Owned(text.into()))
     }
 
-    pub fn as_bytes(&self) -> &[u8] {
+    /// For a command that has changed something before it failed.
+    pub fn undoing_program(self) -> Self {
+        if let Self::Command(text) = self { Self::Program(text.into()) } else { self }
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Command(text) => text,
-            Self::Program(text) => text,
+            Self::Command(text) => write::error(out, text),
+            Self::Program(text) => write::error(out, text),
+            Self::Declined(Decline::Refused(refusal)) => write::error(out, refusal.message()),
+            Self::Declined(Decline::NotYet) => write::error(out, "TRYAGAIN upkeep comes first"),
         }
     }
 }
@@ -55,7 +65,7 @@ impl From<WriteError> for Failure {
     fn from(error: WriteError) -> Self {
         match error {
             WriteError::WrongType => WRONG_TYPE,
-            WriteError::OverdueFields => Self::Program(format!("TRYAGAIN {error}").into()),
+            WriteError::OverdueFields => Self::Declined(Decline::NotYet),
             _ => Self::Program(format!("ERR {error}").into()),
         }
     }
@@ -138,8 +148,8 @@ pub(crate) struct Call<'a, 'table, 'scratch> {
 impl Call<'_, '_, '_> {
     #[inline]
     pub fn check_growth(&self) -> Outcome {
-        let text = b"OOM command not allowed when used memory > 'maxmemory'.";
-        if self.limits.memory_full { Err(Failure::Program(text.into())) } else { Ok(()) }
+        let full = Failure::Declined(Decline::Refused(braidstream_node::Refusal::Full));
+        if self.limits.memory_full { Err(full) } else { Ok(()) }
     }
 
     /// [Runs](Self::run) a command whose keys are as its client named them.

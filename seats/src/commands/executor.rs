@@ -7,6 +7,7 @@ use crate::pubsub::{Kind, lister};
 use crate::resp::{Args, Protocol, Span, write};
 use crate::stats::Timing;
 use crate::table::{Txn, WriteError, take_compared_bytes};
+use braidstream_node::Decline;
 use braidstream_replication::MAX_CHANGE_BYTES;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 
@@ -33,6 +34,13 @@ pub struct Executor {
     scripts: ScriptRunner,
 }
 
+/// What a program gives beside its reply and its change.
+pub struct Executed {
+    pub published: Vec<u8>,
+    /// If set, its reply is an error that no client must get as it is.
+    pub declined: Option<Decline>,
+}
+
 impl Executor {
     /// While this is set, a program that reaches a command that may take memory fails with `OOM`.
     pub fn set_memory_full(&mut self, memory_full: bool) {
@@ -49,8 +57,7 @@ impl Executor {
         self.scripts.lift_time_limit();
     }
 
-    /// Evaluates one program in a fresh transaction, and appends exactly one reply. Returns the
-    /// messages that it published.
+    /// Evaluates one program in a fresh transaction, and appends exactly one reply.
     ///
     /// Afterwards [`Txn::finish`] succeeds. Call it whatever the reply and the route said: a read
     /// or a failure still deletes the overdue keys that it touched.
@@ -61,17 +68,18 @@ impl Executor {
         txn: &mut Txn<'_, '_>,
         protocol: Protocol,
         reply: &mut Vec<u8>,
-    ) -> Vec<u8> {
+    ) -> Executed {
         let (reply_start, mut limits) = (reply.len(), Limits::new(self.memory_full));
         limits.database = self.database;
         let mut call = Call { txn, out: reply, reply_start, protocol, limits: &mut limits };
         if let Err(failure) = self.program(&mut call, program) {
             txn.rollback();
             reply.truncate(reply_start);
-            write::error(reply, failure.as_bytes());
-            return Vec::new();
+            failure.write(reply);
+            let declined = if let Failure::Declined(how) = failure { Some(how) } else { None };
+            return Executed { published: Vec::new(), declined };
         }
-        limits.messages
+        Executed { published: limits.messages, declined: None }
     }
 
     fn program(&mut self, call: &mut Call, program: &[u8]) -> Outcome {
@@ -104,7 +112,7 @@ impl Executor {
                     let prefix = b"EXECABORT Transaction discarded because of: ";
                     return Err(Failure::Program([prefix, &text[..]].concat()));
                 }
-                Ok(()) => {}
+                outcome => outcome?,
             }
         }
         Ok(())

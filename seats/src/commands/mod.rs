@@ -25,7 +25,7 @@ mod transaction;
 pub use crate::table::MAX_KEY_BYTES;
 pub use call::MAX_REPLY_BYTES;
 pub use encode::Route;
-pub use executor::Executor;
+pub use executor::{Executed, Executor};
 pub use info::{CommandInfo, Keys};
 pub(crate) use lua::DEFAULT_SCRIPT_TIME;
 pub use program::{

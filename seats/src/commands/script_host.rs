@@ -133,8 +133,8 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
 impl Host for ScriptHost<'_, '_, '_> {
     fn call(&mut self, args: Args<'_>, may_write: bool, reply: &mut Vec<u8>) {
         if let Err(failure) = self.try_call(args, may_write, reply) {
-            write::error(reply, failure.as_bytes());
-            if matches!(failure, Failure::Program(_)) {
+            failure.write(reply);
+            if !matches!(failure, Failure::Command(_)) {
                 self.fatal.get_or_insert(failure);
             }
         }

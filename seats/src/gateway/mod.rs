@@ -15,4 +15,4 @@ mod wire;
 
 pub use process::{Gateway, Options};
 pub use router::{Call, CallId, Route, Router, Timeouts};
-pub use wire::GREETING;
+pub use wire::{GREETING, OLD_GREETING};

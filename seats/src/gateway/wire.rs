@@ -19,7 +19,9 @@ use crate::pubsub::messages::Message;
 
 /// Raise the number with any change to these frames, or to the format of programs. A command that
 /// is added at the end of the table is none.
-pub const GREETING: &str = "gateway 4";
+pub const GREETING: &str = "gateway 5";
+/// A gateway of 0.8.0. It is served, and sent nothing that it cannot read.
+pub const OLD_GREETING: &str = "gateway 4";
 pub const LENGTH_BYTES: usize = 4;
 /// More than any request or reply.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -39,9 +41,10 @@ const MAIL: u8 = 11;
 const PING: u8 = 12;
 const LOCAL_MESSAGES: u8 = 13;
 const INVALIDATE: u8 = 14;
+const CLOSURE: u8 = 15;
 
 /// An answer's code is its refusal's position here plus 1. Any other is sent as the first.
-const REFUSALS: [Refusal; 8] = [
+const REFUSALS: [Refusal; 11] = [
     Refusal::Unavailable,
     Refusal::Ambiguous,
     Refusal::TimeInDoubt,
@@ -50,6 +53,9 @@ const REFUSALS: [Refusal; 8] = [
     Refusal::ReadsTooMuch,
     Refusal::Panicked,
     Refusal::CopyFailed,
+    Refusal::Standby,
+    Refusal::Torn,
+    Refusal::Full,
 ];
 
 #[derive(Serialize, Deserialize)]
@@ -113,6 +119,8 @@ pub enum Frame<'a> {
     Ping(Millis),
     /// To a gateway: keys that its tracked calls have read. Empty for all of them.
     Invalidate(&'a [u8]),
+    /// To a gateway, before a [`Refusal::Standby`]: the words for it.
+    Closure(&'a str),
 }
 
 impl<'a> Frame<'a> {
@@ -150,6 +158,7 @@ impl<'a> Frame<'a> {
             ECHO => Self::Echo(reader.varint()?),
             MAIL => Self::Mail(reader.0),
             INVALIDATE => Self::Invalidate(reader.0),
+            CLOSURE => Self::Closure(str::from_utf8(reader.0).map_err(|_| Malformed)?),
             PING => Self::Ping(reader.varint()?),
             _ => return Err(Malformed),
         })
@@ -239,6 +248,10 @@ pub fn put_ping(out: &mut Vec<u8>, sent_at: Millis) {
 
 pub fn put_invalidate(out: &mut Vec<u8>, keys: &[u8]) {
     put_frame(out, INVALIDATE, |out| out.extend_from_slice(keys));
+}
+
+pub fn put_closure(out: &mut Vec<u8>, words: &str) {
+    put_frame(out, CLOSURE, |out| out.extend_from_slice(words.as_bytes()));
 }
 
 #[inline]

@@ -160,6 +160,7 @@ impl Connection {
         shared: &Shared,
     ) -> Reply {
         self.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
+        let outcome = outcome.and_then(|reply| self.session.refuse_if_withdrawn(reply));
         self.reply_for(request, outcome, shared)
     }
 

@@ -1,11 +1,7 @@
 //! Keeps a library from reordering a connection's requests by sending one of them again (rule W9).
 
-use braidstream_node::{Chain, Chains, Refusal, Request};
+use braidstream_node::{Chain, Chains, Code, Refusal, Request};
 use braidstream_replication::PartitionId;
-
-/// Libraries resend each request that gets one of these by itself, and some to a random node.
-/// `MOVED` is not among them: they resend those in order, to the one node that it names.
-const RESENT_SINGLY: [&[u8]; 3] = [b"-TRYAGAIN ", b"-LOADING ", b"-CLUSTERDOWN "];
 
 pub(crate) struct Order {
     chains: Chains,
@@ -49,7 +45,7 @@ impl Order {
     /// What the request that is being started gets, if it arrived behind one that was refused.
     #[inline]
     pub fn inherited_refusal(&self, request: Request) -> Option<Refusal> {
-        request.chain.and(self.chains.refusal_at(request.partition, self.position))
+        request.chain.and(self.chains.refusal_at(request, self.position))
     }
 
     #[inline]
@@ -85,14 +81,13 @@ impl Order {
         std::mem::take(&mut self.is_sent_away).then_some(parting)
     }
 
-    /// What to send in place of `reply`. Libraries raise `UNAVAILABLE`, which they do not know.
+    /// What to send in place of `reply`, if libraries would resend its request by itself, some to a
+    /// random node. After `MOVED` they resend in order, to the one node that it names.
     #[inline]
     pub fn safer_reply(&self, reply: &[u8]) -> Option<Vec<u8>> {
-        if !self.has_pipelined || !reply.starts_with(b"-") {
-            return None;
-        }
-        let reason = RESENT_SINGLY.iter().find_map(|code| reply.strip_prefix(*code))?;
-        Some([b"-UNAVAILABLE ", reason].concat())
+        let (code, reason) = Code::split(reply).filter(|_| self.has_pipelined)?;
+        (code.is_resent() && code != Code::Moved)
+            .then(|| [b"-", Code::Unavailable.word().as_bytes(), b" ", reason].concat())
     }
 
     pub fn allocated_bytes(&self) -> usize {

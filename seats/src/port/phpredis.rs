@@ -3,19 +3,10 @@
 //! It gives an error reply as `false`, which is also its nil, so a refused hold reads as "the seat
 //! was free". The one error at which all its methods throw is a `MOVED` with no address.
 
+use braidstream_node::Code;
+
 use crate::resp::write;
 
-/// The codes of the errors that say nothing about the data.
-const REFUSAL_CODES: [&str; 8] = [
-    "TRYAGAIN",
-    "UNAVAILABLE",
-    "AMBIGUOUS",
-    "CLUSTERDOWN",
-    "LOADING",
-    "OOM",
-    "NOPERM",
-    "EXECABORT",
-];
 /// The words that tell a refusal from a command's own error, where both have the code `ERR`.
 const REFUSAL_WORDS: [&str; 18] = [
     "limit",
@@ -45,8 +36,12 @@ pub(crate) const UNFINISHED_LISTING: &[u8] = b"*1\r\n$100\r\nKEYS failed";
 pub(crate) fn throwing_reply(reply: &[u8]) -> Option<Vec<u8>> {
     let error = String::from_utf8_lossy(reply.strip_prefix(b"-")?);
     let (code, text) = error.split_once(' ')?;
-    let is_refusal = REFUSAL_CODES.contains(&code)
-        || (code == "ERR" && REFUSAL_WORDS.iter().any(|words| text.contains(words)));
+    let is_refusal = match Code::split(reply) {
+        Some((Code::Moved, _)) => false,
+        Some((Code::Error, _)) => REFUSAL_WORDS.iter().any(|words| text.contains(words)),
+        Some(_) => true,
+        None => ["NOPERM", "EXECABORT"].contains(&code),
+    };
     is_refusal.then(|| {
         let mut out = Vec::new();
         write::error(&mut out, format!("MOVED {code}"));

@@ -1,6 +1,6 @@
 //! The errors with which the node's refusals reach a client.
 
-use braidstream_node::{Refusal, Request};
+use braidstream_node::{Code, Refusal, Request};
 use braidstream_replication::NodeId;
 
 use crate::Tag;
@@ -73,11 +73,17 @@ pub(crate) fn encode(
         Refusal::Loading if !request.allows_stale => {
             "TRYAGAIN this node is still loading; nothing was applied".into()
         }
-        _ => refusal.message().into(),
+        Refusal::Standby => shared.closure(),
+        _ => refusal.message(),
     };
     let mut reply = Vec::new();
     write::error(&mut reply, text);
     reply
+}
+
+/// Whether libraries send the request again by themselves after this reply.
+pub(crate) fn is_resent(reply: &[u8]) -> bool {
+    Code::split(reply).is_some_and(|(code, _)| code.is_resent())
 }
 
 /// Whether the node refuses because it is cut off, so that another may serve the request.

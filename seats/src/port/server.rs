@@ -143,6 +143,11 @@ impl Port {
         self.shared.trust_rules_until(time);
     }
 
+    /// At a gateway: what a node says when its cluster does not sell.
+    pub(crate) fn set_closure(&self, words: String) {
+        self.shared.set_closure(Some(words));
+    }
+
     pub fn counters(&self) -> Counters {
         self.shared.counters()
     }
@@ -161,6 +166,8 @@ impl ClientPort for Port {
 
     fn publish(&self, map: &Map) {
         self.shared.custody.follow(map);
+        let words = |it| format!("STANDBY this cluster {it}, and serves only READONLY STALE reads");
+        self.shared.set_closure(map.site().closure().map(words));
         self.set_topology(Topology::of(map, self.shared.config.node));
         self.tell_relay(relay::Message::Map(Box::new(map.clone())));
     }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use braidstream_net::mailbox::Outbox;
+use braidstream_node::Refusal;
 use braidstream_replication::PartitionId;
 use braidstream_runtime::Gateway;
 use braidstream_runtime::admin::ClientActivity;
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     scripts: Mutex<ScriptCache>,
     view: Mutex<Arc<View>>,
     cut_off_from: Mutex<Vec<u32>>,
+    closure: Mutex<Option<String>>,
     /// At a gateway: when its users' rules come into doubt, in milliseconds since `started`.
     rules_expire_at: AtomicU64,
     is_removed: AtomicBool,
@@ -113,6 +115,7 @@ impl Shared {
             scripts: Mutex::default(),
             view: Mutex::default(),
             cut_off_from: Mutex::default(),
+            closure: Mutex::default(),
             rules_expire_at: AtomicU64::new(0),
             is_removed: AtomicBool::default(),
             is_fenced: AtomicBool::default(),
@@ -194,6 +197,16 @@ impl Shared {
         } else {
             !self.cut_off_from().is_empty()
         }
+    }
+
+    /// The words of [`Refusal::Standby`], which name the site that sells. A partition's log can be
+    /// ahead of the map, which then names none.
+    pub fn closure(&self) -> String {
+        lock(&self.closure).clone().unwrap_or_else(|| Refusal::Standby.message())
+    }
+
+    pub fn set_closure(&self, words: Option<String>) {
+        *lock(&self.closure) = words;
     }
 
     pub fn note_removed(&self) {

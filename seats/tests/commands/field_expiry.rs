@@ -88,16 +88,8 @@ fn with_overdue_fields(count: usize) -> Session {
 }
 
 #[test]
-fn each_refused_count_of_a_hash_deletes_some_of_its_overdue_fields() {
+fn each_declined_count_of_a_hash_deletes_some_of_its_overdue_fields() {
     let mut session = with_overdue_fields(30_000);
     (0..2).for_each(|_| assert_error(&session.say("HLEN seats"), "TRYAGAIN"));
     session.expect("HLEN seats => 1");
-}
-
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_hash_can_be_counted_at_once_after_many_fields_expire() {
-    let reply = with_overdue_fields(12_000).say("HLEN seats");
-    assert!(!reply.starts_with("-TRYAGAIN"), "known bug: they must first be deleted");
-    assert_eq!(reply, "1");
 }

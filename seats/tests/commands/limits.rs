@@ -85,7 +85,7 @@ fn a_full_node_refuses_growth_but_reads_and_deletes() {
     session.expect(&format!(
         "SET {{s}}d 1 => -{oom}\nHSET h a 1 => -{oom}\nGET {{s}}a => 1\nDELIFEQ {{s}}a 1 => 1
          MULTI => OK\nDEL {{s}}b => QUEUED\nINCR {{s}}c => QUEUED
-         EXEC => -EXECABORT Transaction discarded because of: {oom}"
+         EXEC => -{oom}"
     ));
     assert_error(
         &session.eval("redis.call('DEL', KEYS[1]) redis.call('INCR', KEYS[1])", "1 {s}b"),

@@ -110,13 +110,18 @@ impl Node {
     }
 
     pub fn with(config: Config) -> Self {
+        let node = Self::without_map(config);
+        node.port.set_topology(topology(&[0; PARTITIONS]));
+        node
+    }
+
+    pub fn without_map(config: Config) -> Self {
         let listener = braidstream_net::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = TcpListener::local_addr(&listener).unwrap();
         let ((requests, batches), (admin, admin_requests)) = (mpsc::channel(), mpsc::channel());
         let (started, engine) = (Instant::now(), Arc::new(Engine::default()));
         let queues = Arc::new(Queues { engine: engine.clone(), requests, admin, started });
         let port = Arc::new(Port::start(listener, config, queues).unwrap());
-        port.set_topology(topology(&[0; PARTITIONS]));
         let (running, served) = (engine.clone(), Arc::downgrade(&port));
         thread::spawn(move || running.run(&batches, &served, started));
         Self { address, port, engine, admin_requests }
@@ -195,6 +200,7 @@ impl Engine {
                     time: &1.into(),
                     is_stale_read: false,
                     is_memory_full: false,
+                    declined: &Default::default(),
                 };
                 let change = table.evaluate(call, &mut workspace, &mut reply).unwrap();
                 if !change.is_empty() {

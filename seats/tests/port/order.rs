@@ -5,7 +5,7 @@ use braidstream_runtime::ClientPort;
 use braidstream_seats::port::partition_of;
 use braidstream_seats::resp::key_slot;
 
-use crate::node::{Client, Node, PARTITIONS};
+use crate::node::{Client, Node, PARTITIONS, config};
 
 fn refuse_jobs(node: &Node, refusal: Option<Refusal>) {
     let partition = partition_of(key_slot(b"jobs"), PARTITIONS);
@@ -34,6 +34,37 @@ fn only_a_connection_that_awaits_each_reply_is_told_to_try_again() {
         assert_eq!(codes(&client.call("lrange jobs 0 -1\ndel jobs")), ["-UNAVAILABLE"; 2]);
         // This may be the start of a pipeline whose rest is on its way.
         assert_eq!(codes(&client.call("del jobs")), ["-UNAVAILABLE"]);
+    }
+}
+
+#[test]
+fn no_write_passes_a_call_of_a_function_that_the_node_has_yet_to_learn() {
+    let node = Node::without_map(config());
+    let replies = node.connect().call("fcall hold 1 jobs\nincr jobs\nincr other");
+    assert_eq!(codes(&replies), ["-UNAVAILABLE", "-UNAVAILABLE", "1"]);
+    let replies = node.connect().call("multi\nfcall hold 1 jobs\nexec\nincr jobs");
+    assert_eq!(codes(&replies), ["OK", "-UNAVAILABLE", "-EXECABORT", "-UNAVAILABLE"]);
+}
+
+#[test]
+fn no_write_passes_a_blocking_command_that_has_too_much_behind_it() {
+    let node = Node::start();
+    let (mut client, filler) = (node.connect(), format!("exists {}\n", "k".repeat(1000)));
+    let replies = client.call(&format!("blpop jobs 0\nrpush jobs a\n{}ping", filler.repeat(2_500)));
+    assert_eq!(codes(&replies)[..3], ["-UNAVAILABLE", "-UNAVAILABLE", "0"]);
+    assert_eq!(client.call("llen jobs"), "0");
+}
+
+#[test]
+fn phpredis_is_made_to_throw_at_every_refusal() {
+    use Refusal::*;
+    let node = Node::start();
+    let mut php = node.connect();
+    assert_eq!(php.call("auth phpredis none"), "OK");
+    for refusal in [Standby, Torn, Full, Overloaded, TooLarge, ReadsTooMuch, Panicked, Ambiguous] {
+        refuse_jobs(&node, Some(refusal));
+        let reply = php.call("get jobs");
+        assert!(reply.starts_with("-MOVED ") && !reply.contains(':'), "{refusal:?}: {reply}");
     }
 }
 

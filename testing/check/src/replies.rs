@@ -8,6 +8,8 @@ pub enum Outcome {
     Answered,
     /// Not applied. Libraries resend it in its pipeline's order, or raise it.
     Refused,
+    /// Refused, with only the writes behind it.
+    OutOfMemory,
     /// Not applied. Libraries resend it by itself, to any node.
     ResentSingly,
     /// The node says that it does not know.
@@ -67,7 +69,8 @@ pub struct Overtaking {
 ///
 /// `exchanges` are in the order in which they were sent.
 pub fn check_pipelines(exchanges: &[Exchange]) -> Result<Vec<usize>, Overtaking> {
-    let (mut last_refused, mut barred) = (BTreeMap::new(), Vec::new());
+    let (mut last_refused, mut last_full, mut barred) =
+        (BTreeMap::new(), BTreeMap::new(), Vec::new());
     for (index, it) in exchanges.iter().enumerate() {
         let pipeline = (it.connection, it.partition, it.pipeline);
         if let Some(&(refused, outcome)) = last_refused.get(&pipeline) {
@@ -76,6 +79,13 @@ pub fn check_pipelines(exchanges: &[Exchange]) -> Result<Vec<usize>, Overtaking>
             }
             barred.extend(it.is_unknown().then_some(index));
         }
+        if let Some(&refused) = last_full.get(&pipeline)
+            && it.is_write
+            && it.outcome == Outcome::Answered
+        {
+            return Err(Overtaking { refused, behind: index });
+        }
+        last_full.extend((it.outcome == Outcome::OutOfMemory).then_some((pipeline, index)));
         if matches!(it.outcome, Outcome::Refused | Outcome::ResentSingly) {
             last_refused.insert(pipeline, (index, it.outcome));
         }

@@ -13,7 +13,7 @@ use braidstream_seats::resp::{ArgsBuf, Protocol};
 
 use crate::check::{
     COUNTER, Client, Command, FIELDS, KEYS, LIST, Lifetime, Operation, SORTED_SET, Value,
-    is_out_of_memory, members_of, words,
+    members_of, words,
 };
 use crate::coverage::Reached;
 use crate::gateway::RELAY;
@@ -272,10 +272,11 @@ impl<const DURABLE: bool> World<DURABLE> {
                 ticket.sequence,
                 self.shape.faults
             );
+            let is_out_of_memory = reply == Err(Refusal::Full);
             if let Some(replies) = &mut self.replies {
                 let &Operation { client, partition, sent_at, .. } = self.history.operation(ticket);
-                let (latency, refusal) = (self.now - sent_at, reply.err());
-                let is_out_of_memory = reply.is_ok_and(is_out_of_memory);
+                let (latency, refusal) =
+                    (self.now - sent_at, reply.err().filter(|_| !is_out_of_memory));
                 replies.push(Reply {
                     client,
                     partition,
@@ -285,8 +286,8 @@ impl<const DURABLE: bool> World<DURABLE> {
                     is_out_of_memory,
                 });
             }
-            if let Ok(reply) = reply {
-                self.check_fullness(self.history.operation(ticket), reply)?;
+            if reply.is_ok() || is_out_of_memory {
+                self.check_fullness(ticket, is_out_of_memory)?;
             }
             if reply == Err(Refusal::CopyFailed) {
                 let node = self.history.operation(ticket).node;

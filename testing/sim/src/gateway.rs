@@ -298,6 +298,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             || self.machines.iter().any(|machine| machine.was_disk_ever_spoilt);
         ensure!(
             reply.is_ok()
+                || reply == Err(Refusal::Full)
                 || overdue.contains(&(operation.client, partition))
                 || (may_be_forgotten && reply.err() == Some(Refusal::Ambiguous)),
             "the gateway answers {shown:?} before its time is up: {operation:?}"

@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
+use braidstream_node::Ticket;
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
-use crate::check::{Command, Operation, is_out_of_memory};
+use crate::check::{Client, Command, Operation};
 use crate::coverage::Reached;
 use crate::world::{NEVER, World};
 
@@ -31,6 +32,8 @@ pub struct MemoryWatch {
     /// The latest time in which a node held a partition and was at its limit.
     full_holders: BTreeMap<(PartitionId, NodeId), Range<Millis>>,
     was_any_full: bool,
+    /// When a client last got `OOM` from a node's partition. The writes behind that share it (W9).
+    refused_at: BTreeMap<(NodeId, Client, PartitionId), Millis>,
     /// An offered size stands for the new table for a moment, so the map may record it.
     pub was_offer_inflated: bool,
 }
@@ -45,6 +48,7 @@ impl MemoryWatch {
             full_since,
             full_holders,
             was_any_full,
+            refused_at: BTreeMap::new(),
             was_offer_inflated: false,
         }
     }
@@ -149,18 +153,25 @@ impl<const DURABLE: bool> World<DURABLE> {
     }
 
     /// A partition refuses growth while one of its nodes is full, and only then.
-    pub fn check_fullness(&self, operation: &Operation, reply: &[u8]) -> Result<()> {
-        let &Operation { partition, sent_at, .. } = operation;
+    pub fn check_fullness(&mut self, ticket: Ticket, is_refused: bool) -> Result<()> {
+        let operation @ &Operation { node, client, partition, sent_at, .. } =
+            self.history.operation(ticket);
         let holders = self.memory.full_holders.range((partition, 0)..=(partition, NodeId::MAX));
         let mut spans = holders.map(|(_, span)| span);
         let may_grow = operation.commands.iter().any(Command::may_grow);
-        if is_out_of_memory(reply) {
+        if is_refused {
+            let last = self.memory.refused_at.insert((node, client, partition), self.now);
+            let is_behind_another =
+                last >= Some(sent_at) && operation.commands.iter().any(Command::is_write);
             // A fault can delay the news that a node has room for any time.
             let has_cause = match self.shape.is_filling {
                 true => spans.any(|span| span.end.saturating_add(NOTICE_TIME) >= sent_at),
                 false => self.memory.was_any_full,
             };
-            ensure!(may_grow && has_cause, "OOM has no cause (D2): {operation:?}");
+            ensure!(
+                (may_grow && has_cause) || is_behind_another,
+                "OOM has no cause (D2): {operation:?}"
+            );
         } else if may_grow && self.shape.is_filling {
             let is_full = spans.any(|span| span.start + NOTICE_TIME < sent_at && span.end == NEVER);
             ensure!(!is_full, "a copy's node is full, yet this ran (D2): {operation:?}");

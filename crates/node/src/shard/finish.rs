@@ -63,7 +63,9 @@ impl<T: Table> Shard<T> {
         let position = position.filter(|_| position == self.slots[index].position());
         let is_task = matches!(outcome, Ok(Outcome::TaskDone { .. }));
         if let Ok(
-            Outcome::Evaluated(Evaluated { is_stale_read: false, .. }) | Outcome::Expired { .. },
+            Outcome::Evaluated(Evaluated { is_stale_read: false, .. })
+            | Outcome::NotYet(_)
+            | Outcome::Expired { .. },
         ) = outcome
         {
             self.slots[index].latest_time = latest_time;
@@ -100,6 +102,12 @@ impl<T: Table> Shard<T> {
                 Some(position) => self.keep_result(partition, position, change, result, time),
                 None => drop(self.set_aside(result.queued)),
             },
+            Ok(Outcome::NotYet(queued)) => {
+                if let Some(position) = position.filter(|_| !change.is_empty()) {
+                    self.propose(partition, position, change, None);
+                }
+                self.set_aside(queued);
+            }
             Ok(Outcome::InDoubt { queued, shortfall })
                 if self.time.timeline.is_hopeless(shortfall, self.settings.hold_limit) =>
             {

@@ -4,6 +4,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,7 +18,8 @@ use crate::messages::{EarlierTime, Queued, Task, Tenure, weight};
 use crate::panics::{Panicked, contain};
 use crate::reads::{Lack, Pins, Progress};
 use crate::{
-    Budgets, Call, Eviction, Moment, Refusal, Reply, Request, Settings, Spools, Table, UnixMillis,
+    Budgets, Call, Decline, Eviction, Moment, Refusal, Reply, Request, Settings, Spools, Table,
+    UnixMillis,
 };
 
 /// A reply buffer that a large reply grew past this is given back.
@@ -111,6 +113,8 @@ pub(super) struct Evaluated {
 
 pub(super) enum Outcome<T: Table> {
     Evaluated(Evaluated),
+    /// Its change only clears the way for its next evaluation.
+    NotYet(Queued),
     /// Nothing was staged.
     InDoubt {
         queued: Queued,
@@ -275,7 +279,7 @@ fn stage<'w, T: Table>(
     };
     // A change that could not be staged must not be proposed.
     let (mut outcome, change) = match (tables.end_reads(), outcome) {
-        (true, Ok(Outcome::Evaluated(Evaluated { queued, .. }))) => {
+        (true, Ok(Outcome::Evaluated(Evaluated { queued, .. }) | Outcome::NotYet(queued))) => {
             (Ok(Outcome::BadBlock(queued)), &[][..])
         }
         (_, outcome) => (outcome, change),
@@ -307,7 +311,7 @@ impl<T: Table> Outcome<T> {
 
     #[cold]
     fn after_half_staging(self, tables: &mut Tables<T>, tenure: Tenure) -> Self {
-        if let Self::Evaluated(Evaluated { queued, .. }) = self {
+        if let Self::Evaluated(Evaluated { queued, .. }) | Self::NotYet(queued) = self {
             tables.discard_half_staged(tenure);
             return Self::Refused(queued.request(), Refusal::Panicked);
         }
@@ -318,7 +322,7 @@ impl<T: Table> Outcome<T> {
 
     fn without_its_change(self) -> Self {
         match self {
-            Self::Evaluated(Evaluated { queued, .. }) => {
+            Self::Evaluated(Evaluated { queued, .. }) | Self::NotYet(queued) => {
                 Self::Refused(queued.request(), Refusal::TooLarge)
             }
             // Another search would find the same. The next round may, too.
@@ -355,8 +359,9 @@ fn evaluate<'w, T: Table>(
     };
     reply.clear();
     reply.shrink_to(KEPT_BYTES);
-    let is_memory_full = conditions.is_memory_full;
-    let call = Call { request, body, now: time.passed(), time, is_stale_read, is_memory_full };
+    let (now, is_memory_full, declined) =
+        (time.passed(), conditions.is_memory_full, &Cell::default());
+    let call = Call { request, body, now, time, is_stale_read, is_memory_full, declined };
     let (evaluated, lack) = tables.attempt(true, |tables| {
         contain(|| {
             let change = tables.current.evaluate(call, application, reply)?;
@@ -377,6 +382,9 @@ fn evaluate<'w, T: Table>(
         return Ok((Outcome::Refused(request, Refusal::Panicked), &[]));
     };
     let change = change?;
+    if let Some(Decline::Refused(refusal)) = declined.get() {
+        return Ok((Outcome::Refused(request, refusal), &[]));
+    }
     if !change.is_empty() {
         time.note_change();
     }
@@ -392,6 +400,9 @@ fn evaluate<'w, T: Table>(
             };
             permit = larger;
         }
+    }
+    if declined.get() == Some(Decline::NotYet) {
+        return Ok((Outcome::NotYet(queued), change));
     }
     let reply = if reply.len() <= *large_reply_bytes {
         Reply { bytes: SmallVec::from_slice(reply), reservation: None }

@@ -239,7 +239,7 @@ impl Server {
             );
             Ok(route)
         };
-        contain(checked).unwrap_or_else(|Panicked| Err(Refusal::Panicked.message().into()))
+        contain(checked).unwrap_or_else(|Panicked| Err(Refusal::Panicked.message()))
     }
 
     fn submit(&self, id: usize, route: Route, body: &[u8]) {
@@ -263,7 +263,7 @@ impl Server {
             Refusal::Moved(node) if let Some(member) = self.map.member(node) => {
                 error(&format!("MOVED {} {}", request.partition, member.info.client_address))
             }
-            _ => error(refusal.message()),
+            _ => error(&refusal.message()),
         }
     }
 }

@@ -79,8 +79,7 @@ fn other_release() -> Failure {
 /// version. A run that is alive sends that back, and one that was killed cannot.
 pub fn set(call: &mut Call, args: Args) -> Outcome {
     // A key may be refused after earlier ones have been written.
-    as_a_run(call, |call| set_all(call, args))
-        .map_err(|failure| Failure::Program(failure.as_bytes().into()))
+    as_a_run(call, |call| set_all(call, args)).map_err(Failure::undoing_program)
 }
 
 fn set_all(call: &mut Call, args: Args) -> Outcome {

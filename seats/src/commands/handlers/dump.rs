@@ -93,8 +93,7 @@ pub fn restore(call: &mut Call, args: Args) -> Outcome {
         }
         Contents::Collection(kind, elements) => {
             // The key has been deleted, so only undoing the program makes a failure harmless.
-            fill(call, (key, kind), &elements)
-                .map_err(|it| Failure::Program(it.as_bytes().into()))?;
+            fill(call, (key, kind), &elements).map_err(Failure::undoing_program)?;
             call.txn.set_expiry(key, expires_at);
         }
     }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_cluster::Map;
 use braidstream_net::{Login, Poller, Stream};
-use braidstream_node::{Answer, Request, RequestBatch, Reservation, Ticket, shard_of};
+use braidstream_node::{Answer, Refusal, Request, RequestBatch, Reservation, Ticket, shard_of};
 use braidstream_replication::Malformed;
 use braidstream_runtime::EventLoop;
 use slab::Slab;
@@ -29,6 +29,7 @@ use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES};
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
 use crate::port::{ANSWER_TIME, Admission, LOST_MESSAGES, STALL_TIMEOUT, Shared};
 use crate::pubsub::{courier, messages};
+use crate::resp::write;
 use crate::table::FIRST_VERSION_WITH_NOTES;
 
 /// A link is not read while it has this many requests open...
@@ -41,9 +42,16 @@ const MESSAGE_TIME: Duration = Duration::from_secs(20);
 
 const GATEWAY_LOST: &str = "a gateway may have lost messages";
 
+/// A client that has greeted as a gateway.
+pub struct Caller {
+    pub login: Login,
+    /// It gave the [old greeting](wire::OLD_GREETING).
+    pub is_old: bool,
+}
+
 pub enum Message {
     /// A client that has asked to be a gateway, and has had no reply to that.
-    Link(Stream, Admission, Login),
+    Link(Stream, Admission, Caller),
     Answers(Vec<Answer>),
     SlowRequest(Ticket, Vec<Vec<u8>>, Duration),
     /// The gateway with this key must send another attempt for this waiter.
@@ -75,6 +83,7 @@ struct Peer {
     link: Option<(Link, Admission)>,
     address: SocketAddr,
     login: Login,
+    is_old: bool,
     /// Its clients' keys in `clients`, by the numbers that it gives them.
     clients: Vec<Option<usize>>,
     open_requests: usize,
@@ -232,7 +241,12 @@ impl Relay {
         }
     }
 
-    fn adopt(&mut self, mut stream: Stream, admission: Admission, login: Login) {
+    fn adopt(
+        &mut self,
+        mut stream: Stream,
+        admission: Admission,
+        Caller { login, is_old }: Caller,
+    ) {
         let Some(chart) = Chart::of(&self.map).filter(|_| self.obstacle().is_none()) else {
             let reason = self.obstacle().unwrap_or("the cluster is not founded");
             return drop(stream.write(format!("-ERR {reason}\r\n").as_bytes()));
@@ -259,6 +273,7 @@ impl Relay {
             link: Some((link, admission)),
             address,
             login,
+            is_old,
             clients: Vec::new(),
             open_requests: 0,
             open_bytes: 0,
@@ -410,7 +425,10 @@ impl Relay {
         if let Some(waiter) = waiter.filter(|&it| peer.waiters.take_answer(it, id, reply)) {
             wire::put_wake(&mut link.output, waiter);
         }
-        wire::put_answer(&mut link.output, id, reply);
+        match reply {
+            Ok(_) => wire::put_answer(&mut link.output, id, reply),
+            Err(refusal) => put_refusal(&mut link.output, (id, refusal), peer.is_old, &self.shared),
+        }
         let end = link.total_sent + link.unsent_bytes() as u64;
         peer.reservations.extend(outcome.ok().and_then(|it| it.reservation).map(|it| (end, it)));
     }
@@ -436,6 +454,18 @@ impl Relay {
             !is_over
         });
     }
+}
+
+fn put_refusal(out: &mut Vec<u8>, (id, refusal): (CallId, Refusal), is_old: bool, shared: &Shared) {
+    let mut text = Vec::new();
+    match refusal {
+        // 0.8.0 knows these only as replies.
+        Refusal::Standby if is_old => write::error(&mut text, shared.closure()),
+        Refusal::Torn | Refusal::Full if is_old => write::error(&mut text, refusal.message()),
+        Refusal::Standby => wire::put_closure(out, &shared.closure()),
+        _ => {}
+    }
+    wire::put_answer(out, id, if text.is_empty() { Err(refusal) } else { Ok(&text) });
 }
 
 /// A function that has this gateway collect its mail.

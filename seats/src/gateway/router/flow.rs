@@ -245,6 +245,11 @@ impl Flow {
                 entry.fate = Fate::NotApplied(Refusal::Unavailable);
             }
         }
+        if let Some(&Entry { fate: Fate::NotApplied(refusal), .. }) = self.entries.front()
+            && refusal.is_lasting()
+        {
+            self.refuse(refusal, context);
+        }
         Some(flight.first)
     }
 
@@ -282,10 +287,15 @@ impl Flow {
         (self.flight, self.next_length) = (None, None);
     }
 
-    /// Answers its first request, which must not be in flight.
-    pub fn answer_first(&mut self, outcome: Result<Reply, Refusal>, context: &mut Context) {
-        if let Some(entry) = self.entries.pop_front() {
-            context.answer(entry.request, &entry.program, outcome);
-        }
+    /// Refuses its first request, and those that this covers (rule W9). None may be in flight.
+    pub fn refuse(&mut self, refusal: Refusal, context: &mut Context) {
+        let mut is_first = true;
+        self.entries.retain(|entry| {
+            let is_refused = std::mem::take(&mut is_first) || refusal.covers(entry.request);
+            if is_refused {
+                context.answer(entry.request, &entry.program, Err(refusal));
+            }
+            !is_refused
+        });
     }
 }

@@ -227,6 +227,7 @@ impl Lane {
             },
             Err(Refusal::Ambiguous) => (Fate::InDoubt, false),
             Err(refusal) if !refusal.invites_resend() => (Fate::Settled(Err(refusal)), false),
+            Err(refusal) if refusal.is_lasting() => (Fate::NotApplied(refusal), false),
             Err(Refusal::Moved(_) | Refusal::Loading | Refusal::Fenced) => {
                 (Fate::NotApplied(Refusal::Unavailable), true)
             }
@@ -246,10 +247,13 @@ impl Lane {
         flows: &mut Flows,
         context: &mut Context,
     ) {
-        let Ok(reply) = outcome else { return self.pause(sent.node, context.now) };
-        let Verdict::Fenced(logged) = Verdict::of(&reply.bytes) else {
-            self.pause(sent.node, context.now);
-            return self.refuse_writes(&reply.bytes, flows, context);
+        let logged = match outcome.as_ref().map(|reply| Verdict::of(&reply.bytes)) {
+            Ok(Verdict::Fenced(logged)) => logged,
+            Err(&refusal) if refusal.is_lasting() => {
+                self.pause(sent.node, context.now);
+                return self.refuse_writes(refusal, flows, context);
+            }
+            _ => return self.pause(sent.node, context.now),
         };
         for id in self.flying(flows, |flight| flight.is_in_session) {
             flows[id].take_account(logged.as_deref());
@@ -258,11 +262,11 @@ impl Lane {
         (self.fence, self.is_open, self.is_fence_wanted) = (sent.number, true, false);
     }
 
-    /// A partition that takes no writes takes no fence either, and its error is for the writers.
-    fn refuse_writes(&mut self, error: &[u8], flows: &mut Flows, context: &mut Context) {
+    /// A partition that takes no writes takes no fence either, and its refusal is for the writers.
+    fn refuse_writes(&mut self, refusal: Refusal, flows: &mut Flows, context: &mut Context) {
         self.ready.retain(|&id| {
-            while error.starts_with(b"-") && flows[id].starts_with_write() {
-                flows[id].answer_first(Ok(error.to_vec().into()), context);
+            if flows[id].starts_with_write() {
+                flows[id].refuse(refusal, context);
             }
             flows[id].is_empty().then(|| flows.end(id, context)).is_none()
         });

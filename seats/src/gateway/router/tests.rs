@@ -1,7 +1,7 @@
 //! A router and real tables, with each call and each commit in the test's hands. The simulator has
 //! the faults that these leave out.
 
-use braidstream_node::{Call as Evaluation, Moment, Settings, Ticket};
+use braidstream_node::{Call as Evaluation, ClusterVersion, Decline, Moment, Settings, Ticket};
 use braidstream_replication::{Seqno, State};
 
 use super::*;
@@ -19,6 +19,7 @@ struct World {
     seqno: Seqno,
     now: Millis,
     sequence: u32,
+    is_full: bool,
     /// What the router has sent, and no node has got.
     calls: Vec<Sent>,
 }
@@ -48,6 +49,7 @@ impl World {
             seqno: 0,
             now: 0,
             sequence: 0,
+            is_full: false,
             calls: Vec::new(),
         };
         world.submit(&["incr a"]);
@@ -78,19 +80,31 @@ impl World {
     }
 
     /// Runs a call and commits its change, and tells nobody.
-    fn run(&mut self, call: &Sent) -> Vec<u8> {
+    fn run(&mut self, call: &Sent) -> Result<Vec<u8>, Refusal> {
         let (time, mut workspace, mut reply) = (Moment::from(1), Default::default(), Vec::new());
         let (request, body, is_stale_read, is_memory_full) =
-            (Request { tag: call.tag, ..request(true) }, &call.body, false, false);
-        let call = Evaluation { request, body, now: 1, time: &time, is_stale_read, is_memory_full };
+            (Request { tag: call.tag, ..request(true) }, &call.body, false, self.is_full);
+        let declined = &Default::default();
+        let call = Evaluation {
+            request,
+            body,
+            now: 1,
+            time: &time,
+            is_stale_read,
+            is_memory_full,
+            declined,
+        };
         let change =
             braidstream_node::Table::evaluate(&self.table, call, &mut workspace, &mut reply);
+        if let Some(Decline::Refused(refusal)) = declined.get() {
+            return Err(refusal);
+        }
         if let change @ [_, ..] = change.unwrap() {
             self.seqno += 1;
             self.table.stage(self.seqno, change);
             self.table.apply(self.seqno, change);
         }
-        reply
+        Ok(reply)
     }
 
     /// Returns the calls that were on their way, of which the first `arrived` have run.
@@ -113,7 +127,7 @@ impl World {
         while !self.calls.is_empty() {
             let call = self.calls.remove(0);
             let reply = self.run(&call);
-            self.router.handle_answer(call.id, Ok(reply.into()));
+            self.router.handle_answer(call.id, reply.map(Reply::from));
             self.step();
         }
         self.router.take_answers()
@@ -156,12 +170,36 @@ fn a_write_does_not_pass_one_that_was_lost() {
 }
 
 #[test]
+fn no_write_passes_one_that_a_full_node_refuses_and_reads_go_on() {
+    let mut world = World::new();
+    world.is_full = true;
+    world.submit(&["get a", "incr a", "del a", "get a"]);
+    world.submit(&["del a"]);
+    assert_eq!(world.finish(), ["1", "Full", "Full", "Full", "1"]);
+    assert_eq!(world.call("del a"), ":1");
+}
+
+#[test]
+fn a_site_that_does_not_sell_refuses_a_whole_pipeline_at_once() {
+    let (mut world, version) =
+        (World::new(), ClusterVersion::new(braidstream_cluster::CLUSTER_VERSION));
+    version.set_site(&braidstream_cluster::Site { turn: 1, ..Default::default() });
+    world.table.follow_cluster_version(version);
+    world.submit(&["incr a", "get a"]);
+    assert_eq!(world.finish(), ["Standby"; 2]);
+    // Now its fence is refused too.
+    world.router.set_route(0, Route { active: Some(0), history: 5 });
+    world.submit(&["incr a", "get a"]);
+    assert_eq!(world.finish(), ["Standby"; 2]);
+}
+
+#[test]
 fn a_refused_hold_is_not_taken_by_its_first_sending() {
     let mut world = World::new();
     world.submit(&["setnx a mine"]);
     let late = world.break_link(0);
     assert_eq!([world.finish().concat(), world.call("del a")], [":0", ":1"]);
-    world.run(&late[0]);
+    world.run(&late[0]).unwrap();
     assert_eq!(world.call("get a"), "$-1");
 }
 
@@ -195,7 +233,7 @@ fn a_late_fence_does_not_bring_back_a_forgotten_session() {
     world.submit(&["incr a"]);
     world.break_link(1);
     world.forget_sessions();
-    world.run(&late_fence[0]);
+    world.run(&late_fence[0]).unwrap();
     assert_eq!([world.finish().concat(), world.call("get a")], ["Ambiguous", "3"]);
 }
 
@@ -207,7 +245,7 @@ fn a_late_fence_is_refused() {
     let late_fence = world.break_link(0);
     assert_eq!(world.finish(), [":2"]);
     world.submit(&["incr a"]);
-    assert_eq!(Verdict::of(&world.run(&late_fence[0])), Verdict::NoSession);
+    assert_eq!(Verdict::of(&world.run(&late_fence[0]).unwrap()), Verdict::NoSession);
     world.break_link(1);
     assert_eq!([world.finish().concat(), world.call("get a")], [":3", "3"]);
 }
@@ -259,7 +297,7 @@ fn a_write_that_was_given_up_passes_no_later_one() {
     assert_eq!(world.finish(), ["Ambiguous", "Unavailable"]);
     world.router.handle_link_up(0);
     assert_eq!(world.call("set a new"), "+OK");
-    world.run(&late[0]);
+    world.run(&late[0]).unwrap();
     assert_eq!(world.call("get a"), "new");
 }
 

@@ -330,6 +330,7 @@ impl Uplinks {
                     Frame::Invalidate(keys) => {
                         Invalidated::keys(keys).for_each(registry::invalidate)
                     }
+                    Frame::Closure(words) => cluster.port().set_closure(words.into()),
                     Frame::Wake(waiter) => waits::try_again(waiter),
                     Frame::Echo(round) => {
                         subscriptions.as_mut().ok_or(Malformed)?.handle_echo(node, round)

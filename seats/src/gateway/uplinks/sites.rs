@@ -9,7 +9,6 @@ use crate::gateway::chart::Chart;
 
 /// How often the other site is asked whether it has been promoted, while this one sells.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
-const CLOSED: &[u8] = b"-STANDBY this cluster ";
 
 /// What was last found at an address.
 #[derive(Default)]
@@ -38,7 +37,7 @@ impl Sighting {
 /// While the sales may be on their way to another site, a refusal is not final.
 pub fn hold_back(outcome: Result<&[u8], Refusal>, is_holding: bool) -> Result<&[u8], Refusal> {
     match outcome {
-        Ok(reply) if is_holding && reply.starts_with(CLOSED) => Err(Refusal::Unavailable),
+        Err(Refusal::Standby) if is_holding => Err(Refusal::Unavailable),
         outcome => outcome,
     }
 }

@@ -40,10 +40,7 @@ impl Waits {
         let number = waiter_of(call.program)?;
         let (mut reply, mut program) = (Vec::new(), Vec::new());
         match purpose(number) {
-            Purpose::Cancel(Cancellation::WithError(text)) => write::error(&mut reply, text),
-            Purpose::Cancel(Cancellation::WithNil) => {
-                write::null_array(&mut reply, Tag::from(call.tag).protocol)
-            }
+            Purpose::Cancel(how) => how.write_reply(&mut reply, Tag::from(call.tag).protocol),
             _ => {
                 if self.places.get(&number).is_some_and(|place| place.0 != node) {
                     self.leave(number, links);

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use braidstream_node::{RequestBatch, shard_of};
+use braidstream_node::{Refusal, Reply, RequestBatch, shard_of};
 
 use super::{Failure, Session};
-use crate::blocking::{Attempts, Cancellation, Guard, STILL_WAITING, Waiter};
+use crate::blocking::{Attempts, Cancellation, Guard, STILL_WAITING, WITHDRAWN, Waiter};
 use crate::commands::{Spec, encode};
 use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::shared::Shared;
@@ -15,8 +15,6 @@ use crate::resp::{Args, ArgsBuf};
 /// About what a place in one key's queue takes, if nobody else waits there.
 const BYTES_PER_KEY: usize = 384;
 const CLOSING: &str = "TRYAGAIN the connection is closing; nothing was applied";
-const TOO_MUCH_BEHIND: &str =
-    "TRYAGAIN too many requests wait behind this blocking command; nothing was applied";
 /// It joins the lines of any further keys at its first attempt, where that holds up no port thread.
 const KEYS_CLAIMED_ON_ARRIVAL: usize = 1024;
 
@@ -94,6 +92,16 @@ impl Session {
         }))
     }
 
+    /// A withdrawn command is refused, and so are the requests behind it.
+    #[inline]
+    pub fn refuse_if_withdrawn(&self, reply: Reply) -> Result<Reply, Refusal> {
+        if self.has_wait() && *reply.bytes == *WITHDRAWN {
+            Err(Refusal::Backlogged)
+        } else {
+            Ok(reply)
+        }
+    }
+
     #[inline]
     pub fn note_reply(&mut self, sequence: u32, reply: &[u8], dispatch: &mut Dispatch) -> Progress {
         match self.wait.take_if(|wait| wait.sequence == sequence) {
@@ -163,7 +171,7 @@ impl Session {
     /// may have gone, and must not wait for an element.
     pub fn note_unread_input(&self) {
         if let Some(waiter) = self.blocked_waiter() {
-            waiter.cancel(Cancellation::WithError(TOO_MUCH_BEHIND));
+            waiter.cancel(Cancellation::Withdrawn);
         }
     }
 

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use braidstream_node::Request;
+use braidstream_node::{Refusal, Request};
 
 use crate::Tag;
 use crate::acl::WatchMode;
-use crate::commands::{Route, Spec, encode};
+use crate::commands::{Route, ScriptSource, Spec, encode};
 use crate::resp::{Args, key_slot, write};
 
 use super::watches::ExecVerdict;
@@ -20,6 +20,13 @@ impl Session {
         args: Args,
         sink: &mut Sink,
     ) -> Result<(), Failure> {
+        if spec.script == Some(ScriptSource::Function)
+            && sink.dispatch.shared.functions.loaded().revision.is_none()
+        {
+            let slot = encode::common_slot(self.database, Some(spec), spec.info.keys(args)?)?;
+            self.refuse_at(slot, Refusal::Loading, sink);
+            return Ok(());
+        }
         let script = script::named_by(spec, args, &sink.dispatch.shared)?;
         let script = match &self.user {
             Some(user) => script.map(|it| Arc::new(it.called_by(user.grant.clone(), self.address))),
@@ -70,6 +77,19 @@ impl Session {
             request.tag |= Tag::TRACKED;
         }
         self.send(self.chained(request), sink.dispatch);
+    }
+
+    /// Refuses a command that has no program yet, and with it those behind it for this slot.
+    #[cold]
+    pub(super) fn refuse_at(&mut self, slot: Option<u16>, refusal: Refusal, sink: &mut Sink) {
+        let route = Route { slot, writes: false };
+        if self.is_queueing {
+            self.transaction.abort();
+        } else {
+            self.note_pipelined(sink.output.next_sequence(), route, None);
+        }
+        let request = sink.request(route, (self.protocol, self.database), false);
+        sink.dispatch.refuse(self.chained(request), refusal);
     }
 
     /// A request with no key only borrows its partition, and has no place in that partition's order.

@@ -35,6 +35,7 @@ use braidstream_net::{Login, Place, Stream};
 use crate::Database;
 use crate::acl::WatchMode;
 use crate::commands::{Refusal, Transaction, lookup};
+use crate::gateway::relay::Caller;
 use crate::resp::{Args, Protocol, write};
 use crate::stats;
 
@@ -110,7 +111,7 @@ pub(crate) struct Session {
     /// The common name in its certificate.
     certificate: Option<Arc<str>>,
     /// Set once it has asked to be a gateway's link. The relay then takes it over, and replies.
-    pub gateway_login: Option<Login>,
+    pub gateway_login: Option<Caller>,
     /// `None` for the default user, who has no rules to check.
     user: Option<NamedUser>,
     reads_stale: bool,

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_node::Reply;
 
 use super::Session;
-use super::watches::RETRYABLE;
 use crate::commands::{Keys, Route, Spec};
+use crate::port::refusal::is_resent;
 
 /// It names itself only if it is given this as its `id`.
 pub(super) const REDIS_RB: &str = "redis-rb";
@@ -159,7 +159,7 @@ impl Session {
         let Pipelines { bursts, refused, fates, .. } = &mut self.pipelines;
         let burst = bursts.entry(first).or_default();
         burst.unanswered -= 1;
-        let is_refused = RETRYABLE.iter().any(|code| reply.bytes.starts_with(code));
+        let is_refused = is_resent(&reply.bytes);
         if is_refused && (!is_redis_rb || reply.bytes.starts_with(b"-MOVED ")) {
             burst.held.push((request, (sequence, reply)));
             refused.insert(first);

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use crate::commands::{Refusal, Script, ScriptSource, Sha, Spec};
 use crate::resp::{Args, write};
 
-use super::function::NO_FUNCTIONS_YET;
 use super::{Failure, Session, Subcommand};
 use crate::port::dispatch::Dispatch;
 use crate::port::scripts::ScriptCache;
@@ -23,9 +22,8 @@ pub(super) fn named_by(
         ScriptSource::Body => load(&args[1], shared).map(Some),
         ScriptSource::Sha => Ok(find(&args[1], shared)),
         ScriptSource::Function => {
-            let loaded = shared.functions.loaded();
-            let missing = loaded.revision.map_or(NO_FUNCTIONS_YET, |_| "ERR Function not found");
-            loaded.script_of(&args[1]).map(Some).ok_or(Refusal::Syntax(missing))
+            let script = shared.functions.loaded().script_of(&args[1]);
+            script.map(Some).ok_or(Refusal::Syntax("ERR Function not found"))
         }
     }
 }

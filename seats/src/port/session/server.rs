@@ -9,7 +9,8 @@ use crate::table::standby::{self, Request};
 
 use super::slow_log::SLOW_LOG_ENTRIES;
 use super::{Failure, Session, Subcommand};
-use crate::gateway::GREETING;
+use crate::gateway::relay::Caller;
+use crate::gateway::{GREETING, OLD_GREETING};
 use crate::port::dispatch::{Dispatch, Sink};
 
 /// The Redis version that clients should assume, as Valkey also reports it.
@@ -21,13 +22,14 @@ pub(super) fn integer(word: &[u8]) -> Result<i64, Failure> {
 }
 
 pub(super) fn admin(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
-    if &args[1] == GREETING.as_bytes() && !sink.dispatch.shared.is_gateway() {
+    let is_old = &args[1] == OLD_GREETING.as_bytes();
+    if (is_old || &args[1] == GREETING.as_bytes()) && !sink.dispatch.shared.is_gateway() {
         // A gateway checks its clients' rights itself, and learns the passwords.
         if !session.has_admin_password(&sink.dispatch.shared) {
             session.note_denial("braid", Denial::Command("braid"), sink.dispatch);
             return Err("NOPERM a gateway needs the admin password".into());
         }
-        session.gateway_login = session.login.clone();
+        session.gateway_login = session.login.clone().map(|login| Caller { login, is_old });
         return Ok(());
     }
     sink.submit_admin(&args[1], session.asker().ok_or(super::NO_AUTH)?);

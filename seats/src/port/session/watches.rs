@@ -10,12 +10,10 @@ use std::collections::{BTreeSet, VecDeque};
 use super::{Failure, Session, quoted};
 use crate::acl::WatchMode;
 use crate::commands::Spec;
+use crate::port::refusal::is_resent;
 use crate::port::view::{Run, View};
 use crate::resp::{Args, Protocol, RequestParser, write};
 
-/// The errors after which a request may be sent again.
-pub(super) const RETRYABLE: [&[u8]; 4] =
-    [b"-MOVED ", b"-TRYAGAIN ", b"-LOADING ", b"-CLUSTERDOWN "];
 const WATCH_REFUSED: &str = "ERR WATCH is refused, since a library can lose a watch in silence. \
     Watch through a client with the user name 'watch' and the same password, or use a script or \
     SET IFEQ. To take that risk instead, add the line watch = \"unguarded\" to every node's config";
@@ -130,7 +128,7 @@ impl Session {
         }
         let mut safer = Vec::new();
         if let Some(protocol) = self.watched_execs.take(sequence) {
-            RETRYABLE.iter().find(|code| reply.starts_with(code))?;
+            is_resent(reply).then_some(())?;
             write::null_array(&mut safer, protocol);
         } else if reply.starts_with(b"-MOVED ")
             && self.watches.hides_moved

@@ -7,7 +7,7 @@
 mod entries;
 mod parcel;
 
-use braidstream_node::Call;
+use braidstream_node::{Call, Refusal};
 use braidstream_replication::codec::{Reader, put_bytes};
 use braidstream_replication::{Branch, Malformed, Seqno};
 use serde::{Deserialize, Serialize};
@@ -146,21 +146,18 @@ impl Table {
         }
     }
 
-    /// Whether it has appended a refusal. If not, a request at a closed gate runs as a stale read.
+    /// A request that passes a closed gate runs as a stale read.
     #[cold]
-    pub(crate) fn turns_away(&self, gate: Gate, call: &Call, reply: &mut Vec<u8>) -> bool {
-        let text = match gate {
-            Gate::Open | Gate::Opening => return false,
-            Gate::Closed if suits_a_standby(call.body) => return false,
+    pub(crate) fn turns_away(&self, gate: Gate, call: &Call) -> Option<Refusal> {
+        match gate {
+            Gate::Open | Gate::Opening => None,
+            Gate::Closed if suits_a_standby(call.body) => None,
             Gate::Closed if !call.request.allows_stale || split_header(call.body).0.is_some() => {
-                let closure = self.cluster_version.closure();
-                format!("STANDBY this cluster {closure}, and serves only READONLY STALE reads")
+                Some(Refusal::Standby)
             }
-            Gate::Closed if self.gate(true) == Gate::Open => return false,
-            _ => "LOADING this partition is taking a snapshot from its source".into(),
-        };
-        write::error(reply, text);
-        true
+            Gate::Closed if self.gate(true) == Gate::Open => None,
+            _ => Some(Refusal::Torn),
+        }
     }
 
     /// Logs the map's turn, which must be later than the record's.

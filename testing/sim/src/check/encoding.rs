@@ -40,11 +40,6 @@ pub fn words(command: &Command) -> Vec<Vec<u8>> {
     }
 }
 
-pub fn is_out_of_memory(reply: &[u8]) -> bool {
-    reply.starts_with(b"-OOM ")
-        || reply.starts_with(b"-EXECABORT Transaction discarded because of: OOM ")
-}
-
 pub fn memory_bytes(state: &State) -> u64 {
     state.iter().flatten().map(|item| item.value.0.len() as u64 + BYTES_PER_KEY).sum()
 }

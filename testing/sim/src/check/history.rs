@@ -11,7 +11,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
 use super::holds::Holds;
 use super::ledger::{Committed, Stamp};
 use super::time_bounds::TimeBounds;
-use super::{Command, Ledger, encoding};
+use super::{Command, Ledger};
 use crate::coverage::{Coverage, Reached};
 use crate::gateway::GATEWAY;
 
@@ -200,6 +200,7 @@ impl History {
         let ledger = &mut ledgers[usize::from(operation.partition)];
         let outcome = match reply {
             Ok(_) => Outcome::Answered,
+            Err(Refusal::Full) => Outcome::OutOfMemory,
             Err(Refusal::Ambiguous) => Outcome::Ambiguous,
             Err(_) => Outcome::Refused,
         };
@@ -216,14 +217,15 @@ impl History {
             Err(Refusal::Overloaded) => coverage.count(Reached::OverloadedReplies),
             Err(Refusal::Loading) => coverage.count(Reached::LoadingReplies),
             Err(Refusal::Fenced) => bail!("only the runtime fences a node"),
+            Err(Refusal::Standby | Refusal::Torn | Refusal::Backlogged) => {
+                bail!("it has no standby, and no client waits")
+            }
             Err(Refusal::TooLarge | Refusal::ReadsTooMuch) => {
                 bail!("a small request was refused as too large")
             }
             Err(Refusal::Ambiguous) => self.give_up(serial, operation, now),
             // Like any refusal it explains no change, so `finish` notices if it made one.
-            Ok(reply) if encoding::is_out_of_memory(reply) => {
-                coverage.count(Reached::OutOfMemoryReplies)
-            }
+            Err(Refusal::Full) => coverage.count(Reached::OutOfMemoryReplies),
             Ok(reply) => {
                 let window = self.times.window(operation.sent_at, now);
                 let place = operation.request(&window).place(reply, &ledger.committed);

@@ -17,7 +17,7 @@ pub use braidstream_check::collections::{FIELDS, LIST, SORTED_SET, members_of};
 pub use braidstream_check::logged::{Command, Lifetime, Value};
 pub use braidstream_check::model::COUNTER;
 pub use disk_watch::{DiskWatch, LogEnd};
-pub use encoding::{KEYS, is_out_of_memory, words};
+pub use encoding::{KEYS, words};
 pub use history::{Client, History, Operation};
 pub use ledger::Ledger;
 pub use link_watch::{Contents, LinkWatch, describe};
