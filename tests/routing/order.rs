@@ -53,7 +53,7 @@ fn nobody_is_sent_to_an_active_that_is_out_of_reach() {
 
 #[test]
 fn a_command_waits_for_many_expired_fields_to_be_deleted_and_no_write_passes_it() {
-    let mut rig = Rig::start(1);
+    let rig = Rig::start(1);
     let mut client = rig.wire(rig.holders("hall")[0]);
     assert_eq!(client.call("hset {hall}holds sold ada"), "1");
     let end = client.call("time").split(' ').next().unwrap().parse::<u64>().unwrap() + 3;
