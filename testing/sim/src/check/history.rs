@@ -205,7 +205,7 @@ impl History {
             Err(_) => Outcome::Refused,
         };
         self.ended.insert(serial, operation.exchange(outcome, now));
-        if outcome == Outcome::Refused {
+        if matches!(outcome, Outcome::Refused | Outcome::OutOfMemory) {
             *self.refusals.entry(operation.flow()).or_default() += 1;
         }
         match reply {
