@@ -263,7 +263,11 @@ impl Worker {
                 }
                 Message::Mail(index) => {
                     if let Some(entry) = self.entries.get_mut(index) {
+                        if self.dispatch.shared.budget.is_short() {
+                            entry.connection.session.shorten_invalidations();
+                        }
                         _ = entry.connection.guarded(&mut self.dispatch, Connection::collect_mail);
+                        self.charge(index);
                         self.touch(index);
                     }
                 }

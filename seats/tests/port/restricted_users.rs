@@ -159,3 +159,22 @@ fn a_users_rules_give_its_scripts_more_time_and_more_work() {
     assert_eq!(eval(worker(&node), searches), "1");
     assert!(eval(node.connect(), endless).contains("limit of 50ms"), "it is that user's alone");
 }
+
+#[test]
+fn a_script_that_may_do_more_work_may_copy_no_more() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~* script-time=1000");
+    let mut client = worker(&node);
+    client.0.call(&["SET", "{j}big_a", &"x".repeat(4 << 20)]).unwrap();
+    assert_eq!(client.call(&format!("rpush {{j}}ids{}", " a".repeat(20))), "20");
+    for words in [
+        "'SORT', KEYS[1], 'BY', 'nosort', 'GET', '{j}big_*'",
+        "'SORT', KEYS[1], 'BY', '{j}big_*', 'ALPHA'",
+        "'SRANDMEMBER', KEYS[2], -1000000",
+    ] {
+        let script = format!("redis.call('SADD', KEYS[2], 1) return #redis.call({words})");
+        client.0.send(&["EVAL", &script, "2", "{j}ids", "{j}set"]).unwrap();
+        let reply = client.receive();
+        assert!(reply.contains("a command may copy"), "{words}: {reply}");
+    }
+}

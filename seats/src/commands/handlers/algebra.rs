@@ -2,7 +2,7 @@
 
 use hashbrown::HashMap;
 
-use super::collections::{COPY_WORK, LOOKUP_WORK, VISIT_WORK, at_least, collection_in};
+use super::collections::{COPY_WORK, Copies, LOOKUP_WORK, VISIT_WORK, at_least, collection_in};
 use crate::commands::call::{Limits, Outcome};
 use crate::resp::Args;
 use crate::table::{Collection, Kind, Txn, sorted_set};
@@ -60,7 +60,8 @@ impl<'a> Formula<'a> {
     }
 
     fn union(self, limits: &mut Limits) -> Outcome<Scored<'a>> {
-        self.operands.iter().try_for_each(|it| limits.charge(it.rows.len() * COPY_WORK))?;
+        let members = self.operands.iter().map(|it| it.rows.len()).sum::<usize>();
+        Copies::default().charge(limits, members * COPY_WORK)?;
         let mut places = HashMap::with_hasher(foldhash::fast::RandomState::default());
         let mut result = Scored::new();
         for (member, score) in self.operands.iter().flat_map(|operand| operand.members()) {

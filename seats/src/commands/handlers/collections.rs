@@ -131,11 +131,37 @@ pub fn replace(
     Ok(())
 }
 
+/// What one command has set aside in memory. A script's user may be allowed more work, but no more of this.
+#[derive(Default)]
+pub struct Copies(usize);
+
+impl Copies {
+    const MAX_BYTES: usize = 64 << 20;
+
+    /// Call it before the bytes are kept.
+    pub fn add(&mut self, bytes: usize) -> Outcome {
+        self.0 = self.0.saturating_add(bytes);
+        if self.0 <= Self::MAX_BYTES {
+            return Ok(());
+        }
+        let advice = "ask for fewer elements at a time";
+        Err(Failure::Program(
+            format!("ERR a command may copy {} bytes; {advice}", Self::MAX_BYTES).into(),
+        ))
+    }
+
+    /// For bytes that are as much work.
+    pub fn charge(&mut self, limits: &mut Limits, bytes: usize) -> Outcome {
+        limits.charge(bytes)?;
+        self.add(bytes)
+    }
+}
+
 /// Copies what was read, so that the transaction is free to write.
 pub fn copied<'a>(limits: &mut Limits, words: impl Iterator<Item = &'a [u8]>) -> Outcome<ArgsBuf> {
-    let mut copy = ArgsBuf::default();
+    let (mut copy, mut copies) = (ArgsBuf::default(), Copies::default());
     for word in words {
-        limits.charge(COPY_WORK + word.len())?;
+        copies.charge(limits, COPY_WORK + word.len())?;
         copy.push(word);
     }
     Ok(copy)

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::SYNTAX;
-use super::collections::{COPY_WORK, RANK_SEARCH_WORK, VISIT_WORK, negatable, read};
+use super::collections::{COPY_WORK, Copies, RANK_SEARCH_WORK, VISIT_WORK, negatable, read};
 use crate::commands::call::{Call, Failure, Limits, Outcome, is_option};
 use crate::resp::Args;
 use crate::table::sorted_set::score_in;
@@ -67,7 +67,7 @@ impl Sample {
     /// In rising order.
     fn indexes(self, len: usize, limits: &mut Limits) -> Outcome<Vec<usize>> {
         let count = if self.may_repeat && len > 0 { self.count } else { self.count.min(len) };
-        limits.charge(count.saturating_mul(COPY_WORK))?;
+        Copies::default().charge(limits, count.saturating_mul(COPY_WORK))?;
         if self.may_repeat {
             let mut indexes = Vec::from_iter((0..count).map(|_| limits.random.usize(..len)));
             indexes.sort_unstable();

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use super::SYNTAX;
-use super::collections::{self, COPY_WORK, LOOKUP_WORK, collection_in, copied};
+use super::collections::{self, COPY_WORK, Copies, LOOKUP_WORK, collection_in, copied};
 use crate::commands::call::{Call, Failure, Outcome, integer, is_option};
 use crate::commands::{Refusal, float};
 use crate::resp::{Args, key_slot};
@@ -42,7 +42,12 @@ impl<'a> Pattern<'a> {
         }))
     }
 
-    fn look_up(self, call: &mut Call, element: &[u8]) -> Outcome<Option<Vec<u8>>> {
+    fn look_up(
+        self,
+        call: &mut Call,
+        element: &[u8],
+        copies: &mut Copies,
+    ) -> Outcome<Option<Vec<u8>>> {
         let name = [self.prefix, element, self.suffix].concat();
         let key = call.limits.database.key_of(&name);
         if Database::of(&key) != call.limits.database {
@@ -55,6 +60,7 @@ impl<'a> Pattern<'a> {
         });
         let bytes = key.len() + self.field.into_iter().chain(found).map(<[u8]>::len).sum::<usize>();
         call.limits.charge((1 + expired) * LOOKUP_WORK + bytes)?;
+        copies.add(found.map_or(0, <[u8]>::len))?;
         Ok(found.map(<[u8]>::to_vec))
     }
 }
@@ -141,14 +147,16 @@ fn run(call: &mut Call, key: &[u8], mut options: Options) -> Outcome {
     if !options.is_unsorted {
         elements = first_in_order(call, elements, wanted.end, &options)?;
     }
-    let mut cells = Vec::new();
+    let (mut cells, mut copies) = (Vec::new(), Copies::default());
     for &element in elements.iter().skip(wanted.start) {
         for column in &options.columns {
-            call.limits.charge(COPY_WORK + element.len())?;
+            copies.charge(call.limits, COPY_WORK + element.len())?;
             cells.push(match column {
                 Column::Element => Some(std::borrow::Cow::Borrowed(element)),
                 Column::Other(None) => None,
-                Column::Other(Some(pattern)) => pattern.look_up(call, element)?.map(Into::into),
+                Column::Other(Some(pattern)) => {
+                    pattern.look_up(call, element, &mut copies)?.map(Into::into)
+                }
             });
         }
     }
@@ -169,9 +177,9 @@ fn first_in_order<'e>(
     count: usize,
     options: &Options,
 ) -> Outcome<Vec<&'e [u8]>> {
-    let mut weighed = Vec::with_capacity(elements.len());
+    let (mut weighed, mut copies) = (Vec::with_capacity(elements.len()), Copies::default());
     for element in elements {
-        let other = options.by.map(|by| by.look_up(call, element)).transpose()?;
+        let other = options.by.map(|by| by.look_up(call, element, &mut copies)).transpose()?;
         weighed.push(if options.is_alphabetic {
             (0.0, other.flatten(), element)
         } else {

@@ -213,6 +213,11 @@ impl Session {
         }
     }
 
+    /// One write can invalidate long keys for thousands of connections, before any has sent them.
+    pub fn shorten_invalidations(&self) {
+        self.tracking.iter().for_each(|it| it.tracker.shorten());
+    }
+
     pub fn collect_invalidations(&mut self, output: &mut Output) {
         if let Some(tracking) = &mut self.tracking {
             tracking.close_answered_reads(output);
