@@ -129,7 +129,9 @@ pub enum CommandError {
     #[error("node {0} is recorded at other addresses")]
     WrongAddress(NodeId),
     #[error(
-        "all users' rules and libraries of functions together may take {MAX_USERS_BYTES} bytes at most"
+        "all users' rules may take {MAX_USERS_BYTES} bytes at most, and so may all libraries of functions"
     )]
     UsersTooLarge,
+    #[error("this cluster does not sell, so it takes its users and functions from its source")]
+    NotSelling,
 }

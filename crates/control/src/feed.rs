@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::types::{Applied, Entry};
+use crate::types::{Applied, Entry, batch_len};
 use crate::wire::{HOLD, Reply};
 
-/// A node that is further behind gets the whole map.
+/// A node that is further behind, or by more than one batch, gets the whole map.
 const MAX_RECENT_ENTRIES: usize = 128;
 
 #[derive(Clone, Default)]
@@ -54,7 +54,8 @@ impl Feed {
                 latest.recent.clear();
             }
             latest.recent.extend(entries);
-            latest.recent.drain(..latest.recent.len().saturating_sub(MAX_RECENT_ENTRIES));
+            let kept = batch_len(latest.recent.iter().rev().take(MAX_RECENT_ENTRIES));
+            latest.recent.drain(..latest.recent.len() - kept);
             latest.applied = applied;
             true
         });

@@ -84,6 +84,8 @@ pub use crate::tickets::Ticket;
 pub use crate::wire::Forcing;
 use crate::wire::{Answer, Order, Question};
 
+const COMMIT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// A node's control plane. Clones share it, and its plain functions may be called from any thread.
 #[derive(Clone)]
 pub struct Control {
@@ -97,6 +99,8 @@ pub struct Control {
 pub struct RaftStatus {
     /// `None` unless this node has heard from a leader lately.
     pub leader: Option<NodeId>,
+    /// This node leads, and has had entries to commit for seconds, but has committed none.
+    pub is_stalled: bool,
     pub voters: Vec<NodeId>,
     /// A leader needs most of each. There are two while the voters are being changed.
     pub voter_sets: Vec<BTreeSet<NodeId>>,
@@ -298,8 +302,10 @@ impl Control {
 
     pub fn raft_status(&self) -> RaftStatus {
         let membership = self.node().store.state().membership();
+        let leader = self.node().leader.lock().clone();
         RaftStatus {
             leader: self.node().route.fresh_leader(),
+            is_stalled: leader.is_some_and(|it| it.progressed_at.lock().elapsed() > COMMIT_PATIENCE),
             voters: membership.voter_ids().collect(),
             voter_sets: membership.get_joint_config().clone(),
             incompatible_peers: self.node().admission.directory.incompatible(),

@@ -3,7 +3,7 @@
 //! Names let a later release add a field with a default, and need no migration. They repeat for
 //! every partition, which the compression undoes.
 
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read};
 
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
@@ -21,6 +21,15 @@ pub fn unpack<T: DeserializeOwned>(packed: &[u8]) -> io::Result<T> {
     let mut bytes = Vec::new();
     zstd::Decoder::with_buffer(packed)?.take(MAX_UNPACKED_BYTES).read_to_end(&mut bytes)?;
     decode(&bytes).map_err(io::Error::other)
+}
+
+/// For this node's own file, which 0.8.0 may have filled with gigabytes of refused changes. It
+/// holds only one of those at a time.
+pub fn unpack_own<T: DeserializeOwned>(packed: &[u8]) -> io::Result<T> {
+    let mut decoder =
+        rmp_serde::Deserializer::new(BufReader::new(zstd::Decoder::with_buffer(packed)?));
+    decoder.set_max_depth(MAX_DEPTH);
+    T::deserialize(&mut decoder).map_err(io::Error::other)
 }
 
 /// Reads plain MessagePack.

@@ -24,17 +24,49 @@ pub type Recovery = crate::guard::Recovery<Ballot, Option<LogId>>;
 
 pub const ERA: u64 = braidstream_cluster::Lineage::ERA;
 
+/// Heartbeats share the connection, and must not wait long behind a batch of entries.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
 pub fn era_of(log_id: LogId) -> u64 {
     log_id.index / ERA
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposal(Arc<Command>);
+#[derive(Clone, Debug, Deserialize)]
+#[serde(from = "Command")]
+pub struct Proposal {
+    command: Arc<Command>,
+    bytes: usize,
+}
 
 impl From<Command> for Proposal {
-    fn from(command: Command) -> Self {
-        Self(Arc::new(command))
+    fn from(mut command: Command) -> Self {
+        if let Command::SetUsers(changes) = &mut command {
+            changes.shrink();
+        }
+        let bytes = rmp_serde::to_vec_named(&command).map_or(0, |it| it.len());
+        Self { command: Arc::new(command), bytes }
     }
+}
+
+impl Serialize for Proposal {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.command.serialize(to)
+    }
+}
+
+/// About what an entry takes in a message.
+pub fn bytes_of(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(proposal) = &entry.payload { proposal.bytes } else { 0 }
+}
+
+/// How many of the first entries make one message: at least one, and more only within a bound.
+pub fn batch_len<'a>(entries: impl Iterator<Item = &'a Entry>) -> usize {
+    let mut bytes = 0;
+    let fits = |(index, entry): &(usize, &Entry)| {
+        bytes += bytes_of(entry);
+        *index == 0 || bytes <= MAX_BATCH_BYTES
+    };
+    entries.enumerate().take_while(fits).count()
 }
 
 impl fmt::Display for Proposal {
@@ -56,7 +88,7 @@ impl Applied {
         self.log_id = Some(entry.log_id);
         match &entry.payload {
             EntryPayload::Blank => {}
-            EntryPayload::Normal(proposal) => self.execute(&proposal.0)?,
+            EntryPayload::Normal(proposal) => self.execute(&proposal.command)?,
             EntryPayload::Membership(members) => {
                 self.membership = Arc::new(StoredMembership::new(self.log_id, members.clone()));
             }

@@ -222,6 +222,7 @@ impl<T: Table> Admin<T> {
         status.waiting_reason = self.control.waiting_reason();
         let raft = self.control.raft_status();
         (status.raft_leader, status.raft_voters) = (raft.leader, raft.voters);
+        status.raft_is_stalled = raft.is_stalled;
         status.incompatible_peers = raft.incompatible_peers;
         status.credentials = self.credentials.status();
         status.overload = self.control.overload();

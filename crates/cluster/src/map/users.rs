@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::Map;
 use crate::CommandError;
 
-/// All users' names and rules together. Every node holds them, and so does each Raft snapshot.
+/// For all users, and again for all libraries. Every node holds them, and so does each Raft snapshot.
 pub const MAX_USERS_BYTES: usize = 1 << 20;
+/// Before it, users and libraries share their room, and the map takes an edit whatever its site's role.
+const FIRST_VERSION_WITH_EDITS: u32 = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users {
@@ -34,9 +36,45 @@ pub struct UserChanges {
 }
 
 impl Users {
-    fn byte_len(&self) -> usize {
-        let words = self.by_name.iter().flat_map(|(name, user)| user.rules.iter().chain([name]));
-        words.map(String::len).sum()
+    /// A record with such a name is a library of code. No user's name has a space.
+    pub const LIBRARY_PREFIX: &str = "library ";
+
+    /// Sets or deletes records, unless the users or the libraries would outgrow their room.
+    pub fn edited(&self, changes: &UserChanges, revision: u64) -> Result<Self, CommandError> {
+        let users = self.with(changes, revision);
+        let bytes = |libraries| {
+            let records = users.by_name.iter();
+            let chosen = records.filter(|it| it.0.starts_with(Self::LIBRARY_PREFIX) == libraries);
+            byte_len(chosen.map(|(name, record)| (name, &record.rules)))
+        };
+        let fit = bytes(false).max(bytes(true)) <= MAX_USERS_BYTES;
+        fit.then_some(users).ok_or(CommandError::UsersTooLarge)
+    }
+
+    fn with(&self, changes: &UserChanges, revision: u64) -> Self {
+        let mut by_name = self.by_name.clone();
+        for (name, rules) in changes.rules.clone() {
+            let created = by_name.remove(&name).map_or(revision, |old| old.created);
+            by_name.extend(rules.map(|rules| (name, UserRecord { created, rules })));
+        }
+        Self { revision, by_name }
+    }
+}
+
+fn byte_len<'a>(records: impl Iterator<Item = (&'a String, &'a Vec<String>)>) -> usize {
+    records.flat_map(|(name, rules)| rules.iter().chain([name])).map(String::len).sum()
+}
+
+impl UserChanges {
+    /// Drops what cannot fit in any map, and leaves the effect as it was. 0.8.0 logged changes of
+    /// any size, which no message could then carry.
+    pub fn shrink(&mut self) {
+        let written = self.rules.iter().filter_map(|(name, rules)| Some((name, rules.as_ref()?)));
+        if byte_len(written) > 2 * MAX_USERS_BYTES {
+            // No map has this revision, so they are still refused.
+            *self = Self { revision: u64::MAX, rules: BTreeMap::new() };
+        }
+        self.rules.retain(|name, rules| rules.is_some() || name.len() <= MAX_USERS_BYTES);
     }
 }
 
@@ -50,19 +88,26 @@ impl Map {
         Self { users: Arc::default(), ..self.clone() }
     }
 
+    /// Whether every member orders edits of the users, and tells its peers of each.
+    pub fn knows_edits(&self) -> bool {
+        self.cluster_version >= FIRST_VERSION_WITH_EDITS
+    }
+
     pub(super) fn set_users(&mut self, changes: &UserChanges) -> Result<(), CommandError> {
         if changes.revision != self.users.revision {
             return Err(CommandError::Stale);
         }
-        let mut users = Users { revision: self.version + 1, by_name: self.users.by_name.clone() };
-        for (name, rules) in changes.rules.clone() {
-            let created = users.by_name.remove(&name).map_or(users.revision, |old| old.created);
-            users.by_name.extend(rules.map(|rules| (name, UserRecord { created, rules })));
+        if !self.knows_edits() {
+            let users = self.users.with(changes, self.version + 1);
+            if byte_len(users.by_name.iter().map(|it| (it.0, &it.1.rules))) > MAX_USERS_BYTES {
+                return Err(CommandError::UsersTooLarge);
+            }
+            self.users = Arc::new(users);
+        } else if !self.site.is_selling() {
+            return Err(CommandError::NotSelling);
+        } else if !changes.rules.is_empty() {
+            self.users = Arc::new(self.users.edited(changes, self.version + 1)?);
         }
-        if users.byte_len() > MAX_USERS_BYTES {
-            return Err(CommandError::UsersTooLarge);
-        }
-        self.users = Arc::new(users);
         Ok(())
     }
 }

@@ -61,6 +61,7 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
         controller: Mutex::new(controller),
         has_input: Notify::new(),
         tickets: Tickets::new(),
+        progressed_at: Mutex::new(Instant::now()),
         planning: Arc::default(),
     });
     tracing::info!(term = ballot.term, "now the Raft leader");
@@ -69,6 +70,7 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
     tokio::select! {
         error = leader.coordinate(node) => error,
         never = watch::members(node, &leader) => match never {},
+        never = watch::commits(node, &leader) => match never {},
         never = version::raise(node, &leader) => match never {},
         never = voters::maintain(node, &leader) => match never {},
     }

@@ -43,7 +43,12 @@ impl Leader {
                 node.feed.latest().execute(&command)?;
                 (command, Answer::Done)
             }
-            Order::SetUsers(changes) => (Command::SetUsers(changes), Answer::Done),
+            Order::SetUsers(changes) => {
+                // Any client can send one, so what the map would refuse is not logged.
+                let command = Command::SetUsers(changes);
+                node.feed.latest().execute(&command)?;
+                (command, Answer::Done)
+            }
             Order::ChangeSite(change) => (Command::ChangeSite(change), Answer::Done),
             Order::Force(accepted) => return self.force(node, ticket, accepted).await,
         };

@@ -129,6 +129,18 @@ pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
     }
 }
 
+/// Voters that take no entries still answer Raft's heartbeats, so only this shows that none commits.
+pub async fn commits(node: &Node, leader: &Leader) -> Infallible {
+    let mut before = None;
+    loop {
+        let committed = node.feed.latest().log_id;
+        if committed != before || committed >= node.store.state().last_log() {
+            (before, *leader.progressed_at.lock()) = (committed, Instant::now());
+        }
+        sleep_until(next_beat(node, CHECK_INTERVAL)).await;
+    }
+}
+
 /// Tells every member who leads, and the controller whose process is gone.
 pub async fn members(node: &Node, leader: &Leader) -> Infallible {
     let mut feed = node.feed.subscribe();

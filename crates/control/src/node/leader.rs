@@ -17,6 +17,8 @@ pub struct Leader {
     pub controller: Mutex<Controller>,
     pub has_input: Notify,
     pub tickets: Tickets,
+    /// When it last committed an entry, or had none to commit.
+    pub progressed_at: Mutex<Instant>,
     /// Held while a rebalance is planned.
     pub planning: Arc<tokio::sync::Mutex<()>>,
 }

@@ -30,7 +30,7 @@ pub use self::recorded::RecordedDisk;
 pub use self::stored::{Change, FOUNDING, Stored, first_voters};
 use crate::Error;
 use crate::host::{Disk, Host, Label};
-use crate::packing::{pack, unpack};
+use crate::packing::{pack, unpack_own};
 use crate::types::Types;
 
 const MAX_QUEUED_WRITES: usize = 4096;
@@ -244,9 +244,9 @@ fn replace(disk: &mut dyn Disk, stored: &Stored) -> io::Result<()> {
 
 fn replay(frames: &[Vec<u8>]) -> Option<Stored> {
     let (first, rest) = frames.split_first()?;
-    let mut stored: Stored = unpack(first).ok()?;
+    let mut stored: Stored = unpack_own(first).ok()?;
     for frame in rest {
-        let changes: Vec<Change> = unpack(frame).ok()?;
+        let changes: Vec<Change> = unpack_own(frame).ok()?;
         changes.into_iter().for_each(|change| stored.apply(change));
     }
     Some(stored)

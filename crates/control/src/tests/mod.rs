@@ -9,6 +9,7 @@ mod membership;
 mod moves;
 mod pinned;
 mod runs;
+mod sizes;
 mod upgrade;
 mod versions;
 

@@ -20,7 +20,7 @@ pub use self::recovery::{answer as answer_recovery, missing as missing_voters, v
 use crate::guard::Runs;
 use crate::node::Node;
 use crate::storage::Machine;
-use crate::types::Raft;
+use crate::types::{Raft, bytes_of};
 use crate::verdict::Consequence;
 use crate::wire::{RaftReply, RaftRequest, Reply};
 use crate::{Error, leader};
@@ -29,6 +29,8 @@ use crate::{Error, leader};
 const RAFT_HEARTBEAT_MS: u64 = 250;
 const RAFT_LEASE_MS: u64 = 1000;
 const ENTRIES_PER_SNAPSHOT: u64 = 1000;
+/// The log is kept in memory, so large entries bring a snapshot sooner.
+const MAX_LOG_BYTES: usize = 16 << 20;
 const PLACE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const RETIRE_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -59,6 +61,7 @@ pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
     let raft = start_raft(&node).await?;
     node.spawn(recovery::complete(node.clone()));
     node.spawn(election::campaign(node.clone(), raft.clone()));
+    node.spawn(bound_log(node.clone(), raft.clone()));
     let mut server = raft.server_metrics();
     loop {
         let (state, vote) = {
@@ -70,6 +73,21 @@ pub async fn run(node: Arc<Node>) -> Result<Infallible, Error> {
         } else if server.changed().await.is_err() {
             let stopped = raft.is_initialized().await.err();
             return Err(stopped.map_or(Error::Stopped, Error::raft));
+        }
+    }
+}
+
+async fn bound_log(node: Arc<Node>, raft: Raft) {
+    let mut feed = node.feed.subscribe();
+    while feed.changed().await.is_ok() {
+        let (bytes, snapshot) = {
+            let state = node.store.state();
+            (state.entries.iter().map(bytes_of).sum::<usize>(), state.snapshot.log_id)
+        };
+        // The snapshot takes a moment, so the next entry's turn drops what it covers.
+        if bytes > MAX_LOG_BYTES {
+            raft.trigger().purge_log(snapshot.map_or(0, |it| it.index)).await.ok();
+            raft.trigger().snapshot().await.ok();
         }
     }
 }

@@ -341,6 +341,10 @@ impl ClusterStatus {
             if !self.needs_operator() {
                 self.problems.push(self.advice_without_leader());
             }
+        } else if self.nodes.iter().any(|node| node.raft_is_stalled) {
+            self.healthy = false;
+            let problem = "Raft commits nothing, so nothing can fail over; check the voters' disks";
+            self.problems.push(problem.into());
         }
     }
 }

@@ -67,6 +67,8 @@ pub struct NodeStatus {
     /// 0 while the node has no map.
     pub map_version: u64,
     pub raft_leader: Option<NodeId>,
+    /// It leads, and has had entries to commit for seconds, but has committed none.
+    pub raft_is_stalled: bool,
     pub raft_voters: Vec<NodeId>,
     /// The peers whose version cannot run beside this node's.
     pub incompatible_peers: Vec<NodeId>,
