@@ -305,7 +305,8 @@ impl Control {
         let leader = self.node().leader.lock().clone();
         RaftStatus {
             leader: self.node().route.fresh_leader(),
-            is_stalled: leader.is_some_and(|it| it.progressed_at.lock().elapsed() > COMMIT_PATIENCE),
+            is_stalled: leader
+                .is_some_and(|it| it.progressed_at.lock().elapsed() > COMMIT_PATIENCE),
             voters: membership.voter_ids().collect(),
             voter_sets: membership.get_joint_config().clone(),
             incompatible_peers: self.node().admission.directory.incompatible(),
@@ -323,7 +324,17 @@ impl Control {
 
     /// The leader's ticket for one command (N4).
     pub async fn ticket(&self) -> Result<Ticket, RequestError> {
-        match self.node().ask(Question::Ticket).await? {
+        self.ask_for_ticket(Question::Ticket).await
+    }
+
+    /// The same for an edit of the users. Others wait for it, so [order](Self::set_users) one at once.
+    pub async fn turn(&self) -> Result<Ticket, RequestError> {
+        let has_turns = self.process.map.borrow().knows_edits();
+        self.ask_for_ticket(if has_turns { Question::Turn } else { Question::Ticket }).await
+    }
+
+    async fn ask_for_ticket(&self, question: Question) -> Result<Ticket, RequestError> {
+        match self.node().ask(question).await? {
             Answer::Ticket(ticket) => Ok(ticket),
             _ => Err(RequestError::NoAnswer),
         }

@@ -35,7 +35,10 @@ impl Node {
                         return caught_up.await.map_err(|_| RequestError::NoAnswer).and(answer);
                     }
                     Ok(Reply::Nothing) => {}
-                    _ if matches!(question, Question::Health | Question::Ticket) => {}
+                    _ if matches!(
+                        question,
+                        Question::Health | Question::Ticket | Question::Turn
+                    ) => {}
                     _ => return Err(RequestError::NoAnswer),
                 }
             }

@@ -8,10 +8,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, MutexGuard};
-use tokio::time::Instant;
+use tokio::sync::{Mutex, MutexGuard, watch};
+use tokio::time::{Instant, timeout_at};
 
 pub const TICKET_LIFETIME: Duration = Duration::from_secs(5);
+/// How long an edit keeps the next one waiting. After that, whichever is slower must try again.
+const TURN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
@@ -58,6 +60,42 @@ impl Tickets {
     }
 }
 
+/// Tickets for edits of the users, which any client may cause. They are given out in turn, or an
+/// editor near the leader would make every other one late, and operators' commands too.
+pub struct Turns {
+    pub tickets: Tickets,
+    last_issued: Mutex<Option<Ticket>>,
+    last_ended: watch::Sender<Option<Ticket>>,
+}
+
+impl Turns {
+    pub fn new() -> Self {
+        let (last_issued, last_ended) = Default::default();
+        Self { tickets: Tickets::new(), last_issued, last_ended }
+    }
+
+    /// Waits for the turns that were asked for before.
+    pub async fn begin(&self) -> Ticket {
+        let mut last = self.last_issued.lock().await;
+        if let Some(ticket) = *last {
+            let mut ended = self.last_ended.subscribe();
+            let limit = self.tickets.since + ticket.issued + TURN;
+            timeout_at(limit, ended.wait_for(|it| *it == Some(ticket))).await.ok();
+        }
+        *last.insert(self.tickets.issue())
+    }
+
+    pub fn has_issued(&self, ticket: Ticket) -> bool {
+        ticket.issuer == self.tickets.id
+    }
+
+    pub fn end(&self, ticket: Ticket) {
+        if self.has_issued(ticket) {
+            self.last_ended.send_replace(Some(ticket));
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::time::advance;
@@ -77,5 +115,17 @@ mod tests {
         advance(TICKET_LIFETIME + Duration::from_millis(1)).await;
         assert!(tickets.redeem(last).await.is_err());
         assert!(tickets.redeem(tickets.issue()).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_turn_waits_for_the_one_before_until_that_ends_or_has_had_its_time() {
+        let (turns, start) = (Turns::new(), Instant::now());
+        turns.end(turns.begin().await);
+        let stalled = turns.begin().await;
+        assert_eq!(start.elapsed(), Duration::ZERO);
+        let next = turns.begin().await;
+        assert_eq!(start.elapsed(), TURN);
+        assert!(turns.tickets.redeem(next).await.is_ok());
+        assert!(turns.tickets.redeem(stalled).await.is_err());
     }
 }

@@ -148,6 +148,8 @@ pub enum Question {
     PlanForce,
     Ticket,
     Order(Ticket, Order),
+    /// A ticket for an edit of the users, once the edits before it are over. From cluster version 4.
+    Turn,
 }
 
 /// An operator's change.

@@ -1,9 +1,9 @@
-//! How a node's tables learn which formats all of its peers can read, and whether it sells.
+//! How a node's tables learn which formats all of its peers can read, whether it sells, and its users.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use braidstream_cluster::Site;
+use braidstream_cluster::{Site, Users};
 
 /// From this version on, streams that are behind wait in a queue.
 pub(crate) const QUEUED_OFFERS_VERSION: u32 = 3;
@@ -18,6 +18,8 @@ struct Shared {
     version: AtomicU32,
     turn: AtomicU64,
     closure: Mutex<Option<String>>,
+    users_revision: AtomicU64,
+    users: Mutex<Arc<Users>>,
 }
 
 impl ClusterVersion {
@@ -44,6 +46,23 @@ impl ClusterVersion {
     pub fn closure(&self) -> String {
         let closure = self.0.closure.lock().expect("no holder panics").clone();
         closure.unwrap_or_else(|| "has stopped selling".into())
+    }
+
+    /// Shows without a lock whether [`Self::users`] has changed.
+    #[inline]
+    pub fn users_revision(&self) -> u64 {
+        self.0.users_revision.load(Relaxed)
+    }
+
+    /// A request may go by them only after [`Moment::rely_on_users`](crate::Moment::rely_on_users).
+    pub fn users(&self) -> Arc<Users> {
+        self.0.users.lock().expect("no holder panics").clone()
+    }
+
+    pub fn set_users(&self, users: Arc<Users>) {
+        let revision = users.revision;
+        *self.0.users.lock().expect("no holder panics") = users;
+        self.0.users_revision.store(revision, Relaxed);
     }
 
     pub fn set_site(&self, site: &Site) {

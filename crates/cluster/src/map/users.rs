@@ -10,8 +10,6 @@ use crate::CommandError;
 
 /// For all users, and again for all libraries. Every node holds them, and so does each Raft snapshot.
 pub const MAX_USERS_BYTES: usize = 1 << 20;
-/// Before it, users and libraries share their room, and the map takes an edit whatever its site's role.
-const FIRST_VERSION_WITH_EDITS: u32 = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users {
@@ -36,6 +34,8 @@ pub struct UserChanges {
 }
 
 impl Users {
+    /// Before it, users and libraries share their room, and the map takes an edit whatever its site's role.
+    pub const FIRST_VERSION_WITH_EDITS: u32 = 4;
     /// A record with such a name is a library of code. No user's name has a space.
     pub const LIBRARY_PREFIX: &str = "library ";
 
@@ -90,7 +90,7 @@ impl Map {
 
     /// Whether every member orders edits of the users, and tells its peers of each.
     pub fn knows_edits(&self) -> bool {
-        self.cluster_version >= FIRST_VERSION_WITH_EDITS
+        self.cluster_version >= Users::FIRST_VERSION_WITH_EDITS
     }
 
     pub(super) fn set_users(&mut self, changes: &UserChanges) -> Result<(), CommandError> {

@@ -20,7 +20,7 @@ pub use self::watch::hand_over;
 use crate::node::{Leader, Node};
 use crate::roster::node_info;
 use crate::route::Path;
-use crate::tickets::Tickets;
+use crate::tickets::{Tickets, Turns};
 use crate::types::{Ballot, LogId, Raft};
 use crate::wire::{Answer, Question, Reply};
 use crate::{Error, RequestError};
@@ -61,6 +61,7 @@ async fn act(node: &Arc<Node>, raft: &Raft, ballot: Ballot) -> Result<Infallible
         controller: Mutex::new(controller),
         has_input: Notify::new(),
         tickets: Tickets::new(),
+        turns: Turns::new(),
         progressed_at: Mutex::new(Instant::now()),
         planning: Arc::default(),
     });
@@ -170,14 +171,26 @@ impl Leader {
             Question::PlanMoves(request) => Answer::Plan(self.plan_moves(node, request).await?),
             Question::PlanForce => Answer::Forcing(self.plan_force(node).0),
             Question::Ticket => {
-                // An entry that a leader logs without a majority may commit at any later time.
-                let has_majority = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
-                let voters = || node.store.state().membership().voter_ids().collect();
-                has_majority.map_err(|_| RequestError::NoLeader(voters()))?;
+                self.confirm_majority(node).await?;
                 Answer::Ticket(self.tickets.issue())
             }
-            Question::Order(ticket, order) => self.obey(node, ticket, order).await?,
+            Question::Turn => {
+                self.confirm_majority(node).await?;
+                Answer::Ticket(self.turns.begin().await)
+            }
+            Question::Order(ticket, order) => {
+                let answer = self.obey(node, ticket, order).await;
+                self.turns.end(ticket);
+                answer?
+            }
         })
+    }
+
+    /// An entry that a leader logs without a majority may commit at any later time.
+    async fn confirm_majority(&self, node: &Node) -> Result<(), RequestError> {
+        let has_majority = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+        let voters = || node.store.state().membership().voter_ids().collect();
+        has_majority.map(drop).map_err(|_| RequestError::NoLeader(voters()))
     }
 
     pub async fn commit(&self, command: Command) -> Result<(), RequestError> {

@@ -87,8 +87,10 @@ impl Leader {
         ticket: Ticket,
         commands: Vec<Command>,
     ) -> Result<Result<(), CommandError>, RequestError> {
+        let issuer =
+            if self.turns.has_issued(ticket) { &self.turns.tickets } else { &self.tickets };
         // Planning can take long. Each command names the state that it was planned for.
-        let (turn, mut outcomes) = (self.tickets.redeem(ticket).await?, Vec::new());
+        let (turn, mut outcomes) = (issuer.redeem(ticket).await?, Vec::new());
         for command in commands {
             let (responder, outcome) = ProgressResponder::complete_only();
             let logged = self.raft.client_write_ff(command.into(), Some(responder)).await;

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::tickets::Tickets;
+use crate::tickets::{Tickets, Turns};
 use crate::types::{Ballot, Raft};
 
 pub struct Leader {
@@ -17,6 +17,7 @@ pub struct Leader {
     pub controller: Mutex<Controller>,
     pub has_input: Notify,
     pub tickets: Tickets,
+    pub turns: Turns,
     /// When it last committed an entry, or had none to commit.
     pub progressed_at: Mutex<Instant>,
     /// Held while a rebalance is planned.

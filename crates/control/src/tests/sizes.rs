@@ -92,7 +92,10 @@ fn a_log_with_entries_that_no_message_can_carry_opens_and_commits() {
     drop(disk);
 
     cluster.start(leader);
-    assert_eq!(cluster.control(leader).node().store.state().last_log().unwrap().index, last.index + 2);
+    assert_eq!(
+        cluster.control(leader).node().store.state().last_log().unwrap().index,
+        last.index + 2
+    );
     assert!(log_bytes(&cluster, leader) < MAX_USERS_BYTES);
     cluster.start_all(cluster_without(leader));
     cluster.registered(leader);

@@ -333,6 +333,10 @@ impl<T: Table> Node<T> {
         if map.cluster_version() >= QUEUED_OFFERS_VERSION {
             self.replicator.queue_offers();
         }
+        if map.users().revision != older.users().revision {
+            self.cluster_version.set_users(map.users().clone());
+            self.announce_map();
+        }
         self.time.handle_map(map);
         self.outgrown = map.outgrown();
         self.replicator.set_lineage(map.lineage().map_or(0, |lineage| lineage.id.0));
@@ -466,10 +470,17 @@ impl<T: Table> Node<T> {
         unreliable.map(|member| member.info.id).collect()
     }
 
+    /// A peer that is down is told of every map, and all are told of an edit of the users (rule U2).
+    fn announce_map(&mut self) {
+        let (map, version) = (&self.map, self.map.version());
+        let least_for = |peer| if map.is_alive(peer) { map.users().revision } else { version };
+        self.replicator.announce_map_version(version, least_for);
+    }
+
     /// Returns whether every gate needs a review.
     fn review_isolation(&mut self, is_map_held: bool) -> bool {
         let version = self.map.version();
-        self.replicator.announce_map_version(version, |peer| !self.map.is_alive(peer));
+        self.announce_map();
         let mut doubts = Doubts::default();
         doubts.unlinked.extend(self.gates.missing_majority());
         for (peer, announced) in self.replicator.peer_map_versions() {

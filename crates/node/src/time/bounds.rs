@@ -27,6 +27,8 @@ pub(crate) struct Bounds {
     pub passed: Time,
     /// Most wall clocks may have been set in a way that the map has yet to record.
     pub is_lag_in_doubt: bool,
+    /// The revision of this node's users, if most members had the same.
+    pub users: Option<u64>,
 }
 
 impl Bounds {
@@ -130,6 +132,7 @@ impl Timeline {
             lag,
             is_lag_in_doubt,
             is_split,
+            users: bounds.users,
             most_walls: newest.and_then(|it| it.most_walls(lag)),
             ..now.into()
         })

@@ -9,6 +9,7 @@ mod status;
 mod steering;
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
 use braidstream_cluster::{
@@ -45,6 +46,8 @@ pub(crate) struct Timekeeper {
     floor: Time,
     /// The map's: how far from the other right clocks that of a silent member may be.
     silent_spread: Time,
+    /// The versions of the map that are known to have the same users as this node's.
+    same_users: RangeInclusive<u64>,
     /// The steady clock may move by a millisecond this often, to make up for its oscillator.
     correction_interval: Time,
     corrected_at: Time,
@@ -116,6 +119,7 @@ impl Timekeeper {
             clocks,
             floor: 0,
             silent_spread: MAX_CLOCK_SPREAD,
+            same_users: 0..=0,
             correction_interval: (1_000_000 / Time::from(settings.clock_correction_ppm.max(1)))
                 .max(1),
             corrected_at: clocks.monotonic,
@@ -150,6 +154,7 @@ impl Timekeeper {
         let TimeBase { lag, floor } = map.time_base();
         let (before, is_lag_new) = (self.own_unix_time(), self.estimate.lag != lag);
         (self.estimate.lag, self.floor) = (lag, floor);
+        self.same_users = map.users().revision..=map.version();
         self.silent_spread = map.clock_leads().silent_spread();
         self.catch_up.first_leads.clone_from(&map.clock_leads().first_leads);
         if let Some(saved) = self.estimate.saved.take() {
@@ -242,7 +247,10 @@ impl Timekeeper {
                 TimeMessage::Answer(answer) => {
                     self.answered_by.insert(peer, answer.question.round);
                     if self.peers.contains(&peer) {
-                        self.readings.latest.insert(peer, Reading::new(answer, now));
+                        self.readings.latest.insert(
+                            peer,
+                            Reading::new(answer, replicator.peer_map_version(peer), now),
+                        );
                     }
                 }
             }
@@ -317,7 +325,8 @@ impl Timekeeper {
         let steady = monotonic + self.estimate.own_offset;
         let (round, lag, is_guess) = (self.round, self.estimate.lag, self.is_guess);
         let (margins, asked_at, answered_at) = (self.margins(), monotonic, monotonic);
-        Reading { round, steady, wall, lag, is_guess, margins, asked_at, answered_at }
+        let map_version = Some(*self.same_users.end());
+        Reading { round, steady, wall, lag, is_guess, margins, map_version, asked_at, answered_at }
     }
 
     /// It compares the times in the answers as they are. By clocks' offsets, a leap could hide a freeze.
@@ -340,8 +349,12 @@ impl Timekeeper {
             // A wall clock that is behind may be one of most that were set back (rule T3).
             let passed = fresh.floor(majority, own.reached(lag), |it| it.reached(lag))?;
             let wall_reached = fresh.floor(majority, own.wall, |it| it.wall)? - lag;
+            let has_same_users =
+                |it: &Reading| it.map_version.is_some_and(|it| self.same_users.contains(&it));
+            let agreeing = fresh.values(true, has_same_users).filter(|&it| it).count();
             Some(Bounds {
                 round,
+                users: (agreeing >= majority).then_some(*self.same_users.start()),
                 is_lag_in_doubt: least_lead > TOLERANCE as Time
                     || greatest_lead > MAX_LEAD
                     || wall_reached < 0,

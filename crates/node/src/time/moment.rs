@@ -33,6 +33,8 @@ pub struct Moment {
     pub(super) is_split: bool,
     /// While they do, the Unix time on most wall clocks, if those agree.
     pub(super) most_walls: Option<NonZeroU64>,
+    /// The revision of the users that most members had after the request came, if they agreed.
+    pub(super) users: Option<u64>,
     /// How far the clocks that are behind must go on before nothing that was asked is in doubt.
     pub(super) shortfall: Cell<u64>,
     /// The result says that some time has come, which may be after another active took over (rule W6).
@@ -57,6 +59,7 @@ impl From<UnixMillis> for Moment {
             is_lag_in_doubt,
             is_split,
             most_walls: None,
+            users: None,
             shortfall,
             tells_time,
             has_told_clock: false.into(),
@@ -92,6 +95,7 @@ impl Moment {
             false => self.latest,
         };
         (earlier.shortfall, earlier.tells_time) = Default::default();
+        earlier.users = self.users;
         let has_same_lag =
             !self.is_lag_in_doubt && !earlier.is_lag_in_doubt && earlier.lag == self.lag;
         // Later answers can lower the bound on when it came, though the time has not gone back.
@@ -201,6 +205,17 @@ impl Moment {
         let are_clocks_wrong = lag.saturating_add_unsigned(self.now) < YEAR_2026;
         self.doubt((are_clocks_wrong && unix_time >= YEAR_2026).into());
         unix_time.checked_sub(lag)
+    }
+
+    /// Whether the request may go by this revision of the users (rule U2). If not, it is in doubt.
+    ///
+    /// Most members have had that revision since the request came. Any two majorities overlap, so no
+    /// later one was in use by then, and no request that comes later will use an earlier one.
+    #[inline]
+    pub fn rely_on_users(&self, revision: u64) -> bool {
+        let is_agreed = self.users == Some(revision);
+        self.doubt((!is_agreed).into());
+        is_agreed
     }
 
     /// Takes over what a clone was asked.

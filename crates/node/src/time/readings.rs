@@ -23,20 +23,22 @@ pub(super) struct Reading {
     /// See [`TimeAnswer::guess`].
     pub is_guess: bool,
     pub margins: Option<[Time; 2]>,
+    /// The last that the peer had announced. It announces every edit of the users.
+    pub map_version: Option<u64>,
     /// By this node's monotonic clock.
     pub asked_at: Time,
     pub answered_at: Time,
 }
 
 impl Reading {
-    pub fn new(answer: TimeAnswer, answered_at: Time) -> Self {
+    pub fn new(answer: TimeAnswer, map_version: Option<u64>, answered_at: Time) -> Self {
         let bounded = |it: u64| it.min(MAX_TIME) as Time;
         let [steady, wall, asked_at] =
             [answer.steady, answer.wall, answer.question.asked_at].map(bounded);
         let lag = answer.lag.clamp(-(MAX_TIME as Time), MAX_TIME as Time);
         let (round, is_guess) = (answer.question.round, answer.guess.is_some());
         let margins = answer.guess.and_then(|it| it.margins).map(|it| it.map(bounded));
-        Self { round, steady, wall, lag, is_guess, margins, asked_at, answered_at }
+        Self { round, steady, wall, lag, is_guess, margins, map_version, asked_at, answered_at }
     }
 
     /// The cluster time that both of its clocks show to have come.

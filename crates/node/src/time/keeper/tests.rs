@@ -7,6 +7,7 @@ mod limits;
 mod refusals;
 mod relay;
 mod small_errors;
+mod users;
 
 use braidstream_cluster::{ClockLeads, Command, NodeInfo};
 
@@ -80,7 +81,7 @@ impl Asker {
     fn reading(&self, steady: Time, wall: Time, lag: Time) -> Reading {
         let Timekeeper { round, asked_at, clocks, .. } = self.0;
         let (steady, wall, answered_at) = (NOW + steady, NOW + wall, clocks.monotonic);
-        Reading { round, steady, wall, lag, is_guess: false, margins: None, asked_at, answered_at }
+        Reading { round, steady, wall, lag, asked_at, answered_at, ..Reading::default() }
     }
 
     fn take(&mut self, peer: NodeId, reading: Reading) {
