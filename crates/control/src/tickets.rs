@@ -82,6 +82,7 @@ impl Turns {
             let limit = self.tickets.since + ticket.issued + TURN;
             timeout_at(limit, ended.wait_for(|it| *it == Some(ticket))).await.ok();
         }
+        self.last_ended.send_replace(None);
         *last.insert(self.tickets.issue())
     }
 
