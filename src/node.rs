@@ -7,6 +7,9 @@ use braidstream_seats::Seats;
 use braidstream_seats::port::Port;
 
 pub fn run(args: NodeArgs) -> Result<()> {
-    let open = |config: &Config| crate::tuning::apply(config.memory_limit()).map(|()| Seats);
+    let open = |config: &Config| {
+        crate::tuning::apply(config.memory_limit())?;
+        Ok(Seats::new(config.memory_limit(), config.partitions as usize))
+    };
     args.run(open, Port::open)
 }

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use braidstream_log::run::Stack;
 use braidstream_node::{
@@ -20,8 +21,8 @@ use crate::resp::Protocol;
 use crate::stats;
 use crate::table::standby::{self, Gate};
 use crate::table::{
-    Effect, HeldBlocks, Prefetcher, Scratch, Table, TableSnapshot, decode_change, decode_chunk,
-    digest_mark, finish_freeing,
+    Effect, HeldBlocks, Prefetcher, Scratch, SessionMemory, Table, TableSnapshot, decode_change,
+    decode_chunk, digest_mark, finish_freeing,
 };
 
 /// Keys that one job may expire.
@@ -33,7 +34,15 @@ const SHORT_CHANGE_BYTES: usize = 256;
 
 /// Its requests are programs, which the client port makes from commands.
 #[derive(Default)]
-pub struct Seats;
+pub struct Seats {
+    session_memory: Arc<SessionMemory>,
+}
+
+impl Seats {
+    pub fn new(memory_limit: u64, partitions: usize) -> Self {
+        Self { session_memory: SessionMemory::new(memory_limit, partitions).into() }
+    }
+}
 
 /// What the low 21 bits of a request's `tag` hold. A gateway puts a [`ReplyLimit`] above them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +78,9 @@ impl Application for Seats {
     const NAME: &str = "seats";
 
     fn open(&self, partition: PartitionId) -> io::Result<Table> {
-        Ok(Table::default().taking_over(partition))
+        let mut table = Table::default().taking_over(partition);
+        table.keep_sessions_in(self.session_memory.clone());
+        Ok(table)
     }
 }
 
@@ -321,6 +332,11 @@ impl braidstream_node::Table for Table {
     fn forget_before(&mut self, seqno: Seqno, is_awaited: bool) {
         self.spare_tombstones(is_awaited);
         self.purge_tombstones(seqno);
+    }
+
+    #[inline]
+    fn age(&mut self) -> bool {
+        self.age_sessions()
     }
 
     fn digest_mark(token: u64) -> Option<Vec<u8>> {

@@ -1,5 +1,6 @@
 //! Clients that would take all of a gateway's memory.
 
+use braidstream_config::{ByteSize, Config};
 use braidstream_rig::{Setup, until};
 
 use crate::support::Gateway;
@@ -26,4 +27,22 @@ fn clients_that_leave_large_replies_unread_take_bounded_memory_and_get_them_all_
     assert!(whole.count() > 0);
     let peak = gateway.memory_bytes("VmHWM");
     assert!(peak < 500 << 20, "of 1,600 MiB that were asked for, it held {} MiB", peak >> 20);
+}
+
+#[test]
+fn the_replies_to_a_gateways_pops_neither_fill_a_node_nor_stay() {
+    const JOBS: usize = 16;
+    let limit = |config: &mut Config| config.memory_limit = Some(ByteSize::mib(32));
+    let rig = Setup::nodes(1).partitions(64).edit(limit).start();
+    let gateway = Gateway::start(&rig);
+    let (mut client, job) = (gateway.wire(), "j".repeat(60 << 10));
+    for queue in (0..64).map(|partition| rig.key(partition, "jobs")) {
+        let push = Vec::from_iter(["RPUSH", &queue].into_iter().chain([&job[..]; JOBS]));
+        assert_eq!(client.0.call(&push).unwrap().as_integer(), Some(JOBS as i64));
+        client.send(&[&format!("lpop {queue}")[..]; JOBS].join("\n"));
+        assert!((0..JOBS).all(|_| client.receive() == job));
+    }
+    // This gateway sends no word of what it has got.
+    drop(gateway);
+    until("the replies are gone", || rig.node_status(0).usage.memory_bytes < 2 << 20);
 }

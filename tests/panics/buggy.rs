@@ -131,7 +131,7 @@ impl<const IS_DURABLE: bool> Application for BuggySeats<IS_DURABLE> {
     const NAME: &str = Seats::NAME;
 
     fn open(&self, partition: PartitionId) -> io::Result<Self::Table> {
-        Seats.open(partition).map(BuggyTable)
+        Seats::default().open(partition).map(BuggyTable)
     }
 }
 

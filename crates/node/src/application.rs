@@ -199,6 +199,12 @@ pub trait Table: Sized + Send + 'static {
     /// `is_awaited`, newer ones are worth more memory than usual (rule S10).
     fn forget_before(&mut self, _seqno: Seqno, _is_awaited: bool) {}
 
+    /// Called about once a second on every copy, to free what it has kept for long enough. It must be
+    /// quick, and must change no data. Returns whether its [memory](Self::memory_bytes) may have shrunk.
+    fn age(&mut self) -> bool {
+        false
+    }
+
     /// A change that makes every copy freeze itself for [`take_digest`](Self::take_digest), if the
     /// application supports `verify`.
     fn digest_mark(_token: u64) -> Option<Vec<u8>> {

@@ -103,6 +103,7 @@ pub enum Reached {
     RepliesListedByFences,
     CallsStoppedByFences,
     CallsRefusedAsOutOfOrder,
+    RequestsOfForgottenSessions,
 }
 
 #[derive(Debug, PartialEq, Eq)]

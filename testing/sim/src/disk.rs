@@ -83,7 +83,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         let disk = TappedDisk { disk: self.machine(id.node).disk.clone(), tap };
         let options = (self.shape.store_options)(self.shape.partitions, self.dice.bits());
         let spools = self.shape.spools();
-        let tables = &Tables::on(&self.machines[id.node as usize].tables, &self.shape);
+        let tables = &Tables::on(&self.machines[id.node as usize].tables, &self.shape, id.node);
         let open = |partition| {
             WatchedCopy(Restored::open(tables, partition, &spools), Outline::default(), 0)
         };

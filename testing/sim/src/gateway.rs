@@ -76,19 +76,20 @@ impl<const DURABLE: bool> World<DURABLE> {
 
     /// A process that it replaces leaves its calls on their way, and its sessions behind.
     pub fn start_gateway(&mut self) {
-        let Timeouts { patience, answer, after_move } = Timeouts::default();
+        let Timeouts { patience, answer, after_move, session, rest } = Timeouts::default();
+        let id = self.dice.bits();
+        let choice = id as usize;
         // Short timeouts give up calls that are still to run.
         let timeouts = Timeouts {
             patience: self.dice.pick(&[patience, patience, 500]) / self.shape.pace,
             answer: self.dice.pick(&[answer, answer, 1_000]) / self.shape.pace,
             after_move: self.dice.pick(&[after_move, 0]),
+            // Short sessions are renewed in the middle of faults.
+            session: [session, 3_000, 600][choice % 3] / self.shape.pace,
+            rest: [rest, 5][choice % 2],
         };
-        let router = Router::new(
-            self.dice.bits(),
-            self.shape.partitions,
-            timeouts,
-            ReplyMemory::new(&self.shape.node),
-        );
+        let router =
+            Router::new(id, self.shape.partitions, timeouts, ReplyMemory::new(&self.shape.node));
         self.history.abandon_requests_to(GATEWAY, self.now);
         let old = self.gateway.take().map(|it| (it.last_link, it.calls, it.last_sequence));
         if old.is_none() {
@@ -295,6 +296,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         }
         // A bad block can cost a copy its sessions, and a large value is too long to be remembered.
         let may_be_forgotten = self.shape.has_large_values
+            || self.shape.forgets_sessions
             || self.machines.iter().any(|machine| machine.was_disk_ever_spoilt);
         ensure!(
             reply.is_ok()

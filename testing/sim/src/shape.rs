@@ -100,6 +100,8 @@ pub struct Shape {
     pub has_collections: bool,
     /// Half of the requests go through one.
     pub has_gateway: bool,
+    /// Most nodes have so little room for its sessions that they drop replies, or forget them.
+    pub forgets_sessions: bool,
     /// A visit to a table sends its changes early, so some runs seldom make one.
     pub visit_percent: u64,
     pub duration: Millis,
@@ -118,6 +120,13 @@ impl Shape {
             None => MEMORY_LIMIT_BYTES,
         };
         braidstream_node::Settings { memory_limit_bytes, data_limit_bytes, ..self.node }
+    }
+
+    /// The memory limit that a node's sessions go by. Nodes differ, so that their copies do.
+    pub fn limit_for_sessions(&self, node: NodeId) -> u64 {
+        let limits = [3_000, 8_000, 1_500, MEMORY_LIMIT_BYTES];
+        let limit = limits[(node as usize + self.connections) % limits.len()];
+        if self.forgets_sessions { limit * self.partitions as u64 } else { MEMORY_LIMIT_BYTES }
     }
 
     pub fn has_memory_limits(&self) -> bool {
@@ -179,6 +188,7 @@ impl Shape {
             has_large_values: false,
             has_collections: false,
             has_gateway: false,
+            forgets_sessions: false,
             visit_percent: 0,
             duration: 0,
         }
@@ -251,6 +261,7 @@ impl Shape {
             node: draw_node_settings(dice, pace, is_mild, is_filling),
             controller: draw_controller_settings(dice, pace, sickness),
             has_gateway: seed % 5 == 4 && !is_mild && !has_memory_limits && !only_freezes,
+            forgets_sessions: seed / 5 % 2 == 1,
             store_options: Options::tiny,
             pace,
             socket_bytes: dice.pick(&[64, 512, 64 << 10]),

@@ -6,8 +6,9 @@ use std::sync::{Arc, Weak};
 
 use braidstream_log::run::Stack;
 use braidstream_node::{Application, Call, Eviction, Expired, Reads, Table, UnixMillis, Upcoming};
-use braidstream_replication::{PartitionId, Seqno};
-use braidstream_seats::table::Table as SeatTable;
+use braidstream_replication::{NodeId, PartitionId, Seqno};
+use braidstream_seats::table::sessions::Record;
+use braidstream_seats::table::{Note, SessionMemory, Table as SeatTable, notes};
 use parking_lot::Mutex;
 
 use crate::coverage::Reached;
@@ -25,6 +26,9 @@ pub struct WatchedTable<const DURABLE: bool> {
     /// See [`Shape::ballast_bytes`](crate::shape::Shape::ballast_bytes).
     pub ballast_bytes: u64,
     has_runs: bool,
+    has_small_memory: bool,
+    /// See [`Shape::limit_for_sessions`].
+    session_limit: u64,
     file: TableFile,
     /// Its size after the last chunk that it absorbed, and the same of its successor, while that lives.
     absorbed_bytes: Arc<Mutex<u64>>,
@@ -39,7 +43,10 @@ type TableFile = Arc<Mutex<Vec<(Seqno, SeatTable)>>>;
 pub struct TableDisk<const DURABLE: bool>(Vec<TableFile>);
 
 fn copy_of(table: &SeatTable) -> SeatTable {
-    table.successor(true).expect("it is in memory")
+    let mut copy = table.successor(true).expect("it is in memory");
+    // It stands for a file, which takes none of its node's memory.
+    copy.keep_sessions_in(Arc::default());
+    copy
 }
 
 impl<const DURABLE: bool> TableDisk<DURABLE> {
@@ -63,11 +70,22 @@ impl<const DURABLE: bool> TableDisk<DURABLE> {
 pub struct Tables<const DURABLE: bool> {
     files: Vec<TableFile>,
     has_runs: bool,
+    has_small_memory: bool,
+    sessions: Arc<SessionMemory>,
+    session_limit: u64,
 }
 
 impl<const DURABLE: bool> Tables<DURABLE> {
-    pub fn on(disk: &TableDisk<DURABLE>, shape: &Shape) -> Self {
-        Self { files: disk.0.clone(), has_runs: shape.has_runs() }
+    pub fn on(disk: &TableDisk<DURABLE>, shape: &Shape, node: NodeId) -> Self {
+        let session_limit = shape.limit_for_sessions(node);
+        let sessions = SessionMemory::new(session_limit, shape.partitions).into();
+        Self {
+            files: disk.0.clone(),
+            has_runs: shape.has_runs(),
+            has_small_memory: shape.ballast_bytes.is_some(),
+            sessions,
+            session_limit,
+        }
     }
 }
 
@@ -79,8 +97,15 @@ impl<const DURABLE: bool> Application for Tables<DURABLE> {
         let file = &self.files[usize::from(partition)];
         let states = file.lock();
         let (seqno, state) = states.last().expect("a file has a state");
-        let seats = copy_of(state);
-        Ok(WatchedTable { has_runs: self.has_runs, ..WatchedTable::new(seats, *seqno, file) })
+        let Self { has_runs, has_small_memory, session_limit, .. } = *self;
+        let mut seats = copy_of(state);
+        seats.keep_sessions_in(self.sessions.clone());
+        Ok(WatchedTable {
+            has_runs,
+            has_small_memory,
+            session_limit,
+            ..WatchedTable::new(seats, *seqno, file)
+        })
     }
 }
 
@@ -94,6 +119,8 @@ impl<const DURABLE: bool> WatchedTable<DURABLE> {
             visited_at,
             ballast_bytes: 0,
             has_runs: true,
+            has_small_memory: true,
+            session_limit: u64::MAX,
             file: Arc::clone(file),
             absorbed_bytes,
             successor_bytes,
@@ -117,9 +144,28 @@ impl<const DURABLE: bool> WatchedTable<DURABLE> {
             }
             last = seqno;
         }
-        Table::apply_all(&mut self.seats, changes)?;
+        let before = self.seats.session_bytes();
+        Table::apply_all(&mut self.seats, changes.clone())?;
+        let after = self.seats.session_bytes();
+        if after as u64 > self.session_limit / 8 * 3 {
+            return Err(io::Error::other(format!("sessions take {after} bytes, up from {before}")));
+        }
+        if self.has_forgotten_sender_of(changes) {
+            self.reached.set(Some(Reached::RequestsOfForgottenSessions));
+        }
         self.write(last, false);
         Ok(())
+    }
+
+    fn has_forgotten_sender_of<'a>(
+        &self,
+        changes: impl Iterator<Item = (Seqno, &'a [u8])>,
+    ) -> bool {
+        changes.flat_map(|(_, change)| notes(change)).any(|note| match note {
+            Note::Session(record) => Record::read(record)
+                .is_ok_and(|it| self.seats.metadata.sessions.get(it.gateway).is_none()),
+            _ => false,
+        })
     }
 
     fn write(&mut self, seqno: Seqno, is_synced: bool) {
@@ -242,7 +288,8 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     fn successor(&self, is_partial: bool) -> io::Result<Self> {
         let successor = Self::new(self.seats.successor(is_partial)?, 0, &self.file);
         self.successor_bytes.replace(Arc::downgrade(&successor.absorbed_bytes));
-        Ok(Self { ballast_bytes: self.ballast_bytes, has_runs: self.has_runs, ..successor })
+        let Self { ballast_bytes, has_runs, has_small_memory, session_limit, .. } = *self;
+        Ok(Self { ballast_bytes, has_runs, has_small_memory, session_limit, ..successor })
     }
 
     fn absorb(&mut self, chunk: &[u8]) -> io::Result<()> {
@@ -280,13 +327,19 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         expired
     }
 
+    fn age(&mut self) -> bool {
+        self.seats.age()
+    }
+
     fn forget_before(&mut self, seqno: Seqno, is_awaited: bool) {
         self.seats.forget_before(seqno, is_awaited);
     }
 
-    /// Sessions, and the indexes of runs, would outweigh four keys. So the ballast stands in for them.
+    /// The indexes of runs would outweigh four keys, so the ballast stands in for them. If there is
+    /// any, it does so for sessions too.
     fn memory_bytes(&self) -> u64 {
-        let left_out = self.seats.index_bytes() + self.seats.session_bytes();
+        let sessions = if self.has_small_memory { self.seats.session_bytes() } else { 0 };
+        let left_out = self.seats.index_bytes() + sessions;
         Table::memory_bytes(&self.seats) - left_out as u64 + self.ballast_bytes
     }
 

@@ -6,6 +6,7 @@
 //!
 //! Requests wait in flows, and flows take turns in lanes, which share the shard's time (rule I3).
 
+mod ageing;
 mod batch;
 mod compaction;
 mod disk;
@@ -143,6 +144,7 @@ pub struct Shard<T: Table> {
     expiry: Expiry,
     compaction: Compaction,
     evictions: Evictions,
+    ageing_visits: u64,
     running: Vec<Running>,
 
     results: Results,
@@ -186,6 +188,7 @@ impl<T: Table> Shard<T> {
             expiry: Expiry::new(slots.len(), &settings),
             compaction: Compaction::default(),
             evictions: Evictions::default(),
+            ageing_visits: 0,
             flows: Flows::new(slots.len(), settings.shards),
             breaks: Breaks::default(),
             targets: Targets::default(),

@@ -63,6 +63,7 @@ impl<T: Table> Shard<T> {
     }
 
     pub(super) fn next_upkeep(&mut self, batches: bool) -> Option<Next<T>> {
+        self.age_tables();
         let kinds = TURNS[self.upkeep.turn];
         self.upkeep.turn = (self.upkeep.turn + 1) % TURNS.len();
         kinds.into_iter().find_map(|kind| {

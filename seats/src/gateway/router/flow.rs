@@ -114,6 +114,12 @@ impl Flow {
         self.entries.is_empty()
     }
 
+    /// Whether it has a flight that [is so](Flight::is_in_session).
+    #[inline]
+    pub fn is_in_session(&self) -> bool {
+        self.flight.as_ref().is_some_and(|it| it.is_in_session)
+    }
+
     pub fn starts_with_write(&self) -> bool {
         self.entries.front().is_some_and(|it| it.request.may_write)
     }

@@ -12,6 +12,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use super::flow::{Entry, FLIGHT_REQUESTS, Fate, Flight};
 use super::flows::{FlowId, Flows};
+use super::renewal::Renewal;
 use super::{Call, CallId, Context, Route};
 use crate::gateway::header::{Header, Role, Verdict};
 use crate::port::THREAD_REQUEST_BYTES;
@@ -47,6 +48,7 @@ pub struct Lane {
     is_open: bool,
     is_fence_wanted: bool,
     fence_in_flight: Option<SentFence>,
+    renewal: Renewal,
     /// When its oldest request since the last reply came.
     waiting_since: Option<Millis>,
     resume_at: Millis,
@@ -76,6 +78,7 @@ impl Lane {
             is_open: false,
             is_fence_wanted: false,
             fence_in_flight: None,
+            renewal: Renewal::default(),
             waiting_since: None,
             resume_at: 0,
             setbacks: 0,
@@ -140,6 +143,9 @@ impl Lane {
         let Some(node) = self.target(context).filter(|_| context.now >= self.resume_at) else {
             return;
         };
+        self.is_open &= !self.renewal.is_overdue(context.now, &context.timeouts);
+        // A fence can make a write that is under way ambiguous, so only a doubt sends one sooner.
+        let may_fence = !self.is_open && !self.has_writes_in_flight(flows);
         for _ in 0..self.ready.len() {
             let Some(id) = self.ready.pop_front() else { break };
             let (first, floor) = (self.next_number, self.floor());
@@ -164,7 +170,7 @@ impl Lane {
             if self.next_number > first {
                 self.flights.push_back((first, Some(id)));
             } else {
-                self.is_fence_wanted |= !self.is_open && flows[id].starts_with_write();
+                self.is_fence_wanted |= may_fence && flows[id].starts_with_write();
                 self.ready.push_back(id);
             }
         }
@@ -176,6 +182,30 @@ impl Lane {
             self.fence_in_flight = Some(SentFence { number, node, sent_at: context.now });
             self.next_number += 1;
         }
+    }
+
+    fn has_writes_in_flight(&self, flows: &Flows) -> bool {
+        self.flights.iter().filter_map(|it| it.1).any(|id| flows[id].is_in_session())
+    }
+
+    /// Whether the router should now begin to watch for its next rest.
+    #[inline]
+    pub fn starts_to_want_rest(&mut self, context: &Context) -> bool {
+        let starts = !self.renewal.is_watched && self.renewal.is_wanted(&context.timeouts);
+        self.renewal.is_watched |= starts && self.is_open;
+        starts && self.is_open
+    }
+
+    /// Ends a watch, and returns whether a fence is now wanted.
+    pub fn use_rest(&mut self, flows: &Flows, Context { now, timeouts, .. }: &Context) -> bool {
+        self.renewal.is_watched = false;
+        let renews = self.is_open
+            && self.renewal.is_wanted(timeouts)
+            && self.renewal.has_rested(*now, timeouts)
+            && !self.has_writes_in_flight(flows);
+        self.is_open &= !renews;
+        self.is_fence_wanted |= renews;
+        renews
     }
 
     /// Requests with no key stay with one node for as long as it answers.
@@ -214,6 +244,9 @@ impl Lane {
                 Verdict::Ran => {
                     (self.setbacks, self.waiting_since) = (0, None);
                     context.replies.note_length(request, reply.bytes.len());
+                    if flows[id].is_in_session() {
+                        self.renewal.note_reply(reply.bytes.len(), context.now);
+                    }
                     (Fate::Settled(Ok(reply)), false)
                 }
                 Verdict::TooLong(bytes) => {
@@ -260,6 +293,7 @@ impl Lane {
             self.review(id, false, flows, context);
         }
         (self.fence, self.is_open, self.is_fence_wanted) = (sent.number, true, false);
+        self.renewal.note_fence(sent.sent_at);
     }
 
     /// A partition that takes no writes takes no fence either, and its refusal is for the writers.

@@ -4,11 +4,12 @@
 mod flow;
 mod flows;
 mod lane;
+mod renewal;
 mod replies;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use braidstream_node::{Answer, Refusal, Reply, ReplyMemory, Request, RequestBatch};
 use braidstream_replication::prefetch::prefetch_all;
@@ -34,11 +35,15 @@ pub struct Timeouts {
     pub answer: Millis,
     /// The same, counted from the news that its partition has another active.
     pub after_move: Millis,
+    /// No write names an older fence. With `patience` and `answer`, it is less than a session lasts.
+    pub session: Millis,
+    /// A lane whose last write was answered this long ago is at rest.
+    pub rest: Millis,
 }
 
 impl Default for Timeouts {
     fn default() -> Self {
-        Self { patience: 10_000, answer: 4_000, after_move: 100 }
+        Self { patience: 10_000, answer: 4_000, after_move: 100, session: 70_000, rest: 100 }
     }
 }
 
@@ -92,6 +97,8 @@ pub struct Router {
     lanes: Vec<Lane>,
     /// The lanes that may have something to send.
     due: Vec<usize>,
+    /// The lanes that want a [rest](renewal), and when to look at each.
+    watched: VecDeque<(Millis, usize)>,
     flows: Flows,
     /// Answers that wait for their group to fill, or for the next step.
     arrived: Vec<(CallId, Result<Reply, Refusal>)>,
@@ -133,6 +140,7 @@ impl Router {
         Self {
             lanes: partitions.chain([None]).map(Lane::new).collect(),
             due: Vec::new(),
+            watched: VecDeque::new(),
             flows: Flows::default(),
             arrived: Vec::new(),
             context: Context {
@@ -197,6 +205,7 @@ impl Router {
             let index = self.index_of(id.partition);
             self.lanes[index].handle_answer(id.number, outcome, &mut self.flows, &mut self.context);
             self.mark_due(index);
+            self.watch(index);
         }
         self.arrived = arrived;
     }
@@ -242,7 +251,8 @@ impl Router {
     /// Applies the timeouts, and sends all that may go. A node's calls must reach it in order.
     pub fn step(&mut self, mut send: impl FnMut(NodeId, Call)) {
         self.take_arrived();
-        if self.deadline().is_some_and(|it| it <= self.context.now) {
+        self.use_rests(&mut send);
+        if self.context.unanswered > 0 && self.next_tick <= self.context.now {
             self.next_tick = self.context.now + TICK;
             for index in 0..self.lanes.len() {
                 if !self.lanes[index].is_idle() {
@@ -261,9 +271,26 @@ impl Router {
         self.due.clear();
     }
 
+    #[inline]
+    fn watch(&mut self, index: usize) {
+        if self.lanes[index].starts_to_want_rest(&self.context) {
+            self.watched.push_back((self.context.now + self.context.timeouts.rest, index));
+        }
+    }
+
+    fn use_rests(&mut self, send: &mut impl FnMut(NodeId, Call)) {
+        while let Some((_, index)) = self.watched.pop_front_if(|it| it.0 <= self.context.now) {
+            match self.lanes[index].use_rest(&self.flows, &self.context) {
+                true => self.lanes[index].send(&mut self.flows, &mut self.context, send),
+                false => self.watch(index),
+            }
+        }
+    }
+
     /// When it needs a step even if nothing happens.
     pub fn deadline(&self) -> Option<Millis> {
-        (self.context.unanswered > 0).then_some(self.next_tick)
+        let tick = (self.context.unanswered > 0).then_some(self.next_tick);
+        tick.into_iter().chain(self.watched.front().map(|it| it.0)).min()
     }
 
     /// Every request gets exactly one. Submit all that the port has started before it gets these,

@@ -314,6 +314,62 @@ fn acknowledged_replies_are_dropped_and_the_rest_survive_encoding() {
 }
 
 #[test]
+fn long_replies_are_freed_once_they_are_delivered_with_no_further_write() {
+    let (mut world, job) = (World::new(), "j".repeat(6_000));
+    world.call(&format!("rpush jobs {job} {job}"));
+    world.submit(&["lpop jobs"; 3]);
+    assert!(world.finish() == [&job, &job, "$-1"]);
+    assert!(world.table.session_bytes() > 12_000);
+    world.now = world.router.deadline().expect("it has more to do");
+    world.step();
+    assert!(world.finish().is_empty());
+    assert!(world.table.session_bytes() < 1_000 && world.router.deadline().is_none());
+    world.submit(&["incr a"]);
+    world.break_link(1);
+    assert_eq!(world.finish(), [":2"]);
+}
+
+#[test]
+fn a_write_in_doubt_is_recovered_however_long_its_session_has_logged_nothing() {
+    for (seconds, tries_meanwhile) in (0..200).flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = World::new();
+        for second in 0..seconds {
+            world.now += 1_000;
+            world.step();
+            world.finish();
+            world.table.age_sessions();
+            if tries_meanwhile && second % 30 == 0 {
+                assert_eq!(world.call("setnx a 9"), ":0");
+            }
+        }
+        world.submit(&["incr a"]);
+        world.break_link(1);
+        // The failover takes as long as the gateway waits.
+        (0..14).for_each(|_| _ = world.table.age_sessions());
+        assert_eq!(world.finish(), [":2"], "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_write_that_is_on_its_way_when_its_session_is_forgotten_gets_no_error() {
+    let mut world = World::new();
+    world.submit(&["incr a"]);
+    let slow = world.calls.remove(0);
+    world.forget_sessions();
+    let mut program = Vec::new();
+    let words = ArgsBuf::from_iter(["incr", "b"]);
+    encode::command(lookup(b"incr").unwrap(), words.args(), None, &mut program).unwrap();
+    let ticket = Ticket { thread: 0, connection: 1, sequence: 1 };
+    world.router.submit(Request { ticket, ..request(true) }, &program);
+    world.step();
+    let mut replies = world.finish();
+    world.calls.push(slow);
+    replies.append(&mut world.finish());
+    replies.sort();
+    assert_eq!(replies, [":1", ":2"]);
+}
+
+#[test]
 fn a_write_whose_reply_had_no_room_applies_once_wherever_the_link_breaks() {
     let poster = "p".repeat(20_000);
     for arrived in 0..=3 {

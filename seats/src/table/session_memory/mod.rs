@@ -108,11 +108,16 @@ impl Table {
     }
 
     /// Call it about once a second. It counts calls, so a process that was paused forgets nothing.
-    pub fn age_sessions(&mut self) {
+    /// Returns whether it had any.
+    pub fn age_sessions(&mut self) -> bool {
+        if self.session_bytes() + self.session_charge.session_bytes == 0 {
+            return false;
+        }
         let SessionMemory { sessions, replies } = &*self.session_charge.memory;
         let lifetimes = (sessions.lifetime(SESSION_LIFETIME), replies.lifetime(REPLY_LIFETIME));
         self.each_sessions().for_each(|it| it.age(lifetimes));
         self.settle_charge();
+        true
     }
 
     /// Call it when its sessions may have grown. They give up what has no room.
@@ -155,3 +160,6 @@ impl Table {
         bytes(&self.metadata.sessions) + self.pending.sessions.as_deref().map_or(0, bytes)
     }
 }
+
+#[cfg(test)]
+mod tests;
