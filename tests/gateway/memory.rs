@@ -1,7 +1,13 @@
-//! Clients that would take all of a gateway's memory.
+//! Clients that would take all of a gateway's memory, or through it a node's.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
 
 use braidstream_config::{ByteSize, Config};
 use braidstream_rig::{Setup, until};
+use braidstream_seats::gateway::GREETING;
+use braidstream_seats::resp::write;
 
 use crate::support::Gateway;
 
@@ -45,4 +51,38 @@ fn the_replies_to_a_gateways_pops_neither_fill_a_node_nor_stay() {
     // This gateway sends no word of what it has got.
     drop(gateway);
     until("the replies are gone", || rig.node_status(0).usage.memory_bytes < 2 << 20);
+}
+
+#[test]
+fn gateways_that_send_long_requests_at_once_share_a_nodes_budget() {
+    const LINKS: usize = 32;
+    const FRAME_BYTES: usize = 16 << 20;
+    let rig =
+        Setup::nodes(1).partitions(1).edit(|it| it.memory_limit = Some(ByteSize::mib(64))).start();
+    let before = rig.process_bytes(0, "VmHWM");
+    let mut start = Vec::from((FRAME_BYTES as u32).to_le_bytes());
+    start.resize(FRAME_BYTES - 1, 0);
+    let connect = || {
+        let mut link = TcpStream::connect(rig.address(0)).unwrap();
+        let mut greeting = Vec::new();
+        rig.password().inspect(|it| write::request(&mut greeting, &["AUTH", it]));
+        write::request(&mut greeting, &["BRAID", GREETING]);
+        link.write_all(&greeting).unwrap();
+        link.read_exact(&mut [0; 16]).unwrap();
+        link.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+        link
+    };
+    let links = Vec::from_iter((0..LINKS).map(|_| connect()));
+    // Each sends all but the end of a frame, or as much as the node takes.
+    std::thread::scope(|scope| {
+        for (mut link, start) in links.iter().map(|it| (it, &start)) {
+            scope.spawn(move || link.write_all(start));
+        }
+    });
+    let grown = rig.process_bytes(0, "VmHWM") - before;
+    assert!(grown < 256 << 20, "of 512 MiB that were sent, it held {} MiB", grown >> 20);
+    drop(links);
+
+    let (gateway, value) = (Gateway::start(&rig), "v".repeat(4 << 20));
+    assert_eq!(gateway.wire().0.call(&["SET", "poster", &value]).unwrap().as_str(), Some("OK"));
 }

@@ -85,6 +85,32 @@ impl Link {
         Ok(())
     }
 
+    /// The size of the frame that has begun to arrive, if it takes more than one read. Otherwise 0.
+    fn long_frame_bytes(&self) -> usize {
+        let length = self.input.first_chunk().map_or(0, |it| u32::from_le_bytes(*it) as usize);
+        if length > READ_BYTES { LENGTH_BYTES + length } else { 0 }
+    }
+
+    /// How much of such a frame has yet to come, and how much more room its buffer needs.
+    pub fn awaited_bytes(&self) -> (usize, usize) {
+        let bytes = self.long_frame_bytes();
+        (bytes.saturating_sub(self.input.len()), bytes.saturating_sub(self.input.capacity()))
+    }
+
+    pub fn make_room_for_frame(&mut self) {
+        self.input.reserve_exact(self.awaited_bytes().0);
+    }
+
+    pub fn input_capacity(&self) -> usize {
+        self.input.capacity()
+    }
+
+    /// Frees spare room, down to this much for each direction.
+    pub fn shrink(&mut self, kept_bytes: usize) {
+        self.input.shrink_to(kept_bytes.max(self.long_frame_bytes()).max(self.input.len()));
+        self.output.shrink_to(kept_bytes.max(2 * self.output.len()));
+    }
+
     pub fn unsent_bytes(&self) -> usize {
         self.output.len() - self.sent
     }
@@ -117,9 +143,7 @@ impl Link {
         if now - self.heard_at > SILENCE && !self.is_readable {
             return Err(io::Error::new(ErrorKind::TimedOut, "it has fallen silent"));
         }
-        for buffer in [&mut self.input, &mut self.output] {
-            buffer.shrink_to(READ_BYTES.max(2 * buffer.len()));
-        }
+        self.shrink(READ_BYTES);
         if self.output.is_empty() {
             wire::put_alive(&mut self.output);
         }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// Shared by the port's threads.
+/// Shared by the port's threads, and by the gateways' links.
 pub(crate) struct Budget {
     limit: usize,
     /// What connections hold, and what their open requests are expected to bring.
@@ -13,6 +13,10 @@ impl Budget {
     /// It is the gap between the ceiling, where writes stop, and what a process may ever hold.
     pub fn new(memory_limit: u64) -> Self {
         Self { limit: (128 << 20) + (memory_limit / 20) as usize, charged: AtomicUsize::new(0) }
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit
     }
 
     /// Replaces one connection's charge.

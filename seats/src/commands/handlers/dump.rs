@@ -2,7 +2,7 @@
 
 use braidstream_replication::MAX_CHANGE_BYTES;
 
-use super::collections::{self, COPY_WORK, WRITE_WORK};
+use super::collections::{self, COPY_WORK, Copies, WRITE_WORK};
 use super::expiry::{ENDED, Unit};
 use super::hashes::give_deadlines;
 use super::{SYNTAX, ensure, keys};
@@ -24,9 +24,10 @@ pub fn dump(call: &mut Call, args: Args) -> Outcome {
     let Some(value) = call.txn.get(&args[0]).map(|entry| entry.value) else {
         return call.split().1.bulk_or_null(None);
     };
+    let mut copies = Copies::default();
     let mut take = |(name, value): (_, _), deadline: Option<UnixMillis>| {
         elements.push((name, value, deadline.map(|it| (it as i64).saturating_add(lag))));
-        call.limits.charge(COPY_WORK + <[u8]>::len(name) + <[u8]>::len(value))
+        copies.charge(call.limits, COPY_WORK + <[u8]>::len(name) + <[u8]>::len(value))
     };
     let kind = match (value, value.as_hash()) {
         (Value::Collection(rows), None) => {

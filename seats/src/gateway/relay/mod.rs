@@ -1,6 +1,7 @@
 //! A node's end of the gateways' links. To the shards it is one more port thread, on which each of a
 //! gateway's clients is a connection.
 
+mod intake;
 mod listener;
 mod waiters;
 
@@ -18,6 +19,7 @@ use braidstream_replication::Malformed;
 use braidstream_runtime::EventLoop;
 use slab::Slab;
 
+use self::intake::{Account, Intake};
 use self::listener::Listener;
 use self::waiters::Waiters;
 use crate::Tag;
@@ -69,6 +71,7 @@ pub struct Relay {
     peers: Slab<Peer>,
     /// By the `connection` of their tickets.
     clients: Slab<Client>,
+    intake: Intake,
     batches: Vec<RequestBatch>,
     map: Map,
     /// What the links were last told.
@@ -86,10 +89,9 @@ struct Peer {
     is_old: bool,
     /// Its clients' keys in `clients`, by the numbers that it gives them.
     clients: Vec<Option<usize>>,
-    open_requests: usize,
-    open_bytes: usize,
-    /// Each with the count of sent bytes at which its reply has left.
-    reservations: VecDeque<(u64, Box<Reservation>)>,
+    account: Account,
+    /// Each with the count of sent bytes at which its reply has left, and that reply's length.
+    reservations: VecDeque<(u64, usize, Box<Reservation>)>,
     gave_messages_at: Option<Instant>,
     waiters: Waiters,
     listener: Option<Listener>,
@@ -114,6 +116,9 @@ struct OpenCall {
 impl Peer {
     fn collect_invalidations(&mut self) {
         let (Some((link, _)), Some(tracker)) = (&mut self.link, &self.tracker) else { return };
+        if link.unsent_bytes() >= LINK_BYTES {
+            tracker.shorten();
+        }
         match tracker.take() {
             Some(Invalidated::Keys(keys)) => wire::put_invalidate(&mut link.output, &keys),
             Some(Invalidated::Everything) => wire::put_invalidate(&mut link.output, &[]),
@@ -133,14 +138,6 @@ impl Peer {
             }
         }
     }
-
-    fn wants_read(&self) -> bool {
-        self.link.as_ref().is_some_and(|(link, _)| {
-            link.is_readable
-                && self.open_requests < LINK_REQUESTS
-                && self.open_bytes + link.unsent_bytes() < LINK_BYTES
-        })
-    }
 }
 
 impl EventLoop for Relay {
@@ -151,7 +148,7 @@ impl EventLoop for Relay {
     }
 
     fn deadlines(&mut self) -> (Instant, Option<Instant>) {
-        let has_input = self.stop_by.is_none() && self.peers.iter().any(|(_, it)| it.wants_read());
+        let has_input = self.peers.iter().any(|(key, _)| self.readable_bytes(key) > 0);
         let pause = if self.peers.is_empty() { STALL_TIMEOUT } else { Duration::ZERO };
         (if has_input { Instant::now() } else { self.next_beat + pause }, None)
     }
@@ -192,15 +189,20 @@ impl EventLoop for Relay {
             self.next_beat = now + HEARTBEAT;
             self.share_logins();
         }
-        for key in 0..self.peers.capacity() {
+        for key in (self.intake.first..self.peers.capacity()).chain(0..self.intake.first) {
             if let Err(error) = self.serve(key, is_beat, now) {
                 self.close(key, error, now);
             }
+            self.charge(key);
+        }
+        if self.intake.is_overdrawn(&self.shared) {
+            self.close_largest(now);
         }
         self.submit(now);
         self.forget_closed();
         let is_settled = |peer: &Peer| {
-            peer.open_requests == 0 && peer.link.iter().all(|(link, _)| link.unsent_bytes() == 0)
+            peer.account.open_requests == 0
+                && peer.link.iter().all(|(link, _)| link.unsent_bytes() == 0)
         };
         Ok(match self.stop_by {
             Some(by) if now >= by || self.peers.iter().all(|(_, it)| is_settled(it)) => {
@@ -217,6 +219,7 @@ impl Relay {
             poller,
             peers: Slab::new(),
             clients: Slab::new(),
+            intake: Intake::default(),
             batches: (0..shared.gateway.shards()).map(|_| RequestBatch::default()).collect(),
             map: Map::default(),
             chart: None,
@@ -275,8 +278,7 @@ impl Relay {
             login,
             is_old,
             clients: Vec::new(),
-            open_requests: 0,
-            open_bytes: 0,
+            account: Account::default(),
             reservations: VecDeque::new(),
             gave_messages_at: None,
             waiters: Waiters::default(),
@@ -317,19 +319,56 @@ impl Relay {
         }
     }
 
+    /// How much may be read of this link now.
+    fn readable_bytes(&self, key: usize) -> usize {
+        let Some(Peer { link: Some((link, _)), account, .. }) = self.peers.get(key) else {
+            return 0;
+        };
+        let wants_read = link.is_readable
+            && self.stop_by.is_none()
+            && account.open_requests < LINK_REQUESTS
+            && account.open_bytes + link.unsent_bytes() < LINK_BYTES;
+        match wants_read {
+            true => self.intake.allowance(account, link, self.peers.len(), &self.shared),
+            false => 0,
+        }
+    }
+
+    fn charge(&mut self, key: usize) {
+        let Some(Peer { link, account, .. }) = self.peers.get_mut(key) else { return };
+        if !self.intake.has_room(&self.shared) {
+            link.iter_mut().for_each(|(link, _)| link.shrink(0));
+        }
+        self.intake.charge(account, link.as_ref().map(|it| &it.0), &self.shared);
+    }
+
+    fn close_largest(&mut self, now: Instant) {
+        let unsent = |(key, peer): (usize, &Peer)| {
+            Some((peer.account.output_bytes(&peer.link.as_ref()?.0), key))
+        };
+        if let Some((READ_BYTES.., key)) = self.peers.iter().filter_map(unsent).max() {
+            self.close(key, io::Error::other("gateways' unsent replies take too much memory"), now);
+            self.charge(key);
+        }
+    }
+
     fn serve(&mut self, key: usize, is_beat: bool, now: Instant) -> io::Result<()> {
-        if self.stop_by.is_none() && self.peers.get(key).is_some_and(Peer::wants_read) {
-            self.read(key, now)?;
+        if let bytes @ 1.. = self.readable_bytes(key) {
+            self.read(key, bytes, now)?;
         }
         let obstacle = is_beat.then(|| self.obstacle()).flatten();
-        let Some(Peer { link: Some((link, _)), reservations, .. }) = self.peers.get_mut(key) else {
+        let Some(Peer { link: Some((link, _)), reservations, account, .. }) =
+            self.peers.get_mut(key)
+        else {
             return Ok(());
         };
         if is_beat {
             link.beat(now)?;
         }
         link.flush()?;
-        while reservations.pop_front_if(|it| it.0 <= link.total_sent).is_some() {}
+        while let Some((_, bytes, _)) = reservations.pop_front_if(|it| it.0 <= link.total_sent) {
+            account.reserved_bytes -= bytes;
+        }
         match obstacle {
             Some(reason) => Err(io::Error::other(reason)),
             None if now - link.heard_at > STALL_TIMEOUT && link.unsent_bytes() >= READ_BYTES => {
@@ -339,14 +378,16 @@ impl Relay {
         }
     }
 
-    fn read(&mut self, key: usize, now: Instant) -> io::Result<()> {
-        let Self { shared, peers, clients, batches, scratch, .. } = self;
-        let Peer {
-            link, clients: keys, open_requests, open_bytes, waiters, listener, tracker, ..
-        } = &mut peers[key];
+    fn read(&mut self, key: usize, bytes: usize, now: Instant) -> io::Result<()> {
+        let Self { shared, peers, clients, batches, scratch, intake, .. } = self;
+        let Peer { link, clients: keys, account, waiters, listener, tracker, .. } = &mut peers[key];
         let mut responses = Vec::new();
         let (link, _) = link.as_mut().expect("it is readable");
-        let result = link.receive(scratch, now, |frame| {
+        if link.awaited_bytes().1 > 0 {
+            link.make_room_for_frame();
+            intake.first = key + 1;
+        }
+        let result = link.receive(&mut scratch[..bytes], now, |frame| {
             let Frame::Call { id, client, may_write, tag, body } = frame else {
                 return take_notice(frame, (key, waiters, listener), shared, &mut responses);
             };
@@ -363,7 +404,7 @@ impl Relay {
             let attempt = waiters.take_call((key, id), body, shared);
             let waiter = attempt.as_ref().map(|it| it.0);
             open.push_back(Some(OpenCall { id, bytes: body.len(), waiter }));
-            (*open_requests, *open_bytes) = (*open_requests + 1, *open_bytes + body.len());
+            account.note_request(body.len());
             if tag & Tag::TRACKED != 0 {
                 let tracker = tracker.get_or_insert_with(|| Tracker::new(waker(key, shared)));
                 let database = Tag::from(tag).database;
@@ -412,7 +453,9 @@ impl Relay {
             return tracing::error!(?ticket, "the node answered a request that nobody sent");
         };
         let peer = &mut self.peers[key];
-        (peer.open_requests, peer.open_bytes) = (peer.open_requests - 1, peer.open_bytes - bytes);
+        let reply_bytes = outcome.as_ref().map_or(0, |it| it.bytes.len());
+        let is_reserved = outcome.as_ref().is_ok_and(|it| it.reservation.is_some());
+        peer.account.note_answer(bytes, if is_reserved { 0 } else { reply_bytes });
         let reply = outcome.as_ref().map(|reply| &reply.bytes[..]).map_err(|refusal| *refusal);
         let has_messages = reply.is_ok_and(|it| messages::detach(it).is_some());
         let Some((link, _)) = &mut peer.link else {
@@ -430,7 +473,10 @@ impl Relay {
             Err(refusal) => put_refusal(&mut link.output, (id, refusal), peer.is_old, &self.shared),
         }
         let end = link.total_sent + link.unsent_bytes() as u64;
-        peer.reservations.extend(outcome.ok().and_then(|it| it.reservation).map(|it| (end, it)));
+        if let Some(reservation) = outcome.ok().and_then(|it| it.reservation) {
+            peer.reservations.push_back((end, reply_bytes, reservation));
+            peer.account.reserved_bytes += reply_bytes;
+        }
     }
 
     fn close(&mut self, key: usize, reason: io::Error, now: Instant) {
@@ -447,8 +493,9 @@ impl Relay {
 
     fn forget_closed(&mut self) {
         self.peers.retain(|_, peer| {
-            let is_over = peer.link.is_none() && peer.open_requests == 0;
+            let is_over = peer.link.is_none() && peer.account.open_requests == 0;
             if is_over {
+                self.intake.charge(&mut peer.account, None, &self.shared);
                 peer.clients.iter().flatten().for_each(|&key| drop(self.clients.remove(key)));
             }
             !is_over
