@@ -4,12 +4,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use braidstream_admin::{Admin, SiteView};
-use braidstream_cluster::{Peer, Site, SiteChange, Users};
+use braidstream_cluster::SiteChange;
 use braidstream_replication::{PartitionId, Seqno};
-use braidstream_seats::bulk::{Pipeline, retry};
+use braidstream_seats::bulk::{Pipeline, count_keys, retry};
 use braidstream_seats::port::slots_of;
 use braidstream_seats::resp::{OwnedReply, write};
 use braidstream_seats::table::standby::{Answer, Place, Request, decode, encode};
+
+use crate::roles::Control;
 
 /// Enough for a failover, or an election of the Raft leader.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -28,49 +30,6 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(admin: Admin, flag: &'static str) -> Self {
         Self { admin, flag }
-    }
-
-    fn name(&self) -> String {
-        format!("the cluster of {}", self.flag)
-    }
-
-    pub fn view(&self) -> Result<SiteView> {
-        self.admin.site().with_context(|| format!("cannot ask {}", self.name()))
-    }
-
-    /// Commits what `edit` makes of the site and its users, if it returns true. Otherwise the view that
-    /// this returns may be out of date.
-    pub fn update(
-        &self,
-        mut edit: impl FnMut(&mut SiteChange, &SiteView) -> Result<bool>,
-    ) -> Result<SiteView> {
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            let error = match self.view() {
-                Ok(view) => {
-                    let site = Site { revision: view.site.revision + 1, ..view.site.clone() };
-                    let mut change = SiteChange { site, users: None };
-                    if !edit(&mut change, &view)? {
-                        return Ok(view);
-                    }
-                    match self.admin.change_site(change.clone()) {
-                        Ok(()) => return Ok(SiteView { site: change.site, ..view }),
-                        Err(error) => error.context(format!("cannot change {}", self.name())),
-                    }
-                }
-                Err(error) => error,
-            };
-            if Instant::now() >= deadline {
-                return Err(error);
-            }
-            std::thread::sleep(RETRY_DELAY);
-        }
-    }
-
-    /// A view with this one's site, or a later one. Nodes learn of a change a moment after its commit.
-    pub fn view_since(&self, known: &SiteView) -> Result<SiteView> {
-        let is_current = |view: &SiteView| view.site.revision >= known.site.revision;
-        retry(|| Some(self.view()?).filter(is_current).context("its nodes have an old map"))
     }
 
     pub fn partitions(&self, view: &SiteView) -> Partitions<'_> {
@@ -99,22 +58,31 @@ impl Cluster {
     }
 }
 
-pub fn peer(view: &SiteView) -> Option<Peer> {
-    Some(Peer { lineage: view.lineage.id, addresses: view.addresses.clone() })
-}
-
-/// Whether `other` is the peer that `site` names, or has replaced that in a recovery.
-pub fn names(site: &Site, other: &SiteView) -> bool {
-    site.peer.as_ref().is_some_and(|peer| other.lineage.continues(Some(peer.lineage)))
-}
-
-/// Gives a standby its source's users, unless it has later ones. Returns whether they differed.
-pub fn copy_users(change: &mut SiteChange, own: &SiteView, source: &SiteView) -> bool {
-    let Users { revision, by_name } = &source.users;
-    if *revision >= change.site.users_revision && *by_name != own.users.by_name {
-        (change.users, change.site.users_revision) = (Some(by_name.clone()), *revision);
+impl Control for Cluster {
+    fn name(&self) -> String {
+        format!("the cluster of {}", self.flag)
     }
-    change.users.is_some()
+
+    fn view(&self) -> Result<SiteView> {
+        self.admin.site().with_context(|| format!("cannot ask {}", self.name()))
+    }
+
+    fn change(&self, change: SiteChange) -> Result<()> {
+        self.admin.change_site(change).with_context(|| format!("cannot change {}", self.name()))
+    }
+
+    fn records(&self, view: &SiteView) -> Result<Vec<Answer>> {
+        self.partitions(view).read()
+    }
+
+    fn has_keys(&self) -> Result<bool> {
+        Ok(count_keys(&self.admin)? > 0)
+    }
+
+    fn waits_to_retry(&self, started: Instant) -> bool {
+        std::thread::sleep(RETRY_DELAY);
+        started.elapsed() < PATIENCE
+    }
 }
 
 /// Connections to a cluster's actives, for one of its turns.

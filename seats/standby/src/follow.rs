@@ -6,9 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use braidstream_admin::SiteView;
-use braidstream_cluster::SiteRole;
 use braidstream_replication::{Assignment, REMEMBERED_BRANCHES};
 use braidstream_seats::gateway::Route;
 use braidstream_seats::table::standby::{Entries, Place};
@@ -16,10 +15,12 @@ use braidstream_tail::{Consumer, Position};
 use parking_lot::Mutex;
 
 use crate::clock::Clocks;
-use crate::cluster::{copy_users, names, peer, places};
+use crate::cluster::places;
 use crate::lag::Lag;
+use crate::mover::Mover;
+use crate::roles::Control;
 use crate::sender::{Cursor, Sender, place_in};
-use crate::{Pair, Refused, promote, require};
+use crate::{Pair, Refused, require};
 
 const SENDERS: usize = 8;
 /// A sender takes this much of a batch at a time.
@@ -58,12 +59,13 @@ struct Shared {
 impl Pair {
     /// Fails at its start if a cluster does not answer. From then on it waits out any outage.
     pub fn follow(&self, options: &Options, stop: &Arc<AtomicBool>) -> Result<Ending> {
-        let standby = self.join(options.lost_writes.as_deref())?;
+        let status = self.source.admin.status().context("cannot ask the cluster of --source")?;
+        braidstream_tail::ensure_seat_store(&status.nodes)?;
+        let standby = self.roles().join(&mut Mover::new(self, options.lost_writes.as_deref()))?;
         tracing::info!(source = standby.site.peer_name(), "following");
         let ending = self.keep_up(&standby, options.accepts_loss, stop)?;
         while matches!(ending, Ending::TookOver) && !stop.load(Relaxed) {
-            let fenced = self.standby.view().and_then(|it| promote::fence(&self.source, &it));
-            let Err(error) = fenced else { break };
+            let Err(error) = self.roles().fence_replaced() else { break };
             tracing::warn!("the old source may still be selling, and is not fenced yet: {error:#}");
             sleep(REVIEW_INTERVAL);
         }
@@ -204,48 +206,18 @@ impl Pair {
         let applied = cursors.iter().map(|it| it.place.filter(|_| !it.starts_anew));
         shared.lag.lock().start_again(applied.map(|it| Some(it?.seqno)).collect());
         if cursors.iter().any(|it| it.starts_anew) {
-            // It is committed even if it changes nothing, to end a review that is under way.
-            self.standby.update(|change, _| {
-                change.site.role = SiteRole::Copying;
-                Ok(change.site.turn == view.site.turn)
-            })?;
+            self.roles().start_copying(view)?;
         }
         Ok(cursors)
     }
 
-    /// The source's view, unless the standby has taken over. Also copies what the standby's map needs.
+    /// The source's view, unless the standby has taken over.
     fn check(&self, view: &SiteView, shared: &Shared) -> Result<Option<SiteView>> {
-        // A switchover changes the standby first, so that is read last.
-        let source = self.source.view();
-        let standby = self.standby.update(|change, own| {
-            let Some(source) = source.as_ref().ok().filter(|_| own.site.turn == view.site.turn)
-            else {
-                return Ok(false);
-            };
-            require!(names(&own.site, source), "another cluster answers in the source's place");
-            require!(
-                !source.site.is_standby(),
-                "the source has become a standby of {}",
-                source.site.peer_name()
-            );
-            let site = &mut change.site;
-            if site.peer.as_ref().is_some_and(|it| it.lineage != source.lineage.id) {
-                site.users_revision = 0;
-            }
-            (site.peer, site.generation) =
-                (peer(source), source.site.generation.max(site.generation));
-            if shared.lag.lock().complete().is_some() {
-                site.role = SiteRole::Following;
-            }
-            let has_news = (&site.peer, site.generation, site.role)
-                != (&own.site.peer, own.site.generation, own.site.role);
-            Ok(copy_users(change, own, source) || has_news)
-        })?;
-        if standby.site.turn > view.site.turn {
+        let source = self.roles().check(view, || shared.lag.lock().complete().is_some())?;
+        if source.is_none() {
             shared.end(Ok(Ending::TookOver));
-            return Ok(None);
         }
-        source.map(Some)
+        Ok(source)
     }
 
     fn review(&self, view: &SiteView, shared: &Shared) {

@@ -6,25 +6,28 @@
 mod clock;
 mod cluster;
 mod follow;
-mod join;
 mod lag;
 mod lost;
-mod promote;
+mod mover;
+pub mod roles;
 mod sender;
-mod switch;
 
+use std::time::Duration;
+
+use anyhow::Result;
 use braidstream_admin::Admin;
 use braidstream_net::Transport;
 
 use crate::cluster::Cluster;
 pub use crate::follow::{Ending, Options};
 pub use crate::lost::Losses;
-pub use crate::promote::{Promotion, forget, promote};
+use crate::mover::Mover;
+use crate::roles::{Promotion, Roles};
 
 /// An error that waiting will not mend.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-struct Refused(String);
+pub struct Refused(String);
 
 /// Like `anyhow::ensure`, with a [`Refused`].
 macro_rules! require {
@@ -51,4 +54,38 @@ impl Pair {
         let (source, standby) = (Cluster::new(source, "--source"), Cluster::new(standby, "--node"));
         Self { source, standby, source_links, standby_links }
     }
+
+    /// Returns how long nothing was sold, unless an earlier run had stopped the source.
+    pub fn switch(&self) -> Result<Option<Duration>> {
+        self.roles().switch(&mut Mover::new(self, None))
+    }
+
+    /// Lets a source sell again whose switchover was interrupted. Returns whether there was one.
+    pub fn cancel_switch(&self) -> Result<bool> {
+        self.roles().cancel_switch()
+    }
+
+    fn roles(&self) -> Roles<'_> {
+        Roles { source: &self.source, standby: &self.standby }
+    }
+
+    fn reversed(&self) -> Self {
+        let Self { source, standby, source_links, standby_links } = self.clone();
+        Self {
+            source: standby,
+            standby: source,
+            source_links: standby_links,
+            standby_links: source_links,
+        }
+    }
+}
+
+/// `old` makes a client of the cluster that it replaces, given the addresses that are on record.
+pub fn promote(admin: Admin, old: impl FnOnce(&[String]) -> Result<Admin>) -> Result<Promotion> {
+    roles::promote(&Cluster::new(admin, "--node"), |it| Ok(Cluster::new(old(it)?, "--source")))
+}
+
+/// Lets a source drop its deletions as soon as its own copies have them. Returns whether it kept them.
+pub fn forget(admin: Admin) -> Result<bool> {
+    roles::forget(&Cluster::new(admin, "--node"))
 }

@@ -9,8 +9,8 @@ use braidstream_admin::SiteView;
 use braidstream_cluster::SiteRole;
 use braidstream_tail::{Consumer, Position, write_lines};
 
+use crate::Pair;
 use crate::cluster::places;
-use crate::{Pair, promote, require};
 
 /// How long the list may get no further.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -24,13 +24,7 @@ pub struct Losses {
 impl Pair {
     /// Fences the cluster of `--node`, and lists its writes that the source lacks as `tail` would.
     pub fn list_lost_writes(&self, mut out: impl Write + Send) -> Result<Losses> {
-        let (new, old) = self.views()?;
-        require!(
-            new.site.is_selling() && promote::has_replaced(&new, &old) && !old.site.is_standby(),
-            "the cluster of --source has not replaced that of --node, or that already follows it"
-        );
-        promote::fence(&self.standby, &new)?;
-        let old = self.standby.update(|_, _| Ok(true))?;
+        let (new, old) = self.roles().fence_old_source()?;
         let ends = self.standby.partitions(&old).read()?;
         let starts = places(&self.source.partitions(&new).read()?);
         let is_known = self.standby.has_places(&starts)?;
@@ -63,7 +57,7 @@ impl Pair {
             );
         }
         // Following the new source undoes them, and that would have been listed too.
-        let role = self.standby.update(|_, _| Ok(true))?.site.role;
+        let role = self.roles().standby.update(|_, _| Ok(true))?.site.role;
         ensure!(matches!(role, SiteRole::Fenced | SiteRole::Leaving), "it has begun to follow");
         let count = |flags: &[bool]| flags.iter().filter(|&&it| it).count();
         Ok(Losses { partitions: count(&touched), listed_whole: count(&whole) })

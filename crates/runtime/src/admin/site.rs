@@ -28,7 +28,7 @@ pub struct SiteView {
 }
 
 impl SiteView {
-    pub(crate) fn of(map: &Map) -> Result<Self> {
+    pub fn of(map: &Map) -> Result<Self> {
         let lineage = map.lineage().context("it has no cluster map yet")?.clone();
         ensure!(map.knows_sites(), "some of its nodes have yet to be upgraded");
         let members = map.members().filter(|it| !map.was_given_up(it.info.id));

@@ -1,23 +1,18 @@
 //! Makes an empty cluster, or a former source, a standby.
 
-use std::path::Path;
-
 use anyhow::Result;
 use braidstream_admin::SiteView;
 use braidstream_cluster::{Site, SiteRole};
-use braidstream_seats::bulk::count_keys;
-use braidstream_seats::table::standby::{Answer, Entries};
 
-use crate::cluster::{names, peer, places};
-use crate::sender::Sender;
-use crate::{Pair, promote, require};
+use super::{Roles, Transfer, names, peer, promote};
+use crate::require;
 
 const NOT_EMPTY: &str = "the cluster of --node has keys, and only an empty one can become a standby; \
     see that --source and --node are the right way round, or empty it with `braidstream flush`";
 
-impl Pair {
+impl Roles<'_> {
     /// Both views, if the clusters can be a pair.
-    pub(crate) fn views(&self) -> Result<(SiteView, SiteView)> {
+    pub(crate) fn views(self) -> Result<(SiteView, SiteView)> {
         let (source, standby) = (self.source.view()?, self.standby.view()?);
         require!(source.lineage.id != standby.lineage.id, "--source and --node are one cluster");
         require!(
@@ -30,11 +25,10 @@ impl Pair {
     }
 
     /// Returns the standby's view.
-    pub(crate) fn join(&self, lost_writes: Option<&Path>) -> Result<SiteView> {
+    pub fn join(self, transfer: &mut dyn Transfer) -> Result<SiteView> {
         let (source, mut view) = self.views()?;
-        braidstream_tail::ensure_seat_store(&self.source.admin.status()?.nodes)?;
         if view.site.is_selling() && promote::has_replaced(&source, &view) {
-            promote::fence(&self.standby, &source)?;
+            promote::fence(self.standby, &source)?;
             view = self.standby.update(|_, _| Ok(true))?;
         }
         let closure = source.site.closure().unwrap_or_default();
@@ -43,7 +37,7 @@ impl Pair {
             "the cluster of --source {closure}"
         );
         if view.site.is_selling() {
-            require!(count_keys(&self.standby.admin)? == 0, "{NOT_EMPTY}");
+            require!(!self.standby.has_keys()?, "{NOT_EMPTY}");
             view = self.change_standby(&view, |site| {
                 site.set_role(SiteRole::Joining);
                 (site.peer, site.switch, site.generation) = (peer(&source), None, 0);
@@ -59,7 +53,7 @@ impl Pair {
                     "the cluster of --source has not taken over from that of --node"
                 );
                 if view.site.switch.is_none() || view.site.switch != source.site.switch {
-                    self.save_lost_writes(&source, lost_writes)?;
+                    transfer.save_lost_writes(&source)?;
                     self.become_standby(&view, &source, SiteRole::Copying)?
                 } else {
                     self.become_standby(&view, &source, SiteRole::Following)?
@@ -74,8 +68,8 @@ impl Pair {
     }
 
     /// A client may have written between the count and the new turn.
-    fn finish_joining(&self, view: &SiteView, source: &SiteView) -> Result<SiteView> {
-        if self.standby.partitions(view).read()?.iter().all(|it| it.is_empty) {
+    fn finish_joining(self, view: &SiteView, source: &SiteView) -> Result<SiteView> {
+        if self.standby.records(view)?.iter().all(|it| it.is_empty) {
             return self.become_standby(view, source, SiteRole::Copying);
         }
         let view = self.change_standby(view, |site| {
@@ -87,7 +81,7 @@ impl Pair {
     }
 
     pub(crate) fn become_standby(
-        &self,
+        self,
         view: &SiteView,
         source: &SiteView,
         role: SiteRole,
@@ -100,7 +94,7 @@ impl Pair {
     }
 
     /// It does nothing if another command has given the standby another role since `view`.
-    fn change_standby(&self, view: &SiteView, edit: impl Fn(&mut Site)) -> Result<SiteView> {
+    fn change_standby(self, view: &SiteView, edit: impl Fn(&mut Site)) -> Result<SiteView> {
         self.standby.view_since(view)?;
         self.standby.update(|change, own| {
             edit(&mut change.site);
@@ -108,25 +102,15 @@ impl Pair {
         })
     }
 
-    /// Spares a former source its first copy, in the partitions that had nothing more than their
-    /// standbys when those took over. Returns every partition's record.
-    pub(crate) fn adopt_places(&self, view: &SiteView, source: &SiteView) -> Result<Vec<Answer>> {
-        let own = self.standby.partitions(view).read()?;
-        if own.iter().all(|it| it.record.place.is_some()) {
-            return Ok(own);
-        }
-        let theirs = self.source.partitions(source).read()?;
-        let is_ours = self.standby.has_places(&places(&theirs))?;
-        let starts = self.source.places_at(theirs.iter().map(|it| it.record.since))?;
-        let mut sender = Sender::new(self.standby.partitions(view), Entries::PER_PART);
-        for (at, start) in starts.into_iter().enumerate() {
-            let (own, theirs) = (own[at].record, theirs[at].record);
-            let had_all = is_ours[at] && theirs.place.is_some_and(|it| it.seqno >= own.since);
-            if let Some(start) = start.filter(|_| had_all && own.place.is_none()) {
-                sender.adopt(at as _, start)?;
-            }
-        }
-        sender.flush()?;
-        self.standby.partitions(view).read()
+    /// For `standby lost`. Returns the views of the new source, and of the old one at `--node`.
+    pub fn fence_old_source(self) -> Result<(SiteView, SiteView)> {
+        let (new, old) = self.views()?;
+        require!(
+            new.site.is_selling() && promote::has_replaced(&new, &old) && !old.site.is_standby(),
+            "the cluster of --source has not replaced that of --node, or that already follows it"
+        );
+        promote::fence(self.standby, &new)?;
+        let old = self.standby.update(|_, _| Ok(true))?;
+        Ok((new, old))
     }
 }

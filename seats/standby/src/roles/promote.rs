@@ -1,10 +1,10 @@
 //! `standby promote`: a cluster starts selling without its peer's consent, and fences that if it can.
 
 use anyhow::{Context, Result, ensure};
-use braidstream_admin::{Admin, SiteView};
+use braidstream_admin::SiteView;
 use braidstream_cluster::SiteRole;
 
-use crate::cluster::{Cluster, names, peer};
+use super::{Control, names, peer};
 use crate::require;
 
 pub struct Promotion {
@@ -13,8 +13,10 @@ pub struct Promotion {
 }
 
 /// `old` makes a client of the cluster that it replaces, given the addresses that are on record.
-pub fn promote(admin: Admin, old: impl FnOnce(&[String]) -> Result<Admin>) -> Result<Promotion> {
-    let cluster = Cluster::new(admin, "--node");
+pub fn promote<C: Control>(
+    cluster: &dyn Control,
+    old: impl FnOnce(&[String]) -> Result<C>,
+) -> Result<Promotion> {
     let view = cluster.view()?;
     require!(view.site.turn > 0, "this cluster is no standby");
     require!(
@@ -23,9 +25,8 @@ pub fn promote(admin: Admin, old: impl FnOnce(&[String]) -> Result<Admin>) -> Re
          restore a backup instead"
     );
     let old = view.site.peer.as_ref().map(|it| old(&it.addresses)).transpose()?;
-    let old = old.map(|admin| Cluster::new(admin, "--source"));
     let reach_old = || {
-        let old = old.as_ref().context("none is on record")?;
+        let old: &dyn Control = old.as_ref().context("none is on record")?;
         let found = old.view()?;
         ensure!(names(&view.site, &found), "another cluster answers in its place");
         Ok((old, found))
@@ -48,7 +49,7 @@ pub fn promote(admin: Admin, old: impl FnOnce(&[String]) -> Result<Admin>) -> Re
         change.site.has_standby = true;
         Ok(!own.site.is_selling())
     })?;
-    let records = cluster.partitions(&promoted).read()?;
+    let records = cluster.records(&promoted)?;
     // A recovery can take a map back to before the turn in which its partitions stopped.
     if let Some(turn) =
         records.iter().map(|it| it.record.turn).max().filter(|&it| it > promoted.site.turn)
@@ -70,9 +71,9 @@ pub fn promote(admin: Admin, old: impl FnOnce(&[String]) -> Result<Admin>) -> Re
 }
 
 /// Lets a source drop its deletions as soon as its own copies have them. Returns whether it kept them.
-pub fn forget(admin: Admin) -> Result<bool> {
+pub fn forget(cluster: &dyn Control) -> Result<bool> {
     let mut had_standby = false;
-    Cluster::new(admin, "--node").update(|change, _| {
+    cluster.update(|change, _| {
         had_standby |= change.site.has_standby;
         Ok(std::mem::take(&mut change.site.has_standby))
     })?;
@@ -85,7 +86,7 @@ pub fn has_replaced(new: &SiteView, old: &SiteView) -> bool {
 }
 
 /// Stops the sales of `old`, if `new` has replaced it. Returns once all its partitions have stopped.
-pub fn fence(old: &Cluster, new: &SiteView) -> Result<()> {
+pub fn fence(old: &dyn Control, new: &SiteView) -> Result<()> {
     // The first request fails sooner than an update would.
     if !has_replaced(new, &old.view()?) {
         return Ok(());
@@ -103,5 +104,5 @@ pub fn fence(old: &Cluster, new: &SiteView) -> Result<()> {
         }
         Ok(change.site.switch.take().is_some() || change.site.role != own.site.role)
     })?;
-    old.partitions(&view).read().map(drop)
+    old.records(&view).map(drop)
 }
