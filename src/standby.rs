@@ -149,7 +149,7 @@ pub fn run(args: Args) -> Result<()> {
 fn promote(accepts_loss: bool, source: &[Address], access: &Access) -> Result<()> {
     let admin = access.target.admin()?;
     let status = admin.status()?;
-    ensure!(status.site.turn > 0, "this cluster is no standby");
+    ensure!(status.site.turn > 0 || status.site.peer.is_some(), "this cluster is no standby");
     print(&status.describe_site().unwrap_or("this cluster is already selling".into()))?;
     ensure!(
         accepts_loss,

@@ -1,10 +1,15 @@
-//! The gateway's rules of 0.8.0, apart from its links.
+//! Which of two sites has the sales. The `standby` commands and the gateway go by the same rules
+//! (B4 and B6).
+
+use std::collections::BTreeMap;
 
 use braidstream_cluster::{Lineage, LineageId, Site};
 
+/// What a cluster's map says of its place in a pair. See [`Site`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Standing {
     pub lineage: LineageId,
+    /// The lineages that recoveries have replaced by this one.
     pub replaces: Vec<LineageId>,
     pub is_selling: bool,
     pub generation: u64,
@@ -26,42 +31,70 @@ impl Standing {
         self.lineage == lineage || self.replaces.contains(&lineage)
     }
 
-    pub fn is_paired_with(&self, other: &Self) -> bool {
-        let names = |a: &Self, b: &Self| a.peer.is_some_and(|peer| b.continues(peer));
-        !self.continues(other.lineage) && (names(self, other) || names(other, self))
+    fn is_same_site_as(&self, other: &Self) -> bool {
+        self.continues(other.lineage) || other.continues(self.lineage)
     }
 
+    /// Whether the two are different sites, of which one is or was the other's standby.
+    pub fn is_paired_with(&self, other: &Self) -> bool {
+        let names = |a: &Self, b: &Self| a.peer.is_some_and(|peer| b.continues(peer));
+        !self.is_same_site_as(other) && (names(self, other) || names(other, self))
+    }
+
+    /// Whether the sales are here, and not at `other`.
     pub fn outranks(&self, other: &Self) -> bool {
         self.is_paired_with(other) && self.is_selling && self.rank() > other.rank()
+    }
+
+    /// Whether each was promoted out of the other's reach. Nothing says which was last.
+    pub fn ties_with(&self, other: &Self) -> bool {
+        self.is_paired_with(other) && self.is_selling && self.rank() == other.rank()
     }
 
     pub fn rank(&self) -> u64 {
         2 * self.generation + u64::from(self.is_selling)
     }
+
+    /// As a cluster that was just deployed to become a standby.
+    fn has_had_no_peer(&self) -> bool {
+        self.peer.is_none() && self.generation == 0
+    }
 }
 
+/// What a gateway last found at each address.
 #[derive(Default)]
-pub struct Lookout {
-    has_other_site: bool,
-    is_outranked: bool,
-}
+pub struct Lookout(BTreeMap<String, Standing>);
 
 impl Lookout {
+    /// Which of its seeds' answers a gateway starts with. `None` if they leave that in doubt.
     pub fn choose(seen: &[Standing]) -> Option<usize> {
-        (0..seen.len()).reduce(|old, new| if seen[new].outranks(&seen[old]) { new } else { old })
+        let is_better = |new: &Standing, old: &Standing| {
+            new.outranks(old) || new.replaces.contains(&old.lineage)
+        };
+        let better = |old, new| if is_better(&seen[new], &seen[old]) { new } else { old };
+        let best = (0..seen.len()).reduce(better)?;
+        let own = &seen[best];
+        let gives_way =
+            |it| own.is_same_site_as(it) || (own.is_paired_with(it) && !own.ties_with(it));
+        seen.iter().all(gives_way).then_some(best)
     }
 
-    pub fn note(&mut self, own: &Standing, _: &str, seen: Standing) -> bool {
-        if !seen.is_paired_with(own) {
-            return false;
-        }
+    /// Returns whether to move to the site that was seen. It takes an earlier sighting to hold the
+    /// requests first, since the other site cannot tell what became of one that is in flight.
+    pub fn note(&mut self, own: &Standing, address: &str, seen: Standing) -> bool {
         let moves = self.is_holding(own) && seen.outranks(own);
-        self.has_other_site = true;
-        self.is_outranked = !moves && (self.is_outranked || seen.outranks(own));
+        self.0.insert(address.into(), seen);
         moves
     }
 
+    /// Whether the sales may be at another site, or on their way there.
     pub fn is_holding(&self, own: &Standing) -> bool {
-        self.is_outranked || (self.has_other_site && !own.is_selling)
+        let casts_doubt = |other: &Standing| match own.is_paired_with(other) {
+            true => !own.is_selling || other.outranks(own) || other.ties_with(own),
+            false => {
+                own.has_had_no_peer() && !other.has_had_no_peer() && !own.is_same_site_as(other)
+            }
+        };
+        self.0.values().any(casts_doubt)
     }
 }

@@ -18,7 +18,7 @@ use crate::clock::Clocks;
 use crate::cluster::places;
 use crate::lag::Lag;
 use crate::mover::Mover;
-use crate::roles::Control;
+use crate::roles::{Control, Progress};
 use crate::sender::{Cursor, Sender, place_in};
 use crate::{Pair, Refused, require};
 
@@ -45,6 +45,8 @@ pub struct Options {
 pub enum Ending {
     Stopped,
     TookOver,
+    /// The standby's map has gone back.
+    WentBack,
 }
 
 /// What a follower's threads share.
@@ -61,15 +63,27 @@ impl Pair {
     pub fn follow(&self, options: &Options, stop: &Arc<AtomicBool>) -> Result<Ending> {
         let status = self.source.admin.status().context("cannot ask the cluster of --source")?;
         braidstream_tail::ensure_seat_store(&status.nodes)?;
-        let standby = self.roles().join(&mut Mover::new(self, options.lost_writes.as_deref()))?;
-        tracing::info!(source = standby.site.peer_name(), "following");
-        let ending = self.keep_up(&standby, options.accepts_loss, stop)?;
-        while matches!(ending, Ending::TookOver) && !stop.load(Relaxed) {
-            let Err(error) = self.roles().fence_replaced() else { break };
-            tracing::warn!("the old source may still be selling, and is not fenced yet: {error:#}");
-            sleep(REVIEW_INTERVAL);
+        let join = || self.roles().join(&mut Mover::new(self, options.lost_writes.as_deref()));
+        let (mut standby, mut accepts_loss) = (Some(join()?), options.accepts_loss);
+        while let Some(view) = standby {
+            tracing::info!(source = view.site.peer_name(), "following");
+            standby = match self.keep_up(&view, std::mem::take(&mut accepts_loss), stop)? {
+                Ending::WentBack => {
+                    persist("the standby has gone back, and may be selling", stop, join)?
+                }
+                Ending::Stopped => None,
+                Ending::TookOver => {
+                    let fence = || self.roles().fence_replaced();
+                    persist(
+                        "the old source may still be selling, and is not fenced yet",
+                        stop,
+                        fence,
+                    )?;
+                    return Ok(Ending::TookOver);
+                }
+            };
         }
-        Ok(ending)
+        Ok(Ending::Stopped)
     }
 
     /// For as long as the standby is in the turn of `view`.
@@ -211,13 +225,14 @@ impl Pair {
         Ok(cursors)
     }
 
-    /// The source's view, unless the standby has taken over.
+    /// The source's view, unless the standby follows no more.
     fn check(&self, view: &SiteView, shared: &Shared) -> Result<Option<SiteView>> {
-        let source = self.roles().check(view, || shared.lag.lock().complete().is_some())?;
-        if source.is_none() {
-            shared.end(Ok(Ending::TookOver));
+        match self.roles().check(view, || shared.lag.lock().complete().is_some())? {
+            Progress::Follows(source) => return Ok(Some(*source)),
+            Progress::TookOver => shared.end(Ok(Ending::TookOver)),
+            Progress::WentBack => shared.end(Ok(Ending::WentBack)),
         }
-        Ok(source)
+        Ok(None)
     }
 
     fn review(&self, view: &SiteView, shared: &Shared) {
@@ -269,6 +284,22 @@ impl Pair {
             }
         }
     }
+}
+
+/// Waits out any outage. `None` if it was stopped.
+fn persist<T>(
+    warning: &str,
+    stop: &AtomicBool,
+    attempt: impl Fn() -> Result<T>,
+) -> Result<Option<T>> {
+    while !stop.load(Relaxed) {
+        match attempt() {
+            Err(error) if !error.is::<Refused>() => tracing::warn!("{warning}: {error:#}"),
+            outcome => return outcome.map(Some),
+        }
+        sleep(REVIEW_INTERVAL);
+    }
+    Ok(None)
 }
 
 /// Whether the source has had so many elections since that it cannot tell the place, and none was forced.

@@ -57,7 +57,7 @@ impl Pair {
             );
         }
         // Following the new source undoes them, and that would have been listed too.
-        let role = self.roles().standby.update(|_, _| Ok(true))?.site.role;
+        let role = self.roles().standby.confirm()?.site.role;
         ensure!(matches!(role, SiteRole::Fenced | SiteRole::Leaving), "it has begun to follow");
         let count = |flags: &[bool]| flags.iter().filter(|&&it| it).count();
         Ok(Losses { partitions: count(&touched), listed_whole: count(&whole) })

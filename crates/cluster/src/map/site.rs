@@ -19,11 +19,12 @@ pub struct Site {
     /// Even while the cluster sells, and odd while it does not. It never falls.
     pub turn: u64,
     pub role: SiteRole,
-    /// How often a standby has taken over. Of two sites that both sell, the lower has been replaced.
+    /// Rises with each takeover. Of two sites that both sell, the lower has been replaced.
     pub generation: u64,
-    /// The cluster that it follows, is leaving its sales to, or has taken them from.
+    /// The cluster that it follows, is leaving its sales to, or has taken them from. Otherwise its standby.
     pub peer: Option<Peer>,
-    /// The one switchover that may take place: a random number that both sites must have.
+    /// The one switchover that may take place: a random number that both sites must have. The source
+    /// names it only once it has stopped, and the standby has all its writes.
     pub switch: Option<u64>,
     /// It keeps its deletions for a standby that may be away.
     pub has_standby: bool,

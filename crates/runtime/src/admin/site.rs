@@ -92,10 +92,12 @@ impl ClusterStatus {
                 "the standby is not a whole copy yet; see that `standby follow` runs"
             }
             (SiteRole::Leaving, _) => {
-                "a switchover has stopped the sales; if it was interrupted, run `standby switch` again"
+                "a switchover has stopped the sales; if it was interrupted, run `standby switch` \
+                 again, or with --cancel. If the standby is lost and that fails, run `standby promote` here"
             }
             (SiteRole::Fenced, _) => {
-                "a forced promotion has replaced this cluster; run `standby lost`, then `standby follow`"
+                "a forced promotion has replaced this cluster; run `standby lost`, then `standby follow`. \
+                 If the other site does not sell, run `standby promote` again"
             }
         };
         self.problems.push(problem.into());

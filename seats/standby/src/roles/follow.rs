@@ -4,31 +4,51 @@ use anyhow::Result;
 use braidstream_admin::SiteView;
 use braidstream_cluster::{SiteChange, SiteRole, Users};
 
-use super::{Roles, names, peer, promote};
+use super::{Roles, advice, names, peer};
 use crate::require;
 
+/// What has become of a standby since its follower joined it.
+pub enum Progress {
+    /// With the source's view.
+    Follows(Box<SiteView>),
+    TookOver,
+    /// It was recovered, or put back to old data folders, and may sell. It must join again.
+    WentBack,
+}
+
 impl Roles<'_> {
-    /// The source's view, unless the standby has taken over. Also copies what the standby's map needs.
-    pub fn check(self, view: &SiteView, is_whole: impl Fn() -> bool) -> Result<Option<SiteView>> {
-        // A switchover changes the standby first, so that is read last.
+    /// `view` is from when the standby joined. Also copies what its map needs.
+    pub fn check(self, view: &SiteView, is_whole: impl Fn() -> bool) -> Result<Progress> {
+        let follows = |own: &SiteView| {
+            (own.lineage.id, own.site.turn) == (view.lineage.id, view.site.turn)
+                && own.site.is_standby()
+        };
+        // A switchover opens the standby before it turns the source round, so that is read last.
         let source = self.source.view();
         let standby = self.standby.update(|change, own| {
-            let Some(source) = source.as_ref().ok().filter(|_| own.site.turn == view.site.turn)
-            else {
+            let Some(source) = source.as_ref().ok().filter(|_| follows(own)) else {
                 return Ok(false);
             };
-            require!(names(&own.site, source), "another cluster answers in the source's place");
+            require!(
+                names(&own.site, source),
+                "another cluster answers in the source's place; if that is lost for good, run \
+                 `standby promote` at --node"
+            );
             require!(
                 !source.site.is_standby(),
-                "the source has become a standby of {}",
-                source.site.peer_name()
+                "the source has become a standby of {}; {}",
+                source.site.peer_name(),
+                advice(source, own)
             );
             let site = &mut change.site;
             if site.peer.as_ref().is_some_and(|it| it.lineage != source.lineage.id) {
                 site.users_revision = 0;
             }
-            (site.peer, site.generation) =
-                (peer(source), source.site.generation.max(site.generation));
+            site.peer = peer(source);
+            // It was promoted out of the standby's reach, which also ends any switchover.
+            if source.site.is_selling() && source.site.generation > site.generation {
+                (site.generation, site.switch) = (source.site.generation, None);
+            }
             if is_whole() {
                 site.role = SiteRole::Following;
             }
@@ -36,24 +56,30 @@ impl Roles<'_> {
                 != (&own.site.peer, own.site.generation, own.site.role);
             Ok(copy_users(change, own, source) || has_news)
         })?;
-        if standby.site.turn > view.site.turn {
-            return Ok(None);
-        }
-        source.map(Some)
+        let is_behind = |own: &SiteView| own.site.turn <= view.site.turn && !follows(own);
+        let standby = if is_behind(&standby) { self.standby.confirm()? } else { standby };
+        Ok(if is_behind(&standby) {
+            Progress::WentBack
+        } else if follows(&standby) {
+            Progress::Follows(source?.into())
+        } else {
+            Progress::TookOver
+        })
     }
 
     /// Some partition is to be copied from nothing.
     pub fn start_copying(self, view: &SiteView) -> Result<()> {
         // It is committed even if it changes nothing, to end a check that is under way.
-        self.standby.update(|change, _| {
+        self.standby.update(|change, own| {
             change.site.role = SiteRole::Copying;
-            Ok(change.site.turn == view.site.turn)
+            Ok(own.site.turn == view.site.turn && own.site.is_standby())
         })?;
         Ok(())
     }
 
+    /// For a follower whose standby has taken over.
     pub fn fence_replaced(self) -> Result<()> {
-        promote::fence(self.source, &self.standby.view()?)
+        self.settle(self.source.view()?, self.standby.view()?).map(drop)
     }
 }
 

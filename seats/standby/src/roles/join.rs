@@ -1,69 +1,68 @@
 //! Makes an empty cluster, or a former source, a standby.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use braidstream_admin::SiteView;
 use braidstream_cluster::{Site, SiteRole};
 
-use super::{Roles, Transfer, names, peer, promote};
-use crate::require;
+use super::{Roles, Transfer, advice, names, outranks, peer};
+use crate::{Refused, require};
 
 const NOT_EMPTY: &str = "the cluster of --node has keys, and only an empty one can become a standby; \
     see that --source and --node are the right way round, or empty it with `braidstream flush`";
 
 impl Roles<'_> {
-    /// Both views, if the clusters can be a pair.
-    pub(crate) fn views(self) -> Result<(SiteView, SiteView)> {
-        let (source, standby) = (self.source.view()?, self.standby.view()?);
-        require!(source.lineage.id != standby.lineage.id, "--source and --node are one cluster");
-        require!(
-            source.partitions == standby.partitions,
-            "the cluster of --source has {} partitions and that of --node has {}; they need the same number",
-            source.partitions,
-            standby.partitions
-        );
-        Ok((source, standby))
-    }
-
     /// Returns the standby's view.
     pub fn join(self, transfer: &mut dyn Transfer) -> Result<SiteView> {
-        let (source, mut view) = self.views()?;
-        if view.site.is_selling() && promote::has_replaced(&source, &view) {
-            promote::fence(self.standby, &source)?;
-            view = self.standby.update(|_, _| Ok(true))?;
-        }
-        let closure = source.site.closure().unwrap_or_default();
+        let (source, mut view) = self.settle(self.source.view()?, self.standby.view()?)?;
+        let (closure, next) = (source.site.closure().unwrap_or_default(), advice(&source, &view));
         require!(
             source.site.is_selling() || (view.site.is_standby() && !source.site.is_standby()),
-            "the cluster of --source {closure}"
+            "the cluster of --source {closure}; {next}"
         );
         if view.site.is_selling() {
             require!(!self.standby.has_keys()?, "{NOT_EMPTY}");
-            view = self.change_standby(&view, |site| {
+            view = self.standby.advance(&view, |change, _| {
+                let site = &mut change.site;
                 site.set_role(SiteRole::Joining);
                 (site.peer, site.switch, site.generation) = (peer(&source), None, 0);
+                Ok(())
             })?;
         }
         let closure = view.site.closure().unwrap_or_default();
-        require!(names(&view.site, &source), "the cluster of --node {closure}, not of --source");
+        require!(
+            names(&view.site, &source),
+            "the cluster of --node {closure}, not of --source; {next}"
+        );
         view = match view.site.role {
             SiteRole::Joining => self.finish_joining(&view, &source)?,
             SiteRole::Leaving | SiteRole::Fenced => {
                 require!(
-                    promote::has_replaced(&source, &view),
-                    "the cluster of --source has not taken over from that of --node"
+                    outranks(&source, &view),
+                    "the cluster of --source has not taken over from that of --node; {next}"
                 );
-                if view.site.switch.is_none() || view.site.switch != source.site.switch {
+                // One that is still leaving after `settle` has handed over every write.
+                if view.site.role == SiteRole::Leaving {
+                    self.become_standby(&view, &source, SiteRole::Following)?
+                } else {
                     transfer.save_lost_writes(&source)?;
                     self.become_standby(&view, &source, SiteRole::Copying)?
-                } else {
-                    self.become_standby(&view, &source, SiteRole::Following)?
                 }
             }
             _ => view,
         };
-        require!(view.site.is_standby(), "another command has changed the cluster of --node");
-        self.source
-            .update(|change, _| Ok(!std::mem::replace(&mut change.site.has_standby, true)))?;
+        self.source.update(|change, own| {
+            let site = &mut change.site;
+            site.has_standby = true;
+            if site.is_selling() {
+                // A site that it took over from stays on record, since that may have yet to be fenced.
+                if site.peer.is_none() || site.generation == 0 {
+                    site.peer = peer(&view);
+                }
+                // An interrupted promotion can leave the standby ahead, and a gateway would stay there.
+                site.generation = site.generation.max(view.site.generation);
+            }
+            Ok(Site { revision: own.site.revision, ..site.clone() } != own.site)
+        })?;
         Ok(view)
     }
 
@@ -72,45 +71,29 @@ impl Roles<'_> {
         if self.standby.records(view)?.iter().all(|it| it.is_empty) {
             return self.become_standby(view, source, SiteRole::Copying);
         }
-        let view = self.change_standby(view, |site| {
-            site.set_role(SiteRole::Selling);
-            site.peer = None;
-        })?;
-        require!(view.site.is_standby(), "{NOT_EMPTY}");
-        Ok(view)
+        let reopened = self.standby.advance(view, |change, _| {
+            change.site.set_role(SiteRole::Selling);
+            change.site.peer = None;
+            Ok(())
+        });
+        // The keys may be those that a twin command has copied.
+        match reopened.or_else(|_| self.standby.confirm())? {
+            view if view.site.is_standby() => Ok(view),
+            _ => bail!(Refused(NOT_EMPTY.into())),
+        }
     }
 
-    pub(crate) fn become_standby(
+    pub(super) fn become_standby(
         self,
         view: &SiteView,
         source: &SiteView,
         role: SiteRole,
     ) -> Result<SiteView> {
-        self.change_standby(view, |site| {
-            let (revision, turn, generation) = (site.revision, site.turn, source.site.generation);
-            *site =
-                Site { revision, turn, role, generation, peer: peer(source), ..Site::default() };
+        self.standby.advance(view, |change, _| {
+            let Site { revision, turn, .. } = change.site;
+            let (generation, peer) = (source.site.generation, peer(source));
+            change.site = Site { revision, turn, role, generation, peer, ..Site::default() };
+            Ok(())
         })
-    }
-
-    /// It does nothing if another command has given the standby another role since `view`.
-    fn change_standby(self, view: &SiteView, edit: impl Fn(&mut Site)) -> Result<SiteView> {
-        self.standby.view_since(view)?;
-        self.standby.update(|change, own| {
-            edit(&mut change.site);
-            Ok((own.site.turn, own.site.role) == (view.site.turn, view.site.role))
-        })
-    }
-
-    /// For `standby lost`. Returns the views of the new source, and of the old one at `--node`.
-    pub fn fence_old_source(self) -> Result<(SiteView, SiteView)> {
-        let (new, old) = self.views()?;
-        require!(
-            new.site.is_selling() && promote::has_replaced(&new, &old) && !old.site.is_standby(),
-            "the cluster of --source has not replaced that of --node, or that already follows it"
-        );
-        promote::fence(self.standby, &new)?;
-        let old = self.standby.update(|_, _| Ok(true))?;
-        Ok((new, old))
     }
 }

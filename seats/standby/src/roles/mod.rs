@@ -1,20 +1,28 @@
 //! Decides which site sells (rule B4). It reaches the clusters only through [`Control`] and
 //! [`Transfer`], so `tests/simulation` runs it as it is.
+//!
+//! Each step changes one map, and names the state that it expects there. So a step that is late, or
+//! whose command was frozen, fails.
 
+mod fence;
 mod follow;
 mod join;
+mod maps;
 mod promote;
 mod switch;
 
 use std::time::Instant;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use braidstream_admin::SiteView;
-use braidstream_cluster::{Peer, Site, SiteChange};
+use braidstream_cluster::{Peer, Site, SiteChange, SiteRole};
 use braidstream_replication::Seqno;
+use braidstream_seats::standing::Standing;
 use braidstream_seats::table::standby::Answer;
 
+pub use self::follow::Progress;
 pub use self::promote::{Promotion, forget, promote};
+use crate::require;
 
 /// One cluster's map, and what its partitions have made of that.
 pub trait Control {
@@ -56,49 +64,23 @@ impl Roles<'_> {
     }
 }
 
-impl dyn Control + '_ {
-    /// Commits what `edit` makes of the site and its users, if it returns true. Otherwise the view that
-    /// this returns may be out of date.
-    pub(crate) fn update(
-        &self,
-        mut edit: impl FnMut(&mut SiteChange, &SiteView) -> Result<bool>,
-    ) -> Result<SiteView> {
-        let started = Instant::now();
-        loop {
-            let error = match self.view() {
-                Ok(view) => {
-                    let site = Site { revision: view.site.revision + 1, ..view.site.clone() };
-                    let mut change = SiteChange { site, users: None };
-                    if !edit(&mut change, &view)? {
-                        return Ok(view);
-                    }
-                    match self.change(change.clone()) {
-                        Ok(()) => return Ok(SiteView { site: change.site, ..view }),
-                        Err(error) => error,
-                    }
-                }
-                Err(error) => error,
-            };
-            if !self.waits_to_retry(started) {
-                return Err(error);
-            }
-        }
-    }
+fn ensure_can_pair(source: &SiteView, standby: &SiteView) -> Result<()> {
+    require!(source.lineage.id != standby.lineage.id, "--source and --node are one cluster");
+    require!(
+        source.partitions == standby.partitions,
+        "the cluster of --source has {} partitions and that of --node has {}; they need the same number",
+        source.partitions,
+        standby.partitions
+    );
+    Ok(())
+}
 
-    /// A view with this one's site, or a later one. Nodes learn of a change a moment after its commit.
-    fn view_since(&self, known: &SiteView) -> Result<SiteView> {
-        let started = Instant::now();
-        loop {
-            let error = match self.view() {
-                Ok(view) if view.site.revision >= known.site.revision => return Ok(view),
-                Ok(_) => anyhow!("{} has an old map", self.name()),
-                Err(error) => error,
-            };
-            if !self.waits_to_retry(started) {
-                return Err(error);
-            }
-        }
-    }
+fn standing(view: &SiteView) -> Standing {
+    Standing::of(&view.lineage, &view.site)
+}
+
+fn outranks(new: &SiteView, old: &SiteView) -> bool {
+    standing(new).outranks(&standing(old))
 }
 
 fn peer(view: &SiteView) -> Option<Peer> {
@@ -108,4 +90,36 @@ fn peer(view: &SiteView) -> Option<Peer> {
 /// Whether `other` is the peer that `site` names, or has replaced that in a recovery.
 fn names(site: &Site, other: &SiteView) -> bool {
     site.peer.as_ref().is_some_and(|peer| other.lineage.continues(Some(peer.lineage)))
+}
+
+/// The step that leads on from these states, for the end of an error.
+fn advice(source: &SiteView, standby: &SiteView) -> &'static str {
+    let is_paired = standing(source).is_paired_with(&standing(standby));
+    let (from, to) = (&source.site, &standby.site);
+    match (from.role, to.role) {
+        (SiteRole::Selling, SiteRole::Selling | SiteRole::Joining) => "run `standby follow` first",
+        (SiteRole::Selling, _) if !names(to, source) => {
+            "to make it one of --source, deploy it anew"
+        }
+        _ if !is_paired => "if that is lost for good, run `standby promote` at --source",
+        _ if outranks(source, standby) || (from.is_selling() && to.is_standby()) => {
+            "run `standby follow`"
+        }
+        _ if outranks(standby, source) || (to.is_selling() && from.is_standby()) => {
+            "run `standby follow` the other way round"
+        }
+        (SiteRole::Leaving, _) if to.is_standby() && names(from, standby) => {
+            "run `standby switch`, with or without --cancel"
+        }
+        (_, SiteRole::Leaving) if from.is_standby() && names(to, source) => {
+            "run `standby switch` the other way round, with or without --cancel"
+        }
+        (SiteRole::Selling, _) | (_, SiteRole::Joining | SiteRole::Copying) => {
+            "run `standby promote` at --source"
+        }
+        (SiteRole::Joining | SiteRole::Copying, _) | (_, SiteRole::Selling) => {
+            "run `standby promote` at --node"
+        }
+        _ => "neither site sells, so run `standby promote` at the one that has the latest writes",
+    }
 }

@@ -2,10 +2,16 @@
 
 use anyhow::{Context, Result, ensure};
 use braidstream_admin::SiteView;
-use braidstream_cluster::SiteRole;
+use braidstream_cluster::{Site, SiteRole};
 
-use super::{Control, names, peer};
-use crate::require;
+use super::fence::give_way;
+use super::maps::Overtaken;
+use super::{Control, Roles, outranks, standing};
+use crate::{Refused, require};
+
+/// A promotion that cannot fence the other site goes to the next multiple of this generation. So it
+/// outranks whatever was under way there, and ties with one that the other site has made alike.
+const BLIND_STEP: u64 = 100;
 
 pub struct Promotion {
     /// Why the old source may still be selling.
@@ -17,57 +23,79 @@ pub fn promote<C: Control>(
     cluster: &dyn Control,
     old: impl FnOnce(&[String]) -> Result<C>,
 ) -> Result<Promotion> {
-    let view = cluster.view()?;
-    require!(view.site.turn > 0, "this cluster is no standby");
-    require!(
-        !matches!(view.site.role, SiteRole::Joining | SiteRole::Copying),
-        "this standby is not a whole copy, so it would sell seats again that were sold long ago; \
-         restore a backup instead"
-    );
+    let mut view = cluster.confirm()?;
+    require!(view.site.turn > 0 || view.site.peer.is_some(), "this cluster is no standby");
+    ensure_whole(&view.site)?;
     let old = view.site.peer.as_ref().map(|it| old(&it.addresses)).transpose()?;
+    let own = standing(&view);
     let reach_old = || {
         let old: &dyn Control = old.as_ref().context("none is on record")?;
-        let found = old.view()?;
-        ensure!(names(&view.site, &found), "another cluster answers in its place");
+        let found = old.confirm()?;
+        ensure!(own.is_paired_with(&standing(&found)), "another cluster answers in its place");
         Ok((old, found))
     };
-    let mut next = view.clone();
-    // One that has stopped for its standby must also outrank that, which may have taken over.
-    let lead = if view.site.is_standby() { 1 } else { 2 };
-    let reached = reach_old();
-    let rival = reached.as_ref().map_or(0, |(_, found)| found.site.generation);
-    if !view.site.is_selling() {
-        next.site.generation = (view.site.generation + lead).max(rival + 1);
-    }
-    // If the old source can be reached, the two never sell at once.
-    let fenced = reached.and_then(|(old, _)| fence(old, &next));
-    let promoted = cluster.update(|change, own| {
-        let is_unchanged = (own.site.turn, own.site.role) == (view.site.turn, view.site.role);
-        ensure!(is_unchanged || own.site.is_selling(), "the standby has changed; run this again");
-        change.site.set_role(SiteRole::Selling);
-        (change.site.generation, change.site.switch) = (next.site.generation, None);
-        change.site.has_standby = true;
-        Ok(!own.site.is_selling())
-    })?;
-    let records = cluster.records(&promoted)?;
-    // A recovery can take a map back to before the turn in which its partitions stopped.
-    if let Some(turn) =
-        records.iter().map(|it| it.record.turn).max().filter(|&it| it > promoted.site.turn)
-    {
-        cluster.update(|change, own| {
-            change.site.turn = turn.next_multiple_of(2);
-            Ok(own.site.turn == promoted.site.turn)
+    let rival = reach_old().ok();
+    if !view.site.is_selling() || rival.as_ref().is_some_and(|it| !outranks(&view, &it.1)) {
+        let mut fenced = None;
+        if let Some((old, found)) = rival {
+            // Should this command end early, neither site is then a blind step ahead of the other.
+            view = cluster.advance(&view, |change, _| {
+                change.site.generation = change.site.generation.max(found.site.generation);
+                Ok(())
+            })?;
+            fenced = fence_first(old, &found, &view)?;
+        }
+        let generation = fenced.unwrap_or((view.site.generation + 1).next_multiple_of(BLIND_STEP));
+        view = cluster.advance(&view, |change, own| {
+            ensure_whole(&own.site)?;
+            let site = &mut change.site;
+            site.set_role(SiteRole::Selling);
+            (site.generation, site.switch, site.has_standby) = (generation, None, true);
+            Ok(())
         })?;
     }
-    // Its own commands may have raced with this one.
-    let fenced = fenced.and_then(|()| {
-        let (old, _) = reach_old()?;
-        fence(old, &promoted)?;
-        let is_selling = old.update(|_, own| Ok(!own.site.is_selling()))?.site.is_selling();
-        ensure!(!is_selling, "it has been promoted over this cluster since");
+    let view = cluster.await_partitions(view)?;
+    let fenced = reach_old().and_then(|(source, found)| {
+        let (_, view) = Roles { source, standby: cluster }.settle(found, view)?;
+        require!(
+            view.site.is_selling(),
+            "the other site has been promoted over this one since; to undo that, run this again"
+        );
         Ok(())
     });
-    Ok(Promotion { unfenced: fenced.err() })
+    match fenced {
+        Err(error) if error.is::<Refused>() => Err(error),
+        fenced => Ok(Promotion { unfenced: fenced.err() }),
+    }
+}
+
+/// Stops `old`, so that the two never sell at once. Returns the generation that it has given way to,
+/// which also fails any step that is about to open it. `None` if it has stopped answering.
+fn fence_first(old: &dyn Control, found: &SiteView, new: &SiteView) -> Result<Option<u64>> {
+    // A switchover that is under way adds 1.
+    let generation = new.site.generation + 2;
+    let fenced = old.advance(found, |change, _| {
+        give_way(&mut change.site, new, generation);
+        Ok(())
+    });
+    match fenced {
+        Ok(view) => {
+            // If they do not answer, they still stop as they learn of the map.
+            _ = old.await_partitions(view);
+            Ok(Some(generation))
+        }
+        Err(error) if error.is::<Overtaken>() => Err(error),
+        Err(_) => Ok(None),
+    }
+}
+
+fn ensure_whole(site: &Site) -> Result<()> {
+    require!(
+        !matches!(site.role, SiteRole::Joining | SiteRole::Copying),
+        "this standby is not a whole copy, so it would sell seats again that were sold long ago; \
+         run `standby promote` at the other site, or restore a backup if that is lost"
+    );
+    Ok(())
 }
 
 /// Lets a source drop its deletions as soon as its own copies have them. Returns whether it kept them.
@@ -78,31 +106,4 @@ pub fn forget(cluster: &dyn Control) -> Result<bool> {
         Ok(std::mem::take(&mut change.site.has_standby))
     })?;
     Ok(had_standby)
-}
-
-/// Whether `new` has taken over from `old`, which has not taken over again since.
-pub fn has_replaced(new: &SiteView, old: &SiteView) -> bool {
-    names(&new.site, old) && new.site.generation > old.site.generation
-}
-
-/// Stops the sales of `old`, if `new` has replaced it. Returns once all its partitions have stopped.
-pub fn fence(old: &dyn Control, new: &SiteView) -> Result<()> {
-    // The first request fails sooner than an update would.
-    if !has_replaced(new, &old.view()?) {
-        return Ok(());
-    }
-    let view = old.update(|change, own| {
-        let is_planned = new.site.is_selling() && new.site.switch.is_some();
-        match own.site.role {
-            _ if !has_replaced(new, own) => return Ok(false),
-            SiteRole::Leaving if is_planned => return Ok(false),
-            SiteRole::Selling | SiteRole::Leaving => {
-                change.site.set_role(SiteRole::Fenced);
-                change.site.peer = peer(new);
-            }
-            _ => {}
-        }
-        Ok(change.site.switch.take().is_some() || change.site.role != own.site.role)
-    })?;
-    old.records(&view).map(drop)
 }

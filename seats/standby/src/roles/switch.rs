@@ -1,97 +1,105 @@
 //! `standby switch`: the planned switchover (rule B4).
 //!
 //! 1. The standby's map names a new switchover.
-//! 2. The source's map stops its sales for that one, and each of its partitions logs where they ended.
-//! 3. Once the standby has all that, its map starts its sales, if it still names the switchover.
-//! 4. The source becomes the standby.
+//! 2. The source's map stops its sales, and each of its partitions logs where they ended.
+//! 3. Once the standby has all that, the source's map consents, by naming the switchover too.
+//! 4. The standby's map starts its sales, if it still names the switchover.
+//! 5. The source becomes the standby.
 //!
-//! The source sells again only once the standby's map has dropped the name, which never comes back.
+//! Until step 3 the source can sell again by itself. From then on it must first have the standby's map
+//! drop the name, which never comes back.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use braidstream_admin::SiteView;
 use braidstream_cluster::SiteRole;
 
 use super::follow::copy_users;
-use super::{Roles, Transfer, names, peer};
-use crate::require;
+use super::maps::Overtaken;
+use super::{Roles, Transfer, advice, names, outranks, peer};
+use crate::{Refused, require};
+
+const UNSETTLED: &str = "the switchover is unfinished, and perhaps neither site sells; run this \
+    again, or add --cancel. If the standby is lost, run `standby promote` at --source";
 
 impl Roles<'_> {
     /// Returns how long nothing was sold, unless an earlier run had stopped the source.
     pub fn switch(self, transfer: &mut dyn Transfer) -> Result<Option<Duration>> {
-        let (mut source, mut standby) = self.views()?;
-        let mut pause = None;
+        let source = self.source.confirm()?;
+        let standby = match source.site.role {
+            SiteRole::Leaving => self.standby.view().context(UNSETTLED)?,
+            _ => self.standby.view()?,
+        };
+        let ((mut source, mut standby), mut stopped_at) = (self.settle(source, standby)?, None);
         if !standby.site.is_selling() {
-            self.ensure_following(&source, &standby)?;
-            if source.site.role == SiteRole::Leaving && source.site.switch != standby.site.switch {
+            ensure_following(&source, &standby)?;
+            let is_dropped = source.site.switch.is_some_and(|it| Some(it) != standby.site.switch);
+            if source.site.role == SiteRole::Leaving && is_dropped {
                 source = self.reopen(&source)?;
             }
-            let mut stopped_at = None;
             if source.site.is_selling() {
                 transfer.catch_up(&source, &standby).context("nothing was changed")?;
-                (source, stopped_at) = self.stop_sales(&source, &standby)?;
             }
-            standby = match self.take_over(&source, &standby, transfer) {
-                Ok(standby) => standby,
-                Err(error) => match self.reopen(&source) {
+            if source.site.is_selling() || standby.site.switch.is_none() {
+                standby = self.name_switchover(&source, &standby)?;
+            }
+            if source.site.is_selling() {
+                stopped_at = Some(Instant::now());
+                source = self.stop_sales(&source, &standby)?;
+            }
+            (source, standby) = self.take_over(&source, &standby, transfer).or_else(|error| {
+                match self.reopen(&source) {
                     Ok(_) => {
-                        return Err(
-                            error.context("the switchover is off, and the source sells again")
-                        );
+                        Err(error.context("the switchover is off, and the source sells again"))
                     }
-                    Err(_) => return Err(error.context(UNSETTLED)),
-                },
-            };
-            pause = stopped_at.map(|it| it.elapsed());
+                    Err(refusal) if refusal.is::<Refused>() => Err(refusal),
+                    Err(_) => Err(error.context(UNSETTLED)),
+                }
+            })?;
         }
-        self.reverse(&source, &standby, transfer).map(|()| pause)
+        let pause = stopped_at.map(|it| it.elapsed());
+        self.turn_round(source, standby, transfer).map(|()| pause)
     }
 
     /// Lets a source sell again whose switchover was interrupted. Returns whether there was one.
     pub fn cancel_switch(self) -> Result<bool> {
-        let (source, standby) = self.views()?;
-        if source.site.is_selling() {
-            return Ok(false);
+        // This also fails an order to stop that is still on its way.
+        let source = self.source.confirm()?;
+        if source.site.role == SiteRole::Leaving {
+            return self.reopen(&source).map(|_| true);
         }
-        self.ensure_following(&source, &standby)?;
-        self.reopen(&source).map(|_| true)
+        let standby = self.standby.view();
+        if standby.is_ok() || !source.site.is_selling() {
+            let (source, standby) = self.settle(source, standby?)?;
+            if !source.site.is_selling() {
+                ensure_following(&source, &standby)?;
+            }
+            self.source.await_partitions(source)?;
+        }
+        Ok(false)
     }
 
-    fn ensure_following(self, source: &SiteView, standby: &SiteView) -> Result<()> {
-        let closure = standby.site.closure().unwrap_or("is selling".into());
-        require!(
-            standby.site.is_standby() && names(&standby.site, source),
-            "the cluster of --node is no standby of --source: it {closure}"
-        );
-        let is_leaving = source.site.role == SiteRole::Leaving && names(&source.site, standby);
-        let closure = source.site.closure().unwrap_or_default();
-        require!(source.site.is_selling() || is_leaving, "the cluster of --source {closure}");
-        Ok(())
-    }
-
-    fn stop_sales(
-        self,
-        source: &SiteView,
-        standby: &SiteView,
-    ) -> Result<(SiteView, Option<Instant>)> {
-        let (switch, mut stopped_at) = (Some(rand::random()), None);
+    fn name_switchover(self, source: &SiteView, standby: &SiteView) -> Result<SiteView> {
+        let switch = Some(rand::random());
         self.standby.update(|change, own| {
-            ensure!(own.site.turn == standby.site.turn, "another command has promoted the standby");
-            change.site.switch = switch;
+            let follows = own.site.turn == standby.site.turn && own.site.is_standby();
+            ensure!(follows, Overtaken(self.standby.name()));
+            let site = &mut change.site;
+            (site.switch, site.generation) = (switch, site.generation.max(source.site.generation));
             Ok(true)
-        })?;
-        self.source.view_since(source)?;
-        let stopped = self.source.update(|change, own| {
+        })
+    }
+
+    fn stop_sales(self, source: &SiteView, standby: &SiteView) -> Result<SiteView> {
+        let stopped = self.source.advance(source, |change, own| {
+            // A `--cancel` since this command began has changed nothing else.
+            ensure!(own.site.revision == source.site.revision, Overtaken(self.source.name()));
             change.site.set_role(SiteRole::Leaving);
-            (change.site.peer, change.site.switch) = (peer(standby), switch);
-            stopped_at.get_or_insert_with(Instant::now);
-            Ok(own.site.turn == source.site.turn)
+            (change.site.peer, change.site.switch) = (peer(standby), None);
+            Ok(())
         });
-        let stopped = stopped.context(UNSETTLED)?;
-        let is_ours = stopped.site.role == SiteRole::Leaving && stopped.site.switch == switch;
-        ensure!(is_ours, "another command has changed the source; run this one again");
-        Ok((stopped, stopped_at))
+        stopped.map_err(|it| if it.is::<Overtaken>() { it } else { it.context(UNSETTLED) })
     }
 
     fn take_over(
@@ -99,70 +107,111 @@ impl Roles<'_> {
         source: &SiteView,
         standby: &SiteView,
         transfer: &mut dyn Transfer,
-    ) -> Result<SiteView> {
+    ) -> Result<(SiteView, SiteView)> {
         let ends = self.source.records(source)?;
         let has_ended = ends.iter().all(|it| it.record.turn == source.site.turn);
-        ensure!(has_ended, "another command has changed the source");
-        let goal = Vec::from_iter(ends.iter().map(|it| it.record.since));
-        transfer.reach(&goal, standby)?;
-        let latest = self.source.view_since(source)?;
-        self.standby.update(|change, own| {
-            ensure!(
-                own.site.switch == source.site.switch,
-                "the standby has refused the switchover"
-            );
-            copy_users(change, own, &latest);
+        ensure!(has_ended, Overtaken(self.source.name()));
+        transfer.reach(&Vec::from_iter(ends.iter().map(|it| it.record.since)), standby)?;
+        let generation = source.site.generation.max(standby.site.generation);
+        let source = self.source.advance(source, |change, _| {
+            (change.site.switch, change.site.generation) = (standby.site.switch, generation);
+            Ok(())
+        })?;
+        let standby = self.standby.advance(standby, |change, own| {
+            copy_users(change, own, &source);
             change.site.set_role(SiteRole::Selling);
-            (change.site.generation, change.site.has_standby) = (source.site.generation + 1, true);
-            Ok(!own.site.is_selling())
-        })
+            (change.site.generation, change.site.has_standby) = (generation + 1, true);
+            Ok(())
+        })?;
+        Ok((source, standby))
     }
 
-    /// `source` must be from before this call.
-    fn reopen(self, source: &SiteView) -> Result<SiteView> {
+    /// Ends the pause that `stopped` shows, at the source.
+    fn reopen(self, stopped: &SiteView) -> Result<SiteView> {
+        let mut source = self.source.confirm()?;
+        let standby = match self.drop_switchover(&source) {
+            Ok(standby) => Some(standby),
+            // Without the source's consent, no switchover can have opened the standby.
+            Err(_) if source.site.switch.is_none() => None,
+            Err(error) => return Err(error.context(UNSETTLED)),
+        };
+        let mut generation = source.site.generation;
+        if let Some(standby) = standby {
+            let settled = self.settle(source, standby)?;
+            ensure_following(&settled.0, &settled.1)?;
+            (generation, source) = (generation.max(settled.1.site.generation), settled.0);
+        }
+        if source.site.is_selling() {
+            return Ok(source);
+        }
+        let is_same =
+            (source.site.turn, source.site.role) == (stopped.site.turn, SiteRole::Leaving);
+        ensure!(is_same, Overtaken(self.source.name()));
+        let source = self.source.advance(&source, |change, _| {
+            change.site.set_role(SiteRole::Selling);
+            (change.site.switch, change.site.generation) = (None, generation);
+            Ok(())
+        })?;
+        self.source.await_partitions(source)
+    }
+
+    /// Returns the standby's view, which shows whether that came too late.
+    fn drop_switchover(self, source: &SiteView) -> Result<SiteView> {
+        // It fails sooner than an update would.
+        self.standby.view()?;
         // It is committed even if it changes nothing, since a view can be out of date.
         let standby = self.standby.update(|change, own| {
-            let is_open = own.site.is_standby() && own.site.generation <= source.site.generation;
-            require!(is_open, "the standby has taken over; run `standby switch` to finish");
-            change.site.switch.take_if(|it| Some(*it) == source.site.switch);
+            change
+                .site
+                .switch
+                .take_if(|it| own.site.is_standby() && Some(*it) == source.site.switch);
             Ok(true)
         })?;
-        // A recovery can take a map back.
-        let records = self.standby.records(&standby)?;
-        if records.iter().any(|it| it.record.turn != standby.site.turn) {
-            bail!("some partitions of the standby have taken over");
-        }
-        self.source.view_since(source)?;
-        self.source.update(|change, own| {
-            change.site.set_role(SiteRole::Selling);
-            (change.site.peer, change.site.switch) = (None, None);
-            Ok((own.site.turn, own.site.role) == (source.site.turn, SiteRole::Leaving))
-        })
+        // Only a recovery can have left its partitions ahead, and those have then taken over.
+        self.standby.await_partitions(standby)
     }
 
     /// Makes the source a standby of the cluster that has taken over.
-    fn reverse(
+    fn turn_round(
         self,
-        source: &SiteView,
-        standby: &SiteView,
+        mut source: SiteView,
+        standby: SiteView,
         transfer: &mut dyn Transfer,
     ) -> Result<()> {
-        let (site, reversed) = (&source.site, self.reversed());
-        let has_left = site.role == SiteRole::Leaving && site.switch == standby.site.switch;
+        const UNFINISHED: &str = "the standby has taken over, and sells; run this again to finish";
+        if source.site.role == SiteRole::Leaving && outranks(&standby, &source) {
+            match self.reversed().become_standby(&source, &standby, SiteRole::Following) {
+                Ok(view) => source = view,
+                // It may have been promoted, before that could reach the standby.
+                Err(error) if error.is::<Overtaken>() => {
+                    let (source, standby) = self.settle(self.source.confirm()?, standby)?;
+                    let next = advice(&source, &standby);
+                    return Err(
+                        Refused(format!("another command has changed the source; {next}")).into()
+                    );
+                }
+                Err(error) => return Err(error.context(UNFINISHED)),
+            }
+        }
         require!(
-            names(site, standby) && (has_left || site.is_standby()),
-            "the cluster of --node is no standby of --source: it is selling"
+            source.site.is_standby() && names(&source.site, &standby),
+            "the cluster of --node is no standby of --source: it is selling; {}",
+            advice(&source, &standby)
         );
-        let mut finish = || {
-            let view = match has_left {
-                true => reversed.become_standby(source, standby, SiteRole::Following)?,
-                false => source.clone(),
-            };
-            transfer.turn_round(&view, standby)
-        };
-        finish().context("the standby has taken over, and sells; run this again to finish")
+        let standby = self.standby.await_partitions(standby).context(UNFINISHED)?;
+        transfer.turn_round(&source, &standby).context(UNFINISHED)
     }
 }
 
-const UNSETTLED: &str = "the switchover is unfinished, and perhaps neither site sells; run it again, \
-    or add --cancel";
+fn ensure_following(source: &SiteView, standby: &SiteView) -> Result<()> {
+    let (closure, next) = (standby.site.closure(), advice(source, standby));
+    require!(
+        standby.site.is_standby() && names(&standby.site, source),
+        "the cluster of --node is no standby of --source: it {}; {next}",
+        closure.unwrap_or("is selling".into())
+    );
+    let is_leaving = source.site.role == SiteRole::Leaving && names(&source.site, standby);
+    let closure = source.site.closure().unwrap_or_default();
+    require!(source.site.is_selling() || is_leaving, "the cluster of --source {closure}; {next}");
+    Ok(())
+}

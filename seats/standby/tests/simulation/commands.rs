@@ -1,6 +1,7 @@
 //! Runs each command in a thread that waits for its turn before every call, so that only one runs at
 //! a time and a seed replays exactly.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::{self, JoinHandle};
@@ -12,7 +13,7 @@ use braidstream_cluster::SiteChange;
 use braidstream_replication::Seqno;
 use braidstream_seats::table::standby::{Answer, Verdict};
 use braidstream_standby::Refused;
-use braidstream_standby::roles::{self, Control, Roles, Transfer};
+use braidstream_standby::roles::{self, Control, Progress, Roles, Transfer};
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
 
@@ -31,7 +32,7 @@ pub enum Verb {
 
 /// Dropping it kills the command.
 pub struct Process {
-    turns: Sender<()>,
+    turns: Sender<usize>,
     waits: Receiver<()>,
     thread: JoinHandle<Result<()>>,
 }
@@ -41,7 +42,8 @@ struct Line {
     world: Arc<Mutex<World>>,
     run: usize,
     source: usize,
-    turns: Receiver<()>,
+    turns: Receiver<usize>,
+    calls_left: Cell<usize>,
     waits: Sender<()>,
 }
 
@@ -56,7 +58,9 @@ impl Process {
         let mut world = shared.lock();
         let run = world.runs.len();
         world.tell(format!("#{run} is {verb:?} from {} to {}", NAMES[source], NAMES[1 - source]));
+        let started_at = world.now();
         world.runs.push(Run {
+            started_at,
             verb,
             source,
             is_undisturbed: true,
@@ -68,26 +72,37 @@ impl Process {
         });
         drop(world);
         let ((turns, own_turns), (own_waits, waits)) = (channel(), channel());
-        let line = Line { world: shared.clone(), run, source, turns: own_turns, waits: own_waits };
+        let line = Line {
+            world: shared.clone(),
+            run,
+            source,
+            turns: own_turns,
+            calls_left: Cell::new(0),
+            waits: own_waits,
+        };
         let thread = thread::spawn(move || line.run(verb));
         waits.recv().expect("it waits before its first call");
         Self { turns, waits, thread }
     }
 
-    /// Lets it make one call. Returns whether it has another.
-    pub fn step(&self) -> bool {
-        self.turns.send(()).is_ok() && self.waits.recv().is_ok()
+    /// Lets it make so many calls. Returns whether it has another.
+    pub fn step(&self, calls: usize) -> bool {
+        self.turns.send(calls).is_ok() && self.waits.recv().is_ok()
     }
 
     pub fn finish(self) -> Result<()> {
-        while self.step() {}
+        self.step(usize::MAX);
         self.thread.join().expect("it does not panic")
     }
 }
 
 impl Line {
     fn turn(&self) -> Result<MutexGuard<'_, World>> {
-        ensure!(self.waits.send(()).is_ok() && self.turns.recv().is_ok(), "killed");
+        if self.calls_left.get() == 0 {
+            self.waits.send(())?;
+            self.calls_left.set(self.turns.recv()?);
+        }
+        self.calls_left.update(|it| it - 1);
         Ok(self.world.lock())
     }
 
@@ -135,21 +150,25 @@ impl Line {
     }
 
     fn follow(&self, roles: Roles, checks: u32) -> Result<()> {
-        let view = roles.join(&mut &*self)?;
-        let mut has_taken_over = false;
+        let (mut view, mut progress) = (roles.join(&mut &*self)?, None);
         for _ in 0..checks {
-            let is_whole = self.copy(&view).is_ok();
             self.turn()?.runs[self.run].is_undisturbed = true;
-            let result = match has_taken_over {
-                true => roles.fence_replaced(),
-                false => roles.check(&view, || is_whole).map(|it| has_taken_over = it.is_none()),
-            };
-            match result {
-                Err(error) if error.is::<Refused>() => return Err(error),
-                Ok(()) if has_taken_over && roles.fence_replaced().is_ok() => return Ok(()),
-                _ if has_taken_over => self.turn()?.runs[self.run].is_undisturbed = false,
-                _ => self.check_one_sells(&mut *self.turn()?),
+            if let None | Some(Progress::Follows(_)) = progress {
+                let is_whole = self.copy(&view).is_ok();
+                progress = unless_refused(roles.check(&view, || is_whole))?;
             }
+            match progress {
+                Some(Progress::TookOver) if unless_refused(roles.fence_replaced())?.is_some() => {
+                    return Ok(());
+                }
+                Some(Progress::WentBack) => match unless_refused(roles.join(&mut &*self))? {
+                    Some(joined) => (view, progress) = (joined, None),
+                    None => self.turn()?.runs[self.run].is_undisturbed = false,
+                },
+                Some(Progress::Follows(_)) => {}
+                _ => self.turn()?.runs[self.run].is_undisturbed = false,
+            }
+            self.check_one_sells(&mut *self.turn()?);
         }
         Ok(())
     }
@@ -179,6 +198,14 @@ impl Line {
         let run = &mut world.runs[self.run];
         (run.is_undisturbed, run.has_missed[site]) = (false, true);
         bail!("no answer from {}", NAMES[site])
+    }
+}
+
+/// A follower tries again after any other error.
+fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is::<Refused>() => Err(error),
+        result => Ok(result.ok()),
     }
 }
 

@@ -22,8 +22,8 @@ impl Gateway {
         let (sites, mut seen): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
         let chosen = Lookout::choose(&seen)?;
         world.tell(format!("a gateway starts at {}", NAMES[sites[chosen]]));
-        let is_blind = !world.clusters[sites[chosen]].is_stranger || sites.len() == 1;
-        world.check(is_blind, "a gateway starts at an empty site");
+        let is_empty = world.clusters[sites[chosen]].is_stranger && seen[chosen].is_selling;
+        world.check(!is_empty || sites.len() == 1, "a gateway starts at an empty site");
         Some(Self {
             site: sites[chosen],
             own: seen.swap_remove(chosen),

@@ -48,7 +48,7 @@ impl Operator {
         match roll {
             0..60 if !self.running.is_empty() => {
                 let at = self.roll(self.running.len());
-                if !(0..=self.roll(6)).all(|_| self.running[at].step()) {
+                if !self.running[at].step(1 + self.roll(6)) {
                     _ = self.running.remove(at).finish();
                 }
             }
@@ -138,6 +138,10 @@ impl Operator {
                 }
                 (Ok(()), Some(seller)) => Some((Verb::Follow(1), seller)),
                 (Ok(()), None) => Some((Verb::Switch, source)),
+                (Err(error), _) if error.to_string().contains("deploy it anew") => {
+                    world.deploy_anew(1 - source);
+                    Some((Verb::Follow(1), source))
+                }
                 (Err(error), _) => advice_in(&format!("{error:#}"), verb, source),
             };
             // Nothing is left but a backup.

@@ -25,13 +25,15 @@ pub struct Cluster {
     pub is_stranger: bool,
     /// When it was last told to sell.
     opened_at: usize,
-    was_promoted: bool,
+    /// When that command started, if it was a promotion.
+    promoted_at: Option<usize>,
 }
 
 /// What the checks know of a command.
 pub struct Run {
     pub verb: Verb,
     pub source: usize,
+    pub started_at: usize,
     /// Nothing has failed for it, and nobody else has changed a map, since it began or opened a site.
     pub is_undisturbed: bool,
     pub has_reached: [bool; 2],
@@ -91,7 +93,7 @@ impl Cluster {
             is_down: false,
             is_stranger: true,
             opened_at: 0,
-            was_promoted: false,
+            promoted_at: None,
         }
     }
 
@@ -137,6 +139,10 @@ impl World {
         }
     }
 
+    pub fn now(&self) -> usize {
+        self.story.len()
+    }
+
     pub fn tell(&mut self, line: String) {
         self.story.push(line);
     }
@@ -160,7 +166,7 @@ impl World {
     pub fn was_promoted_last(&self, site: usize) -> bool {
         let (own, other) = (&self.clusters[site], &self.clusters[1 - site]);
         // A map that has gone back has forgotten what it knew of the other.
-        own.was_promoted && own.opened_at > other.opened_at && !self.has_recovered
+        own.promoted_at > Some(other.opened_at) && !self.has_recovered
     }
 
     /// The newest, or one that a lagging node still has. Also says whether it is the newest.
@@ -191,6 +197,9 @@ impl World {
         ));
         let is_raised = verb == Verb::Promote && new.generation > old.generation;
         let opens = new.is_selling() && (!old.is_selling() || is_raised);
+        if opens && !self.runs[run].is_undisturbed {
+            self.runs[run].has_reached[1 - site] = false;
+        }
         for (at, other) in self.runs.iter_mut().enumerate() {
             other.is_undisturbed = at == run && (other.is_undisturbed || opens);
         }
@@ -207,7 +216,8 @@ impl World {
         let is_forced = self.runs[run].verb == Verb::Promote;
         self.has_promoted_blindly |= is_forced && self.runs[run].has_missed[1 - site];
         let cluster = &mut self.clusters[site];
-        (cluster.opened_at, cluster.was_promoted) = (self.story.len(), is_forced);
+        cluster.opened_at = self.story.len();
+        cluster.promoted_at = is_forced.then_some(self.runs[run].started_at);
         if !self.has_promoted_blindly && !self.has_recovered {
             self.check(
                 !self.both_sell(),
