@@ -181,3 +181,35 @@ fn a_promotion_outranks_a_source_that_was_itself_promoted() {
     assert_says(&standby.run("standby forget"), "keeps no more");
     assert_says(&standby.run("standby forget"), "no standby on record");
 }
+
+#[test]
+fn a_follower_that_starts_after_a_promotion_fences_its_source() {
+    let (mut old, new) = start_both(setup(1), setup(1));
+    let follower = follow(&old, &new);
+    catch_up(&new);
+    drop(follower);
+    old.cluster.kill(0).unwrap();
+    new.attempt(PROMOTE).unwrap();
+    old.start_all();
+    assert_refused(attempt("follow", &old, &new), "`standby follow` the other way round");
+    assert_says(&old.say("SET seat ada"), "has been replaced by");
+    assert_eq!(new.say("SET seat bob NX"), "OK");
+}
+
+#[test]
+fn the_operator_chooses_between_sites_that_were_promoted_apart() {
+    let (mut first, mut second) = start_both(setup(1), setup(1));
+    drop(crate::switching::interrupt(&first, &second));
+    second.cluster.kill(0).unwrap();
+    first.attempt(PROMOTE).unwrap();
+    first.cluster.kill(0).unwrap();
+    second.start_all();
+    second.attempt(PROMOTE).unwrap();
+    first.start_all();
+    for (source, node) in [(&first, &second), (&second, &first)] {
+        assert_refused(attempt("lost", source, node), "both sites sell");
+    }
+    assert_says(&second.attempt(PROMOTE).unwrap(), "the other site sells nothing");
+    assert_says(&first.say("SET seat ada"), "has been replaced by");
+    assert_eq!(second.say("SET seat bob NX"), "OK");
+}

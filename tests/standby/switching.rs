@@ -62,8 +62,13 @@ fn a_switchover_needs_no_other_follower() {
     assert_equal(&standby, &source);
 }
 
-/// Leaves a switchover after the source has stopped, with writes that the standby lacks.
+/// Leaves a switchover after the source has stopped, with writes that the standby lacks. The source
+/// has consented already, as under 0.8.0.
 pub fn interrupt(source: &Rig, standby: &Rig) -> Process {
+    stop_sales(source, standby, true)
+}
+
+fn stop_sales(source: &Rig, standby: &Rig, consents: bool) -> Process {
     let mut follower = follow(source, standby);
     catch_up(standby);
     follower.pause().unwrap();
@@ -75,7 +80,8 @@ pub fn interrupt(source: &Rig, standby: &Rig) -> Process {
     {
         let mut site = admin.site().unwrap().site;
         site.set_role(role);
-        (site.revision, site.switch) = (site.revision + 1, Some(view.site.revision));
+        let switch = (consents || role != SiteRole::Leaving).then_some(view.site.revision);
+        (site.revision, site.switch) = (site.revision + 1, switch);
         let addresses = standby.addresses();
         site.peer.get_or_insert(braidstream_cluster::Peer { lineage: view.lineage.id, addresses });
         admin.change_site(braidstream_cluster::SiteChange { site, users: None }).unwrap();
@@ -93,7 +99,7 @@ fn an_interrupted_switchover_can_be_finished_or_cancelled() {
 
     // The source may not sell again until the standby has refused.
     standby.cluster.kill(0).unwrap();
-    attempt("switch --cancel", &source, &standby).unwrap_err();
+    assert_refused(attempt("switch --cancel", &source, &standby), "`standby promote` at --source");
     assert_says(&source.say("INCR sales"), "STANDBY");
     standby.start_all();
     assert_says(&attempt("switch --cancel", &source, &standby).unwrap(), "sells again");
@@ -106,6 +112,20 @@ fn an_interrupted_switchover_can_be_finished_or_cancelled() {
     late_follower.signal(rustix::process::Signal::CONT).unwrap();
     assert!(exit_of(&mut late_follower).success());
     assert_eq!(standby.say("GET sales"), "3");
+}
+
+#[test]
+fn a_source_that_has_not_consented_sells_again_without_its_standby() {
+    let (source, mut standby) = start_both(setup(1), setup(1));
+    drop(stop_sales(&source, &standby, false));
+    standby.cluster.kill(0).unwrap();
+    assert_says(&attempt("switch --cancel", &source, &standby).unwrap(), "sells again");
+    assert_eq!(source.say("INCR sales"), "2");
+
+    standby.start_all();
+    drop(stop_sales(&source, &standby, false));
+    attempt("switch", &source, &standby).unwrap();
+    assert_eq!(standby.say("INCR sales"), "4");
 }
 
 #[test]
