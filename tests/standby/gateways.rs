@@ -4,10 +4,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
+use braidstream_local::Process;
 use braidstream_rig::{Rig, assert_says, command, until};
 
 use crate::gateway::Gateway;
-use crate::sites::{attempt, catch_up, follow, setup, start_both};
+use crate::sites::{attempt, catch_up, exit_of, follow, setup, start_both};
 
 fn gateway_of(first: &Rig, second: &Rig) -> Gateway {
     let nodes = [first.address(0), second.address(0)].join(",");
@@ -72,4 +73,19 @@ fn a_gateway_leaves_a_source_that_was_replaced_but_not_fenced() {
     until("the old source serves again", || old.say("GET site") == "old");
     assert_eq!(gateway_of(&old, &new).wire().call("GET site"), "new");
     until("it moves", || early.wire().call("GET site") == "new");
+}
+
+#[test]
+fn a_gateway_does_not_choose_between_unrelated_clusters() {
+    let (source, mut empty) = start_both(setup(1), setup(1));
+    source.say("SET seat ada");
+    let nodes = [empty.address(0), source.address(0)].join(",");
+    let start = command(&format!("gateway --listen 127.0.0.1:0 --node {nodes}"));
+    let mut refused = Process::spawn(start).unwrap();
+    assert!(!exit_of(&mut refused).success());
+
+    empty.cluster.kill(0).unwrap();
+    let gateway = gateway_of(&empty, &source);
+    empty.start_all();
+    assert_eq!(gateway.wire().call("SET seat bob NX GET"), "ada");
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::gateway::Route;
 use crate::port::{Member, Placement, Topology};
+use crate::standing::Standing;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chart {
@@ -21,13 +22,13 @@ pub struct Chart {
     pub routes: Vec<Route>,
     /// What the gateway's own port needs, which seldom changes.
     pub front: Front,
-    pub site: Standing,
+    pub site: Sales,
 }
 
 /// What it needs of the map's [site](braidstream_cluster::Site).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
-    pub is_selling: bool,
+pub struct Sales {
+    is_selling: bool,
     generation: u64,
     peer: Option<LineageId>,
 }
@@ -56,7 +57,7 @@ impl Chart {
                 copies: assignments().map(|it| it.copies.len() as u8).collect(),
                 users: map.users().clone(),
             },
-            site: Standing {
+            site: Sales {
                 is_selling: map.site().is_selling(),
                 generation: map.site().generation,
                 peer: map.site().peer.as_ref().map(|it| it.lineage),
@@ -64,23 +65,15 @@ impl Chart {
         })
     }
 
-    fn continues(&self, lineage: LineageId) -> bool {
-        self.lineage == lineage || self.replaces.contains(&lineage)
-    }
-
-    /// Whether the two are different clusters, of which one is or was the other's standby.
-    pub fn is_paired_with(&self, other: &Self) -> bool {
-        let names = |a: &Self, b: &Self| a.site.peer.is_some_and(|peer| b.continues(peer));
-        !self.continues(other.lineage) && (names(self, other) || names(other, self))
-    }
-
-    /// Whether the sales are here, and not at `other`.
-    pub fn outranks(&self, other: &Self) -> bool {
-        self.is_paired_with(other) && self.site.is_selling && self.rank() > other.rank()
-    }
-
-    pub fn rank(&self) -> u64 {
-        2 * self.site.generation + u64::from(self.site.is_selling)
+    pub fn standing(&self) -> Standing {
+        let Sales { is_selling, generation, peer } = self.site;
+        Standing {
+            lineage: self.lineage,
+            replaces: self.replaces.clone(),
+            is_selling,
+            generation,
+            peer,
+        }
     }
 }
 

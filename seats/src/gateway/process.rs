@@ -25,6 +25,7 @@ use crate::gateway::link::SILENCE;
 use crate::gateway::uplinks::{Message, Uplinks};
 use crate::gateway::wire::{Logins, Welcome};
 use crate::port::{Config, Port};
+use crate::standing::Lookout;
 
 /// A pipeline's replies come from many nodes, and may wait this long to leave together.
 const SEND_PERIOD: Duration = Duration::from_micros(200);
@@ -219,7 +220,7 @@ impl Cluster {
     }
 }
 
-/// The first seed's welcome, unless another's site has taken over from that one's.
+/// The welcome of the site that has the sales.
 fn greet_seeds(admin: &Admin) -> Result<Welcome> {
     let answers = std::thread::scope(|scope| {
         let ask = |seed| dial(admin, seed).map(|it| it.1).map_err(|it| format!("{seed}: {it:#}"));
@@ -227,9 +228,15 @@ fn greet_seeds(admin: &Admin) -> Result<Welcome> {
         Vec::from_iter(threads.into_iter().map(|it| it.join().expect("it does not panic")))
     });
     let failures = Vec::from_iter(answers.iter().filter_map(|it| it.as_ref().err().cloned()));
-    let better =
-        |old: Welcome, new: Welcome| if new.chart.outranks(&old.chart) { new } else { old };
-    answers.into_iter().flatten().reduce(better).ok_or_else(|| anyhow!(failures.join("; ")))
+    let mut welcomes = Vec::from_iter(answers.into_iter().flatten());
+    match Lookout::choose(&Vec::from_iter(welcomes.iter().map(|it| it.chart.standing()))) {
+        Some(chosen) => Ok(welcomes.swap_remove(chosen)),
+        None if welcomes.is_empty() => Err(anyhow!(failures.join("; "))),
+        None => Err(anyhow!(
+            "--node names two clusters that both sell, or of which neither is the other's standby; \
+             run `standby follow` between them, or name only one"
+        )),
+    }
 }
 
 fn has_password(logins: &Logins) -> bool {

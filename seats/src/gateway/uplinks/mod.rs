@@ -35,6 +35,7 @@ use crate::port::{LOST_MESSAGES, partition_of};
 use crate::pubsub::stamps::Stamp;
 use crate::pubsub::{board, courier, messages};
 use crate::resp::key_slot;
+use crate::standing::Lookout;
 
 type Links = BTreeMap<NodeId, Link>;
 
@@ -74,12 +75,11 @@ struct Atlas {
     router: Router,
     version: u64,
     chart: Chart,
-    /// The [rank](Chart::rank) of the site that it last moved to, or 0.
+    /// The [rank](crate::standing::Standing::rank) of the site that it last moved to, or 0.
     rank: u64,
-    /// A seed has answered for the cluster's standby, or for its source.
-    has_other_site: bool,
-    /// That one has taken over.
-    is_outranked: bool,
+    lookout: Lookout,
+    /// The sales may be at another site, or on their way there.
+    is_holding: bool,
 }
 
 #[derive(Default)]
@@ -109,15 +109,17 @@ impl Atlas {
         Ok(())
     }
 
-    /// Whether the sales may be on their way to another site.
-    fn is_holding(&self) -> bool {
-        self.is_outranked || (self.has_other_site && !self.chart.site.is_selling)
-    }
-
     /// No write may be in flight when it moves, since the other site cannot tell what became of that.
     fn set_routes(&mut self) {
+        let was_holding = self.is_holding;
+        self.is_holding = self.lookout.is_holding(&self.chart.standing());
+        if self.is_holding && !was_holding && self.chart.standing().is_selling {
+            tracing::warn!(
+                "holding all requests, since another site among the seeds may have the sales"
+            );
+        }
         for (id, route) in (0..).zip(&self.chart.routes) {
-            let active = route.active.filter(|_| !self.is_holding());
+            let active = route.active.filter(|_| !self.is_holding);
             let history = route.history ^ self.chart.lineage.0;
             self.router.set_route(id, Route { active, history });
         }
@@ -195,8 +197,8 @@ impl Uplinks {
                 version: 0,
                 chart,
                 rank: 0,
-                has_other_site: false,
-                is_outranked: false,
+                lookout: Lookout::default(),
+                is_holding: false,
             },
             links: BTreeMap::new(),
             waits: Waits::default(),
@@ -232,7 +234,7 @@ impl Uplinks {
                 Message::Dialed(address, outcome) => {
                     let attempt = self.attempts.entry(address.clone()).or_default();
                     outcome.iter().for_each(|it| attempt.sighting.note(&it.1.chart));
-                    let failure = outcome.and_then(|it| self.adopt(it.0, it.1)).err();
+                    let failure = outcome.and_then(|it| self.adopt(&address, it.0, it.1)).err();
                     let failure = failure.map(|error| format!("{error:#}")).unwrap_or_default();
                     let attempt = self.attempts.entry(address.clone()).or_default();
                     if !failure.is_empty() && failure != attempt.failure {
@@ -273,22 +275,21 @@ impl Uplinks {
         self.publisher = node.map(|node| (node, now));
     }
 
-    fn adopt(&mut self, stream: Stream, welcome: Welcome) -> Result<()> {
+    fn adopt(&mut self, address: &str, stream: Stream, welcome: Welcome) -> Result<()> {
         let Welcome { node, logins, version, chart, .. } = welcome;
-        if chart.is_paired_with(&self.atlas.chart) {
-            let (was_holding, outranks) =
-                (self.atlas.is_holding(), chart.outranks(&self.atlas.chart));
-            self.atlas.has_other_site = true;
-            self.atlas.is_outranked |= outranks;
+        let (own, seen) = (self.atlas.chart.standing(), chart.standing());
+        let moves = self.atlas.lookout.note(&own, address, seen.clone());
+        if self.atlas.is_holding != self.atlas.lookout.is_holding(&own) {
             self.atlas.set_routes();
-            if !(outranks && was_holding) {
+        }
+        if seen.is_paired_with(&own) {
+            if !moves {
                 return Ok(());
             }
-            self.atlas.is_outranked = false;
             let left = |&node| (node, io::Error::other("another site has taken over"));
             self.close(self.links.keys().map(left).collect());
             let atlas = &mut self.atlas;
-            (atlas.chart.lineage, atlas.version, atlas.rank) = (chart.lineage, 0, chart.rank());
+            (atlas.chart.lineage, atlas.version, atlas.rank) = (chart.lineage, 0, seen.rank());
             self.next_beat = Instant::now();
         }
         self.atlas.follow(version, chart, &self.cluster)?;
@@ -313,7 +314,7 @@ impl Uplinks {
                     Frame::Answer(id, outcome) => {
                         let reply =
                             |it| Reply { bytes: SmallVec::from_slice(it), reservation: None };
-                        let outcome = sites::hold_back(outcome, atlas.is_holding());
+                        let outcome = sites::hold_back(outcome, atlas.is_holding);
                         atlas.router.handle_answer(id, outcome.map(reply));
                     }
                     Frame::Chart(version, chart) if version != atlas.version => {
@@ -398,7 +399,7 @@ impl Uplinks {
         let members = self.atlas.chart.members.iter().filter(|it| !self.links.contains_key(&it.0));
         let is_due = |seed: &&String| {
             let sighting = &mut self.attempts.entry(seed.to_string()).or_default().sighting;
-            sighting.is_due(&self.atlas.chart, self.atlas.is_holding()) || self.links.is_empty()
+            sighting.is_due(&self.atlas.chart, self.atlas.is_holding) || self.links.is_empty()
         };
         let seeds = Vec::from_iter(self.cluster.admin.seeds().iter().filter(is_due));
         for address in members.map(|it| &it.1).chain(seeds) {
