@@ -17,7 +17,7 @@ The map counts **turns**, and only the even ones sell. An active logs a new turn
 | The command writes "closed" and "open" records ([the design on paper](formats-of-0.8.0.md#the-standby)) | A late record needs a rule of its own, and a command that is killed leaves half the partitions open. |
 | **Chosen:** each partition follows the map by itself | The command changes only maps, each by compare-and-set, and reads the partitions. A lost record is simply logged again. |
 
-A switchover is then a two-phase commit whose decision is one entry in the standby's map. `seats/standby/src/switch.rs` lists the steps.
+A switchover was then a two-phase commit whose decision is one entry in the standby's map. [The source now consents first](which-site-sells.md).
 The source reopens only after a *committed* change of that map, even an empty one, since any read of a map can be old.
 
 The record of a turn has the last change before it. That one seqno does three jobs: the standby must reach it, the list of lost writes ends at it, and a former source that had nothing past its standby's place follows back with no copy.
