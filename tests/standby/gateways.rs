@@ -8,7 +8,7 @@ use braidstream_local::Process;
 use braidstream_rig::{Rig, assert_says, command, until};
 
 use crate::gateway::Gateway;
-use crate::sites::{attempt, catch_up, exit_of, follow, setup, start_both};
+use crate::sites::{attempt, catch_up, follow, setup, start_both};
 
 fn gateway_of(first: &Rig, second: &Rig) -> Gateway {
     let nodes = [first.address(0), second.address(0)].join(",");
@@ -80,9 +80,11 @@ fn a_gateway_does_not_choose_between_unrelated_clusters() {
     let (source, mut empty) = start_both(setup(1), setup(1));
     source.say("SET seat ada");
     let nodes = [empty.address(0), source.address(0)].join(",");
-    let start = command(&format!("gateway --listen 127.0.0.1:0 --node {nodes}"));
-    let mut refused = Process::spawn(start).unwrap();
-    assert!(!exit_of(&mut refused).success());
+    let mut start = command(&format!("gateway --listen 127.0.0.1:0 --node {nodes}"));
+    start.stderr(std::fs::File::create(source.path("gateway")).unwrap());
+    let waiting = Process::spawn(start).unwrap();
+    until("it refuses to start", || source.read("gateway").contains("names two clusters"));
+    drop(waiting);
 
     empty.cluster.kill(0).unwrap();
     let gateway = gateway_of(&empty, &source);

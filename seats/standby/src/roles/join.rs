@@ -1,9 +1,12 @@
 //! Makes an empty cluster, or a former source, a standby.
 
-use anyhow::{Result, bail};
+use std::time::Instant;
+
+use anyhow::Result;
 use braidstream_admin::SiteView;
 use braidstream_cluster::{Site, SiteRole};
 
+use super::maps::Overtaken;
 use super::{Roles, Transfer, advice, names, outranks, peer};
 use crate::{Refused, require};
 
@@ -13,6 +16,17 @@ const NOT_EMPTY: &str = "the cluster of --node has keys, and only an empty one c
 impl Roles<'_> {
     /// Returns the standby's view.
     pub fn join(self, transfer: &mut dyn Transfer) -> Result<SiteView> {
+        let started = Instant::now();
+        loop {
+            match self.join_once(transfer) {
+                // Two followers may start together.
+                Err(error) if error.is::<Overtaken>() && self.standby.waits_to_retry(started) => {}
+                joined => return joined,
+            }
+        }
+    }
+
+    fn join_once(self, transfer: &mut dyn Transfer) -> Result<SiteView> {
         let (source, mut view) = self.settle(self.source.view()?, self.standby.view()?)?;
         let (closure, next) = (source.site.closure().unwrap_or_default(), advice(&source, &view));
         require!(
@@ -71,16 +85,12 @@ impl Roles<'_> {
         if self.standby.records(view)?.iter().all(|it| it.is_empty) {
             return self.become_standby(view, source, SiteRole::Copying);
         }
-        let reopened = self.standby.advance(view, |change, _| {
+        self.standby.advance(view, |change, _| {
             change.site.set_role(SiteRole::Selling);
             change.site.peer = None;
             Ok(())
-        });
-        // The keys may be those that a twin command has copied.
-        match reopened.or_else(|_| self.standby.confirm())? {
-            view if view.site.is_standby() => Ok(view),
-            _ => bail!(Refused(NOT_EMPTY.into())),
-        }
+        })?;
+        Err(Refused(NOT_EMPTY.into()).into())
     }
 
     pub(super) fn become_standby(
