@@ -48,13 +48,11 @@ impl Roles<'_> {
                 stopped_at = Some(Instant::now());
                 source = self.stop_sales(&source, &standby)?;
             }
-            (source, standby) = self.take_over(&source, &standby, transfer).or_else(|error| {
+            (source, standby) = self.take_over(&source, &standby, transfer).map_err(|error| {
                 match self.reopen(&source) {
-                    Ok(_) => {
-                        Err(error.context("the switchover is off, and the source sells again"))
-                    }
-                    Err(refusal) if refusal.is::<Refused>() => Err(refusal),
-                    Err(_) => Err(error.context(UNSETTLED)),
+                    Ok(_) => error.context("the switchover is off, and the source sells again"),
+                    Err(refusal) if refusal.is::<Refused>() => refusal,
+                    Err(_) => error.context(UNSETTLED),
                 }
             })?;
         }
