@@ -39,3 +39,22 @@ fn a_slots_keys_are_counted_and_listed_only_by_its_node() {
     assert_says(&ask(active, "countkeysinslot 16384".into()), "Invalid slot");
     assert_eq!(rig.wire(active).call("role"), "master 0 ");
 }
+
+#[test]
+fn clusterscan_gives_every_key_and_ends() {
+    let rig = Setup::nodes(1).partitions(2).start();
+    let line = "gateway --listen 127.0.0.1:0 --cluster-address seats.example:6400";
+    let gateway = Gateway::start_by(rig.command(line));
+    let mut client = gateway.wire();
+    let pairs = Vec::from_iter((0..3_000).map(|number| format!("{{k}}{number} v")));
+    assert_eq!(client.call(&format!("mset {}", pairs.join(" "))), "OK");
+    let (mut cursor, mut seen) = ("0".to_owned(), BTreeSet::new());
+    let has_ended = (0..1_000).any(|_| {
+        let page = client.call(&format!("clusterscan {cursor}"));
+        let mut words = page.split_whitespace().map(str::to_owned);
+        cursor = words.next().unwrap();
+        seen.extend(words);
+        cursor == "0"
+    });
+    assert_eq!((has_ended, seen.len()), (true, 3_000));
+}

@@ -213,7 +213,7 @@ async fn serve<A: Application, P: ClientPort>(
     });
 
     tokio::select! {
-        () = signals.stop_cleanly(&admin) => {}
+        () = signals.stop_cleanly(&admin, &*port) => {}
         error = control.failed() => match error {
             braidstream_control::Error::Removed => {
                 tracing::info!("{error}");

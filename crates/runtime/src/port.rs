@@ -34,6 +34,10 @@ pub trait ClientPort: Send + Sync + 'static {
     /// passes on no broadcast.
     fn set_fenced(&self, _is_fenced: bool) {}
     fn connections(&self) -> u64;
+    /// Whether a client that it has lately served has not been redirected since. A stop waits for those.
+    fn has_clients_to_redirect(&self) -> bool {
+        false
+    }
     /// For `status` and the metrics.
     fn activity(&self) -> ClientActivity {
         ClientActivity::default()

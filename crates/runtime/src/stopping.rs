@@ -18,7 +18,7 @@ use crate::link_thread::{Message, call};
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
 /// Of that, it waits this long for dead voters to be demoted.
 const DEMOTION_LIMIT: Duration = Duration::from_secs(6);
-/// A node that has handed over goes on answering for this long, so that busy clients hear of the new actives.
+/// A node that has redirected its clients goes on answering for this long, while they fetch the map.
 const REDIRECT_TIME: Duration = Duration::from_millis(500);
 /// A removed node is not coming back, so it gives its clients longer.
 const FAREWELL_LIMIT: Duration = Duration::from_secs(10);
@@ -36,10 +36,10 @@ impl Signals {
     }
 
     /// Returns when the node may exit. A second signal cuts the handover short.
-    pub async fn stop_cleanly<T: Table>(&mut self, admin: &Admin<T>) {
+    pub async fn stop_cleanly<T: Table>(&mut self, admin: &Admin<T>, port: &dyn ClientPort) {
         self.next().await;
         tokio::select! {
-            () = hand_over(admin) => {}
+            () = hand_over(admin, port) => {}
             () = sleep(HANDOVER_LIMIT) => tracing::warn!("the handover did not finish; stopping anyway"),
             () = self.next() => tracing::warn!("stopping at once"),
         }
@@ -69,7 +69,7 @@ impl Signals {
     }
 }
 
-async fn hand_over<T: Table>(admin: &Admin<T>) {
+async fn hand_over<T: Table>(admin: &Admin<T>, port: &dyn ClientPort) {
     tracing::info!("handing over the actives before stopping");
     if call(&admin.outbox, |_, _| ()).await.is_none() {
         return;
@@ -81,11 +81,19 @@ async fn hand_over<T: Table>(admin: &Admin<T>) {
         maps.wait_for(|map| map.may_exit(admin.blank_status.id)).await.is_ok()
     };
     tokio::select! {
-        _ = handed_over => sleep(REDIRECT_TIME).await,
+        _ = handed_over => redirect_clients(port).await,
         () = leader_is_out_of_reach(admin) => {
             tracing::info!("no handover is possible, since most Raft voters are gone");
         }
     }
+}
+
+/// A library learns that its keys have moved only by asking this node for one of them.
+async fn redirect_clients(port: &dyn ClientPort) {
+    while port.has_clients_to_redirect() {
+        sleep(CHECK_INTERVAL).await;
+    }
+    sleep(REDIRECT_TIME).await;
 }
 
 async fn leader_is_out_of_reach<T: Table>(admin: &Admin<T>) {

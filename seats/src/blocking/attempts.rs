@@ -25,6 +25,8 @@ pub struct Attempts {
     pub(super) is_due: bool,
     /// Its next attempt is sent as soon as it can be, wherever it stands in its lines.
     skips_line: bool,
+    /// See [`Terms::only_looks`].
+    pub(super) only_looks: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +53,16 @@ pub enum Purpose {
     Cancel(Cancellation),
 }
 
+/// What a gateway says of an attempt, since the node sees neither its client nor its timeout.
+#[derive(Clone, Copy, Default)]
+pub struct Terms {
+    /// It was sent after the timeout, so the node answers nil if there is nothing.
+    pub is_last: bool,
+    /// The node has shown it no element. One that is there now may have been pushed after its client
+    /// left, so it is only told [that there is one](super::READY).
+    pub only_looks: bool,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cancellation {
     WithNil,
@@ -72,7 +84,16 @@ impl Cancellation {
 impl Attempts {
     pub fn new(program: Vec<u8>, deadline: Option<Instant>, submit: Submit) -> Self {
         let (stage, purpose) = (Stage::Arrived, Purpose::Start);
-        Self { program, submit, deadline, stage, purpose, is_due: false, skips_line: false }
+        Self {
+            program,
+            submit,
+            deadline,
+            stage,
+            purpose,
+            is_due: false,
+            skips_line: false,
+            only_looks: false,
+        }
     }
 
     pub(super) fn keep_waiting(&mut self, new_program: &[u8]) {

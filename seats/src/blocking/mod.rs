@@ -14,7 +14,7 @@ mod waiter;
 
 use std::sync::Arc;
 
-pub use attempts::{Attempts, Cancellation, Purpose};
+pub use attempts::{Attempts, Cancellation, Purpose, Terms};
 pub use queues::WaitQueues;
 pub use waiter::{GONE, Guard, SharedLines, Waiter};
 
@@ -26,6 +26,8 @@ use crate::table::{Collection, Kind, Txn, Value};
 pub const STILL_WAITING: u8 = 1;
 /// The whole reply to an attempt that its port has [withdrawn](Cancellation::Withdrawn).
 pub const WITHDRAWN: &[u8] = &[6];
+/// The whole reply to an attempt that [only looks](Terms::only_looks), and could have taken something.
+pub const READY: &[u8] = &[7];
 
 /// What a waiter wants from one key.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +51,11 @@ impl Need {
         needs.sort_unstable();
         needs.dedup_by(|later, first| later.key == first.key);
         needs.into()
+    }
+
+    /// Whether what one waiter gets is gone for the others.
+    pub fn takes(&self) -> bool {
+        !matches!(self.want, Want::EntryAfter(_))
     }
 
     /// How many waiters could get an answer now.

@@ -32,7 +32,7 @@ impl WaitQueues {
     pub fn has_rival(waiter: &Waiter, needs: &[Need], txn: &mut Txn) -> bool {
         let is_behind =
             |need| waiter.lines.lock().first(need).is_some_and(|first| first < waiter.number);
-        let mut contested = needs.iter().filter(|need| !matches!(need.want, Want::EntryAfter(_)));
+        let mut contested = needs.iter().filter(|need| need.takes());
         contested.any(|need| is_behind(need) && need.supply(txn) > 0)
     }
 

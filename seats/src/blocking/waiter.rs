@@ -8,18 +8,17 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 
 use super::Need;
-use super::attempts::{Attempts, Cancellation, Purpose};
+use super::attempts::{Attempts, Cancellation, Purpose, Terms};
 use super::lines::Lines;
 
 pub const GONE: &str = "ERR the client has gone";
-const NO_LONGER_ALLOWED: &str = "NOPERM the user may no longer run this command";
 
 /// A program is only bytes, so an attempt finds its waiter here, by number.
 static WAITERS: LazyLock<Mutex<HashMap<u64, Weak<Waiter>>>> = LazyLock::new(Mutex::default);
 static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
 
-/// Whether the user may still run the command.
-pub type Guard = Box<dyn Fn() -> bool + Send + Sync>;
+/// Says so if the client has gone, or its user may no longer run the command.
+pub type Guard = Box<dyn Fn() -> Option<Cancellation> + Send + Sync>;
 
 /// One partition's waiters, which the port and the partition's table share.
 pub type SharedLines = Arc<Mutex<Lines>>;
@@ -58,11 +57,25 @@ impl Waiter {
 
     /// What an attempt that is evaluated now is for.
     pub fn purpose(&self) -> Purpose {
-        if self.guard.as_ref().is_some_and(|is_allowed| !is_allowed()) {
-            return Purpose::Cancel(Cancellation::WithError(NO_LONGER_ALLOWED));
+        if let Some(how) = self.guard.as_ref().and_then(|guard| guard()) {
+            return Purpose::Cancel(how);
         }
         let purpose = self.lines.lock().attempts(self.number).map(|it| it.purpose);
         purpose.unwrap_or(Purpose::Cancel(Cancellation::WithError(GONE)))
+    }
+
+    /// For a gateway's waiter, as each of its attempts arrives.
+    pub fn set_terms(&self, Terms { is_last, only_looks }: Terms) {
+        if let Some(attempts) = self.lines.lock().attempts(self.number) {
+            attempts.only_looks = only_looks;
+            if is_last {
+                attempts.purpose = Purpose::TakeOrGiveUp;
+            }
+        }
+    }
+
+    pub fn only_looks(&self) -> bool {
+        self.lines.lock().attempts(self.number).is_some_and(|it| it.only_looks)
     }
 
     /// The port has been told that the attempt goes on waiting.

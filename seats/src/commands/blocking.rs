@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::blocking::{GONE, Need, Purpose, STILL_WAITING, WaitQueues, Waiter, Want};
+use crate::blocking::{GONE, Need, Purpose, READY, STILL_WAITING, WaitQueues, Waiter, Want};
 use crate::commands::call::{Call, Failure, Outcome};
 use crate::commands::handlers::streams::reads;
 use crate::commands::program::Command;
@@ -111,10 +111,17 @@ fn serve(
     run: impl FnOnce(&mut Call) -> Outcome,
 ) -> Outcome<bool> {
     let has_rival = WaitQueues::has_rival(waiter, needs, call.txn);
+    let is_ready = !has_rival
+        && waiter.only_looks()
+        && needs.iter().any(|need| need.takes() && need.supply(call.txn) > 0);
     let mut has_supply = || needs.iter().any(|need| need.supply(call.txn) > 0);
     match waiter.purpose() {
         Purpose::Cancel(how) => {
             how.write_reply(call.out, call.protocol);
+            return Ok(true);
+        }
+        _ if is_ready => {
+            call.out.extend_from_slice(READY);
             return Ok(true);
         }
         // It runs in any case, so that a malformed request or a key of another type fails at once.

@@ -22,6 +22,7 @@ use crate::port::limits::*;
 use crate::port::long_requests::{LongRequests, QueuePosition};
 use crate::port::order::Parting;
 use crate::port::output::Output;
+use crate::port::parting::{Regular, UnreadReplies};
 use crate::port::publications::Publications;
 use crate::port::refusal::{self, Dismissal};
 use crate::port::session::{Buffers, Flow, Progress, Session};
@@ -78,6 +79,8 @@ pub(crate) struct Connection {
     last_send: LastSend,
     stopwatch: Stopwatch,
     publications: Publications,
+    unread: UnreadReplies,
+    regular: Regular,
 }
 
 impl Connection {
@@ -101,6 +104,8 @@ impl Connection {
             last_send: LastSend::default(),
             stopwatch: Stopwatch::default(),
             publications: Publications::default(),
+            unread: UnreadReplies::default(),
+            regular: Regular::default(),
         }
     }
 
@@ -138,15 +143,22 @@ impl Connection {
         if event.is_writable() || event.is_error() {
             socket.full_since = None;
         }
-        self.end_wait_if_closing(false);
+        self.end_wait_if_gone();
     }
 
     /// A client that has gone must take nothing more, by its blocking command or by those behind it.
     #[inline]
-    fn end_wait_if_closing(&mut self, is_stopping: bool) {
+    fn end_wait_if_gone(&mut self) {
         let has_gone = |socket: &Socket| socket.hung_up || socket.ended;
-        if self.session.has_wait() && (is_stopping || self.socket.as_ref().is_some_and(has_gone)) {
-            self.session.cancel_wait();
+        if self.session.has_wait() && self.socket.as_ref().is_some_and(has_gone) {
+            self.stop_serving();
+        }
+    }
+
+    /// It starts nothing more, and closes behind the replies that it owes (rule W10).
+    fn stop_serving(&mut self) {
+        self.session.cancel_wait();
+        if self.phase == Phase::Serving {
             self.phase = Phase::Closing;
         }
     }
@@ -160,7 +172,24 @@ impl Connection {
         shared: &Shared,
     ) -> Reply {
         self.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
-        let outcome = outcome.and_then(|reply| self.session.refuse_if_withdrawn(reply));
+        let Some(outcome) = self.session.unless_withdrawn(request.ticket.sequence, outcome) else {
+            // Job workers take an error for the end, and a closed connection for a reason to reconnect.
+            self.stop_serving();
+            return Reply::default();
+        };
+        // Of the requests with no key, `PUBLISH` must not be repeated either.
+        if request.may_write || request.is_keyless {
+            self.unread.note_write();
+        }
+        match outcome {
+            Ok(_)
+                if !request.is_keyless && !request.allows_stale && self.session.names_library() =>
+            {
+                self.regular.note_served(self.session.usage.last_request, &shared.regulars);
+            }
+            Err(Refusal::Moved(_)) => self.regular.leave(),
+            _ => {}
+        }
         self.reply_for(request, outcome, shared)
     }
 
@@ -362,7 +391,7 @@ impl Connection {
                 break;
             }
         }
-        self.end_wait_if_closing(false);
+        self.end_wait_if_gone();
         self.stopwatch.start(std::mem::take(&mut self.session.untimed), &self.output, dispatch.now);
     }
 
@@ -375,7 +404,9 @@ impl Connection {
         let Ok(count) = socket.read(scratch) else { return self.close() };
         dispatch.counters.bytes_read += count as u64;
         self.session.usage.buffers.bytes_read += count as u64;
-        if self.phase == Phase::Serving && count > 0 {
+        if self.phase != Phase::Serving && count > 0 {
+            self.unread.note_late_input(dispatch.now);
+        } else if count > 0 {
             self.arrivals.note_read(count, self.needs_input, !socket.readable, dispatch.now);
             // Moving what is left costs no more than reading what has gone.
             if self.consumed >= self.input.len() / 2 {
@@ -419,7 +450,10 @@ impl Connection {
 
     /// Writes what it can, and moves on towards closing if the time has come.
     pub fn settle(&mut self, index: usize, is_stopping: bool, dispatch: &mut Dispatch) {
-        self.end_wait_if_closing(is_stopping);
+        if is_stopping {
+            self.stop_serving();
+        }
+        self.end_wait_if_gone();
         let is_input_full = self.input.len() - self.consumed >= PIPELINE_BYTES;
         if self.is_readable() && (is_input_full || !dispatch.shared.budget.has_plenty()) {
             self.session.note_unread_input();
@@ -436,7 +470,7 @@ impl Connection {
         self.send(dispatch);
         let is_idle = self.is_idle();
         let Some(socket) = &mut self.socket else { return };
-        if self.phase == Phase::Serving && self.needs_input && (socket.ended || is_stopping) {
+        if self.phase == Phase::Serving && self.needs_input && socket.ended {
             self.phase = Phase::Closing;
         }
         let is_flushed = is_idle && socket.full_since.is_none();
@@ -490,6 +524,10 @@ impl Connection {
         dispatch.counters.bytes_written += count as u64;
         self.session.usage.buffers.bytes_written += count as u64;
         self.arrivals.note_moved(count, dispatch.now);
+        self.unread.note_sent(
+            socket.full_since.is_none() && self.output.open_requests() == 0,
+            dispatch.now,
+        );
         count
     }
 
@@ -519,6 +557,7 @@ impl Connection {
     /// Applies the timeouts, and frees memory that a large request or reply left behind.
     pub fn sweep(&mut self, linger: Duration, dispatch: &mut Dispatch) {
         self.show();
+        self.regular.leave_if_quiet(dispatch.now);
         if self.phase == Phase::Serving {
             self.session.leave_moved_channels(&dispatch.shared, &mut self.output);
             self.session.wake_if_moved(&dispatch.shared);
@@ -535,7 +574,11 @@ impl Connection {
             && dispatch.now - self.session.usage.last_request > IDLE_WHEN_FULL;
         let is_quiet = dispatch.now - self.session.usage.last_request > SWEEP_INTERVAL;
         match self.phase {
-            Phase::Lingering(since) if dispatch.now - since >= linger => self.close(),
+            Phase::Lingering(since)
+                if dispatch.now - since >= linger && !self.unread.may_remain(dispatch.now) =>
+            {
+                self.close()
+            }
             _ if self.session.has_lost_access() => self.close(),
             _ if is_stalled
                 && (self.phase == Phase::Closing
@@ -704,6 +747,7 @@ impl Connection {
 
     fn close(&mut self) {
         self.socket = None;
+        self.regular.leave();
         self.forget_input();
         self.output.discard();
         self.session.close();

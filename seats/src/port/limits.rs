@@ -86,11 +86,16 @@ pub const IDLE_WHEN_FULL: Duration = Duration::from_secs(30);
 /// How long input is discarded after the last reply. Closing with input unread would reset the
 /// connection, and could cost the client the error that tells it why.
 pub const LINGER: Duration = Duration::from_secs(2);
+/// How long a client has to read the reply to a write, before its connection may close. Nothing but
+/// its own close shows that it has, and a reset would make its library drop that reply and resend.
+pub const READ_TIME: Duration = Duration::from_secs(5);
 /// How often timeouts are checked.
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Both of those, while the port is stopping.
 pub const STOP_INTERVAL: Duration = Duration::from_millis(50);
-/// Longer than the node takes to answer.
-pub const ANSWER_TIME: Duration = Duration::from_secs(3);
+/// A stop ends after this long: more than a node takes to answer, and then [`READ_TIME`].
+pub const ANSWER_TIME: Duration = Duration::from_secs(3).saturating_add(READ_TIME);
 /// The same for a gateway, which tries a request for 10 s, and may then wait 4 s for its last answer.
-pub const GATEWAY_ANSWER_TIME: Duration = Duration::from_secs(15);
+pub const GATEWAY_ANSWER_TIME: Duration = Duration::from_secs(15).saturating_add(READ_TIME);
+/// A library that was served this recently keeps a stopping node from exiting, until it is redirected.
+pub const RECENT_USE: Duration = Duration::from_secs(5);

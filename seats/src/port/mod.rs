@@ -15,6 +15,7 @@ mod limits;
 mod long_requests;
 mod order;
 mod output;
+mod parting;
 mod phpredis;
 mod publications;
 mod refusal;

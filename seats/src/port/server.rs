@@ -200,6 +200,10 @@ impl ClientPort for Port {
         self.shared.connections() as u64
     }
 
+    fn has_clients_to_redirect(&self) -> bool {
+        self.shared.regulars.count() > 0
+    }
+
     fn activity(&self) -> ClientActivity {
         self.shared.activity()
     }
@@ -225,7 +229,7 @@ impl ClientPort for Port {
         drop_subscribers(Audience::Broadcasts, reason);
     }
 
-    /// Waits at most 3 s at a node.
+    /// Waits at most 8 s at a node.
     fn stop(&self) {
         let (door, threads) = std::mem::take(&mut *self.running.lock().expect("a panic aborts"));
         drop(door);

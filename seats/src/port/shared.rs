@@ -19,6 +19,7 @@ use crate::gateway::{relay, uplinks};
 use crate::port::budget::Budget;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::{self, HotKeys};
+use crate::port::parting::Regulars;
 use crate::port::scripts::ScriptCache;
 use crate::port::server::Config;
 use crate::port::session::{ClientList, SlowLog};
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub accounts: Accounts,
     pub functions: Functions,
     pub custody: Custody,
+    pub regulars: Regulars,
     /// By partition.
     lines: Vec<SharedLines>,
     slow_log: Mutex<SlowLog>,
@@ -111,6 +113,7 @@ impl Shared {
             accounts: Accounts::default(),
             functions: Functions::default(),
             custody: Custody::default(),
+            regulars: Regulars::default(),
             slow_log: Mutex::default(),
             scripts: Mutex::default(),
             view: Mutex::default(),

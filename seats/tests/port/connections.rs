@@ -3,15 +3,16 @@
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use braidstream_net::{ClientAccess, ClientCredentials, PortTls};
+use braidstream_node::Refusal;
+use braidstream_runtime::ClientPort;
 use braidstream_seats::port::Config;
 use braidstream_seats::resp::{Connection, MAX_VALUE_BYTES, write};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, StreamOwned};
-
-use braidstream_runtime::ClientPort;
 
 use crate::node::{Client, Node};
 
@@ -162,7 +163,74 @@ fn stopping_delivers_the_replies_that_are_owed() {
     node.set_paused(false);
     assert_eq!([client.receive(), client.receive()], ["1", "2"]);
     assert!(client.is_at_end());
+    drop(client);
     stopping.join().unwrap();
+}
+
+fn begin_stop(node: &Node) -> thread::JoinHandle<()> {
+    let (port, mut idle) = (node.port.clone(), node.connect());
+    assert_eq!(idle.call("ping"), "PONG");
+    let stopping = thread::spawn(move || port.stop());
+    assert!(idle.is_at_end());
+    stopping
+}
+
+#[test]
+fn a_stop_starts_none_of_the_requests_that_wait_in_the_port() {
+    let node = Node::start();
+    let mut client = node.connect();
+    node.set_paused(true);
+    client.send(&"incr n\n".repeat(5_000));
+    let started = node.settled().requests_in_flight;
+    let stopping = begin_stop(&node);
+    node.set_paused(false);
+    let replies = std::iter::from_fn(|| client.0.receive().ok()).count() as u64;
+    assert!(replies == started && started < 5_000, "{replies} replies to {started} requests");
+    drop(client);
+    stopping.join().unwrap();
+}
+
+#[test]
+fn a_stop_does_not_reset_a_client_that_has_yet_to_read_the_reply_to_its_write() {
+    let node = Node::start();
+    let mut client = node.connect();
+    client.send("incr n");
+    node.wait_for(|counters| counters.bytes_written > 0);
+    let stopping = begin_stop(&node);
+    // The first of these would draw a reset, and the second fail.
+    for _ in 0..2 {
+        thread::sleep(Duration::from_millis(300));
+        client.send("get n");
+    }
+    assert_eq!(client.receive(), "1");
+    assert!(client.is_at_end());
+    drop(client);
+    stopping.join().unwrap();
+}
+
+#[test]
+fn a_stop_closes_a_blocked_client_with_no_error() {
+    let node = Node::start();
+    let mut worker = node.connect();
+    worker.send("blpop jobs 0");
+    node.wait_for(|counters| counters.blocked == 1);
+    node.port.stop();
+    assert!(worker.is_at_end());
+}
+
+#[test]
+fn a_node_waits_for_a_library_that_it_has_served_until_that_is_redirected() {
+    let node = Node::start();
+    let (mut plain, mut library) = (node.connect(), node.connect());
+    assert_eq!(library.call("client setinfo lib-name node-redis"), "OK");
+    assert_eq!(plain.call("incr n"), "1");
+    assert!(!node.port.has_clients_to_redirect());
+    assert_eq!(library.call("incr n"), "2");
+    assert!(node.port.has_clients_to_redirect());
+    let partitions = 0..crate::node::PARTITIONS as u16;
+    *node.engine.refusing.lock().unwrap() = partitions.map(|it| (it, Refusal::Moved(1))).collect();
+    assert!(library.call("incr n").starts_with("-MOVED"));
+    assert!(!node.port.has_clients_to_redirect());
 }
 
 #[test]

@@ -56,6 +56,24 @@ fn no_write_passes_a_blocking_command_that_has_too_much_behind_it() {
 }
 
 #[test]
+fn a_flush_does_not_pass_a_refused_request() {
+    let node = Node::start();
+    let mut client = node.connect();
+    assert_eq!(client.call("set jobs a"), "OK");
+    refuse_jobs(&node, Some(Refusal::Unavailable));
+    *node.engine.withheld.lock().unwrap() = Some(Vec::new());
+    // Nothing starts behind a `WATCH` until that is answered.
+    client.send("watch jobs\nflushall");
+    node.wait_for(|_| node.engine.withheld.lock().unwrap().iter().any(|it| !it.is_empty()));
+    refuse_jobs(&node, None);
+    let answers = node.engine.withheld.lock().unwrap().take();
+    node.port.deliver(0, answers.unwrap());
+    let replies = format!("{} | {}", client.receive(), client.receive());
+    assert_eq!(codes(&replies), ["-UNAVAILABLE", "-AMBIGUOUS"]);
+    assert_eq!(client.call("get jobs"), "a");
+}
+
+#[test]
 fn phpredis_is_made_to_throw_at_every_refusal() {
     use Refusal::*;
     let node = Node::start();

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use braidstream_node::{Refusal, Reply, RequestBatch, shard_of};
+use mio::net::TcpStream;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{Failure, Session};
 use crate::blocking::{Attempts, Cancellation, Guard, STILL_WAITING, WITHDRAWN, Waiter};
@@ -14,7 +16,7 @@ use crate::resp::{Args, ArgsBuf};
 
 /// About what a place in one key's queue takes, if nobody else waits there.
 const BYTES_PER_KEY: usize = 384;
-const CLOSING: &str = "TRYAGAIN the connection is closing; nothing was applied";
+const NO_LONGER_ALLOWED: &str = "NOPERM the user may no longer run this command";
 /// It joins the lines of any further keys at its first attempt, where that holds up no port thread.
 const KEYS_CLAIMED_ON_ARRIVAL: usize = 1024;
 
@@ -27,6 +29,9 @@ pub(super) struct Wait {
     deadline: Option<Instant>,
     /// Its first attempt has found nothing.
     is_blocked: bool,
+    /// Why it was withdrawn. With neither, its client has gone.
+    is_backlogged: bool,
+    is_closing: bool,
     pub bytes: usize,
 }
 
@@ -67,38 +72,65 @@ impl Session {
         let deadline = sink.dispatch.arrival().checked_add(timeout).filter(|_| !timeout.is_zero());
         let attempts = Attempts::new(program.clone(), deadline, Box::new(submit));
         let guard = self.guard(spec, args);
-        let bytes = (2 + usize::from(guard.is_some())) * program.len() + keys.len() * BYTES_PER_KEY;
+        let bytes =
+            (2 + usize::from(self.user.is_some())) * program.len() + keys.len() * BYTES_PER_KEY;
         let keys = keys.take(KEYS_CLAIMED_ON_ARRIVAL);
-        let needs = spec.blocking.map(|it| it.claims(keys, args.skip(1))).unwrap_or_default();
+        // A gateway's waiters stand in the nodes' lines. Nothing would ever serve a line of its own.
+        let blocking = spec.blocking.filter(|_| !shared.is_gateway());
+        let needs = blocking.map(|it| it.claims(keys, args.skip(1))).unwrap_or_default();
         let lines = shared.lines(request.partition);
         self.wait = Some(Box::new(Wait {
-            waiter: Waiter::arrive(number, lines, needs, attempts, guard),
+            waiter: Waiter::arrive(number, lines, needs, attempts, Some(guard)),
             sequence: request.ticket.sequence,
             slot: route.slot,
             deadline,
             is_blocked: false,
+            is_backlogged: false,
+            is_closing: false,
             bytes,
         }));
         self.send(request, sink.dispatch);
         Ok(())
     }
 
-    fn guard(&self, spec: &'static Spec, args: Args) -> Option<Guard> {
-        let (account, checked) = (self.account()?.clone(), self.grant()?);
-        let (words, database) = (ArgsBuf::from_iter(args.iter()), self.database);
-        Some(Box::new(move || {
-            !checked.is_outdated()
-                || account.may(|it| it.check(&spec.info, words.args(), database).is_ok())
-        }))
+    /// The port may be thousands of events behind, so each attempt asks the socket itself.
+    fn guard(&self, spec: &'static Spec, args: Args) -> Guard {
+        let (socket, is_allowed) = (self.socket(), self.rights_check(spec, args));
+        Box::new(move || match &is_allowed {
+            _ if socket.upgrade().is_none_or(|it| has_hung_up(&it)) => {
+                Some(Cancellation::Withdrawn)
+            }
+            Some(is_allowed) if !is_allowed() => Some(Cancellation::WithError(NO_LONGER_ALLOWED)),
+            _ => None,
+        })
     }
 
-    /// A withdrawn command is refused, and so are the requests behind it.
+    fn rights_check(&self, spec: &'static Spec, args: Args) -> Option<impl Fn() -> bool + use<>> {
+        let (account, checked) = (self.account()?.clone(), self.grant()?);
+        let (words, database) = (ArgsBuf::from_iter(args.iter()), self.database);
+        Some(move || {
+            !checked.is_outdated()
+                || account.may(|it| it.check(&spec.info, words.args(), database).is_ok())
+        })
+    }
+
+    /// What its client gets of the node's answer. `None` if the connection is to close in its place,
+    /// since a blocking command that it ended has taken nothing.
     #[inline]
-    pub fn refuse_if_withdrawn(&self, reply: Reply) -> Result<Reply, Refusal> {
-        if self.has_wait() && *reply.bytes == *WITHDRAWN {
-            Err(Refusal::Backlogged)
-        } else {
-            Ok(reply)
+    pub fn unless_withdrawn(
+        &self,
+        sequence: u32,
+        outcome: Result<Reply, Refusal>,
+    ) -> Option<Result<Reply, Refusal>> {
+        let Some(wait) = self.wait.as_ref().filter(|it| it.sequence == sequence) else {
+            return Some(outcome);
+        };
+        match outcome {
+            Ok(reply) if *reply.bytes == *WITHDRAWN => {
+                wait.is_backlogged.then_some(Err(Refusal::Backlogged))
+            }
+            Err(refusal) if wait.is_closing && refusal.invites_resend() => None,
+            outcome => Some(outcome),
         }
     }
 
@@ -131,7 +163,7 @@ impl Session {
     }
 
     fn end_wait(&self, wait: &Wait, reply: &[u8], dispatch: &mut Dispatch) -> Progress {
-        wait.waiter.end(reply.starts_with(b"-"));
+        wait.waiter.end(matches!(reply, [] | [b'-', ..]));
         if !wait.is_blocked {
             return Progress::Answered;
         }
@@ -148,9 +180,10 @@ impl Session {
     }
 
     /// The node still answers, with the element if that was taken just before.
-    pub fn cancel_wait(&self) {
-        if let Some(wait) = &self.wait {
-            wait.waiter.cancel(Cancellation::WithError(CLOSING));
+    pub fn cancel_wait(&mut self) {
+        if let Some(wait) = self.wait.as_mut().filter(|it| !it.is_closing) {
+            wait.is_closing = true;
+            wait.waiter.cancel(Cancellation::Withdrawn);
         }
     }
 
@@ -169,13 +202,19 @@ impl Session {
 
     /// A client's close arrives behind all that it has sent. So while input is left unread, the client
     /// may have gone, and must not wait for an element.
-    pub fn note_unread_input(&self) {
-        if let Some(waiter) = self.blocked_waiter() {
-            waiter.cancel(Cancellation::Withdrawn);
+    pub fn note_unread_input(&mut self) {
+        if let Some(wait) = self.wait.as_mut().filter(|it| it.is_blocked && !it.is_closing) {
+            wait.is_backlogged = true;
+            wait.waiter.cancel(Cancellation::Withdrawn);
         }
     }
 
     pub(super) fn blocked_waiter(&self) -> Option<Arc<Waiter>> {
         self.wait.as_ref().filter(|wait| wait.is_blocked).map(|wait| wait.waiter.clone())
     }
+}
+
+fn has_hung_up(socket: &TcpStream) -> bool {
+    let mut polled = [PollFd::new(socket, PollFlags::RDHUP)];
+    poll(&mut polled, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }

@@ -157,6 +157,10 @@ impl Session {
         self.client().is_some_and(Client::is_killed)
     }
 
+    pub(super) fn socket(&self) -> Weak<TcpStream> {
+        self.client().map(|it| it.socket.clone()).unwrap_or_default()
+    }
+
     fn client(&self) -> Option<&Client> {
         self.listing.as_ref().map(|listing| &*listing.client)
     }

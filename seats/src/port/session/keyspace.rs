@@ -170,10 +170,8 @@ impl Sweep {
             }
             let read = read_of(partition, sink.dispatch.shared.config.partitions);
             let route = Route { writes: matches!(self.goal, Goal::Flush(_)), ..read };
-            session.send(
-                sink.request(route, (session.protocol, session.database), false),
-                sink.dispatch,
-            );
+            let request = sink.request(route, (session.protocol, session.database), false);
+            session.send(session.chained(request), sink.dispatch);
         }
         session.await_parts(Purpose::Sweep(self), asked, sink);
     }

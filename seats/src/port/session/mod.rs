@@ -273,6 +273,11 @@ impl Session {
         sink.output.is_cut_short = true;
     }
 
+    #[inline]
+    pub fn names_library(&self) -> bool {
+        !self.identity.library.is_empty()
+    }
+
     fn is_phpredis(&self) -> bool {
         self.identity.library == client::PHPREDIS
     }

@@ -47,6 +47,7 @@ pub(super) struct Step {
     slots: Vec<u16>,
     partitions: usize,
     count: usize,
+    is_at_gateway: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,12 +84,19 @@ pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result
         .filter(|partition| *partition >= start);
     let slots = later.map(|partition| *slots_of(partition, partitions).start());
     let slots = slots.take(STEP_PARTITIONS + 1).collect();
-    let step = Step { scope, slots, partitions, count: count(args) };
+    let step = Step {
+        scope,
+        slots,
+        partitions,
+        count: count(args),
+        is_at_gateway: scope == Scope::Gateway,
+    };
     step.start(session, STEP_PARTITIONS, cursor, args, sink);
     Ok(())
 }
 
-/// Its cursor is `process-{tag}-position`, which clients route like a key.
+/// Its cursor is `process-{tag}-position`, which clients route like a key. At a gateway the last part
+/// is the partition's whole cursor, which names the node's process.
 pub(super) fn cluster_scan(
     session: &mut Session,
     args: Args,
@@ -97,12 +105,14 @@ pub(super) fn cluster_scan(
     let (only, rest) = take_slot_option(args)?;
     let partitions = sink.dispatch.shared.config.partitions;
     let scope = only.map_or(Scope::Cluster, Scope::Slot);
-    let mut step = Step { scope, slots: Vec::new(), partitions, count: count(rest.args()) };
+    let (count, is_at_gateway) = (count(rest.args()), sink.dispatch.shared.is_gateway());
+    let mut step = Step { scope, slots: Vec::new(), partitions, count, is_at_gateway };
     if &args[1] == b"0" {
         sink.output.push_with(|out| write_page(out, &step.cursor(only.unwrap_or(0), 0), &[]));
         return Ok(());
     }
-    let (slot, position) = parse_cluster_cursor(&args[1]).ok_or("ERR Invalid cursor")?;
+    let (slot, cursor) =
+        parse_cluster_cursor(&args[1], is_at_gateway).ok_or("ERR Invalid cursor")?;
     if only.is_some_and(|only| only != slot) {
         return Err("ERR Cursor slot mismatch with SLOT argument".into());
     }
@@ -115,15 +125,16 @@ pub(super) fn cluster_scan(
     let here = step.slots.iter().take_while(|slot| view.myself_if_serving(**slot).is_some());
     // If the first partition is elsewhere, its answer is the redirection.
     let most = here.count().max(1);
-    step.start(session, most, scan_cursor_at(position), rest.args(), sink);
+    step.start(session, most, cursor, rest.args(), sink);
     Ok(())
 }
 
-/// The slot that it names, and the position from which this process can go on.
-fn parse_cluster_cursor(cursor: &[u8]) -> Option<(u16, u64)> {
+/// The slot that it names, and the partition's cursor from which to go on.
+fn parse_cluster_cursor(cursor: &[u8], is_at_gateway: bool) -> Option<(u16, u64)> {
     let (process, rest) = str::from_utf8(cursor).ok()?.split_once("-{")?;
-    let given = position(rest.split_once("}-")?.1.parse().ok()?);
-    Some((key_slot(cursor), if process.parse() == Ok(*PROCESS) { given } else { 0 }))
+    let given = rest.split_once("}-")?.1.parse().ok()?;
+    let own = if process.parse() == Ok(*PROCESS) { position(given) } else { 0 };
+    Some((key_slot(cursor), if is_at_gateway { given } else { scan_cursor_at(own) }))
 }
 
 /// The value of `SLOT`, and the request without that option.
@@ -197,6 +208,7 @@ impl Step {
                 (stamp << STAMP_SHIFT | position << PARTITION_BITS | partition).to_string()
             }
             Scope::Gateway => (own * self.partitions as u64 + partition).to_string(),
+            _ if self.is_at_gateway => format!("0-{{{}}}-{own}", TAGS[usize::from(slot)]),
             _ => format!("{}-{{{}}}-{position}", *PROCESS, TAGS[usize::from(slot)]),
         }
     }
