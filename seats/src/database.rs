@@ -81,6 +81,19 @@ impl Database {
         (database == self).then_some(name)
     }
 
+    /// In the order of stored keys, the first one from `key` on that could be its own.
+    pub(crate) fn first_own_from(self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
+        match Self::of(key) {
+            owner if owner == self => Some(key.into()),
+            owner if self.is_zero() => {
+                let mut end = owner.prefix();
+                end[Self::PREFIX_BYTES - 1] += 1;
+                Some(end.to_vec().into())
+            }
+            _ => (*key < self.prefix()[..]).then(|| self.prefix().to_vec().into()),
+        }
+    }
+
     /// All the keys outside database 0 start with this.
     pub(crate) fn mark() -> &'static [u8] {
         &MARK

@@ -3,6 +3,7 @@
 //! A key that leaves memory during a scan is in the runs from then on. So the pages need give only
 //! the keys that the runs lack.
 
+use crate::Database;
 use crate::table::disk::{BOOKMARK_BITS, Disk};
 use crate::table::hasher::{Key, KeyHasher};
 use crate::table::items::PAGE_BITS;
@@ -35,8 +36,18 @@ impl Txn<'_, '_> {
     ///
     /// A key that exists all along is visited at least once, however the table grows or shrinks.
     /// A cursor from another process starts the scan again, because its order is different.
-    pub fn scan(&mut self, cursor: u64, mut visit: impl FnMut(&[u8], Entry)) -> u64 {
-        self.scan_with_hidden(cursor, |key, entry| {
+    pub fn scan(&mut self, cursor: u64, visit: impl FnMut(&[u8], Entry)) -> u64 {
+        self.scan_for(None, cursor, visit)
+    }
+
+    /// With a database, it skips most of the others' keys on disk.
+    pub fn scan_for(
+        &mut self,
+        database: Option<Database>,
+        cursor: u64,
+        mut visit: impl FnMut(&[u8], Entry),
+    ) -> u64 {
+        self.scan_step(database, cursor, |key, entry| {
             if !entry.value.is_hidden() {
                 visit(key, entry);
             }
@@ -50,7 +61,16 @@ impl Txn<'_, '_> {
     }
 
     /// The same, with the collections that are unfinished.
-    pub fn scan_with_hidden(&mut self, cursor: u64, mut visit: impl FnMut(&[u8], Entry)) -> u64 {
+    pub fn scan_with_hidden(&mut self, cursor: u64, visit: impl FnMut(&[u8], Entry)) -> u64 {
+        self.scan_step(None, cursor, visit)
+    }
+
+    fn scan_step(
+        &mut self,
+        database: Option<Database>,
+        cursor: u64,
+        mut visit: impl FnMut(&[u8], Entry),
+    ) -> u64 {
         let table = self.base.table;
         self.depends_on = self.base.newest();
         let origin = u64::from(table.hasher.fingerprint());
@@ -61,11 +81,11 @@ impl Txn<'_, '_> {
             None if position >= RELIES_ON_RUNS => self.scan_page(0, &mut visit),
             None => self.scan_page(position, &mut visit),
             Some(disk) if position >= IN_RUNS => {
-                self.scan_runs(disk, Some(position - IN_RUNS), visit)
+                self.scan_runs(disk, Some(position - IN_RUNS), database, visit)
             }
             Some(disk) => match self.scan_page(position % RELIES_ON_RUNS, &mut visit) {
                 Some(next) => Some(RELIES_ON_RUNS | next),
-                None => self.scan_runs(disk, None, visit),
+                None => self.scan_runs(disk, None, database, visit),
             },
         };
         next.map_or(0, |next| origin << SCAN_POSITION_BITS | u64::from(next))
@@ -131,9 +151,10 @@ impl Txn<'_, '_> {
         &mut self,
         disk: &Disk,
         bookmark: Option<u32>,
+        database: Option<Database>,
         mut visit: impl FnMut(&[u8], Entry),
     ) -> Option<u32> {
-        let (keys, next) = disk.scan(bookmark);
+        let (keys, next) = disk.scan(bookmark, database);
         for key in keys {
             if let Some(entry) = self.touch_even_if_hidden(self.key(key)) {
                 visit(key, entry);

@@ -405,3 +405,32 @@ fn a_table_whose_staging_panicked_in_loading_a_key_does_not_pass_for_whole() {
     let discarded = catch_unwind(AssertUnwindSafe(|| table.discard_staged()));
     assert!(discarded.is_err(), "the copy would stay in service");
 }
+
+#[test]
+fn a_scan_of_one_database_skips_the_others_keys_on_disk() {
+    use braidstream_seats::Database;
+    let mut session = Session::default();
+    let databases = [0, 1, 2, 3].map(|it| Database::new(it).unwrap());
+    for (database, count) in databases.into_iter().zip([1, 10_000, 1, 10_000]) {
+        session.database = database;
+        (0..count).for_each(|it| _ = session.say(&format!("SET {it} v")));
+    }
+    session.database = Database::ZERO;
+    session.send([&b"SET"[..], b"\xff\xff", b"v"]);
+    checkpoint(&mut session, &mut Stack::default());
+    evict_all(&mut session);
+    let mut scratch = Scratch::default();
+    let mut scan = |database: Database| {
+        let (mut cursor, mut own, mut others) = (0, 0, 0);
+        loop {
+            cursor =
+                session.table.begin(0, &mut scratch).scan_for(Some(database), cursor, |key, _| {
+                    *if Database::of(key) == database { &mut own } else { &mut others } += 1;
+                });
+            if cursor == 0 {
+                return (own, others < 1_000);
+            }
+        }
+    };
+    assert_eq!(databases.map(&mut scan), [(2, true), (10_000, true), (1, true), (10_000, true)]);
+}

@@ -73,7 +73,7 @@ pub fn scan(
     let database = call.limits.database;
     let cursor =
         cursor.checked_sub(ANY_PLACE).map_or(cursor, |seed| call.txn.cursor_by_chance(seed));
-    let next = call.txn.scan(cursor, |key, entry| {
+    let next = call.txn.scan_for(Some(database), cursor, |key, entry| {
         if let Some(name) = database.own_name(key)
             && options.type_name.is_none_or(|name| name == type_name(entry.value))
             && permissions.is_none_or(|it| it.may_read(database, name))

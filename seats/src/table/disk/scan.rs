@@ -12,6 +12,7 @@ use braidstream_log::run::{Entry, Run};
 
 use super::Disk;
 use super::cursor::{Cursor, key_after};
+use crate::Database;
 use crate::table::scan::SCAN_STEP_BYTES;
 use crate::table::tree::Direction;
 
@@ -98,12 +99,20 @@ impl Bookmarks {
 impl Disk {
     /// The next few keys that are live in the runs, and where to go on if any are left. It starts from
     /// the first key if there is no bookmark, or that has been forgotten.
-    pub fn scan(&self, bookmark: Option<u32>) -> (Vec<&[u8]>, Option<u32>) {
+    ///
+    /// With a database it may leave out the others' keys.
+    pub fn scan(
+        &self,
+        bookmark: Option<u32>,
+        database: Option<Database>,
+    ) -> (Vec<&[u8]>, Option<u32>) {
         let from = bookmark.and_then(|it| self.bookmarks.resume(it)).unwrap_or_default();
         let (keys, next) = self.live_keys_from(&from);
+        let next =
+            next.and_then(|key| database.map_or(Some(key.into()), |it| it.first_own_from(key)));
         match next {
             _ if self.reads.is_incomplete() => (Vec::new(), None),
-            Some(key) => (keys, Some(self.bookmarks.add(bookmark, key))),
+            Some(key) => (keys, Some(self.bookmarks.add(bookmark, &key))),
             None => {
                 self.bookmarks.end(bookmark);
                 (keys, None)
