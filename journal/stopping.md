@@ -1,0 +1,26 @@
+# One way to stop
+
+A planned stop must not make a library resend a write that has applied ([Y30](bugs/y30-stop-drops-replies.md)), nor end a worker ([Y44](bugs/y44-gateway-stop-ends-workers-and-subscribers.md)). The options were weighed on paper, against the testers' cases, and only the chosen ones were built.
+
+## What to start after the signal
+
+| Option | Verdict |
+|---|---|
+| All that arrives, until the input is empty | 0.8.0. With 10,000 requests ahead it never is: 384 to 864 applied with no reply. |
+| All that has been read | It would cut no short pipeline in two. But 2 MiB of reads can ask for gigabytes, so the deadline would drop replies again. |
+| Nothing | Chosen. A short pipeline starts in one turn, so it is seldom cut. |
+
+## When to close
+
+| Option | Verdict |
+|---|---|
+| 50 ms after the last write to the socket | 0.8.0 |
+| Once the kernel's queue is empty | Our first guess. But ioredis had its reply in its own kernel, wrote twice, got `EPIPE`, and dropped it unread. An acknowledgement does not show that a program has read. |
+| Once the client closes | The only proof. But a pool's idle connections never do, so every stop would take its whole deadline. |
+| Once it closes, or 5 s after the last sign that a write's reply is unread | Chosen. Reads are safe to resend, so they hold up nothing. |
+
+Between a node and a gateway we own both ends. The one that stops says goodbye, and the other closes.
+
+## When a node may exit
+
+A fixed 500 ms missed clients that write once a second. Waiting for all clients to leave, as a removed node does, would make every restart take 10 s, since a node that returns stays in their maps. So the node waits only for the libraries that it has lately served and not yet redirected.
