@@ -31,7 +31,17 @@ pub struct Entry {
     arrived_at: Millis,
     /// It may be logged, so only the partition can tell whether it has run.
     pub may_log: bool,
+    /// The node that it went to has yet to answer, and still can.
+    is_answer_due: bool,
     fate: Fate,
+}
+
+/// Why a flight's answers are no longer simply awaited.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Doubt {
+    /// Its partition has another active. They may be on their way all the same.
+    Moved,
+    Lost,
 }
 
 pub enum Fate {
@@ -42,6 +52,8 @@ pub enum Fate {
     Awaited,
     /// A fence must tell.
     InDoubt,
+    /// A fence has ended it, but has not its reply. Only its own answer can tell.
+    Fenced,
     Settled(Result<Reply, Refusal>),
 }
 
@@ -100,6 +112,7 @@ impl Flow {
             reservation: None,
             arrived_at,
             may_log: false,
+            is_answer_due: false,
             fate: Fate::NotApplied(Refusal::Unavailable),
         });
     }
@@ -151,6 +164,7 @@ impl Flow {
         for (index, entry) in self.entries.range_mut(..length).enumerate() {
             let number = first + index as Number;
             (entry.may_log, entry.fate) = (Some(index) <= last_write, Fate::Awaited);
+            entry.is_answer_due = true;
             let is_awaited = entry.may_log && index + 1 < length;
             let role = Role::Request { after, is_awaited, is_repeatable: !entry.may_log };
             send(number, entry, last_write.map(|_| role));
@@ -171,7 +185,13 @@ impl Flow {
     }
 
     /// Takes a node's word on a request. Returns whether that leaves it in doubt.
-    pub fn learn(&mut self, number: Number, fate: Fate) -> bool {
+    pub fn take_answer(&mut self, number: Number, fate: Fate) -> bool {
+        let index = (number - self.numbers().start) as usize;
+        self.entries[index].is_answer_due = false;
+        self.learn(number, fate)
+    }
+
+    fn learn(&mut self, number: Number, fate: Fate) -> bool {
         let Some(flight) = self.flight.as_mut().filter(|it| it.numbers.contains(&number)) else {
             return false;
         };
@@ -181,6 +201,14 @@ impl Flow {
         }
         entry.fate = match fate {
             Fate::InDoubt if !entry.may_log => Fate::NotApplied(Refusal::Unavailable),
+            Fate::InDoubt | Fate::Fenced
+                if matches!(entry.fate, Fate::Fenced) || matches!(fate, Fate::Fenced) =>
+            {
+                match entry.is_answer_due {
+                    true => Fate::Fenced,
+                    false => Fate::Settled(Err(Refusal::Ambiguous)),
+                }
+            }
             Fate::TooLong(bytes) => {
                 (entry.reply_bytes, entry.reservation) = (bytes, None);
                 Fate::NotApplied(Refusal::Overloaded)
@@ -188,7 +216,7 @@ impl Flow {
             fate => fate,
         };
         flight.unknown -= usize::from(entry.fate.is_known());
-        !entry.fate.is_known()
+        matches!(entry.fate, Fate::InDoubt)
     }
 
     /// The request and where it went, if it is in flight.
@@ -201,8 +229,10 @@ impl Flow {
         self.flight.as_ref().map_or(0..0, |it| it.numbers.clone())
     }
 
-    /// Expects no more answers. Returns whether that leaves a request in doubt.
-    pub fn give_up(&mut self) -> bool {
+    /// Returns whether that leaves a request for a fence to tell about.
+    pub fn give_up(&mut self, doubt: Doubt) -> bool {
+        let length = if doubt == Doubt::Lost { self.numbers().count() } else { 0 };
+        self.entries.range_mut(..length).for_each(|it| it.is_answer_due = false);
         self.numbers().filter(|&number| self.learn(number, Fate::InDoubt)).count() > 0
     }
 
@@ -212,9 +242,8 @@ impl Flow {
             let find = |list: &[(Number, _)]| list.binary_search_by_key(&number, |it| it.0).ok();
             let fate = match logged.map(|list| find(list).map(|at| list[at].1)) {
                 Some(Some(Some(reply))) => Fate::Settled(Ok(reply.to_vec().into())),
-                Some(Some(None)) | None if self.entries[index].may_log => {
-                    Fate::Settled(Err(Refusal::Ambiguous))
-                }
+                Some(Some(None)) | None if self.entries[index].may_log => Fate::Fenced,
+                _ if matches!(self.entries[index].fate, Fate::Fenced) => continue,
                 _ => Fate::NotApplied(Refusal::Unavailable),
             };
             self.learn(number, fate);
@@ -274,7 +303,7 @@ impl Flow {
     }
 
     fn awaits_answer(&self) -> bool {
-        self.entries.iter().any(|it| matches!(it.fate, Fate::Awaited))
+        self.entries.iter().any(|it| it.is_answer_due && !it.fate.is_known())
     }
 
     /// Answers all its requests, and is then as new. Those behind a refusal share it (rule W9).
@@ -285,7 +314,9 @@ impl Flow {
                 (_, Some(refusal)) => Err(refusal),
                 (Fate::NotApplied(refusal), _) => Err(*shared.insert(refusal)),
                 (Fate::Settled(outcome), _) => outcome,
-                (Fate::Awaited | Fate::InDoubt | Fate::TooLong(_), _) => Err(Refusal::Ambiguous),
+                (Fate::Awaited | Fate::InDoubt | Fate::Fenced | Fate::TooLong(_), _) => {
+                    Err(Refusal::Ambiguous)
+                }
             };
             context.answer(request, &program, outcome);
         }

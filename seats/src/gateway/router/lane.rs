@@ -10,7 +10,7 @@ use braidstream_node::{Refusal, Reply, Request};
 use braidstream_replication::prefetch::prefetch;
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
-use super::flow::{Entry, FLIGHT_REQUESTS, Fate, Flight};
+use super::flow::{Doubt, Entry, FLIGHT_REQUESTS, Fate, Flight};
 use super::flows::{FlowId, Flows};
 use super::renewal::Renewal;
 use super::{Call, CallId, Context, Route};
@@ -113,13 +113,18 @@ impl Lane {
         prefetch(self.flights.as_slices().0.as_ptr());
     }
 
-    pub fn add(&mut self, request: Request, program: &[u8], now: Millis, flows: &mut Flows) {
+    pub fn add(
+        &mut self,
+        (request, program, arrived_at): (Request, &[u8], Millis),
+        now: Millis,
+        flows: &mut Flows,
+    ) {
         self.waiting_since.get_or_insert(now);
         let id = flows.find_or_start(request, self.partition);
         if flows[id].is_empty() {
             self.ready.push_back(id);
         }
-        flows[id].push(request, program, now);
+        flows[id].push(request, program, arrived_at);
     }
 
     /// Returns whether it is new.
@@ -266,7 +271,7 @@ impl Lane {
             }
             Err(refusal) => (Fate::NotApplied(refusal), true),
         };
-        let is_in_doubt = flows[id].learn(number, fate);
+        let is_in_doubt = flows[id].take_answer(number, fate);
         self.review(id, is_in_doubt, flows, context);
         if is_setback {
             self.pause(node, context.now);
@@ -348,18 +353,20 @@ impl Lane {
 
     /// Stops waiting for the node's answers. One that still comes is used.
     pub fn give_up_on(&mut self, node: NodeId, flows: &mut Flows, context: &mut Context) {
-        self.give_up(|to, _| to == node, flows, context);
+        self.give_up(|_, to, _| (to == node).then_some(Doubt::Lost), flows, context);
     }
 
     fn give_up(
         &mut self,
-        is_lost: impl Fn(NodeId, Millis) -> bool,
+        doubt: impl Fn(&Context, NodeId, Millis) -> Option<Doubt>,
         flows: &mut Flows,
         context: &mut Context,
     ) {
-        self.fence_in_flight.take_if(|it| is_lost(it.node, it.sent_at));
-        for id in self.flying(flows, |flight| is_lost(flight.node, flight.sent_at)) {
-            let is_in_doubt = flows[id].give_up();
+        self.fence_in_flight.take_if(|it| doubt(context, it.node, it.sent_at).is_some());
+        for id in self.flying(flows, |it| doubt(context, it.node, it.sent_at).is_some()) {
+            let flight = flows[id].flight.as_ref();
+            let doubt = flight.and_then(|it| doubt(context, it.node, it.sent_at));
+            let is_in_doubt = doubt.is_some_and(|it| flows[id].give_up(it));
             self.review(id, is_in_doubt, flows, context);
         }
     }
@@ -371,10 +378,11 @@ impl Lane {
         }
         self.reviewed_at = now;
         let successor = self.route.active.filter(|_| now >= self.moved_at + timeouts.after_move);
-        let is_lost = |node, sent_at| {
-            now >= sent_at + timeouts.answer || successor.is_some_and(|it| it != node)
+        let doubt = |context: &Context, node, sent_at| match context.has_timed_out(node, sent_at) {
+            true => Some(Doubt::Lost),
+            false => successor.filter(|&it| it != node).map(|_| Doubt::Moved),
         };
-        self.give_up(is_lost, flows, context);
+        self.give_up(doubt, flows, context);
         let is_stuck = now >= *self.waiting_since.get_or_insert(now) + STUCK_TIME;
         let mut ends = |id| {
             let is_crowded = is_stuck && context.unanswered_bytes > CROWDED_BYTES;

@@ -9,7 +9,7 @@ mod replies;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use braidstream_node::{Answer, Refusal, Reply, ReplyMemory, Request, RequestBatch};
 use braidstream_replication::prefetch::prefetch_all;
@@ -29,11 +29,11 @@ const GROUP: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
-    /// A request is tried for this long.
+    /// A request is tried for this long after it arrived.
     pub patience: Millis,
-    /// A node that has not answered by then is taken to have lost the request.
+    /// A node that has not answered by then, over a link with no backlog, is taken to have lost the request.
     pub answer: Millis,
-    /// The same, counted from the news that its partition has another active.
+    /// This long after the news that its partition has another active, that one is asked about it.
     pub after_move: Millis,
     /// No write names an older fence. With `patience` and `answer`, it is less than a session lasts.
     pub session: Millis,
@@ -111,6 +111,8 @@ struct Context {
     gateway: GatewayId,
     timeouts: Timeouts,
     linked: BTreeSet<NodeId>,
+    /// When each link was last behind.
+    backlogged_at: BTreeMap<NodeId, Millis>,
     now: Millis,
     unanswered: usize,
     /// Of their programs.
@@ -120,6 +122,11 @@ struct Context {
 }
 
 impl Context {
+    fn has_timed_out(&self, node: NodeId, sent_at: Millis) -> bool {
+        let since = self.backlogged_at.get(&node).map_or(sent_at, |&at| at.max(sent_at));
+        self.now >= since + self.timeouts.answer
+    }
+
     fn answer(&mut self, request: Request, program: &[u8], outcome: Result<Reply, Refusal>) {
         self.unanswered_bytes -= program.len();
         self.unanswered -= 1;
@@ -147,6 +154,7 @@ impl Router {
                 gateway,
                 timeouts,
                 linked,
+                backlogged_at: BTreeMap::new(),
                 now,
                 unanswered,
                 unanswered_bytes: 0,
@@ -167,16 +175,21 @@ impl Router {
             let group = (start..batch.len().min(start + GROUP)).map(|index| batch.get(index));
             let lanes = group.clone().map(|(request, _)| request.partition.into());
             self.prefetch(lanes, |place, _| self.flows.spare(place));
-            group.for_each(|(request, program)| self.submit(request, program));
+            group.for_each(|(request, program)| self.submit_at(request, program, batch.arrived_at));
         }
     }
 
     pub fn submit(&mut self, request: Request, program: &[u8]) {
+        self.submit_at(request, program, self.context.now);
+    }
+
+    /// Its time counts from when it reached the port.
+    pub fn submit_at(&mut self, request: Request, program: &[u8], arrived_at: Millis) {
         let index = self.index_of((!request.is_keyless).then_some(request.partition));
         self.context.unanswered += 1;
         self.context.unanswered_bytes += program.len();
         self.context.replies.note_request(request);
-        self.lanes[index].add(request, program, self.context.now, &mut self.flows);
+        self.lanes[index].add((request, program, arrived_at), self.context.now, &mut self.flows);
         self.mark_due(index);
     }
 
@@ -239,6 +252,12 @@ impl Router {
         (0..self.lanes.len()).for_each(|index| self.mark_due(index));
     }
 
+    /// The link still delivers, but is behind. Its answers are late and not lost, and a second
+    /// sending would only add to the backlog.
+    pub fn note_backlog(&mut self, node: NodeId) {
+        self.context.backlogged_at.insert(node, self.context.now);
+    }
+
     pub fn handle_link_down(&mut self, node: NodeId) {
         self.take_arrived();
         self.context.linked.remove(&node);
@@ -285,6 +304,10 @@ impl Router {
                 false => self.watch(index),
             }
         }
+    }
+
+    pub fn has_open_requests(&self) -> bool {
+        self.context.unanswered > 0
     }
 
     /// When it needs a step even if nothing happens.

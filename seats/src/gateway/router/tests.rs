@@ -286,6 +286,64 @@ fn a_reply_that_is_too_long_to_keep_is_read_again_or_else_ambiguous() {
 }
 
 #[test]
+fn a_long_reply_that_is_still_on_its_way_after_a_move_is_awaited() {
+    let job = "j".repeat(100_000);
+    for is_link_lost in [false, true] {
+        let mut world = World::new();
+        world.call(&format!("rpush jobs {job} {job}"));
+        // From now on it has room for such replies.
+        world.call("lpop jobs");
+        world.submit(&["lpop jobs", "incr a"]);
+        let pop = world.calls.remove(0);
+        let reply = world.run(&pop);
+        world.calls.clear();
+        world.router.handle_link_up(1);
+        world.router.set_route(0, Route { active: Some(1), history: 0 });
+        for _ in 0..5 {
+            world.now += 500;
+            world.step();
+            assert_eq!(world.finish(), [""; 0]);
+        }
+        match is_link_lost {
+            true => world.router.handle_link_down(0),
+            false => world.router.handle_answer(pop.id, reply.map(Reply::from)),
+        }
+        world.step();
+        assert!(world.finish() == [if is_link_lost { "Ambiguous" } else { &job }, ":2"]);
+    }
+}
+
+#[test]
+fn a_call_is_not_sent_again_while_its_link_works_off_a_backlog() {
+    let mut world = World::new();
+    world.submit(&["get a"]);
+    for _ in 0..20 {
+        world.now += 1_000;
+        world.step();
+        world.router.note_backlog(0);
+    }
+    assert_eq!((world.calls.len(), world.router.take_answers().len()), (1, 0));
+    world.now += Timeouts::default().answer;
+    world.step();
+    assert_eq!(world.finish(), ["Unavailable"]);
+}
+
+#[test]
+fn a_requests_time_counts_from_its_arrival_at_the_port() {
+    let (mut world, mut batch) = (World::new(), RequestBatch::default());
+    world.router.handle_link_down(0);
+    batch.arrived_at = 1_000;
+    batch.push(request(true), &[]);
+    world.router.set_time(9_000);
+    world.router.submit_all(&batch);
+    for (now, refused) in [(10_500, 0), (11_000, 1)] {
+        world.now = now;
+        world.step();
+        assert_eq!(world.finish(), vec!["Unavailable"; refused]);
+    }
+}
+
+#[test]
 fn a_write_that_was_given_up_passes_no_later_one() {
     let mut world = World::new();
     world.submit(&["set a old"]);
