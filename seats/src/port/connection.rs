@@ -42,6 +42,8 @@ const REQUESTS_PER_CLOCK_READ: usize = 8;
 const PLAIN_REQUEST_BYTES: usize = 1024;
 /// A hold's length.
 const SHORT_REQUEST_BYTES: usize = 192;
+/// For a blocked client that has ended its input.
+const CLOSING: &[u8] = b"-TRYAGAIN the connection is closing; nothing was applied\r\n";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -56,6 +58,8 @@ pub(crate) struct Connection {
     /// `None` once closed. The rest stays until the node has answered, to receive the answers.
     socket: Option<Socket>,
     phase: Phase,
+    /// Its port is.
+    is_stopping: bool,
     input: Vec<u8>,
     /// How much of `input` has been acted on.
     consumed: usize,
@@ -88,6 +92,7 @@ impl Connection {
         Self {
             socket: Some(Socket::new(stream, admission)),
             phase: Phase::Serving,
+            is_stopping: false,
             input: Vec::new(),
             consumed: 0,
             needs_input: true,
@@ -173,9 +178,9 @@ impl Connection {
     ) -> Reply {
         self.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
         let Some(outcome) = self.session.unless_withdrawn(request.ticket.sequence, outcome) else {
-            // Job workers take an error for the end, and a closed connection for a reason to reconnect.
             self.stop_serving();
-            return Reply::default();
+            // Job workers take an error for the end, and a closed connection for a reason to reconnect.
+            return if self.is_stopping { Reply::default() } else { CLOSING.to_vec().into() };
         };
         // Of the requests with no key, `PUBLISH` must not be repeated either.
         if request.may_write || request.is_keyless {
@@ -450,6 +455,7 @@ impl Connection {
 
     /// Writes what it can, and moves on towards closing if the time has come.
     pub fn settle(&mut self, index: usize, is_stopping: bool, dispatch: &mut Dispatch) {
+        self.is_stopping = is_stopping;
         if is_stopping {
             self.stop_serving();
         }

@@ -114,8 +114,8 @@ impl Session {
         })
     }
 
-    /// What its client gets of the node's answer. `None` if the connection is to close in its place,
-    /// since a blocking command that it ended has taken nothing.
+    /// What its client gets of the node's answer. `None` if the connection is closing, and its blocking
+    /// command has taken nothing.
     #[inline]
     pub fn unless_withdrawn(
         &self,
