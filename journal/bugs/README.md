@@ -112,7 +112,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Clients
 
-- A request that reaches a stopping node just as it exits, half a second after its handover, loses its connection. So a rolling restart can cost a client an error. [More](../promise-check.md#the-repeat)
+- A client that has been quiet for 5 s when its node stops finds its connection closed. A library that does not reconnect then raises an error. [More](k49-080-node-exits-before-clients-hear.md)
 - A TLS 1.2 client with AES-GCM loses its connection after 2^24 records, and with it a reply. That is from reading rustls. Use TLS 1.3.
 - A client that sends a removed node nothing for 10 s gets a connection error at its next request there, and then recovers as after a kill. [More](new-quiet-client-misses-farewell.md)
 - With `watch = "unguarded"`, if a connection's `WATCH` was redirected, and its next transaction is a plain one on that slot, that gets `EXECABORT`, however much later it comes. `UNWATCH` avoids it. [More](new-plain-transaction-gets-nil.md)
@@ -125,7 +125,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - After many large elements with names of over about 55 bytes are overwritten or deleted on disk, a listing can meet the limit on blocks, until a merge. [More](new-scan-loads-old-values.md)
 - Over 4,096 scans at once of one partition on disk may never end, or fewer with keys of over 32 bytes. [More](new-many-scans-never-end.md)
-- `HLEN`, `HGETALL` and the like get one `TRYAGAIN` for each 10,000 expired fields of that hash that are not yet deleted. [More](new-collections-below-their-limits.md)
+- `RANDOMKEY` and `CLUSTER COUNTKEYSINSLOT` take a step for each few hundred keys that another database has in memory in the same partition. [More](y47-gateway-waits-too-long.md)
 - `INFO` does not count the keys that have an expiry, and shows `expires=-1`.
 
 ### Tests
