@@ -29,3 +29,5 @@ We chose the last. Refusing only the growing writes would spare deletions, but o
 - The guards for libraries go by a reply's first word, through `Code::split`. So do the libraries, whoever wrote the error, a script included.
 - phpredis tells a limit's `ERR` from a command's own by 18 phrases. Throwing at every error would delete that list, but programs test for `false` after `BUSYGROUP` and their scripts' errors.
 - Tools are clients, and see only text.
+
+The first version kept only a chain's first refusal. If that was `OOM`, a read behind it could get `MOVED`, and the next read be served. The simulator found that in 1 seed of 500. A chain now also keeps the first refusal that covers reads.

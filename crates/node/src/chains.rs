@@ -63,9 +63,9 @@ impl Chains {
             self.restarts.insert(request.partition, restart);
             self.unplaced.push(request.partition);
         } else if request.chain.is_some()
-            && refusal.covers(Request { may_write: false, ..request })
+            && refusal.covers_reads()
             && let Some(restart) = self.restarts.get_mut(&request.partition)
-            && !restart.refusal.covers(Request { may_write: false, ..request })
+            && !restart.refusal.covers_reads()
         {
             // Answers come in any order, and the first one may have spared the reads.
             restart.refusal = refusal;
@@ -106,8 +106,9 @@ pub(crate) struct Breaks {
 struct Break {
     chain: Chain,
     /// The chain's first refused request.
-    ticket: Ticket,
-    refusal: Refusal,
+    first: (Ticket, Refusal),
+    /// The first whose refusal covers reads too.
+    first_for_reads: Option<(Ticket, Refusal)>,
     /// When the chain last had a request refused.
     at: Millis,
 }
@@ -115,11 +116,22 @@ struct Break {
 impl Breaks {
     pub fn note_refusal(&mut self, request: Request, refusal: Refusal, now: Millis) {
         let Some(chain) = request.chain.filter(|_| refusal.invites_resend()) else { return };
-        let new = || Break { chain, ticket: request.ticket, refusal, at: now };
+        let this = (request.ticket, refusal);
+        let new = || Break { chain, first: this, first_for_reads: None, at: now };
         let key = (request.ticket.client(), request.partition);
         let known = self.latest.entry(key).or_insert_with(new);
-        if chain > known.chain || (chain == known.chain && request.ticket.precedes(known.ticket)) {
+        if chain > known.chain {
             *known = new();
+        }
+        let is_before = |other: (Ticket, _)| chain == known.chain && this.0.precedes(other.0);
+        if is_before(known.first) {
+            known.first = this;
+        }
+        if chain == known.chain
+            && refusal.covers_reads()
+            && known.first_for_reads.is_none_or(is_before)
+        {
+            known.first_for_reads = Some(this);
         }
         known.at = now;
     }
@@ -130,9 +142,12 @@ impl Breaks {
     pub fn refusal_of(&self, request: Request) -> Option<Refusal> {
         let chain = request.chain.filter(|_| !self.latest.is_empty())?;
         let known = self.latest.get(&(request.ticket.client(), request.partition))?;
-        let is_behind = chain == known.chain && known.ticket.precedes(request.ticket);
-        ((is_behind && known.refusal.covers(request)) || chain < known.chain)
-            .then_some(known.refusal)
+        if chain < known.chain {
+            return Some(known.first.1);
+        }
+        let (ticket, refusal) =
+            if request.may_write { known.first } else { known.first_for_reads? };
+        (chain == known.chain && ticket.precedes(request.ticket)).then_some(refusal)
     }
 
     /// A request that had arrived before a break is overdue by `answer_limit` after it. It may not
@@ -212,6 +227,15 @@ mod tests {
         chains.note_refusal(earlier, MOVED);
         assert_eq!(behind.map(|it| breaks.refusal_of(it)), [Some(MOVED); 2]);
         assert_eq!(behind.map(|it| chains.refusal_at(it, 0)), [Some(MOVED); 2]);
+    }
+
+    #[test]
+    fn a_read_that_is_refused_behind_a_full_nodes_refusal_stops_the_reads_behind_it() {
+        let (chains, mut breaks) = (Chains::new(1), Breaks::default());
+        let read = |sequence| Request { may_write: false, ..request(&chains, 0, sequence) };
+        breaks.note_refusal(request(&chains, 0, 0), Refusal::Full, 0);
+        breaks.note_refusal(read(2), MOVED, 0);
+        assert_eq!([1, 3].map(|it| breaks.refusal_of(read(it))), [None, Some(MOVED)]);
     }
 
     #[test]

@@ -112,6 +112,10 @@ impl Refusal {
         }
     }
 
+    pub(crate) fn covers_reads(self) -> bool {
+        self.meaning().1 == Reach::All
+    }
+
     /// Whether it takes an operator to end it, so that a wait is of no use.
     pub fn is_lasting(self) -> bool {
         matches!(self.meaning().0, Code::Standby | Code::Oom)
