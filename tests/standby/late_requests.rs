@@ -12,7 +12,7 @@ use crate::sites::{catch_up, follow, setup, stale, start_both};
 const PROMOTE: &str = "standby promote --accept-data-loss";
 
 /// A standby of one partition, whose source and follower are gone.
-fn orphan() -> (Rig, Put) {
+pub fn orphan() -> (Rig, Put) {
     let (source, standby) = start_both(setup(1).partitions(1), setup(1).partitions(1));
     source.say("SET seat ada");
     let follower = follow(&source, &standby);
@@ -23,13 +23,13 @@ fn orphan() -> (Rig, Put) {
     (standby, Put { turn, from, to: from.unwrap(), id: 1, part: 0, is_last: true, entries: 100 })
 }
 
-fn ask(standby: &Rig, request: Request, entries: &[u8]) -> Answer {
+pub fn ask(standby: &Rig, request: Request, entries: &[u8]) -> Answer {
     let reply = standby.call(&[b"BULKFOLLOW", &b"0"[..], &encode(&request), entries]);
     decode(reply.as_bytes().unwrap()).unwrap()
 }
 
 /// Each write is a change of its own. `base` is a request that changes nothing.
-fn put(standby: &Rig, base: Put, after: u64, writes: &[(&str, &str)]) -> Verdict {
+pub fn put(standby: &Rig, base: Put, after: u64, writes: &[(&str, &str)]) -> Verdict {
     let place = |ahead| Place { seqno: base.to.seqno + ahead, ..base.to };
     let (mut table, mut scratch, mut entries) = <(Table, Scratch, Entries)>::default();
     for (seqno, (key, value)) in (place(after + 1).seqno..).zip(writes) {

@@ -16,3 +16,4 @@ mod seeded;
 mod sites;
 mod switching;
 mod traffic;
+mod wholeness;

@@ -1,6 +1,6 @@
 //! How a node's tables learn which formats all of its peers can read, whether it sells, and its users.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use braidstream_cluster::{Site, Users};
@@ -17,6 +17,7 @@ pub struct ClusterVersion(Arc<Shared>);
 struct Shared {
     version: AtomicU32,
     turn: AtomicU64,
+    is_standby: AtomicBool,
     closure: Mutex<Option<String>>,
     users_revision: AtomicU64,
     users: Mutex<Arc<Users>>,
@@ -40,6 +41,10 @@ impl ClusterVersion {
     #[inline]
     pub fn turn(&self) -> u64 {
         self.0.turn.load(Relaxed)
+    }
+
+    pub fn is_standby(&self) -> bool {
+        self.0.is_standby.load(Relaxed)
     }
 
     /// See [`Site::closure`]. A partition's log can be ahead of the map.
@@ -67,6 +72,7 @@ impl ClusterVersion {
 
     pub fn set_site(&self, site: &Site) {
         *self.0.closure.lock().expect("no holder panics") = site.closure();
+        self.0.is_standby.store(site.is_standby(), Relaxed);
         self.0.turn.fetch_max(site.turn, Relaxed);
     }
 }

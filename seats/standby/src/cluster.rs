@@ -15,6 +15,8 @@ use crate::roles::Control;
 
 /// Enough for a failover, or an election of the Raft leader.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A parcel that has not grown for this long is taken for a dead follower's. A mistake costs only time.
+const RIVAL_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A part may be longer than a request's word.
 const WORD_BYTES: usize = 4 << 20;
@@ -47,6 +49,25 @@ impl Cluster {
             .zip(found)
             .map(|(place, found)| place.is_some() && *place == found)
             .collect())
+    }
+
+    /// The same, but partitions that have no active pass. Their streams will show if they should not have.
+    pub fn may_have_places(&self, places: &[Option<Place>]) -> Result<Vec<bool>> {
+        retry(|| {
+            let map = self.admin.status()?.map;
+            let served = map
+                .partitions()
+                .filter(|(_, it)| it.active().is_some_and(|node| map.is_alive(node)));
+            let asked =
+                Vec::from_iter(served.filter_map(|(id, _)| Some((id, places[usize::from(id)]?))));
+            let records = Vec::from_iter(asked.iter().map(|(id, place)| (*id, place.seqno)));
+            let mut passes = Vec::from_iter(places.iter().map(Option::is_some));
+            for ((id, place), branch) in asked.into_iter().zip(self.admin.branches(&records)?) {
+                passes[usize::from(id)] = branch == Some(place.branch);
+            }
+            Ok(passes)
+        })
+        .with_context(|| self.name())
     }
 
     /// For one seqno of each partition.
@@ -119,7 +140,28 @@ impl Partitions<'_> {
         self.settle((0..self.count).map(|it| it as PartitionId).collect(), ENTRIES_OF_WAITING_STEP)
     }
 
-    /// The same for some of them, with steps of so many entries.
+    /// These partitions' records as they are.
+    pub fn peek(&mut self, partitions: impl Iterator<Item = PartitionId>) -> Result<Vec<Answer>> {
+        partitions.for_each(|it| self.push(it, Request::Step { entries: 1 }, &[]));
+        self.send()
+    }
+
+    /// Waits while another follower is sending this partition a parcel, which a new one would replace.
+    pub fn yield_to_rival(&mut self, partition: PartitionId) -> Result<()> {
+        let (mut last, mut progress) = (None, Instant::now());
+        loop {
+            let record = self.peek([partition].into_iter())?[0].record;
+            if last.replace(record) != Some(record) {
+                progress = Instant::now();
+            }
+            if !record.awaits_parts() || progress.elapsed() > RIVAL_PATIENCE {
+                return Ok(());
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+
+    /// Like [`Self::read`] for some of them, with steps of so many entries.
     pub fn settle(&mut self, partitions: Vec<PartitionId>, entries: u32) -> Result<Vec<Answer>> {
         let mut answers = vec![None::<Answer>; partitions.len()];
         let (mut left, mut progress) = (Vec::from_iter(0..partitions.len()), Instant::now());

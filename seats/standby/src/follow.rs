@@ -29,6 +29,8 @@ const TICK: Duration = Duration::from_millis(100);
 /// Each costs the source a read of every partition, and adds to the lag that is shown.
 const GOAL_INTERVAL: Duration = Duration::from_millis(300);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// Each costs the standby a read of every partition.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// In the error of a request that needs too many blocks from the disk.
@@ -95,7 +97,7 @@ impl Pair {
     ) -> Result<Ending> {
         let shared = Arc::new(Shared::default());
         // Nothing waits for these, since a lost link holds them up for many seconds.
-        for work in [Self::set_goals, Self::report_lag, Self::review] {
+        for work in [Self::set_goals, Self::report_lag, Self::review, Self::audit] {
             let (pair, view, shared) = (self.clone(), view.clone(), Arc::clone(&shared));
             thread::Builder::new()
                 .name("standby".into())
@@ -141,7 +143,7 @@ impl Pair {
         let records = cursors.iter().map(|it| start(it).map(|it| (it.seqno, it.branch)));
         let position = Position::after(records, &self.source.admin.status()?)?;
         let (admin, transport) = (self.source.admin.clone(), self.source_links.clone());
-        let mut consumer = Consumer::start(admin, transport, Some(position))?;
+        let mut consumer = Consumer::start(admin, transport, Some(position))?.with_parcels();
         let mut clocks = Clocks::new((&self.source.admin, &source), (&self.standby.admin, view));
         let new_senders = |entries| {
             Vec::from_iter(
@@ -151,6 +153,7 @@ impl Pair {
         let (mut senders, mut review_due) =
             (new_senders(*entries), Instant::now() + PROGRESS_INTERVAL);
         while goes_on() {
+            ensure!(!shared.lag.lock().is_void, "the standby has lost some of its data");
             let Some(batch) = consumer.next_batch(TICK)? else { continue };
             ensure!(!batch.goes_back(), "the source has gone back");
             let (partitions, position) = (batch.partitions(), consumer.position());
@@ -191,7 +194,7 @@ impl Pair {
     ) -> Result<Vec<Cursor>> {
         let answers = self.adopt_places(view, source)?;
         let places = places(&answers);
-        let is_kept = self.source.has_places(&places)?;
+        let is_kept = self.source.may_have_places(&places)?;
         let cursor =
             |(place, is_kept): (Option<Place>, bool)| Cursor { place, starts_anew: !is_kept };
         let cursors = Vec::from_iter(places.into_iter().zip(is_kept).map(cursor));
@@ -240,6 +243,23 @@ impl Pair {
             match self.check(view, shared) {
                 Err(error) if error.is::<Refused>() => shared.end(Err(error)),
                 _ => sleep(REVIEW_INTERVAL),
+            }
+        }
+    }
+
+    /// Notices a standby that was mended, or has gone back, even if its source is quiet.
+    fn audit(&self, view: &SiteView, shared: &Shared) {
+        let mut partitions = self.standby.partitions(view);
+        while !shared.is_over.load(Relaxed) {
+            sleep(AUDIT_INTERVAL);
+            let applied = shared.lag.lock().applied.clone();
+            let Ok(answers) = partitions.peek((0..applied.len()).map(|it| it as _)) else {
+                partitions = self.standby.partitions(view);
+                continue;
+            };
+            let seqnos = Vec::from_iter(places(&answers).iter().map(|it| Some(it.as_ref()?.seqno)));
+            if seqnos.iter().zip(&applied).any(|(found, applied)| found < applied) {
+                shared.lag.lock().forget();
             }
         }
     }

@@ -15,6 +15,8 @@ pub struct Lag {
     /// `None` for a partition that has not been copied.
     pub applied: Vec<Option<Seqno>>,
     complete: Option<Instant>,
+    /// The standby has lost some of what was applied.
+    pub is_void: bool,
 }
 
 impl Lag {
@@ -28,11 +30,17 @@ impl Lag {
         *self = Self { applied, ..Self::default() };
     }
 
+    /// Withdraws every claim, until the follower has read the standby's places again.
+    pub fn forget(&mut self) {
+        *self = Self { applied: vec![None; self.applied.len()], is_void: true, ..Self::default() };
+    }
+
     /// The latest such moment.
     pub fn complete(&mut self) -> Option<Instant> {
         let applied = &self.applied;
         let is_reached = |(_, goal): &mut (Instant, Vec<Seqno>)| {
-            goal.len() == applied.len()
+            !self.is_void
+                && goal.len() == applied.len()
                 && goal.iter().zip(applied).all(|(&it, &own)| Some(it) <= own)
         };
         while let Some((asked_at, _)) = self.goals.pop_front_if(is_reached) {

@@ -37,7 +37,7 @@ impl Pair {
             ends.filter(|(at, end)| position.seqno(*at) < Some(end.record.since)).count()
         };
         let (admin, transport) = (self.standby.admin.clone(), self.standby_links.clone());
-        let mut consumer = Consumer::start(admin, transport, Some(position))?;
+        let mut consumer = Consumer::start(admin, transport, Some(position))?.with_parcels();
         let (mut touched, mut whole) =
             (vec![false; old.partitions], Vec::from_iter(is_known.iter().map(|it| !it)));
         let mut progress = (0, Instant::now());

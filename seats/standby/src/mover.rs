@@ -116,7 +116,7 @@ impl Pair {
     /// standbys when those took over. Returns every partition's record.
     pub(crate) fn adopt_places(&self, view: &SiteView, source: &SiteView) -> Result<Vec<Answer>> {
         let own = self.standby.partitions(view).read()?;
-        if own.iter().all(|it| it.record.place.is_some()) {
+        if source.site.turn == 0 || own.iter().all(|it| it.record.place.is_some()) {
             return Ok(own);
         }
         let theirs = self.source.partitions(source).read()?;

@@ -160,6 +160,10 @@ impl<'a> Sender<'a> {
         if self.round.last().is_some_and(|it| it.0 == partition) || self.round_bytes > ROUND_BYTES {
             self.flush()?;
         }
+        if put.part == 0 && !put.is_last {
+            self.flush()?;
+            self.partitions.yield_to_rival(partition)?;
+        }
         self.round_bytes += entries.len();
         self.round.push((partition, put, entries));
         Ok(())

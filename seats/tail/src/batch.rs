@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use braidstream_replication::codec::Reader;
 use braidstream_replication::{PartitionId, Seqno};
 use braidstream_seats::Database;
+use braidstream_seats::table::standby::PARCEL_KEY;
 use braidstream_seats::table::{
     ChunkItem, Effect, Entry, UnixMillis, change_time, decode_change_with_priors, decode_chunk,
 };
@@ -102,7 +103,7 @@ struct View<'a> {
 
 impl View<'_> {
     fn show(self, mut effect: Effect<'_>) -> Option<Effect<'_>> {
-        let (database, key) = Database::split(effect.key()?);
+        let (database, key) = Database::split(effect.key().filter(|&it| it != PARCEL_KEY)?);
         self.database.is_none_or(|it| it == database).then_some(())?;
         if let Effect::Put { entry: Entry { expires_at: Some(time), .. }, .. }
         | Effect::SetExpiry { expires_at: Some(time), .. }

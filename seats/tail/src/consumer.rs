@@ -1,5 +1,6 @@
 //! The application's end of the following.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 
 use crate::feed::Feed;
 use crate::follower::{Delivery, Follower, MapWentBack, Message, Outbox, Replaced, Start};
+use crate::parcels::Withheld;
 use crate::position::Place;
 use crate::{Batch, CommitPoint, Position, Progress};
 
@@ -25,6 +27,8 @@ pub struct Consumer {
     deliveries: Receiver<Result<Delivery>>,
     outbox: Outbox,
     has_batch: bool,
+    /// `None` if it delivers parcels too.
+    withheld: Option<Withheld>,
     catch_up_bytes: Arc<AtomicU64>,
 }
 
@@ -53,8 +57,16 @@ impl Consumer {
             deliveries,
             outbox,
             has_batch: false,
+            withheld: Some(Withheld::new()),
             catch_up_bytes,
         })
+    }
+
+    /// Also delivers the steps by which a standby has applied a snapshot of its source, for a reader
+    /// that uses nothing until it has caught up.
+    pub fn with_parcels(mut self) -> Self {
+        self.withheld = None;
+        self
     }
 
     /// Waits up to `patience` for events. An error is final.
@@ -64,6 +76,11 @@ impl Consumer {
     pub fn next_batch(&mut self, patience: Duration) -> Result<Option<Batch>> {
         if std::mem::take(&mut self.has_batch) {
             self.outbox.send(Message::Consumed);
+        }
+        let catch_up_bytes = self.catch_up_bytes();
+        if self.withheld.as_mut().is_some_and(|it| it.is_due(catch_up_bytes)) {
+            self.outbox.send(Message::Stop);
+            self.restart_follower()?;
         }
         let delivery = match self.deliveries.recv_timeout(patience) {
             // Only a new stream compares histories, and so shows whether the cluster has lost data.
@@ -78,20 +95,27 @@ impl Consumer {
             Err(RecvTimeoutError::Timeout) => return Ok(None),
             Err(RecvTimeoutError::Disconnected) => bail!("the consumer has already failed"),
         };
-        let Delivery { batch, places, histories, lineage } = delivery;
+        let Delivery { mut batch, places, histories, lineage } = delivery;
         // No sooner, or a cluster that is refused for its history would leave its lineage here.
         self.position.set_lineage(lineage);
-        for (&(partition, _), place) in batch.pieces.iter().zip(places) {
-            self.position.advance(partition, place);
-        }
-        for (partition, history) in histories {
-            self.histories[usize::from(partition)] = history;
-        }
+        let (mut places, mut histories) = (places.into_iter(), BTreeMap::from_iter(histories));
+        batch.pieces.retain(|(partition, pieces)| {
+            let place = places.next().expect("each has one");
+            let is_admitted = self.withheld.as_mut().is_none_or(|it| it.admits(*partition, pieces));
+            if is_admitted {
+                self.position.advance(*partition, place);
+                if let Some(history) = histories.remove(partition) {
+                    self.histories[usize::from(*partition)] = history;
+                }
+            }
+            is_admitted
+        });
         self.has_batch = true;
         Ok(Some(batch))
     }
 
     fn restart_follower(&mut self) -> Result<()> {
+        self.withheld.iter_mut().for_each(Withheld::clear);
         let (admin, transport) = (self.admin.clone(), self.transport.clone());
         (self.outbox, self.deliveries) = Follower::spawn(
             admin,

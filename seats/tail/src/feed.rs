@@ -6,8 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use braidstream_replication::codec::{put_bytes, put_varint};
 use braidstream_replication::{Malformed, Seqno, Snapshot, State};
-use braidstream_seats::table::{Table, decode_chunk};
+use braidstream_seats::table::{ChunkItem, Table, decode_chunk};
 use tempfile::SpooledTempFile;
+
+use crate::parcels::leaves_parcel;
 
 /// A larger snapshot waits for its end in a temporary file.
 const SNAPSHOT_MEMORY_BYTES: usize = 4 << 20;
@@ -36,6 +38,8 @@ pub enum Piece {
 pub struct Spool {
     pub is_full: bool,
     pub seqno: Seqno,
+    /// `None` if it does not name a standby's parcel.
+    pub has_parcel: Option<bool>,
     has_items: bool,
     chunk_lengths: Vec<usize>,
     /// A failed write is reported to the reader.
@@ -54,7 +58,14 @@ impl Piece {
 impl Spool {
     fn new(is_full: bool) -> Box<Self> {
         let chunks = Ok(SpooledTempFile::new(SNAPSHOT_MEMORY_BYTES));
-        Box::new(Self { is_full, seqno: 0, has_items: false, chunk_lengths: Vec::new(), chunks })
+        Box::new(Self {
+            is_full,
+            seqno: 0,
+            has_parcel: None,
+            has_items: false,
+            chunk_lengths: Vec::new(),
+            chunks,
+        })
     }
 
     /// An empty snapshot says something only if it is a full image of a partition that had keys.
@@ -128,7 +139,11 @@ impl State for Feed {
 
     fn absorb(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         let spool = self.absorbed.get_mut().get_or_insert_with(|| Spool::new(!self.is_fork));
-        spool.seqno = decode_chunk(chunk, |_| spool.has_items = true)?.seqno;
+        let note = |item: ChunkItem| {
+            spool.has_items = true;
+            spool.has_parcel = leaves_parcel(&item.effect).or(spool.has_parcel);
+        };
+        spool.seqno = decode_chunk(chunk, note)?.seqno;
         spool.chunk_lengths.push(chunk.len());
         if let Ok(file) = &mut spool.chunks
             && let Err(error) = file.write_all(chunk)

@@ -33,6 +33,7 @@ mod json;
 mod json_stream;
 mod lines;
 mod output;
+mod parcels;
 mod position;
 mod reach;
 

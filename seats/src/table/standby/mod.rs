@@ -13,6 +13,7 @@ use braidstream_replication::{Branch, Malformed, Seqno};
 use serde::{Deserialize, Serialize};
 
 pub use self::entries::{Conversion, Entries};
+pub use self::parcel::KEY as PARCEL_KEY;
 use crate::commands::{split_header, suits_a_standby};
 use crate::resp::write;
 use crate::table::{Note, Scratch, Table, Txn, UnixMillis};
@@ -109,6 +110,17 @@ impl Record {
         self.turn >= turn && !self.is_torn()
     }
 
+    /// Whether its keys are all that its site, or a standby's source, had at some moment. Only a place
+    /// shows that of a standby, which has none before its first copy, or once it has lost its state.
+    pub fn is_whole(&self, is_standby: bool) -> bool {
+        !self.is_torn() && (self.place.is_some() || !is_standby)
+    }
+
+    /// Whether some follower has sent a part of a parcel, and not yet the last.
+    pub fn awaits_parts(&self) -> bool {
+        self.parcel.is_some_and(|it| !it.is_sealed)
+    }
+
     /// Whether its keys are between two places.
     fn is_torn(&self) -> bool {
         self.parcel.is_some_and(|it| it.is_sealed)
@@ -134,14 +146,12 @@ impl Table {
 
     #[inline]
     pub(crate) fn gate(&self, is_stale_read: bool) -> Gate {
-        if is_stale_read {
-            return if self.metadata.site.is_torn() { Gate::Torn } else { Gate::Open };
-        }
-        let record = self.site_record();
+        let record = if is_stale_read { &self.metadata.site } else { self.site_record() };
         match self.cluster_version.turn().max(record.turn) {
             turn if turn % 2 == 1 => Gate::Closed,
             turn if turn == record.turn => Gate::Open,
             _ if record.is_torn() => Gate::Torn,
+            _ if is_stale_read => Gate::Open,
             _ => Gate::Opening,
         }
     }
@@ -151,12 +161,14 @@ impl Table {
     pub(crate) fn turns_away(&self, gate: Gate, call: &Call) -> Option<Refusal> {
         match gate {
             Gate::Open | Gate::Opening => None,
-            Gate::Closed if suits_a_standby(call.body) => None,
-            Gate::Closed if !call.request.allows_stale || split_header(call.body).0.is_some() => {
-                Some(Refusal::Standby)
+            Gate::Torn => Some(Refusal::Torn),
+            Gate::Closed if split_header(call.body).0.is_some() => Some(Refusal::Standby),
+            Gate::Closed if call.request.is_keyless && suits_a_standby(call.body) => None,
+            Gate::Closed if call.request.allows_stale || suits_a_standby(call.body) => {
+                let is_whole = self.metadata.site.is_whole(self.cluster_version.is_standby());
+                (!is_whole).then_some(Refusal::Torn)
             }
-            Gate::Closed if self.gate(true) == Gate::Open => None,
-            _ => Some(Refusal::Torn),
+            Gate::Closed => Some(Refusal::Standby),
         }
     }
 
@@ -216,8 +228,10 @@ impl Table {
         let (request, entries, old) = (decode(reader.bytes()?)?, reader.0, *self.site_record());
         let (record, verdict) = match request {
             Request::TimePassed | Request::TimeAhead => {
-                let is_ahead = matches!(request, Request::TimeAhead);
-                let time = if is_ahead { txn.time().start() } else { txn.time().passed() };
+                // This makes either wait for clocks that agree. One that is behind would hold `passed` back.
+                let ahead = txn.time().start();
+                let time =
+                    if let Request::TimeAhead = request { ahead } else { txn.time().passed() };
                 write::integer(reply, time as i64);
                 return Ok(());
             }

@@ -9,8 +9,8 @@ use super::{Place, Put, Record, Verdict};
 use crate::resp::ArgsBuf;
 use crate::table::{Kind, Scratch, Txn, Value};
 
-/// It is reserved, like the keys of `restore`.
-pub(super) const KEY: &[u8] = b"braidstream:fence:standby";
+/// It is reserved, like the keys of `restore`. Observers get no notes, and know a parcel by this.
+pub const KEY: &[u8] = b"braidstream:fence:standby";
 /// A part may be longer than a row.
 const ROW_BYTES: usize = 1 << 20;
 
@@ -158,7 +158,9 @@ fn delete_some(mut cursor: u64, limit: u32, txn: &mut Txn) -> u64 {
     // At time 0 no key is overdue, so the scan hides none.
     let mut scratch = Scratch::default();
     let mut scan = txn.base.table.begin(0, &mut scratch);
-    for _ in 0..limit.div_ceil(256) {
+    // A request is repeated for each block that it lacks, and a scan of runs can repeat only its last step.
+    let has_runs = txn.base.table.items.residency.cold().is_some();
+    for _ in 0..if has_runs { 1 } else { limit.div_ceil(256) } {
         let mut keys = ArgsBuf::default();
         cursor = scan.scan_with_hidden(cursor, |key, _| keys.push(key));
         keys.args().iter().filter(|&key| key != KEY).for_each(|key| bury(txn, key));

@@ -55,12 +55,10 @@ impl Roles<'_> {
                     "the cluster of --source has not taken over from that of --node; {next}"
                 );
                 // One that is still leaving after `settle` has handed over every write.
-                if view.site.role == SiteRole::Leaving {
-                    self.become_standby(&view, &source, SiteRole::Following)?
-                } else {
+                if view.site.role == SiteRole::Fenced {
                     transfer.save_lost_writes(&source)?;
-                    self.become_standby(&view, &source, SiteRole::Copying)?
                 }
+                self.become_standby(&view, &source, SiteRole::Copying)?
             }
             _ => view,
         };

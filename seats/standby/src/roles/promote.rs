@@ -13,6 +13,9 @@ use crate::{Refused, require};
 /// outranks whatever was under way there, and ties with one that the other site has made alike.
 const BLIND_STEP: u64 = 100;
 
+const NOT_WHOLE: &str = "this standby is not a whole copy, so it would sell seats again that were \
+    sold long ago; run `standby promote` at the other site, or restore a backup if that is lost";
+
 pub struct Promotion {
     /// Why the old source may still be selling.
     pub unfenced: Option<anyhow::Error>,
@@ -26,6 +29,10 @@ pub fn promote<C: Control>(
     let mut view = cluster.confirm()?;
     require!(view.site.turn > 0 || view.site.peer.is_some(), "this cluster is no standby");
     ensure_whole(&view.site)?;
+    if view.site.is_standby() {
+        let records = cluster.records(&view)?;
+        require!(records.iter().all(|it| it.record.is_whole(true)), "{NOT_WHOLE}");
+    }
     let old = view.site.peer.as_ref().map(|it| old(&it.addresses)).transpose()?;
     let own = standing(&view);
     let reach_old = || {
@@ -90,11 +97,7 @@ fn fence_first(old: &dyn Control, found: &SiteView, new: &SiteView) -> Result<Op
 }
 
 fn ensure_whole(site: &Site) -> Result<()> {
-    require!(
-        !matches!(site.role, SiteRole::Joining | SiteRole::Copying),
-        "this standby is not a whole copy, so it would sell seats again that were sold long ago; \
-         run `standby promote` at the other site, or restore a backup if that is lost"
-    );
+    require!(!matches!(site.role, SiteRole::Joining | SiteRole::Copying), "{NOT_WHOLE}");
     Ok(())
 }
 

@@ -178,7 +178,12 @@ impl Roles<'_> {
     ) -> Result<()> {
         const UNFINISHED: &str = "the standby has taken over, and sells; run this again to finish";
         if source.site.role == SiteRole::Leaving && outranks(&standby, &source) {
-            match self.reversed().become_standby(&source, &standby, SiteRole::Following) {
+            // It is a whole copy only once its partitions have their places.
+            let role = match transfer.turn_round(&source, &standby) {
+                Ok(()) => SiteRole::Following,
+                Err(_) => SiteRole::Copying,
+            };
+            match self.reversed().become_standby(&source, &standby, role) {
                 Ok(view) => source = view,
                 // It may have been promoted, before that could reach the standby.
                 Err(error) if error.is::<Overtaken>() => {
@@ -196,8 +201,7 @@ impl Roles<'_> {
             "the cluster of --node is no standby of --source: it is selling; {}",
             advice(&source, &standby)
         );
-        let standby = self.standby.await_partitions(standby).context(UNFINISHED)?;
-        transfer.turn_round(&source, &standby).context(UNFINISHED)
+        self.standby.await_partitions(standby).map(drop).context(UNFINISHED)
     }
 }
 

@@ -10,8 +10,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_admin::SiteView;
 use braidstream_cluster::SiteChange;
-use braidstream_replication::Seqno;
-use braidstream_seats::table::standby::{Answer, Verdict};
+use braidstream_replication::{Branch, HistoryId, Seqno};
+use braidstream_seats::table::standby::{Answer, Place, Verdict};
 use braidstream_standby::Refused;
 use braidstream_standby::roles::{self, Control, Progress, Roles, Transfer};
 use parking_lot::{Mutex, MutexGuard};
@@ -263,7 +263,10 @@ impl Control for Link<'_> {
     fn records(&self, view: &SiteView) -> Result<Vec<Answer>> {
         let mut world = self.line.reach(self.site)?;
         let cluster = &mut world.clusters[self.site];
-        let (record, newest) = (cluster.log_turn(), cluster.sales.len() as Seqno);
+        let newest = cluster.sales.len() as Seqno;
+        let branch = Branch { id: HistoryId { epoch: 1, tag: 0 }, first: 0 };
+        cluster.record.place = Some(Place { seqno: newest, branch });
+        let record = cluster.log_turn();
         ensure!(record.turn >= view.site.turn, "it has an old map; run this again");
         Ok(vec![Answer { record, newest, is_empty: newest == 0, verdict: Verdict::Done }])
     }
