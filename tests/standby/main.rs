@@ -5,6 +5,7 @@
 //! ```
 
 mod contents;
+mod copying;
 mod following;
 #[expect(dead_code, reason = "the gateway's own tests use the rest")]
 #[path = "../gateway/support.rs"]

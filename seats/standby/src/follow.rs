@@ -7,7 +7,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use braidstream_admin::SiteView;
+use braidstream_admin::{ClusterStatus, SiteView};
 use braidstream_replication::{Assignment, REMEMBERED_BRANCHES};
 use braidstream_seats::gateway::Route;
 use braidstream_seats::table::standby::{Entries, Place};
@@ -152,11 +152,15 @@ impl Pair {
         };
         let (mut senders, mut review_due) =
             (new_senders(*entries), Instant::now() + PROGRESS_INTERVAL);
+        // A full standby ends an attempt, so each starts by asking.
+        let mut may_overfill = true;
         while goes_on() {
             ensure!(!shared.lag.lock().is_void, "the standby has lost some of its data");
             let Some(batch) = consumer.next_batch(TICK)? else { continue };
             ensure!(!batch.goes_back(), "the source has gone back");
             let (partitions, position) = (batch.partitions(), consumer.position());
+            may_overfill = may_overfill && self.would_shrink_a_full_standby()?;
+            senders.iter_mut().for_each(|it| it.may_overfill = may_overfill);
             let (times, shares) = (clocks.compare()?, batch.split(SHARE_BYTES));
             let (threads, shares) = (shares.len(), Mutex::new(shares));
             let work = |sender: &mut Sender| {
@@ -183,6 +187,14 @@ impl Pair {
             }
         }
         Ok(())
+    }
+
+    /// If so it must take its source's writes, since those are all that can free it.
+    fn would_shrink_a_full_standby(&self) -> Result<bool> {
+        let standby = self.standby.admin.status_of_the_living(true)?;
+        Ok(standby.nodes.iter().any(|it| it.usage.is_full)
+            && bytes_of_one_copy(&self.source.admin.status_of_the_living(true)?)
+                < bytes_of_one_copy(&standby))
     }
 
     fn find_cursors(
@@ -304,6 +316,13 @@ impl Pair {
             }
         }
     }
+}
+
+/// By the nodes that have answered.
+fn bytes_of_one_copy(status: &ClusterStatus) -> f64 {
+    let bytes: u64 = status.nodes.iter().map(|it| it.usage.data_bytes).sum();
+    let copies: usize = status.nodes.iter().map(|it| it.partitions.len()).sum();
+    bytes as f64 * status.partitions as f64 / copies as f64
 }
 
 /// Waits out any outage. `None` if it was stopped.

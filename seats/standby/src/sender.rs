@@ -34,6 +34,8 @@ pub struct Sender<'a> {
     /// At most one for each partition.
     round: Vec<(PartitionId, Put, Vec<u8>)>,
     round_bytes: usize,
+    /// A full standby takes its writes too.
+    pub may_overfill: bool,
 }
 
 /// What a batch has for one partition.
@@ -52,7 +54,7 @@ struct Share {
 
 impl<'a> Sender<'a> {
     pub fn new(partitions: Partitions<'a>, entries: u32) -> Self {
-        Self { partitions, entries, round: Vec::new(), round_bytes: 0 }
+        Self { partitions, entries, round: Vec::new(), round_bytes: 0, may_overfill: false }
     }
 
     /// Takes partitions from their `cursors` to `position`. Some of that is left for [`Self::flush`].
@@ -173,7 +175,9 @@ impl<'a> Sender<'a> {
     pub fn flush(&mut self) -> Result<()> {
         while !self.round.is_empty() {
             for (partition, put, entries) in &self.round {
-                self.partitions.push(*partition, Request::Put(*put), entries);
+                let request =
+                    if self.may_overfill { Request::PutBeyondLimit } else { Request::Put };
+                self.partitions.push(*partition, request(*put), entries);
             }
             let mut verdicts = self.partitions.send()?.into_iter().map(|it| it.verdict);
             ensure!(

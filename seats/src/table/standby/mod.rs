@@ -53,6 +53,8 @@ pub enum Request {
         entries: u32,
     },
     Put(Put),
+    /// The same, even at a full node. Only the follower can know that its writes lead to less data.
+    PutBeyondLimit(Put),
 }
 
 /// Takes the partition from one place to another, in one step as far as anybody can see. It may be
@@ -236,17 +238,21 @@ impl Table {
                 return Ok(());
             }
             Request::Step { entries } => (self.step(entries, txn)?.unwrap_or(old), Verdict::Done),
-            Request::Put(put) if !old.is_ready(put.turn.max(self.cluster_version.turn())) => {
+            Request::Put(put) | Request::PutBeyondLimit(put)
+                if !old.is_ready(put.turn.max(self.cluster_version.turn())) =>
+            {
                 (old, Verdict::Early)
             }
-            Request::Put(put) if put.turn != old.turn || old.turn.is_multiple_of(2) => {
+            Request::Put(put) | Request::PutBeyondLimit(put)
+                if put.turn != old.turn || old.turn.is_multiple_of(2) =>
+            {
                 (old, Verdict::Conflict)
             }
             Request::Put(_) if is_memory_full && !entries.is_empty() => {
                 write::error(reply, "OOM the standby is full; give it more memory, disk or nodes");
                 return Ok(());
             }
-            Request::Put(put) => {
+            Request::Put(put) | Request::PutBeyondLimit(put) => {
                 let (record, verdict) = parcel::take(old, put, entries, txn)?;
                 (if record == old { old } else { log(record, txn) }, verdict)
             }

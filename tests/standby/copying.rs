@@ -1,0 +1,100 @@
+//! The copying goes on, and is right, beside a fault at either site.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use braidstream_chaos::lab::Knob;
+use braidstream_config::ByteSize;
+use braidstream_local::Process;
+use braidstream_rig::{eventually, until};
+use braidstream_seats::table::standby::{Put, Request, Verdict};
+
+use crate::contents::assert_equal;
+use crate::late_requests::{ask, put};
+use crate::sites::{attempt, catch_up, command, follow, setup, stale, start_both};
+use crate::traffic::sell_seats;
+
+#[test]
+fn one_slow_clock_at_the_source_lengthens_no_hold() {
+    let (source, standby) = start_both(setup(3).shim(), setup(1));
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    source.turn(0, Knob::WallMicros, -3_600_000_000).unwrap();
+    let holds = Vec::from_iter((0..30).map(|it| format!("hold{it}")));
+    for hold in &holds {
+        source.ask_until_served(&["SET", hold, "ada", "PX", "600000"]);
+        // Each is then in a batch of its own, with its own reading of the clocks.
+        sleep(Duration::from_millis(70));
+    }
+    attempt("switch", &source, &standby).unwrap();
+    for hold in &holds {
+        let left: u64 = standby.say(&format!("PTTL {hold}")).parse().unwrap();
+        assert!(left < 610_000, "{left}");
+    }
+}
+
+#[test]
+fn a_follower_leaves_a_growing_parcel_alone() {
+    let (source, standby) = start_both(setup(1).partitions(1), setup(1).partitions(1));
+    let follower = follow(&source, &standby);
+    catch_up(&standby);
+    drop(follower);
+    sell_seats(&source, "sold", 3_000);
+    // A restart leaves the source no changes to send, so they come as one snapshot.
+    let mut source = source;
+    source.cluster.kill(0).unwrap();
+    source.start_all();
+
+    let record = ask(&standby, Request::Step { entries: 1 }, &[]).record;
+    let (turn, from) = (record.turn, record.place);
+    let send_part = |part| {
+        let base = Put { turn, from, to: from.unwrap(), id: 1, part, is_last: false, entries: 1 };
+        assert_eq!(put(&standby, base, 0, &[("seat", "rival")]), Verdict::Done);
+    };
+    send_part(0);
+    let (_follower, started) = (follow(&source, &standby), Instant::now());
+    for part in (1..).take_while(|_| started.elapsed() < Duration::from_secs(3)) {
+        send_part(part);
+        sleep(Duration::from_millis(20));
+    }
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+}
+
+#[test]
+fn a_follower_starts_while_a_partition_of_its_source_waits() {
+    let (mut source, standby) = start_both(setup(5), setup(1));
+    let follower = follow(&source, &standby);
+    catch_up(&standby);
+    drop(follower);
+    let keys = Vec::from_iter((0..8).map(|partition| source.key(partition, "seat")));
+    let lost = source.holders(&keys[0])[..2].to_vec();
+    let survives = |key: &&String| lost.iter().any(|it| !source.holders(key).contains(it));
+    let key = keys.iter().find(survives).unwrap();
+    lost.iter().for_each(|&node| source.cluster.kill(node).unwrap());
+    let alive = (0..5).filter(|node| !lost.contains(node));
+    eventually("the other partition sells", || {
+        alive.clone().find(|&node| source.wire(node).call(&format!("SET {key} ada")) == "OK")
+    });
+    let _follower = follow(&source, &standby);
+    until("the sale arrives", || stale(&standby, &format!("GET {key}")) == "ada");
+}
+
+#[test]
+fn a_full_standby_takes_the_deletions_that_free_it() {
+    let small = setup(1).edit(|it| it.data_limit = Some(ByteSize::mib(4)));
+    let (source, standby) = start_both(setup(1), small);
+    let mut command = command("follow", &source, &standby);
+    command.stderr(std::fs::File::create(standby.path("follower")).unwrap());
+    let _follower = Process::spawn(command).unwrap();
+    catch_up(&standby);
+    for round in (0..).take_while(|_| !standby.read("follower").contains("the standby is full")) {
+        assert!(round < 200, "it never fills");
+        sell_seats(&source, &format!("sold{round}:"), 100);
+        sleep(Duration::from_millis(100));
+    }
+    source.run("flush --yes");
+    source.say("SET seat ada");
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+}
