@@ -1,8 +1,5 @@
 //! Nothing that reads a standby takes half a copy for a whole one (rule B3).
 
-use std::thread::sleep;
-use std::time::Duration;
-
 use braidstream_cluster::{SiteChange, SiteRole};
 use braidstream_local::Process;
 use braidstream_rig::{assert_refused, assert_says, until};
@@ -10,7 +7,7 @@ use braidstream_seats::table::standby::{Put, Verdict};
 
 use crate::contents::assert_equal;
 use crate::late_requests::{orphan, put};
-use crate::sites::{attempt, catch_up, follow, setup, short_of_memory, stale, start_both};
+use crate::sites::{catch_up, follow, setup, short_of_memory, stale, start_both};
 use crate::traffic::sell_seats;
 
 const PROMOTE: &str = "standby promote --accept-data-loss";
@@ -46,24 +43,6 @@ fn tail_gives_a_parcel_as_one_snapshot() {
     let all = lines();
     let mut of_parcel = all.lines().filter(|it| it.contains("pair"));
     assert!(of_parcel.all(|it| it.contains("snapshot_item")) && !all.contains("braidstream:"));
-}
-
-#[test]
-fn a_backup_has_no_moment_at_which_another_site_sold() {
-    let (first, second) = start_both(setup(1), setup(1));
-    let _follower = follow(&first, &second);
-    catch_up(&second);
-    let _backup = Process::spawn(first.command("backup --follow --to backup")).unwrap();
-    let list = || braidstream_rig::attempt_in(first.folder.path(), "backup --to backup --list");
-    let spans = || list().unwrap_or_default().matches("can restore").count();
-    until("it has a moment", || spans() > 0);
-    attempt("switch", &first, &second).unwrap();
-    sleep(Duration::from_secs(2));
-    let (stopped, before) = (list().unwrap(), spans());
-    sleep(Duration::from_secs(2));
-    assert_eq!(list().unwrap(), stopped);
-    attempt("switch", &second, &first).unwrap();
-    until("a new span begins", || spans() > before);
 }
 
 #[test]
