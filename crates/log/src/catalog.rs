@@ -10,7 +10,6 @@ use braidstream_replication::PartitionId;
 
 use crate::intake::Arrived;
 use crate::manifest::{Manifest, Slot};
-use crate::run::{Counted, Stack};
 use crate::store::Shared;
 
 pub(crate) struct Catalog {
@@ -47,12 +46,7 @@ impl Catalog {
     }
 
     pub fn announce(&self, partition: PartitionId) {
-        self.announce_with(partition, None);
-    }
-
-    pub fn announce_with(&self, partition: PartitionId, counted: Option<Counted>) {
         if let Some(stack) = self.manifest.slots[usize::from(partition)].stack() {
-            let stack = Stack { counted: counted.map(Box::new), ..stack };
             self.shared.state.lock().stacks.push_back((partition, stack));
         }
     }

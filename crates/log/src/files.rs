@@ -27,6 +27,8 @@ pub(crate) struct Files {
     pub block_reads: AtomicU64,
     /// See [`Stack::ask_for_round`](crate::run::Stack::ask_for_round).
     pub has_unwritten_guesses: AtomicBool,
+    /// A table has asked something of the merges since they last looked.
+    pub has_new_requests: AtomicBool,
     next_number: AtomicU64,
     /// Each one's number and length.
     spares: Mutex<Vec<(u64, u64)>>,
@@ -48,6 +50,7 @@ impl Files {
             cache: Cache::new(options.segment_bytes),
             block_reads,
             has_unwritten_guesses: false.into(),
+            has_new_requests: false.into(),
             next_number: next_number.into(),
             spares,
             pins,

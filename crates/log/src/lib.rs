@@ -12,7 +12,6 @@
 mod catalog;
 mod checkpoint;
 mod compression;
-mod counter;
 mod disk;
 mod duplicate;
 mod error;

@@ -4,8 +4,8 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_varint};
+use braidstream_replication::{Malformed, Seqno};
 
 use crate::fallback::{Fallback, Fallbacks, Generation};
 use crate::frame::{Blocks, Scanner};
@@ -54,7 +54,7 @@ pub(crate) struct Slot {
     /// Those of the first layers, if the table reads them from disk. Only the rest are replayed.
     pub runs: Vec<Arc<run::Run>>,
     /// About how much of them newer ones hide, once that has been estimated.
-    pub garbage_bytes: OnceLock<u64>,
+    pub hidden_bytes: OnceLock<u64>,
     /// The position of its last image, if that was taken since the store was loaded.
     pub imaged_at: Position,
     /// This start could not read the layers. They stay as they are until an image replaces them.
@@ -88,6 +88,11 @@ impl Slot {
 
     pub fn stack_bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.stored_bytes()).sum()
+    }
+
+    /// Its table needs no tombstone up to here.
+    pub fn purged(&self) -> Seqno {
+        self.runs.iter().map(|run| run.purgeable()).max().unwrap_or(0)
     }
 
     pub fn is_damaged(&self) -> bool {

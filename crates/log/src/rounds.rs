@@ -20,6 +20,7 @@ use crate::plan::plan_round;
 use crate::run::{Footer, Run};
 use crate::space::Space;
 use crate::store::{Request, Shared, Supplied};
+use crate::upkeep::QUIET_STEPS;
 use crate::{Debt, Disk, FileName, Options, Wanted};
 
 /// A round starts when the log has reached the floor, or the data's size divided by this...
@@ -45,6 +46,8 @@ const MAX_STALLS_WHEN_FULL: u32 = 3;
 const IDLE_STEPS_WHEN_FULL: u32 = 10;
 /// A size that was guessed is counted only after a round. But for the first, that waits this many steps.
 const IDLE_STEPS_AFTER_GUESSES: u32 = 150;
+/// A quiet node has a round if this fraction of a floor is unwritten, or has been deleted.
+const FLOOR_PER_QUIET_ROUND: u64 = 256;
 /// A suspended round is tried all the same once its estimate has hardly fallen for this many steps.
 const IDLE_STEPS_BEFORE_TRIAL: u32 = 50;
 
@@ -80,6 +83,8 @@ pub(crate) struct Rounds {
     began_at: Option<u64>,
     /// How many steps have found no round due, or only busy copies left.
     idle_steps: u32,
+    /// What was unwritten at the last of those steps, and for how many it has been so.
+    unchanged: (u64, u32),
     /// The next round starts at this many full segments.
     segment_limit: u64,
     /// How many more of this round's blocks have a deadline than have none.
@@ -123,6 +128,7 @@ impl Rounds {
             is_owed: false,
             began_at: None,
             idle_steps: 0,
+            unchanged: (0, 0),
             segment_limit: 0,
             short_lived_lead: 0,
             peak_data_bytes: 0,
@@ -354,7 +360,16 @@ impl Rounds {
         let ends_guesses = shared.files.has_unwritten_guesses.load(Relaxed)
             && self.idle_steps
                 > self.began_at.map_or(IDLE_STEPS_WHEN_FULL, |_| IDLE_STEPS_AFTER_GUESSES);
+        // Only a round lets go of the newest tombstones, and shows merges which keys are dead.
+        let (unwritten, (before, steps)) = (shared.unwritten_bytes.load(Relaxed), self.unchanged);
+        self.unchanged = (unwritten, if unwritten == before { steps.saturating_add(1) } else { 0 });
+        let least = self.options.log_floor_bytes / FLOOR_PER_QUIET_ROUND;
+        let has_leftovers = logged > 0
+            && self.idle_steps > QUIET_STEPS
+            && ((self.unchanged.1 > QUIET_STEPS && unwritten > least)
+                || shrinkage > least.max(self.peak_data_bytes / 2));
         replaces_damage
+            || has_leftovers
             || ends_guesses
             || is_log_long
             || outweighs_room

@@ -9,7 +9,6 @@ use braidstream_replication::{Malformed, PartitionId};
 use parking_lot::Mutex;
 
 use crate::FileName;
-use crate::counter::Counter;
 use crate::frame::Scanner;
 use crate::layer::LayerReader;
 use crate::rounds::Rounds;
@@ -25,7 +24,6 @@ pub(crate) struct Scrubber {
     begun: usize,
     /// With its run's id. It does not hold the run, which would keep a merged file on the disk.
     current: Option<(u64, LayerReader)>,
-    counter: Counter,
 }
 
 #[derive(Default)]
@@ -44,20 +42,11 @@ impl Scrubber {
     pub fn new(shared: &Arc<Shared>, rounds: &Arc<Mutex<Rounds>>, partition: usize) -> Self {
         let scanner = Scanner::new(&shared.files.options);
         let (shared, rounds) = (Arc::clone(shared), Arc::clone(rounds));
-        Self {
-            shared,
-            rounds,
-            scanner,
-            partition,
-            begun: 0,
-            current: None,
-            counter: Counter::default(),
-        }
+        Self { shared, rounds, scanner, partition, begun: 0, current: None }
     }
 
     /// Checks up to about one transfer. It holds no lock meanwhile, since a bad sector may hang.
     pub fn step(&mut self) {
-        self.counter.step(&self.rounds, &self.shared.files.options);
         let Some((run, mut reader)) = self.next() else { return };
         let (files, mut bytes) = (&self.shared.files, 0);
         let has_room = |length| {

@@ -104,6 +104,8 @@ pub struct Stats {
     pub is_yielding: bool,
     /// How near the waste in the checkpoint files is to making writes wait.
     pub waste_debt: Debt,
+    /// How urgently merges are needed, for the memory of runs and of dead entries.
+    pub index_debt: Debt,
     pub debts: Debts,
     pub syncs: u64,
     /// The time of all group commits. Only [`crate::Threads`] has a clock to fill it in.
@@ -248,6 +250,7 @@ pub(crate) struct Shared {
     pub last_entry: Vec<AtomicU64>,
     pub data_bytes: AtomicU64,
     pub unwritten_bytes: AtomicU64,
+    pub memory_limit: AtomicU64,
     pub is_log_full: AtomicBool,
     pub last_counted: AtomicU64,
     pub is_memory_short: AtomicBool,
@@ -269,6 +272,7 @@ impl Shared {
             last_entry,
             data_bytes: 0.into(),
             unwritten_bytes: 0.into(),
+            memory_limit: u64::MAX.into(),
             is_log_full: false.into(),
             last_counted: u64::MAX.into(),
             is_memory_short: false.into(),
@@ -383,6 +387,13 @@ impl Store {
     pub fn set_memory_short(&self, is_short: bool) {
         if !self.shared.is_memory_short.swap(is_short, Relaxed) && is_short {
             self.shared.checkpointer_has_work.notify_one();
+        }
+    }
+
+    /// What the tables may hold in all. Merges keep what dead entries and small runs take well below it.
+    pub fn set_memory_limit(&self, bytes: u64) {
+        if self.shared.memory_limit.swap(bytes, Relaxed) != bytes {
+            self.shared.wake_merger();
         }
     }
 

@@ -171,7 +171,8 @@ pub struct Encoder<'a, 'out> {
     writes_notes: bool,
     /// `None` once an effect's is unknown.
     growth: Option<i64>,
-    replaces_keys: bool,
+    /// The effects do not show it.
+    needs_growth: bool,
     /// Of the values that its effects leave, even if it does not repeat them.
     pub value_bytes: usize,
     time: UnixMillis,
@@ -189,7 +190,7 @@ impl<'a, 'out> Encoder<'a, 'out> {
             out,
             writes_notes,
             growth: Some(0),
-            replaces_keys: false,
+            needs_growth: false,
             value_bytes: 0,
             time,
             key: &[],
@@ -209,7 +210,7 @@ impl<'a, 'out> Encoder<'a, 'out> {
     #[inline]
     pub fn finish(self) -> &'out [u8] {
         let ChangeBuffer { bytes, notes } = self.out;
-        if let Some(growth) = self.growth.filter(|_| self.writes_notes && self.replaces_keys) {
+        if let Some(growth) = self.growth.filter(|_| self.writes_notes && self.needs_growth) {
             notes.push_growth(growth);
         }
         if self.writes_notes && self.value_bytes > MAX_UNNOTED_EXPANSION * bytes.len() {
@@ -247,7 +248,7 @@ impl<'a, 'out> Encoder<'a, 'out> {
     ) {
         let ChangeBuffer { bytes: out, notes } = &mut *self.out;
         self.growth = self.growth.zip(growth).map(|(sum, own)| sum + own);
-        self.replaces_keys |= existed;
+        self.needs_growth |= existed;
         let (mut tag, key, expires_at, body) = match effect {
             Effect::Put { key, entry: Entry { value: Value::String(bytes), expires_at } } => {
                 (if existed { PUT_STRING } else { CREATE_STRING }, key, expires_at, Some(bytes))
@@ -256,9 +257,8 @@ impl<'a, 'out> Encoder<'a, 'out> {
                 (PUT_HASH, key, entry.expires_at, Some(entry.value.bytes()))
             }
             Effect::EditRows { key, edits, expires_at } => {
-                if self.writes_notes && !notes.push_row_bytes(edits.row_bytes) {
-                    self.growth = None;
-                }
+                // Without its size, not even a new collection shows what it adds.
+                self.needs_growth |= self.writes_notes && !notes.push_row_bytes(edits.row_bytes);
                 (EDIT_ROWS, key, expires_at, Some(edits.bytes))
             }
             Effect::Delete { key } => (DELETE, key, None, None),

@@ -95,7 +95,7 @@ pub struct Head {
     pub len: u64,
     pub deadlines: FieldDeadlines,
     /// The sum of the live rows' [sizes](Row::size). A change of version 2 loses it for good, and so does
-    /// deleting a field that has a deadline and is only on disk.
+    /// deleting a field that is only on disk, and got its deadline before cluster version 4.
     pub row_bytes: Option<u64>,
 }
 
@@ -478,6 +478,10 @@ pub struct CollectionMut<'a> {
     pub(super) written: &'a mut Tree,
     /// The head's first or last deadline may be one that no field has any more.
     pub(super) has_loose_deadlines: bool,
+    /// What the transaction has added to the size of the rows. It is known even if their size is not.
+    pub(super) growth: Option<i64>,
+    /// See [`FIRST_VERSION_WITH_FIELD_LENGTHS`](deadlines::FIRST_VERSION_WITH_FIELD_LENGTHS).
+    pub(super) records_lengths: bool,
 }
 
 impl CollectionMut<'_> {
@@ -509,10 +513,10 @@ impl CollectionMut<'_> {
             let existed = old.map_or(old_len.is_some(), |old| old.existed);
             (existed || value.is_some()).then_some(Row { subkey, value, existed, seqno: 0 })
         });
-        if let Some(bytes) = &mut self.head.row_bytes {
-            let size = |len: Option<usize>| len.map_or(0, |len| Row::size(subkey, len) as u64);
-            *bytes = (*bytes + size(value.map(<[u8]>::len))).saturating_sub(size(old_len));
-        }
+        let size = |len: Option<usize>| len.map_or(0, |len| Row::size(subkey, len) as i64);
+        let added = size(value.map(<[u8]>::len)) - size(old_len);
+        self.head.row_bytes = self.head.row_bytes.map(|bytes| bytes.saturating_add_signed(added));
+        self.growth = self.growth.map(|bytes| bytes + added);
         old_len.is_some()
     }
 }

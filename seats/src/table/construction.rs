@@ -127,12 +127,10 @@ impl Table {
             state.is_none() && !stack.runs()[0].has_old_layout() && !stack.is_damaged();
         let (metadata, size) = state.unzip();
         let items = Items::in_runs(&stack, size);
-        let purged = items.purged;
         *self = Self::new(self.identity(), Contents::new(items, metadata.unwrap_or_default()));
         self.charge_sessions();
-        self.take_stack(stack);
         // It does not know yet whether a copy is away and needs its tombstones.
-        self.items.purged = purged;
+        self.lie_on(stack);
         if has_lost_state {
             self.count_keys_of_databases();
         }

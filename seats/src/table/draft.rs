@@ -40,6 +40,10 @@ pub struct Draft {
     edits: Vec<u8>,
     head: Head,
     rows: Tree,
+    /// See [`CollectionMut::growth`].
+    row_growth: Option<i64>,
+    /// See [`CollectionMut::records_lengths`].
+    pub records_lengths: bool,
 }
 
 impl Draft {
@@ -72,6 +76,15 @@ impl Draft {
     pub fn last_inherited_deadline(&self) -> Option<UnixMillis> {
         let last = (self.content == Content::EditedRows).then(|| self.head.last_deadline())?;
         last.filter(|_| self.own_rows().deadlines().next().is_none())
+    }
+
+    /// What it adds to the size of the value, if it builds on that. The value's own size need not be known.
+    pub fn growth_in_place(&self) -> Option<i64> {
+        match self.content {
+            Content::Unchanged => Some(0),
+            Content::EditedRows => self.row_growth,
+            _ => None,
+        }
     }
 
     /// The most that it takes in a change.
@@ -155,16 +168,25 @@ impl Draft {
             Some(Value::Hash(fields)) => (Content::NewRows, empty, fields.0.to_vec()),
             Some(Value::String(_)) | None => (Content::NewRows, empty, Vec::new()),
         };
+        let growth = if self.content == Content::EditedRows { self.row_growth } else { Some(0) };
         self.content = content;
         refill(&mut self.bytes, &[]);
         refill(&mut self.edits, &[]);
         let (below, written) = (self.below(before), &mut self.rows);
-        let mut rows = CollectionMut { head, below, written, has_loose_deadlines: false };
+        let records_lengths = self.records_lengths;
+        let mut rows = CollectionMut {
+            head,
+            below,
+            written,
+            has_loose_deadlines: false,
+            growth,
+            records_lengths,
+        };
         for (name, value) in Fields(&packed).iter() {
             rows.edit_field((name, Some(value)));
         }
         let result = edit(&mut rows);
-        self.head = rows.finish();
+        (self.row_growth, self.head) = (rows.growth, rows.finish());
         if self.head.len == 0 && self.head.kind.finished() != Kind::Stream {
             self.replace(Content::Deleted, &[]);
         }

@@ -28,12 +28,13 @@ impl Table {
 
     /// Drops a few of the items that the runs have too. Returns whether others may be left.
     pub fn evict(&mut self, eviction: Eviction) -> bool {
-        let residency = &mut self.items.residency;
-        if residency.written() == 0 {
+        if self.items.residency.written() == 0 {
             return false;
         }
-        residency.is_cold = true;
-        residency.evicts_used_keys |= eviction == Eviction::All;
+        if !self.is_cold() {
+            self.items.turn_cold();
+        }
+        self.items.residency.evicts_used_keys |= eviction == Eviction::All;
         if self.hand.eviction.replace(eviction) < Some(eviction) {
             self.hand.pages_seen = 0;
         }

@@ -120,17 +120,22 @@ impl CollectionMut<'_> {
     /// Sets or deletes a hash's field. Returns whether that created or removed it.
     /// A new value keeps the field's deadline.
     pub(super) fn edit_field(&mut self, (name, value): Edit) -> bool {
-        if value.is_none() && self.rows().deadline(name).is_some() {
-            self.set_deadline(name, None);
-            // Its deadline shows that it exists, so its value is not read. One on disk may be large,
-            // and thousands may expire at once. The hash then loses its recorded size.
-            let subkey = subkey_of(name);
-            let len = self.rows().in_memory(&subkey).and_then(|row| Some(row.value?.len()));
-            self.head.row_bytes = len.and(self.head.row_bytes);
-            self.head.len = self.head.len.saturating_sub(1);
-            return self.put_over(&subkey, None, Some(len.or(Some(0))));
+        let subkey = subkey_of(name);
+        let Some(deadline) = self.rows().deadline(name) else {
+            return self.put_counted(&subkey, value);
+        };
+        if let Some(value) = value {
+            self.record_len(name, deadline, Some(value.len()));
+            return self.put_counted(&subkey, Some(value));
         }
-        self.put_counted(&subkey_of(name), value)
+        // Its deadline shows that it exists, so its value is not read.
+        let len = self.known_len(name, deadline);
+        self.set_deadline(name, None);
+        if len.is_none() {
+            (self.head.row_bytes, self.growth) = (None, None);
+        }
+        self.head.len = self.head.len.saturating_sub(1);
+        self.put_over(&subkey, None, Some(len.or(Some(0))))
     }
 }
 

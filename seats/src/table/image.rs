@@ -36,7 +36,7 @@ impl TableImage {
     /// If that has not reached the runs, such a collection is written whole.
     pub(crate) fn new(items: &Items, seed: u64) -> Self {
         let (&Items { seqno, purged, ref residency, .. }, key_count) =
-            (items, items.total.count as u64);
+            (items, items.total().count as u64);
         let (since, table_id) = (residency.written(), residency.table_id);
         let snapshot = FrozenPages::new(items, since, if since == 0 { purged } else { 0 });
         let footer = Footer { since, seqno, purged, key_count, seed, table_id };

@@ -10,10 +10,10 @@ use crate::table::Row;
 use crate::table::hasher::{Key, OwnedKey};
 use crate::table::item::Item;
 use crate::table::large::{Body, Large, Rows};
+use crate::table::metadata::RecordedSize;
 use crate::table::page::{Page, ProbePosition};
 use crate::table::recency::Recency;
 use crate::table::residency::Residency;
-use crate::table::size::Growth;
 use crate::table::slot::{NEVER, Slot, Tick};
 
 /// The average of items per page above which a page is split. Below a quarter, two are merged.
@@ -46,29 +46,18 @@ impl Tally {
     pub fn encoded_bytes(self) -> u64 {
         self.bytes.saturating_sub(self.count * (ITEM_OVERHEAD_BYTES - 1)) as u64
     }
-
-    #[inline]
-    pub fn grown(self, Growth { keys, bytes }: Growth) -> Self {
-        let count = self.count.saturating_add_signed(keys as isize);
-        let bytes = if count == 0 { 0 } else { self.bytes.saturating_add_signed(bytes as isize) };
-        Self { count, bytes }
-    }
-
-    #[inline]
-    pub fn without_key(self, size: usize) -> Self {
-        Self { count: self.count.saturating_sub(1), bytes: self.bytes.saturating_sub(size) }
-    }
 }
 
 #[derive(Clone)]
 pub struct Items {
     /// Never empty.
     pub pages: Vec<Page>,
-    /// The live keys, in memory or on disk, with their [size as data](super::size). A put cannot tell
-    /// that it replaces a key on disk, so its caller sets this right.
-    pub total: Tally,
-    /// Those in memory, with what they take there.
+    /// The live keys in memory, with what they take there.
     pub live: Tally,
+    /// Their [size as data](super::size).
+    live_data_bytes: usize,
+    /// That has counted a collection whose head has no size, which can only be estimated.
+    has_estimates: bool,
     /// Deleted rows count among its bytes, but not in its number.
     pub tombstones: Tally,
     /// The seqno of the last change.
@@ -100,8 +89,9 @@ impl Items {
     pub fn new(residency: Residency) -> Self {
         Self {
             pages: vec![Page::holding(Vec::new(), 0)],
-            total: Tally::default(),
             live: Tally::default(),
+            live_data_bytes: 0,
+            has_estimates: false,
             tombstones: Tally::default(),
             seqno: 0,
             purged: 0,
@@ -118,6 +108,23 @@ impl Items {
             compaction_at: 0,
             uncompacted: Vec::new(),
         }
+    }
+
+    /// All the live keys, with their [size as data](super::size).
+    #[inline]
+    pub fn total(&self) -> Tally {
+        if self.residency.is_cold { self.residency.ledger.total() } else { self.in_memory() }
+    }
+
+    #[inline]
+    pub fn in_memory(&self) -> Tally {
+        Tally { count: self.live.count, bytes: self.live_data_bytes }
+    }
+
+    pub fn size(&self) -> RecordedSize {
+        let Residency { is_cold, ledger, .. } = &self.residency;
+        let is_guess = if *is_cold { ledger.is_guess() } else { self.has_estimates };
+        RecordedSize { total: self.total(), is_guess }
     }
 
     /// The low bits that choose the page for a hash.
@@ -157,10 +164,11 @@ impl Items {
         let (size, unimaged_bytes) = item.sizes(self.residency.imaged);
         self.unimaged_bytes += unimaged_bytes;
         if !slot.is_tombstone() {
-            self.total = Tally { count: self.total.count + 1, bytes: self.total.bytes + size };
+            self.live_data_bytes += size;
         }
         if let Some(large) = item.as_large() {
             self.tombstones.bytes += large.tombstone_bytes();
+            self.has_estimates |= large.recorded_bytes().is_none();
         }
         self.unpaid_tombstones += usize::from(slot.is_tombstone());
         self.first_due = self.first_due.min(slot.due());
@@ -228,7 +236,7 @@ impl Items {
             tally.bytes -= weight(item);
             let (size, unimaged_bytes) = item.sizes(self.residency.imaged);
             if !slot.is_tombstone() {
-                self.total = self.total.without_key(size);
+                self.live_data_bytes -= size;
             }
             self.unimaged_bytes = self.unimaged_bytes.saturating_sub(unimaged_bytes);
             if let Some(large) = item.as_large() {
@@ -272,7 +280,7 @@ impl Items {
 
     /// About what the live keys take in a snapshot.
     pub fn live_encoded_bytes(&self) -> u64 {
-        self.total.encoded_bytes()
+        self.total().encoded_bytes()
     }
 
     /// About what the changes that the runs lack would take in one more.
@@ -335,7 +343,7 @@ impl Items {
     }
 
     fn start_sweep(&mut self) -> Option<usize> {
-        let too_heavy = self.tombstones.bytes > self.tombstone_allowance(self.total.bytes);
+        let too_heavy = self.tombstones.bytes > self.tombstone_allowance(self.total().bytes);
         if too_heavy && self.swept == self.purged {
             let half = self.purged.midpoint(self.seqno).saturating_add(1);
             self.purge(half.min(self.residency.tombstones_kept_after));
@@ -391,11 +399,9 @@ impl Items {
             let (imaged, written) = (self.residency.imaged, self.residency.written());
             self.edit_rows(key.as_key(), |rows| rows.shed(imaged, written));
         }
-        let total = self.total;
         let evicted =
             self.pages[page].remove(|slot| is_spare(&self.recency, slot) && !is_needed(slot));
         evicted.into_iter().for_each(|slot| self.forget(&slot));
-        self.total = total;
     }
 
     /// Leaves out the page's purged tombstones.

@@ -40,8 +40,6 @@ pub struct Rows {
     /// Older layers, oldest first. A collection that is on disk, or on its way there, starts a new tree
     /// after each image. So a run has all of a tree or none of it, and the tree can be dropped whole.
     earlier: Vec<Tree>,
-    /// About how large its live rows on disk are.
-    pub cold_bytes: usize,
     /// What no image had of them at the last commit.
     unimaged_bytes: usize,
 }
@@ -118,11 +116,14 @@ impl Large {
         trees.map(|tree| tree.summary().tombstone_bytes).sum()
     }
 
-    /// The [size](Value::size) of a committed value, or an estimate if that is not recorded.
+    /// The [size](Value::size) of a committed value, or else an estimate of its rows in memory.
     pub fn value_bytes(&self) -> usize {
-        let estimate = |rows: &Rows| rows.cold_bytes + rows.trees().map(live_bytes).sum::<usize>();
-        let recorded = self.record().value().and_then(Value::size);
-        recorded.or_else(|| self.committed_rows().map(estimate)).unwrap_or(0)
+        let estimate = |rows: &Rows| rows.trees().map(live_bytes).sum::<usize>();
+        self.recorded_bytes().or_else(|| self.committed_rows().map(estimate)).unwrap_or(0)
+    }
+
+    pub fn recorded_bytes(&self) -> Option<usize> {
+        self.record().value().and_then(Value::size)
     }
 }
 
@@ -131,11 +132,6 @@ fn live_bytes(tree: &Tree) -> usize {
 }
 
 impl Rows {
-    /// Of a collection whose rows are all on disk.
-    pub fn on_disk(cold_bytes: usize) -> Self {
-        Self { cold_bytes, ..Self::default() }
-    }
-
     pub fn created_at(generation: Seqno) -> Self {
         Self { generation, ..Self::default() }
     }
@@ -168,9 +164,8 @@ impl Rows {
             self.earlier.push(std::mem::take(&mut self.tree));
         }
         let is_written = |tree: &mut Tree| tree.summary().newest <= written;
-        for tree in self.earlier.extract_if(.., is_written) {
+        if self.earlier.extract_if(.., is_written).count() > 0 {
             self.generation = 0;
-            self.cold_bytes += live_bytes(&tree);
         }
     }
 

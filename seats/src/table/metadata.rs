@@ -18,6 +18,11 @@ const SESSIONS: u8 = 3;
 const SITE: u8 = 17;
 const KEY_COUNTS: u8 = 16;
 
+/// What follows a size. 0.8.0 gave 0 to the sizes that it took for exact, and those can be wrong. It takes
+/// both of these for a guess.
+const GUESSED: u64 = 1;
+const EXACT: u64 = 2;
+
 /// As of the last change that was applied.
 #[derive(Clone, Default)]
 pub struct Metadata {
@@ -53,7 +58,8 @@ impl Metadata {
     /// The state. It goes in one chunk, so it must stay under 4 MiB.
     pub(super) fn encode(&self, RecordedSize { total, is_guess }: RecordedSize) -> Vec<u8> {
         let mut out = Vec::new();
-        put_numbers(&mut out, SIZE, &[total.count as u64, total.bytes as u64, is_guess.into()]);
+        let trust = if is_guess { GUESSED } else { EXACT };
+        put_numbers(&mut out, SIZE, &[total.count as u64, total.bytes as u64, trust]);
         put_numbers(&mut out, SWEPT, &[self.swept.seqno, self.swept.before]);
         if !self.sessions.is_empty() {
             let mut sessions = Vec::new();
@@ -91,7 +97,8 @@ impl Metadata {
 
 impl RecordedSize {
     fn read(reader: &mut Reader) -> Result<Self, Malformed> {
-        let (count, bytes, is_guess) = (reader.varint()?, reader.varint()?, reader.varint()? != 0);
+        let (count, bytes, is_guess) =
+            (reader.varint()?, reader.varint()?, reader.varint()? != EXACT);
         let total = Tally { count: count as usize, bytes: bytes as usize };
         if count.max(bytes) < MAX_SIZE_BYTES {
             Ok(Self { total, is_guess })

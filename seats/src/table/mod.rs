@@ -40,6 +40,7 @@ mod items;
 mod key_counts;
 mod kinds;
 mod large;
+mod ledger;
 mod metadata;
 mod notes;
 mod outcome;
@@ -50,7 +51,6 @@ mod prefetch;
 #[allow(unsafe_code)]
 mod raw;
 mod recency;
-mod recount;
 mod residency;
 mod row;
 mod scan;

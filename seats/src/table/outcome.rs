@@ -139,11 +139,11 @@ impl Outcome<'_> {
                 let is_cold = items.residency.cold().is_some();
                 let unknown = edits.rows().take_while(|row| is_cold && row.seqno > 0);
                 let found = Vec::from_iter(unknown.map(|row| old.get(row.subkey).is_some()));
-                let (old_len, mut found) = (old.head.len, found.into_iter());
+                let mut found = found.into_iter();
                 let added = edits
                     .rows()
                     .map(|row| Row { existed: found.next().unwrap_or(row.existed), ..row });
-                self.add_rows(items, added, old_len)
+                self.add_rows(items, added)
             }
             _ => {
                 // The next image must start it, whenever another copy did.
@@ -159,21 +159,13 @@ impl Outcome<'_> {
         self.collection(Body::Committed(rows), edits, expires_at)
     }
 
-    /// Takes the key's committed rows, which were of so many elements, and adds to them.
-    fn add_rows<'r>(
-        self,
-        items: &mut Items,
-        added: impl Iterator<Item = Row<'r>>,
-        len: u64,
-    ) -> Rows {
+    /// Takes the key's committed rows, and adds to them.
+    fn add_rows<'r>(self, items: &mut Items, added: impl Iterator<Item = Row<'r>>) -> Rows {
         let mut rows = rows_of(items.take_large(self.key).expect("a collection is a large item"));
         if !rows.is_one_tree() || items.residency.sheds_rows {
             rows.shed(items.residency.imaged, items.residency.written());
         }
-        let hidden = rows.tree.summary().existed;
         rows.commit(self.seqno, added, items.residency.imaged);
-        let replaced = rows.tree.summary().existed.saturating_sub(hidden);
-        rows.cold_bytes -= rows.cold_bytes / replaced.max(len as usize).max(1) * replaced;
         rows
     }
 

@@ -14,8 +14,8 @@ use triomphe::Arc;
 
 use crate::table::disk::Disk;
 use crate::table::items::{Items, Tally};
+use crate::table::ledger::Ledger;
 use crate::table::metadata::RecordedSize;
-use crate::table::recount::Recount;
 use crate::table::{ITEM_OVERHEAD_BYTES, Table, TableImage};
 
 #[derive(Clone)]
@@ -24,7 +24,8 @@ pub struct Residency {
     disk: Option<Box<Disk>>,
     /// What the runs' indexes and filters take.
     pub index_bytes: usize,
-    pub recount: Recount,
+    /// Only a cold table goes by it.
+    pub ledger: Ledger,
     /// Tells this table's runs from those of the tables that it has replaced.
     pub table_id: u64,
     /// The highest that any of the partition's tables has had.
@@ -46,7 +47,7 @@ impl Default for Residency {
             is_cold: false,
             disk: None,
             index_bytes: 0,
-            recount: Recount::default(),
+            ledger: Ledger::default(),
             table_id: 1,
             last_table_id: Arc::new(1.into()),
             imaged: None,
@@ -88,9 +89,9 @@ impl Residency {
         self.disk.as_ref().map_or(0, |disk| disk.seqno())
     }
 
-    /// The size was changed by a guess, which only a count of a further run can check.
+    /// The size was changed by a guess, which only a census of a further run can check.
     pub fn note_guess(&mut self, seqno: Seqno) {
-        self.recount.note_guess(seqno);
+        self.ledger.note_guess(seqno);
         self.disk.iter().for_each(|disk| disk.stack().ask_for_round());
     }
 
@@ -116,23 +117,42 @@ impl Items {
             let bytes = stack.whole_bytes() as usize + count * (ITEM_OVERHEAD_BYTES - 1);
             RecordedSize { total: Tally { count, bytes }, is_guess: true }
         });
-        let (bytes, mut recount) =
-            (if count > 0 { size.total.bytes } else { 0 }, Recount::default());
-        if size.is_guess && count > 0 {
-            recount.note_guess(footer.seqno);
-            recount.note_image(footer.seqno, bytes);
-        }
+        let mut ledger = Ledger::default();
+        ledger.set(size, footer.seqno);
+        ledger.note_image(footer.seqno);
         let mut items = Self::new(Residency {
             is_cold: footer.seqno > 0,
-            recount,
+            ledger,
             table_id: footer.table_id,
             last_table_id: Arc::new(footer.table_id.into()),
             imaged: Some(footer.seqno),
             ..Residency::default()
         });
-        items.total = Tally { count, bytes };
-        (items.seqno, items.purged) = (footer.seqno, footer.purged);
+        (items.seqno, items.purged) = (footer.seqno, stack.purged());
         items
+    }
+
+    /// From now on memory may lack a key, so the ledger takes over its total.
+    pub(super) fn turn_cold(&mut self) {
+        let (size, seqno) = (self.size(), self.seqno);
+        let Residency { is_cold, ledger, disk, .. } = &mut self.residency;
+        *is_cold = true;
+        ledger.set(size, seqno);
+        disk.iter().for_each(|disk| ledger.review(disk.stack()));
+    }
+
+    pub(super) fn note_size_at_image(&mut self) {
+        let size = self.size();
+        let Residency { is_cold, ledger, .. } = &mut self.residency;
+        if !*is_cold {
+            ledger.set(size, self.seqno);
+        }
+        ledger.note_image(self.seqno);
+    }
+
+    /// Lets merges drop the tombstones that it has given up.
+    pub(super) fn allow_purge(&self) {
+        self.residency.disk.iter().for_each(|disk| disk.stack().allow_purge(self.purged));
     }
 }
 
@@ -140,6 +160,15 @@ impl Table {
     /// Takes its runs after an image has been added to them, or some have been merged or found damaged.
     /// It ignores those of a table that it has replaced.
     pub fn take_stack(&mut self, stack: Stack) {
+        self.lie_on(stack);
+        if let Some(stack) = self.items.residency.cold().map(|disk| disk.stack().clone()) {
+            self.items.purge_heavy_runs(stack.runs());
+        }
+        self.items.allow_purge();
+    }
+
+    /// The same, but it gives up no further tombstone.
+    pub(super) fn lie_on(&mut self, stack: Stack) {
         let (residency, runs) = (&mut self.items.residency, stack.runs());
         let footer = runs.first().map(|run| run.footer());
         let Some(footer) = footer.filter(|it| it.table_id == residency.table_id) else { return };
@@ -148,15 +177,16 @@ impl Table {
             // Its next image is whole, and replaces them.
             return self.items.disown_runs();
         }
-        if self.is_cold() {
-            self.items.purge_heavy_runs(runs);
-        }
+        // A fork may not have heard what the table beside it gave up.
+        self.items.purge(stack.purged());
         let residency = &mut self.items.residency;
         // A merge makes nothing evictable.
         if footer.seqno != residency.written() {
             self.hand.pages_seen = 0;
         }
-        residency.recount.correct(&mut self.items.total, &stack);
+        if residency.is_cold {
+            residency.ledger.review(&stack);
+        }
         residency.tombstones_kept_after = footer.seqno;
         residency.index_bytes = runs.iter().map(|run| run.memory_bytes()).sum();
         let disk = residency.disk.get_or_insert_with(|| Box::new(Disk::new(stack.clone())));

@@ -24,6 +24,8 @@ pub struct Scratch {
     /// An upper bound of the change's size.
     pub(crate) bytes: usize,
     pub(super) change: ChangeBuffer,
+    /// For each new [`Draft`].
+    pub(super) records_lengths: bool,
 }
 
 /// The net result of a transaction for one key.
@@ -100,6 +102,7 @@ impl Scratch {
         write.expired_fields.clear();
         refill(&mut write.key, key.bytes);
         write.draft.replace(Content::Unchanged, &[]);
+        write.draft.records_lengths = self.records_lengths;
         write
     }
 
@@ -138,7 +141,7 @@ impl Scratch {
         for write in writes.iter() {
             let old = before(write.key()).map(|entry| entry.value);
             let new = write.draft.value(|| old);
-            let growth = growth(&write.key, old, new);
+            let growth = growth(&write.key, old, new).or_else(|| write.draft.growth_in_place());
             encoder.value_bytes += new.map_or(0, |value| value.bytes().len());
             let effect = write.draft.effect(&write.key, write.expires_at);
             encoder.push(effect, old.is_some(), write.had_expired, growth);

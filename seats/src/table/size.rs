@@ -1,6 +1,9 @@
 //! The size of a table's data. It is the same on every copy, whether a key is in memory or on disk.
 
+use std::ops::{AddAssign, Sub};
+
 use crate::table::change::decode_change_with_growth;
+use crate::table::items::Tally;
 use crate::table::outcome::builds_on_old_value;
 use crate::table::{Effect, ITEM_OVERHEAD_BYTES, Value};
 
@@ -27,11 +30,35 @@ pub struct Growth {
     pub bytes: i64,
 }
 
+impl AddAssign for Growth {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        self.keys = self.keys.saturating_add(other.keys);
+        self.bytes = self.bytes.saturating_add(other.bytes);
+    }
+}
+
+impl Sub for Growth {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self { keys: self.keys - other.keys, bytes: self.bytes.saturating_sub(other.bytes) }
+    }
+}
+
+impl From<Tally> for Growth {
+    fn from(Tally { count, bytes }: Tally) -> Self {
+        Self { keys: count as i64, bytes: bytes as i64 }
+    }
+}
+
 /// What a change shows by itself, with no key at hand.
 #[derive(Clone, Copy, Default)]
 pub struct Outline {
-    /// `None` if it replaces keys and has no note of its growth.
-    pub growth: Option<Growth>,
+    /// How many it adds. Changes before version 2 do not say.
+    pub keys: Option<i64>,
+    /// What it adds to the size. `None` if it replaces keys and has no note of its growth.
+    pub bytes: Option<i64>,
     /// Whether it cannot be applied without some key's old value.
     pub needs_old_values: bool,
 }
@@ -58,6 +85,6 @@ impl Outline {
             outline.needs_old_values |= builds_on_old_value(effect);
         });
         let bytes = noted.ok().and_then(|noted| noted.or(created_bytes));
-        Self { growth: keys.zip(bytes).map(|(keys, bytes)| Growth { keys, bytes }), ..outline }
+        Self { keys, bytes, ..outline }
     }
 }

@@ -15,12 +15,12 @@ use crate::table::expiry::Search;
 use crate::table::hasher::KeyHasher;
 use crate::table::image::{TableImage, absorb_block};
 use crate::table::items::Items;
-use crate::table::metadata::{Metadata, RecordedSize};
+use crate::table::metadata::Metadata;
 use crate::table::outcome::{Outcome, builds_on_old_value};
 use crate::table::pending::Pending;
-use crate::table::recount::Recount;
 use crate::table::session_memory::Charge;
 use crate::table::sessions::Sessions;
+use crate::table::size::Growth;
 use crate::table::snapshot::{Chunk, read_chunk};
 use crate::table::writer::Writer;
 use crate::table::{
@@ -159,6 +159,7 @@ impl Table {
     /// live items.
     pub fn purge_tombstones(&mut self, up_to: Seqno) -> bool {
         self.items.purge(up_to);
+        self.items.allow_purge();
         (0..SWEEP_STEPS_PER_PURGE).all(|_| self.items.sweep_step())
     }
 
@@ -172,8 +173,7 @@ impl Table {
         let mut image = TableImage::new(&self.items, seed);
         image.lay_over(self.items.residency.runs());
         image.set_state(&self.state());
-        let bytes = self.data_bytes();
-        self.items.residency.recount.note_image(image.seqno(), bytes);
+        self.items.note_size_at_image();
         self.items.count_as_imaged();
         self.items.residency.note_image(image.seqno());
         image
@@ -181,13 +181,12 @@ impl Table {
 
     /// Its [metadata](super::metadata) and size.
     pub(super) fn state(&self) -> Vec<u8> {
-        let total = self.items.total;
-        self.metadata.encode(RecordedSize { total, is_guess: !self.has_exact_size() })
+        self.metadata.encode(self.items.size())
     }
 
     /// Whether [`Self::data_bytes`] rests on no guess.
     pub fn has_exact_size(&self) -> bool {
-        !self.items.residency.recount.is_guess()
+        !self.items.size().is_guess
     }
 
     /// The last digest mark applied. Take it soon: it keeps replaced items in memory.
@@ -197,7 +196,7 @@ impl Table {
 
     /// Committed keys, including overdue ones that are not deleted yet.
     pub fn len(&self) -> usize {
-        self.items.total.count
+        self.items.total().count
     }
 
     pub fn is_empty(&self) -> bool {
@@ -224,7 +223,7 @@ impl Table {
 
     /// The live keys' records and rows, plus a fixed amount for each key, in memory or not.
     pub fn data_bytes(&self) -> usize {
-        self.items.total.bytes
+        self.items.total().bytes
     }
 
     /// About what checkpoints have yet to write of it. That can be far more than was logged.
@@ -269,7 +268,8 @@ impl State for Table {
         }
         let chunk = read_chunk(chunk)?;
         self.load_for_chunk(&chunk);
-        let Chunk { header, items, state, .. } = chunk;
+        let (Chunk { header, items, state, is_version_3, .. }, before) =
+            (chunk, self.items.in_memory());
         self.items.seqno = self.items.seqno.max(header.seqno);
         self.items.purge(header.purged);
         let mut writer = Writer::new(&mut self.items);
@@ -281,12 +281,17 @@ impl State for Table {
         let (metadata, size) = state.unzip();
         self.metadata = metadata.unwrap_or_default();
         self.charge_sessions();
-        // A table that has every key in memory has counted for itself.
-        if let Some(RecordedSize { total, is_guess }) = size.filter(|_| self.is_cold()) {
-            (self.items.total, self.items.residency.recount) = (total, Recount::default());
-            if is_guess {
-                self.items.residency.note_guess(header.seqno);
-            }
+        let growth = Growth::from(self.items.in_memory()) - before.into();
+        let residency = &mut self.items.residency;
+        match size {
+            // A table that has every key in memory counts for itself.
+            _ if !residency.is_cold => {}
+            Some(size) => residency.ledger.set(size, header.seqno),
+            None if is_version_3 => {}
+            None => residency.ledger.add(growth),
+        }
+        if residency.is_cold && size.map_or(!is_version_3, |it| it.is_guess) {
+            residency.note_guess(header.seqno);
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use crate::table::fields::{Edit, packed_size};
 use crate::table::hash::FIELD_OVERHEAD_BYTES;
 use crate::table::hasher::Key;
 use crate::table::item::Item;
+use crate::table::kinds::deadlines::FIRST_VERSION_WITH_FIELD_LENGTHS;
 use crate::table::pending::Pending;
 use crate::table::{
     CollectionMut, Entry, Fields, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, Note, Record, Scratch,
@@ -140,6 +141,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         scratch: &'scratch mut Scratch,
     ) -> Self {
         scratch.clear();
+        scratch.records_lengths = table.cluster_version.get() >= FIRST_VERSION_WITH_FIELD_LENGTHS;
         Self {
             base: Base { table, pending },
             scratch,
@@ -456,7 +458,9 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     /// fit in one change. [`Self::finish`] then succeeds.
     pub fn rollback(&mut self) {
         self.events.as_mut().map(take);
-        for write in take(self.scratch).writes() {
+        let undone = take(self.scratch);
+        self.scratch.records_lengths = undone.records_lengths;
+        for write in undone.writes() {
             let key = write.key();
             if self.scratch.bytes + key.bytes.len() + EFFECT_OVERHEAD_BYTES <= MAX_CHANGE_BYTES {
                 self.touch(key);

@@ -7,6 +7,7 @@ use crate::table::items::Items;
 use crate::table::page::ProbePosition;
 use crate::table::prefetch::locate_items;
 use crate::table::raw::prefetch;
+use crate::table::residency::Residency;
 use crate::table::slot::Slot;
 
 const BATCH_SLOTS: usize = 64;
@@ -46,6 +47,11 @@ impl<'a> Writer<'a> {
     #[inline]
     pub fn items(&self) -> &Items {
         self.items
+    }
+
+    #[inline]
+    pub fn residency(&mut self) -> &mut Residency {
+        &mut self.items.residency
     }
 
     /// The items, with every slot stored.

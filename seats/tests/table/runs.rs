@@ -63,6 +63,8 @@ impl Runs {
             }
             blocks.push(block);
         }
+        // Since the image was frozen, a merge may have dropped what the table has purged.
+        let since = if self.stack.purged() > 1 { 0 } else { since };
         self.stack = self.stack.with_run(blocks);
         table.take_stack(self.stack.clone());
         let loaded = self.load();

@@ -21,9 +21,18 @@ impl Pair {
         Self { active: Active::at_version(2), ..Self::default() }
     }
 
-    /// Restarts the replica on runs that have no state, as those of 0.7.0, with this size on record.
+    /// Restarts the replica on several runs whose state is lost, with this size on record.
     fn restart_without_state(&mut self, whole_bytes: u64) {
-        self.stack = self.stack.without_state().with_whole_bytes(whole_bytes);
+        let blocks = self.image();
+        let state = |block: &[u8]| block.starts_with(b"BSR\x08");
+        assert!(blocks.iter().any(|it| state(it)));
+        let spoilt = blocks.into_iter().map(|mut block| {
+            if state(&block) {
+                block[5..].fill(0xff);
+            }
+            block
+        });
+        self.stack = self.stack.with_run(spoilt.collect()).with_whole_bytes(whole_bytes);
         self.replica.reopen(self.stack.clone());
     }
 
@@ -34,7 +43,7 @@ impl Pair {
         let sizes = |table: &Table| (table.data_bytes(), table.has_exact_size());
         assert_eq!(sizes(&self.replica), sizes(&self.active.table));
         assert_eq!(self.replica.len(), self.active.table.len());
-        assert!(self.stack.with_count_of(&self.stack).is_none(), "it has asked for a count");
+        assert!(!self.stack.runs()[0].wants_census(), "it has asked for a census");
     }
 
     fn for_each(&mut self, suffix: &str, write: impl Fn(&mut Txn, &[u8])) {
@@ -64,14 +73,19 @@ impl Pair {
         });
     }
 
-    fn write(&mut self) {
+    fn image(&mut self) -> Vec<Vec<u8>> {
         let (mut image, mut has_more) = (self.replica.sorted_run(7), true);
         let blocks = std::iter::from_fn(|| {
             let mut block = has_more.then(Vec::new)?;
             has_more = image.next_chunk(&mut block);
             Some(block)
         });
-        self.stack = self.stack.with_run(blocks.collect());
+        blocks.collect()
+    }
+
+    fn write(&mut self) {
+        let blocks = self.image();
+        self.stack = self.stack.with_run(blocks);
         self.replica.take_stack(self.stack.clone());
     }
 
@@ -80,10 +94,16 @@ impl Pair {
         while self.replica.evict(Eviction::All) {}
     }
 
+    /// Merges all but so many of the newest runs.
+    fn merge_from(&mut self, first: usize) {
+        self.stack = self.stack.merged(first..self.stack.runs().len());
+        self.replica.take_stack(self.stack.clone());
+    }
+
     fn recount(&mut self) {
-        self.replica
-            .take_stack(self.stack.with_count_of(&self.stack).expect("it has asked for one"));
-        assert!(self.stack.with_count_of(&self.stack).is_none(), "it asks again for the same runs");
+        assert!(self.stack.runs()[0].wants_census() && !self.replica.has_exact_size());
+        self.merge_from(0);
+        assert!(!self.stack.runs()[0].wants_census(), "it asks again for the same runs");
         assert!(self.replica.has_exact_size());
     }
 
@@ -136,21 +156,7 @@ fn a_partial_snapshot_reads_no_key_that_it_replaces() {
 }
 
 #[test]
-fn at_version_2_a_replica_reads_the_keys_that_it_replaces() {
-    let mut pair = Pair::at_version_2();
-    pair.set("order", 2_000);
-    for length in [5, 300] {
-        pair.set("hold", length);
-        pair.write_and_evict();
-    }
-    pair.for_each("hold", |txn, key| _ = txn.delete(key));
-    assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
-    assert!(pair.replica.has_exact_size());
-}
-
-/// It asks for no blocks beforehand.
-#[test]
-fn a_start_guesses_at_changes_of_version_2_and_a_count_mends_that() {
+fn changes_of_version_2_leave_a_guess_and_a_count_mends_that() {
     let mut pair = Pair::at_version_2();
     pair.set("hold", 5);
     for _ in 0..4 {
@@ -177,15 +183,13 @@ fn counts_that_come_late_correct_an_error_only_once() {
     pair.set("order", 2_000);
     pair.write_and_evict();
     pair.restart_without_state(1_000_000);
-    let mut counts = vec![pair.stack.clone()];
     for suffix in ["hold", "ticket"] {
         pair.set(suffix, 300);
         pair.write_and_evict();
-        counts.push(pair.stack.clone());
     }
     pair.set("hold", 5);
-    for earlier in counts {
-        pair.replica.take_stack(pair.stack.with_count_of(&earlier).unwrap());
+    for newer in [2, 2, 1, 0] {
+        pair.merge_from(newer);
         assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
     }
 }
@@ -199,6 +203,7 @@ fn a_count_mends_a_size_that_was_saved_too_low() {
         pair.write_and_evict();
     }
     let [right, low] = [1, 100].map(|divisor| {
+        pair.set("hold", 5);
         pair.restart_without_state(pair.stack.whole_bytes() / divisor);
         pair.recount();
         pair.counted_percent()
@@ -213,6 +218,7 @@ fn a_count_mends_the_size_of_a_collection_in_constant_use() {
         for pair in [&mut pair, &mut exact] {
             (0..20).for_each(|step| pair.add_members(4 * step));
             pair.write_and_evict();
+            pair.set("hold", 5);
         }
         pair.restart_without_state(pair.stack.whole_bytes() / 2);
         for pair in [&mut pair, &mut exact].into_iter().filter(|_| is_in_use) {
@@ -262,10 +268,13 @@ fn after_deleting_sets_among(mut pair: Pair, values: u32, length: usize) -> Pair
     pair
 }
 
+/// A census once gave up on runs with blocks of megabytes.
 #[test]
-fn deleted_collections_take_off_nothing_of_their_large_neighbours() {
-    let percent = after_deleting_sets_among(Pair::at_version_2(), 50, 100_000).counted_percent();
-    assert!((98..=102).contains(&percent), "{percent}%");
+fn a_count_mends_a_size_beside_large_values() {
+    let mut pair = after_deleting_sets_among(Pair::at_version_2(), 2, 5 << 20);
+    pair.write_and_evict();
+    pair.recount();
+    assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
 }
 
 #[test]
@@ -279,6 +288,115 @@ fn a_count_mends_what_deleted_collections_took_off_their_neighbours() {
     pair.write_and_evict();
     pair.recount();
     assert_eq!(pair.replica.data_bytes(), pair.active.table.data_bytes());
+}
+
+#[test]
+fn a_size_that_memory_has_estimated_is_counted_once_it_is_on_disk() {
+    let (mut pair, mut exact) = (Pair::at_version_2(), Pair::default());
+    for pair in [&mut pair, &mut exact] {
+        pair.add_members(0);
+        pair.write_and_evict();
+    }
+    assert!(pair.replica.has_exact_size());
+    assert_eq!(pair.replica.data_bytes(), exact.replica.data_bytes());
+}
+
+/// 0.8.0 wrote 0 after a size that it took for exact.
+#[test]
+fn a_size_that_0_8_0_recorded_is_counted_again() {
+    let mut pair = Pair::default();
+    pair.set("order", 2_000);
+    pair.write_and_evict();
+    pair.set("hold", 5);
+    let mut blocks = pair.image();
+    let state = blocks.iter_mut().find(|it| it.starts_with(b"BSR\x08\x00\x01")).unwrap();
+    let end = 7 + usize::from(state[6]);
+    (state[end - 2], state[end - 1]) = (0, 0);
+    pair.stack = pair.stack.with_run(blocks);
+    pair.replica.reopen(pair.stack.clone());
+    assert!(pair.counted_percent() < 10);
+    pair.recount();
+    pair.replica.reopen(pair.stack.clone());
+    pair.assert_exact_with_no_read();
+}
+
+/// Both copies have rows of seats on disk. Each has a large field that stays, and holds of many sizes.
+fn with_held_fields(version: u32) -> Pair {
+    let mut pair = Pair { active: Active::at_version(version), ..Pair::default() };
+    pair.for_each("row", |txn, key| {
+        let fields =
+            [(&b"map"[..], &[7; 3_000][..]), (b"a", b"ada"), (b"b", &[7; 200]), (b"c", b"")];
+        txn.hash_set(key, fields).unwrap();
+        txn.set_field_deadlines(key, fields[1..].iter().map(|it| (it.0, Some(NOW + 9)))).unwrap();
+    });
+    pair.for_each("row", |txn, key| _ = txn.hash_set(key, [(&b"c"[..], &[7; 900][..])]));
+    pair.write_and_evict();
+    pair.active.table.reopen(pair.stack.clone());
+    pair.for_each("row", |txn, key| {
+        txn.set_field_deadlines(key, [(&b"b"[..], Some(NOW + 20))].into_iter()).unwrap();
+    });
+    pair
+}
+
+impl Pair {
+    /// Returns what should be left.
+    fn expire_fields(&mut self) -> usize {
+        let (Active { table, scratch, seqno }, mut more) = (&mut self.active, true);
+        while more {
+            let step = table.expire_due(NOW + 1_000, 256, scratch);
+            more = step.more;
+            if !step.change.is_empty() {
+                *seqno += 1;
+                [&mut *table, &mut self.replica]
+                    .into_iter()
+                    .for_each(|it| it.apply(*seqno, step.change));
+            }
+        }
+        let mut unheld = Self::default();
+        unheld.for_each("row", |txn, key| _ = txn.hash_set(key, [(&b"map"[..], &[7; 3_000][..])]));
+        unheld.replica.data_bytes()
+    }
+}
+
+#[test]
+fn fields_that_expire_on_disk_take_off_their_own_size() {
+    let mut pair = with_held_fields(4);
+    let right = pair.expire_fields();
+    for table in [&pair.active.table, &pair.replica] {
+        assert_eq!((table.data_bytes(), table.has_exact_size()), (right, true));
+    }
+}
+
+#[test]
+fn fields_of_0_8_0_leave_one_guess_and_later_edits_none() {
+    let mut pair = with_held_fields(3);
+    let right = pair.expire_fields();
+    pair.write_and_evict();
+    pair.recount();
+    assert_eq!(pair.replica.data_bytes(), right);
+    pair.for_each("row", |txn, key| _ = txn.hash_set(key, [(&b"map"[..], &[7; 2_000][..])]));
+    pair.for_each("row", |txn, key| _ = txn.set_expiry(key, Some(NOW + 9_000)));
+    let sizes = (pair.replica.data_bytes(), pair.replica.has_exact_size());
+    assert_eq!(sizes, (right - 1_000_000, true));
+}
+
+/// Such a snapshot does not say how many keys result. One whose block cannot be read seems new.
+#[test]
+fn keys_that_a_snapshot_of_version_2_counted_twice_are_counted_again() {
+    let mut pair = Pair::at_version_2();
+    pair.set("order", 20);
+    pair.write_and_evict();
+    let (mut behind, since) = (pair.replica.fork(), pair.active.seqno);
+    pair.set("order", 7);
+    behind.reads().unwrap().defer();
+    absorb_all(&mut behind, pair.active.table.snapshot(since));
+    behind.reads().unwrap().resume();
+    pair.replica = behind;
+    assert_eq!(pair.replica.len(), 2_000);
+    pair.write();
+    pair.recount();
+    assert_eq!(pair.replica.len(), 1_000);
+    pair.assert_exact_with_no_read();
 }
 
 #[test]

@@ -3,17 +3,18 @@
 //! A merge changes nothing until its file is synced and a new manifest names it. A restart forgets
 //! the merges that were under way.
 
+mod memory;
 mod plan;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use braidstream_replication::journal::{Replay, put_entry};
-use braidstream_replication::{Malformed, PartitionId};
+use braidstream_replication::{Malformed, PartitionId, Seqno};
 use parking_lot::Mutex;
 
-use crate::Options;
 use crate::catalog::Catalog;
 use crate::files::Files;
 use crate::frame::Scanner;
@@ -24,6 +25,8 @@ use crate::rounds::Rounds;
 use crate::run::{BadBlock, MergedRun, Run};
 use crate::space::{Space, Supply};
 use crate::store::Shared;
+use crate::upkeep::QUIET_STEPS;
+use crate::{Debt, Options};
 
 /// A step passes at most one entry for each this many bytes of a transfer, even if it writes none...
 const BYTES_PER_ENTRY: usize = 32;
@@ -38,8 +41,12 @@ pub(crate) struct Merger {
     /// grow deep. Its result also lives far longer, and so should not keep small ones' files alive.
     lanes: [Lane; 2],
     turn: usize,
-    /// The catalog's version at the last plan, and how full the disk was.
-    planned_for: (u64, Supply),
+    /// The catalog's version at the last plan, how full the disk was, and whether the node was quiet.
+    planned_for: (u64, Supply, bool),
+    /// How many rounds had ended at the last look, and how many steps have found no work since the last.
+    idle: (u64, u32),
+    /// As of the last plan.
+    index_debt: Debt,
     /// That plan found the files far larger than the data, and yet little waste in them.
     is_excess_live: bool,
 }
@@ -58,6 +65,7 @@ struct Task {
     partition: PartitionId,
     /// Newest first.
     runs: Vec<Arc<Run>>,
+    purged: Seqno,
 }
 
 /// A finished merge.
@@ -76,7 +84,7 @@ impl Replacement {
         let inputs = first..first + self.replaced.len();
         slot.layers.splice(inputs.clone(), [self.run.layer]);
         slot.runs.splice(inputs, [Arc::clone(&self.run)]);
-        slot.garbage_bytes.take();
+        slot.hidden_bytes.take();
     }
 }
 
@@ -92,7 +100,9 @@ impl Merger {
             rounds,
             lanes,
             turn: 0,
-            planned_for: (0, Supply::Plentiful),
+            planned_for: (0, Supply::Plentiful, false),
+            idle: (0, 0),
+            index_debt: Debt::default(),
             is_excess_live: false,
         }
     }
@@ -113,6 +123,11 @@ impl Merger {
         }
         let mut state = self.shared.state.lock();
         state.merge_file_bytes = self.lanes.iter().map(|lane| lane.writer.written_bytes()).sum();
+        // Writers are slowed only while merges run, since nothing else would end that.
+        state.stats.index_debt = if has_work { self.index_debt } else { Debt::default() };
+        let (rounds, steps) = self.idle;
+        let steps = if rounds == state.stats.checkpoints_done { steps } else { 0 };
+        self.idle = (state.stats.checkpoints_done, steps.saturating_add((!has_work).into()));
         state.owed_to_merges = self.is_running().then(|| self.owed_bytes());
         Ok(has_work)
     }
@@ -130,10 +145,13 @@ impl Merger {
 
     /// Gives each idle lane about a file's worth of merges, if the disk has room for them.
     fn plan(&mut self, options: &Options, space: Space) {
-        let supply = self.shared.supply();
-        let now = (self.shared.state.lock().catalog_version, supply);
+        let (supply, is_quiet) = (self.shared.supply(), self.idle.1 >= QUIET_STEPS);
+        let now = (self.shared.state.lock().catalog_version, supply, is_quiet);
+        // Requests can come all the time, and the end of a batch brings a plan anyway.
+        let is_asked =
+            !self.is_running() && self.shared.files.has_new_requests.swap(false, Relaxed);
         if self.lanes.iter().all(|lane| !lane.inputs.is_empty())
-            || std::mem::replace(&mut self.planned_for, now) == now
+            || (std::mem::replace(&mut self.planned_for, now) == now && !is_asked)
         {
             return;
         }
@@ -143,9 +161,14 @@ impl Merger {
         let excess_bytes = self.shared.state.lock().backlog.excess_bytes(supply, options);
         self.is_excess_live =
             excess_bytes > 0 && plan::for_space(slots, &catalog.files, options, supply).is_empty();
-        let mut planned = plan::for_depth(slots, |run| self.is_busy(run));
+        let mut planned;
+        (planned, self.index_debt) =
+            memory::plan(slots, self.shared.memory_limit.load(Relaxed), is_quiet);
+        let for_depth = plan::for_depth(slots, |run| self.is_busy(run));
+        let is_shallow = for_depth.len() <= slots.len() / 16;
+        planned.extend(for_depth);
         // Those merges free files too, which would otherwise be emptied run by run.
-        if planned.len() <= slots.len() / 16 || supply != Supply::Plentiful {
+        if is_shallow || supply != Supply::Plentiful {
             planned.extend(plan::for_space(slots, &catalog.files, options, supply));
         }
         if planned.is_empty() && supply == Supply::Plentiful {
@@ -153,6 +176,9 @@ impl Merger {
         }
         let spendable = space.spendable(options);
         let is_any_due = !planned.is_empty();
+        if !is_any_due {
+            planned = plan::for_census(slots);
+        }
         self.admit(planned, slots, options, space, spendable);
         if is_any_due && !self.is_running() {
             let moves = plan::for_space(slots, &catalog.files, options, Supply::Exhausted);
@@ -190,7 +216,8 @@ impl Merger {
             self.lanes[lane].writer.expected_bytes += bytes;
             self.lanes[lane].inputs.extend(runs.iter().map(|run| run.id()));
             let runs = runs.iter().rev().cloned().collect();
-            self.lanes[lane].waiting.push_back(Task { partition: index as PartitionId, runs });
+            let task = Task { partition: index as PartitionId, runs, purged: slot.purged() };
+            self.lanes[lane].waiting.push_back(task);
         }
     }
 
@@ -228,7 +255,8 @@ impl Lane {
     fn begin(&mut self, task: Task, below: &[Arc<Run>], files: &Files) -> io::Result<()> {
         let [before, _] = LayerReader::around_run(task.partition, task.runs[0].layer);
         let Ok(batch) = task.read_entries(before, files) else { return Ok(()) };
-        let (mut layer, merged) = (self.writer.end(), MergedRun::new(&task.runs, below));
+        let (mut layer, merged) =
+            (self.writer.end(), MergedRun::new(&task.runs, below, task.purged));
         layer.level = plan::merged_level(task.runs.iter().map(|run| run.layer.level));
         self.writer.put_entries(&mut layer, &batch)?;
         self.current = Some((task, layer, merged));

@@ -129,24 +129,35 @@ pub(super) fn for_parity(slots: &[Slot], options: &Options) -> Vec<Planned> {
     due
 }
 
-/// About how much a merge of all the slot's runs would drop. The samples are blocks' first entries,
-/// which the index has, so only a collection's rows need a read.
+/// The whole merges that tables have [asked for](crate::run::Stack::ask_for_census).
+pub(super) fn for_census(slots: &[Slot]) -> Vec<Planned> {
+    let is_asked =
+        |(_, slot): &(usize, &Slot)| slot.runs.last().is_some_and(|it| it.wants_census());
+    slots.iter().enumerate().filter(is_asked).map(|(index, it)| (index, 0..it.runs.len())).collect()
+}
+
+/// About how much a merge of all the slot's runs would drop.
 pub(super) fn garbage_bytes(slot: &Slot) -> u64 {
-    *slot.garbage_bytes.get_or_init(|| {
+    let purged = slot.purged();
+    let in_run = |run: &Arc<Run>| run.tombstone_bytes_after(0) - run.tombstone_bytes_after(purged);
+    (hidden_bytes(slot) + slot.runs.iter().map(in_run).sum::<u64>()).min(slot.stack_bytes())
+}
+
+/// The samples are blocks' first entries, which the index has, so only a collection's rows need a read.
+fn hidden_bytes(slot: &Slot) -> u64 {
+    *slot.hidden_bytes.get_or_init(|| {
         let stride = slot.stack_bytes().div_ceil(SAMPLES);
-        let (mut offset, mut garbage) = (stride / 2, 0);
-        let purged = slot.runs.last().map_or(0, |run| run.footer().purged);
+        let (mut offset, mut hidden) = (stride / 2, 0);
         for (place, run) in slot.runs.iter().enumerate() {
             while offset < run.stored_bytes() {
                 let newer = &slot.runs[place + 1..];
                 let is_dead =
                     run.block_at(offset).is_some_and(|block| starts_hidden(run, block, newer));
-                (offset, garbage) = (offset + stride, garbage + stride * u64::from(is_dead));
+                (offset, hidden) = (offset + stride, hidden + stride * u64::from(is_dead));
             }
             offset -= run.stored_bytes();
-            garbage += run.tombstone_bytes_after(0) - run.tombstone_bytes_after(purged);
         }
-        garbage.min(slot.stack_bytes())
+        hidden
     })
 }
 

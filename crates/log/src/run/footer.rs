@@ -6,7 +6,7 @@ use braidstream_replication::codec::{Reader, put_varint};
 use braidstream_replication::{Malformed, Seqno};
 
 use super::writer::block;
-use super::{FOOTER, UNTAGGED_FOOTER, split_header};
+use super::{Census, FOOTER, UNTAGGED_FOOTER, split_header};
 
 /// After the [`Footer`]'s numbers, each field is one of these tags and its numbers. An unknown tag is an error.
 const TOMBSTONES: u64 = 1;
@@ -14,6 +14,7 @@ const INDEX: u64 = 2;
 /// It belongs to the index block before it.
 const DIRECTORY: u64 = 3;
 const STATE: u64 = 4;
+const CENSUS: u64 = 5;
 
 /// What a run says about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,6 +46,8 @@ impl Footer {
 pub(super) struct Layout {
     pub footer: Footer,
     pub tombstone_bytes: u64,
+    /// Only a run with everything has one, from format 7 on.
+    pub census: Option<Census>,
     pub sections: Vec<Section>,
     pub state: Option<Range<u64>>,
     /// Runs from before format 6 do not.
@@ -67,6 +70,9 @@ impl Layout {
         put(&[since, seqno, purged, key_count, seed, table_id]);
         if self.tombstone_bytes > 0 {
             put(&[TOMBSTONES, self.tombstone_bytes]);
+        }
+        if let Some(Census { keys, rows, bytes }) = self.census {
+            put(&[CENSUS, keys, rows, bytes]);
         }
         for Section { index, directory } in &self.sections {
             put(&place(INDEX, index));
@@ -94,6 +100,10 @@ impl Layout {
                 [] => return Ok(layout),
                 [TOMBSTONES, bytes, ref rest @ ..] => {
                     layout.tombstone_bytes = bytes;
+                    rest
+                }
+                [CENSUS, keys, rows, bytes, ref rest @ ..] => {
+                    layout.census = Some(Census { keys, rows, bytes });
                     rest
                 }
                 [INDEX, offset, length, ref rest @ ..] => {
@@ -126,7 +136,7 @@ impl Layout {
         };
         let footer = Footer { since, seqno, purged, key_count, seed, table_id };
         let sections = index_blocks.iter().copied().map(section).collect::<Result<_, _>>()?;
-        Ok(Self { footer, tombstone_bytes, sections, state: None, lists_deadlines: false })
+        Ok(Self { footer, tombstone_bytes, sections, ..Self::default() })
     }
 }
 

@@ -29,7 +29,6 @@ pub struct Merge {
     /// The current entry's value, if it is a head.
     head: Vec<u8>,
     existed: bool,
-    decoded_bytes: usize,
 }
 
 /// Goes through one run's entries. It starts before the first.
@@ -113,24 +112,8 @@ impl Merge {
             repeater: None,
         }));
         let (ties, state) = ((0..scans.len()).collect(), State::Passed);
-        let (waiting, row_depth, generation, head, existed, decoded_bytes) = Default::default();
-        Self {
-            scans,
-            since,
-            ties,
-            waiting,
-            state,
-            row_depth,
-            generation,
-            head,
-            existed,
-            decoded_bytes,
-        }
-    }
-
-    /// The size of the blocks that it has gone into since the last call.
-    pub(super) fn take_decoded_bytes(&mut self) -> usize {
-        std::mem::take(&mut self.decoded_bytes)
+        let (waiting, row_depth, generation, head, existed) = Default::default();
+        Self { scans, since, ties, waiting, state, row_depth, generation, head, existed }
     }
 
     /// Leaves out these blocks of the runs that are in files. It must not have started.
@@ -175,7 +158,6 @@ impl Merge {
     fn step(&mut self) -> Result<State, BadBlock> {
         for tie in self.ties.drain(..) {
             let bytes = self.scans[tie].advance()?;
-            self.decoded_bytes += bytes;
             let held_bytes = || self.scans.iter().map(|it| it.block.memory_bytes()).sum::<usize>();
             if bytes > LARGE_BLOCK_BYTES && held_bytes() > bytes + MAX_HELD_BYTES {
                 self.scans[tie].drop_lone_value();
@@ -248,9 +230,10 @@ pub(crate) struct MergedRun {
 }
 
 impl MergedRun {
-    /// `runs` are newest first.
-    pub fn new(runs: &[Arc<Run>], below: &[Arc<Run>]) -> Self {
-        let footer = Footer { since: runs[runs.len() - 1].footer().since, ..runs[0].footer() };
+    /// `runs` are newest first. Their table needs no tombstone up to `purged`.
+    pub fn new(runs: &[Arc<Run>], below: &[Arc<Run>], purged: Seqno) -> Self {
+        let (newest, since) = (runs[0].footer(), runs[runs.len() - 1].footer().since);
+        let footer = Footer { since, purged: purged.min(newest.seqno), ..newest };
         Self { state_source: Some(runs[0].clone()), ..Self::of(Merge::new(runs, 0), footer, below) }
     }
 

@@ -11,7 +11,7 @@
 
 mod block;
 pub(crate) mod cache;
-mod count;
+mod census;
 mod data;
 mod deadlines;
 mod filter;
@@ -21,6 +21,7 @@ mod mending;
 mod merge;
 mod reader;
 mod replaced;
+mod requests;
 mod salvage;
 mod stack;
 #[cfg(test)]
@@ -32,8 +33,7 @@ use braidstream_replication::Malformed;
 use braidstream_replication::codec::Reader;
 
 pub use self::block::DataBlock;
-pub(crate) use self::count::Count;
-pub use self::count::{Counted, SizeOf};
+pub use self::census::Census;
 pub use self::data::{Entries, Entry};
 pub use self::deadlines::{DueBlock, MAX_LISTED_PER_BLOCK};
 pub use self::filter::{Filter, key_hash, row_hash};

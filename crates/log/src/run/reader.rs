@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use super::deadlines::{Directory, listed_value_bytes};
 use super::footer::{Layout, Section};
 use super::index::Index;
+use super::requests::Requests;
 use super::salvage::salvage;
-use super::{DataBlock, DueBlock, Entry, Filter, Footer, Line, SizeOf, split_header};
+use super::{Census, DataBlock, DueBlock, Entry, Filter, Footer, Line, split_header};
 use crate::files::{Files, is_damage};
 use crate::layer::{Layer, RUN_BLOCK_OVERHEAD_BYTES, Records, is_intact_run_block};
 use crate::outline::{MAX_ENTRIES_BYTES, Outline};
@@ -42,7 +43,7 @@ pub struct Run {
     start: u64,
     pub(super) files: Arc<Files>,
     /// Of the stack that ends with it.
-    pub(crate) count_request: Mutex<Option<SizeOf>>,
+    pub(super) requests: Requests,
     has_lost_index: bool,
     is_damaged: AtomicBool,
     failed_lookups: Mutex<BTreeSet<usize>>,
@@ -133,7 +134,7 @@ impl Run {
             layer,
             start,
             files: Arc::clone(files),
-            count_request: Mutex::default(),
+            requests: Requests::default(),
             is_damaged: false.into(),
             failed_lookups: Mutex::default(),
             has_lost_index: false,
@@ -163,6 +164,11 @@ impl Run {
         read_block(&self.files, self.layer.file, part, &mut Vec::new())
             .map(state_in)
             .map_err(|error| self.fail(error))
+    }
+
+    /// `None` unless it has all of its table, and was written since data folders have format 7.
+    pub fn census(&self) -> Option<Census> {
+        Layout::read(&self.footer_block).ok()?.census
     }
 
     /// Whether it was written before data folders had format 6.
@@ -196,21 +202,6 @@ impl Run {
     /// What its entries would take with nothing shared or compressed.
     pub fn loaded_bytes(&self) -> u64 {
         self.layer.raw_bytes
-    }
-
-    /// About how much of that lies between the starts of two blocks. Large values elsewhere raise the
-    /// mean for a block, and repeated ones the mean for a stored byte, so it goes by the lesser.
-    pub fn loaded_bytes_between(&self, first: usize, end: usize) -> u64 {
-        let stored = self.part(end).start - self.part(first).start;
-        let by_count = (end - first) as u64 * (self.loaded_bytes() / self.block_count() as u64);
-        let by_size = stored as f64 * self.loaded_bytes() as f64 / self.stored_bytes() as f64;
-        by_count.min(by_size as u64).max(stored)
-    }
-
-    /// About what its largest block takes once loaded.
-    pub(super) fn largest_block_bytes(&self) -> u64 {
-        let stored = (0..self.block_count()).map(|it| self.part(it)).map(|it| it.end - it.start);
-        stored.max().map_or(0, |most| most * (self.loaded_bytes() / self.stored_bytes()).max(1))
     }
 
     /// About how many keys, rows and tombstones it has. Each takes 18 bits of a filter, or a few more.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{BadBlock, Counted, MergedRun, Run};
+use super::{BadBlock, MergedRun, Run};
 use crate::files::Files;
 use crate::image_file::ImageWriter;
 use crate::{FakeDisk, Options};
@@ -13,12 +13,11 @@ use crate::{FakeDisk, Options};
 pub struct Stack {
     pub(crate) runs: Arc<[Arc<Run>]>,
     pub(crate) whole_bytes: u64,
-    pub(crate) counted: Option<Box<Counted>>,
 }
 
 impl Stack {
     pub(crate) fn new(runs: Arc<[Arc<Run>]>, whole_bytes: u64) -> Self {
-        Self { runs, whole_bytes, counted: None }
+        Self { runs, whole_bytes }
     }
 
     /// Newest first. The last has everything from seqno 0 on.
@@ -46,7 +45,7 @@ impl Stack {
         let run = on_fake_disk(blocks);
         let below = if run.footer().since == 0 { &[] } else { self.runs() };
         let runs: Arc<[_]> = [&[run], below].concat().into();
-        Self { whole_bytes: runs.iter().map(|run| run.loaded_bytes()).sum(), runs, counted: None }
+        Self { whole_bytes: runs.iter().map(|run| run.loaded_bytes()).sum(), runs }
     }
 
     /// For tests: the same runs, with another size on record.
@@ -56,7 +55,7 @@ impl Stack {
 
     /// For tests: the same keys in one run, which has no [state](Self::read_state).
     pub fn without_state(&self) -> Self {
-        let mut merged = MergedRun::new(&self.runs, &[]);
+        let mut merged = MergedRun::new(&self.runs, &[], self.purged());
         merged.state_source = None;
         merged.writer.set_state(&[]);
         while merged.step().expect("the runs are intact") {}
@@ -67,7 +66,7 @@ impl Stack {
     /// For tests: what a merge of these of the [runs](Self::runs) would leave.
     pub fn merged(&self, range: Range<usize>) -> Self {
         let (above, below) = (&self.runs[..range.start], &self.runs[range.end..]);
-        let mut merged = MergedRun::new(&self.runs[range], below);
+        let mut merged = MergedRun::new(&self.runs[range], below, self.runs[0].purgeable());
         while merged.step().expect("the runs are intact") {}
         let run = on_fake_disk(std::iter::from_fn(|| merged.writer.take_block()).collect());
         Self::new([above, &[run], below].concat().into(), self.whole_bytes)

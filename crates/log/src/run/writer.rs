@@ -14,7 +14,7 @@ use super::filter::Filter;
 use super::footer::{Layout, Section};
 use super::index::LONE_ROW;
 use super::replaced::Replaced;
-use super::{DATA, Entry, Footer, INDEX, MAGIC, Run, STATE, key_hash, row_hash};
+use super::{Census, DATA, Entry, Footer, INDEX, MAGIC, Run, STATE, key_hash, row_hash};
 use crate::layer::RUN_BLOCK_OVERHEAD_BYTES;
 
 /// A data block ends with the entry that takes it to this size...
@@ -73,8 +73,9 @@ pub(super) struct Output {
 impl RunWriter {
     pub fn new(footer: Footer) -> Self {
         let (encoder, loaded_bytes, deadlines, state, output) = Default::default();
+        let census = (footer.since == 0).then(Census::default);
         let (layout, index) =
-            (Layout { footer, ..Layout::default() }, IndexWriter::new(footer.seed));
+            (Layout { footer, census, ..Layout::default() }, IndexWriter::new(footer.seed));
         Self { layout, encoder, loaded_bytes, index, deadlines, state, output }
     }
 
@@ -115,6 +116,7 @@ impl RunWriter {
             let bytes = self.encoder.bytes.len() - start + FILTER_BYTES_PER_ENTRY;
             self.layout.tombstone_bytes += bytes as u64;
         }
+        self.layout.census.iter_mut().for_each(|census| census.add(entry));
         self.index.add(entry, is_lone_row);
         if entry.subkey.is_none() {
             self.deadlines.add(entry, self.index.key_hash);

@@ -18,6 +18,9 @@ pub(crate) use self::log_bounds::LogBounds;
 pub use self::pacer::Pacer;
 use crate::{Options, Stats};
 
+/// A node is quiet once rounds or merges have found nothing to do for this many steps: half a minute.
+/// They then free all the memory that they can, however little.
+pub(crate) const QUIET_STEPS: u32 = 150;
 /// What work gets that is not behind at all.
 const LEAST_SHARE: f64 = 0.125;
 /// What it gets while it gives way to requests, which it does up to this debt.
@@ -54,6 +57,10 @@ impl Debt {
 
     pub fn max(self, other: Self) -> Self {
         Self(self.0.max(other.0))
+    }
+
+    pub(crate) fn plus(self, other: Self) -> Self {
+        Self(self.0 + other.0)
     }
 
     pub fn value(self) -> f64 {
@@ -106,7 +113,7 @@ impl Debts {
         let disk = Debt::urgent_if(stats.is_log_full || stats.is_disk_tight);
         Self {
             checkpoints: log.max(stats.memory_debt).max(image).max(waste).max(disk),
-            merges: depth.max(stats.waste_debt).max(disk),
+            merges: depth.max(stats.waste_debt).max(stats.index_debt).max(disk),
         }
     }
 

@@ -50,6 +50,7 @@ impl<T: Table> Node<T> {
             self.outbox.lock().queue_task(partition, Task::TakeStack(stack));
         }
         store.set_unwritten_bytes(usage.unwritten_bytes);
+        store.set_memory_limit(self.settings.memory_limit_bytes);
         store.set_memory_short(self.memory.wants_checkpoint(usage, stats));
         store.set_memory_debt(self.memory.debt(usage, stats));
         let arriving_bytes = self.outbox.lock().sizes.arriving;

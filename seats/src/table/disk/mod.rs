@@ -44,13 +44,6 @@ pub struct Disk {
     hints: Hints,
 }
 
-#[derive(Default)]
-pub struct StoredSize {
-    /// `None` if its block is not at hand.
-    pub value_bytes: Option<usize>,
-    pub is_exact: bool,
-}
-
 impl Clone for Disk {
     fn clone(&self) -> Self {
         Self::new(self.stack.clone())
@@ -122,20 +115,6 @@ impl Disk {
         let hash = key_hash(key, self.footer.seed);
         let in_run = |run: &Arc<Run>| Some(run.line(run.find(key, None, hash)?).stored_bytes);
         self.stack.runs().iter().find_map(in_run).unwrap_or(0) as usize
-    }
-
-    /// What the cached blocks say of a live key's size. It reads none, so a bad one fails nothing.
-    pub fn size_of(&self, key: &[u8]) -> StoredSize {
-        let hash = key_hash(key, self.footer.seed);
-        for run in self.stack.runs() {
-            let Some(at) = run.find(key, None, hash) else { continue };
-            let Some(block) = run.cached(at) else { break };
-            let Ok(at) = block.search(key, None) else { continue };
-            let size = RawRecord::from(block.entry(at)).record().value().and_then(Value::size);
-            let value_bytes = Some(size.unwrap_or_else(|| self.rows(key).estimated_bytes()));
-            return StoredSize { value_bytes, is_exact: size.is_some() };
-        }
-        StoredSize::default()
     }
 
     pub fn rows<'a>(&'a self, key: &'a [u8]) -> StoredRows<'a> {

@@ -34,15 +34,6 @@ impl<'a> StoredRows<'a> {
         self.disk.seqno()
     }
 
-    /// A rough size, from the indexes alone.
-    pub fn estimated_bytes(self) -> usize {
-        let in_run = |run: &Arc<Run>| {
-            let (first, last) = self.blocks(run).into_inner();
-            run.loaded_bytes_between(first, last) as usize
-        };
-        self.disk.stack.runs().iter().filter(|run| run.block_count() > 0).map(in_run).sum()
-    }
-
     pub fn get(self, subkey: &[u8]) -> Option<Row<'a>> {
         // Other runs have only the rows of collections that it replaced, which must cost no read.
         let is_in_run = |depth| match self.known_extents() {

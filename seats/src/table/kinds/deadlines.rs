@@ -3,16 +3,21 @@
 //! | Subkey | Value |
 //! |---|---|
 //! | `1, name` | The deadline |
-//! | `2, deadline, name` | Empty |
+//! | `2, deadline, name` | The length of the field's value, as a varint. Empty before cluster version 4. |
 //!
-//! A deadline is the field's last millisecond in cluster time, as 8 bytes, big-endian.
+//! A deadline is the field's last millisecond in cluster time, as 8 bytes, big-endian. The length lets the
+//! field's deletion say what it frees without reading it. It may be large, and thousands may expire at once.
 
 use braidstream_replication::Malformed;
-use braidstream_replication::codec::Reader;
+use braidstream_replication::codec::{Reader, put_varint};
 
 use super::subkey;
+use crate::table::hash::subkey_of;
 use crate::table::sink::Sink;
 use crate::table::{Collection, CollectionMut, Head, Kind, UnixMillis};
+
+/// From this version on, every active keeps a field's recorded length true when it changes the value.
+pub const FIRST_VERSION_WITH_FIELD_LENGTHS: u32 = 4;
 
 const BY_NAME: u8 = 1;
 const BY_DEADLINE: u8 = 2;
@@ -79,9 +84,13 @@ impl CollectionMut<'_> {
         if old == new {
             return;
         }
+        let len = new.and_then(|_| match old {
+            Some(old) => self.known_len(name, old),
+            None => self.rows().get(&subkey_of(name)).map(<[u8]>::len),
+        });
         self.put(&subkey(BY_NAME, &[name]), new.map(u64::to_be_bytes).as_ref().map(|it| &it[..]));
         if let Some(old) = old {
-            self.put(&subkey(BY_DEADLINE, &[&old.to_be_bytes(), name]), None);
+            self.put(&by_deadline(name, old), None);
             let all = &mut self.head.deadlines;
             self.has_loose_deadlines |= old == all.first || old == all.last;
             *all = match all.count {
@@ -90,10 +99,33 @@ impl CollectionMut<'_> {
             };
         }
         if let Some(new) = new {
-            self.put(&subkey(BY_DEADLINE, &[&new.to_be_bytes(), name]), Some(&[]));
+            self.record_len(name, new, len);
             let FieldDeadlines { count, first, last } = self.head.deadlines;
             let first = if count == 0 { new } else { first.min(new) };
             self.head.deadlines = FieldDeadlines { count: count + 1, first, last: last.max(new) };
+        }
+    }
+
+    /// The length of the value of a field that has this deadline, unless that takes a read of the value.
+    pub(in crate::table) fn known_len(&self, name: &[u8], deadline: UnixMillis) -> Option<usize> {
+        match self.rows().in_memory(&subkey_of(name)) {
+            Some(row) => row.value.map(<[u8]>::len),
+            None => Reader(self.rows().get(&by_deadline(name, deadline))?).narrow().ok(),
+        }
+    }
+
+    /// Writes the row that lists a field under its deadline.
+    pub(in crate::table) fn record_len(
+        &mut self,
+        name: &[u8],
+        deadline: UnixMillis,
+        len: Option<usize>,
+    ) {
+        let mut value = Vec::new();
+        len.filter(|_| self.records_lengths).inspect(|&len| put_varint(&mut value, len as u64));
+        let subkey = by_deadline(name, deadline);
+        if self.rows().get(&subkey) != Some(&value) {
+            self.put(&subkey, Some(&value));
         }
     }
 
@@ -117,6 +149,10 @@ pub(in crate::table) fn edit_in<'a>(
     value: Option<&[u8]>,
 ) -> Option<(&'a [u8], Option<UnixMillis>)> {
     Some((subkey.strip_prefix(&[BY_NAME])?, value.and_then(time_in)))
+}
+
+fn by_deadline(name: &[u8], deadline: UnixMillis) -> super::Subkey {
+    subkey(BY_DEADLINE, &[&deadline.to_be_bytes(), name])
 }
 
 fn indexed(subkey: &[u8]) -> Option<(&[u8], UnixMillis)> {

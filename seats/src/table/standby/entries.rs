@@ -8,7 +8,7 @@ use braidstream_replication::{Malformed, Seqno};
 
 use super::parcel;
 use crate::table::draft::Content;
-use crate::table::hash::MAX_PACKED_BYTES;
+use crate::table::hash::{MAX_PACKED_BYTES, name_in};
 use crate::table::{
     Effect, FieldEdits, Fields, Head, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, Row, RowEdits, Txn,
     UnixMillis, Value, decode_change, decode_chunk,
@@ -243,6 +243,9 @@ impl<'a> Entry<'a> {
                         match (kind.finished(), row.subkey) {
                             (Kind::Hash, [DEADLINE_SPACE, name @ ..]) => {
                                 rows.set_deadline(name, time_in(row));
+                            }
+                            (Kind::Hash, subkey) if let Some(name) = name_in(subkey) => {
+                                rows.edit_field((name, row.value));
                             }
                             _ => _ = rows.put(row.subkey, row.value),
                         }

@@ -2,8 +2,8 @@
 
 mod model;
 
-use braidstream_log::run::IsValid;
-use braidstream_log::{Disk, FakeDisk, FileName, Options};
+use braidstream_log::run::{Census, IsValid};
+use braidstream_log::{Disk, FakeDisk, FileName, Options, Stats};
 use rand::RngExt;
 
 use self::model::{Change, Model, PARTITIONS, load_sized, load_tiny, read};
@@ -91,23 +91,103 @@ fn purged_tombstones_that_hide_nothing_are_waste() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn the_purged_tombstones_of_an_idle_partition_are_freed() {
     let mut model = Model::new(1);
-    let mut churn = |partition, keys: std::ops::Range<_>, keeps_tombstones| {
-        model.open.copies[0].keeps_tombstones = keeps_tombstones;
-        for (key, deletes) in keys.flat_map(|key| [(key, false), (key, true)]) {
-            model.append(partition, Change { key, row: None, deletes });
-            model.settle();
-        }
+    model.open.copies[0].keeps_tombstones = true;
+    for (key, deletes) in (0..2_000).flat_map(|key| [(key, false), (key, true)]) {
+        model.append(0, Change { key, row: None, deletes });
+        model.settle();
+    }
+    let [kept, idle] = [0, u64::MAX].map(|purged| {
+        model.open.copies[0].stack.allow_purge(purged);
+        model.settle();
         model.open.copies[0].stack.runs().iter().map(|it| it.stored_bytes()).sum::<u64>()
-    };
-    let kept = churn(0, 0..2_000, true);
-    churn(1, 2_000..3_000, true);
-    let idle = churn(1, 3_000..4_000, false);
-    let written = churn(0, 4_000..4_200, false);
-    assert!(written < kept / 2, "{written} of {kept} bytes stay");
-    assert!(idle < kept / 2, "known bug: {idle} of {kept} bytes stay until a write");
+    });
+    assert!(idle < kept / 2, "{idle} of {kept} bytes stay until a write");
+    model.lose_power();
+    assert!(model.open.copies[0].stack.purged() > 3_900, "a start expects those tombstones");
+}
+
+/// Its files are so large that no merge is due for the disk's sake.
+fn with_room_for_waste() -> Model {
+    Model::with(Options { checkpoint_file_bytes: 1 << 20, ..Options::tiny(PARTITIONS, 1) })
+}
+
+#[test]
+fn dead_keys_leave_the_memory_with_no_further_write() {
+    for is_crowded in [true, false] {
+        let mut model = with_room_for_waste();
+        model.open.copies.iter_mut().for_each(|table| table.keeps_tombstones = true);
+        for deletes in [false, true] {
+            (0..1_500).for_each(|key| model.change(key, deletes));
+        }
+        let full_bytes = model.stats().index_bytes;
+        model.open.copies.iter().for_each(|table| table.stack.allow_purge(u64::MAX));
+        model.open.store.set_memory_limit(if is_crowded { full_bytes } else { 1 << 30 });
+        model.settle();
+        if !is_crowded {
+            assert_eq!(
+                model.stats().index_bytes,
+                full_bytes,
+                "a busy node has merged for so little"
+            );
+            (0..200).for_each(|_| model.settle());
+        }
+        let Stats { runs, index_bytes, .. } = model.stats();
+        assert!(
+            runs == 3 && index_bytes < full_bytes / 4,
+            "{index_bytes} of {full_bytes} bytes stay"
+        );
+        let merges = model.stats().merges_done;
+        (0..200).for_each(|_| model.settle());
+        assert_eq!(model.stats().merges_done, merges, "the merges never end");
+        model.lose_power();
+    }
+}
+
+#[test]
+fn a_quiet_node_writes_what_it_has_deleted() {
+    let mut model = with_room_for_waste();
+    model.change(0, true);
+    let rounds = [0, 1_000].map(|unwritten_bytes| {
+        model.open.store.set_unwritten_bytes(unwritten_bytes);
+        (0..400).for_each(|_| model.settle());
+        model.stats().checkpoints_done
+    });
+    assert_eq!(rounds, [0, 1]);
+}
+
+#[test]
+fn small_runs_are_merged_sooner_where_they_take_much_of_the_memory() {
+    let [plenty, little] = [1 << 30, 64 << 10].map(|limit| {
+        let mut model = with_room_for_waste();
+        model.open.store.set_memory_limit(limit);
+        let runs = (0..600).map(|key| {
+            model.append(usize::from(key) % PARTITIONS, Change { key, row: None, deletes: false });
+            model.settle();
+            model.stats().runs
+        });
+        runs.max().unwrap()
+    });
+    assert!(
+        plenty > 5 * PARTITIONS as u64 && little <= 2 * PARTITIONS as u64,
+        "{plenty}, {little}"
+    );
+}
+
+#[test]
+fn a_table_that_asks_gets_a_census_of_all_its_runs() {
+    let mut model = with_room_for_waste();
+    let mut keys = 0..;
+    while model.open.copies[0].stack.runs().len() < 3 {
+        model.change(3 * keys.next().unwrap(), false);
+    }
+    model.open.copies[0].stack.ask_for_census();
+    model.settle();
+    model.lose_power();
+    let [run] = model.open.copies[0].stack.runs() else { panic!("they were not merged") };
+    let keys = run.footer().seqno;
+    assert_eq!(run.census(), Some(Census { keys, rows: 0, bytes: 42 * keys }));
 }
 
 fn with_bad_block() -> Model {

@@ -1,0 +1,87 @@
+//! The merges that free memory (rule D2).
+//!
+//! Each run takes some hundred bytes, and each entry a few in the index and filters, live or dead. No
+//! eviction frees those, and a node that they have filled takes no write that would make a merge due.
+
+use std::sync::Arc;
+
+use super::plan::{Planned, garbage_bytes};
+use crate::Debt;
+use crate::manifest::Slot;
+use crate::run::Run;
+
+/// A merge must free this fraction of its runs' memory, which bounds how often an entry is rewritten.
+const HELD_PER_FREED: u64 = 8;
+/// Unless memory is crowded, it may write this many bytes for each that it frees.
+const WRITTEN_PER_FREED: u64 = 256;
+/// In sixteenths of the memory limit: how much a busy node leaves unfreed, and from where that is urgent.
+const FREEABLE_AT: [u64; 2] = [1, 2];
+/// The same, for all that runs take: where memory is crowded, and where writers are slowest.
+const CROWDED_AT: [u64; 2] = [10, 14];
+
+/// Those that free most for what they write come first. A node that `is_quiet` leaves nothing unfreed.
+pub(super) fn plan(slots: &[Slot], limit: u64, is_quiet: bool) -> (Vec<Planned>, Debt) {
+    let [freeable_at, crowded_at] =
+        [FREEABLE_AT, CROWDED_AT].map(|at| at.map(|it| limit / 16 * it));
+    let held_bytes: u64 = slots.iter().map(|slot| memory_bytes(&slot.runs)).sum();
+    if held_bytes < freeable_at[0] && !is_quiet {
+        return Default::default();
+    }
+    let is_crowded = held_bytes >= crowded_at[0];
+    let sound = slots.iter().enumerate().filter(|(_, slot)| !slot.is_damaged());
+    let mut offers =
+        Vec::from_iter(sound.filter_map(|(index, slot)| Some((index, offer(slot, is_crowded)?))));
+    let freeable_bytes = offers.iter().map(|(_, it)| it.freed_bytes).sum();
+    if freeable_bytes < freeable_at[0] && !is_quiet && !is_crowded {
+        return Default::default();
+    }
+    offers.sort_by_key(|(_, it)| it.written_bytes / it.freed_bytes);
+    let debt = Debt::of(freeable_bytes, &freeable_at);
+    let debt =
+        if debt < Debt::URGENT { debt } else { debt.plus(Debt::of(held_bytes, &crowded_at)) };
+    let planned = offers.into_iter().map(|(index, it)| (index, it.first..slots[index].runs.len()));
+    (planned.collect(), debt)
+}
+
+/// A merge of a stack's runs from the place `first` up.
+struct Offer {
+    first: usize,
+    freed_bytes: u64,
+    written_bytes: u64,
+}
+
+/// The longest merge that is worth its work. It leaves fewer runs, or no purged tombstone, so merges end.
+fn offer(slot: &Slot, is_crowded: bool) -> Option<Offer> {
+    (0..slot.runs.len()).find_map(|first| {
+        let runs = &slot.runs[first..];
+        let held_bytes = memory_bytes(runs);
+        let mut written_bytes: u64 = runs.iter().map(|run| run.stored_bytes()).sum();
+        let mut freed_bytes = (runs.len() as u64 - 1) * RUN_BYTES;
+        if first == 0 {
+            let (garbage, entry_bytes) =
+                (garbage_bytes(slot), held_bytes - freed_bytes - RUN_BYTES);
+            freed_bytes += (entry_bytes as f64 * garbage as f64 / written_bytes as f64) as u64;
+            written_bytes -= garbage;
+        }
+        // Garbage is estimated by its bytes, so dead holds among large values hardly show. Each newer
+        // entry may hide one, and a tombstone takes about a quarter as much in memory as on disk.
+        if first == 0 && is_crowded {
+            let purged =
+                runs[0].tombstone_bytes_after(0) - runs[0].tombstone_bytes_after(slot.purged());
+            freed_bytes = freed_bytes.max(memory_bytes(&runs[1..]) + purged.min(held_bytes) / 4);
+        }
+        let is_cheap = is_crowded || written_bytes <= WRITTEN_PER_FREED * freed_bytes;
+        (is_cheap && freed_bytes * HELD_PER_FREED >= held_bytes).then_some(Offer {
+            first,
+            freed_bytes,
+            written_bytes,
+        })
+    })
+}
+
+/// What a run takes, whatever its entries.
+const RUN_BYTES: u64 = size_of::<Run>() as u64;
+
+fn memory_bytes(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.memory_bytes() as u64).sum()
+}
