@@ -3,7 +3,8 @@
 use std::net::TcpStream;
 use std::time::Duration;
 
-use braidstream_rig::{Rig, stdout_of, until, was_closed};
+use braidstream_chaos::lab::network::{Plane, Trouble};
+use braidstream_rig::{Rig, Setup, stdout_of, until, was_closed};
 
 #[test]
 fn an_unknown_script_is_redirected_before_it_is_refused() {
@@ -141,4 +142,28 @@ fn a_removed_node_is_not_ready_and_can_be_stopped_while_it_redirects() {
     until("its health checks fail", || TcpStream::connect(http).is_err());
     assert_eq!(client.call("ping"), "PONG");
     assert!(rig.cluster.stop(3, Duration::from_secs(6)).unwrap().success());
+}
+
+#[test]
+fn a_node_sends_its_clients_to_an_active_that_it_has_no_link_to() {
+    let mut rig = Setup::nodes(5).partitions(64).shim_and_proxies().start();
+    let active = |rig: &Rig, partition| rig.map.partition(partition).unwrap().active();
+    let own = (0..64).find(|&it| active(&rig, it) == Some(2)).unwrap();
+    let key = rig.key(own, "seat");
+    let replicas = rig.holders(&key).split_off(1);
+    let foreign =
+        rig.key((0..64).find(|&it| active(&rig, it) == Some(replicas[0])).unwrap(), "seat");
+    rig.network.trouble(Trouble::Cut, |path| {
+        path.plane == Plane::Link && path.touches(2) && replicas.iter().any(|&it| path.touches(it))
+    });
+    rig.wait_until(|it| it.map.partition(own).unwrap().active().is_some_and(|it| it != 2));
+
+    for key in [key, foreign] {
+        until("the client is sent to a node that serves it", || {
+            let reply = rig.wire(2).call(&format!("SET {key} ada"));
+            let address = reply.strip_prefix("-MOVED ").and_then(|it| it.split(' ').nth(1));
+            let target = (0..5).find(|&it| Some(&*rig.address(it)) == address);
+            target.is_some_and(|it| rig.wire(it).call(&format!("SET {key} ada")) == "OK")
+        });
+    }
 }

@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{Map, Phase};
 use braidstream_replication::prefetch::prefetch_all;
-use braidstream_replication::{self as replication, Millis, NodeId, PartitionId, Replicator};
+use braidstream_replication::{
+    self as replication, Assignment, Millis, NodeId, PartitionId, Replicator,
+};
 
 use crate::messages::{Admission, Gate, StaleReads, Task, Tenure};
 use crate::remote::{RemoteTable, SharedOutbox};
@@ -24,8 +26,10 @@ pub(crate) struct Gates {
     node: NodeId,
     settings: Settings,
     entries: Vec<Entry>,
-    /// The members with no working link, each with since when.
-    unreachable: BTreeMap<NodeId, Millis>,
+    /// The members with no working link, each with since when, and the map's version then.
+    unreachable: BTreeMap<NodeId, (Millis, u64)>,
+    /// Those of them that the leader still hears, so that only the link is cut.
+    beyond_cut: BTreeSet<NodeId>,
     stalls: Stalls,
     /// The nodes that no commit or election can count on now. This one may be among them.
     gone: BTreeSet<NodeId>,
@@ -72,6 +76,7 @@ impl Gates {
             settings,
             entries: vec![entry; partitions],
             unreachable: BTreeMap::new(),
+            beyond_cut: BTreeSet::new(),
             stalls: Stalls::default(),
             gone: BTreeSet::new(),
             lacks_members: false,
@@ -120,12 +125,16 @@ impl Gates {
     /// review.
     pub fn note_reachable(&mut self, reachable: &[Progress], map: &Map, now: Millis) -> bool {
         let before = std::mem::take(&mut self.unreachable);
-        let mut gone = BTreeSet::new();
+        let (mut gone, mut beyond_cut) = (BTreeSet::new(), BTreeSet::new());
         for member in map.members() {
             let id = member.info.id;
             if reachable.iter().all(|it| it.node != id) {
-                let since = before.get(&id).copied().unwrap_or(now);
-                self.unreachable.insert(id, since);
+                let (since, version) = before.get(&id).copied().unwrap_or((now, map.version()));
+                self.unreachable.insert(id, (since, version));
+                // A leader has been at work, and has had the time to notice a death.
+                let is_vouched_for = map.version() > version
+                    && now >= since + self.settings.gone_after + self.settings.hold_limit;
+                beyond_cut.extend((member.state.is_alive() && is_vouched_for).then_some(id));
                 // One that has only just registered is not up yet, and is about to be.
                 let is_dead = !member.state.is_alive() && since < now;
                 gone.extend((is_dead || now >= since + self.settings.gone_after).then_some(id));
@@ -137,8 +146,10 @@ impl Gates {
         let is_removed = map.member(self.node).is_none();
         let has_changed = (&gone, lacks_members, is_removed)
             != (&self.gone, self.lacks_members, self.is_removed)
+            || beyond_cut != self.beyond_cut
             || !before.keys().eq(self.unreachable.keys());
         (self.gone, self.lacks_members, self.is_removed) = (gone, lacks_members, is_removed);
+        self.beyond_cut = beyond_cut;
         has_changed
     }
 
@@ -154,9 +165,12 @@ impl Gates {
     }
 
     /// Whether so many copies are gone that no commit or election is on its way (rule H3).
-    fn lacks_majority(&self, copies: &[NodeId]) -> bool {
-        let is_gone = |id: &&NodeId| self.gone.contains(id);
-        !copies.is_empty() && 2 * copies.iter().filter(is_gone).count() >= copies.len()
+    fn lacks_majority(&self, assignment: &Assignment, is_gone: impl Fn(NodeId) -> bool) -> bool {
+        let lacks = |copies: &[NodeId]| {
+            !copies.is_empty()
+                && 2 * copies.iter().filter(|&&id| is_gone(id)).count() >= copies.len()
+        };
+        self.lacks_members() || lacks(&assignment.copies) || lacks(&assignment.next_copies)
     }
 
     /// Call it whenever the partition may have stopped taking prepares, before any further result
@@ -164,17 +178,28 @@ impl Gates {
     pub fn review<T: Table>(&mut self, partition: PartitionId, review: Review<T>) {
         let Review { replicator, outbox, waiters, map, is_cut_off, now } = review;
         let assignment = replicator.assignment(partition);
-        let lacks_majority = self.lacks_members()
-            || self.lacks_majority(&assignment.copies)
-            || self.lacks_majority(&assignment.next_copies);
+        let lacks_majority = self.lacks_majority(assignment, |id| self.is_gone(id));
         let is_stuck = lacks_majority
             || map.partition(partition).is_some_and(|it| it.phase() == Phase::Stopped)
             || (is_cut_off && !replicator.streams_to_majority(partition));
-        let redirection = match replicator.admission(partition) {
-            // A redirection waits for the active's answer, and here nothing may wait (rule H3).
-            _ if lacks_majority && !self.is_removed => None,
-            replication::Admission::Elsewhere(node) => self.may_redirect_to(node).then_some(node),
-            _ => None,
+        // The map of a node that is cut off may call a dead node alive.
+        let is_vouched_for = |id| !is_cut_off && self.beyond_cut.contains(&id);
+        let (redirection, is_beyond_cut) = match replicator.admission(partition) {
+            replication::Admission::Elsewhere(node)
+                if self.may_redirect_to(node) && (!lacks_majority || self.is_removed) =>
+            {
+                (Some(node), false)
+            }
+            // With no majority in sight nothing may wait (rule H3), so the leader's word must do.
+            replication::Admission::Elsewhere(node)
+                if (self.may_redirect_to(node) || is_vouched_for(node))
+                    && !self.lacks_majority(assignment, |id| {
+                        self.is_gone(id) && !is_vouched_for(id)
+                    }) =>
+            {
+                (Some(node), true)
+            }
+            _ => (None, false),
         };
         let entry = &mut self.entries[usize::from(partition)];
         let is_new = map.partition(partition).is_some_and(|it| it.is_new());
@@ -214,7 +239,7 @@ impl Gates {
             && !is_stuck
             && replicator.is_active(partition)
             && waiters.first(partition).is_some();
-        let gate = Gate { admission, stale_reads, is_draining };
+        let gate = Gate { admission, stale_reads, is_draining, is_beyond_cut };
         if std::mem::replace(&mut entry.gate, gate) != gate {
             let mut outbox = outbox.lock();
             outbox.set_gate(partition, gate, was_open);

@@ -30,6 +30,8 @@ pub(crate) struct Gate {
     pub stale_reads: StaleReads,
     /// The tenure has ended, as for a handover, but its last changes are still on their way to a commit.
     pub is_draining: bool,
+    /// Cut links lie between this node and the partition's copies, so a redirection waits for no answer.
+    pub is_beyond_cut: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +58,12 @@ pub(crate) enum StaleReads {
 impl Gate {
     pub const fn closed(until: Millis) -> Self {
         let admission = Admission::HoldUntil(until);
-        Self { admission, stale_reads: StaleReads::LikeOthers, is_draining: false }
+        Self {
+            admission,
+            stale_reads: StaleReads::LikeOthers,
+            is_draining: false,
+            is_beyond_cut: false,
+        }
     }
 
     /// Whether the partition's unapplied changes are on the links, where other writes queue behind them.

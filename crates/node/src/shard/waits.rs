@@ -90,7 +90,9 @@ impl<T: Table> Shard<T> {
             Verdict::Wait(Wait::Redirection(_)) if let Some(inherited) = inherited => {
                 return Err(inherited);
             }
-            Verdict::Wait(Wait::Redirection(active)) if self.targets.confirm(active, round) => {
+            Verdict::Wait(Wait::Redirection(active))
+                if slot.gate.is_beyond_cut || self.targets.confirm(active, round) =>
+            {
                 return Err(Dismissal::With(Refusal::Moved(active)));
             }
             Verdict::Wait(wait) => wait,
