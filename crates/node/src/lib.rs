@@ -66,7 +66,8 @@ pub use shard::{
 };
 pub use spool::{SpoolFile, Spools};
 pub use time::{
-    ClockStatus, Clocks, ClusterClock, KernelClocks, Moment, ResetRefusal, SavedClock, TimeReply,
+    Absence, ClockStatus, Clocks, ClusterClock, KernelClocks, Moment, ResetRefusal, SavedClock,
+    TimeReply,
 };
 
 /// Milliseconds since the Unix epoch, by cluster time.

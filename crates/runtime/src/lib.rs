@@ -183,6 +183,8 @@ async fn serve<A: Application, P: ClientPort>(
 
     let mut tasks = Tasks::new();
     let wiring = Wiring::new(poller, shards, port.clone(), control.clone(), timing, record);
+    clock.set_absence(storage::absence::load(&config.data_dir));
+    tokio::spawn(storage::absence::keep_saved(config.data_dir.clone(), clock.clone()));
     let (sender, result) = tokio::sync::oneshot::channel();
     std::thread::Builder::new()
         .name("link".into())

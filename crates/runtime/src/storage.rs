@@ -1,5 +1,6 @@
 //! Loads the data folder, and then keeps the store's threads running.
 
+pub mod absence;
 mod turns;
 
 use std::mem::ManuallyDrop;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use braidstream_node::{Clocks, KernelClocks, SavedClock};
+use braidstream_node::{Absence, Clocks, KernelClocks, SavedClock};
 use braidstream_replication::{Millis, NodeId};
 
 use crate::check::FIRST_UNIX_TIME;
@@ -31,6 +31,8 @@ pub struct MachineClock {
     /// It has been part of a cluster at rest since it booted, so a new process must know the time.
     pub must_remember: bool,
     pub saved: Option<SavedClock>,
+    /// It outlasts a reboot.
+    pub absence: Absence,
 }
 
 impl MachineClock {

@@ -197,6 +197,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         let budgets = Budgets::new(&settings);
         let clock = ClusterClock::new(self.read_clocks(node));
         clock.restore(self.machine(node).clock.saved);
+        clock.set_absence(self.machine(node).clock.absence.clone());
         let shard = |index| ShardThreads::new(index, &self.shape, settings, &budgets, &clock);
         let shards = (0..self.shape.node.shards).map(shard).collect();
         let started_at = self.start_clocks(node);
@@ -230,6 +231,7 @@ impl<const DURABLE: bool> World<DURABLE> {
     pub fn kill(&mut self, node: NodeId, death: Death, downtime: Millis) {
         self.schedule(downtime, Event::Start(node));
         if let Some(process) = self.machine(node).process.take() {
+            self.machine(node).clock.absence = process.clock.absence();
             trace!(self, "node {node} ends: {death:?}");
             let notice_delay = if death == Death::Exit { 0 } else { downtime };
             self.close_connections_of(process.id, notice_delay);

@@ -163,3 +163,44 @@ fn machines_that_boot_without_one_start_holds_on_the_operators_word() {
     braidstream_rig::until_obeyed(|| rig.attempt("reset-clock 0 --yes"));
     assert_eq!(rig.ask_until_served(&["SET", "seat", "ada", "PX", "1000"]).as_str(), Some("OK"));
 }
+
+/// With no Raft leader, the map cannot record the step, and the machines would boot beyond the hold.
+#[test]
+fn no_hold_starts_by_a_time_that_a_power_cut_would_leave_behind() {
+    let mut rig = small(3).shim_and_proxies().open();
+    start_and_wait(&mut rig);
+    let mut seats = Seats::of(&mut rig, &[0], "seat");
+    rig.network.trouble(Trouble::Cut, |it| it.plane == Plane::Control);
+    (0..3).for_each(|node| set_clock(&rig, node, TEN_MINUTES));
+    let replies = seats.call(&["SET", SEAT, "ada", "NX", "PX", "300000"]);
+    rig.cluster.power_off_all().unwrap();
+    rig.network.heal();
+    start_and_wait(&mut rig);
+    for (seat, reply) in seats.keys.iter().zip(replies) {
+        let holder = rig.ask_until_served(&["GET", seat]);
+        assert!(reply.as_str() != Some("OK") || holder.as_str() == Some("ada"), "{seat} is free");
+    }
+    seats = Seats::of(&mut rig, &[0], "seat");
+    seats.hold(1_000);
+}
+
+#[test]
+fn two_machines_that_boot_beside_one_that_was_frozen_as_they_sold_end_no_hold_late() {
+    const FREEZE: Duration = Duration::from_secs(12);
+    const HOLD_MS: u64 = 2_000;
+    let mut rig = small(3).shim_and_proxies().open();
+    start_and_wait(&mut rig);
+    // Only a clock that the others have confirmed would take them back.
+    sleep(Duration::from_secs(4));
+    rig.freeze(0).unwrap();
+    sleep(FREEZE);
+    let mut seats = Seats::of(&mut rig, &[1], "seat");
+    seats.hold(HOLD_MS as i64);
+    (1..3).for_each(|node| rig.cluster.power_off(node).unwrap());
+    rig.thaw(0).unwrap();
+    rig.cluster.start_stopped().unwrap();
+    sleep(Duration::from_millis(HOLD_MS + 100));
+    for seat in &seats.keys {
+        assert_eq!(rig.ask_until_served(&["GET", seat]).as_str(), None, "{seat} is still held");
+    }
+}

@@ -27,6 +27,8 @@ pub(crate) struct Bounds {
     pub passed: Time,
     /// Most wall clocks may have been set in a way that the map has yet to record.
     pub is_lag_in_doubt: bool,
+    /// Most wall clocks are further ahead than the map records, so reboots would move cluster time on.
+    pub is_start_in_doubt: bool,
     /// The revision of this node's users, if most members had the same.
     pub users: Option<u64>,
 }
@@ -131,6 +133,7 @@ impl Timeline {
             earliest_stamp,
             lag,
             is_lag_in_doubt,
+            is_start_in_doubt: bounds.is_start_in_doubt,
             is_split,
             users: bounds.users,
             most_walls: newest.and_then(|it| it.most_walls(lag)),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::{Bounds, Clocks, Round, Time};
+use super::{Absence, Bounds, Clocks, Round, Time};
 use crate::{RequestBatch, UnixMillis};
 
 /// A steady clock that most members have agreed with. It means nothing after a reboot.
@@ -31,6 +31,9 @@ struct Shared {
     estimate: Mutex<Estimate>,
     /// The last round that has begun.
     asked: AtomicU64,
+    absence: Mutex<Absence>,
+    /// By the monotonic clock.
+    started_at: Time,
 }
 
 /// What the members' answers allow.
@@ -57,7 +60,8 @@ impl ClusterClock {
     /// long for its first map, and must not take up a step that the others have let pass meanwhile.
     pub fn new(Clocks { monotonic, wall }: Clocks) -> Self {
         let estimate = Estimate { own_offset: wall - monotonic, ..Estimate::default() };
-        Self(Arc::new(Shared { estimate: Mutex::new(estimate), asked: AtomicU64::new(0) }))
+        let (estimate, (asked, absence)) = (Mutex::new(estimate), Default::default());
+        Self(Arc::new(Shared { estimate, asked, absence, started_at: monotonic }))
     }
 
     /// One whose first round has been answered, by clocks that all say 0.
@@ -84,6 +88,20 @@ impl ClusterClock {
     /// Goes on with an earlier process's steady clock instead. Call it before the node is made.
     pub fn restore(&self, saved: Option<SavedClock>) {
         self.0.estimate.lock().saved = saved;
+    }
+
+    /// Save it about twice a second, if it has changed.
+    pub fn absence(&self) -> Absence {
+        self.0.absence.lock().clone()
+    }
+
+    /// Give it what an earlier process has saved, before the node is made.
+    pub fn set_absence(&self, absence: Absence) {
+        *self.0.absence.lock() = absence;
+    }
+
+    pub(super) fn started_at(&self) -> Time {
+        self.0.started_at
     }
 
     /// This node's own opinion, or 0 until it has one.

@@ -1,5 +1,6 @@
 //! Asks the members for their clocks, answers them, and keeps this node's clock with most of theirs.
 
+mod absence;
 mod asking;
 mod catch_up;
 mod reboots;
@@ -12,14 +13,13 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use arrayvec::ArrayVec;
-use braidstream_cluster::{
-    ClockReport, MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD, MAX_STEP_BACK, Map, TimeBase,
-};
+use braidstream_cluster::{ClockLeads, ClockReport, MAX_RIGHT_LEAD, MAX_STEP_BACK, Map, TimeBase};
 use braidstream_replication::wire::{TimeAnswer, TimeGuess, TimeMessage};
 use braidstream_replication::{NodeId, PartitionId, Replicator, State};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
+pub use self::absence::Absence;
 use self::catch_up::CatchUp;
 use self::relay::Relay;
 pub use self::reset::ResetRefusal;
@@ -44,8 +44,10 @@ pub(crate) struct Timekeeper {
     clocks: Clocks,
     /// The map's: see [`TimeBase::floor`].
     floor: Time,
-    /// The map's: how far from the other right clocks that of a silent member may be.
-    silent_spread: Time,
+    /// The map's.
+    recorded: ClockLeads,
+    /// What an earlier process has left, and when this one started.
+    earlier_absence: (Absence, Time),
     /// The versions of the map that are known to have the same users as this node's.
     same_users: RangeInclusive<u64>,
     /// The steady clock may move by a millisecond this often, to make up for its oscillator.
@@ -115,10 +117,11 @@ impl Timekeeper {
         Self {
             node,
             estimate: clock.estimate(),
+            earlier_absence: (clock.absence(), clock.started_at()),
             clock,
             clocks,
             floor: 0,
-            silent_spread: MAX_CLOCK_SPREAD,
+            recorded: ClockLeads::default(),
             same_users: 0..=0,
             correction_interval: (1_000_000 / Time::from(settings.clock_correction_ppm.max(1)))
                 .max(1),
@@ -155,8 +158,7 @@ impl Timekeeper {
         let (before, is_lag_new) = (self.own_unix_time(), self.estimate.lag != lag);
         (self.estimate.lag, self.floor) = (lag, floor);
         self.same_users = map.users().revision..=map.version();
-        self.silent_spread = map.clock_leads().silent_spread();
-        self.catch_up.first_leads.clone_from(&map.clock_leads().first_leads);
+        self.recorded.clone_from(map.clock_leads());
         if let Some(saved) = self.estimate.saved.take() {
             (self.estimate.own_offset, self.corrected_at) = (saved.offset, saved.corrected_at);
             // The clock ran on while no process did, so that time counts toward a guess's wait.
@@ -247,10 +249,8 @@ impl Timekeeper {
                 TimeMessage::Answer(answer) => {
                     self.answered_by.insert(peer, answer.question.round);
                     if self.peers.contains(&peer) {
-                        self.readings.latest.insert(
-                            peer,
-                            Reading::new(answer, replicator.peer_map_version(peer), now),
-                        );
+                        let reading = Reading::new(answer, replicator.peer_map_version(peer), now);
+                        self.readings.latest.insert(peer, self.judged(peer, reading));
                     }
                 }
             }
@@ -358,6 +358,7 @@ impl Timekeeper {
                 is_lag_in_doubt: least_lead > TOLERANCE as Time
                     || greatest_lead > MAX_LEAD
                     || wall_reached < 0,
+                is_start_in_doubt: self.unrecorded_lead(own, round) > TOLERANCE as Time,
                 upper: fresh.ceiling(majority, when_asked, |it| it.steady)?,
                 wall_upper: fresh.ceiling(majority, wall_when_asked, |it| it.wall - lag)?,
                 reached: fresh.floor(majority, own.steady, |it| it.steady)?.min(limit),
@@ -383,6 +384,24 @@ impl Timekeeper {
             return Some([0; 2]);
         }
         Some([least, greatest])
+    }
+
+    /// How far most machines would be ahead of the answers from `round` on, if they booted now. Older
+    /// answers count too, since the quickest majority may have one wall clock that stood still.
+    fn unrecorded_lead(&self, own: &Reading, round: Round) -> Time {
+        let (majority, lag) = (self.majority(), self.estimate.lag);
+        let fresh = self.readings.those(|it| it.round >= round);
+        let Some(offset) = fresh.floor(majority, own.greatest_offset(), Reading::greatest_offset)
+        else {
+            return 0;
+        };
+        let lead = |(&node, it): (&NodeId, &Reading)| {
+            it.wall - lag - self.recorded.of(node) - it.steady.min(it.answered_at + offset)
+        };
+        let own = (!self.readings.omits_own).then_some((&self.node, own));
+        let mut leads: SmallVec<[_; 16]> =
+            self.readings.latest.iter().chain(own).map(lead).collect();
+        *leads.select_nth_unstable_by(majority - 1, |a, b| b.cmp(a)).1
     }
 
     /// How far the least start that most members would allow is surely ahead of the greatest `time`

@@ -25,7 +25,7 @@ use braidstream_cluster::{MAX_CLOCK_SPREAD, MAX_UNRECORDED_LEAD};
 pub(crate) use clock::Estimate;
 pub use clock::{ClusterClock, SavedClock};
 pub(crate) use keeper::Timekeeper;
-pub use keeper::{ClockStatus, ResetRefusal};
+pub use keeper::{Absence, ClockStatus, ResetRefusal};
 pub use machine::{Clocks, KernelClocks};
 pub use moment::Moment;
 pub(crate) use queries::Queries;

@@ -29,6 +29,7 @@ pub struct Moment {
     pub(super) preceding: UnixMillis,
     pub(super) lag: i64,
     pub(super) is_lag_in_doubt: bool,
+    pub(super) is_start_in_doubt: bool,
     /// The steady clocks are known to disagree, so no stamp is worth waiting for.
     pub(super) is_split: bool,
     /// While they do, the Unix time on most wall clocks, if those agree.
@@ -57,6 +58,7 @@ impl From<UnixMillis> for Moment {
             preceding: 0,
             lag,
             is_lag_in_doubt,
+            is_start_in_doubt: false,
             is_split,
             most_walls: None,
             users: None,
@@ -89,6 +91,7 @@ impl Moment {
     pub(crate) fn repeating(self, mut earlier: Self) -> Self {
         // What was in doubt then is settled as the members reach that time.
         earlier.passed = earlier.passed.max(self.passed.min(earlier.now));
+        earlier.is_start_in_doubt = self.is_start_in_doubt;
         earlier.reached = earlier.reached.max(self.reached.min(earlier.now));
         earlier.latest = match earlier.has_told_clock() {
             true => earlier.latest.max(self.preceding),
@@ -146,10 +149,11 @@ impl Moment {
     /// Where a hold that begins now counts from. That may be before requests that overtook this one.
     ///
     /// A wall clock that is behind may be one of most that were set back. Cluster time would then
-    /// follow them, and the hold would last longer by the step.
+    /// follow them, and the hold would last longer by the step. If most are ahead, and the map does not
+    /// say so yet, a reboot would shorten it by as much.
     #[inline]
     pub fn start(&self) -> UnixMillis {
-        self.doubt(self.lead_over(self.passed));
+        self.doubt(self.lead_over(self.passed).max(self.is_start_in_doubt.into()));
         self.now
     }
 
@@ -157,13 +161,15 @@ impl Moment {
     #[inline]
     pub fn present(&self) -> UnixMillis {
         self.doubt(self.turn() - self.now);
+        self.doubt(self.lead_over(self.passed));
         self.tells_time.set(true);
-        self.start()
+        self.now
     }
 
     /// The Unix time, for a request that may both start and end holds by it.
     pub fn unix_time(&self) -> UnixMillis {
         let time = self.present().saturating_add_signed(self.lag());
+        self.doubt(self.is_start_in_doubt.into());
         self.has_told_clock.update(|it| it || self.shortfall() == 0);
         time
     }

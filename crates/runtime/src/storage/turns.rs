@@ -81,7 +81,7 @@ impl SavedTurns {
 
 /// In place, since a draft that came and went would make `cp` of an idle node's folder fail. Most
 /// saves change only the last digits, so a power cut seldom has anything to tear.
-fn overwrite(path: &Path, mut text: Vec<u8>) -> io::Result<()> {
+pub(super) fn overwrite(path: &Path, mut text: Vec<u8>) -> io::Result<()> {
     let mut file = braidstream_durable::open_private(File::options().write(true), path)?;
     let old_length = file.metadata()?.len() as usize;
     text.resize(text.len().max(old_length), b' ');

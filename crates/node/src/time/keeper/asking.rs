@@ -52,6 +52,7 @@ impl Timekeeper {
             replicator.ask_time(self.begin_round(read_clocks));
             self.wanted_of.clear();
             self.schedule.note_asked_all(self.round, self.asked_at);
+            self.note_absence();
             // Old answers must be dropped even if no new one comes.
             if self.reviewed_at + self.schedule.routine_pause() <= now || self.majority() == 1 {
                 self.review();

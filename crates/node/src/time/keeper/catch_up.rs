@@ -3,8 +3,6 @@
 //! The answers that show it to be behind are one delay old. If it stopped at those, each freeze would
 //! add that delay to the last one's. As in `steering`, times here are offsets.
 
-use std::collections::BTreeMap;
-
 use braidstream_cluster::{MAX_CLOCK_SPREAD, MAX_RIGHT_LEAD};
 use braidstream_replication::NodeId;
 use smallvec::SmallVec;
@@ -20,8 +18,6 @@ pub(super) struct CatchUp {
     /// What this wall clock and most others have gained, and the lag lacks. A clock that took it up
     /// would end holds early.
     pub small_step: Time,
-    /// The map's.
-    pub first_leads: BTreeMap<NodeId, Time>,
 }
 
 impl Timekeeper {
@@ -82,6 +78,6 @@ impl Timekeeper {
     }
 
     fn first_lead(&self, node: NodeId) -> Time {
-        self.catch_up.first_leads.get(&node).copied().unwrap_or(0)
+        self.recorded.first_leads.get(&node).copied().unwrap_or(0)
     }
 }

@@ -82,7 +82,7 @@ impl Timekeeper {
                 format!(
                     "hears most wall clocks {} ahead of cluster time; TIME and absolute expiries \
                      are refused until the cluster follows them, which may need all nodes to answer \
-                     and the clocks to agree",
+                     and the clocks to agree; without a Raft leader, so are new holds",
                     seconds(lead)
                 )
             })

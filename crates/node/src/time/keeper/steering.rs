@@ -135,7 +135,7 @@ impl Timekeeper {
         let greatest =
             recent.values(wall, |it| self.greatest_wall(it)).filter(may_be_right).max()?;
         // A member that does not answer may have the latest of the right clocks.
-        let unheard = most + if self.hears_all() { 0 } else { self.silent_spread };
+        let unheard = most + if self.hears_all() { 0 } else { self.recorded.silent_spread() };
         let is_ahead = own > greatest.max(unheard) + SLACK && own > least + MIN_STEP_BACK;
         (is_ahead && read > self.floor).then_some(most.max(least))
     }

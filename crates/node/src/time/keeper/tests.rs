@@ -1,3 +1,4 @@
+mod absences;
 mod agreed_guesses;
 mod corrections;
 mod far_survivors;
@@ -7,9 +8,10 @@ mod limits;
 mod refusals;
 mod relay;
 mod small_errors;
+mod unrecorded_leads;
 mod users;
 
-use braidstream_cluster::{ClockLeads, Command, NodeInfo};
+use braidstream_cluster::{Command, MAX_CLOCK_SPREAD, NodeInfo};
 
 use super::*;
 use crate::Moment;
@@ -85,7 +87,7 @@ impl Asker {
     }
 
     fn take(&mut self, peer: NodeId, reading: Reading) {
-        self.0.readings.latest.insert(peer, reading);
+        self.0.readings.latest.insert(peer, self.0.judged(peer, reading));
         self.0.review();
         self.1.follow(&self.0.clock);
     }
