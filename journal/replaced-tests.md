@@ -308,3 +308,11 @@ Some expected failures became limits. We asked of each whether a refusal could a
 | The CA without its key | A limit. The command refuses, so it takes a false word. The old machines hear only a stranger. |
 | BullMQ's backlogs, and its outages | A limit and a quirk. The script is refused and undone, and the rest is the library's. |
 | A time that came again while the machines were off | A limit, narrowly. It looks like any stop of all nodes. Demanding `--trust-clocks` for every moment before such a stop would avoid it. |
+
+## With rules U1 and U2
+
+| Test | Verdict of its author |
+|---|---|
+| `a_gateway_that_hears_no_node_honours_no_rules_that_may_be_old` | By design. It demanded refusals from a gateway whose nodes were paused, which was the cause of [Y35](bugs/y35-gateway-pause-ends-workers.md). It now demands no answer until a node speaks, and then the right one. |
+| `a_login_at_a_node_that_is_cut_off_ends_if_its_password_turns_out_to_be_withdrawn` | Stricter. Such a login is now refused, and `a_login_goes_by_the_rules_that_the_node_has_once_a_table_has_answered` demands that. |
+| `a_bad_library_is_refused_and_replaces_nothing` | The error has new words. It also demands that users still have room. |

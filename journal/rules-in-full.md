@@ -31,7 +31,7 @@
 - **G1.** A [gateway](../docs/clients.md#the-gateway) numbers what it sends to a partition, and sends no number twice. If a write's fate is in doubt, it logs a *fence*. Nothing that it sent earlier runs behind that, on any node. The fence's reply lists what did run, with the replies, and only the rest is sent again.
 - **G2.** A change carries its request's number and reply, and every copy keeps them until the gateway's *floor* has passed them. A copy may drop a reply, or forget a whole session, but never one number. If it may have missed any, or the partition may have gone back, a write in doubt is answered `AMBIGUOUS`.
 - **G3.** A client's requests to a partition go in *flights*, one at a time. In a flight, a request that has a write behind it is logged even if it changes nothing, and each runs only if the last such before it is logged.
-- **G5.** A gateway takes named users' key commands, and the nodes' passwords, only while some node has answered a ping that it sent in the last 3 s. A named login from a time of doubt ends if its password is withdrawn.
+- **G5.** A gateway checks the nodes' passwords only once a node has answered a request that it sent after the login came. Named users and functions follow [U2](one-order-of-rules.md).
 - **C1.** A key that a client may [cache](../docs/clients.md#caching) is registered before its read is sent to the active. It leaves the registry only by an invalidation, as when a change to it is staged. That waits for no reply, and is repeated behind each reply for its key that it has passed.
 - **C2.** A node invalidates a partition's keys when the map changes its epoch or its active, or its table is replaced. It lets nothing stay cached while it does not hear most members, is cut off or fenced, or its cluster does not sell.
 - **C3.** To a node, a gateway's link is one caching client. The gateway invalidates a partition's keys when its route changes, when the link to its active ends, and while that has answered no ping of the last second.

@@ -30,7 +30,6 @@ fn main() -> io::Result<()> {
         max_connections: 20_000,
         watch: Default::default(),
         listings: Default::default(),
-        nodes: None,
         database: Default::default(),
         access,
         node: 0,

@@ -13,11 +13,12 @@ use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
 use crate::Database;
 use crate::caching::registry;
-use crate::commands::{Executed, Executor, for_each_key, is_cheap, split_header};
+use crate::commands::{Executed, Executor, Stamp, for_each_key, is_cheap, split_header};
 use crate::gateway::header::{Header, ReplyLimit};
 use crate::pubsub::key_events::{Event, KeyEvents};
 use crate::pubsub::{board, courier, messages, unanswered};
 use crate::resp::Protocol;
+use crate::rules::TableRules;
 use crate::stats;
 use crate::table::standby::{self, Gate};
 use crate::table::{
@@ -127,6 +128,17 @@ impl braidstream_node::Table for Table {
         if call.body.first() == Some(&standby::REQUEST) {
             return Ok(self.answer_follower(call, scratch, reply));
         }
+        let (header, mut program) = split_header(call.body);
+        let readmitted;
+        if let Some(stamp) = Stamp::of(call.body) {
+            let rules = TableRules::latest(&mut executor.rules, self.cluster_version());
+            if !call.time.rely_on_users(rules.users.revision) {
+                return Ok(&[]);
+            } else if stamp.rules != rules.name {
+                readmitted = stamp.readmit(program, Tag::from(call.request.tag).database, rules);
+                program = &readmitted;
+            }
+        }
         let gate = self.gate(call.is_stale_read);
         if gate != Gate::Open
             && let Some(refusal) = self.turns_away(gate, &call)
@@ -142,7 +154,6 @@ impl braidstream_node::Table for Table {
         executor.set_memory_full(call.is_memory_full);
         let (Tag { protocol, database, .. }, reply_start) = (call.request.tag.into(), reply.len());
         executor.set_database(database);
-        let (header, program) = split_header(call.body);
         let mut header = match header.map(|it| Header::admitted(it, self, reply)) {
             Some(None) => return Ok(txn.finish().expect("it is empty")),
             header => header.flatten(),

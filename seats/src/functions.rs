@@ -6,15 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use braidstream_cluster::Users;
+use braidstream_cluster::{CommandError, MAX_USERS_BYTES, Users};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::commands::{MAX_SCRIPT_BYTES, Script};
 use crate::resp::Reply;
 
-/// No user's name has a space.
-const RECORD_PREFIX: &str = "library ";
 const FLAGS: [&str; 5] =
     ["no-writes", "allow-oom", "allow-stale", "no-cluster", "allow-cross-slot-keys"];
 
@@ -33,11 +31,11 @@ pub(crate) struct Library {
 }
 
 pub(crate) fn is_record(name: &str) -> bool {
-    name.starts_with(RECORD_PREFIX)
+    name.starts_with(Users::LIBRARY_PREFIX)
 }
 
 pub(crate) fn record_name(library: &str) -> String {
-    format!("{RECORD_PREFIX}{library}")
+    [Users::LIBRARY_PREFIX, library].concat()
 }
 
 fn checked_name(name: &str, kind: &str) -> Result<String, String> {
@@ -82,8 +80,16 @@ impl Library {
 
     pub fn take_listing(&mut self, listing: &Reply) -> Result<(), String> {
         let text = |it: &Reply| it.as_str().map(String::from);
+        let mut bytes = 0;
         for function in listing.as_array().unwrap_or_default() {
             let Some([name, description, flags]) = function.as_array() else { continue };
+            bytes += [name, description]
+                .map(|it| it.as_bytes().map_or(0, <[u8]>::len))
+                .iter()
+                .sum::<usize>();
+            if bytes > MAX_USERS_BYTES {
+                return Err(CommandError::UsersTooLarge.to_string());
+            }
             let known = |flag| text(flag).filter(|it| FLAGS.contains(&&**it));
             let flags = flags.as_array().and_then(|all| all.iter().map(known).collect());
             self.functions.push(Function {
@@ -103,7 +109,7 @@ impl Library {
     pub fn all_in(users: &Users) -> impl Iterator<Item = Self> {
         users.by_name.iter().filter_map(|(name, record)| {
             let (name, (code, rest)) =
-                (name.strip_prefix(RECORD_PREFIX)?, record.rules.split_first()?);
+                (name.strip_prefix(Users::LIBRARY_PREFIX)?, record.rules.split_first()?);
             let functions = rest.iter().filter_map(|it| serde_json::from_str(it).ok()).collect();
             Some(Self { name: name.into(), code: code.clone(), functions })
         })
@@ -124,21 +130,8 @@ pub(crate) struct Loaded {
 }
 
 impl Functions {
-    /// Takes a map's libraries, unless it has newer ones.
     pub fn follow(&self, users: &Users) {
-        let mut loaded = self.0.write();
-        if loaded.revision >= Some(users.revision) {
-            return;
-        }
-        let (libraries, mut scripts) = (Vec::from_iter(Library::all_in(users)), BTreeMap::new());
-        for library in &libraries {
-            let script = library.script();
-            for Function { name, flags, .. } in &library.functions {
-                let writes = !flags.iter().any(|flag| flag == "no-writes");
-                scripts.insert(name.to_lowercase().into(), Arc::new(script.calling(name, writes)));
-            }
-        }
-        *loaded = Arc::new(Loaded { revision: Some(users.revision), libraries, scripts });
+        *self.0.write() = Arc::new(Loaded::of(users));
     }
 
     pub fn loaded(&self) -> Arc<Loaded> {
@@ -147,6 +140,18 @@ impl Functions {
 }
 
 impl Loaded {
+    pub fn of(users: &Users) -> Self {
+        let (libraries, mut scripts) = (Vec::from_iter(Library::all_in(users)), BTreeMap::new());
+        for library in &libraries {
+            let script = library.script();
+            for Function { name, flags, .. } in &library.functions {
+                let writes = !flags.iter().any(|flag| flag == "no-writes");
+                scripts.insert(name.to_lowercase().into(), Arc::new(script.calling(name, writes)));
+            }
+        }
+        Self { revision: Some(users.revision), libraries, scripts }
+    }
+
     pub fn script_of(&self, function: &[u8]) -> Option<Arc<Script>> {
         self.scripts.get(&function.to_ascii_lowercase()).cloned()
     }

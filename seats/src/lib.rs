@@ -14,6 +14,7 @@ pub mod port;
 mod pubsub;
 pub mod rdb;
 pub mod resp;
+mod rules;
 pub mod standing;
 mod stats;
 pub mod table;

@@ -43,23 +43,24 @@ fn a_gateway_that_hears_no_node_honours_no_rules_that_may_be_old() {
     unnamed.0.authenticate(None, &rig.password().unwrap()).unwrap();
     admin.0.authenticate(None, rig.read("admin-password").trim()).unwrap();
     assert_eq!(admin.call("acl setuser shop on >secret ~* +@all"), "OK");
-    until("the gateway knows the user", || shop.call("auth shop secret") == "OK");
+    assert_eq!(shop.call("auth shop secret"), "OK");
 
     // The gateway cannot tell this from a cut, behind which the user may have been deleted.
     (0..3).for_each(|node| rig.cluster.pause(node).unwrap());
     sleep(Duration::from_secs(4));
     shop.0.send(&["incrby", "sold", "100"]).unwrap();
-    unnamed.0.send(&["incr", "sold"]).unwrap();
     // So may a password have been withdrawn, and a connection that it let in would stay.
     let mut late = gateway.wire();
-    assert_says(&late.call(&format!("auth {}", rig.password().unwrap())), "-LOADING");
+    late.send(&format!("auth {}", rig.password().unwrap()));
     sleep(Duration::from_secs(1));
+    for wire in [&shop, &late] {
+        wire.0.stream().set_nonblocking(true).unwrap();
+        assert!(wire.0.stream().peek(&mut [0]).is_err(), "it answered with no word from a node");
+        wire.0.stream().set_nonblocking(false).unwrap();
+    }
     (0..3).for_each(|node| rig.cluster.resume(node).unwrap());
-    assert_says(&show(&shop.0.receive().unwrap()), "nothing was applied");
-    assert_eq!(show(&unnamed.0.receive().unwrap()), "1");
-    until("it serves the user again", || shop.call("get sold") == "1");
-    assert_says(&late.call("get sold"), "-NOAUTH");
-    late.0.authenticate(None, &rig.password().unwrap()).unwrap();
+    assert_eq!([shop.receive(), late.receive()], ["100", "OK"]);
+    assert_eq!(unnamed.call("incr sold"), "101");
 }
 
 #[test]

@@ -14,11 +14,11 @@ server.register_function{function_name = 'peek', flags = {'no-writes'}, descript
   callback = function(keys, args) return redis.call(args[1], keys[1]) end}
 redis.register_function('fail', function(keys) redis.call('SET', keys[1], 'x') error('oops') end)";
 
-fn load(client: &mut Wire, options: &[&str], code: &str) -> String {
+pub fn load(client: &mut Wire, options: &[&str], code: &str) -> String {
     show(&client.0.call(&[&["FUNCTION", "LOAD"], options, &[code]].concat()).unwrap())
 }
 
-fn library(name: &str, function: &str, reply: u32) -> String {
+pub fn library(name: &str, function: &str, reply: u32) -> String {
     format!(
         "#!lua name={name}\nredis.register_function('{function}', function() return {reply} end)"
     )
@@ -94,7 +94,11 @@ fn a_bad_library_is_refused_and_replaces_nothing() {
 
     let large = |n| library(&format!("l{n}"), &format!("f{n}"), n) + &" ".repeat(60 << 10);
     let replies = Vec::from_iter((0..20).map(|n| load(&mut node, &[], &large(n))));
-    assert_says(&replies[19], "libraries of functions together may take 1048576 bytes");
+    assert_says(&replies[19], "may take 1048576 bytes at most, and so may all libraries");
+    let long_keys = format!("acl setuser shop ~{}", "k".repeat(15 << 10));
+    for name in ["a", "b", "c", "d", "e"] {
+        assert_eq!(node.call(&long_keys.replace("shop", name)), "OK", "users have their own room");
+    }
 }
 
 #[test]

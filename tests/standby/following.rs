@@ -87,6 +87,33 @@ fn a_wrong_cluster_is_refused_and_left_as_it_was() {
 }
 
 #[test]
+fn users_change_only_at_the_source_and_are_copied_also_once_that_has_gone_back() {
+    let (mut source, standby) = start_both(setup(1), setup(1));
+    source.say("ACL SETUSER leaked on >secret");
+    source.cluster.kill_all().unwrap();
+    let (data, old) = (source.cluster.data_dir(0), source.path("old"));
+    let copied = std::process::Command::new("cp").arg("-a").args([&data, &old]).status();
+    assert!(copied.unwrap().success());
+    source.start_all();
+    (0..60).for_each(|it| drop(source.say(&format!("ACL SETUSER lost >{it}"))));
+    let follower = follow(&source, &standby);
+    catch_up(&standby);
+    until("the users are copied", || standby.say("ACL USERS") == "default leaked lost");
+    for line in ["ACL DELUSER leaked", "ACL SETUSER new", "FUNCTION FLUSH"] {
+        assert_says(&standby.wire(0).call(line), "-STANDBY");
+    }
+    drop(follower);
+
+    source.cluster.power_off_all().unwrap();
+    std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(&old, &data)).unwrap();
+    source.start_all();
+    assert_eq!(source.say("ACL DELUSER leaked"), "1");
+    let _follower =
+        Process::spawn(command("follow --accept-data-loss", &source, &standby)).unwrap();
+    until("they are copied again", || standby.say("ACL USERS") == "default");
+}
+
+#[test]
 fn two_followers_do_no_harm() {
     let (source, standby) = start_both(short_of_memory(1), short_of_memory(1));
     sell_seats(&source, "sold", 1_500);

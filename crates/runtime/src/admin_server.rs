@@ -20,6 +20,7 @@ use crate::mending::Mender;
 use crate::status::fill_status;
 use crate::storage::Storage;
 use crate::timing::read_clocks;
+use crate::user_edits::EditTurn;
 use crate::{AdminAnswer, ClientPort, Credentials};
 
 /// Commands that wait to be started. Further ones get an error.
@@ -109,6 +110,8 @@ impl<T: Table> Admin<T> {
             }
             Request::SwapListed(missing) => Response::Listed(self.control.swap_listed(missing)),
             Request::Ticket => Response::Ticket(self.control.ticket().await?),
+            Request::EditTurn => Response::EditTurn(EditTurn::take(&self.control).await?),
+            Request::EditUsers(order) => Response::Edited(order.give(&self.control).await),
             Request::Operate(operation) => self.operate(&self.control, operation).await?,
             Request::Order(ticket, operation) => {
                 self.operate(&self.control.with_ticket(ticket), operation).await?

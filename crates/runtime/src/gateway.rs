@@ -9,7 +9,6 @@ use braidstream_net::mailbox::Outbox;
 use braidstream_node::{ClusterClock, RequestBatch, ShardInput, Table, TimeReply, UnixMillis};
 use braidstream_replication::Millis;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::admin_server::Command;
@@ -26,8 +25,7 @@ pub struct NodeGateway<T: Table> {
     pub commands: mpsc::Sender<Command>,
     pub link: Outbox<Message<T>>,
     pub control: Control,
-    pub users: Arc<UserEditor>,
-    pub runtime: Handle,
+    pub users: UserEditor,
     pub usage: Arc<Mutex<NodeUsage>>,
     pub fence: Arc<ClientFence>,
     pub timing: Arc<Timing>,
@@ -53,12 +51,8 @@ impl<T: Table> Gateway for NodeGateway<T> {
         }
     }
 
-    fn edit_users(&self, mut edit: Box<dyn UserEdit>) {
-        let users = self.users.clone();
-        self.runtime.spawn(async move {
-            let outcome = users.commit(&mut *edit).await;
-            edit.finish(outcome);
-        });
+    fn edit_users(&self, edit: Box<dyn UserEdit>) {
+        self.users.submit(edit);
     }
 
     fn usage(&self) -> NodeUsage {

@@ -66,13 +66,14 @@ pub use crate::event_loop::{AnyLoop, EventLoop, Turn};
 use crate::gateway::NodeGateway;
 use crate::gauges::Gauges;
 use crate::link_thread::{Message, Wiring};
-pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST, UserEdit};
+pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST};
 pub use crate::process::{NodeArgs, exit_code, handle_panics, make_room_for_connections};
 pub use crate::simple_port::{Route, Router, SimplePort};
 use crate::stopping::Signals;
 use crate::storage::Storage;
 use crate::timing::Timing;
 pub use crate::usage::NodeUsage;
+pub use crate::user_edits::{EditError, Records, UserEdit, UserEditor};
 pub use crate::vm_generation::VMCLOCK_VARIABLE;
 use crate::vm_generation::VmGeneration;
 pub use crate::workers::spawn_thread;
@@ -135,8 +136,7 @@ async fn serve<A: Application, P: ClientPort>(
     tokio::spawn(usage::keep_current(Arc::clone(&usage), outbox.clone()));
     let gateway = Arc::new(NodeGateway {
         usage,
-        users: Arc::new(user_edits::UserEditor::new(control.clone())),
-        runtime: tokio::runtime::Handle::current(),
+        users: UserEditor::start((control.clone(), tokio::runtime::Handle::current()))?,
         shards: shards.clone(),
         stages: stages.clone(),
         commands: command_sender,

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use braidstream_cluster::{Map, UserChanges, Users};
+use braidstream_cluster::Map;
 use braidstream_config::Config;
 use braidstream_net::{Asker, ClientAccess};
 use braidstream_node::{Answer, Replies, Request, RequestBatch, TimeReply, UnixMillis};
 use braidstream_replication::{Millis, NodeId};
 
-use crate::AnyLoop;
-use crate::NodeUsage;
 use crate::admin::ClientActivity;
+use crate::{AnyLoop, EditError, NodeUsage, UserEdit};
 
 /// A request whose evaluation takes this long is slow. It is Valkey's default too.
 pub const SLOW_REQUEST: Duration = Duration::from_millis(10);
@@ -64,7 +63,7 @@ pub trait Gateway: Send + Sync + 'static {
     fn ask_admin(&self, json: &[u8], asker: Asker, answer: AdminAnswer);
     /// Changes [`Map::users`]. The port decides who may.
     fn edit_users(&self, edit: Box<dyn UserEdit>) {
-        edit.finish(Err("this node keeps no users".into()));
+        edit.finish(Err(EditError::Failed("this node keeps no users".into())));
     }
     /// The node reads it four times a second.
     fn usage(&self) -> NodeUsage {
@@ -94,14 +93,6 @@ pub trait Gateway: Send + Sync + 'static {
     fn run(&self, mut event_loop: Box<dyn AnyLoop>) -> std::io::Result<()> {
         event_loop.run()
     }
-}
-
-/// A change to the cluster's users.
-pub trait UserEdit: Send {
-    /// It is asked again whenever another change has come first.
-    fn changes(&mut self, users: &Users) -> Result<UserChanges, String>;
-    /// Takes a map that has the change, perhaps before [`ClientPort::publish`] does, or an error.
-    fn finish(self: Box<Self>, outcome: Result<Map, String>);
 }
 
 type Respond = Box<dyn FnOnce(Result<Vec<u8>, String>) + Send>;

@@ -15,8 +15,8 @@ pub struct Accounts(RwLock<Directory>);
 
 #[derive(Default)]
 struct Directory {
-    /// `None` until the node has a map.
-    revision: Option<u64>,
+    /// Not until the node has a map.
+    is_known: bool,
     by_name: BTreeMap<String, (UserRecord, Arc<Account>)>,
 }
 
@@ -24,6 +24,8 @@ struct Directory {
 /// change of its rules at once.
 pub struct Account {
     pub name: String,
+    /// See [`UserRecord::created`].
+    pub created: u64,
     /// `None` once it is deleted.
     grant: RwLock<Option<Arc<Grant>>>,
 }
@@ -37,13 +39,9 @@ pub struct Grant {
 }
 
 impl Accounts {
-    /// Takes a map's users, unless it has newer ones.
     pub fn follow(&self, users: &Users) {
         let mut directory = self.0.write();
-        if directory.revision >= Some(users.revision) {
-            return;
-        }
-        directory.revision = Some(users.revision);
+        directory.is_known = true;
         directory.by_name.retain(|name, (old, account)| {
             let remains = users.by_name.get(name).is_some_and(|new| new.created == old.created);
             if !remains {
@@ -55,23 +53,19 @@ impl Accounts {
             let account = match directory.by_name.get(name) {
                 Some((old, _)) if old == record => continue,
                 Some((_, account)) => account.clone(),
-                None => Arc::new(Account { name: name.clone(), grant: RwLock::default() }),
+                None => Arc::new(Account {
+                    name: name.clone(),
+                    created: record.created,
+                    grant: RwLock::default(),
+                }),
             };
-            let user = User::default().with_rules(&record.rules).unwrap_or_else(|problem| {
-                tracing::error!(
-                    name,
-                    problem,
-                    "a user's rules are unreadable, so it may do nothing"
-                );
-                User::default()
-            });
-            account.replace(Some(Arc::new(Grant::new(name, user))));
+            account.replace(Some(Arc::new(Grant::of_record(name, record))));
             directory.by_name.insert(name.clone(), (record.clone(), account));
         }
     }
 
     pub fn are_known(&self) -> bool {
-        self.0.read().revision.is_some()
+        self.0.read().is_known
     }
 
     pub fn find(&self, name: &[u8]) -> Option<Arc<Account>> {
@@ -104,6 +98,14 @@ impl Grant {
     pub fn new(name: &str, user: User) -> Self {
         let permissions = Permissions::encode(&user);
         Self { name: name.into(), user, permissions, is_outdated: AtomicBool::new(false) }
+    }
+
+    pub fn of_record(name: &str, record: &UserRecord) -> Self {
+        let user = User::default().with_rules(&record.rules).unwrap_or_else(|problem| {
+            tracing::error!(name, problem, "a user's rules are unreadable, so it may do nothing");
+            User::default()
+        });
+        Self::new(name, user)
     }
 
     pub fn permissions(&self) -> Permissions<'_> {

@@ -10,7 +10,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use crate::acl::Grant;
 use crate::commands::program::{Command, Extent, HEADER, NO_SLOT, Opcode};
-use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Spec};
+use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Sha, Spec};
 use crate::pubsub::Kind;
 use crate::pubsub::lister::Question;
 
@@ -58,11 +58,8 @@ pub fn command_in(
         };
         let spec = script.function.as_ref().map_or(Ok(spec), |it| it.command(spec))?;
         put_head(out, spec, key_count);
-        put_varint(out, slot.unwrap_or(NO_SLOT).into());
-        out.extend_from_slice(script.sha().as_bytes());
-        put_bytes(out, script.body());
-        put_caller(out, script.caller.as_ref().map(|(grant, _)| &**grant));
-        script.caller.iter().for_each(|&(_, address)| put_address(out, address));
+        let caller = script.caller.as_ref().map(|(grant, address)| (&**grant, *address));
+        put_script(out, slot.unwrap_or(NO_SLOT), (script.sha(), script.body()), caller);
         put_words(out, args.skip(3));
         script.function.iter().for_each(|it| put_bytes(out, it.name.as_bytes()));
         return Ok(Route { slot, writes: spec.writes });
@@ -70,6 +67,20 @@ pub fn command_in(
     put_head(out, spec, key_count);
     put_words(out, args.skip(1));
     Ok(Route { slot, writes: spec.writes })
+}
+
+#[inline]
+pub(super) fn put_script(
+    out: &mut Vec<u8>,
+    slot: u16,
+    (sha, body): (Sha, &[u8]),
+    caller: Option<(&Grant, SocketAddr)>,
+) {
+    put_varint(out, slot.into());
+    out.extend_from_slice(sha.as_bytes());
+    put_bytes(out, body);
+    put_caller(out, caller.map(|(grant, _)| grant));
+    caller.iter().for_each(|&(_, address)| put_address(out, address));
 }
 
 /// Only the keys' own node answers `NOSCRIPT`, since a client loads the script where it was told.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crate::Database;
 use crate::pubsub::{Kind, lister};
 use crate::resp::{Args, Protocol, Span, write};
+use crate::rules::TableRules;
 use crate::stats::Timing;
 use crate::table::{Txn, WriteError, take_compared_bytes};
 use braidstream_node::Decline;
@@ -32,6 +33,7 @@ pub struct Executor {
     memory_full: bool,
     database: Database,
     scripts: ScriptRunner,
+    pub(crate) rules: Option<TableRules>,
 }
 
 /// What a program gives beside its reply and its change.

@@ -42,6 +42,11 @@ pub struct Spec {
 }
 
 impl Spec {
+    #[inline]
+    pub(crate) fn calls_function(&self) -> bool {
+        self.script == Some(ScriptSource::Function)
+    }
+
     /// A channel is routed like a key, but is none.
     pub(crate) fn names_channel(&self) -> bool {
         self.info.flags.contains(&"pubsub")

@@ -28,6 +28,7 @@ pub struct Transaction {
     slot: Option<u16>,
     writes: bool,
     confines_scripts: bool,
+    pub(crate) calls_functions: bool,
     /// What `EXEC` will be refused with.
     failure: Option<Refusal>,
 }
@@ -58,6 +59,7 @@ impl Transaction {
             Ok(route) => {
                 self.scripts.extend(spec.script.and(script).map(Script::sha));
                 self.writes |= route.writes;
+                self.calls_functions |= spec.calls_function();
                 self.join_slot(route.slot);
                 self.check_size()
             }
@@ -175,6 +177,6 @@ impl Transaction {
             buffer.shrink_to(4 << 10);
         }
         self.scripts = HashSet::new();
-        (self.step_count, self.confines_scripts) = (0, false);
+        (self.step_count, self.confines_scripts, self.calls_functions) = Default::default();
     }
 }

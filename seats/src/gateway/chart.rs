@@ -65,6 +65,11 @@ impl Chart {
         })
     }
 
+    pub fn live_addresses(&self) -> Vec<String> {
+        let live = self.members.iter().filter(|(id, _)| self.live.contains(id));
+        live.map(|(_, address)| address.clone()).collect()
+    }
+
     pub fn standing(&self) -> Standing {
         let Sales { is_selling, generation, peer } = self.site;
         Standing {
@@ -78,12 +83,6 @@ impl Chart {
 }
 
 impl Front {
-    /// The port takes only later users, and two sites count their revisions apart.
-    pub fn outranking(&self, rank: u64) -> Self {
-        let revision = self.users.revision | rank << 48;
-        Self { users: Arc::new(Users { revision, ..Users::clone(&self.users) }), ..self.clone() }
-    }
-
     /// To the gateway's port, the cluster is one node that serves every partition and never moves.
     pub fn topology(&self, address: Option<&Address>) -> Topology {
         let (host, port) = address.map(|it| (it.host.clone(), it.port)).unwrap_or_default();

@@ -13,13 +13,13 @@ use braidstream_net::{Asker, ClientAccess, ClientCredentials};
 use braidstream_node::{ReplyMemory, RequestBatch, Settings, UnixMillis};
 use braidstream_replication::Millis;
 use braidstream_runtime::admin::{Admin, GatewayStatus};
-use braidstream_runtime::{AdminAnswer, AnyLoop, ClientPort, Turn, UserEdit};
+use braidstream_runtime::{AdminAnswer, AnyLoop, ClientPort, Turn, UserEdit, UserEditor};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::Database;
-use crate::gateway::chart::{Chart, Front};
+use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::SILENCE;
 use crate::gateway::uplinks::{Message, Uplinks};
@@ -70,6 +70,8 @@ pub(super) struct Cluster {
     pub reply_memory: ReplyMemory,
     /// By the order in which their uplinks were made.
     pub reaches: Mutex<Vec<Reach>>,
+    /// The live members' client addresses.
+    members: Mutex<Vec<String>>,
     cluster_address: Option<Address>,
     access: ClientAccess,
     /// Other machines can reach its port.
@@ -81,6 +83,7 @@ pub(super) struct Cluster {
 /// The cluster, as the port sees it.
 struct Backend {
     cluster: Arc<Cluster>,
+    editor: UserEditor,
     /// Each port thread takes one as it starts.
     spare: Mutex<Vec<Uplinks>>,
     /// Each port thread's, once it has sent a request. Another thread may send a waiter's next attempt.
@@ -114,7 +117,6 @@ impl Gateway {
             watch: welcome.watch,
             listings: Listings::Guarded,
             database,
-            nodes: Some(admin.clone()),
             node: 0,
             partitions: welcome.chart.routes.len(),
             memory_limit,
@@ -125,6 +127,7 @@ impl Gateway {
         let reach = Reach { at: started, members, linked_members: 0, unreachable_partitions };
         let cluster = Arc::new(Cluster {
             admin,
+            members: first_chart.live_addresses().into(),
             first_chart,
             reaches: vec![reach; threads].into(),
             cluster_address,
@@ -139,11 +142,12 @@ impl Gateway {
         let spare = spare.collect::<io::Result<Vec<_>>>()?;
         let listener_thread = spare.first().ok_or_else(|| anyhow!("it needs a thread"))?.outbox();
         let by_thread = (0..threads).map(|_| OnceLock::new()).collect();
-        let backend = Backend { cluster: cluster.clone(), spare: spare.into(), by_thread };
+        let known = cluster.clone();
+        let editor = cluster.admin.user_editor(move || known.members.lock().clone())?;
+        let backend = Backend { cluster: cluster.clone(), editor, spare: spare.into(), by_thread };
         let port = Arc::new(Port::of_gateway(config, Arc::new(backend), listener_thread)?);
         port.set_topology(cluster.first_chart.front.topology(cluster.cluster_address.as_ref()));
         cluster.port.get_or_init(|| Arc::downgrade(&port));
-        cluster.confirm_rules(0);
         let gateway = Self { port, cluster };
         gateway.port.accept(listener.try_clone()?)?;
         Ok(gateway)
@@ -194,8 +198,12 @@ impl Cluster {
         self.port.wait().upgrade().expect("it outlives its threads")
     }
 
-    pub fn show(&self, front: &Front) {
-        self.port().set_topology(front.topology(self.cluster_address.as_ref()));
+    /// Only the first thread calls it, or the port could get an older chart after a newer one.
+    pub fn show(&self, chart: &Chart, is_front_new: bool) {
+        *self.members.lock() = chart.live_addresses();
+        if is_front_new {
+            self.port().set_topology(chart.front.topology(self.cluster_address.as_ref()));
+        }
     }
 
     pub fn take_logins(&self, logins: &Logins) {
@@ -203,12 +211,6 @@ impl Cluster {
             return tracing::warn!("keeping the old passwords: {NO_PASSWORD}");
         }
         self.access.change(|credentials| logins.apply_to(credentials));
-    }
-
-    /// A node has sent all that it knew of the users at some time after `asked_at`. The time of the
-    /// answer would prove nothing, since that may have waited out a pause of this process.
-    pub fn confirm_rules(&self, asked_at: Millis) {
-        self.port().trust_rules_until(self.instant(asked_at) + SILENCE);
     }
 
     pub fn millis(&self, instant: Instant) -> Millis {
@@ -272,7 +274,7 @@ impl braidstream_runtime::Gateway for Backend {
     }
 
     fn edit_users(&self, edit: Box<dyn UserEdit>) {
-        edit.finish(Err("this is a gateway; change the users at a node".into()));
+        self.editor.submit(edit);
     }
 
     fn millis(&self, instant: Instant) -> Millis {

@@ -63,6 +63,8 @@ pub(crate) struct Connection {
     input: Vec<u8>,
     /// How much of `input` has been acted on.
     consumed: usize,
+    /// The length of the next request, if that has been put off until its rules are confirmed.
+    postponed_bytes: usize,
     /// The rest of `input` holds no whole request.
     needs_input: bool,
     /// Where the long request that it is reading stands in line, once it has had to wait for room.
@@ -95,6 +97,7 @@ impl Connection {
             is_stopping: false,
             input: Vec::new(),
             consumed: 0,
+            postponed_bytes: 0,
             needs_input: true,
             long_place: None,
             parser: RequestParser::default(),
@@ -205,7 +208,7 @@ impl Connection {
         outcome: Result<Reply, Refusal>,
         shared: &Shared,
     ) -> Reply {
-        let has_input = self.consumed < self.input.len();
+        let has_input = self.consumed + self.postponed_bytes < self.input.len();
         self.session.order.note_answer(request, outcome.as_ref().err().copied(), has_input);
         outcome.unwrap_or_else(|refusal| {
             // A library fetches the map after `CLUSTERDOWN` at best, and never after `UNAVAILABLE`.
@@ -695,10 +698,13 @@ impl Connection {
         if !request.args.is_empty()
             && let Some(socket) = &mut self.socket
         {
-            self.arrivals.note_moved(request.consumed, dispatch.now);
+            if std::mem::take(&mut self.postponed_bytes) == 0 {
+                self.arrivals.note_moved(request.consumed, dispatch.now);
+                dispatch.counters.requests += 1;
+                self.session.usage.requests += 1;
+            }
             dispatch.set_arrival(self.arrivals.date(self.input.len() - self.consumed));
-            dispatch.counters.requests += 1;
-            self.session.usage.requests += 1;
+            self.session.confirmation.request_end = position + request.consumed as u64;
             self.session.usage.last_request = dispatch.now;
             self.is_overloaded &= dispatch.wait().is_some();
             self.session.order.is_late =
@@ -707,8 +713,14 @@ impl Connection {
             let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
             self.session.look_ahead(request.args, &self.input[self.consumed..]);
             let place = &mut socket.admission.place;
-            if self.session.handle(request.args, place, &mut sink) == Flow::Close {
-                self.phase = Phase::Closing;
+            match self.session.handle(request.args, place, &mut sink) {
+                Flow::Continue => {}
+                Flow::Close => self.phase = Phase::Closing,
+                Flow::Postpone => {
+                    (self.postponed_bytes, self.needs_input) = (request.consumed, false);
+                    self.consumed -= request.consumed;
+                    self.session.confirm_rules(self.arrivals.read_bytes(), &mut sink);
+                }
             }
             self.session.order.is_late = false;
             if dispatch.refused.len() > earlier_refusals {

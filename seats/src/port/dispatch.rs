@@ -234,7 +234,12 @@ impl Sink<'_> {
 
     /// Keeps the place of a reply that another thread will make, and give to the returned function.
     pub fn defer(&mut self) -> impl FnOnce(Vec<u8>) + Send + use<> {
-        let ticket = self.reserve(0);
+        self.defer_holding(0)
+    }
+
+    /// The same, for a request that keeps this many bytes until then.
+    pub fn defer_holding(&mut self, bytes: usize) -> impl FnOnce(Vec<u8>) + Send + use<> {
+        let ticket = self.reserve(bytes);
         let outbox = self.dispatch.shared.threads[self.dispatch.thread].outbox.clone();
         move |reply| outbox.send(Message::Reply(ticket, reply))
     }

@@ -119,7 +119,6 @@ mod tests {
             max_connections: 1,
             watch: Default::default(),
             listings: Default::default(),
-            nodes: None,
             database: Default::default(),
             access,
             node: 0,

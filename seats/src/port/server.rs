@@ -4,14 +4,13 @@ use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use braidstream_cluster::Map;
 use braidstream_config::{DefaultWatchMode, Listings};
 use braidstream_net::mailbox::Outbox;
 use braidstream_net::{ClientAccess, Door, Poller};
 use braidstream_node::{Answer, Request};
-use braidstream_runtime::admin::Admin;
 use braidstream_runtime::admin::ClientActivity;
 use braidstream_runtime::{AnyLoop, ClientPort, Gateway, PortContext};
 
@@ -40,8 +39,6 @@ pub struct Config {
     pub listings: Listings,
     /// Where connections start.
     pub database: Database,
-    /// At a gateway: how to reach the nodes, for what only they can do.
-    pub nodes: Option<Admin>,
     pub node: u32,
     pub partitions: usize,
     /// The node's. Clients' buffers may take a twentieth as much, and 128 MiB.
@@ -66,7 +63,6 @@ impl Port {
             watch: config.watch,
             database: Database::ZERO,
             listings: config.listings,
-            nodes: None,
             node: config.node_id,
             partitions: config.partitions as usize,
             memory_limit: config.memory_limit(),
@@ -136,11 +132,6 @@ impl Port {
     /// Replaces what clients are told. It is cheap: replies are encoded on first use.
     pub fn set_topology(&self, topology: Topology) {
         self.shared.publish(topology);
-    }
-
-    /// A gateway refuses named users past the latest time that it has given here.
-    pub(crate) fn trust_rules_until(&self, time: Instant) {
-        self.shared.trust_rules_until(time);
     }
 
     /// At a gateway: what a node says when its cluster does not sell.

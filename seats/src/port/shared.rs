@@ -28,6 +28,7 @@ use crate::port::view::View;
 use crate::port::worker::Message;
 use crate::pubsub::courier::{self, Audience, drop_subscribers};
 use crate::pubsub::messages;
+use crate::rules::PortRules;
 
 /// A broadcast with no messages says that its sender has lost some.
 pub(crate) const LOST_MESSAGES: &[u8] = &[];
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub budget: Budget,
     pub accounts: Accounts,
     pub functions: Functions,
+    pub rules: PortRules,
     pub custody: Custody,
     pub regulars: Regulars,
     /// By partition.
@@ -59,8 +61,6 @@ pub(crate) struct Shared {
     view: Mutex<Arc<View>>,
     cut_off_from: Mutex<Vec<u32>>,
     closure: Mutex<Option<String>>,
-    /// At a gateway: when its users' rules come into doubt, in milliseconds since `started`.
-    rules_expire_at: AtomicU64,
     is_removed: AtomicBool,
     is_fenced: AtomicBool,
     last_client_id: AtomicU64,
@@ -112,6 +112,7 @@ impl Shared {
             clients: ClientList::start()?,
             accounts: Accounts::default(),
             functions: Functions::default(),
+            rules: PortRules::default(),
             custody: Custody::default(),
             regulars: Regulars::default(),
             slow_log: Mutex::default(),
@@ -119,7 +120,6 @@ impl Shared {
             view: Mutex::default(),
             cut_off_from: Mutex::default(),
             closure: Mutex::default(),
-            rules_expire_at: AtomicU64::new(0),
             is_removed: AtomicBool::default(),
             is_fenced: AtomicBool::default(),
             last_client_id: AtomicU64::new(0),
@@ -176,8 +176,10 @@ impl Shared {
 
     pub fn publish(&self, topology: Topology) {
         if !topology.placements.is_empty() {
-            self.accounts.follow(&topology.users);
-            self.functions.follow(&topology.users);
+            self.rules.follow(&topology.users, topology.cluster_version, || {
+                self.accounts.follow(&topology.users);
+                self.functions.follow(&topology.users);
+            });
         }
         let mut view = lock(&self.view);
         *view = Arc::new(view.succeed(topology));
@@ -186,20 +188,6 @@ impl Shared {
     /// The members out of reach. Empty unless the node is cut off.
     pub fn cut_off_from(&self) -> MutexGuard<'_, Vec<u32>> {
         lock(&self.cut_off_from)
-    }
-
-    pub fn trust_rules_until(&self, time: Instant) {
-        self.rules_expire_at.fetch_max((time - self.started).as_millis() as u64, Ordering::Release);
-    }
-
-    /// Whether it would not have heard that a user has lost its rights.
-    pub fn may_have_old_rules(&self) -> bool {
-        if self.is_gateway() {
-            self.started.elapsed().as_millis() as u64
-                >= self.rules_expire_at.load(Ordering::Acquire)
-        } else {
-            !self.cut_off_from().is_empty()
-        }
     }
 
     /// The words of [`Refusal::Standby`], which name the site that sells. A partition's log can be

@@ -215,3 +215,10 @@ impl SizeNotes<'_> {
         Reader(self.row_bytes).finish().map(|()| self.growth)
     }
 }
+
+impl super::Table {
+    #[inline]
+    pub(crate) fn cluster_version(&self) -> &braidstream_node::ClusterVersion {
+        &self.cluster_version
+    }
+}

@@ -88,7 +88,6 @@ pub fn config() -> Config {
         max_connections: 20_000,
         watch: braidstream_config::DefaultWatchMode::Unguarded,
         listings: Default::default(),
-        nodes: None,
         database: Default::default(),
         access,
         node: 0,

@@ -123,17 +123,21 @@ fn a_node_that_is_cut_off_honours_no_rules_that_may_be_old() {
 }
 
 #[test]
-fn a_login_at_a_node_that_is_cut_off_ends_if_its_password_turns_out_to_be_withdrawn() {
+fn a_login_goes_by_the_rules_that_the_node_has_once_a_table_has_answered() {
     let node = Node::start();
-    allow_keys(&node, 1, "~* alldbs");
-    let mut early = worker(&node);
-    node.set_cut_off_from(&[1]);
-    let mut late = worker(&node);
-    allow_keys(&node, 2, "~jobs alldbs");
-    node.set_cut_off_from(&[]);
-    assert_eq!(late.call("llen jobs"), "0");
-    allow_keys(&node, 3, "~jobs alldbs resetpass >another");
-    assert!(late.0.call(&["LLEN", "jobs"]).is_err());
+    allow_keys(&node, 1, "~jobs");
+    let (mut early, mut late) = (worker(&node), node.connect());
+    let refusals = (0..PARTITIONS as u16).map(|it| (it, braidstream_node::Refusal::Unavailable));
+    node.engine.refusing.lock().unwrap().extend(refusals);
+    assert!(late.call("auth worker none").contains("nothing was applied"));
+    node.engine.refusing.lock().unwrap().clear();
+
+    node.set_paused(true);
+    late.send("auth worker none");
+    node.wait_for(|it| it.requests_in_flight == 1);
+    allow_keys(&node, 2, "~jobs resetpass >another");
+    node.set_paused(false);
+    assert!(late.receive().starts_with("-WRONGPASS"));
     assert_eq!(early.call("llen jobs"), "0");
 }
 

@@ -42,13 +42,24 @@ impl Users {
     /// Sets or deletes records, unless the users or the libraries would outgrow their room.
     pub fn edited(&self, changes: &UserChanges, revision: u64) -> Result<Self, CommandError> {
         let users = self.with(changes, revision);
-        let bytes = |libraries| {
-            let records = users.by_name.iter();
-            let chosen = records.filter(|it| it.0.starts_with(Self::LIBRARY_PREFIX) == libraries);
-            byte_len(chosen.map(|(name, record)| (name, &record.rules)))
+        // 0.8.0 may have left more, which can still be cut down.
+        let fits = |libraries| {
+            users.escaped_len(libraries) <= MAX_USERS_BYTES.max(self.escaped_len(libraries))
         };
-        let fit = bytes(false).max(bytes(true)) <= MAX_USERS_BYTES;
-        fit.then_some(users).ok_or(CommandError::UsersTooLarge)
+        (fits(false) && fits(true)).then_some(users).ok_or(CommandError::UsersTooLarge)
+    }
+
+    /// About what the libraries, or else the users, take in JSON. One request takes them to a standby.
+    fn escaped_len(&self, libraries: bool) -> usize {
+        let records = self.by_name.iter();
+        let chosen = records.filter(|it| it.0.starts_with(Self::LIBRARY_PREFIX) == libraries);
+        let escaped = |byte| match byte {
+            b'"' | b'\\' | b'\t' | b'\n' | b'\r' => 2,
+            ..b' ' => 6,
+            _ => 1,
+        };
+        let words = chosen.flat_map(|(name, record)| record.rules.iter().chain([name]));
+        words.map(|word| "\"\",".len() + word.bytes().map(escaped).sum::<usize>()).sum()
     }
 
     fn with(&self, changes: &UserChanges, revision: u64) -> Self {

@@ -27,8 +27,11 @@ fn log_bytes(cluster: &Cluster, node: u32) -> usize {
 fn a_change_that_is_too_large_is_refused_before_it_is_logged() {
     let cluster = Cluster::running(3);
     let leader = cluster.leader();
-    for bytes in [MAX_USERS_BYTES, HUGE_BYTES] {
-        let changes = record(0, "a".repeat(bytes));
+    eventually("its version is raised", || cluster.map(leader).knows_edits().then_some(()));
+    for (letter, count) in
+        [("a", MAX_USERS_BYTES), ("a", HUGE_BYTES), ("\x01", MAX_USERS_BYTES / 5)]
+    {
+        let changes = record(0, letter.repeat(count));
         let outcome = cluster.on(leader, async |it| it.set_users(changes).await);
         assert_eq!(outcome, Err(RequestError::Refused(CommandError::UsersTooLarge)));
     }

@@ -26,6 +26,7 @@ mod site;
 mod strangers;
 mod survey;
 mod token;
+mod user_edits;
 mod verify;
 
 pub use crate::admin::activity::{ClientActivity, HotKey, HotPartition, WorstDelays};

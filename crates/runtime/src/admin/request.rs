@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{Health, LineageId, Map, NodeInfo, Plan, Rebalance, SiteChange};
-use braidstream_control::{Forcing, Preparation, Remains, Ticket};
+use braidstream_control::{Forcing, Preparation, Remains, RequestError, Ticket};
 use braidstream_log::run::KeyRange;
 use braidstream_replication::{Branch, Epoch, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{NodeStatus, SiteView};
+use crate::user_edits::{EditOrder, EditTurn};
 
 /// A node's error for a request that it may have begun, as when it stops.
 pub(crate) const DROPPED: &str = "the node dropped the admin request";
@@ -53,6 +54,10 @@ pub enum Request {
     Ticket,
     /// As [`Self::Operate`], but refused if it is late (N4).
     Order(Ticket, Operation),
+    /// Gives [`Response::EditTurn`], for a gateway's edit of the users.
+    EditTurn,
+    /// Gives [`Response::Edited`].
+    EditUsers(EditOrder),
     /// Logs a digest mark in those of the partitions that are active here. Gives
     /// [`Response::Marked`] without waiting for the commit.
     Mark { token: u64, partitions: Vec<PartitionId> },
@@ -124,6 +129,8 @@ pub enum Response {
     Health(Health),
     Members(BTreeMap<NodeId, String>),
     Ticket(Ticket),
+    EditTurn(EditTurn),
+    Edited(Result<(), RequestError>),
     Forcing(Forcing),
     Listed(Option<BTreeSet<NodeId>>),
     Marked(Vec<PartitionId>),
@@ -178,6 +185,7 @@ impl Request {
             && !matches!(
                 self,
                 Self::Ticket
+                    | Self::EditTurn
                     | Self::Remains
                     | Self::Site
                     | Self::Branches(_)
@@ -192,7 +200,10 @@ impl Request {
 
     /// An excerpt changes nothing, but it shows values.
     pub(crate) fn is_audited(&self) -> bool {
-        self.is_change() || matches!(self, Self::Excerpt { .. })
+        match self {
+            Self::EditUsers(order) => !order.changes.rules.is_empty(),
+            _ => self.is_change() || matches!(self, Self::Excerpt { .. }),
+        }
     }
 
     /// For the log, so it has no keys or values.
@@ -201,6 +212,9 @@ impl Request {
         match self {
             Self::Operate(operation) | Self::Order(_, operation) => format!("{operation:?}"),
             Self::ResetClock { .. } | Self::Found { .. } => format!("{self:?}"),
+            Self::EditUsers(EditOrder { authors, changes, .. }) => {
+                format!("{name} by {authors:?} of {:?}", changes.rules.keys())
+            }
             Self::Excerpt { partition, .. } => format!("{name} {{ partition: {partition} }}"),
             Self::Mend { partition, accepts_loss, .. } => {
                 format!("{name} {{ partition: {partition}, accepts_loss: {accepts_loss} }}")

@@ -5,7 +5,7 @@
 //! so the compiler makes every reader handle every kind of step.
 //!
 //! ```text
-//! program := [HEADER bytes(gateway's header)] step
+//! program := [HEADER bytes(gateway's header)] [STAMP bytes(stamp)] step
 //! step    := EXEC bytes(watches) confines count (length step)* | WATCH words | SCAN cursor caller words
 //!          | COUNT extent | FLUSH extent cursor | REPLY reply | TIME | ATTEMPT waiter command | command
 //!          | CENSUS question is-sharded caller words
@@ -18,6 +18,7 @@
 //! out the command's name and, for a script, its source and key count. The default user has an empty
 //! name, and no permissions or address follow it. A `body` is empty if an earlier step has that script.
 
+mod stamp;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +30,7 @@ use std::ops::ControlFlow;
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_varint};
 
+pub(crate) use self::stamp::{ARE_CURRENT, Stamp};
 use crate::acl::Permissions;
 use crate::commands::{COMMANDS, Sha, Spec};
 use crate::pubsub::lister::Question;
@@ -61,15 +63,23 @@ pub enum Extent {
 
 const MAX_CHEAP_BYTES: usize = 2 << 10;
 
-/// No step starts with it.
+/// No step starts with one of these.
 pub(super) const HEADER: u8 = u8::MAX;
+const STAMP: u8 = crate::table::standby::REQUEST - 1;
 
-/// A gateway's [header](crate::gateway::header), if the program has one, and the rest.
+/// A gateway's [header](crate::gateway::header), if the program has one, and its step.
 #[inline(always)]
 pub fn split_header(program: &[u8]) -> (Option<&[u8]>, &[u8]) {
-    let [HEADER, rest @ ..] = program else { return (None, program) };
-    let mut reader = Reader(rest);
-    reader.bytes().map_or((None, program), |header| (Some(header), reader.0))
+    let (header, rest) = split_prefix(HEADER, program);
+    (header, split_prefix(STAMP, rest).1)
+}
+
+#[inline(always)]
+fn split_prefix(kind: u8, program: &[u8]) -> (Option<&[u8]>, &[u8]) {
+    let Some(mut reader) = program.strip_prefix(&[kind]).map(Reader) else {
+        return (None, program);
+    };
+    reader.bytes().map_or((None, program), |prefix| (Some(prefix), reader.0))
 }
 
 /// The number of its waiter, if the program is an attempt.

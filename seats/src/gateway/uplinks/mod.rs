@@ -75,8 +75,10 @@ struct Atlas {
     router: Router,
     version: u64,
     chart: Chart,
-    /// The [rank](crate::standing::Standing::rank) of the site that it last moved to, or 0.
-    rank: u64,
+    /// The last version that each node of this lineage has sent, on any link.
+    told: BTreeMap<NodeId, u64>,
+    /// Its charts are the port's too.
+    is_shown: bool,
     lookout: Lookout,
     /// The sales may be at another site, or on their way there.
     is_holding: bool,
@@ -100,8 +102,8 @@ impl Atlas {
         );
         if version > self.version {
             leases::invalidate_moved_keys(&self.chart.routes, &chart.routes);
-            if chart.front != self.chart.front || self.version == 0 {
-                cluster.show(&chart.front.outranking(self.rank));
+            if self.is_shown {
+                cluster.show(&chart, chart.front != self.chart.front);
             }
             (self.version, self.chart) = (version, chart);
             self.set_routes();
@@ -196,7 +198,8 @@ impl Uplinks {
                 router,
                 version: 0,
                 chart,
-                rank: 0,
+                told: BTreeMap::new(),
+                is_shown: index == 0,
                 lookout: Lookout::default(),
                 is_holding: false,
             },
@@ -289,8 +292,19 @@ impl Uplinks {
             let left = |&node| (node, io::Error::other("another site has taken over"));
             self.close(self.links.keys().map(left).collect());
             let atlas = &mut self.atlas;
-            (atlas.chart.lineage, atlas.version, atlas.rank) = (chart.lineage, 0, seen.rank());
+            (atlas.chart.lineage, atlas.version) = (chart.lineage, 0);
+            atlas.told.clear();
             self.next_beat = Instant::now();
+        }
+        if chart.lineage == self.atlas.chart.lineage && !self.links.contains_key(&node) {
+            // No node's map goes back, even in a restart, unless all have been given old data folders.
+            let has_gone_back = self.atlas.told.get(&node).is_some_and(|&told| version < told);
+            if has_gone_back || self.links.is_empty() {
+                let left = |&node| (node, io::Error::other("the cluster has gone back"));
+                self.close(self.links.keys().map(left).collect());
+                (self.atlas.version, self.atlas.told) = Default::default();
+            }
+            self.atlas.told.insert(node, version);
         }
         self.atlas.follow(version, chart, &self.cluster)?;
         if !self.links.contains_key(&node) {
@@ -317,16 +331,15 @@ impl Uplinks {
                         let outcome = sites::hold_back(outcome, atlas.is_holding);
                         atlas.router.handle_answer(id, outcome.map(reply));
                     }
-                    Frame::Chart(version, chart) if version != atlas.version => {
-                        atlas
-                            .follow(version, wire::decode(chart)?, cluster)
-                            .map_err(|_| Malformed)?;
+                    Frame::Chart(version, chart) => {
+                        atlas.told.insert(node, version);
+                        if version != atlas.version {
+                            let chart = wire::decode(chart)?;
+                            atlas.follow(version, chart, cluster).map_err(|_| Malformed)?;
+                        }
                     }
                     Frame::Logins(logins) => cluster.take_logins(&wire::decode::<Logins>(logins)?),
-                    Frame::Ping(sent_at) => {
-                        cluster.confirm_rules(sent_at);
-                        leases.renew(node, sent_at);
-                    }
+                    Frame::Ping(sent_at) => leases.renew(node, sent_at),
                     Frame::Invalidate([]) => leases::invalidate_keys_at(node, &atlas.chart.routes),
                     Frame::Invalidate(keys) => {
                         Invalidated::keys(keys).for_each(registry::invalidate)
@@ -348,7 +361,7 @@ impl Uplinks {
                             .filter(|it| it.mailbox.close())
                             .for_each(|it| it.mailbox.wake());
                     }
-                    Frame::Alive | Frame::Chart(..) => {}
+                    Frame::Alive => {}
                     _ => return Err(Malformed),
                 }
                 Ok(())

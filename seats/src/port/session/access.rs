@@ -8,10 +8,9 @@ use braidstream_node::Request;
 
 use super::{Failure, Flow, Session, own};
 use crate::acl::log::{self, Context};
-use crate::acl::{Account, Denial, Grant, catalog};
+use crate::acl::{Account, Denial, Grant};
 use crate::commands::{MAX_KEY_BYTES, Refusal};
 use crate::port::dispatch::Dispatch;
-use crate::port::refusal::CUT_OFF;
 use crate::port::shared::Shared;
 use crate::resp::Args;
 
@@ -23,16 +22,8 @@ pub(super) struct NamedUser {
     pub grant: Arc<Grant>,
     /// The rules that all its subscriptions were last checked against.
     pub topics_grant: Arc<Grant>,
-    /// The rules that let it in, if they may have been old by then.
-    pub doubtful_login: Option<Arc<Grant>>,
-}
-
-impl NamedUser {
-    /// `None` if the user has been deleted, or its password may have been withdrawn before its login.
-    fn new_grant(&self) -> Option<Arc<Grant>> {
-        let grant = self.account.grant()?;
-        self.doubtful_login.iter().all(|it| grant.user.keeps_logins_of(&it.user)).then_some(grant)
-    }
+    /// Its certificate has logged it in, by rules that may have been old.
+    pub is_unconfirmed: bool,
 }
 
 impl Session {
@@ -42,6 +33,15 @@ impl Session {
         if self.follow_rules() == Flow::Close {
             return Ok(Flow::Close);
         }
+        if self.user.as_ref().is_some_and(|user| user.is_unconfirmed)
+            && !own::lookup(&args[0]).is_some_and(|own| own.has_flag("no_auth"))
+        {
+            self.require_current_rules(&dispatch.shared)?;
+            match self.user.as_mut().filter(|it| it.grant.user.accepts_certificate()) {
+                Some(user) => user.is_unconfirmed = false,
+                None => return Ok(Flow::Close),
+            }
+        }
         let (Some(info), Some(NamedUser { grant, .. })) = (own::find(&args[0]), &self.user) else {
             return Ok(Flow::Continue);
         };
@@ -49,12 +49,14 @@ impl Session {
         {
             Refusal::KeyTooLong.to_string()
         } else if let Err(denial) = grant.permissions().check(info, args, self.database) {
+            // The right may just have been given. If no table can say, the denial stands.
+            if let Err(failure) = self.require_current_rules(&dispatch.shared)
+                && failure.is_postponed()
+            {
+                return Err(failure);
+            }
             self.note_denial(info.name, denial, dispatch);
             format!("NOPERM {}", denial.describe(&grant.name))
-        } else if self.has_doubtful_rules(&dispatch.shared)
-            && catalog::find(info.name, args).is_some_and(|entry| entry.is_in("admin"))
-        {
-            CUT_OFF.into()
         } else {
             return Ok(Flow::Continue);
         };
@@ -113,10 +115,6 @@ impl Session {
         self.login.as_ref().is_some_and(|it| shared.config.access.require_admin(it).is_ok())
     }
 
-    fn has_doubtful_rules(&self, shared: &Shared) -> bool {
-        self.user.is_some() && shared.may_have_old_rules()
-    }
-
     #[inline]
     pub(super) fn send(&self, request: Request, dispatch: &mut Dispatch) {
         if let Some(refusal) = self.order.inherited_refusal(request) {
@@ -124,7 +122,7 @@ impl Session {
             dispatch.refuse(Request { chain: None, ..request }, refusal);
         } else if self.order.is_late {
             dispatch.refuse(request, braidstream_node::Refusal::Overloaded);
-        } else if self.has_doubtful_rules(&dispatch.shared) {
+        } else if self.has_unchecked_rules(&dispatch.shared) {
             dispatch.refuse(request, braidstream_node::Refusal::Unavailable);
         } else {
             dispatch.send(request);
@@ -136,7 +134,7 @@ impl Session {
         let Some(user) = self.user.as_mut().filter(|user| user.grant.is_outdated()) else {
             return Flow::Continue;
         };
-        let Some(grant) = user.new_grant() else { return Flow::Close };
+        let Some(grant) = user.account.grant() else { return Flow::Close };
         let is_same = grant.permissions() == user.grant.permissions()
             && grant.user.watch_mode == self.watch_mode;
         // What is queued was checked against the old rules.
@@ -152,7 +150,7 @@ impl Session {
         let Some(user) = self.user.as_mut().filter(|user| user.topics_grant.is_outdated()) else {
             return false;
         };
-        let Some(grant) = user.new_grant() else { return true };
+        let Some(grant) = user.account.grant() else { return true };
         user.topics_grant = grant.clone();
         let mut checks = grant.permissions().name_checks();
         !self.topics().all(|(kind, name)| checks.may_subscribe(kind, name))

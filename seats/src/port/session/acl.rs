@@ -1,13 +1,13 @@
 //! `ACL`, which shows and changes the cluster's users.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use braidstream_cluster::{Map, UserChanges, Users};
+use braidstream_cluster::Users;
 use braidstream_net::audit::Actor;
-use braidstream_runtime::UserEdit;
+use braidstream_runtime::Records;
 
 use super::access::DEFAULT_USER;
+use super::edit::Change;
 use super::login::{NO_USERS_YET, is_built_in};
 use super::server::integer;
 use super::{Failure, Session, Subcommand, own, quoted};
@@ -213,21 +213,21 @@ fn change(session: &mut Session, subcommand: &Subcommand, sink: &mut Sink) -> Re
         session.note_denial(name, Denial::Command(name), sink.dispatch);
         return Err("NOPERM changing users needs the admin password, or role=admin".into());
     }
-    let change = match subcommand.name() {
+    let request = match subcommand.name() {
         "setuser" => {
             let rules = words.skip(1).iter().map(|rule| String::from_utf8(rule.into()));
             let rules = rules.collect::<Result<_, _>>().or(Err("ERR a rule must be UTF-8"))?;
-            Change::Set(checked_name(&words[0])?, rules)
+            Request::Set(checked_name(&words[0])?, rules)
         }
-        _ => Change::Delete(words.iter().map(checked_name).collect::<Result<_, _>>()?),
+        _ => Request::Delete(words.iter().map(checked_name).collect::<Result<_, _>>()?),
     };
     if !shared.accounts.are_known() {
         return Err(NO_USERS_YET.into());
     }
-    let (respond, gateway) = (Box::new(sink.defer()), shared.gateway.clone());
-    session.await_reply(sink);
-    let actor = session.actor();
-    gateway.edit_users(Box::new(Edit { change, changed: Vec::new(), actor, shared, respond }));
+    if shared.is_gateway() {
+        return Err("ERR this is a gateway; change the users at a node".into());
+    }
+    session.edit(UserChange { request, records: Records::new() }, sink);
     Ok(())
 }
 
@@ -243,65 +243,58 @@ fn checked_name(name: &[u8]) -> Result<String, Failure> {
     Ok(String::from_utf8_lossy(name).into())
 }
 
-enum Change {
+enum Request {
     Set(String, Vec<String>),
     Delete(Vec<String>),
 }
 
-struct Edit {
-    change: Change,
-    /// The users that its latest attempt set or deleted.
-    changed: Vec<String>,
-    actor: Actor,
-    shared: Arc<Shared>,
-    respond: Box<dyn FnOnce(Vec<u8>) + Send>,
+struct UserChange {
+    request: Request,
+    /// Of its latest attempt.
+    records: Records,
 }
 
-/// With the rules that it has now, but only a mark for each password.
-fn describe_change(name: &str, users: &Users) -> String {
-    let Some(record) = users.by_name.get(name) else { return format!("ACL DELUSER {name}") };
-    let rules = record.rules.iter().map(|it| if it.starts_with('#') { "#" } else { it });
-    format!("ACL SETUSER {name} {}", Vec::from_iter(rules).join(" "))
-}
+impl Change for UserChange {
+    fn words(&self) -> [&'static str; 2] {
+        ["acl", if matches!(self.request, Request::Set(..)) { "setuser" } else { "deluser" }]
+    }
 
-impl UserEdit for Edit {
-    fn changes(&mut self, users: &Users) -> Result<UserChanges, String> {
-        let rules = match &self.change {
-            Change::Set(name, rules) => {
+    fn needs_admin(&self) -> bool {
+        true
+    }
+
+    fn bytes(&self) -> usize {
+        let (Request::Set(_, words) | Request::Delete(words)) = &self.request;
+        words.iter().map(|it| size_of::<String>() + it.len()).sum()
+    }
+
+    fn records(&mut self, users: &Users) -> Result<Records, String> {
+        self.records = match &self.request {
+            Request::Set(name, rules) => {
                 let old = users.by_name.get(name).map_or(&[][..], |old| &old.rules);
                 let user = User::default().with_rules(old)?.with_rules(rules)?;
-                BTreeMap::from([(name.clone(), Some(user.rules()))])
+                [(name.clone(), Some(user.rules()))].into()
             }
-            Change::Delete(names) => {
+            Request::Delete(names) => {
                 let existing = names.iter().filter(|&name| users.by_name.contains_key(name));
                 existing.map(|name| (name.clone(), None)).collect()
             }
         };
-        self.changed = rules.keys().cloned().collect();
-        Ok(UserChanges { revision: users.revision, rules })
+        Ok(self.records.clone())
     }
 
-    fn finish(self: Box<Self>, outcome: Result<Map, String>) {
-        let mut reply = Vec::new();
-        match outcome {
-            Ok(map) => {
-                self.shared.accounts.follow(map.users());
-                for name in &self.changed {
-                    self.actor.acted(&describe_change(name, map.users()));
-                }
-                match self.change {
-                    Change::Set(..) => write::ok(&mut reply),
-                    Change::Delete(_) => write::integer(&mut reply, self.changed.len() as i64),
-                }
-            }
-            Err(problem) => {
-                // It may have been carried out all the same.
-                self.changed.iter().for_each(|it| {
-                    self.actor.acted(&format!("got an error for a change of user {it}"))
-                });
-                write::error(&mut reply, format!("ERR {problem}"));
-            }
+    /// It logs the rules that a user has now, but only a mark for each password.
+    fn confirm(&self, actor: &Actor, reply: &mut Vec<u8>) {
+        for (name, rules) in &self.records {
+            let shown = rules.iter().flatten().map(|it| if it.starts_with('#') { "#" } else { it });
+            actor.acted(&match rules {
+                Some(_) => format!("ACL SETUSER {name} {}", Vec::from_iter(shown).join(" ")),
+                None => format!("ACL DELUSER {name}"),
+            });
         }
-        (self.respond)(reply);
+        match self.request {
+            Request::Set(..) => write::ok(reply),
+            Request::Delete(_) => write::integer(reply, self.records.len() as i64),
+        }
     }
 }

@@ -58,6 +58,9 @@ impl Session {
         let (number, keys) = (Waiter::next_number(), spec.info.keys(args)?);
         let route =
             encode::attempt((number, self.database), spec, args, &mut sink.dispatch.program)?;
+        if self.user.is_some() {
+            self.stamp(&mut sink.dispatch.program, &sink.dispatch.shared);
+        }
         self.note_pipelined(sink.output.next_sequence(), route, Some(spec));
         // Only the active sees a write as it is evaluated, so this is never a stale read.
         let request = self.chained(sink.request(route, (self.protocol, self.database), false));
@@ -151,8 +154,12 @@ impl Session {
         program: &[u8],
         dispatch: &mut Dispatch,
     ) -> Progress {
+        let mut program = program.to_vec();
+        if self.user.is_some() && !program.is_empty() {
+            self.stamp(&mut program, &dispatch.shared);
+        }
         let Wait { waiter, deadline, is_blocked, .. } = &mut **self.wait.insert(wait);
-        waiter.keep_waiting(program);
+        waiter.keep_waiting(&program);
         if std::mem::replace(is_blocked, true) {
             return Progress::StillBlocked;
         }
@@ -214,7 +221,7 @@ impl Session {
     }
 }
 
-fn has_hung_up(socket: &TcpStream) -> bool {
+pub(super) fn has_hung_up(socket: &TcpStream) -> bool {
     let mut polled = [PollFd::new(socket, PollFlags::RDHUP)];
     poll(&mut polled, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }

@@ -6,7 +6,7 @@ use braidstream_node::{Refusal, Request};
 
 use crate::Tag;
 use crate::acl::WatchMode;
-use crate::commands::{Route, ScriptSource, Spec, encode};
+use crate::commands::{Route, Spec, encode};
 use crate::resp::{Args, key_slot, write};
 
 use super::watches::ExecVerdict;
@@ -20,9 +20,7 @@ impl Session {
         args: Args,
         sink: &mut Sink,
     ) -> Result<(), Failure> {
-        if spec.script == Some(ScriptSource::Function)
-            && sink.dispatch.shared.functions.loaded().revision.is_none()
-        {
+        if spec.calls_function() && sink.dispatch.shared.functions.loaded().revision.is_none() {
             let slot = encode::common_slot(self.database, Some(spec), spec.info.keys(args)?)?;
             self.refuse_at(slot, Refusal::Loading, sink);
             return Ok(());
@@ -61,16 +59,30 @@ impl Session {
             route.slot = args.iter().nth(1).map(key_slot);
         }
         self.note_pipelined(sink.output.next_sequence(), route, Some(spec));
-        self.submit(route, sink);
+        self.submit_admitted(route, spec.calls_function(), sink);
         Ok(())
+    }
+
+    /// [Submits](Self::submit) a client's own commands, which may rest on the port's rules.
+    #[inline]
+    pub(super) fn submit_admitted(&mut self, route: Route, calls_functions: bool, sink: &mut Sink) {
+        if (self.user.is_some() || calls_functions) && !self.may_read_stale(route) {
+            self.stamp(&mut sink.dispatch.program, &sink.dispatch.shared);
+        }
+        self.submit(route, sink);
+    }
+
+    /// A replica's versions of watched keys mean nothing to the active that runs `EXEC`.
+    #[inline]
+    fn may_read_stale(&self, route: Route) -> bool {
+        self.reads_stale && !route.writes && !self.is_watching
     }
 
     /// Sends the program that has been built to its partition.
     pub(super) fn submit(&mut self, route: Route, sink: &mut Sink) {
         let is_tracked = self.is_tracking() && self.track_reads(sink);
-        // A replica's versions of watched keys mean nothing to the active that runs `EXEC`. And a
-        // stale read misses changes whose invalidations have gone.
-        let stale_read = self.reads_stale && !route.writes && !self.is_watching && !is_tracked;
+        // A stale read misses changes whose invalidations have gone.
+        let stale_read = self.may_read_stale(route) && !is_tracked;
         self.untimed += 1;
         let mut request = sink.request(route, (self.protocol, self.database), stale_read);
         if is_tracked {
@@ -125,6 +137,16 @@ pub(super) fn exec(session: &mut Session, _: Args, sink: &mut Sink) -> Result<()
     if !session.is_queueing {
         return Err("ERR EXEC without MULTI".into());
     }
+    let calls_functions = session.transaction.calls_functions;
+    if session.reads_stale
+        && (session.user.is_some() || calls_functions)
+        && let Err(failure) = session.require_current_rules(&sink.dispatch.shared)
+    {
+        if !failure.is_postponed() {
+            session.end_transaction();
+        }
+        return Err(failure);
+    }
     let outcome = session.transaction.finish(&mut sink.dispatch.program);
     let outcome = outcome.map(|route| {
         match session.exec_verdict(route.slot) {
@@ -135,7 +157,7 @@ pub(super) fn exec(session: &mut Session, _: Args, sink: &mut Sink) -> Result<()
                     // Its pipelines can hold transactions.
                     session.note_pipelined(sink.output.next_sequence(), route, None);
                 }
-                return session.submit(route, sink);
+                return session.submit_admitted(route, calls_functions, sink);
             }
             ExecVerdict::Cancel => {
                 sink.output.push_with(|out| write::null_array(out, session.protocol))

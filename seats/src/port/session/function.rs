@@ -1,36 +1,41 @@
 //! `FUNCTION`, which shows and changes the cluster's libraries.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::collections::BTreeSet;
 
-use braidstream_cluster::{Map, UserChanges, Users};
+use braidstream_cluster::Users;
 use braidstream_net::audit::Actor;
-use braidstream_runtime::UserEdit;
-use braidstream_runtime::admin::Admin;
+use braidstream_runtime::Records;
 
+use super::edit::Change;
 use super::gather::{Purpose, decode};
 use super::{Failure, Session, Subcommand, quoted};
-use crate::bulk;
 use crate::commands::glob::Matcher;
-use crate::commands::{encode, lookup};
+use crate::commands::{MAX_SCRIPT_BYTES, encode, lookup};
 use crate::functions::{Library, is_record, record_name};
 use crate::port::dispatch::Sink;
 use crate::port::limits::NAME_BYTES;
-use crate::port::shared::Shared;
-use crate::resp::{Args, ArgsBuf, Protocol, Value, write};
+use crate::resp::{Args, ArgsBuf, Protocol, write};
 
-pub(super) const NO_FUNCTIONS_YET: &str =
-    "LOADING the node has not learnt the cluster's functions yet";
+const NO_FUNCTIONS_YET: &str = "LOADING the node has not learnt the cluster's functions yet";
+/// A tool gives it in place of `REPLACE`. The load then applies only if no user or library has changed
+/// since the connection's last `FUNCTION LIST`.
+const BULK_REPLACE: &str = "bulkreplace";
+const NOT_FOUND: &str = "Library not found";
 const MATCH_WORK: usize = 1 << 20;
-/// How long a gateway waits to hear of a change that a node has confirmed.
-const NEWS_TIMEOUT: Duration = Duration::from_secs(2);
-const NEWS_INTERVAL: Duration = Duration::from_millis(5);
 
-pub(super) enum Change {
+enum Request {
     Load { library: Library, replaces: bool },
     Delete(String),
     Flush,
+}
+
+pub(super) struct LibraryChange {
+    request: Request,
+    /// For [`BULK_REPLACE`]: the revision that the connection has last listed, if any.
+    condition: Option<Option<u64>>,
+    /// A cluster client sends the change to every node, so a node takes one that was just made. A
+    /// gateway's clients expect Valkey's errors for that.
+    may_be_repeated: bool,
 }
 
 fn error(text: impl std::fmt::Display) -> Failure {
@@ -42,37 +47,35 @@ pub(super) fn function(session: &mut Session, args: Args, sink: &mut Sink) -> Re
     let loaded = shared.functions.loaded();
     loaded.revision.ok_or(NO_FUNCTIONS_YET)?;
     let is = |at: usize, word: &str| args[at].eq_ignore_ascii_case(word.as_bytes());
-    let change = match (subcommand.name(), args.len()) {
+    let request = match (subcommand.name(), args.len()) {
         ("list", _) => {
+            session.confirmation.listed_revision = loaded.revision;
             let mut reply = Vec::new();
             list(&loaded.libraries, args.skip(2), session.protocol, &mut reply)?;
             sink.output.push(&reply);
             return Ok(());
         }
         ("kill", 2) => return Err("NOTBUSY No scripts in execution right now.".into()),
-        ("load", 4..) if args.len() > 4 || !is(2, "replace") => {
+        ("load", 4..) if args.len() > 4 || !(is(2, "replace") || is(2, BULK_REPLACE)) => {
             return Err(error(format!("Unknown option given: {}", quoted(&args[args.len() - 2]))));
         }
-        ("load", words @ 3..) => Change::Load {
+        ("load", words @ 3..) => Request::Load {
             library: Library::new(&args[words - 1]).map_err(error)?,
             replaces: words == 4,
         },
-        ("delete", 3) => Change::Delete(String::from_utf8_lossy(&args[2]).into()),
+        ("delete", 3) if args[2].len() > MAX_SCRIPT_BYTES => return Err(error(NOT_FOUND)),
+        ("delete", 3) => Request::Delete(String::from_utf8_lossy(&args[2]).into()),
         ("flush", 3) if !is(2, "sync") && !is(2, "async") => {
             return Err("ERR FUNCTION FLUSH only supports SYNC|ASYNC option".into());
         }
-        ("flush", 2 | 3) => Change::Flush,
+        ("flush", 2 | 3) => Request::Flush,
         ("load" | "delete" | "flush" | "kill", _) => return Err(subcommand.wrong_arity()),
         _ => return Err(subcommand.unknown()),
     };
-    if let Some(nodes) = shared.config.nodes.clone() {
-        change.check_as_one_server(&loaded.libraries)?;
-        let (request, respond) = (ArgsBuf::from_iter(args.iter()), sink.defer());
-        session.await_reply(sink);
-        std::thread::spawn(move || respond(pass_on(&nodes, request.args(), &change, &shared)));
-    } else if shared.view().topology.cluster_version < 3 {
-        return Err("ERR functions need every node to run 0.8.0 or later".into());
-    } else if let Change::Load { library, .. } = &change {
+    let is_conditional = args.len() == 4 && is(2, BULK_REPLACE);
+    let condition = is_conditional.then_some(session.confirmation.listed_revision);
+    let change = LibraryChange { request, condition, may_be_repeated: !shared.is_gateway() };
+    if let Request::Load { library, .. } = &change.request {
         // Only running it shows its functions, and a table thread can bound that.
         let words = ArgsBuf::from_iter(["EVAL_RO", "", "0"]);
         let spec = lookup(b"eval_ro").expect("it is in the table");
@@ -85,134 +88,87 @@ pub(super) fn function(session: &mut Session, args: Args, sink: &mut Sink) -> Re
         session.submit(route, sink);
         session.await_parts(Purpose::Library(change), 1, sink);
     } else {
-        change.commit(session, sink);
+        session.edit(change, sink);
     }
     Ok(())
 }
 
-impl Change {
+impl LibraryChange {
     /// Takes the reply of the library's trial run.
     pub fn go_on(mut self, listing: &[u8], session: &mut Session, sink: &mut Sink) {
-        let Self::Load { library, .. } = &mut self else { return };
+        let Request::Load { library, .. } = &mut self.request else { return };
         match decode(listing).and_then(|it| library.take_listing(&it).map_err(error)) {
-            Ok(()) => self.commit(session, sink),
+            Ok(()) => session.edit(self, sink),
             Err(Failure(text)) => sink.fail(text),
         }
     }
+}
 
-    fn commit(self, session: &mut Session, sink: &mut Sink) {
-        let (shared, respond) = (sink.dispatch.shared.clone(), Box::new(sink.defer()));
-        session.await_reply(sink);
-        let (gateway, actor) = (shared.gateway.clone(), session.actor());
-        gateway.edit_users(Box::new(Edit { change: self, actor, shared, respond }));
-    }
-
-    /// A cluster client sends the change to every node, so a node takes one that was just made. A
-    /// gateway's clients expect Valkey's errors for that.
-    fn check_as_one_server(&self, libraries: &[Library]) -> Result<(), Failure> {
-        let exists = |name: &str| libraries.iter().any(|it| it.name == name);
-        match self {
-            Self::Load { library, replaces: false } if exists(&library.name) => {
-                Err(error(exists_already(library)))
-            }
-            Self::Delete(name) if !exists(name) => Err("ERR Library not found".into()),
-            _ => Ok(()),
+impl Change for LibraryChange {
+    fn words(&self) -> [&'static str; 2] {
+        match self.request {
+            Request::Load { .. } => ["function", "load"],
+            Request::Delete(_) => ["function", "delete"],
+            Request::Flush => ["function", "flush"],
         }
     }
 
-    fn shows_in(&self, libraries: &[Library]) -> bool {
-        match self {
-            Self::Load { library, .. } => libraries.iter().any(|it| it.code == library.code),
-            Self::Delete(name) => libraries.iter().all(|it| it.name != *name),
-            Self::Flush => libraries.is_empty(),
+    fn needs_admin(&self) -> bool {
+        false
+    }
+
+    fn bytes(&self) -> usize {
+        match &self.request {
+            Request::Load { library, .. } => library.record().iter().map(String::len).sum(),
+            Request::Delete(name) => name.len(),
+            Request::Flush => 0,
         }
     }
-}
 
-fn exists_already(library: &Library) -> String {
-    format!("Library '{}' already exists", library.name)
-}
-
-/// Has a node make a gateway's change, and gives the reply once the gateway's next call would see it.
-fn pass_on(nodes: &Admin, request: Args, change: &Change, shared: &Shared) -> Vec<u8> {
-    let mut reply = Vec::new();
-    match bulk::call_any_node(nodes, &Vec::from_iter(request.iter())) {
-        Err(cause) => {
-            write::error(&mut reply, format!("AMBIGUOUS no node has answered: {cause:#}"))
+    fn records(&mut self, users: &Users) -> Result<Records, String> {
+        if self.condition.is_some_and(|listed| listed != Some(users.revision)) {
+            return Err("users or functions have changed since they were listed".into());
         }
-        Ok(Value::Error(text)) => write::error(&mut reply, text),
-        Ok(answer) => {
-            let deadline = Instant::now() + NEWS_TIMEOUT;
-            while !change.shows_in(&shared.functions.loaded().libraries) {
-                if Instant::now() > deadline {
-                    write::error(
-                        &mut reply,
-                        "AMBIGUOUS the change was made, but this gateway does not see it",
-                    );
-                    return reply;
-                }
-                std::thread::sleep(NEWS_INTERVAL);
-            }
-            match answer {
-                Value::Bulk(name) => write::bulk(&mut reply, name),
-                _ => write::ok(&mut reply),
-            }
-        }
-    }
-    reply
-}
-
-struct Edit {
-    change: Change,
-    actor: Actor,
-    shared: Arc<Shared>,
-    respond: Box<dyn FnOnce(Vec<u8>) + Send>,
-}
-
-impl UserEdit for Edit {
-    fn changes(&mut self, users: &Users) -> Result<UserChanges, String> {
-        let rules = match &self.change {
-            Change::Load { library, replaces } => {
+        Ok(match &self.request {
+            Request::Load { library, replaces } => {
                 let mut names = BTreeSet::new();
                 for other in Library::all_in(users) {
                     if other.name != library.name {
                         names.extend(other.functions.iter().map(|it| it.name.to_lowercase()));
-                    } else if !replaces && other.code != library.code {
-                        return Err(exists_already(library));
+                    } else if !(*replaces || self.may_be_repeated && other.code == library.code) {
+                        return Err(format!("Library '{}' already exists", library.name));
                     }
                 }
                 let mut own = library.functions.iter().map(|it| &it.name);
                 if let Some(name) = own.find(|it| !names.insert(it.to_lowercase())) {
                     return Err(format!("Function {name} already exists"));
                 }
-                BTreeMap::from([(record_name(&library.name), Some(library.record()))])
+                [(record_name(&library.name), Some(library.record()))].into()
             }
-            Change::Delete(name) => BTreeMap::from([(record_name(name), None)]),
-            Change::Flush => {
+            Request::Delete(name) => {
+                let record = record_name(name);
+                if !self.may_be_repeated && !users.by_name.contains_key(&record) {
+                    return Err(NOT_FOUND.into());
+                }
+                [(record, None)].into()
+            }
+            Request::Flush => {
                 let names = users.by_name.keys().filter(|name| is_record(name));
                 names.map(|name| (name.clone(), None)).collect()
             }
-        };
-        Ok(UserChanges { revision: users.revision, rules })
+        })
     }
 
-    fn finish(self: Box<Self>, outcome: Result<Map, String>) {
-        let mut reply = Vec::new();
-        match outcome.map(|map| self.shared.functions.follow(map.users())) {
-            Ok(()) => {
-                self.actor.changed(&match &self.change {
-                    Change::Load { library, .. } => format!("FUNCTION LOAD {}", library.name),
-                    Change::Delete(name) => format!("FUNCTION DELETE {name}"),
-                    Change::Flush => "FUNCTION FLUSH".into(),
-                });
-                match &self.change {
-                    Change::Load { library, .. } => write::bulk(&mut reply, &library.name),
-                    _ => write::ok(&mut reply),
-                }
-            }
-            Err(problem) => write::error(&mut reply, format!("ERR {problem}")),
+    fn confirm(&self, actor: &Actor, reply: &mut Vec<u8>) {
+        actor.changed(&match &self.request {
+            Request::Load { library, .. } => format!("FUNCTION LOAD {}", library.name),
+            Request::Delete(name) => format!("FUNCTION DELETE {name}"),
+            Request::Flush => "FUNCTION FLUSH".into(),
+        });
+        match &self.request {
+            Request::Load { library, .. } => write::bulk(reply, &library.name),
+            _ => write::ok(reply),
         }
-        (self.respond)(reply);
     }
 }
 

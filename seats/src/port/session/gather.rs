@@ -3,8 +3,10 @@
 use crate::commands::{Extent, Route, encode};
 use crate::resp::{Args, Reply, Value, parse_reply, write};
 
+use super::confirmation::Question;
 use super::coverage::MOVED_MEANWHILE;
-use super::function::Change;
+use super::edit::Revision;
+use super::function::LibraryChange;
 use super::keyspace::Sweep;
 use super::scan::Step;
 use super::{Failure, Session};
@@ -29,7 +31,9 @@ pub(super) enum Purpose {
     Relay,
     Scan(Step),
     Sweep(Sweep),
-    Library(Change),
+    Library(LibraryChange),
+    Edit(Revision),
+    Rules(Question),
 }
 
 impl Session {
@@ -104,6 +108,8 @@ impl Session {
             Purpose::CountKeys => total_keys(&parts).map(|total| write::integer(&mut reply, total)),
             Purpose::Scan(step) => step.finish(&parts, &mut reply),
             Purpose::Library(change) => return change.go_on(&parts[0], self, sink),
+            Purpose::Edit(revision) => return revision.go_on(parts.swap_remove(0), self, sink),
+            Purpose::Rules(question) => return question.go_on(&parts[0], self, sink),
             Purpose::Sweep(sweep) => return sweep.go_on(&parts, self, sink),
         };
         match outcome {
@@ -133,7 +139,7 @@ pub(super) fn watch(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
     session.watches.origin = route.slot.map(|slot| (slot, view.reshuffles));
     // Only for the routing: the keys are not watched until the partition has answered.
     let was_watching = std::mem::replace(&mut session.is_watching, true);
-    session.submit(route, sink);
+    session.submit_admitted(route, false, sink);
     session.is_watching = was_watching;
     session.await_parts(Purpose::Watch { slot: route.slot.unwrap_or(0) }, 1, sink);
     Ok(())

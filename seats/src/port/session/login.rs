@@ -18,8 +18,6 @@ const WATCH_USER: &[u8] = b"watch";
 /// What phpredis puts before a named user's name, or before `watch`.
 const PHPREDIS_PREFIX: &[u8] = b"phpredis:";
 pub(super) const NO_USERS_YET: &str = "LOADING the node has not learnt the cluster's users yet";
-/// A connection stays logged in, so one that got in by a withdrawn password would outlast the cut.
-const IN_DOUBT: &str = "LOADING the gateway hears no node, so it cannot check a password";
 
 pub(super) fn auth(
     session: &mut Session,
@@ -50,12 +48,8 @@ pub(super) fn log_in(
     let shared = &*dispatch.shared;
     let access = &shared.config.access;
     let name = user.strip_prefix(PHPREDIS_PREFIX).unwrap_or(user);
-    let is_default = is_default_login(user) || name == WATCH_USER;
+    let is_default = names_default_user(user);
     let (login, named) = if is_default {
-        // A node has its passwords from its own config, and a gateway from the nodes.
-        if shared.is_gateway() && access.has_passwords() && shared.may_have_old_rules() {
-            return Err(IN_DOUBT.into());
-        }
         // Where only admins have a password, a client must still be able to give the other names.
         let anonymous = || access.anonymous().filter(|_| user != DEFAULT_USER.as_bytes());
         (access.log_in(password, session.address.ip()).or_else(anonymous), None)
@@ -101,8 +95,7 @@ fn find_user(
     }
     Ok(shared.accounts.find(name).and_then(|account| {
         let grant = account.grant().filter(|grant| accepts(&grant.user))?;
-        let doubtful_login = shared.may_have_old_rules().then(|| grant.clone());
-        Some(NamedUser { account, topics_grant: grant.clone(), grant, doubtful_login })
+        Some(NamedUser { account, topics_grant: grant.clone(), grant, is_unconfirmed: false })
     }))
 }
 
@@ -116,13 +109,23 @@ impl Session {
 
     /// Logs in as the user that its certificate names, if that user takes certificates.
     #[cold]
-    pub(super) fn log_in_by_certificate(&mut self, shared: &Shared) -> Result<(), Failure> {
+    fn log_in_by_certificate(&mut self, shared: &Shared) -> Result<(), Failure> {
         let Some(name) = &self.certificate else { return Ok(()) };
-        if let named @ Some(_) = find_user(name.as_bytes(), shared, User::accepts_certificate)? {
+        if let Some(user) = find_user(name.as_bytes(), shared, User::accepts_certificate)? {
+            let named = Some(NamedUser { is_unconfirmed: true, ..user });
             self.set_login(Some(Login::without_password()), named, shared);
             self.show();
         }
         Ok(())
+    }
+
+    /// For a connection that has no login. Its certificate's user may just have been made.
+    pub(super) fn retry_certificate(&mut self, shared: &Shared) -> Result<(), Failure> {
+        self.log_in_by_certificate(shared)?;
+        match self.certificate.is_some() && !self.is_authenticated() {
+            true => self.require_current_rules(shared),
+            false => Ok(()),
+        }
     }
 
     fn set_login(&mut self, login: Option<Login>, named: Option<NamedUser>, shared: &Shared) {
@@ -130,6 +133,18 @@ impl Session {
         self.watch_mode = own_mode.unwrap_or(shared.config.watch.into());
         (self.login, self.user) = (login, named);
     }
+}
+
+/// Whether `AUTH` or `HELLO` gives a password that comes from the cluster. A node has the default
+/// user's from its own config, so that an operator gets in while there is no majority.
+pub(super) fn rests_on_cluster(args: Args, shared: &Shared) -> bool {
+    let is_from_nodes = shared.is_gateway() && shared.config.access.has_passwords();
+    let mut logins = (0..args.len()).filter(|&at| args[at].eq_ignore_ascii_case(b"auth"));
+    logins.any(|at| is_from_nodes || at + 2 < args.len() && !names_default_user(&args[at + 1]))
+}
+
+fn names_default_user(name: &[u8]) -> bool {
+    is_default_login(name) || name.strip_prefix(PHPREDIS_PREFIX) == Some(WATCH_USER)
 }
 
 fn is_default_login(name: &[u8]) -> bool {

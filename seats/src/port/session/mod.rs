@@ -8,8 +8,10 @@ mod client;
 mod client_filter;
 mod client_list;
 mod cluster;
+mod confirmation;
 mod coverage;
 mod data;
+mod edit;
 mod function;
 mod gather;
 mod info;
@@ -45,6 +47,7 @@ use self::blocking::Wait;
 use self::client::Identity;
 pub(crate) use self::client_list::{Buffers, ClientList};
 use self::client_list::{Client, Listing, Usage};
+use self::confirmation::Confirmation;
 use self::gather::Gather;
 use self::own::{Action, Own};
 use self::pipelines::Pipelines;
@@ -69,6 +72,8 @@ const OPERATOR_COMMANDS: [&[u8]; 2] = [b"auth", b"braid"];
 pub(crate) enum Flow {
     Continue,
     Close,
+    /// The request has had no effect. Start it again after [`Session::confirm_rules`].
+    Postpone,
 }
 
 /// The text of an error reply.
@@ -102,6 +107,7 @@ pub(crate) struct Session {
     listing: Option<Listing>,
     pub usage: Usage,
     pub order: Order,
+    pub confirmation: Confirmation,
     /// Requests sent to partitions that the connection has yet to start timing.
     pub untimed: u32,
     identity: Arc<Identity>,
@@ -153,6 +159,7 @@ impl Session {
             listing: Some(shared.clients.add(client)),
             usage: Usage { last_command: "NULL", last_request: now, requests: 0, buffers },
             order: Order::new(id),
+            confirmation: Confirmation::default(),
             untimed: 0,
             identity: Arc::default(),
             protocol: Protocol::default(),
@@ -215,7 +222,7 @@ impl Session {
         }
         // A password needs no word from the cluster, so `AUTH` goes on without the certificate's user.
         if !self.is_authenticated()
-            && let Err(failure) = self.log_in_by_certificate(&sink.dispatch.shared)
+            && let Err(failure) = self.retry_certificate(&sink.dispatch.shared)
             && !own::lookup(&args[0]).is_some_and(|own| own.has_flag("no_auth"))
         {
             return self.refuse(args, failure, sink);
@@ -234,18 +241,23 @@ impl Session {
     }
 
     fn execute(&mut self, args: Args, sink: &mut Sink) -> Flow {
+        self.note_admission(&sink.dispatch.shared);
         let outcome = match self.user.is_some().then(|| self.authorize(args, sink.dispatch)) {
             None | Some(Ok(Flow::Continue)) => self.dispatch(args, sink),
             Some(refused) => refused,
         };
         let flow = outcome.unwrap_or_else(|failure| self.refuse(args, failure, sink));
-        if self.is_tracking() {
+        if self.is_tracking() && flow != Flow::Postpone {
             self.note_tracked_command(&args[0]);
         }
         flow
     }
 
-    fn refuse(&mut self, args: Args, Failure(text): Failure, sink: &mut Sink) -> Flow {
+    fn refuse(&mut self, args: Args, failure: Failure, sink: &mut Sink) -> Flow {
+        if failure.is_postponed() {
+            return Flow::Postpone;
+        }
+        let Failure(text) = failure;
         if self.is_queueing {
             self.transaction.abort();
         }
@@ -286,9 +298,24 @@ impl Session {
     fn dispatch(&mut self, args: Args, sink: &mut Sink) -> Result<Flow, Failure> {
         match lookup(&args[0]) {
             Some(spec) if self.is_authenticated() && !self.only_listens() => {
+                // A stale read asks no other node, so its table cannot check its rules.
+                let may_be_stale = self.reads_stale && (!spec.writes || spec.calls_function());
+                if may_be_stale
+                    && (self.user.is_some() || spec.calls_function())
+                    && !self.has_current_rules_for(spec, args, sink)?
+                {
+                    return Ok(Flow::Continue);
+                }
                 self.usage.last_command = spec.info.name;
                 stats::count_call(spec.id().into());
-                self.data_command(spec, args, sink).map(|()| Flow::Continue)
+                match self.data_command(spec, args, sink) {
+                    // The function may just have been loaded, or replaced.
+                    Err(_)
+                        if spec.calls_function()
+                            && !self.has_current_rules_for(spec, args, sink)? => {}
+                    outcome => outcome?,
+                }
+                Ok(Flow::Continue)
             }
             _ => self.own_command(args, sink),
         }
@@ -318,6 +345,9 @@ impl Session {
             Self::check_listener_command(&args[0])?;
         }
         let own = own.ok_or_else(|| unknown_command(args))?;
+        if self.rests_on_rules(own, args, &sink.dispatch.shared) {
+            self.require_current_rules(&sink.dispatch.shared)?;
+        }
         self.usage.last_command = own.info.name;
         stats::count_call(own.number());
         if own.info.name == "exec" && args.len() > 1 {

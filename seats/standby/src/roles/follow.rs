@@ -54,6 +54,15 @@ impl Roles<'_> {
             }
             let has_news = (&site.peer, site.generation, site.role)
                 != (&own.site.peer, own.site.generation, own.site.role);
+            if source.users.revision < change.site.users_revision
+                && source.users.by_name != own.users.by_name
+            {
+                // Either this view is old, or the source has gone back. A commit there tells which.
+                let (confirmed, current) = (self.source.confirm()?, self.source.view()?);
+                let is_current =
+                    current.site.revision >= confirmed.site.revision && names(&own.site, &current);
+                return Ok(is_current && copy_users(change, own, &current) || has_news);
+            }
             Ok(copy_users(change, own, source) || has_news)
         })?;
         let is_behind = |own: &SiteView| own.site.turn <= view.site.turn && !follows(own);
@@ -83,10 +92,10 @@ impl Roles<'_> {
     }
 }
 
-/// Gives a standby its source's users, unless it has later ones. Returns whether they differed.
+/// Gives a standby its source's users. Returns whether they differed.
 pub fn copy_users(change: &mut SiteChange, own: &SiteView, source: &SiteView) -> bool {
     let Users { revision, by_name } = &source.users;
-    if *revision >= change.site.users_revision && *by_name != own.users.by_name {
+    if *by_name != own.users.by_name {
         (change.users, change.site.users_revision) = (Some(by_name.clone()), *revision);
     }
     change.users.is_some()

@@ -1,0 +1,53 @@
+# One order for edits, logins and calls
+
+The **rules** are the users and the libraries of functions. They live in the map, and each port admits requests by its own copy.
+
+## The problem
+
+Testers found twelve bugs in 0.8.0 with two causes. An edit was a loop that worked itself out again until it committed, however late and for whomever. And a process trusted its copy until a timer said otherwise: 1 s of doubt at a node, 3 s of silence at a gateway. With no fault, 11% of calls at another node ran the old function just after its load.
+
+## When may a request go by a copy?
+
+The options were compared on paper, and only the last was built.
+
+| Option | Costs a request | Why not |
+|---|---|---|
+| Leases: an edit waits for every holder, or for its lease to end | Nothing | A frozen machine's clock stands still, so a timeout proves nothing. Nodes do not know of a gateway whose links are down. |
+| Ask the Raft leader before each request | A round trip, and the leader's own round | Named users would stop in each election, and for good without most voters. |
+| Ask most members before each request | A round trip at a node, two at a gateway | It doubles a named user's reads. A request that then waits in a gateway's queue still runs by old rules. |
+| Tell the time only to peers with the same users, as rule T4 does for forced elections | Nothing | Each edit would stall every client, also those that use no rules. |
+| **Admit at once, and check in the table, after the time round that the request waits for anyway** | 18 bytes and the user's name, and one comparison | |
+
+A member announces its map's version to its peers before its first answer after an edit. That message existed, so the protocol is unchanged. A round **vouches** for the asker's users if most answers come from maps with the same. Two majorities overlap, so a newer edit cannot have been confirmed before the request came, and no later request can be vouched for with older rules. Otherwise the request is in doubt, as with clocks that disagree, and is evaluated again.
+
+A program names its rules by a digest, since a recovery can take a revision back. If the table has others, it **admits the program anew**: it checks the permissions, and puts in the new code. To refuse it would be simpler, but each deploy would then give errors, and job queues' workers exit at those. One case is refused: a function that wrote nothing, and now writes.
+
+What a port answers by itself has no table behind it: a login, a denial, a missing function, a stale read, `SUBSCRIBE`. The port puts such a request off, sends an empty stamped program, and starts the request again at the answer. One question covers all that the connection has sent so far.
+
+## How does an edit keep its place?
+
+An edit takes a ticket from the leader, is worked out from the users as they are then, and commits only if they are still the same. So its author's rights are checked against the very users that it changes.
+
+- **A ticket alone does not help**, which was our first wrong guess. A RESP client takes none, so a node that wakes takes a fresh one for an old request. The editor therefore asks the socket, after it has the ticket, whether the client is still there. A client that gives up later sends its next edit with a later ticket.
+- **Plain tickets starve.** An editor at the leader makes every other one late, and operators' commands too. An order for each record would let a late load pass a later one of another library. So edits have their own tickets, given out in turn. A turn that takes over 500 ms holds up nobody, and its edit tries again.
+- A process sends the edits that wait as one order. 1,000 loads at once through a gateway all succeed, and its memory goes from 47 to 56 MiB.
+
+The reply waits until a round vouches for the edit.
+
+## What it costs
+
+- A named user's login, and each batch of its stale reads, denials or commands such as `SCAN` and `INFO`, waits for one more round. So does any login with a password at a gateway.
+- Those are refused while the node is loading, or hears no majority. The configured passwords work at a node as before.
+- An edit is refused without a Raft leader, without most members, at a site that does not sell, and if its client has closed its side of the connection.
+- For a moment after each edit, named users' requests and function calls wait for a second round. At a node that gets no maps they are refused.
+- Until every node runs this version, nothing is stamped, and a node that is cut off refuses named users as before.
+
+## What is left
+
+- A client that gives up on an edit, and whose close never arrives, looks like one that still waits. Its edit can apply when a paused node wakes.
+- A majority is of the members that count in the asker's map, as for the time. A node that is cut off just as the members change still counts the old ones. It would go by old rules only if most of those had missed both that change and the edit.
+- A gateway of 0.8.0 stamps nothing, and keeps its old ways until it is upgraded.
+
+## Tests
+
+`tests/gateway/one_order.rs` edits a user and a library through pauses, kills and cuts of nodes and a gateway. It checks the edits, logins and calls for one order, and fails on 0.8.0. So does each test in `tests/gateway/edits.rs`.
