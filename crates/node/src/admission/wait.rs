@@ -35,6 +35,8 @@ pub(crate) enum Wait {
     Majority,
     /// A later version of cluster time than this, which left something in doubt.
     Clocks(u64),
+    /// The same, if most members did not have this node's users (rule U2).
+    Users(u64),
     /// Blocks that are being read from disk.
     Blocks,
     /// Room for a change that takes this much.
@@ -69,9 +71,11 @@ impl Wait {
             Self::Loading { .. } => Refusal::Loading,
             Self::Repair { .. } => Refusal::CopyFailed,
             Self::Clocks(_) => Refusal::TimeInDoubt,
-            Self::Active { .. } | Self::Redirection(_) | Self::Log { .. } | Self::Majority => {
-                Refusal::Unavailable
-            }
+            Self::Active { .. }
+            | Self::Redirection(_)
+            | Self::Log { .. }
+            | Self::Majority
+            | Self::Users(_) => Refusal::Unavailable,
             Self::StuckTable
             | Self::Table
             | Self::Backlog

@@ -108,14 +108,15 @@ impl<T: Table> Shard<T> {
                 }
                 self.set_aside(queued);
             }
-            Ok(Outcome::InDoubt { queued, shortfall })
+            Ok(Outcome::InDoubt { queued, shortfall, .. })
                 if self.time.timeline.is_hopeless(shortfall, self.settings.hold_limit) =>
             {
                 self.give_up(queued.request(), Wait::Clocks(self.time.version()));
             }
-            Ok(Outcome::InDoubt { queued, .. }) => {
+            Ok(Outcome::InDoubt { queued, is_of_users, .. }) => {
                 self.time.ask_all();
-                self.put_off(queued, Wait::Clocks(self.time.version()));
+                let wait = if is_of_users { Wait::Users } else { Wait::Clocks };
+                self.put_off(queued, wait(self.time.version()));
             }
             Ok(Outcome::BehindReplies(queued)) => _ = self.put_off(queued, Wait::EarlierReplies),
             Ok(Outcome::NoRoomForReply { queued, bytes }) => {

@@ -119,6 +119,7 @@ pub(super) enum Outcome<T: Table> {
     InDoubt {
         queued: Queued,
         shortfall: u64,
+        is_of_users: bool,
     },
     /// Nor here.
     NoRoomForReply {
@@ -389,7 +390,7 @@ fn evaluate<'w, T: Table>(
         time.note_change();
     }
     if let shortfall @ 1.. = time.shortfall() {
-        return Ok((Outcome::InDoubt { queued, shortfall }, &[]));
+        return Ok((Outcome::InDoubt { queued, shortfall, is_of_users: time.doubts_users() }, &[]));
     }
     if (1..=T::MAX_CHANGE_BYTES).contains(&change.len()) {
         let bytes = weight(change.len()).max(T::bytes_to_stage(change));

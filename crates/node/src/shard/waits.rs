@@ -175,7 +175,7 @@ impl<T: Table> Shard<T> {
                 self.sweep_soon();
                 has_room
             }
-            Some(Wait::Clocks(version)) => {
+            Some(Wait::Clocks(version) | Wait::Users(version)) => {
                 self.sweep_soon();
                 version != self.time.version()
             }

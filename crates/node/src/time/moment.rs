@@ -36,6 +36,8 @@ pub struct Moment {
     pub(super) most_walls: Option<NonZeroU64>,
     /// The revision of the users that most members had after the request came, if they agreed.
     pub(super) users: Option<u64>,
+    /// The request has relied on another.
+    pub(super) doubts_users: Cell<bool>,
     /// How far the clocks that are behind must go on before nothing that was asked is in doubt.
     pub(super) shortfall: Cell<u64>,
     /// The result says that some time has come, which may be after another active took over (rule W6).
@@ -62,6 +64,7 @@ impl From<UnixMillis> for Moment {
             is_split,
             most_walls: None,
             users: None,
+            doubts_users: false.into(),
             shortfall,
             tells_time,
             has_told_clock: false.into(),
@@ -98,7 +101,7 @@ impl Moment {
             false => self.latest,
         };
         (earlier.shortfall, earlier.tells_time) = Default::default();
-        earlier.users = self.users;
+        (earlier.users, earlier.doubts_users) = (self.users, false.into());
         let has_same_lag =
             !self.is_lag_in_doubt && !earlier.is_lag_in_doubt && earlier.lag == self.lag;
         // Later answers can lower the bound on when it came, though the time has not gone back.
@@ -221,7 +224,12 @@ impl Moment {
     pub fn rely_on_users(&self, revision: u64) -> bool {
         let is_agreed = self.users == Some(revision);
         self.doubt((!is_agreed).into());
+        self.doubts_users.set(!is_agreed);
         is_agreed
+    }
+
+    pub(crate) fn doubts_users(&self) -> bool {
+        self.doubts_users.get()
     }
 
     /// Takes over what a clone was asked.
