@@ -1,6 +1,8 @@
+use std::net::Shutdown;
 use std::thread::sleep;
 use std::time::Duration;
 
+use braidstream_local::Signal;
 use braidstream_rig::{Rig, Setup, Wire, assert_says, eventually, show, until};
 
 use crate::support::Gateway;
@@ -47,6 +49,89 @@ fn blocked_clients_follow_a_kill_and_a_freeze() {
         if round == 1 { rig.cluster.start(active) } else { rig.cluster.resume(active) }.unwrap();
         rig.settle();
     }
+}
+
+#[test]
+fn a_timeout_gives_no_nil_while_an_earlier_waiter_holds_up_a_full_list() {
+    let rig = Rig::start(1);
+    let [mut frozen, gateway] = [(); 2].map(|()| Gateway::start(&rig));
+    let (mut first, mut client) = (frozen.wire(), gateway.wire());
+    assert_eq!(client.call("del jobs"), "0");
+    first.send("blpop jobs 0");
+    until_blocked(&mut frozen.wire(), 1);
+    frozen.process.pause().unwrap();
+    assert_eq!(client.call("rpush jobs a b c"), "3");
+    assert_eq!(client.call("blpop jobs 0.05"), "jobs a");
+}
+
+#[test]
+fn clients_that_close_while_their_gateway_stalls_take_nothing() {
+    // More than a port takes events at a time.
+    const WORKERS: usize = 700;
+    let rig = Rig::start(1);
+    let mut gateway = Gateway::start_by(rig.command("gateway --listen 127.0.0.1:0 --threads 1"));
+    let (mut observer, mut producer) = (gateway.wire(), rig.wire(0));
+    let mut workers = Vec::from_iter((0..WORKERS).map(|_| gateway.wire()));
+    (0..).zip(&mut workers).for_each(|(n, it)| it.send(&format!("blpop {{q}}{n} 0")));
+    until_blocked(&mut observer, WORKERS);
+    gateway.process.pause().unwrap();
+    drop(workers);
+    let lists = Vec::from_iter((0..WORKERS).map(|n| format!("{{q}}{n}")));
+    lists.iter().for_each(|it| producer.send(&format!("rpush {it} job")));
+    lists.iter().for_each(|_| assert_eq!(producer.receive(), "1"));
+    gateway.process.signal(Signal::CONT).unwrap();
+    until_blocked(&mut observer, 0);
+    assert_eq!(observer.call(&format!("exists {}", lists.join(" "))), WORKERS.to_string());
+}
+
+#[test]
+fn a_client_that_closes_while_its_attempt_is_on_its_way_takes_nothing() {
+    let mut rig = Rig::start(1);
+    let gateway = Gateway::start_by(rig.command("gateway --listen 127.0.0.1:0 --threads 1"));
+    let [mut observer, mut worker] = [(); 2].map(|()| gateway.wire());
+    // To the node this looks the same as an element that is pushed while the attempt is delayed.
+    assert_eq!(observer.call("rpush jobs a"), "1");
+    rig.cluster.pause(0).unwrap();
+    worker.send("blpop jobs 0");
+    until("it is sent", || observer.call("client list").contains(" oll=1 "));
+    worker.0.stream().shutdown(Shutdown::Write).unwrap();
+    rig.cluster.resume(0).unwrap();
+    assert_says(&worker.receive(), "nothing was applied");
+    assert_eq!(observer.call("llen jobs"), "1");
+}
+
+#[test]
+fn waiters_send_nothing_more_after_one_of_them_is_served() {
+    let rig = Rig::start(1);
+    let gateway = Gateway::start(&rig);
+    let mut producer = gateway.wire();
+    let mut workers = [(); 10].map(|()| gateway.wire());
+    workers.iter_mut().for_each(|it| it.send("blpop jobs 0"));
+    until_blocked(&mut producer, 10);
+    assert_eq!(producer.call("rpush jobs a"), "1");
+    until_blocked(&mut producer, 9);
+    let reads = || rig.node_status(0).counters.reads;
+    until("the node gets no more attempts", || {
+        let before = reads();
+        sleep(Duration::from_millis(1_200));
+        reads() == before
+    });
+}
+
+#[test]
+fn a_stop_closes_no_subscriber_elsewhere() {
+    let rig = Rig::start(3);
+    let [mut stopping, other] = [(); 2].map(|()| Gateway::start(&rig));
+    let mut direct = rig.wire(2);
+    assert_says(&direct.call("subscribe news"), "subscribe");
+    let mut subscribers = [subscribe(&other, "subscribe news"), direct];
+    stopping.wire().call("publish news first");
+    stopping.process.signal(Signal::TERM).unwrap();
+    assert!(eventually("it exits", || stopping.process.try_wait().unwrap()).success());
+    subscribers.iter_mut().for_each(|it| assert_eq!(it.receive(), "message news first"));
+    sleep(Duration::from_millis(300));
+    other.wire().call("publish news second");
+    subscribers.iter_mut().for_each(|it| assert_eq!(it.receive(), "message news second"));
 }
 
 fn subscribe(gateway: &Gateway, line: &str) -> Wire {

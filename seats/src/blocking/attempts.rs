@@ -53,6 +53,16 @@ pub enum Purpose {
     Cancel(Cancellation),
 }
 
+/// What a gateway says of an attempt, since the node sees neither its client nor its timeout.
+#[derive(Clone, Copy, Default)]
+pub struct Terms {
+    /// It was sent after the timeout, so the node answers nil if there is nothing.
+    pub is_last: bool,
+    /// The node has shown it no element. One that is there now may have been pushed after its client
+    /// left, so it is only told [that there is one](super::READY).
+    pub only_looks: bool,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cancellation {
     WithNil,

@@ -14,7 +14,7 @@ mod waiter;
 
 use std::sync::Arc;
 
-pub use attempts::{Attempts, Cancellation, Purpose};
+pub use attempts::{Attempts, Cancellation, Purpose, Terms};
 pub use queues::WaitQueues;
 pub use waiter::{GONE, Guard, SharedLines, Waiter};
 

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 
 use super::Need;
-use super::attempts::{Attempts, Cancellation, Purpose};
+use super::attempts::{Attempts, Cancellation, Purpose, Terms};
 use super::lines::Lines;
 
 pub const GONE: &str = "ERR the client has gone";
@@ -62,6 +62,16 @@ impl Waiter {
         }
         let purpose = self.lines.lock().attempts(self.number).map(|it| it.purpose);
         purpose.unwrap_or(Purpose::Cancel(Cancellation::WithError(GONE)))
+    }
+
+    /// For a gateway's waiter, as each of its attempts arrives.
+    pub fn set_terms(&self, Terms { is_last, only_looks }: Terms) {
+        if let Some(attempts) = self.lines.lock().attempts(self.number) {
+            attempts.only_looks = only_looks;
+            if is_last {
+                attempts.purpose = Purpose::TakeOrGiveUp;
+            }
+        }
     }
 
     pub fn only_looks(&self) -> bool {

@@ -181,7 +181,7 @@ impl Gateway {
     }
 
     /// Answers every request that it has started, even through a failover, and closes each connection
-    /// behind its last reply. So a library may send the others again, to another gateway.
+    /// once its client has read the last reply. So a library may send the others again, to another gateway.
     pub fn stop(&self) {
         self.port.stop();
     }
@@ -310,7 +310,7 @@ impl braidstream_runtime::Gateway for Backend {
             let flow = port.take(Turn::Whole, has_requests)?;
             _ = uplinks.take(Turn::Whole, false)?;
             if flow.is_break() {
-                return Ok(());
+                return uplinks.say_goodbye();
             }
         }
     }

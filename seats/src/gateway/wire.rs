@@ -12,6 +12,7 @@ use braidstream_replication::{Malformed, Millis, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::blocking::Terms;
 use crate::gateway::chart::Chart;
 use crate::gateway::{Call, CallId};
 use crate::pubsub::Kind;
@@ -42,6 +43,12 @@ const PING: u8 = 12;
 const LOCAL_MESSAGES: u8 = 13;
 const INVALIDATE: u8 = 14;
 const CLOSURE: u8 = 15;
+const GOODBYE: u8 = 16;
+
+/// A call's flags. A gateway of 0.8.0 sets only the first.
+const MAY_WRITE: u8 = 1;
+const IS_LAST: u8 = 2;
+const ONLY_LOOKS: u8 = 4;
 
 /// An answer's code is its refusal's position here plus 1. Any other is sent as the first.
 const REFUSALS: [Refusal; 11] = [
@@ -92,6 +99,8 @@ pub enum Frame<'a> {
         id: CallId,
         client: u32,
         may_write: bool,
+        /// If it is an attempt.
+        terms: Terms,
         tag: u32,
         body: &'a [u8],
     },
@@ -121,6 +130,8 @@ pub enum Frame<'a> {
     Invalidate(&'a [u8]),
     /// To a gateway, before a [`Refusal::Standby`]: the words for it.
     Closure(&'a str),
+    /// Its sender is stopping, and has passed on every reply and message. The other side closes the link.
+    Goodbye,
 }
 
 impl<'a> Frame<'a> {
@@ -130,13 +141,14 @@ impl<'a> Frame<'a> {
         let mut reader = Reader(bytes);
         Ok(match reader.byte()? {
             ALIVE => Self::Alive,
-            CALL => Self::Call {
-                id: read_id(&mut reader)?,
-                client: reader.narrow()?,
-                may_write: reader.byte()? != 0,
-                tag: reader.narrow()?,
-                body: reader.0,
-            },
+            CALL => {
+                let (id, client, flags) = (read_id(&mut reader)?, reader.narrow()?, reader.byte()?);
+                let [may_write, is_last, only_looks] =
+                    [MAY_WRITE, IS_LAST, ONLY_LOOKS].map(|it| flags & it != 0);
+                let (terms, tag) = (Terms { is_last, only_looks }, reader.narrow()?);
+                Self::Call { id, client, may_write, terms, tag, body: reader.0 }
+            }
+            GOODBYE => Self::Goodbye,
             MESSAGES => Self::Messages(reader.0),
             LOCAL_MESSAGES => Self::LocalMessages(reader.0),
             ANSWER => Self::Answer(
@@ -173,11 +185,16 @@ pub fn put_alive(out: &mut Vec<u8>) {
     put_frame(out, ALIVE, |_| {});
 }
 
-pub fn put_call(out: &mut Vec<u8>, call: Call) {
+pub fn put_call(out: &mut Vec<u8>, call: Call, terms: Terms) {
+    let flag = |is_set, bit| if is_set { bit } else { 0 };
     put_frame(out, CALL, |out| {
         put_id(out, call.id);
         put_varint(out, call.client.into());
-        out.push(call.may_write.into());
+        out.push(
+            flag(call.may_write, MAY_WRITE)
+                | flag(terms.is_last, IS_LAST)
+                | flag(terms.only_looks, ONLY_LOOKS),
+        );
         put_varint(out, call.tag.into());
         call.write_body(out);
     });
@@ -248,6 +265,10 @@ pub fn put_ping(out: &mut Vec<u8>, sent_at: Millis) {
 
 pub fn put_invalidate(out: &mut Vec<u8>, keys: &[u8]) {
     put_frame(out, INVALIDATE, |out| out.extend_from_slice(keys));
+}
+
+pub fn put_goodbye(out: &mut Vec<u8>) {
+    put_frame(out, GOODBYE, |_| {});
 }
 
 pub fn put_closure(out: &mut Vec<u8>, words: &str) {

@@ -87,6 +87,7 @@ struct Peer {
     address: SocketAddr,
     login: Login,
     is_old: bool,
+    has_had_goodbye: bool,
     /// Its clients' keys in `clients`, by the numbers that it gives them.
     clients: Vec<Option<usize>>,
     account: Account,
@@ -114,6 +115,16 @@ struct OpenCall {
 }
 
 impl Peer {
+    fn say_goodbye_if_settled(&mut self) {
+        if let Some((link, _)) = self.link.as_mut().filter(|_| self.account.open_requests == 0)
+            && !std::mem::replace(&mut self.has_had_goodbye, true)
+        {
+            wire::put_goodbye(&mut link.output);
+            // The link's end then no longer suggests that the gateway has died.
+            self.gave_messages_at = None;
+        }
+    }
+
     fn collect_invalidations(&mut self) {
         let (Some((link, _)), Some(tracker)) = (&mut self.link, &self.tracker) else { return };
         if link.unsent_bytes() >= LINK_BYTES {
@@ -200,9 +211,10 @@ impl EventLoop for Relay {
         }
         self.submit(now);
         self.forget_closed();
+        // Closing a link first could reset it, and drop the replies that are on their way (rule W10).
         let is_settled = |peer: &Peer| {
-            peer.account.open_requests == 0
-                && peer.link.iter().all(|(link, _)| link.unsent_bytes() == 0)
+            let may_close = |(link, _): &(Link, _)| peer.is_old && link.unsent_bytes() == 0;
+            peer.account.open_requests == 0 && peer.link.iter().all(may_close)
         };
         Ok(match self.stop_by {
             Some(by) if now >= by || self.peers.iter().all(|(_, it)| is_settled(it)) => {
@@ -231,9 +243,13 @@ impl Relay {
         }
     }
 
+    fn is_leaving(&self) -> bool {
+        self.stop_by.is_some() || self.shared.is_removed()
+    }
+
     /// Why it takes no gateway now.
     fn obstacle(&self) -> Option<&'static str> {
-        if self.shared.is_removed() || self.shared.is_fenced() || self.map.partition_count() == 0 {
+        if self.is_leaving() || self.shared.is_fenced() || self.map.partition_count() == 0 {
             Some("this node is not serving")
         } else if !self.shared.cut_off_from().is_empty() {
             Some("this node does not reach most members")
@@ -277,6 +293,7 @@ impl Relay {
             address,
             login,
             is_old,
+            has_had_goodbye: false,
             clients: Vec::new(),
             account: Account::default(),
             reservations: VecDeque::new(),
@@ -325,7 +342,6 @@ impl Relay {
             return 0;
         };
         let wants_read = link.is_readable
-            && self.stop_by.is_none()
             && account.open_requests < LINK_REQUESTS
             && account.open_bytes + link.unsent_bytes() < LINK_BYTES;
         match wants_read {
@@ -356,7 +372,10 @@ impl Relay {
         if let bytes @ 1.. = self.readable_bytes(key) {
             self.read(key, bytes, now)?;
         }
-        let obstacle = is_beat.then(|| self.obstacle()).flatten();
+        let is_leaving = self.is_leaving();
+        let peer = self.peers.get_mut(key).filter(|it| is_leaving && !it.is_old);
+        let is_parting = peer.map(Peer::say_goodbye_if_settled).is_some();
+        let obstacle = (is_beat && !is_parting).then(|| self.obstacle()).flatten();
         let Some(Peer { link: Some((link, _)), reservations, account, .. }) =
             self.peers.get_mut(key)
         else {
@@ -379,21 +398,27 @@ impl Relay {
     }
 
     fn read(&mut self, key: usize, bytes: usize, now: Instant) -> io::Result<()> {
+        let is_leaving = self.is_leaving();
         let Self { shared, peers, clients, batches, scratch, intake, .. } = self;
         let Peer { link, clients: keys, account, waiters, listener, tracker, .. } = &mut peers[key];
-        let mut responses = Vec::new();
+        let (mut responses, mut has_stopped) = (Vec::new(), false);
         let (link, _) = link.as_mut().expect("it is readable");
         if link.awaited_bytes().1 > 0 {
             link.make_room_for_frame();
             intake.first = key + 1;
         }
         let result = link.receive(&mut scratch[..bytes], now, |frame| {
-            let Frame::Call { id, client, may_write, tag, body } = frame else {
+            let Frame::Call { id, client, may_write, terms, tag, body } = frame else {
+                has_stopped |= matches!(frame, Frame::Goodbye);
                 return take_notice(frame, (key, waiters, listener), shared, &mut responses);
             };
             let (partition, is_keyless) = (id.partition.unwrap_or(0), id.partition.is_none());
             if client >= MAX_CLIENTS || usize::from(partition) >= shared.config.partitions {
                 return Err(Malformed);
+            }
+            if is_leaving {
+                wire::put_answer(&mut responses, id, Err(Refusal::Unavailable));
+                return Ok(());
             }
             keys.resize(keys.len().max(client as usize + 1), None);
             let new = || clients.insert(Client { peer: key, first: 0, open: VecDeque::new() });
@@ -401,7 +426,7 @@ impl Relay {
             let Client { first, open, .. } = &mut clients[connection];
             let (thread, sequence) =
                 (shared.threads.len() as u8, first.wrapping_add(open.len() as u32));
-            let attempt = waiters.take_call((key, id), body, shared);
+            let attempt = waiters.take_call((key, id), body, terms, shared);
             let waiter = attempt.as_ref().map(|it| it.0);
             open.push_back(Some(OpenCall { id, bytes: body.len(), waiter }));
             account.note_request(body.len());
@@ -425,6 +450,10 @@ impl Relay {
             Ok(())
         });
         link.output.append(&mut responses);
+        if has_stopped {
+            peers[key].gave_messages_at = None;
+            return Err(io::Error::other("the gateway has stopped"));
+        }
         result
     }
 
@@ -529,7 +558,7 @@ fn take_notice(
     out: &mut Vec<u8>,
 ) -> Result<(), Malformed> {
     match frame {
-        Frame::Alive => {}
+        Frame::Alive | Frame::Goodbye => {}
         Frame::Messages(LOST_MESSAGES) => shared.declare_messages_lost(GATEWAY_LOST),
         Frame::Messages(messages) => _ = shared.send_messages(messages),
         Frame::LocalMessages(messages) => courier::send_heard(messages),

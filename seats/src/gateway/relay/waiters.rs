@@ -9,7 +9,7 @@ use braidstream_node::Refusal;
 use foldhash::HashMap;
 
 use super::Message;
-use crate::blocking::{Attempts, STILL_WAITING, Waiter};
+use crate::blocking::{Attempts, STILL_WAITING, Terms, Waiter};
 use crate::commands::{renumber_attempt, waiter_of};
 use crate::gateway::CallId;
 use crate::port::Shared;
@@ -26,6 +26,7 @@ impl Waiters {
         &mut self,
         (peer, id): (usize, CallId),
         program: &[u8],
+        terms: Terms,
         shared: &Shared,
     ) -> Option<(u64, Vec<u8>)> {
         let (number, partition) = (waiter_of(program)?, id.partition?);
@@ -39,6 +40,7 @@ impl Waiters {
             (Waiter::arrive(Waiter::next_number(), lines, Vec::new(), attempts, None), id)
         });
         *latest = id;
+        waiter.set_terms(terms);
         Some((number, renumber_attempt(program, waiter.number)))
     }
 

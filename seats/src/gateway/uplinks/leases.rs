@@ -22,8 +22,16 @@ impl Leases {
 
     /// Call it at each heartbeat.
     pub fn enforce(&self, routes: &[Route], now: Millis) {
-        let has_lapsed = |node| self.0.get(&node).is_none_or(|&sent_at| now > sent_at + LEASE);
-        invalidate_where(routes, |active| active.is_none_or(has_lapsed));
+        invalidate_where(routes, |active| active.is_none_or(|node| self.has_lapsed(node, now)));
+    }
+
+    pub fn has_lapsed(&self, node: NodeId, now: Millis) -> bool {
+        self.0.get(&node).is_none_or(|&sent_at| now > sent_at + LEASE)
+    }
+
+    /// Whether the node has read all that it was sent up to this time.
+    pub fn has_heard(&self, node: NodeId, time: Millis) -> bool {
+        self.0.get(&node).is_some_and(|&sent_at| sent_at > time)
     }
 }
 

@@ -1,5 +1,6 @@
 //! One gateway thread's links to the nodes, which carry its router's calls.
 
+mod farewell;
 mod leases;
 mod sites;
 mod subscriptions;
@@ -19,6 +20,7 @@ use braidstream_replication::{Malformed, NodeId};
 use braidstream_runtime::{ClientPort, EventLoop};
 use smallvec::SmallVec;
 
+use self::farewell::Farewell;
 use self::leases::Leases;
 use self::sites::Sighting;
 pub use self::subscriptions::Confirm;
@@ -68,6 +70,8 @@ pub struct Uplinks {
     has_lost_messages: bool,
     scratch: Box<[u8]>,
     next_beat: Instant,
+    /// Set once its port has stopped.
+    farewell: Option<Farewell>,
 }
 
 /// The router, and the newest chart that any node has sent.
@@ -158,24 +162,37 @@ impl EventLoop for Uplinks {
             self.links.values_mut().for_each(|link| wire::put_ping(&mut link.output, sent_at));
             self.with_each_link(|link| link.beat(now));
             self.leases.enforce(&self.atlas.chart.routes, sent_at);
-            self.dial_missing();
+            self.note_backlogs(now);
+            if self.farewell.is_none() {
+                self.dial_missing();
+            }
             self.report_reach(now);
             self.waits.follow_moves(|it| self.atlas.chart.routes[usize::from(it)].active);
         }
         let Self { links, waits, atlas, subscriptions, .. } = self;
         subscriptions.iter_mut().for_each(|it| it.step(links, &atlas.chart.live, is_beat, now));
-        atlas.router.step(|node, call| {
-            let substitute = waits.note_call(node, call, links);
-            let call = Call { program: substitute.as_deref().unwrap_or(call.program), ..call };
-            wire::put_call(&mut links.get_mut(&node).expect("it is linked").output, call);
-        });
+        let send = |router: &mut Router, waits: &mut Waits, links: &mut Links| {
+            router.step(|node, call| {
+                let (substitute, terms) = waits.note_call(node, call, links);
+                let call = Call { program: substitute.as_deref().unwrap_or(call.program), ..call };
+                wire::put_call(
+                    &mut links.get_mut(&node).expect("it is linked").output,
+                    call,
+                    terms,
+                );
+            });
+        };
+        send(&mut atlas.router, waits, links);
         let mut answers = atlas.router.take_answers();
-        waits.note_answers(&mut answers, links);
+        if waits.note_answers(&mut answers, &mut atlas.router, links) {
+            send(&mut atlas.router, waits, links);
+        }
+        let flow = self.take_leave(now);
         self.with_each_link(Link::flush);
         if let Some(thread) = answers.first().map(|it| it.request.ticket.thread) {
             self.cluster.port().deliver(thread.into(), answers);
         }
-        Ok(ControlFlow::Continue(()))
+        Ok(flow)
     }
 }
 
@@ -213,6 +230,7 @@ impl Uplinks {
             has_lost_messages: false,
             scratch: vec![0; READ_BYTES].into(),
             next_beat: Instant::now(),
+            farewell: None,
         })
     }
 
@@ -224,7 +242,7 @@ impl Uplinks {
         while let Some(message) = self.poller.inbox().receive() {
             match message {
                 Message::Requests(batch) => {
-                    batch.iter().for_each(|(request, it)| self.waits.note_request(request, it));
+                    self.waits.note_requests(&batch);
                     self.atlas.router.submit_all(&batch);
                 }
                 Message::Departed(connection) => self.atlas.router.note_departure(connection),
@@ -320,9 +338,10 @@ impl Uplinks {
     }
 
     fn receive(&mut self, now: Instant) {
-        let Self { links, atlas, cluster, scratch, subscriptions, leases, .. } = self;
+        let Self { links, atlas, cluster, scratch, subscriptions, leases, waits, .. } = self;
         let mut failures = Vec::new();
         for (&node, link) in links.iter_mut().filter(|(_, link)| link.is_readable) {
+            let mut has_stopped = false;
             let result = link.receive(scratch, now, |frame| {
                 match frame {
                     Frame::Answer(id, outcome) => {
@@ -345,7 +364,8 @@ impl Uplinks {
                         Invalidated::keys(keys).for_each(registry::invalidate)
                     }
                     Frame::Closure(words) => cluster.port().set_closure(words.into()),
-                    Frame::Wake(waiter) => waits::try_again(waiter),
+                    Frame::Wake(waiter) => waits.wake(waiter, node),
+                    Frame::Goodbye => has_stopped = true,
                     Frame::Echo(round) => {
                         subscriptions.as_mut().ok_or(Malformed)?.handle_echo(node, round)
                     }
@@ -366,7 +386,8 @@ impl Uplinks {
                 }
                 Ok(())
             });
-            failures.extend(result.err().map(|error| (node, error)));
+            let end = result.err().or(has_stopped.then(|| io::Error::other("it is stopping")));
+            failures.extend(end.map(|error| (node, error)));
         }
         self.close(failures);
     }
@@ -389,6 +410,16 @@ impl Uplinks {
             // Subscribers must learn that they may have missed some (rule E1).
             if let Some((_, at)) = self.publisher.take_if(|it| it.0 == node) {
                 self.has_lost_messages |= at.elapsed() < 2 * SILENCE;
+            }
+        }
+    }
+
+    /// A ping comes back behind all that its link has to deliver.
+    fn note_backlogs(&mut self, now: Instant) {
+        let millis = self.cluster.millis(now);
+        for (&node, link) in &self.links {
+            if now - link.heard_at < SILENCE / 2 && self.leases.has_lapsed(node, millis) {
+                self.atlas.router.note_backlog(node);
             }
         }
     }

@@ -1,100 +1,141 @@
 //! A gateway's blocked clients. Each holds a place at the node that got its last attempt, which
 //! says when to send the next (rule W8).
 
-use braidstream_node::{Answer, Request, Ticket};
-use braidstream_replication::{NodeId, PartitionId};
+use braidstream_node::{Answer, RequestBatch, Ticket};
+use braidstream_replication::{Millis, NodeId, PartitionId};
 use foldhash::HashMap;
 
 use super::Links;
 use crate::Tag;
-use crate::blocking::{Cancellation, GONE, Purpose, STILL_WAITING, Waiter};
+use crate::blocking::{Cancellation, GONE, Purpose, READY, STILL_WAITING, Terms, Waiter};
 use crate::commands::{encode, renumber_attempt, waiter_of};
-use crate::gateway::{Call, wire};
-use crate::resp::write;
+use crate::gateway::{Call, Router, wire};
 
 #[derive(Default)]
 pub struct Waits {
-    /// The waiters' numbers, for the attempts that the router has.
-    attempts: HashMap<Ticket, u64>,
+    /// Those that the router has.
+    attempts: HashMap<Ticket, Attempt>,
     /// By the waiters' numbers.
-    places: HashMap<u64, (NodeId, Option<PartitionId>)>,
+    places: HashMap<u64, Place>,
+}
+
+struct Attempt {
+    waiter: u64,
+    program: Vec<u8>,
+    arrived_at: Millis,
+}
+
+struct Place {
+    node: NodeId,
+    partition: Option<PartitionId>,
+    /// Since its last attempt, the node has said that there is something for it.
+    may_take: bool,
 }
 
 fn purpose(number: u64) -> Purpose {
     Waiter::find(number).map_or(Purpose::Cancel(Cancellation::WithError(GONE)), |it| it.purpose())
 }
 
-pub fn try_again(number: u64) {
+fn try_again(number: u64) {
     Waiter::find(number).inspect(|waiter| waiter.try_again());
 }
 
 impl Waits {
     #[inline]
-    pub fn note_request(&mut self, request: Request, program: &[u8]) {
-        self.attempts.extend(waiter_of(program).map(|number| (request.ticket, number)));
+    pub fn note_requests(&mut self, batch: &RequestBatch) {
+        for (request, program) in batch.iter() {
+            if let Some(waiter) = waiter_of(program) {
+                let attempt =
+                    Attempt { waiter, program: program.to_vec(), arrived_at: batch.arrived_at };
+                self.attempts.insert(request.ticket, attempt);
+            }
+        }
     }
 
     /// Returns the program to send in place of the call's, if its client has gone meanwhile.
     #[inline]
-    pub fn note_call(&mut self, node: NodeId, call: Call, links: &mut Links) -> Option<Vec<u8>> {
-        let number = waiter_of(call.program)?;
-        let (mut reply, mut program) = (Vec::new(), Vec::new());
-        match purpose(number) {
-            Purpose::Cancel(how) => how.write_reply(&mut reply, Tag::from(call.tag).protocol),
-            _ => {
-                if self.places.get(&number).is_some_and(|place| place.0 != node) {
-                    self.leave(number, links);
-                }
-                self.places.insert(number, (node, call.id.partition));
-                return None;
-            }
+    pub fn note_call(
+        &mut self,
+        node: NodeId,
+        call: Call,
+        links: &mut Links,
+    ) -> (Option<Vec<u8>>, Terms) {
+        let Some(number) = waiter_of(call.program) else { return Default::default() };
+        let purpose = purpose(number);
+        if let Purpose::Cancel(how) = purpose {
+            let (mut reply, mut program) = (Vec::new(), Vec::new());
+            how.write_reply(&mut reply, Tag::from(call.tag).protocol);
+            encode::reply(&reply, &mut program);
+            return (Some(program), Terms::default());
         }
-        encode::reply(&reply, &mut program);
-        Some(program)
+        if self.places.get(&number).is_some_and(|place| place.node != node) {
+            self.leave(number, links);
+        }
+        let last = self
+            .places
+            .insert(number, Place { node, partition: call.id.partition, may_take: false });
+        let only_looks = !last.is_some_and(|it| it.may_take);
+        (None, Terms { is_last: purpose == Purpose::TakeOrGiveUp, only_looks })
     }
 
-    pub fn note_answers(&mut self, answers: &mut [Answer], links: &mut Links) {
+    pub fn wake(&mut self, number: u64, node: NodeId) {
+        if let Some(place) = self.places.get_mut(&number) {
+            place.may_take |= place.node == node;
+        }
+        try_again(number);
+    }
+
+    /// Gives the router again each attempt that has only looked, and found something. Returns whether
+    /// there was one.
+    pub fn note_answers(
+        &mut self,
+        answers: &mut Vec<Answer>,
+        router: &mut Router,
+        links: &mut Links,
+    ) -> bool {
         if self.attempts.is_empty() {
-            return;
+            return false;
         }
-        for Answer { request, outcome } in answers {
-            let Some(number) = self.attempts.remove(&request.ticket) else { continue };
-            let waiting =
-                outcome.as_mut().ok().filter(|it| it.bytes.first() == Some(&STILL_WAITING));
-            let Some(reply) = waiting else {
-                self.leave(number, links);
-                continue;
-            };
-            let mut bytes = Vec::new();
-            if purpose(number) == Purpose::TakeOrGiveUp {
-                write::null_array(&mut bytes, Tag::from(request.tag).protocol);
-                self.leave(number, links);
-            } else {
-                bytes =
-                    [&[STILL_WAITING][..], &renumber_attempt(&reply.bytes[1..], number)].concat();
-                if !self.places.contains_key(&number) {
-                    try_again(number);
+        let count = answers.len();
+        answers.retain_mut(|Answer { request, outcome }| {
+            let Some(attempt) = self.attempts.remove(&request.ticket) else { return true };
+            let number = attempt.waiter;
+            match outcome {
+                Ok(reply) if *reply.bytes == *READY => {
+                    self.places.entry(number).and_modify(|place| place.may_take = true);
+                    router.submit_at(*request, &attempt.program, attempt.arrived_at);
+                    self.attempts.insert(request.ticket, attempt);
+                    return false;
                 }
+                Ok(reply) if reply.bytes.first() == Some(&STILL_WAITING) => {
+                    let program = renumber_attempt(&reply.bytes[1..], number);
+                    *reply = [&[STILL_WAITING][..], &program].concat().into();
+                    if !self.places.contains_key(&number) {
+                        try_again(number);
+                    }
+                }
+                _ => self.leave(number, links),
             }
-            *reply = bytes.into();
-        }
+            true
+        });
+        answers.len() < count
     }
 
     fn leave(&mut self, number: u64, links: &mut Links) {
-        if let Some(link) = self.places.remove(&number).and_then(|it| links.get_mut(&it.0)) {
+        if let Some(link) = self.places.remove(&number).and_then(|it| links.get_mut(&it.node)) {
             wire::put_leave(&mut link.output, number);
         }
     }
 
     pub fn handle_link_down(&mut self, node: NodeId) {
         self.places
-            .extract_if(|_, place| place.0 == node)
+            .extract_if(|_, place| place.node == node)
             .for_each(|(number, _)| try_again(number));
     }
 
     /// A node that hangs wakes nobody when it loses a partition.
     pub fn follow_moves(&self, active_of: impl Fn(PartitionId) -> Option<NodeId>) {
-        for (&number, &(node, partition)) in &self.places {
+        for (&number, &Place { node, partition, .. }) in &self.places {
             if partition.and_then(&active_of).is_some_and(|active| active != node) {
                 try_again(number);
             }
