@@ -1,7 +1,8 @@
 //! One value in Valkey's RDB format, as `DUMP` gives it and `RESTORE` takes it.
 //!
 //! A payload is a type, a body, two bytes of version, and a checksum. We read every encoding that
-//! Valkey 9 and Redis 5 to 8 write for our types, except Redis's hashes with expiring fields. We write
+//! Valkey 9.0 to 9.2 and Redis 5 to 8.8 write for our types, and refuse what we cannot hold: Redis's
+//! hashes with expiring fields, and its streams that hold what `XNACK` or `XADD IDMP` leave. We write
 //! the plainest one, with the oldest version that has it, so that most servers take it.
 
 mod packed;
@@ -11,6 +12,7 @@ mod writer;
 
 use crc::{CRC_64_REDIS, Crc, Table};
 
+pub use self::packed::BackLength;
 use self::packed::{intset, listpack, ziplist};
 use self::reader::Reader;
 use self::writer::{put_length, put_string};
@@ -23,8 +25,9 @@ static CHECKSUM: Crc<u64, Table<16>> = Crc::<u64, Table<16>>::new(&CRC_64_REDIS)
 const REDIS_5: u16 = 9;
 const REDIS_7_2: u16 = 11;
 const VALKEY_9: u16 = 80;
+const VALKEY_9_2: u16 = 81;
 
-#[derive(Clone, Copy, PartialEq, Eq, strum::FromRepr)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, strum::FromRepr)]
 #[repr(u8)]
 enum Type {
     String,
@@ -43,8 +46,11 @@ enum Type {
     StreamWithCounts,
     SetInListpack,
     StreamWithActiveTimes,
-    /// Redis has another meaning for this number.
+    /// From here on, Valkey and Redis have different meanings for a number. This one is Valkey's.
     HashWithDeadlines,
+    /// These two are Redis's.
+    StreamWithProducers = 26,
+    StreamWithNacks,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,6 +64,10 @@ pub enum BadPayload {
 }
 
 type Parsed<T = ()> = Result<T, BadPayload>;
+
+fn ensure(holds: bool) -> Parsed {
+    holds.then_some(()).ok_or(BadPayload::Body)
+}
 
 pub enum Contents {
     String(Vec<u8>),
@@ -132,14 +142,17 @@ pub fn parse(payload: &[u8], max_bytes: usize) -> Parsed<Contents> {
     let (checked, checksum) = payload.split_last_chunk().ok_or(BadPayload::Footer)?;
     let (body, version) = checked.split_last_chunk().ok_or(BadPayload::Footer)?;
     let version = u16::from_le_bytes(*version);
-    if version > VALKEY_9 || CHECKSUM.checksum(checked).to_le_bytes() != *checksum {
+    if version > VALKEY_9_2 || CHECKSUM.checksum(checked).to_le_bytes() != *checksum {
         return Err(BadPayload::Footer);
     }
     let mut reader = Reader::new(body, max_bytes);
     let encoding = Type::from_repr(reader.byte()?).ok_or(BadPayload::Body)?;
     let contents = match encoding {
         Type::String => Contents::String(reader.string()?.to_vec()),
-        Type::HashWithDeadlines if version != VALKEY_9 => return Err(BadPayload::Body),
+        Type::HashWithDeadlines if version < VALKEY_9 => return Err(BadPayload::Body),
+        Type::StreamWithProducers | Type::StreamWithNacks if version >= VALKEY_9 => {
+            return Err(BadPayload::Body);
+        }
         _ => {
             let mut elements = Elements { room: max_bytes, ..Elements::default() };
             let kind = read_elements(encoding, &mut reader, &mut elements)?;
@@ -173,8 +186,14 @@ fn read_elements(encoding: Type, reader: &mut Reader, all: &mut Elements) -> Par
 
 /// One element, or one node of a list.
 fn read_item(encoding: Type, kind: Kind, reader: &mut Reader, all: &mut Elements) -> Parsed {
+    const PLAIN_NODE: u64 = 1;
     const PACKED_NODE: u64 = 2;
-    let is_listpack = encoding == Type::ListInListpacks && reader.length()? == PACKED_NODE;
+    let is_listpack = encoding == Type::ListInListpacks
+        && match reader.length()? {
+            PLAIN_NODE => false,
+            PACKED_NODE => true,
+            _ => return Err(BadPayload::Body),
+        };
     let first = reader.string()?;
     match encoding {
         Type::ListInZiplists => all.push_all(kind, ziplist(&first)?),
@@ -196,8 +215,16 @@ pub fn dump_string(bytes: &[u8]) -> Vec<u8> {
     sealed(out, REDIS_5)
 }
 
-/// The elements are in the order of their names, if that has a meaning. Each has its Unix deadline.
-pub fn dump<'a>(kind: Kind, elements: &[(&'a [u8], &'a [u8], Option<i64>)]) -> Vec<u8> {
+/// A name, a value and a Unix deadline.
+pub type Element<'a> = (&'a [u8], &'a [u8], Option<i64>);
+
+/// For an unknown server, so in the form of Valkey 9.1, whose commands we match.
+pub fn dump(kind: Kind, elements: &[Element]) -> Vec<u8> {
+    dump_in(BackLength::Narrow, kind, elements)
+}
+
+/// The elements are in the order of their names, if that has a meaning.
+pub fn dump_in(form: BackLength, kind: Kind, elements: &[Element]) -> Vec<u8> {
     let (encoding, version) = match kind {
         Kind::Stream => (Type::StreamWithActiveTimes, REDIS_7_2),
         Kind::List => (Type::List, REDIS_5),
@@ -208,7 +235,7 @@ pub fn dump<'a>(kind: Kind, elements: &[(&'a [u8], &'a [u8], Option<i64>)]) -> V
     };
     let mut out = vec![encoding as u8];
     if kind == Kind::Stream {
-        stream::write(elements.iter().map(|it| (it.0, it.1)), &mut out);
+        stream::write(form, elements.iter().map(|it| (it.0, it.1)), &mut out);
         return sealed(out, version);
     }
     put_length(&mut out, elements.len() as u64);
@@ -224,6 +251,18 @@ pub fn dump<'a>(kind: Kind, elements: &[(&'a [u8], &'a [u8], Option<i64>)]) -> V
         }
     }
     sealed(out, version)
+}
+
+/// The form that a server uses, from its dump of a stream whose only long value has
+/// [`BackLength::FIRST_DISPUTED_BYTES`] bytes, all of them `filler`.
+pub fn form_in(payload: &[u8], filler: u8) -> Parsed<BackLength> {
+    let mut reader = Reader::new(payload, 2 * BackLength::FIRST_DISPUTED_BYTES);
+    let (_type, _nodes, _first_id) = (reader.byte()?, reader.length()?, reader.string()?);
+    match reader.string()?.rsplit(|&byte| byte == filler).next() {
+        Some([0x7f, 0xff, ..]) => Ok(BackLength::Narrow),
+        Some([0, 0xff, 0xff, ..]) => Ok(BackLength::Wide),
+        _ => Err(BadPayload::Body),
+    }
 }
 
 fn sealed(mut body: Vec<u8>, version: u16) -> Vec<u8> {

@@ -6,11 +6,12 @@ use std::iter::from_fn;
 use arrayvec::ArrayVec;
 
 use super::reader::Reader;
-use super::{BadPayload, Parsed};
+use super::{BadPayload, Parsed, ensure};
 
 const END: u8 = 0xff;
 const LISTPACK_HEADER_BYTES: usize = 6;
 const ZIPLIST_HEADER_BYTES: usize = 10;
+const UNKNOWN_COUNT: u16 = u16::MAX;
 
 /// Any string that reads as an integer may be stored as one.
 #[derive(Clone)]
@@ -34,17 +35,24 @@ impl AsRef<[u8]> for Item<'_> {
     }
 }
 
-/// Both kinds start with their size in bytes.
+/// Both kinds start with their size in bytes, and end their header with the number of items.
 fn items<'a>(
     bytes: &'a [u8],
     header_bytes: usize,
-    item: fn(&mut Reader<'a>) -> Parsed<Item<'a>>,
+    mut item: impl FnMut(&mut Reader<'a>) -> Parsed<Item<'a>>,
 ) -> Parsed<impl Iterator<Item = Parsed<Item<'a>>>> {
-    let is_whole = bytes.starts_with(&(bytes.len() as u32).to_le_bytes());
-    let body =
-        bytes.get(header_bytes..).and_then(|it| it.strip_suffix(&[END])).filter(|_| is_whole);
-    let mut reader = Reader::new(body.ok_or(BadPayload::Body)?, 0);
-    Ok(from_fn(move || (!reader.is_empty()).then(|| item(&mut reader))))
+    ensure(bytes.starts_with(&(bytes.len() as u32).to_le_bytes()))?;
+    let mut reader = Reader::new(bytes.strip_suffix(&[END]).ok_or(BadPayload::Body)?, 0);
+    reader.take(header_bytes as u64 - 2)?;
+    let mut left = Some(u16::from_le_bytes(reader.array()?)).filter(|&it| it != UNKNOWN_COUNT);
+    Ok(from_fn(move || match (reader.is_empty(), left) {
+        (true, None | Some(0)) => None,
+        (true, _) | (false, Some(0)) => Some(Err(BadPayload::Body)),
+        (false, _) => {
+            left = left.map(|it| it - 1);
+            Some(item(&mut reader))
+        }
+    }))
 }
 
 pub fn listpack(bytes: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Item<'_>>>> {
@@ -65,35 +73,61 @@ pub fn listpack(bytes: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Item<'_>>>> 
             _ => return Err(BadPayload::Body),
         };
         let text = reader.take(length)?;
-        reader.take(back_length_bytes(head_bytes + length))?;
+        let forms = [BackLength::Narrow, BackLength::Wide];
+        ensure(forms.iter().any(|form| reader.skip(&form.of(head_bytes + length))))?;
         Ok(number.map_or(Item::Bytes(text), Item::of))
     })
 }
 
-/// Each item ends with its size, in 7 bits a byte, for walks backwards. The bounds are Valkey's.
-fn back_length_bytes(size: u64) -> u64 {
-    1 + [128, 16_383, 2_097_151, 268_435_455].iter().filter(|&&bound| size >= bound).count() as u64
+/// Each item of a listpack ends with its size, in 7 bits a byte, for walks backwards.
+///
+/// Servers differ on a size that just fills two or more bytes, as 16,383 does. Each reads only its own
+/// form, and takes the other without a check and crashes on it later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackLength {
+    /// As in Valkey 9.1 and Redis 8.8.
+    Narrow,
+    /// With a leading zero, as in their earlier releases and in Valkey 9.2.
+    Wide,
+}
+
+impl BackLength {
+    /// The shortest value of a stream's field for which the forms differ.
+    pub const FIRST_DISPUTED_BYTES: usize = 16_378;
+
+    fn of(self, size: u64) -> ArrayVec<u8, 5> {
+        let is_widened = self == Self::Wide && size > 127;
+        let digits = (size + u64::from(is_widened)).ilog2() / 7 + 1;
+        let digit = |at| (size >> (7 * at)) as u8 & 0x7f | if at + 1 < digits { 0x80 } else { 0 };
+        (0..digits).rev().map(digit).collect()
+    }
 }
 
 pub fn ziplist(bytes: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Item<'_>>>> {
-    items(bytes, ZIPLIST_HEADER_BYTES, |reader| {
-        // The size of the item before.
-        if reader.byte()? == 0xfe {
-            reader.take(4)?;
-        }
-        let bytes = match reader.byte()? {
-            0xfe => 1,
-            0xc0 => 2,
-            0xf0 => 3,
-            0xd0 => 4,
-            0xe0 => 8,
-            first @ 0xf1..=0xfd => return Ok(Item::of((first - 0xf1).into())),
-            first => {
-                return reader.length_after(first).and_then(|it| reader.take(it)).map(Item::Bytes);
-            }
+    let mut last_size = 0;
+    items(bytes, ZIPLIST_HEADER_BYTES, move |reader| {
+        let start = reader.len();
+        let size_before = match reader.byte()? {
+            0xfe => u32::from_le_bytes(reader.array()?) as usize,
+            size => size.into(),
         };
-        reader.integer(bytes).map(Item::of)
+        let item = ziplist_item(reader)?;
+        ensure(std::mem::replace(&mut last_size, start - reader.len()) == size_before)?;
+        Ok(item)
     })
+}
+
+fn ziplist_item<'a>(reader: &mut Reader<'a>) -> Parsed<Item<'a>> {
+    let bytes = match reader.byte()? {
+        0xfe => 1,
+        0xc0 => 2,
+        0xf0 => 3,
+        0xd0 => 4,
+        0xe0 => 8,
+        first @ 0xf1..=0xfd => return Ok(Item::of((first - 0xf1).into())),
+        first => return reader.length_after(first).and_then(|it| reader.take(it)).map(Item::Bytes),
+    };
+    reader.integer(bytes).map(Item::of)
 }
 
 pub fn intset(bytes: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Item<'_>>>> {
@@ -106,13 +140,17 @@ pub fn intset(bytes: &[u8]) -> Parsed<impl Iterator<Item = Parsed<Item<'_>>>> {
     }
 }
 
-#[derive(Default)]
 pub struct ListpackWriter {
+    form: BackLength,
     body: Vec<u8>,
     count: usize,
 }
 
 impl ListpackWriter {
+    pub fn new(form: BackLength) -> Self {
+        Self { form, body: Vec::new(), count: 0 }
+    }
+
     pub fn integer(&mut self, number: i64) {
         match number {
             0..0x80 => self.item(&[number as u8], &[]),
@@ -131,19 +169,15 @@ impl ListpackWriter {
     }
 
     fn item(&mut self, head: &[u8], rest: &[u8]) {
-        let size = (head.len() + rest.len()) as u64;
-        let digits = back_length_bytes(size);
-        let digit = |at| (size >> (7 * at)) as u8 & 0x7f | if at + 1 < digits { 0x80 } else { 0 };
         self.body.extend_from_slice(head);
         self.body.extend_from_slice(rest);
-        self.body.extend((0..digits).rev().map(digit));
+        self.body.extend(self.form.of((head.len() + rest.len()) as u64));
         self.count += 1;
     }
 
     pub fn finish(self) -> Vec<u8> {
         let size = (LISTPACK_HEADER_BYTES + self.body.len() + 1) as u32;
-        // The highest count means that it is unknown.
-        let count = u16::try_from(self.count).unwrap_or(u16::MAX);
+        let count = u16::try_from(self.count).unwrap_or(UNKNOWN_COUNT);
         [&size.to_le_bytes()[..], &count.to_le_bytes(), &self.body, &[END]].concat()
     }
 }

@@ -19,6 +19,15 @@ impl<'a> Reader<'a> {
         self.bytes.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Returns whether these bytes were next.
+    pub fn skip(&mut self, expected: &[u8]) -> bool {
+        self.bytes.strip_prefix(expected).map(|rest| self.bytes = rest).is_some()
+    }
+
     pub fn take(&mut self, count: u64) -> Parsed<&'a [u8]> {
         self.bytes.split_off(..count as usize).ok_or(BadPayload::Body)
     }

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use super::packed::{ListpackWriter, listpack};
+use super::packed::{BackLength, ListpackWriter, listpack};
 use super::reader::Reader;
 use super::writer::{put_length, put_string};
-use super::{BadPayload, Elements, Parsed, Type};
+use super::{BadPayload, Elements, Parsed, Type, ensure};
 use crate::resp::parse_integer;
 use crate::table::stream::{
     Consumer, Delivery, Group, Id, Name, State, decode_entry, encode_entry,
@@ -29,15 +29,12 @@ impl Reader<'_> {
     }
 }
 
-fn ensure(holds: bool) -> Parsed {
-    holds.then_some(()).ok_or(BadPayload::Body)
-}
-
 pub fn read(encoding: Type, reader: &mut Reader, all: &mut Elements) -> Parsed {
     let (has_counts, mut newest) = (encoding != Type::Stream, Id::ZERO);
     for _ in 0..reader.length()? {
-        let first = Reader::new(&reader.string()?, 0).raw_id()?;
-        read_node(first, &reader.string()?, &mut newest, all)?;
+        let first = reader.string()?;
+        ensure(first.len() == size_of::<u128>())?;
+        read_node(Reader::new(&first, 0).raw_id()?, &reader.string()?, &mut newest, all)?;
     }
     let (length, last_id) = (reader.length()?, reader.id()?);
     let mut state = State { last_id, max_deleted_id: Id::ZERO, entries_added: length };
@@ -47,7 +44,15 @@ pub fn read(encoding: Type, reader: &mut Reader, all: &mut Elements) -> Parsed {
     }
     ensure(length == all.len() as u64 && newest <= last_id && length <= state.entries_added)?;
     all.push(&Name::State.encode(), &state.encode())?;
-    (0..reader.length()?).try_for_each(|_| read_group(encoding, reader, all))
+    (0..reader.length()?).try_for_each(|_| read_group(encoding, reader, all))?;
+    if encoding >= Type::StreamWithProducers {
+        // The settings and counters of `XADD IDMP` mean nothing without a producer.
+        let (_duration, _most_ids, producers) =
+            (reader.length()?, reader.length()?, reader.length()?);
+        ensure(producers == 0)?;
+        let (_added, _duplicates) = (reader.length()?, reader.length()?);
+    }
+    Ok(())
 }
 
 fn read_node(first: Id, bytes: &[u8], newest: &mut Id, all: &mut Elements) -> Parsed {
@@ -58,11 +63,13 @@ fn read_node(first: Id, bytes: &[u8], newest: &mut Id, all: &mut Elements) -> Pa
             parse_integer(next()?.as_ref()).ok_or(BadPayload::Body)?
         };
     }
-    let (count, name_count) = (number!().saturating_add(number!()), number!());
+    let (live, deleted, name_count) = (number!(), number!(), number!());
+    let before = all.len();
+    ensure(deleted >= 0)?;
     all.spend((name_count as usize).saturating_mul(Elements::ELEMENT_COST))?;
     let names = (0..name_count).map(|_| next()).collect::<Parsed<Vec<_>>>()?;
     ensure(number!() == 0)?;
-    for _ in 0..count {
+    for _ in 0..live.saturating_add(deleted) {
         let (flags, millis, sequence) = (number!(), number!(), number!());
         let millis = first.millis().wrapping_add_signed(millis);
         let id = Id::new(millis, first.sequence().wrapping_add_signed(sequence));
@@ -73,14 +80,19 @@ fn read_node(first: Id, bytes: &[u8], newest: &mut Id, all: &mut Elements) -> Pa
             all.spend(Elements::ELEMENT_COST / 4 + name.as_ref().len())?;
             fields.push((name, next()?));
         }
-        let _item_count = next()?;
+        ensure(number!() == item_count(fields.len(), shares_names))?;
         if flags & IS_DELETED == 0 {
             ensure(std::mem::replace(newest, id) < id && !fields.is_empty())?;
             let fields = fields.iter().map(|(name, value)| (name.as_ref(), value.as_ref()));
             all.push(&Name::Entry(id).encode(), &encode_entry(fields))?;
         }
     }
-    ensure(items.next().is_none())
+    ensure(items.next().is_none() && (all.len() - before) as i64 == live)
+}
+
+/// An entry ends with its number of other items, for walks backwards.
+fn item_count(fields: usize, shares_names: bool) -> i64 {
+    (if shares_names { 3 + fields } else { 4 + 2 * fields }) as i64
 }
 
 fn read_group(encoding: Type, reader: &mut Reader, all: &mut Elements) -> Parsed {
@@ -95,7 +107,7 @@ fn read_group(encoding: Type, reader: &mut Reader, all: &mut Elements) -> Parsed
     }
     for _ in 0..reader.length()? {
         let (consumer, seen_at) = (&reader.string()?, reader.time()?.unwrap_or(0));
-        let is_told = encoding == Type::StreamWithActiveTimes;
+        let is_told = encoding >= Type::StreamWithActiveTimes;
         let active_at = if is_told { reader.time()? } else { Some(seen_at) };
         let name = Name::Consumer(&group, consumer).encode();
         all.push(&name, &Consumer { seen_at, active_at }.encode())?;
@@ -106,7 +118,8 @@ fn read_group(encoding: Type, reader: &mut Reader, all: &mut Elements) -> Parsed
             all.push(&Name::Pending(&group, id).encode(), &delivery.encode())?;
         }
     }
-    ensure(unclaimed.is_empty())
+    // What `XNACK` has released is pending with no consumer, which we cannot hold.
+    ensure(unclaimed.is_empty() && (encoding < Type::StreamWithNacks || reader.length()? == 0))
 }
 
 #[derive(Default)]
@@ -116,7 +129,11 @@ struct GroupRows<'a> {
     consumers: BTreeMap<&'a [u8], (&'a [u8], Vec<Id>)>,
 }
 
-pub fn write<'a>(elements: impl Iterator<Item = (&'a [u8], &'a [u8])>, out: &mut Vec<u8>) {
+pub fn write<'a>(
+    form: BackLength,
+    elements: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    out: &mut Vec<u8>,
+) {
     let (mut entries, mut state) = (Vec::new(), State::default());
     let mut groups = BTreeMap::<_, GroupRows>::new();
     for (name, value) in elements.filter_map(|(name, value)| Some((Name::decode(name)?, value))) {
@@ -135,7 +152,7 @@ pub fn write<'a>(elements: impl Iterator<Item = (&'a [u8], &'a [u8])>, out: &mut
         }
     }
     put_length(out, entries.chunks(NODE_ENTRIES).len() as u64);
-    entries.chunks(NODE_ENTRIES).for_each(|node| write_node(node, out));
+    entries.chunks(NODE_ENTRIES).for_each(|node| write_node(form, node, out));
     put_length(out, entries.len() as u64);
     let first_id = entries.first().map_or(Id::ZERO, |it| it.0);
     [state.last_id, first_id, state.max_deleted_id].into_iter().for_each(|id| put_id(out, id));
@@ -144,14 +161,14 @@ pub fn write<'a>(elements: impl Iterator<Item = (&'a [u8], &'a [u8])>, out: &mut
     groups.into_iter().for_each(|(name, rows)| write_group(name, rows, out));
 }
 
-fn write_node(entries: &[(Id, &[u8])], out: &mut Vec<u8>) {
-    let (mut node, (first, fields)) = (ListpackWriter::default(), entries[0]);
+fn write_node(form: BackLength, entries: &[(Id, &[u8])], out: &mut Vec<u8>) {
+    let (mut node, (first, fields)) = (ListpackWriter::new(form), entries[0]);
     let names = Vec::from_iter(decode_entry(fields).iter().map(|it| it.0));
     [entries.len(), 0, names.len()].into_iter().for_each(|count| node.integer(count as i64));
     names.iter().for_each(|name| node.string(name));
     node.integer(0);
     for &(id, fields) in entries {
-        let (fields, count) = (decode_entry(fields).iter(), decode_entry(fields).len() as i64);
+        let (fields, count) = (decode_entry(fields).iter(), decode_entry(fields).len());
         let shares_names = fields.clone().map(|it| it.0).eq(names.iter().copied());
         node.integer(if shares_names { SHARES_NAMES } else { 0 });
         node.integer(id.millis().wrapping_sub(first.millis()) as i64);
@@ -159,11 +176,10 @@ fn write_node(entries: &[(Id, &[u8])], out: &mut Vec<u8>) {
         if shares_names {
             fields.for_each(|(_, value)| node.string(value));
         } else {
-            node.integer(count);
+            node.integer(count as i64);
             fields.flat_map(<[_; 2]>::from).for_each(|word| node.string(word));
         }
-        // The entry's number of items, for walks backwards.
-        node.integer(if shares_names { 3 + count } else { 4 + 2 * count });
+        node.integer(item_count(count, shares_names));
     }
     put_string(out, &raw(first));
     put_string(out, &node.finish());

@@ -74,3 +74,65 @@ fn damaged_bodies_with_right_checksums_are_refused_or_give_valid_elements() {
     }
     assert!((50_000..150_000).contains(&refused), "{refused}");
 }
+
+fn with_a_value_of(bytes: usize, form: BackLength) -> (Vec<(Vec<u8>, Vec<u8>)>, Vec<u8>) {
+    let (mut rows, long) = (stream(), vec![b'x'; bytes]);
+    rows[0].1 = encode_entry([(&b"f"[..], &long[..]), (b"next", b"300")].into_iter());
+    let elements = Vec::from_iter(rows.iter().map(|it| (&it.0[..], &it.1[..], None)));
+    let payload = dump_in(form, Kind::Stream, &elements);
+    (rows, payload)
+}
+
+#[test]
+fn both_forms_of_a_back_length_are_read_and_differ_only_where_servers_do() {
+    for bytes in (120..130).chain(16_375..16_382) {
+        let [(rows, narrow), (_, wide)] =
+            [BackLength::Narrow, BackLength::Wide].map(|form| with_a_value_of(bytes, form));
+        assert_eq!(wide.len() - narrow.len(), usize::from(bytes == 16_378));
+        assert!([narrow, wide].iter().all(|it| elements_in(it).as_ref() == Ok(&rows)), "{bytes}");
+    }
+    for form in [BackLength::Narrow, BackLength::Wide] {
+        assert_eq!(form_in(&with_a_value_of(16_378, form).1, b'x'), Ok(form));
+    }
+}
+
+#[test]
+fn every_length_and_count_in_a_packed_encoding_is_checked() {
+    let set = b"\x14\x0d\x0d\0\0\0\x02\0\x81a\x02\x81b\x02\xff".to_vec();
+    let stream = dumped_stream()[..dumped_stream().len() - 10].to_vec();
+    let item_count = stream.windows(5).position(|it| it == b"\x81v\x02\x04\x01").unwrap() + 3;
+    let lengths = [
+        (set, vec![2, 6, 10, 13]),
+        (hash_in_a_ziplist(), vec![2, 10, 12, 15, 17]),
+        (stream, vec![item_count]),
+    ];
+    for (body, places) in lengths {
+        elements_in(&sealed(body.clone(), REDIS_7_2)).unwrap();
+        for at in places {
+            let mut body = body.clone();
+            body[at] += 1;
+            assert_eq!(elements_in(&sealed(body, REDIS_7_2)), Err(BadPayload::Body), "at {at}");
+        }
+    }
+}
+
+/// Redis 8.8.0 gave this after `XADD s 1-1 a b`. It ends with the state of `XADD IDMP`.
+const STREAM_OF_REDIS_8_8: &[u8] =
+    b"\x1b\x01\x10\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\x01\x1d\x1d\0\0\0\x0a\0\
+    \x01\x01\0\x01\x01\x01\x81a\x02\0\x01\x02\x01\0\x01\0\x01\x81b\x02\x04\x01\xff\
+    \x01\x01\x01\x01\x01\0\0\x01\0\x40\x64\x40\x64\0\0\0";
+
+#[test]
+fn payloads_of_newer_servers_are_read_unless_they_hold_what_we_cannot() {
+    let entry = encode_entry([(&b"a"[..], &b"b"[..])].into_iter());
+    let found = elements_in(&sealed(STREAM_OF_REDIS_8_8.to_vec(), 14)).unwrap();
+    assert_eq!(found[0], (Name::Entry(Id::new(1, 1)).encode().to_vec(), entry));
+    let start = &STREAM_OF_REDIS_8_8[..STREAM_OF_REDIS_8_8.len() - 3];
+    let with_a_producer = [start, b"\x01\x01p\x01\x01i\x01\x01\x01\0"].concat();
+    assert_eq!(elements_in(&sealed(with_a_producer, 14)), Err(BadPayload::Body));
+
+    let hash = dump(Kind::Hash, &[(b"f", b"v", Some(5))]);
+    let of_version = |version| elements_in(&sealed(hash[..hash.len() - 10].to_vec(), version));
+    assert_eq!(of_version(VALKEY_9_2), Ok(vec![(b"f".into(), b"v".into())]));
+    assert_eq!(of_version(VALKEY_9_2 + 1), Err(BadPayload::Footer));
+}
