@@ -1,6 +1,7 @@
 //! `braidstream import`: copies a Valkey or Redis server, or a cluster of them, into this cluster.
 
 mod collection;
+mod functions;
 mod headroom;
 mod listing;
 mod reader;
@@ -21,6 +22,7 @@ use braidstream_seats::port::slots_of;
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
 
+use self::functions::Functions;
 use self::headroom::Headroom;
 use self::listing::Listing;
 use self::reader::Reader;
@@ -28,7 +30,7 @@ use self::source::{Primary, Source};
 use self::tally::Tally;
 use crate::target::Target;
 use crate::terminal::{print, progress_bar};
-use crate::valkey::{Login, Server, Way, compare_clocks, live_node};
+use crate::valkey::{Login, Way, compare_clocks, live_node};
 
 /// Each thread waits for the source and the cluster in turn, so it takes several to keep both busy.
 const THREADS: usize = 24;
@@ -40,7 +42,7 @@ const UNCHECKED: &str = "the keys were copied, but not checked; run it again wit
 pub struct Args {
     // It also skips the first pass, which took 2.9 s of a 10 s import. Off, since keys are left
     // behind; turn it on once a dry run has listed only keys that may go. See journal/import.md.
-    /// Leave out the keys that Braidstream cannot take, such as a module's, and import the rest
+    /// Leave out the keys and functions that Braidstream cannot take, such as a module's keys
     #[arg(long)]
     skip_unsupported: bool,
 
@@ -136,6 +138,15 @@ pub fn run(args: Args) -> Result<()> {
     let (admin, login, started) = (args.target.admin()?, args.source.login()?, Instant::now());
     live_node(&admin)?;
     let approve = |marker: Option<&[u8]>| ensure_importable(&admin, marker, args.overwrite);
+    let refuse_or_list = |what: &str, list: Option<String>| {
+        let Some(list) = list else { return Ok(()) };
+        ensure!(
+            args.skip_unsupported,
+            "the source has {what} that Braidstream cannot take:\n{list}\n\
+             Give --skip-unsupported to leave them out."
+        );
+        Ok(print(&format!("left out:\n{list}"))?)
+    };
     let survey = || {
         let source = Source::survey(&login)?;
         source
@@ -147,21 +158,15 @@ pub fn run(args: Args) -> Result<()> {
             "the source has keys in database {} too; give another --database",
             args.database
         );
-        anyhow::Ok(source)
+        let Functions { libraries, unsupported } = Functions::survey(&login, &source, &admin)?;
+        refuse_or_list("functions", (!unsupported.is_empty()).then(|| unsupported.join("\n")))?;
+        anyhow::Ok((source, libraries))
     };
     let scan = |source: &Source, pass: Pass<'_>| scan(&login, source, args.database, pass);
-    let refuse_unsupported = |tally: &Tally| {
-        let Some(list) = tally.unsupported() else { return Ok(()) };
-        ensure!(
-            args.skip_unsupported,
-            "the source has keys that Braidstream cannot take:\n{list}\n\
-             Give --skip-unsupported to leave them out."
-        );
-        Ok(print(&format!("left out:\n{list}"))?)
-    };
+    let refuse_unsupported = |tally: &Tally| refuse_or_list("keys", tally.unsupported());
     if args.dry_run {
         approve(bulk::read_marker(&admin)?.as_deref())?;
-        let source = survey()?;
+        let (source, _) = survey()?;
         let Scanned { tally, .. } = scan(&source, Pass::Check)?;
         source.ensure_unchanged(&login, None)?;
         refuse_unsupported(&tally)?;
@@ -171,22 +176,22 @@ pub fn run(args: Args) -> Result<()> {
 
     // It begins before the long check, so that a later run can end it if it stalls there.
     let run = Run::begin(&admin, json!({"import": login.seed.to_string()}), approve)?;
-    let checked = survey().and_then(|source| {
+    let checked = survey().and_then(|(source, libraries)| {
         if !args.skip_unsupported {
             let Scanned { tally, listed, .. } = scan(&source, Pass::Check)?;
             refuse_unsupported(&tally)?;
             ensure_room(&admin, &tally)?;
             source.ensure_unchanged(&login, Some(&listed))?;
         }
-        Ok(source)
+        Ok((source, libraries))
     });
-    let source = checked.or_else(|refusal| run.finish().and(Err(refusal)));
-    let source = source.context("Nothing was imported")?;
+    let checked = checked.or_else(|refusal| run.finish().and(Err(refusal)));
+    let (source, libraries) = checked.context("Nothing was imported")?;
     let pass = Pass::Copy { run: &run, is_checked: !args.skip_unsupported };
     let copied = scan(&source, pass).and_then(|scanned| {
         source.ensure_unchanged(&login, Some(&scanned.listed))?;
         refuse_unsupported(&scanned.tally)?;
-        copy_functions(&login, &admin).map(|()| scanned)
+        bulk::load_libraries(&admin, &libraries).map(|()| scanned)
     });
     let Scanned { tally, repeats, .. } = run.end(copied, INCOMPLETE)?;
     let found = bulk::count_keys(&admin).context(UNCHECKED)? as u64;
@@ -198,16 +203,6 @@ pub fn run(args: Args) -> Result<()> {
     let seconds = started.elapsed().as_secs_f64();
     let rate = tally.keys() as f64 / seconds;
     Ok(print(&format!("imported {tally} in {seconds:.1} s, {rate:.0} keys/s"))?)
-}
-
-/// A login that may not list them still gets its keys imported.
-fn copy_functions(login: &Login, admin: &Admin) -> Result<()> {
-    let mut server = Server::connect(login, &login.seed)?;
-    server.queue(&bulk::LIST_LIBRARIES);
-    let copied = server.reply_unless(&["ERR unknown command"]).and_then(|listing| {
-        listing.map_or(Ok(()), |it| bulk::load_libraries(admin, &bulk::libraries_in(&it)?))
-    });
-    copied.or_else(|error| Ok(print(&format!("not all functions were copied: {error:#}"))?))
 }
 
 fn ensure_importable(admin: &Admin, marker: Option<&[u8]>, overwrite: bool) -> Result<()> {

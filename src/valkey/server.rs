@@ -82,7 +82,8 @@ impl Server {
         anyhow!("{} sent a reply that Valkey would not", self.address)
     }
 
-    fn receive(&mut self) -> Result<OwnedReply> {
+    /// The next reply, even if it is an error.
+    pub fn receive(&mut self) -> Result<OwnedReply> {
         let mut exchange = || {
             if !self.queued.is_empty() {
                 self.connection.send_raw(&self.queued)?;

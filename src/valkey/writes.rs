@@ -10,10 +10,10 @@ use crate::valkey::Info;
 /// These change no key, and nor do the seat store's own reads. What a script or a transaction runs is
 /// counted by itself. Replicas and monitors send some of them.
 const HARMLESS: &str = "acl auth bgrewriteaof bgsave client cluster command commandlog config|get \
-    config|rewrite config|set dbsize discard echo exec hello hpttl info keys lastsave latency memory \
-    multi object ping psubscribe psync publish pubsub punsubscribe quit readonly readwrite replconf \
-    role save scan script select slowlog spexpiretime spublish ssubscribe subscribe sunsubscribe sync \
-    time unsubscribe unwatch wait watch xinfo";
+    config|rewrite config|set dbsize discard echo exec function|list hello hpttl info keys lastsave \
+    latency memory multi object ping psubscribe psync publish pubsub punsubscribe quit \
+    readonly readwrite replconf role save scan script select slowlog spexpiretime spublish ssubscribe subscribe \
+    sunsubscribe sync time unsubscribe unwatch wait watch xinfo";
 
 pub fn ensure_none(before: &Info, after: &Info) -> Result<()> {
     const CHANGES: &str = "rdb_changes_since_last_save";

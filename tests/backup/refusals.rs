@@ -168,3 +168,15 @@ fn a_low_soft_limit_of_open_files_stops_no_restore() {
     assert!(output.status.success(), "{output:?}");
     assert_eq!(contents(&target), contents(&source));
 }
+
+#[test]
+fn a_backup_names_the_right_that_its_user_lacks() {
+    let site = Site::new();
+    let source = site.cluster(1, 2);
+    say(&source, ["ACL SETUSER saver on >sesame ~* alldbs +@all -function"]);
+    std::fs::write(site.path("password"), "sesame").unwrap();
+    let backup = format!("backup --to b --user saver --password-file password {}", node(&source));
+    site.refuses(&backup, "NOPERM");
+    say(&source, ["ACL SETUSER saver +function|list"]);
+    site.run(&backup);
+}

@@ -141,7 +141,8 @@ fn a_valkey_as_old_as_redis_6_gives_expiry_times_that_are_never_early() {
     valkey.say(&format!("SET held ada PXAT {end}"));
     valkey.say("SET sold ada");
     valkey.say(
-        "ACL SETUSER mover on >sesame ~* +@read +ping +info +time +cluster|slots +cluster|nodes",
+        "ACL SETUSER mover on >sesame ~* +@read +ping +info +time +cluster|slots +cluster|nodes \
+         +function|list",
     );
     let mut import = import_command(&rig, &format!("--from {} --from-user mover", valkey.nodes[0]));
     import.env("BRAIDSTREAM_FROM_PASSWORD", "sesame");

@@ -1,12 +1,15 @@
 //! `braidstream export`, to real Valkey servers.
 
+use std::thread::JoinHandle;
+
 use braidstream_config::ByteSize;
 use braidstream_rig::{Outcome, Rig, Setup, Twice, assert_refused, outcome, resend, show, until};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
 use crate::every_type::{Request, TYPES, contents, creation};
-use crate::target::{behind_a_line, run_import, start};
+use crate::line::Line;
+use crate::target::{behind_a_line, prepared, run_import, start};
 use crate::valkey::Valkey;
 
 const LIBRARY: &str = "#!lua name=one\nredis.register_function('f', function() return 7 end)";
@@ -65,10 +68,7 @@ fn a_lost_connection_costs_no_key_but_a_write_meanwhile_fails_the_export_to_valk
         let (rig, line) = behind_a_line();
         (0..100).for_each(|at| _ = rig.say(&format!("set seat{at} sold")));
         let mut valkey = Valkey::single(&[]);
-        line.fail_at("BULKGET");
-        let command = rig.command(&flags(&valkey));
-        let export = std::thread::spawn(|| outcome(command));
-        line.wait_for_failure();
+        let export = stalled_export(&rig, &line, &valkey);
         if let Some((words, reply, _)) = write {
             until("it is written", || show(&rig.wire(0).0.call(words).unwrap()) == reply);
         }
@@ -98,10 +98,7 @@ fn an_export_fails_if_another_client_writes_to_valkey_but_not_if_it_reads() {
         let (rig, link) = behind_a_line();
         (0..100).for_each(|at| _ = rig.say(&format!("set seat{at} sold")));
         let mut valkey = Valkey::single(&[]);
-        link.fail_at("BULKGET");
-        let command = rig.command(&flags(&valkey));
-        let export = std::thread::spawn(|| outcome(command));
-        link.wait_for_failure();
+        let export = stalled_export(&rig, &link, &valkey);
         valkey.say(line);
         link.mend();
         match (why, export.join().unwrap()) {
@@ -109,4 +106,95 @@ fn an_export_fails_if_another_client_writes_to_valkey_but_not_if_it_reads() {
             (_, refused) => assert_refused(refused, &format!("another client ran {why}")),
         }
     }
+}
+
+/// Runs an export up to its first read of a key, where it stays until the line is mended.
+fn stalled_export(rig: &Rig, line: &Line, valkey: &Valkey) -> JoinHandle<Outcome> {
+    line.fail_at("BULKGET");
+    let command = rig.command(&flags(valkey));
+    let export = std::thread::spawn(|| outcome(command));
+    line.wait_for_failure();
+    export
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn an_export_replaces_no_key_and_no_library_on_valkey() {
+    let (rig, line) = behind_a_line();
+    (0..100).for_each(|at| _ = rig.say(&format!("set seat{at} free")));
+    assert_eq!(show(&rig.wire(0).0.call(&["FUNCTION", "LOAD", LIBRARY]).unwrap()), "one");
+    let mut valkey = Valkey::single(&[]);
+    let export = stalled_export(&rig, &line, &valkey);
+    (0..100).for_each(|at| _ = valkey.say(&format!("SET seat{at} sold")));
+    line.mend();
+    assert_refused(export.join().unwrap(), "another client or export has written it");
+    assert!((0..100).all(|at| show(&valkey.say(&format!("GET seat{at}"))) == "sold"));
+
+    valkey.say("FLUSHALL");
+    self::export(&rig, &valkey).expect("the first run's library is no obstacle");
+    valkey.say("FLUSHALL");
+    valkey.call(&[b"FUNCTION", b"LOAD", b"REPLACE", LIBRARY.replace('7', "8").as_bytes()]);
+    assert_refused(self::export(&rig, &valkey), "another library named one");
+    assert_eq!([valkey.say("FCALL f 0"), valkey.say("DBSIZE")].map(|it| show(&it)), ["8", "0"]);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn an_export_fails_if_its_valkey_has_been_a_replica_meanwhile() {
+    let (rig, line) = behind_a_line();
+    rig.say("set seat sold");
+    let [mut valkey, other] = [(); 2].map(|()| Valkey::single(&[]));
+    let export = stalled_export(&rig, &line, &valkey);
+    valkey.say(&format!("REPLICAOF {}", other.nodes[0].replace(':', " ")));
+    valkey.say("REPLICAOF NO ONE");
+    line.mend();
+    assert_refused(export.join().unwrap(), "may have been a replica");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn an_export_to_valkey_fails_if_a_node_has_come_and_gone() {
+    let mut line = None;
+    let mut rig = prepared(3, |lab| line = Some(Line::to(&mut lab.cluster)));
+    let (line, valkey) = (line.unwrap(), Valkey::single(&[]));
+    let actives_of_2 = |rig: &Rig| {
+        let map = rig.cluster.admin().status().unwrap().map;
+        map.partitions().filter(|it| it.1.active().is_none_or(|node| node == 2)).count()
+    };
+    let lose_2 = |rig: &mut Rig| {
+        rig.cluster.kill(2).unwrap();
+        until("others have its actives", || actives_of_2(rig) == 0);
+    };
+    rig.say("set seat free");
+    lose_2(&mut rig);
+    let export = stalled_export(&rig, &line, &valkey);
+    rig.start_all();
+    until("it could sell", || actives_of_2(&rig) > 0);
+    lose_2(&mut rig);
+    line.mend();
+    assert_refused(export.join().unwrap(), "a node that is away may have taken writes");
+}
+
+/// Run it with `VALKEY_SERVER` set to each release, since they differ on the streams.
+#[test]
+#[ignore = "needs valkey-server"]
+fn the_largest_names_and_the_disputed_lengths_reach_valkey() {
+    let (rig, mut valkey) = (start(1), Valkey::single(&[]));
+    let mut reads = vec![vec!["SCARD".to_owned(), "set".into()]];
+    for last in ["a", "b"] {
+        let member = "x".repeat((8 << 20) - 17) + last;
+        assert_eq!(show(&resend(Twice::Harms, || rig.call(&["SADD", "set", &member]))), "1");
+        reads.push(vec!["SISMEMBER".into(), "set".into(), member]);
+    }
+    for length in [16_377, 16_378, 16_379, 2_097_145, 2_097_146] {
+        let (key, long) = (format!("stream{length}"), "x".repeat(length));
+        resend(Twice::Harms, || rig.call(&["XADD", &key, "1-1", &long, "300", "f", &long]));
+        reads.push(["XRANGE", &key, "-", "+"].map(String::from).into());
+    }
+    export(&rig, &valkey).unwrap();
+    for read in &reads {
+        let theirs = valkey.call(&Vec::from_iter(read.iter().map(String::as_bytes)));
+        assert!(theirs == rig.call(read), "{:?}", &read[..2]);
+    }
+    assert_eq!(show(&valkey.say("DBSIZE")), "6");
 }

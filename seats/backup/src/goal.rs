@@ -4,9 +4,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use braidstream_admin::{Admin, ClusterStatus, NodeState};
-use braidstream_seats::bulk::{LIST_LIBRARIES, connect, libraries_in};
+use braidstream_seats::bulk::{LIST_LIBRARIES, MayNotList, connect, libraries_in};
 use braidstream_seats::resp::OwnedReply;
 use braidstream_tail::{CommitPoint, Consumer, Progress, ensure_seat_store};
 
@@ -56,7 +56,11 @@ impl Surveyor {
     pub fn new(admin: Admin) -> Result<Self> {
         let status = admin.status()?;
         ensure_seat_store(&status.nodes)?;
-        Ok(Self { admin, status })
+        let surveyor = Self { admin, status };
+        match surveyor.libraries() {
+            Err(error) if error.is::<MayNotList>() => Err(error),
+            _ => Ok(surveyor),
+        }
     }
 
     pub fn status(&self) -> &ClusterStatus {
@@ -117,20 +121,23 @@ impl Surveyor {
 
     /// A node tells the time only if most members vouch for it, so the first answer is enough.
     fn cluster_time(&self) -> Result<Time> {
-        let time = self.first_answer(&[b"TIME"], parse_time);
+        let time = self.first_answer(&[b"TIME"], |reply| match reply {
+            OwnedReply::Error(text) => bail!("{}", text.escape_ascii()),
+            _ => parse_time(reply).context("the reply is malformed"),
+        });
         time.context("no node can tell the time; `status` says if clocks disagree")
     }
 
     fn libraries(&self) -> Result<Vec<String>> {
-        let libraries = self.first_answer(&LIST_LIBRARIES, |it| libraries_in(it).ok());
-        libraries.context("no node can list the functions")
+        self.first_answer(&LIST_LIBRARIES, libraries_in).context("no node can list the functions")
     }
 
+    /// If no node gives one, the error is that of the last.
     fn first_answer<T: Send + 'static>(
         &self,
         request: &'static [&[u8]],
-        parse: fn(&OwnedReply) -> Option<T>,
-    ) -> Option<T> {
+        parse: fn(&OwnedReply) -> Result<T>,
+    ) -> Result<T> {
         let up = self.status.nodes.iter().filter(|node| node.state == NodeState::Up);
         let up = up.filter(|node| self.status.map.is_alive(node.id));
         let up = up.filter(|node| node.clock_lag_ms == self.status.clock_lag_ms());
@@ -138,12 +145,13 @@ impl Surveyor {
         for address in up.filter_map(|node| self.status.address_of(node.id)).take(NODES_ASKED) {
             let (admin, answer) = (self.admin.clone(), answer.clone());
             std::thread::spawn(move || {
-                let reply = connect(&admin, &address, TIMEOUT).ok()?.call(request).ok()?;
-                answer.send(parse(&reply)?).ok()
+                let ask = || parse(&connect(&admin, &address, TIMEOUT)?.call(request)?);
+                answer.send(ask()).ok()
             });
         }
         drop(answer);
-        answers.recv().ok()
+        let mut error = anyhow!("none is up");
+        answers.iter().find_map(|it| it.map_err(|cause| error = cause).ok()).ok_or(error)
     }
 }
 

@@ -1,23 +1,67 @@
 //! Reads and loads whole libraries of functions, for the tools that copy a cluster.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail};
 use braidstream_runtime::admin::Admin;
 
 use super::{call_any_node, retry};
-use crate::resp::{OwnedReply, Value};
+use crate::commands::{Executor, encode, lookup};
+use crate::functions::Library;
+use crate::resp::{ArgsBuf, OwnedReply, Protocol, Value, parse_reply};
+use crate::table::{Scratch, Table};
 
 pub const LIST_LIBRARIES: [&[u8]; 3] = [b"FUNCTION", b"LIST", b"WITHCODE"];
 
-/// Each library's text, from a reply to [`LIST_LIBRARIES`]. A server too old for functions has none.
-pub fn libraries_in(reply: &OwnedReply) -> Result<Vec<String>> {
+/// No other node, and no later try, would answer otherwise.
+#[derive(Debug, thiserror::Error)]
+#[error("the user needs +function|list: {0}")]
+pub struct MayNotList(String);
+
+/// Each library's text by its name, from a reply to [`LIST_LIBRARIES`]. A server too old for functions
+/// has none.
+pub fn named_libraries_in(reply: &OwnedReply) -> Result<BTreeMap<String, Vec<u8>>> {
     match reply {
-        Value::Error(text) if text.starts_with(b"ERR unknown command") => return Ok(Vec::new()),
+        Value::Error(text) if text.starts_with(b"ERR unknown command") => return Ok(<_>::default()),
+        Value::Error(text) if text.starts_with(b"NOPERM") => {
+            bail!(MayNotList(String::from_utf8_lossy(text).into()))
+        }
         Value::Error(text) => bail!("cannot list the functions: {}", text.escape_ascii()),
         _ => {}
     }
-    let code = |library: &OwnedReply| Some(library.as_array()?.last()?.as_str()?.into());
-    let all = reply.as_array().and_then(|all| all.iter().map(code).collect());
-    all.context("a library of functions is not UTF-8")
+    let named = |library: &OwnedReply| {
+        let [_, name, .., code] = library.as_array()? else { return None };
+        Some((name.as_str()?.into(), code.as_bytes()?.into()))
+    };
+    let all = reply.as_array().and_then(|all| all.iter().map(named).collect());
+    all.context("the list of functions is malformed")
+}
+
+/// The texts alone, of this store's own libraries.
+pub fn libraries_in(reply: &OwnedReply) -> Result<Vec<String>> {
+    named_libraries_in(reply)?.into_values().map(|code| Ok(String::from_utf8(code)?)).collect()
+}
+
+pub fn library_name(code: &str) -> Result<String> {
+    Ok(Library::new(code.as_bytes()).map_err(anyhow::Error::msg)?.name)
+}
+
+/// Runs a library in this process as `FUNCTION LOAD` would, and gives its functions' names.
+pub fn try_library(code: &[u8]) -> Result<Vec<String>> {
+    let (mut library, mut program) = (Library::new(code).map_err(anyhow::Error::msg)?, Vec::new());
+    let (spec, words) = (lookup(b"eval_ro").expect("it is a command"), ["EVAL_RO", "", "0"]);
+    encode::command(spec, ArgsBuf::from_iter(words).args(), Some(&library.script()), &mut program)
+        .expect("it has no keys");
+    let (table, mut scratch, mut reply) = (Table::default(), Scratch::default(), Vec::new());
+    let mut executor = Executor::default();
+    // Its source has run it to its end, and a busy machine must not decide.
+    executor.lift_time_limit();
+    executor.execute(&program, &mut table.begin(0, &mut scratch), Protocol::Resp2, &mut reply);
+    match parse_reply(&reply)?.context("its reply is cut short")?.0 {
+        Value::Error(text) => bail!("{}", String::from_utf8_lossy(text)),
+        listing => library.take_listing(&listing).map_err(anyhow::Error::msg)?,
+    }
+    Ok(library.functions.into_iter().map(|function| function.name).collect())
 }
 
 pub fn libraries(admin: &Admin) -> Result<Vec<String>> {

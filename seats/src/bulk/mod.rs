@@ -13,7 +13,10 @@ use anyhow::{Context, Result, bail};
 use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState, Stream};
 
 pub use self::flush::flush;
-pub use self::libraries::{LIST_LIBRARIES, libraries, libraries_in, load_libraries};
+pub use self::libraries::{
+    LIST_LIBRARIES, MayNotList, libraries, libraries_in, library_name, load_libraries,
+    named_libraries_in, try_library,
+};
 pub use self::pipeline::Pipeline;
 pub use self::reader::{BulkReader, DumpedKey, partition_keys};
 pub(crate) use self::run::intents_key;

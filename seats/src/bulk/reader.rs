@@ -5,7 +5,7 @@ use braidstream_runtime::admin::Admin;
 
 use super::pipeline::Pipeline;
 use super::run::fence_keys;
-use crate::rdb;
+use crate::rdb::{self, BackLength};
 use crate::resp::{OwnedReply, Value};
 use crate::table::Kind;
 
@@ -20,6 +20,8 @@ pub struct DumpedKey {
     pub expires_at: Option<i64>,
     /// For `RESTORE`.
     pub payload: Vec<u8>,
+    /// For a server that writes [`BackLength::Wide`], if that is not the same.
+    pub wide_payload: Option<Vec<u8>>,
 }
 
 pub struct BulkReader<'a>(Pipeline<'a>);
@@ -63,10 +65,12 @@ impl<'a> BulkReader<'a> {
     /// `None` if the key has expired.
     fn finish(&mut self, key: &[u8], first: OwnedReply) -> Result<Option<DumpedKey>> {
         let mut pages = vec![first];
-        while let Some([.., Value::Bulk(next), _]) = pages[pages.len() - 1].as_array()
-            && !next.is_empty()
+        while let Some([.., Value::Bulk(next), Value::Array(words)]) =
+            pages[pages.len() - 1].as_array()
+            && let Some((&end, start)) = next.split_last()
         {
-            pages.push(self.0.call(&[b"BULKGET", key, next])?);
+            let [.., Value::Bulk(name), _, _] = &words[..] else { anyhow::bail!(MALFORMED) };
+            pages.push(self.0.call(&[b"BULKGET", key, &[start, name, &[end]].concat()])?);
         }
         let Some([kind, expiry, ..]) = pages[pages.len() - 1].as_array() else { return Ok(None) };
         let time = |reply: &OwnedReply| reply.as_integer().filter(|&it| it >= 0);
@@ -75,10 +79,16 @@ impl<'a> BulkReader<'a> {
         let elements = elements
             .map(|[name, value, end]| Some((name.as_bytes()?, value.as_bytes()?, time(end))));
         let elements = elements.collect::<Option<Vec<_>>>().context(MALFORMED)?;
-        let payload = match kind.as_bytes().and_then(Kind::from_name) {
-            Some(kind) => rdb::dump(kind, &elements),
+        let kind = kind.as_bytes().and_then(Kind::from_name);
+        let payload = match kind {
+            Some(kind) => rdb::dump_in(BackLength::Narrow, kind, &elements),
             None => rdb::dump_string(elements.first().context(MALFORMED)?.1),
         };
-        Ok(Some(DumpedKey { key: key.into(), expires_at: time(expiry), payload }))
+        let may_differ = kind == Some(Kind::Stream)
+            && elements.iter().any(|it| it.1.len() >= BackLength::FIRST_DISPUTED_BYTES);
+        let wide_payload = may_differ
+            .then(|| rdb::dump_in(BackLength::Wide, Kind::Stream, &elements))
+            .filter(|wide| *wide != payload);
+        Ok(Some(DumpedKey { key: key.into(), expires_at: time(expiry), payload, wide_payload }))
     }
 }

@@ -21,6 +21,9 @@ pub fn scan(call: &mut Call, args: Args) -> Outcome {
 
 /// `BULKGET key place` gives nil, or the key's type, its Unix expiry, the next place, and a page of
 /// elements. Each is a name, a value and a Unix expiry. A place is empty at the start and at the end.
+///
+/// A reply has no room for a long name twice. So the caller puts the page's last name into the next
+/// place, before its last byte.
 pub fn get(call: &mut Call, args: Args) -> Outcome {
     let (mut words, mut deadlines, mut next) = (ArgsBuf::default(), Vec::new(), Vec::new());
     let Some(entry) = call.txn.get(&args[0]) else { return call.split().1.bulk_or_null(None) };
@@ -38,7 +41,7 @@ pub fn get(call: &mut Call, args: Args) -> Outcome {
                 let Some(name) = rows.head.kind.name_in(subkey) else { break };
                 let deadline = (rows.head.kind == Kind::Hash).then(|| rows.deadline(name));
                 if !take(name, value, deadline.flatten()) {
-                    next = [subkey, &[0]].concat();
+                    next = [&subkey[..subkey.len() - name.len()], &[0]].concat();
                     break;
                 }
             }
