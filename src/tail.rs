@@ -33,9 +33,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     position: Option<PathBuf>,
 
-    /// The database whose keys it prints
-    #[arg(long, value_name = "N", default_value_t)]
-    database: Database,
+    /// Print only the keys of this database
+    #[arg(long, value_name = "N")]
+    database: Option<Database>,
 
     /// Print only the keys that start with this. May be repeated
     #[arg(long, value_name = "TEXT")]
@@ -80,6 +80,11 @@ pub fn run(args: Args) -> Result<()> {
         Some(path) => Output::file(path)?,
         None => Output::stdout(args.position.as_deref())?,
     };
+    let prefixes = Vec::from_iter(args.prefix.iter().map(|prefix| prefix.as_encoded_bytes()));
+    let database = output.choose_keys(args.database, &prefixes)?;
+    if let (None, Some(database)) = (args.database, database) {
+        eprintln!("this position follows only database {database}; start anew to follow all");
+    }
     let admin = args.target.admin()?;
     if let Some((position, lineage)) = position.as_mut().zip(args.lineage) {
         position.adopt_lineage(lineage, &admin.status()?);
@@ -92,13 +97,11 @@ pub fn run(args: Args) -> Result<()> {
         signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_stopping))?;
         signal_hook::flag::register(signal, Arc::clone(&is_stopping))?;
     }
-    let prefixes = Vec::from_iter(args.prefix.iter().map(|prefix| prefix.as_encoded_bytes()));
     while !is_stopping.load(Relaxed) {
         let Some(batch) = consumer.next_batch(SIGNAL_CHECK_INTERVAL)? else { continue };
-        match output.write(
-            batch.in_database(Some(args.database)).with_prefixes(&prefixes),
-            consumer.position(),
-        ) {
+        match output
+            .write(batch.in_database(database).with_prefixes(&prefixes), consumer.position())
+        {
             Err(error) if has_reader_left(&error) => break,
             written => written?,
         }

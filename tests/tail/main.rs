@@ -13,6 +13,9 @@ use std::time::{Duration, Instant};
 use braidstream_config::NodeTls;
 use braidstream_local::{Process, Signal};
 use braidstream_rig::{PATIENCE, Rig, Setup, Twice, attempt_in, command_in, eventually, resend};
+use braidstream_seats::Database;
+use braidstream_seats::bulk::{OpenCollection, Run};
+use braidstream_seats::table::Kind;
 use braidstream_tail::{Consumer, Event};
 use serde_json::{Value, json};
 
@@ -202,4 +205,27 @@ fn standard_output_resumes_over_tls_and_keeps_text_as_text() {
         assert_eq!(effects(&printed), [expected]);
         assert!(!fs::read_to_string(&printed).unwrap().contains("\\u"));
     }
+}
+
+#[test]
+fn every_database_is_printed_and_a_collection_that_is_still_being_filled_says_so() {
+    let rig = Rig::start(1);
+    let (admin, path) = (rig.cluster.admin(), rig.path("changes"));
+    let _tail = Process::spawn(rig.command("tail --output changes")).unwrap();
+    let run = Run::begin(&admin, json!({}), |_| Ok(())).unwrap();
+    let (mut writer, mut set) = (run.writer(), OpenCollection::new(b"big", Kind::Set, None));
+    writer.set(&Database::new(1).unwrap().key_of(b"job"), b"paid", None).unwrap();
+    let members = [b'a', b'b', b'c'].map(|it| vec![it; 200 << 10]);
+    writer.add_elements(&mut set, members.iter().map(|it| (&it[..], &[][..]))).unwrap();
+    let last_of = |key: &str| {
+        let printed = if path.exists() { effects(&path) } else { Vec::new() };
+        printed.into_iter().rfind(|effect| effect["key"] == key)
+    };
+    assert_eq!(eventually("the other database", || last_of("job"))["database"], 1);
+    assert_eq!(eventually("a part", || last_of("big"))["unfinished"], true);
+    assert_eq!(rig.say("EXISTS big"), "0");
+
+    writer.end(set).and_then(|()| writer.flush()).unwrap();
+    eventually("the last part", || last_of("big").filter(|it| it.get("unfinished").is_none()));
+    assert_eq!(rig.say("SCARD big"), "3");
 }

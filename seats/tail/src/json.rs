@@ -170,14 +170,21 @@ struct Annotated<'a> {
     database: Option<u8>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     expired: bool,
+    /// A collection that `restore` or `import` is still filling, which commands take for absent.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    unfinished: bool,
 }
 
 impl Serialize for Described<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let &Self(effect, expired) = self;
+        let unfinished =
+            matches!(effect, Effect::EditRows { edits, .. } if !edits.head().kind.is_finished());
         match effect.key().map(|key| Database::of(key).number()).filter(|&it| it > 0) {
-            None if !expired => op(effect).serialize(serializer),
-            database => Annotated { op: op(effect), database, expired }.serialize(serializer),
+            None if !expired && !unfinished => op(effect).serialize(serializer),
+            database => {
+                Annotated { op: op(effect), database, expired, unfinished }.serialize(serializer)
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_durable::{open_private, replace, sync_path};
+use braidstream_seats::Database;
 use serde::{Deserialize, Serialize};
 
 use crate::lines::write_lines;
@@ -22,7 +23,28 @@ pub struct Output {
 /// A position file, which one process uses at a time.
 struct Bookmark {
     path: PathBuf,
+    /// As they were loaded, until [`Output::choose_keys`].
+    keys: Option<Keys>,
+    has_position: bool,
     _lock: File,
+}
+
+/// Which keys the lines show.
+#[derive(Clone, Serialize, Deserialize)]
+struct Keys {
+    /// `None` is all of them.
+    database: Option<u8>,
+    /// None is all keys.
+    prefixes: Vec<Vec<u8>>,
+}
+
+impl Keys {
+    fn includes(&self, other: &Self) -> bool {
+        let has = |prefix: &Vec<u8>| self.prefixes.iter().any(|own| prefix.starts_with(own));
+        self.database.is_none_or(|own| other.database == Some(own))
+            && (self.prefixes.is_empty()
+                || !other.prefixes.is_empty() && other.prefixes.iter().all(has))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -31,14 +53,17 @@ struct Saved<P> {
     /// `None` for the standard output.
     output_bytes: Option<u64>,
     position: Option<P>,
+    /// 0.8.0 did not record them.
+    keys: Option<Keys>,
 }
 
 impl Output {
     /// Writes to the standard output, and returns the position saved in `position_file`. A crash
     /// between a batch and its save repeats that batch.
     pub fn stdout(position_file: Option<&Path>) -> Result<(Self, Option<Position>)> {
-        let bookmark = position_file.map(|path| Bookmark::claim(path.to_owned())).transpose()?;
-        let saved = bookmark.as_ref().map(Bookmark::load).transpose()?.flatten();
+        let mut bookmark =
+            position_file.map(|path| Bookmark::claim(path.to_owned())).transpose()?;
+        let saved = bookmark.as_mut().map(Bookmark::load).transpose()?.flatten();
         let is_of_a_file = saved.as_ref().is_some_and(|saved| saved.output_bytes.is_some());
         ensure!(!is_of_a_file, "that position belongs to an output file; name the file instead");
         Ok((Self { file: None, bookmark }, saved.and_then(|saved| saved.position)))
@@ -50,12 +75,13 @@ impl Output {
         let name = path.display();
         let existing = fs::metadata(path).ok();
         ensure!(existing.as_ref().is_none_or(|it| it.is_file()), "{name} is not a regular file");
-        let bookmark = Bookmark::claim(path.with_added_extension("position"))?;
+        let mut bookmark = Bookmark::claim(path.with_added_extension("position"))?;
+        let saved = bookmark.load()?;
         let position_name = bookmark.path.display();
         let length = existing.map_or(0, |metadata| metadata.len());
-        let (kept, position) = match bookmark.load()? {
+        let (kept, position) = match saved {
             saved if length == 0 => (0, saved.and_then(|saved| saved.position)),
-            Some(Saved { output_bytes: Some(kept), position }) => (kept, position),
+            Some(Saved { output_bytes: Some(kept), position, .. }) => (kept, position),
             _ => bail!("{name} has contents, but there is no {position_name} to go with them"),
         };
         ensure!(length >= kept, "{name} is shorter than {position_name} says; was it edited?");
@@ -65,6 +91,30 @@ impl Output {
         let file = file.with_context(|| format!("cannot write {name}"))?;
         bookmark.save(Some(&file.metadata()?), position.as_ref())?;
         Ok((Self { file: Some((file, path.to_owned())), bookmark: Some(bookmark) }, position))
+    }
+
+    /// Says which keys the batches will show, and gives their database, or `None` for all.
+    ///
+    /// It fails if earlier lines left some of those out, since their later edits would make no sense.
+    /// Without a `database` it goes on with the position's, which for one of 0.8.0 is number 0.
+    pub fn choose_keys(
+        &mut self,
+        database: Option<Database>,
+        prefixes: &[&[u8]],
+    ) -> Result<Option<Database>> {
+        let Some(bookmark) = &mut self.bookmark else { return Ok(database) };
+        let earlier = bookmark.keys.as_ref().filter(|_| bookmark.has_position);
+        let inherited = earlier.map_or(bookmark.has_position.then_some(0), |it| it.database);
+        let database = database.map(Database::number).or(inherited);
+        let keys = Keys { database, prefixes: prefixes.iter().map(|it| it.to_vec()).collect() };
+        ensure!(
+            earlier.is_none_or(|earlier| earlier.includes(&keys)),
+            "{} is from a run that left out some of these keys; give its --database and --prefix, \
+             or start again with new files",
+            bookmark.path.display()
+        );
+        bookmark.keys = Some(keys);
+        database.map(|it| Database::new(it).context("no such database")).transpose()
     }
 
     /// Writes a batch, and then saves the position that follows it.
@@ -93,18 +143,19 @@ impl Bookmark {
         // If a power cut undid a rotation but kept the next position, the old output would be cut off.
         sync_path(if path.exists() { &path } else { &lock_path })
             .with_context(|| format!("cannot sync {}", path.display()))?;
-        Ok(Self { path, _lock: lock })
+        Ok(Self { path, keys: None, has_position: false, _lock: lock })
     }
 
-    fn load(&self) -> Result<Option<Saved<Position>>> {
+    fn load(&mut self) -> Result<Option<Saved<Position>>> {
         let name = self.path.display();
         let json = match fs::read(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read.with_context(|| format!("cannot read {name}"))?,
         };
-        serde_json::from_slice(&json)
-            .map(Some)
-            .with_context(|| format!("{name} is not a position that this version saved"))
+        let saved: Saved<_> = serde_json::from_slice(&json)
+            .with_context(|| format!("{name} is not a position that this version saved"))?;
+        (self.keys, self.has_position) = (saved.keys.clone(), saved.position.is_some());
+        Ok(Some(saved))
     }
 
     fn save(&self, output: Option<&Metadata>, position: Option<&Position>) -> Result<()> {
@@ -113,8 +164,8 @@ impl Bookmark {
             if let Some(output) = output.filter(|it| fchown(&draft, None, Some(it.gid())).is_ok()) {
                 draft.set_permissions(Permissions::from_mode(0o600 | output.mode() & 0o040))?;
             }
-            let output_bytes = output.map(Metadata::len);
-            draft.write_all(&serde_json::to_vec(&Saved { output_bytes, position })?)
+            let (output_bytes, keys) = (output.map(Metadata::len), self.keys.clone());
+            draft.write_all(&serde_json::to_vec(&Saved { output_bytes, position, keys })?)
         };
         replace(&self.path, fill)
             .map(drop)
@@ -150,6 +201,33 @@ mod tests {
 
         assert_eq!(Output::file(&path).unwrap().1, Some(position));
         assert_eq!(fs::read_to_string(&path).unwrap(), saved);
+    }
+
+    #[test]
+    fn a_position_goes_on_with_fewer_keys_and_never_with_more() {
+        let folder = tempfile::tempdir().unwrap();
+        let run = |name: &str, database: Option<u32>, prefixes: &[&[u8]]| {
+            let mut output = Output::file(&folder.path().join(name)).unwrap().0;
+            let chosen = output.choose_keys(database.and_then(Database::new), prefixes).ok()?;
+            write_reset(&mut output);
+            Some(chosen.map(Database::number))
+        };
+        assert_eq!(run("new", None, &[]), Some(None));
+        assert_eq!(run("new", Some(3), &[b"a", b"b"]), Some(Some(3)));
+        assert_eq!(run("new", None, &[b"ab"]), Some(Some(3)));
+        for (database, prefixes) in
+            [(3, &[&b"a"[..]][..]), (3, &[b"ab", b"b"]), (3, &[]), (0, &[b"ab"])]
+        {
+            assert_eq!(run("new", Some(database), prefixes), None);
+        }
+
+        let position = Position::start(ClusterId(7), 2);
+        let of_0_8_0 = serde_json::json!({"output_bytes": 0, "position": position}).to_string();
+        for (database, chosen) in [(None, 0), (Some(5), 5)] {
+            fs::write(folder.path().join("old.position"), &of_0_8_0).unwrap();
+            assert_eq!(run("old", database, &[b"a"]), Some(Some(chosen)));
+            assert_eq!(run("old", None, &[b"a"]), Some(Some(chosen)));
+        }
     }
 
     #[test]
