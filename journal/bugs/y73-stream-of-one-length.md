@@ -23,6 +23,6 @@ Rank 1, fixed. Three testers, all models, found it.
 So `DUMP` of such a stream crashes Valkey 9.0 and 9.2, as Valkey 9.1's own does. The manual says so.
 
 **Tests.** `words_at_each_boundary_of_each_encoding_pass_both_ways_with_valkey` and `the_largest_names_and_the_disputed_lengths_reach_valkey` take any server in `VALKEY_SERVER`.
-They passed with Valkey 9.0.3 and 9.1.0, and Redis 7.2, 8.6.2 and 8.8.0. No build of Valkey 9.2 was at hand. `seats/src/rdb/tests.rs` damages each length.
+They passed with Valkey 9.0.3 and 9.1.0, and Redis 7.2, 8.6.2 and 8.8.0. Redis 6.2.6 passed the first, apart from taking our streams. No build of Valkey 9.2 was at hand. `seats/src/rdb/tests.rs` damages each length.
 
 **Cost.** A stream with a value of 16 KB or more is encoded twice by `export`.
