@@ -3,7 +3,9 @@ use crate::table::stream::{Consumer, Delivery, Group, Id, Name, State, encode_en
 
 const ROOM: usize = 1 << 20;
 
-fn elements_in(payload: &[u8]) -> Parsed<Vec<(Vec<u8>, Vec<u8>)>> {
+type Row = (Vec<u8>, Vec<u8>);
+
+fn elements_in(payload: &[u8]) -> Parsed<Vec<Row>> {
     let Contents::Collection(_, all) = parse(payload, ROOM)? else { return Ok(Vec::new()) };
     Ok(all.iter().map(|(name, value, _)| (name.to_vec(), value.to_vec())).collect())
 }
@@ -15,7 +17,7 @@ fn hash_in_a_ziplist() -> Vec<u8> {
     [&[Type::HashInZiplist as u8, size, size, 0, 0, 0, 24, 0, 0, 0, 6, 0][..], items].concat()
 }
 
-fn stream() -> Vec<(Vec<u8>, Vec<u8>)> {
+fn stream() -> Vec<Row> {
     let (id, entry) = (Id::new(5, 7), |name: &[u8]| encode_entry([(name, &b"v"[..])].into_iter()));
     let state = State { last_id: Id::new(9, 0), max_deleted_id: Id::ZERO, entries_added: 2 };
     let rows = [
@@ -75,7 +77,7 @@ fn damaged_bodies_with_right_checksums_are_refused_or_give_valid_elements() {
     assert!((50_000..150_000).contains(&refused), "{refused}");
 }
 
-fn with_a_value_of(bytes: usize, form: BackLength) -> (Vec<(Vec<u8>, Vec<u8>)>, Vec<u8>) {
+fn with_a_value_of(bytes: usize, form: BackLength) -> (Vec<Row>, Vec<u8>) {
     let (mut rows, long) = (stream(), vec![b'x'; bytes]);
     rows[0].1 = encode_entry([(&b"f"[..], &long[..]), (b"next", b"300")].into_iter());
     let elements = Vec::from_iter(rows.iter().map(|it| (&it.0[..], &it.1[..], None)));
