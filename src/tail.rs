@@ -82,9 +82,6 @@ pub fn run(args: Args) -> Result<()> {
     };
     let prefixes = Vec::from_iter(args.prefix.iter().map(|prefix| prefix.as_encoded_bytes()));
     let database = output.choose_keys(args.database, &prefixes)?;
-    if let (None, Some(database)) = (args.database, database) {
-        eprintln!("this position follows only database {database}; start anew to follow all");
-    }
     let admin = args.target.admin()?;
     if let Some((position, lineage)) = position.as_mut().zip(args.lineage) {
         position.adopt_lineage(lineage, &admin.status()?);

@@ -105,6 +105,9 @@ impl Output {
         let Some(bookmark) = &mut self.bookmark else { return Ok(database) };
         let earlier = bookmark.keys.as_ref().filter(|_| bookmark.has_position);
         let inherited = earlier.map_or(bookmark.has_position.then_some(0), |it| it.database);
+        if let (None, Some(database)) = (database, inherited) {
+            tracing::warn!(database, "this position follows one database; a new one follows all");
+        }
         let database = database.map(Database::number).or(inherited);
         let keys = Keys { database, prefixes: prefixes.iter().map(|it| it.to_vec()).collect() };
         ensure!(
