@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::plan::{Planned, garbage_bytes};
+use super::plan::{Planned, garbage_bytes, known_garbage_bytes};
 use crate::Debt;
 use crate::manifest::Slot;
 use crate::run::Run;
@@ -20,7 +20,13 @@ const FREEABLE_AT: [u64; 2] = [1, 2];
 const CROWDED_AT: [u64; 2] = [10, 14];
 
 /// Those that free most for what they write come first. A node that `is_quiet` leaves nothing unfreed.
-pub(super) fn plan(slots: &[Slot], limit: u64, is_quiet: bool) -> (Vec<Planned>, Debt) {
+/// Samples can take reads, so until memory is crowded none is taken unless the stacks are shallow.
+pub(super) fn plan(
+    slots: &[Slot],
+    limit: u64,
+    is_quiet: bool,
+    is_shallow: bool,
+) -> (Vec<Planned>, Debt) {
     let [freeable_at, crowded_at] =
         [FREEABLE_AT, CROWDED_AT].map(|at| at.map(|it| limit / 16 * it));
     let held_bytes: u64 = slots.iter().map(|slot| memory_bytes(&slot.runs)).sum();
@@ -28,9 +34,11 @@ pub(super) fn plan(slots: &[Slot], limit: u64, is_quiet: bool) -> (Vec<Planned>,
         return Default::default();
     }
     let is_crowded = held_bytes >= crowded_at[0];
+    let garbage = if is_shallow || is_crowded { garbage_bytes } else { known_garbage_bytes };
     let sound = slots.iter().enumerate().filter(|(_, slot)| !slot.is_damaged());
-    let mut offers =
-        Vec::from_iter(sound.filter_map(|(index, slot)| Some((index, offer(slot, is_crowded)?))));
+    let mut offers = Vec::from_iter(
+        sound.filter_map(|(index, slot)| Some((index, offer(slot, garbage(slot), is_crowded)?))),
+    );
     let freeable_bytes = offers.iter().map(|(_, it)| it.freed_bytes).sum();
     if freeable_bytes < freeable_at[0] && !is_quiet && !is_crowded {
         return Default::default();
@@ -51,15 +59,14 @@ struct Offer {
 }
 
 /// The longest merge that is worth its work. It leaves fewer runs, or no purged tombstone, so merges end.
-fn offer(slot: &Slot, is_crowded: bool) -> Option<Offer> {
+fn offer(slot: &Slot, garbage: u64, is_crowded: bool) -> Option<Offer> {
     (0..slot.runs.len()).find_map(|first| {
         let runs = &slot.runs[first..];
         let held_bytes = memory_bytes(runs);
         let mut written_bytes: u64 = runs.iter().map(|run| run.stored_bytes()).sum();
         let mut freed_bytes = (runs.len() as u64 - 1) * RUN_BYTES;
         if first == 0 {
-            let (garbage, entry_bytes) =
-                (garbage_bytes(slot), held_bytes - freed_bytes - RUN_BYTES);
+            let entry_bytes = held_bytes - freed_bytes - RUN_BYTES;
             freed_bytes += (entry_bytes as f64 * garbage as f64 / written_bytes as f64) as u64;
             written_bytes -= garbage;
         }

@@ -161,11 +161,11 @@ impl Merger {
         let excess_bytes = self.shared.state.lock().backlog.excess_bytes(supply, options);
         self.is_excess_live =
             excess_bytes > 0 && plan::for_space(slots, &catalog.files, options, supply).is_empty();
-        let mut planned;
-        (planned, self.index_debt) =
-            memory::plan(slots, self.shared.memory_limit.load(Relaxed), is_quiet);
         let for_depth = plan::for_depth(slots, |run| self.is_busy(run));
         let is_shallow = for_depth.len() <= slots.len() / 16;
+        let limit = self.shared.memory_limit.load(Relaxed);
+        let (mut planned, debt) = memory::plan(slots, limit, is_quiet, is_shallow);
+        self.index_debt = debt;
         planned.extend(for_depth);
         // Those merges free files too, which would otherwise be emptied run by run.
         if is_shallow || supply != Supply::Plentiful {

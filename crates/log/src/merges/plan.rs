@@ -138,9 +138,15 @@ pub(super) fn for_census(slots: &[Slot]) -> Vec<Planned> {
 
 /// About how much a merge of all the slot's runs would drop.
 pub(super) fn garbage_bytes(slot: &Slot) -> u64 {
-    let purged = slot.purged();
+    hidden_bytes(slot);
+    known_garbage_bytes(slot)
+}
+
+/// The same, with no new sample.
+pub(super) fn known_garbage_bytes(slot: &Slot) -> u64 {
+    let (purged, hidden) = (slot.purged(), slot.hidden_bytes.get().unwrap_or(&0));
     let in_run = |run: &Arc<Run>| run.tombstone_bytes_after(0) - run.tombstone_bytes_after(purged);
-    (hidden_bytes(slot) + slot.runs.iter().map(in_run).sum::<u64>()).min(slot.stack_bytes())
+    (hidden + slot.runs.iter().map(in_run).sum::<u64>()).min(slot.stack_bytes())
 }
 
 /// The samples are blocks' first entries, which the index has, so only a collection's rows need a read.
