@@ -47,6 +47,7 @@ impl Scrubber {
 
     /// Checks up to about one transfer. It holds no lock meanwhile, since a bad sector may hang.
     pub fn step(&mut self) {
+        self.shared.files.cache.trim();
         let Some((run, mut reader)) = self.next() else { return };
         let (files, mut bytes) = (&self.shared.files, 0);
         let has_room = |length| {

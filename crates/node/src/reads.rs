@@ -65,6 +65,20 @@ impl Reads {
         Some(self.blocks.insert(id, block?))
     }
 
+    /// The same, for work that borrows nothing. A block that it has to wait for is not kept, so a job
+    /// with no room to pin its blocks needs room for only one.
+    pub fn look_in<T>(
+        &self,
+        run: &Arc<Run>,
+        index: usize,
+        look: impl FnOnce(&DataBlock) -> T,
+    ) -> Option<T> {
+        if self.defers {
+            return self.block(run, index).map(look);
+        }
+        run.read(index).inspect_err(|_| self.fail()).ok().map(|block| look(&block))
+    }
+
     /// Whether any block has not been given.
     pub fn is_incomplete(&self) -> bool {
         self.has_failed() || !self.missing.borrow().is_empty()
@@ -182,6 +196,7 @@ impl Pins {
         let reads = std::iter::from_fn(|| pinned.next_read(Arc::downgrade(&self.0)));
         let reads = reads.take(at_once).map(|what| Read::new(partition, what)).collect();
         lack.used.into_iter().for_each(|(id, block)| pinned.add(id, block));
+        pinned.release_if_refused();
         reads
     }
 
@@ -207,6 +222,14 @@ impl Pinned {
             } else if total > self.budget.limit && self.bytes > FREE_PINNED_BYTES {
                 self.end(Progress::NoRoom);
             }
+        }
+    }
+
+    /// The job will use none of them, and its turn may not come while they keep the node full.
+    fn release_if_refused(&mut self) {
+        if matches!(self.progress, Progress::NoRoom | Progress::TooMany) {
+            self.blocks = HashMap::default();
+            self.budget.pinned.fetch_sub(take(&mut self.bytes), Relaxed);
         }
     }
 
@@ -290,7 +313,10 @@ fn read_blocks(blocks: &[(Arc<Run>, usize)], pins: &Weak<Mutex<Pinned>>) -> Opti
         pins.upgrade().filter(|it| it.lock().progress == Progress::Reading)?;
         // A failure marks the run, where the next attempt finds it.
         if let Ok(block) = run.read(*index) {
-            pins.upgrade()?.lock().add((run.id(), *index), block);
+            let pins = pins.upgrade()?;
+            let mut pinned = pins.lock();
+            pinned.add((run.id(), *index), block);
+            pinned.release_if_refused();
         }
     }
     let pins = pins.upgrade()?;

@@ -120,7 +120,7 @@ impl Table {
             if let (Some(Value::Collection(old)), Effect::EditRows { edits, .. }) =
                 (old, item.effect)
             {
-                edits.rows().for_each(|row| _ = old.get(row.subkey));
+                edits.rows().for_each(|row| _ = old.has_row(row.subkey));
             }
         }
     }

@@ -193,6 +193,12 @@ impl<'a> Collection<'a> {
         self.in_memory(subkey).or_else(|| self.on_disk?.get(subkey))?.value
     }
 
+    /// Cheaper than [`Self::get`] for a large value on disk.
+    pub(super) fn has_row(self, subkey: &[u8]) -> bool {
+        let on_disk = || self.on_disk.is_some_and(|rows| rows.has(subkey));
+        self.in_memory(subkey).map_or_else(on_disk, |row| row.value.is_some())
+    }
+
     pub(super) fn in_memory(self, subkey: &[u8]) -> Option<Row<'a>> {
         self.trees().find_map(|(rows, _)| rows.get(subkey))
     }

@@ -138,7 +138,7 @@ impl Outcome<'_> {
                 // A change says what each of its rows replaces. A snapshot's rows, which have seqnos, do not.
                 let is_cold = items.residency.cold().is_some();
                 let unknown = edits.rows().take_while(|row| is_cold && row.seqno > 0);
-                let found = Vec::from_iter(unknown.map(|row| old.get(row.subkey).is_some()));
+                let found = Vec::from_iter(unknown.map(|row| old.has_row(row.subkey)));
                 let mut found = found.into_iter();
                 let added = edits
                     .rows()

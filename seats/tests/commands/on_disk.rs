@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use braidstream_log::run::{Entry, Footer, RunWriter, Stack};
 use braidstream_node::{Eviction, PinBudget, Pins, Progress, Settings, Table as _};
-use braidstream_replication::Snapshot;
+use braidstream_replication::{Snapshot, State};
 use braidstream_seats::commands::{encode, lookup};
 use braidstream_seats::resp::ArgsBuf;
 use braidstream_seats::table::{Scratch, Table, Txn};
@@ -84,6 +84,57 @@ fn a_request_is_told_to_try_again_only_if_others_have_taken_its_room() {
     assert_eq!(other.progress(), Progress::Ready);
     let rest = format!("EXISTS {}", keys[20..].join(" "));
     assert_eq!(pin_for(&mut session, &rest, &budget).progress(), Progress::NoRoom);
+}
+
+/// Its next turn may not come while those blocks keep the node full.
+#[test]
+fn a_request_that_will_be_refused_keeps_no_block() {
+    let (mut session, value) = (Session::default(), "v".repeat(LARGE_BYTES));
+    (0..60).for_each(|it| _ = session.say(&format!("SET {it} {value}")));
+    checkpoint(&mut session, &mut Stack::default());
+    evict_all(&mut session);
+    let budget = budget();
+    let mut all =
+        Vec::from_iter((0..60).map(|it| pin_for(&mut session, &format!("EXISTS {it}"), &budget)));
+    assert_eq!(all[59].progress(), Progress::NoRoom);
+    all.drain(..2);
+    assert_eq!(pin_for(&mut session, "EXISTS 59", &budget).progress(), Progress::Ready);
+}
+
+/// What the table has borrowed stays in memory until its job ends, as in a start, which pins nothing.
+#[test]
+fn a_snapshot_keeps_no_block_of_the_rows_that_it_deletes() {
+    // The index cuts long names, so only short ones need no read at all.
+    for name_bytes in [2, 80] {
+        let (mut active, value) = (Session::default(), "v".repeat(50_000));
+        let name = |number: u32| format!("{number:0name_bytes$}");
+        (0..40).for_each(|it| _ = active.say(&format!("HSET jobs {} {value}", name(it))));
+        let mut stack = Stack::default();
+        checkpoint(&mut active, &mut stack);
+        let (mut behind, since) = (Table::open(stack), active.seqno);
+        (1..40).for_each(|it| active.expect(&format!("HDEL jobs {} => 1", name(it))));
+        let (mut snapshot, mut chunk) = (State::snapshot(&active.table, since), Vec::new());
+        assert!(!snapshot.next_chunk(&mut chunk) && snapshot.since() == since);
+        State::absorb(&mut behind, &chunk).unwrap();
+        let borrowed = behind.reads().unwrap().count();
+        assert!(borrowed <= 1, "{borrowed} blocks");
+        active.table = behind;
+        active.expect(&format!("HKEYS jobs => [{}]", name(0)));
+    }
+}
+
+#[test]
+fn the_end_of_a_hashs_last_deadline_reads_no_other_field() {
+    let (mut session, value) = (Session::default(), "v".repeat(LARGE_BYTES));
+    session.say(&format!("HSET row map {value}"));
+    session.expect("HSETEX row PX 10 FIELDS 1 seat ada => 1");
+    let mut stack = Stack::default();
+    checkpoint(&mut session, &mut stack);
+    evict_all(&mut session);
+    let _pins = pin_for(&mut session, "HPERSIST row FIELDS 1 seat", &budget());
+    let run = &stack.runs()[0];
+    let large = (0..run.block_count()).find(|&it| run.line(it).is_lone_row).unwrap();
+    assert!(run.cached(large).is_none());
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
 
 use super::{BadBlock, DataBlock};
@@ -16,9 +17,10 @@ const EXPECTED_BLOCKS: usize = 32 << 10;
 type BlockAddress = (u64, u64);
 type Hasher = BuildHasherDefault<DefaultHasher>;
 
-pub(crate) struct Cache(
-    quick_cache::sync::Cache<BlockAddress, Arc<DataBlock>, Policy, Hasher, Policy>,
-);
+pub(crate) struct Cache {
+    blocks: quick_cache::sync::Cache<BlockAddress, Arc<DataBlock>, Policy, Hasher, Policy>,
+    capacity: Mutex<u64>,
+}
 
 #[derive(Clone, Copy)]
 struct Policy;
@@ -43,11 +45,13 @@ impl Cache {
         let mut options = OptionsBuilder::new();
         options.shards(SHARDS).estimated_items_capacity(EXPECTED_BLOCKS).weight_capacity(bytes);
         let options = options.build().expect("the options are complete");
-        Self(quick_cache::sync::Cache::with_options(options, Policy, Hasher::default(), Policy))
+        let blocks =
+            quick_cache::sync::Cache::with_options(options, Policy, Hasher::default(), Policy);
+        Self { blocks, capacity: bytes.into() }
     }
 
     pub fn get(&self, place: BlockAddress) -> Option<Arc<DataBlock>> {
-        self.0.get(&place)
+        self.blocks.get(&place)
     }
 
     /// Threads that want the same block share one read.
@@ -56,14 +60,24 @@ impl Cache {
         place: BlockAddress,
         read: impl FnOnce() -> Result<Arc<DataBlock>, BadBlock>,
     ) -> Result<Arc<DataBlock>, BadBlock> {
-        self.0.get_or_insert_with(&place, read)
+        self.blocks.get_or_insert_with(&place, read)
     }
 
     pub fn set_capacity(&self, bytes: u64) {
-        self.0.set_capacity(bytes);
+        let mut capacity = self.capacity.lock();
+        *capacity = bytes;
+        self.blocks.set_capacity(bytes);
+    }
+
+    /// Evicts what was pinned when it should have gone. Otherwise only a further read would.
+    pub fn trim(&self) {
+        let capacity = self.capacity.lock();
+        if self.bytes() > *capacity {
+            self.blocks.set_capacity(*capacity);
+        }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.weight()
+        self.blocks.weight()
     }
 }

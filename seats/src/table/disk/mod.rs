@@ -139,19 +139,27 @@ impl Disk {
         key: &[u8],
         subkey: Option<&[u8]>,
     ) -> impl Iterator<Item = (usize, Entry<'a>)> {
-        let hash = key_hash(key, self.footer.seed);
-        let hash = subkey.map_or(hash, |subkey| row_hash(subkey, hash));
-        let locate = move |(depth, filter): (usize, &Option<Filter>)| {
-            let may_have = filter.as_ref().is_none_or(|filter| filter.admits(hash));
-            let run = may_have.then(|| &self.stack.runs()[depth])?;
-            Some((depth, run, run.find(key, subkey, hash)?))
-        };
         // A filter is seldom wrong, so the runs below a block that is missing are not worth reading.
-        let blocks = self.filters.iter().enumerate().filter_map(locate);
-        let blocks = blocks.filter(move |&(depth, ..)| is_wanted(depth));
+        let blocks = self.places(key, subkey).filter(move |&(depth, ..)| is_wanted(depth));
         let blocks = blocks.map_while(|(depth, run, at)| Some((depth, self.reads.block(run, at)?)));
         blocks.filter_map(move |(depth, block)| {
             Some((depth, block.entry(block.search(key, subkey).ok()?)))
+        })
+    }
+
+    /// The runs that may have an entry, newest first, each with its place in the stack and the block.
+    #[inline]
+    fn places(
+        &self,
+        key: &[u8],
+        subkey: Option<&[u8]>,
+    ) -> impl Iterator<Item = (usize, &Arc<Run>, usize)> {
+        let hash = key_hash(key, self.footer.seed);
+        let hash = subkey.map_or(hash, |subkey| row_hash(subkey, hash));
+        self.filters.iter().enumerate().filter_map(move |(depth, filter)| {
+            let may_have = filter.as_ref().is_none_or(|filter| filter.admits(hash));
+            let run = may_have.then(|| &self.stack.runs()[depth])?;
+            Some((depth, run, run.find(key, subkey, hash)?))
         })
     }
 }

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use braidstream_log::run::{Entry, Run};
+use braidstream_log::run::{DataBlock, Entry, Line, Run};
 use braidstream_replication::Seqno;
 use either::Either;
 
@@ -35,13 +35,37 @@ impl<'a> StoredRows<'a> {
     }
 
     pub fn get(self, subkey: &[u8]) -> Option<Row<'a>> {
-        // Other runs have only the rows of collections that it replaced, which must cost no read.
-        let is_in_run = |depth| match self.known_extents() {
-            Some(extents) => extents.iter().any(|it| it.depth == depth),
-            None => self.heads().any(|(it, _)| it == depth),
-        };
+        let is_in_run = |depth| self.is_in_run(depth);
         let (_, entry) = self.disk.versions_in(is_in_run, self.key, Some(subkey)).next()?;
         self.row_in(entry)
+    }
+
+    /// Whether the row is live. It keeps no block, and reads no [lone row](Line::is_lone_row).
+    pub fn has(self, subkey: &[u8]) -> bool {
+        let name = (self.key, Some(subkey));
+        for (depth, run, at) in self.disk.places(name.0, name.1) {
+            let kind = match run.line(at) {
+                _ if !self.is_in_run(depth) => None,
+                Line { is_lone_row: true, key, subkey, .. } => ((key, subkey) == name).then_some(1),
+                _ => {
+                    let look =
+                        |it: &DataBlock| Some(it.entry(it.search(name.0, name.1).ok()?).kind);
+                    self.disk.reads.look_in(run, at, look).unwrap_or(Some(0))
+                }
+            };
+            if let Some(kind) = kind {
+                return kind != 0;
+            }
+        }
+        false
+    }
+
+    /// Other runs have only the rows of collections that it replaced, which must cost no read.
+    fn is_in_run(self, depth: usize) -> bool {
+        match self.known_extents() {
+            Some(extents) => extents.iter().any(|it| it.depth == depth),
+            None => self.heads().any(|(it, _)| it == depth),
+        }
     }
 
     /// The runs' rows under these layers, which are given from the top down. No large value that one of

@@ -132,7 +132,8 @@ impl CollectionMut<'_> {
     /// The head, after the last edit. Finding its deadlines takes two walks, so no edit does that.
     #[inline]
     pub(in crate::table) fn finish(mut self) -> Head {
-        if self.has_loose_deadlines {
+        // With none left, the walk from the end would go on into the fields, and read a value.
+        if self.has_loose_deadlines && !self.head.deadlines.is_empty() {
             let first = self.rows().deadlines().next();
             let last = self.rows().before(&[BY_DEADLINE + 1]).next().and_then(|row| indexed(row.0));
             if let Some(((_, first), (_, last))) = first.zip(last) {

@@ -190,6 +190,21 @@ fn a_table_that_asks_gets_a_census_of_all_its_runs() {
     assert_eq!(run.census(), Some(Census { keys, rows: 0, bytes: 42 * keys }));
 }
 
+#[test]
+fn blocks_that_were_pinned_leave_a_full_cache_with_no_further_read() {
+    let mut model = Model::new(1);
+    (0..300).for_each(|key| model.change(key, false));
+    model.open.store.set_cache_bytes(1 << 20);
+    let runs = model.open.copies.iter().flat_map(|table| table.stack.runs());
+    let pinned = Vec::from_iter(runs.map(|run| run.read(0).unwrap()));
+    model.open.store.set_cache_bytes(16);
+    model.open.checkpointer.scrub();
+    assert!(model.stats().cache_bytes > 1_000);
+    drop(pinned);
+    model.open.checkpointer.scrub();
+    assert_eq!(model.stats().cache_bytes, 0);
+}
+
 fn with_bad_block() -> Model {
     let mut model = Model::new(1);
     (0..150).for_each(|key| model.change(key, false));
