@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use braidstream_replication::PartitionId;
@@ -357,6 +358,12 @@ impl Rounds {
         // Images save what a bad head held. It can be freed once the next commit has left it.
         let bad_segment = shared.state.lock().bad_segment.filter(|&bad| bad >= start.segment);
         let replaces_damage = bad_segment.is_some_and(|bad| bad < head.segment || logged > 0);
+        // A copy with a bad block is busy in the round that this brings. Its repair or removal logs little.
+        let has_left_damage = |(slot, last_entry): (&Slot, &AtomicU64)| {
+            Some(last_entry.load(Relaxed)) > self.began_at && slot.is_damaged()
+        };
+        let replaces_run = self.idle_steps > IDLE_STEPS_WHEN_FULL
+            && self.catalog.manifest.slots.iter().zip(&shared.last_entry).any(has_left_damage);
         let ends_guesses = shared.files.has_unwritten_guesses.load(Relaxed)
             && self.idle_steps
                 > self.began_at.map_or(IDLE_STEPS_WHEN_FULL, |_| IDLE_STEPS_AFTER_GUESSES);
@@ -369,6 +376,7 @@ impl Rounds {
             && ((self.unchanged.1 > QUIET_STEPS && unwritten > least)
                 || shrinkage > least.max(self.peak_data_bytes / 2));
         replaces_damage
+            || replaces_run
             || has_leftovers
             || ends_guesses
             || is_log_long

@@ -245,6 +245,24 @@ fn a_start_reads_no_data_block_and_the_scrubber_finds_the_bad_one() {
 }
 
 #[test]
+fn the_bad_run_of_a_copy_that_is_dropped_goes_with_no_further_write() {
+    let mut model = with_bad_block();
+    (0..100).for_each(|_| model.open.checkpointer.scrub());
+    let bad = model.open.copies.iter().position(|table| table.stack.is_damaged()).unwrap();
+    (model.busy, model.dropped) = (Some(bad as u16), Some(bad as u16));
+    model.open.store.set_memory_short(true);
+    (0..50).for_each(|_| model.settle());
+    model.open.store.set_memory_short(false);
+    let rounds = model.stats().checkpoints_done;
+    (0..50).for_each(|_| model.settle());
+    assert!(model.open.checkpointer.has_damaged_run() && model.stats().checkpoints_done == rounds);
+    model.busy = None;
+    model.append(bad, Change { key: 0, row: None, deletes: true });
+    (0..50).for_each(|_| model.settle());
+    assert!(!model.open.checkpointer.has_damaged_run());
+}
+
+#[test]
 fn a_full_disk_has_room_for_overwrites_and_deletions_and_gets_their_space_back() {
     let mut model = Model::new(1);
     model.disk.set_capacity(Some(60_000));

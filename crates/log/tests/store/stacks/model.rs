@@ -175,6 +175,8 @@ pub struct Model {
     /// A copy of the third partition, on its way to replace the first.
     arriving: Option<(Incoming, Contents)>,
     pub busy: Option<u16>,
+    /// It has no copy, unless it is busy.
+    pub dropped: Option<u16>,
     /// The state after the last synced batch, and after each later one.
     states: VecDeque<[Contents; PARTITIONS]>,
     token: u64,
@@ -203,6 +205,7 @@ impl Model {
             arriving: None,
             open,
             busy: None,
+            dropped: None,
             states,
             token: 0,
         }
@@ -281,7 +284,11 @@ impl Model {
         };
         let image = Blocks(self.open.copies[usize::from(partition)].delta().into());
         let is_busy = self.busy == Some(partition);
-        let offer = if is_busy { Offer::Busy } else { Offer::Image(Box::new(image)) };
+        let offer = match is_busy {
+            true => Offer::Busy,
+            false if self.dropped == Some(partition) => Offer::NoCopy,
+            false => Offer::Image(Box::new(image)),
+        };
         self.open.store.supply_image(partition, offer);
         !is_busy
     }
