@@ -20,4 +20,6 @@ What can be freed is also a debt, which is 100% at an eighth of the limit. Write
 | Have an idle table write a run with its purge point | It takes a round, a run and then the merge, for one number. |
 | **Let the table tell the merges its purge point** | Kept. A merged run can then have a later one than the run above it, so a table takes the latest in its stack. |
 
+Our first version sampled every changed stack at each plan. With collections that takes reads, and in one run of a tester's script stacks reached 31 runs, against 15 on 0.8.0. Now no sample is taken while stacks are deep, unless memory is crowded.
+
 Deletions that no round has written hide nothing yet. So a node that is quiet for 30 s has a round, if 1 MiB is unwritten, and so has one whose data has halved.

@@ -316,3 +316,12 @@ Some expected failures became limits. We asked of each whether a refusal could a
 | `a_gateway_that_hears_no_node_honours_no_rules_that_may_be_old` | By design. It demanded refusals from a gateway whose nodes were paused, which was the cause of [Y35](bugs/y35-gateway-pause-ends-workers.md). It now demands no answer until a node speaks, and then the right one. |
 | `a_login_at_a_node_that_is_cut_off_ends_if_its_password_turns_out_to_be_withdrawn` | Stricter. Such a login is now refused, and `a_login_goes_by_the_rules_that_the_node_has_once_a_table_has_answered` demands that. |
 | `a_bad_library_is_refused_and_replaces_nothing` | The error has new words. It also demands that users still have room. |
+
+## Sizes and purge points, for 0.9.0
+
+| Test | Change |
+|---|---|
+| `seats/tests/table/sizes.rs` | By design. A count is now a whole merge. A state is lost from the newest of several runs, since one run has its own count. |
+| `at_version_2_a_replica_reads_the_keys_that_it_replaces`, `deleted_collections_take_off_nothing_of_their_large_neighbours` | Deleted with the estimates that they tested. Such changes now leave a guess, and other tests demand the exact size after the count. |
+| `Runs::publish` in `seats/tests/table/runs.rs` | By design. A table that is loaded has the purge point of its last image, or of a merge since. |
+| `the_purged_tombstones_of_an_idle_partition_are_freed` | An expected failure now passes. Its model's table now tells the store its purge point, as the real one does, and no other partition is written. |

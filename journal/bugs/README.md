@@ -22,7 +22,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - If another program leaves too little disk for a node's unwritten changes, deletions get `TRYAGAIN` for some seconds. [More](x40-unwritten-changes-wedge-disks.md)
 - If another program leaves too little disk for a node's unwritten changes, deleting older keys frees no room. Growth gets `OOM` until the newly written keys are deleted, or the disk gets more space. [More](new-round-that-fits-is-suspended.md)
 - If a node dies while another's disk is full of waste, and that has too little space left to catch up, their partitions refuse even reads until its merges end, which has taken 8 to over 28 s. Beyond three nodes, other partitions' writes can use that space up. [More](new-death-beside-waste-stops-reads.md)
-- A size that is [estimated](../reads-from-disk.md#keys-on-disk) is never counted in a partition with values of megabytes. A rebuild can then fill a disk.
 - Members that share their first 128 KiB stay in memory. [More](x36-long-names-in-the-index.md)
 - Under 100 MB/s of overwrites on crowded cores, a folder has passed its bound by 2%. [More](../checks-of-0.7.0.md#the-testers-scripts)
 - After a manifest could not be read, a disk that is over half full may lack room for its refill. If such a start, or one with an unreadable log, ends before it registers, its copies count as lost, and may need a forced election. [More](x06-read-error-erases-copy.md)
