@@ -87,9 +87,11 @@ fn invalidate_keys_of(change: &[u8]) {
     _ = decode_change(change, visit);
 }
 
+/// Its readers have been woken when this returns, even if another thread took the key first. So a
+/// reply that is passed on afterwards reaches its connection behind the invalidation (rule C4).
 pub fn invalidate(key: &[u8]) {
-    let readers = SLOTS[usize::from(key_slot(key))].lock().remove(key);
-    readers.inspect(|readers| tell(key, readers));
+    let mut keys = SLOTS[usize::from(key_slot(key))].lock();
+    keys.remove(key).inspect(|readers| tell(key, readers));
 }
 
 pub fn invalidate_partition(partition: PartitionId) {
@@ -106,10 +108,12 @@ fn invalidate_slots(slots: RangeInclusive<u16>) {
 }
 
 fn invalidate_slot(slot: usize) {
-    let keys = std::mem::take(&mut *SLOTS[slot].lock());
+    let mut locked = SLOTS[slot].lock();
+    let keys = std::mem::take(&mut *locked);
     keys.iter().for_each(|(key, readers)| tell(key, readers));
 }
 
+/// Call it under the lock of the key's slot.
 fn tell(key: &[u8], readers: &Readers) {
     readers.iter().for_each(|inbox| inbox.put(key));
     BYTES.fetch_sub(KEY_BYTES + key.len() + readers.len() * READER_BYTES, SeqCst);

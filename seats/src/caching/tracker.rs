@@ -113,7 +113,7 @@ impl Inbox {
         } else {
             replace(&mut mail, Some(Invalidated::Everything));
         }
-        drop(mail);
+        // Under the lock, since whoever finds mail here counts on its owner having been woken.
         if was_empty {
             (self.wake)();
         }
@@ -122,7 +122,34 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::sync::mpsc;
+    use std::time::Duration;
+
     use super::*;
+
+    #[test]
+    fn no_invalidation_returns_while_another_thread_has_yet_to_wake_its_reader() {
+        registry::configure(1, 1 << 30);
+        for second in ["first", "second"] {
+            let (is_woken, (starts, started)) = (Arc::new(AtomicBool::new(false)), mpsc::channel());
+            let flag = is_woken.clone();
+            let tracker = Tracker::new(move || {
+                _ = starts.send(());
+                std::thread::sleep(Duration::from_millis(200));
+                flag.store(true, SeqCst);
+            });
+            for key in ["first", second] {
+                tracker.track(key.as_bytes(), &Custody::default());
+            }
+            std::thread::scope(|scope| {
+                scope.spawn(|| registry::invalidate(b"first"));
+                started.recv().unwrap();
+                registry::invalidate(second.as_bytes());
+                assert!(is_woken.load(SeqCst), "a reply could pass the invalidation of {second}");
+            });
+        }
+    }
 
     #[test]
     fn long_keys_for_many_clients_take_bounded_memory_and_each_client_is_told() {
