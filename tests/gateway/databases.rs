@@ -39,6 +39,9 @@ fn any_keys_of_a_database_share_a_command_a_transaction_or_a_script() {
     assert_says(&client.call("exec"), "-EXECABORT");
 
     assert_eq!(worker.call("auth watch any"), "OK");
+    let unwatched = worker.call(r#"eval "return redis.call('incr', 'a')" 0"#);
+    assert_says(&unwatched, "writes only in watched transactions");
+    assert_eq!(worker.call(r#"eval_ro "return redis.call('get', 'b')" 0"#), "3");
     for (has_rival, outcome) in [(true, "Null"), (false, "4")] {
         assert_eq!(worker.call("watch a b"), "OK");
         if has_rival {
