@@ -83,6 +83,16 @@ fn a_clean_stop_of_another_node_delivers_its_messages_and_closes_nobody() {
 }
 
 #[test]
+fn nobody_publishes_where_only_events_are_expected() {
+    let rig = Rig::start(1);
+    for channel in ["__keyspace@0__:seat", "__keyevent@16", "__keys__:seat"] {
+        let reply = rig.wire(0).call(&format!("PUBLISH {channel} del"));
+        assert_eq!(reply, "-ERR this channel is reserved for keyspace events");
+    }
+    assert_eq!(rig.wire(0).call("PUBLISH __keyboard del"), "0");
+}
+
+#[test]
 fn a_node_that_has_yet_to_be_added_takes_no_subscriber() {
     let mut rig = Rig::start(1);
     let node = rig.cluster.add_node().unwrap();

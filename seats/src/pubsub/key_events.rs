@@ -246,6 +246,13 @@ pub fn is_only_for_events(name: &[u8]) -> bool {
     [KEYSPACE, KEYEVENT, b"__key*__:"].iter().any(|it| name.starts_with(it))
 }
 
+/// Whether a subscription that [is only for events](is_only_for_events) can hear this channel. Its
+/// subscriber stays when messages are lost, so nobody may publish there.
+pub fn is_reserved(channel: &[u8]) -> bool {
+    let has_database = |rest| memchr::memmem::find(rest, AFTER_DATABASE).is_some();
+    is_only_for_events(channel) || channel.strip_prefix(b"__key").is_some_and(has_database)
+}
+
 /// Whether a channel that starts with `start` can be one of these.
 pub fn may_start_with(start: &[u8]) -> bool {
     let mut ours = Vec::new();

@@ -2,11 +2,14 @@
 
 use crate::commands::call::{Call, Failure, Outcome};
 use crate::commands::{MAX_KEY_BYTES, glob};
-use crate::pubsub::board;
 use crate::pubsub::messages::{MAX_PUBLISHED_BYTES, Message};
+use crate::pubsub::{board, key_events};
 use crate::resp::Args;
 
 pub fn publish(call: &mut Call, args: Args) -> Outcome {
+    if key_events::is_reserved(&args[0]) {
+        return Err(Failure::text("ERR this channel is reserved for keyspace events"));
+    }
     send(call, Message { is_sharded: false, channel: &args[0], payload: &args[1], stamp: None })
 }
 
