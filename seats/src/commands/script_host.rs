@@ -43,7 +43,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
     fn try_call(&mut self, args: Args<'_>, may_write: bool, out: &mut Vec<u8>) -> Outcome {
         let name = args.get(0).ok_or(NO_ARGUMENTS)?;
         let Some(spec) = lookup(name) else {
-            return if is_option(name, "time") { self.time(args, out) } else { Err(unknown(name)) };
+            return self.answer_keyless(args, out);
         };
         let key_count = self.check(spec, args, may_write)?;
         let (txn, limits) = (&mut *self.txn, &mut *self.limits);
@@ -120,12 +120,17 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
         }
     }
 
-    fn time(&self, args: Args<'_>, out: &mut Vec<u8>) -> Outcome {
-        self.authorize(
-            &CommandInfo { name: "time", arity: 1, flags: &[], keys: Keys::None },
-            args,
-        )?;
-        write::time(out, self.txn.time().unix_time());
+    /// The few of the port's own commands that a script may call.
+    fn answer_keyless(&self, args: Args<'_>, out: &mut Vec<u8>) -> Outcome {
+        let mut names = ["time", "ping", "echo"].into_iter();
+        let name = names.find(|it| is_option(&args[0], it)).ok_or_else(|| unknown(&args[0]))?;
+        self.authorize(&CommandInfo { name, arity: -1, flags: &[], keys: Keys::None }, args)?;
+        match (name, args.len()) {
+            ("time", 1) => write::time(out, self.txn.time().unix_time()),
+            ("ping", 1) => write::simple(out, "PONG"),
+            ("ping" | "echo", 2) => write::bulk(out, &args[1]),
+            _ => return Err(WRONG_ARITY),
+        }
         Ok(())
     }
 }

@@ -10,8 +10,35 @@ local function refuse(text)
   error({ err = "ERR " .. text })
 end
 
-function redis.register_function(first, callback)
-  local given = type(first) == "table" and first or { function_name = first, callback = callback }
+local FIELDS = { function_name = "string", callback = "function", description = "string", flags = "table" }
+
+-- What is not understood may be meant to forbid writes. It is refused only at loading, so that the
+-- libraries of earlier releases still run.
+local function by_field(first, ...)
+  local is_named = type(first) == "table"
+  if not name and select("#", ...) ~= (is_named and 0 or 1) then
+    refuse("wrong number of arguments to server.register_function")
+  elseif not is_named then
+    return { function_name = first, callback = ... }
+  end
+  local given = {}
+  for field, value in pairs(first) do
+    field = tostring(field):lower()
+    if not name and (FIELDS[field] ~= type(value) or given[field]) then
+      refuse("unknown argument given to server.register_function, or one of the wrong type")
+    end
+    given[field] = value
+  end
+  for index in pairs(not name and given.flags or {}) do
+    if type(index) ~= "number" or index > #given.flags then
+      refuse("unknown flag given")
+    end
+  end
+  return given
+end
+
+function redis.register_function(...)
+  local given = by_field(...)
   local own = given.function_name
   if type(own) ~= "string" or type(given.callback) ~= "function" then
     refuse("register_function needs a name and a function")
@@ -27,6 +54,7 @@ end
 -- As on Valkey, it can call no command while it loads.
 redis.log, redis.LOG_DEBUG, redis.LOG_VERBOSE = api.log, api.LOG_DEBUG, api.LOG_VERBOSE
 redis.LOG_NOTICE, redis.LOG_WARNING = api.LOG_NOTICE, api.LOG_WARNING
+redis.REDIS_VERSION, redis.REDIS_VERSION_NUM = api.REDIS_VERSION, api.REDIS_VERSION_NUM
 library()
 if not name then
   return listing

@@ -238,6 +238,8 @@ end
 
 local server = pick(native, "call pcall")
 server.LOG_DEBUG, server.LOG_VERBOSE, server.LOG_NOTICE, server.LOG_WARNING = 0, 1, 2, 3
+server.REDIS_VERSION, server.REDIS_VERSION_NUM = "7.2.4", 0x070204
+server.REPL_NONE, server.REPL_AOF, server.REPL_REPLICA, server.REPL_SLAVE, server.REPL_ALL = 0, 1, 2, 2, 3
 
 function server.sha1hex(...)
   if select("#", ...) ~= 1 then
@@ -263,6 +265,12 @@ end
 -- Scripts written for older servers ask for what is always the case here.
 function server.replicate_commands()
   return true
+end
+
+function server.set_repl(where)
+  if where ~= server.REPL_ALL then
+    error("Every write is replicated, so only REPL_ALL is supported", 0)
+  end
 end
 
 -- It writes nothing: a script must not be able to flood the node's log.
