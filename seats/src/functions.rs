@@ -63,7 +63,9 @@ impl Library {
             let given = word.strip_prefix("name=").filter(|_| name.is_none());
             name = Some(given.ok_or_else(|| format!("Invalid metadata value given: {word:.128}"))?);
         }
-        let name = checked_name(name.ok_or("Library name was not given")?, "Library")?;
+        let name = name.ok_or("Library name was not given")?;
+        let unquoted = |quote| name.strip_prefix(quote)?.strip_suffix(quote);
+        let name = checked_name(unquoted('"').or(unquoted('\'')).unwrap_or(name), "Library")?;
         if !engine.eq_ignore_ascii_case("lua") {
             return Err(format!("Engine '{engine:.128}' not found"));
         }
@@ -73,7 +75,7 @@ impl Library {
     /// Given no argument, it replies with a listing. The library's lines keep their numbers.
     pub fn script(&self) -> Script {
         let lines = self.code.split_once('\n').map_or("", |it| it.1);
-        let start = "local redis = {} local server = redis local function library()";
+        let start = "local redis = {} local server = redis local function library(...)";
         let end = include_str!("commands/lua/library.lua");
         Script::unchecked(format!("{start}\n{lines}\nend\n{end}").as_bytes())
     }

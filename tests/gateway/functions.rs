@@ -57,6 +57,28 @@ fn a_function_runs_as_a_script_does_with_its_flags_and_its_callers_rights() {
 }
 
 #[test]
+fn a_function_that_says_no_writes_cannot_write_or_is_refused() {
+    let rig = Rig::start(1);
+    let mut client = rig.wire(0);
+    let mut register = |words: &str| {
+        let write = "local function write(keys) return redis.call('SET', keys[1], 1) end";
+        let top = "#!lua name=\"one\"\nlocal _ = ..., redis.REDIS_VERSION_NUM + 0";
+        let code = format!("{top}\n{write}\nredis.register_function{words}");
+        load(&mut client, &["REPLACE"], &code)
+    };
+    for (words, cause) in [
+        ("{function_name='f', callback=write, flag={'no-writes'}}", "unknown argument"),
+        ("{function_name='f', callback=write, flags='no-writes'}", "wrong type"),
+        ("{function_name='f', callback=write, flags={['no-writes']=true}}", "unknown flag"),
+        ("('f', write, {'no-writes'})", "wrong number of arguments"),
+    ] {
+        assert_says(&register(words), cause);
+    }
+    assert_eq!(register("{Function_Name='f', callback=write, Flags={'no-writes'}}"), "one");
+    assert_says(&client.call("fcall f 1 seat"), "Write commands are not allowed");
+}
+
+#[test]
 fn a_bad_library_is_refused_and_replaces_nothing() {
     let rig = Rig::start(1);
     let (gateway, mut node) = (Gateway::start(&rig), rig.wire(0));
