@@ -2,10 +2,10 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use braidstream_config::{ByteSize, Config};
-use braidstream_rig::{Setup, until};
+use braidstream_rig::{Rig, Setup, until};
 use braidstream_seats::gateway::GREETING;
 use braidstream_seats::resp::write;
 
@@ -85,4 +85,25 @@ fn gateways_that_send_long_requests_at_once_share_a_nodes_budget() {
 
     let (gateway, value) = (Gateway::start(&rig), "v".repeat(4 << 20));
     assert_eq!(gateway.wire().0.call(&["SET", "poster", &value]).unwrap().as_str(), Some("OK"));
+}
+
+#[test]
+fn a_publisher_waits_while_the_node_that_carries_its_messages_takes_none() {
+    let mut rig = Rig::start(3);
+    let gateway = Gateway::start(&rig);
+    let channel = (0..).map(|it| format!("news{it}")).find(|it| rig.active_of(it) != 0).unwrap();
+    let (mut client, message) = (gateway.wire(), "m".repeat(256 << 10));
+    // Messages go through the first node that it has a link to.
+    let key = (0..).map(|it| format!("{it}")).find(|it| rig.active_of(it) == 0).unwrap();
+    assert_eq!(client.call(&format!("exists {key}")), "0");
+    let mut publish = || client.0.call(&["SPUBLISH", &channel, &message]).unwrap();
+    assert_eq!(publish().as_integer(), Some(0));
+    rig.cluster.pause(0).unwrap();
+    let paused_at = Instant::now();
+    // The link to it is given up after 3 s, and another node then takes over.
+    let sent = (0..400).take_while(|_| {
+        publish().as_integer().is_some() && paused_at.elapsed() < Duration::from_secs(2)
+    });
+    let sent = sent.count();
+    assert!(sent < 128, "the gateway has taken {} MiB that it cannot pass on", sent / 4);
 }

@@ -22,7 +22,7 @@ use crate::Database;
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::SILENCE;
-use crate::gateway::uplinks::{Message, Uplinks};
+use crate::gateway::uplinks::{Message, Uplinks, backlog};
 use crate::gateway::wire::{Logins, Welcome};
 use crate::port::{Config, Port};
 use crate::standing::Lookout;
@@ -267,6 +267,10 @@ impl braidstream_runtime::Gateway for Backend {
 
     fn broadcast(&self, note: Vec<u8>) {
         own_uplinks().send(Message::Published(note));
+    }
+
+    fn are_broadcasts_behind(&self) -> bool {
+        backlog::is_behind()
     }
 
     fn ask_admin(&self, _: &[u8], _: Asker, answer: AdminAnswer) {

@@ -16,8 +16,8 @@ use crate::blocking::Waiter;
 use crate::port::counters::Counters;
 use crate::port::hot_keys::KeySampler;
 use crate::port::limits::{
-    BATCH_REQUESTS, KEPT_BUFFER_BYTES, NEGLIGIBLE_WAIT, RESERVE_SHARES, THREAD_ADMIN_REQUESTS,
-    THREAD_REQUEST_BYTES, THREAD_REQUESTS,
+    BATCH_REQUESTS, KEPT_BUFFER_BYTES, MIN_ROUND_REQUESTS, NEGLIGIBLE_WAIT, RESERVE_SHARES,
+    THREAD_ADMIN_REQUESTS, THREAD_REQUEST_BYTES, THREAD_REQUESTS,
 };
 use crate::port::output::Output;
 use crate::port::partition_of;
@@ -73,6 +73,11 @@ impl Dispatch {
     /// Whether any connection may start more requests.
     pub fn has_room(&self) -> bool {
         self.requests < THREAD_REQUESTS && self.request_bytes < THREAD_REQUEST_BYTES
+    }
+
+    /// How many partitions a listing may ask at once. Its requests start whether or not there is room.
+    pub fn round_requests(&self) -> usize {
+        (THREAD_REQUESTS.saturating_sub(self.requests) / 2).max(MIN_ROUND_REQUESTS)
     }
 
     /// Whether a connection that has this much open may. Its share of the reserve is a part of

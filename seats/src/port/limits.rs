@@ -54,6 +54,8 @@ pub const THREAD_REQUESTS: usize = 32 << 10;
 pub const THREAD_REQUEST_BYTES: usize = 64 << 20;
 /// One connection may have open this fraction of what is left of the reserve.
 pub const RESERVE_SHARES: usize = 128;
+/// A listing asks this many partitions at once even on a thread that has no room.
+pub const MIN_ROUND_REQUESTS: usize = 4;
 /// The longest reply for which the node reserves no memory.
 pub const UNRESERVED_REPLY_BYTES: usize = 4 << 10;
 /// Buffers shrink back to this when they are no longer needed. If memory is short, or the connection

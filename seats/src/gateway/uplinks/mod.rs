@@ -1,5 +1,6 @@
 //! One gateway thread's links to the nodes, which carry its router's calls.
 
+pub mod backlog;
 mod farewell;
 mod leases;
 mod sites;
@@ -20,6 +21,7 @@ use braidstream_replication::{Malformed, NodeId};
 use braidstream_runtime::{ClientPort, EventLoop};
 use smallvec::SmallVec;
 
+use self::backlog::Backlog;
 use self::farewell::Farewell;
 use self::leases::Leases;
 use self::sites::Sighting;
@@ -66,6 +68,7 @@ pub struct Uplinks {
     attempts: BTreeMap<String, Attempt>,
     /// The link that carries its clients' messages, which keeps their order, and when it last did.
     publisher: Option<(NodeId, Instant)>,
+    backlog: Backlog,
     stamp: Stamp,
     has_lost_messages: bool,
     scratch: Box<[u8]>,
@@ -189,6 +192,7 @@ impl EventLoop for Uplinks {
         }
         let flow = self.take_leave(now);
         self.with_each_link(Link::flush);
+        self.backlog.review(&self.links);
         if let Some(thread) = answers.first().map(|it| it.request.ticket.thread) {
             self.cluster.port().deliver(thread.into(), answers);
         }
@@ -226,6 +230,7 @@ impl Uplinks {
             subscriptions: (index == 0).then(Subscriptions::new),
             attempts: BTreeMap::new(),
             publisher: None,
+            backlog: Backlog::default(),
             stamp: Stamp { publisher: rand::random(), lost_links: 0 },
             has_lost_messages: false,
             scratch: vec![0; READ_BYTES].into(),
@@ -281,18 +286,18 @@ impl Uplinks {
         for message in messages::read(&all).filter(|it| it.is_sharded) {
             let route = routes[usize::from(partition_of(key_slot(message.channel), routes.len()))];
             let node = route.active.filter(|&node| Some(node) != publisher);
-            if let Some(link) = node.and_then(|node| self.links.get_mut(&node)) {
-                wire::put_local_message(&mut link.output, message);
+            if let Some(node) = node.filter(|it| self.links.contains_key(it)) {
+                let put = |out: &mut _| wire::put_local_message(out, message);
+                self.has_lost_messages |= !self.backlog.send(node, &mut self.links, put);
             }
         }
     }
 
     fn publish(&mut self, messages: &[u8], now: Instant) {
         let node = self.publisher.map(|it| it.0).or(self.links.keys().next().copied());
-        match node.and_then(|node| self.links.get_mut(&node)) {
-            Some(link) => wire::put_messages(&mut link.output, messages),
-            None => self.has_lost_messages = true,
-        }
+        let put = |out: &mut _| wire::put_messages(out, messages);
+        self.has_lost_messages |=
+            !node.is_some_and(|it| self.backlog.send(it, &mut self.links, put));
         self.publisher = node.map(|node| (node, now));
     }
 

@@ -19,6 +19,7 @@ pub(super) struct Gather {
     /// The sequence number of the first part. The others follow it.
     first: u32,
     parts: Vec<Vec<u8>>,
+    part_bytes: usize,
     missing: usize,
 }
 
@@ -26,7 +27,7 @@ pub(super) enum Purpose {
     Watch {
         slot: u16,
     },
-    CountKeys,
+    CountKeys(KeyCount),
     /// The one part is the reply.
     Relay,
     Scan(Step),
@@ -34,6 +35,49 @@ pub(super) enum Purpose {
     Library(LibraryChange),
     Edit(Revision),
     Rules(Question),
+}
+
+/// `DBSIZE`, between its rounds.
+pub(super) struct KeyCount {
+    extent: Extent,
+    left: Vec<u16>,
+    total: i64,
+}
+
+impl KeyCount {
+    fn ask(mut self, session: &mut Session, sink: &mut Sink) {
+        let asked = self.left.len().min(sink.dispatch.round_requests());
+        for partition in self.left.drain(..asked) {
+            encode::key_count(self.extent, &mut sink.dispatch.program);
+            session.submit(read_of(partition, sink.dispatch.shared.config.partitions), sink);
+        }
+        session.await_parts(Purpose::CountKeys(self), asked, sink);
+    }
+
+    fn go_on(mut self, parts: &[Vec<u8>], session: &mut Session, sink: &mut Sink) {
+        match total_keys(parts).map(|keys| self.total += keys) {
+            Err(Failure(text)) => sink.fail(text),
+            Ok(()) if self.left.is_empty() => {
+                sink.output.push_with(|it| write::integer(it, self.total))
+            }
+            Ok(()) => {
+                // Each round has a time limit of its own.
+                sink.dispatch.set_arrival(None);
+                self.ask(session, sink);
+            }
+        }
+    }
+}
+
+impl Gather {
+    pub fn allocated_bytes(&self) -> usize {
+        let own = match &self.purpose {
+            Purpose::Sweep(sweep) => sweep.allocated_bytes(),
+            Purpose::CountKeys(count) => count.left.capacity() * size_of::<u16>(),
+            _ => 0,
+        };
+        own + self.part_bytes + size_of_val(&self.parts[..])
+    }
 }
 
 impl Session {
@@ -66,12 +110,16 @@ impl Session {
     pub fn gather(&mut self, sequence: u32, reply: &[u8], sink: &mut Sink) {
         let Some(gather) = &mut self.gather else { return };
         gather.parts[sequence.wrapping_sub(gather.first) as usize] = reply.to_vec();
+        gather.part_bytes += reply.len();
         gather.missing -= 1;
         self.finish_if_gathered(sink);
     }
 
     pub fn is_sweeping(&self) -> bool {
-        matches!(self.gather.as_deref(), Some(Gather { purpose: Purpose::Sweep(_), .. }))
+        matches!(
+            self.gather.as_deref(),
+            Some(Gather { purpose: Purpose::Sweep(_) | Purpose::CountKeys(_), .. })
+        )
     }
 
     /// A flush whose client has given up would delete writes that were made long afterwards.
@@ -89,7 +137,13 @@ impl Session {
     /// Waits for the replies to the last `parts` programs.
     pub(super) fn await_parts(&mut self, purpose: Purpose, parts: usize, sink: &mut Sink) {
         let first = sink.output.next_sequence().wrapping_sub(parts as u32);
-        let gather = Gather { purpose, first, parts: vec![Vec::new(); parts], missing: parts };
+        let gather = Gather {
+            purpose,
+            first,
+            parts: vec![Vec::new(); parts],
+            part_bytes: 0,
+            missing: parts,
+        };
         self.gather = Some(Box::new(gather));
         self.finish_if_gathered(sink);
     }
@@ -105,7 +159,7 @@ impl Session {
                 reply = parts.swap_remove(0);
                 Ok(())
             }
-            Purpose::CountKeys => total_keys(&parts).map(|total| write::integer(&mut reply, total)),
+            Purpose::CountKeys(count) => return count.go_on(&parts, self, sink),
             Purpose::Scan(step) => step.finish(&parts, &mut reply),
             Purpose::Library(change) => return change.go_on(&parts[0], self, sink),
             Purpose::Edit(revision) => return revision.go_on(parts.swap_remove(0), self, sink),
@@ -155,12 +209,7 @@ pub(super) fn count_keys(
         if args[0].eq_ignore_ascii_case(b"dbsize") { Extent::Database } else { Extent::Partition };
     let view = sink.dispatch.shared.view();
     session.check_coverage(&view, sink.dispatch.shared.config.listings)?;
-    let partitions = session.partitions_in(extent, &view);
-    for &partition in &partitions {
-        encode::key_count(extent, &mut sink.dispatch.program);
-        session.submit(read_of(partition, view.partitions()), sink);
-    }
-    session.await_parts(Purpose::CountKeys, partitions.len(), sink);
+    KeyCount { extent, left: session.partitions_in(extent, &view), total: 0 }.ask(session, sink);
     Ok(())
 }
 

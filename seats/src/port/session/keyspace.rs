@@ -19,6 +19,8 @@ use crate::resp::{Args, ArgsBuf, SLOT_COUNT, key_slot, parse_unsigned, write};
 
 /// How many partitions are asked at once.
 const ROUND_PARTITIONS: usize = 64;
+/// About what the allocator adds to a key.
+const KEY_OVERHEAD_BYTES: usize = 8;
 
 pub(super) struct Sweep {
     goal: Goal,
@@ -31,8 +33,13 @@ pub(super) struct Sweep {
 }
 
 enum Goal {
-    /// `KEYS` first checks that there are few enough. It holds the words of the `SCAN` that follows.
-    Count(ArgsBuf),
+    /// `KEYS` first checks that there are few enough.
+    Count {
+        /// The words of the `SCAN` that follows, and the partitions that have been counted for it.
+        scan: ArgsBuf,
+        counted: Vec<(u16, u64)>,
+        keys: i64,
+    },
     /// A scan can give a key twice.
     List {
         scan: ArgsBuf,
@@ -87,7 +94,7 @@ pub(super) fn keys(session: &mut Session, args: Args, sink: &mut Sink) -> Result
         return Err(Failure(format!("ERR a pattern of KEYS may have at most {NAME_BYTES} bytes")));
     }
     let scan = ArgsBuf::from_iter([&b"SCAN"[..], b"0", b"MATCH", &args[1]]);
-    Sweep::start(Goal::Count(scan), session, sink)
+    Sweep::start(Goal::Count { scan, counted: Vec::new(), keys: 0 }, session, sink)
 }
 
 pub(super) fn flush(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
@@ -149,20 +156,32 @@ impl Sweep {
         Self { goal, left, reshuffles: view.reshuffles, is_abandoned: false, rounds: 0 }
     }
 
+    pub fn allocated_bytes(&self) -> usize {
+        let found = match &self.goal {
+            Goal::Count { counted, .. } => size_of_val(&counted[..]),
+            Goal::List { keys, bytes, .. } => {
+                bytes + keys.capacity() * (size_of::<Box<[u8]>>() + KEY_OVERHEAD_BYTES)
+            }
+            Goal::Flush(..) => 0,
+        };
+        found + self.left.capacity() * size_of::<(u16, u64)>()
+    }
+
     fn ask(mut self, session: &mut Session, sink: &mut Sink) {
         sink.dispatch.shared.gateway.note_scan();
         self.rounds += 1;
         let most = match self.goal {
-            Goal::Count(_) => usize::MAX,
+            Goal::Count { .. } => usize::MAX,
             // The first partition mostly has a key.
             Goal::List { wanted: Wanted::Any, .. } => self.rounds.pow(2).min(ROUND_PARTITIONS),
             _ => ROUND_PARTITIONS,
         };
-        let (asked, caller) = (self.left.len().min(most), session.grant());
+        let (asked, caller) =
+            (self.left.len().min(most).min(sink.dispatch.round_requests()), session.grant());
         for &(partition, cursor) in &self.left[self.left.len() - asked..] {
             let program = &mut sink.dispatch.program;
             match &self.goal {
-                Goal::Count(_) => encode::key_count(Extent::Database, program),
+                Goal::Count { .. } => encode::key_count(Extent::Database, program),
                 Goal::List { scan, .. } => {
                     encode::scan_as(caller.as_deref(), cursor, scan.args(), program)
                 }
@@ -218,11 +237,18 @@ impl Sweep {
     }
 
     fn take(&mut self, parts: &[Vec<u8>]) -> Result<(), Failure> {
-        if let Goal::Count(scan) = &mut self.goal {
-            if total_keys(parts)? > LISTED_KEYS {
+        let asked = self.left.split_off(self.left.len() - parts.len());
+        if let Goal::Count { scan, counted, keys } = &mut self.goal {
+            *keys += total_keys(parts)?;
+            if *keys > LISTED_KEYS {
                 let text = format!("ERR this node has over {LISTED_KEYS} keys, too many for KEYS");
                 return Err(Failure(text + "; use SCAN or CLUSTERSCAN"));
             }
+            counted.extend(asked);
+            if !self.left.is_empty() {
+                return Ok(());
+            }
+            self.left = std::mem::take(counted);
             self.goal = Goal::List {
                 scan: std::mem::take(scan),
                 wanted: Wanted::All,
@@ -231,7 +257,6 @@ impl Sweep {
             };
             return Ok(());
         }
-        let asked = self.left.split_off(self.left.len() - parts.len());
         for ((partition, _), part) in asked.into_iter().zip(parts) {
             self.left.extend(self.goal.take_step(part)?.map(|cursor| (partition, cursor)));
         }

@@ -205,6 +205,7 @@ impl Session {
     pub fn allocated_bytes(&self) -> usize {
         self.transaction.byte_len()
             + self.order.allocated_bytes()
+            + self.gather.as_ref().map_or(0, |it| it.allocated_bytes())
             + self.watches.allocated_bytes()
             + self.pipelines.allocated_bytes()
             + self.tracking.as_ref().map_or(0, |it| it.allocated_bytes())
