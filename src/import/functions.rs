@@ -30,12 +30,15 @@ impl Functions {
                 Err(error) => found.unsupported.push(format!("  {}: {error}", primary.address)),
             }
         }
-        let mut owners = BTreeMap::new();
+        let (mut owners, mut kept) = (BTreeMap::new(), Vec::new());
         // A library of the cluster's own stays, unless the source has one of its name.
         for code in if versions.is_empty() { Vec::new() } else { bulk::libraries(admin)? } {
-            claim_functions(&bulk::library_name(&code)?, code.as_bytes(), &mut owners)?;
+            let name = bulk::library_name(&code)?;
+            if !versions.contains_key(&name) {
+                claim_functions(&name, code.as_bytes(), &mut owners)?;
+                kept.push(code);
+            }
         }
-        owners.retain(|_, library| !versions.contains_key(library));
         for (name, versions) in versions {
             let mut check = || {
                 ensure!(
@@ -49,6 +52,10 @@ impl Functions {
                 Ok(code) => found.libraries.push(code),
                 Err(error) => found.unsupported.push(format!("  library {name}: {error}")),
             }
+        }
+        if let Err(error) = bulk::ensure_libraries_fit(&[&kept[..], &found.libraries].concat()) {
+            found.unsupported.push(format!("  every library: {error}"));
+            found.libraries.clear();
         }
         Ok(found)
     }

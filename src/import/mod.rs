@@ -191,7 +191,7 @@ pub fn run(args: Args) -> Result<()> {
     let copied = scan(&source, pass).and_then(|scanned| {
         source.ensure_unchanged(&login, Some(&scanned.listed))?;
         refuse_unsupported(&scanned.tally)?;
-        bulk::load_libraries(&admin, &libraries).map(|()| scanned)
+        run.load_libraries(&libraries).map(|()| scanned)
     });
     let Scanned { tally, repeats, .. } = run.end(copied, INCOMPLETE)?;
     let found = bulk::count_keys(&admin).context(UNCHECKED)? as u64;

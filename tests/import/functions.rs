@@ -42,6 +42,12 @@ fn libraries_come_from_every_valkey_primary_and_one_that_cannot_stops_the_import
         assert_eq!(key_count(&rig), 0);
         source.tell(&source.nodes[1].clone(), &format!("FUNCTION DELETE {name}"));
     }
+    let many = Vec::from_iter((0..20).map(|at| format!("big{at}")));
+    many.iter().for_each(|name| load(&source, 1, &library(name, name, &long[..60 << 10])));
+    assert_refused(run_import(&rig, &(source.flags() + " --dry-run")), "every library");
+    for name in many {
+        source.tell(&source.nodes[1].clone(), &format!("FUNCTION DELETE {name}"));
+    }
     load(&source, 1, &unsupported[0].0);
     let said = run_import(&rig, &(source.flags() + " --skip-unsupported")).unwrap();
     assert_says(&said, "library bad");

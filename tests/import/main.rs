@@ -16,5 +16,6 @@ mod refusals;
 mod round_trip;
 #[path = "../support/samples.rs"]
 mod samples;
+mod stalls;
 mod target;
 mod valkey;

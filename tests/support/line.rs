@@ -22,6 +22,8 @@ pub struct Line {
 #[derive(Default)]
 struct State {
     fails_at: Option<&'static str>,
+    /// How many more times that text still gets through.
+    spared: usize,
     held: Vec<Held>,
     is_closed: bool,
 }
@@ -65,11 +67,21 @@ impl Line {
 
     /// From now on, bytes that contain `text` are held back, and their sender loses its connection.
     pub fn fail_at(&self, text: &'static str) {
-        self.state.lock().unwrap().fails_at = Some(text);
+        self.fail_after(text, 0);
+    }
+
+    /// The same, once the text has got through so many times.
+    pub fn fail_after(&self, text: &'static str, times: usize) {
+        let mut state = self.state.lock().unwrap();
+        (state.fails_at, state.spared) = (Some(text), times);
+    }
+
+    pub fn has_failed(&self) -> bool {
+        !self.state.lock().unwrap().held.is_empty()
     }
 
     pub fn wait_for_failure(&self) {
-        until("the line fails", || !self.state.lock().unwrap().held.is_empty());
+        until("the line fails", || self.has_failed());
     }
 
     pub fn mend(&self) {
@@ -107,8 +119,11 @@ fn carry(state: &Mutex<State>, client: TcpStream, mut server: TcpStream) {
     for requests in chunks(&client) {
         let mut state = state.lock().unwrap();
         if state.fails_at.is_some_and(|text| String::from_utf8_lossy(&requests).contains(text)) {
-            client.shutdown(Shutdown::Both).ok();
-            return state.held.push(Held { server, requests, replies });
+            if state.spared == 0 {
+                client.shutdown(Shutdown::Both).ok();
+                return state.held.push(Held { server, requests, replies });
+            }
+            state.spared -= 1;
         }
         drop(state);
         server.write_all(&requests).ok();

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_admin::Admin;
 use braidstream_seats::bulk::{
-    BulkWriter, OpenCollection, Run, count_keys, is_own_key, load_libraries, read_marker,
+    BulkWriter, OpenCollection, Run, count_keys, is_own_key, read_marker,
 };
 use braidstream_seats::resp::key_slot;
 use braidstream_seats::table::{Effect, Entry, Kind, Table, Value, decode_chunk, packed_size};
@@ -119,7 +119,7 @@ pub fn restore(
             });
             results.into_iter().collect()
         });
-        let written = written.and_then(|()| load_libraries(admin, &catalog.head.libraries));
+        let written = written.and_then(|()| run.load_libraries(&catalog.head.libraries));
         run.end(written, "the restore is unfinished; run it again to go on")
     })?;
     Ok(total.into_inner().expect("no holder panics"))

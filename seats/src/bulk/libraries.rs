@@ -3,15 +3,19 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
+use braidstream_cluster::{UserChanges, Users};
 use braidstream_runtime::admin::Admin;
 
-use super::{call_any_node, retry};
+use super::{Pipeline, Run, connect_to_any, retry};
 use crate::commands::{Executor, encode, lookup};
-use crate::functions::Library;
+use crate::functions::{Library, record_name};
 use crate::resp::{ArgsBuf, OwnedReply, Protocol, Value, parse_reply};
 use crate::table::{Scratch, Table};
 
 pub const LIST_LIBRARIES: [&[u8]; 3] = [b"FUNCTION", b"LIST", b"WITHCODE"];
+/// `FUNCTION LOAD` takes it in place of `REPLACE`. The load then applies only if no user or library has
+/// changed since the connection's last `FUNCTION LIST`.
+pub(crate) const BULK_REPLACE: &str = "bulkreplace";
 
 /// No other node, and no later try, would answer otherwise.
 #[derive(Debug, thiserror::Error)]
@@ -46,8 +50,13 @@ pub fn library_name(code: &str) -> Result<String> {
     Ok(Library::new(code.as_bytes()).map_err(anyhow::Error::msg)?.name)
 }
 
-/// Runs a library in this process as `FUNCTION LOAD` would, and gives its functions' names.
+/// The names of its functions. It fails if `FUNCTION LOAD` would.
 pub fn try_library(code: &[u8]) -> Result<Vec<String>> {
+    Ok(run_library(code)?.functions.into_iter().map(|function| function.name).collect())
+}
+
+/// Runs it in this process as a node would.
+fn run_library(code: &[u8]) -> Result<Library> {
     let (mut library, mut program) = (Library::new(code).map_err(anyhow::Error::msg)?, Vec::new());
     let (spec, words) = (lookup(b"eval_ro").expect("it is a command"), ["EVAL_RO", "", "0"]);
     encode::command(spec, ArgsBuf::from_iter(words).args(), Some(&library.script()), &mut program)
@@ -61,24 +70,45 @@ pub fn try_library(code: &[u8]) -> Result<Vec<String>> {
         Value::Error(text) => bail!("{}", String::from_utf8_lossy(text)),
         listing => library.take_listing(&listing).map_err(anyhow::Error::msg)?,
     }
-    Ok(library.functions.into_iter().map(|function| function.name).collect())
+    Ok(library)
+}
+
+/// Fails if together they are more than a cluster holds.
+pub fn ensure_libraries_fit(libraries: &[String]) -> Result<()> {
+    let record = |code: &String| {
+        let library = run_library(code.as_bytes())?;
+        Ok((record_name(&library.name), Some(library.record())))
+    };
+    let changes =
+        UserChanges { revision: 0, rules: libraries.iter().map(record).collect::<Result<_>>()? };
+    Ok(Users::default().edited(&changes, 1).map(drop)?)
 }
 
 pub fn libraries(admin: &Admin) -> Result<Vec<String>> {
-    libraries_in(&call_any_node(admin, &LIST_LIBRARIES)?)
+    libraries_in(&connect_to_any(admin)?.call(&LIST_LIBRARIES)?)
 }
 
-/// Replaces any with the same names.
-pub fn load_libraries(admin: &Admin, libraries: &[String]) -> Result<()> {
-    libraries.iter().try_for_each(|code| {
-        retry(|| {
-            match call_any_node(admin, &[b"FUNCTION", b"LOAD", b"REPLACE", code.as_bytes()])? {
-                Value::Error(text) => {
-                    let line = code.lines().next().unwrap_or_default();
-                    bail!("cannot load the library \"{line}\": {}", String::from_utf8_lossy(&text))
+impl Run<'_> {
+    /// Replaces any with the same names. Each load rests on a listing from before the run last found
+    /// its marker, so one that comes late undoes nothing that a later run or a client has done.
+    pub fn load_libraries(&self, libraries: &[String]) -> Result<()> {
+        let mut pipeline = Pipeline::new(self.admin);
+        for code in libraries {
+            let mut load = || {
+                let mut node = connect_to_any(self.admin)?;
+                // No library has an empty name, so the listing is short.
+                node.call(&["FUNCTION", "LIST", "LIBRARYNAME", ""])?;
+                if let Err(over) = self.ensure_marker(&mut pipeline) {
+                    return Ok(Err(over));
                 }
-                _ => Ok(()),
-            }
-        })
-    })
+                match node.call(&["FUNCTION", "LOAD", BULK_REPLACE, code])? {
+                    Value::Error(text) => bail!("{}", String::from_utf8_lossy(&text)),
+                    _ => Ok(Ok(())),
+                }
+            };
+            let line = code.lines().next().unwrap_or_default();
+            retry(&mut load).with_context(|| format!("cannot load the library \"{line}\""))??;
+        }
+        Ok(())
+    }
 }

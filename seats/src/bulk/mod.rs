@@ -13,8 +13,9 @@ use anyhow::{Context, Result, bail};
 use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState, Stream};
 
 pub use self::flush::flush;
+pub(crate) use self::libraries::BULK_REPLACE;
 pub use self::libraries::{
-    LIST_LIBRARIES, MayNotList, libraries, libraries_in, library_name, load_libraries,
+    LIST_LIBRARIES, MayNotList, ensure_libraries_fit, libraries, libraries_in, library_name,
     named_libraries_in, try_library,
 };
 pub use self::pipeline::Pipeline;
@@ -22,7 +23,7 @@ pub use self::reader::{BulkReader, DumpedKey, partition_keys};
 pub(crate) use self::run::intents_key;
 pub use self::run::{Run, is_own_key, read_marker};
 pub use self::writer::{BulkWriter, OpenCollection};
-use crate::resp::{Connection, OwnedReply};
+use crate::resp::Connection;
 
 /// The bulk commands may change in any release, so both sides must be of one.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -47,11 +48,10 @@ pub fn live_nodes(status: &ClusterStatus) -> impl Iterator<Item = String> {
     up.filter(|node| status.map.is_alive(node.id)).filter_map(|node| status.address_of(node.id))
 }
 
-/// Sends a request that has no key, once.
-pub fn call_any_node(admin: &Admin, words: &[&[u8]]) -> Result<OwnedReply> {
+fn connect_to_any(admin: &Admin) -> Result<Connection<Stream>> {
     let status = admin.status_of_the_living(false)?;
     let node = live_nodes(&status).find_map(|address| connect(admin, &address, TIMEOUT).ok());
-    Ok(node.context("no node of the cluster is up")?.call(words)?)
+    node.context("no node of the cluster is up")
 }
 
 /// Counts the keys of all a cluster's databases, at a moment when no partition changes hands.

@@ -145,7 +145,7 @@ impl<'a> Run<'a> {
         pipeline.send().map(drop)
     }
 
-    fn ensure_marker(&self, pipeline: &mut Pipeline) -> Result<()> {
+    pub(super) fn ensure_marker(&self, pipeline: &mut Pipeline) -> Result<()> {
         ensure!(marker(pipeline)?.as_ref() == Some(&self.marker), TAKEN_OVER);
         Ok(())
     }

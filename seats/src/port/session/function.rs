@@ -9,6 +9,7 @@ use braidstream_runtime::Records;
 use super::edit::Change;
 use super::gather::{Purpose, decode};
 use super::{Failure, Session, Subcommand, quoted};
+use crate::bulk::BULK_REPLACE;
 use crate::commands::glob::Matcher;
 use crate::commands::{MAX_SCRIPT_BYTES, encode, lookup};
 use crate::functions::{Library, is_record, record_name};
@@ -17,9 +18,6 @@ use crate::port::limits::NAME_BYTES;
 use crate::resp::{Args, ArgsBuf, Protocol, write};
 
 const NO_FUNCTIONS_YET: &str = "LOADING the node has not learnt the cluster's functions yet";
-/// A tool gives it in place of `REPLACE`. The load then applies only if no user or library has changed
-/// since the connection's last `FUNCTION LIST`.
-const BULK_REPLACE: &str = "bulkreplace";
 const NOT_FOUND: &str = "Library not found";
 const MATCH_WORK: usize = 1 << 20;
 
