@@ -47,6 +47,14 @@ fn a_confirmed_edit_holds_at_once_at_every_node_and_gateway() {
     assert_eq!([caller.call("multi"), caller.call("fcall version 1 a")], ["OK", "QUEUED"]);
     assert_eq!(load_version(node, 101), "shop");
     assert_eq!(caller.call("exec"), "101");
+
+    // A stale read's table cannot, so that is refused.
+    let reader = "#!lua name=reader\nredis.register_function{function_name='read', \
+                  callback=function() return 1 end, flags={'no-writes'}}";
+    assert_eq!([load(node, &[], reader), node.call("readonly stale")], ["reader", "OK"]);
+    assert_eq!([node.call("multi"), node.call("fcall_ro read 0")], ["OK", "QUEUED"]);
+    assert_eq!(caller.call("function delete reader"), "OK");
+    assert_says(&node.call("exec"), "-EXECABORT");
 }
 
 #[test]

@@ -84,12 +84,22 @@ pub(crate) trait Leader: Send + 'static {
 
 impl Leader for (Control, Handle) {
     fn take_turn(&mut self) -> anyhow::Result<EditTurn> {
-        Ok(self.1.block_on(EditTurn::take(&self.0))?)
+        let control = self.0.clone();
+        Ok(wait_for(&self.1, async move { EditTurn::take(&control).await })?)
     }
 
     fn order(&mut self, order: EditOrder) -> Result<(), RequestError> {
-        self.1.block_on(order.give(&self.0))
+        let control = self.0.clone();
+        wait_for(&self.1, async move { order.give(&control).await })
     }
+}
+
+/// `block_on` would panic in a timer if the node stopped meanwhile.
+fn wait_for<T: Send + 'static>(
+    runtime: &Handle,
+    task: impl Future<Output = Result<T, RequestError>> + Send + 'static,
+) -> Result<T, RequestError> {
+    runtime.block_on(runtime.spawn(task)).unwrap_or(Err(RequestError::Stopping))
 }
 
 struct Waiting {
@@ -109,8 +119,11 @@ impl UserEditor {
                 queue.push_front(first);
                 queue.extend(arrivals.try_iter());
                 let Err(reason) = edit(&mut leader, &mut queue) else { continue };
-                while let Some(late) = queue.pop_front_if(|it| Instant::now() >= it.deadline) {
-                    late.edit.finish(Err(EditError::Failed(reason.clone())));
+                for Waiting { edit, deadline } in std::mem::take(&mut queue) {
+                    match Instant::now() < deadline && !edit.is_abandoned() {
+                        true => queue.push_back(Waiting { edit, deadline }),
+                        false => edit.finish(Err(EditError::Failed(reason.clone()))),
+                    }
                 }
                 std::thread::sleep(RETRY_PAUSE);
             }

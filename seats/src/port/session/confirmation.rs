@@ -9,7 +9,9 @@ use braidstream_node::{Refusal, Request};
 
 use super::gather::{Purpose, decode};
 use super::own::Own;
+use super::subscriptions::would_miss_messages;
 use super::{Failure, Session, login};
+use crate::acl::catalog;
 use crate::commands::{ARE_CURRENT, Route, Spec, Stamp, encode};
 use crate::port::dispatch::Sink;
 use crate::port::refusal::CUT_OFF;
@@ -104,6 +106,12 @@ impl Session {
             // A removed node only sends its clients on.
             "auth" | "hello" => !shared.is_removed() && login::rests_on_cluster(args, shared),
             "function" => true,
+            // Libraries send these with each connection, or before each read that they cache.
+            "client" if catalog::find("client", args).is_some_and(|it| !it.is_in("admin")) => false,
+            // Such a node takes no subscriber, and says where to go.
+            _ if own.subscribes() && (shared.is_removed() || would_miss_messages(args, shared)) => {
+                false
+            }
             name if self.user.is_some() => !NEED_NO_CONFIRMATION.split(' ').any(|it| it == name),
             "acl" => {
                 ["setuser", "deluser", "getuser", "users", "list", "dryrun"].into_iter().any(is)
@@ -119,11 +127,17 @@ impl Session {
         }
     }
 
+    /// `None` if the port's rules have changed since the request, or its transaction, began.
+    #[inline]
+    pub(super) fn admitting_rules(&self, shared: &Shared) -> Option<Name> {
+        Some(shared.rules.name()).filter(|&it| it == self.confirmation.admitted_by)
+    }
+
     /// Has the table check that the program was admitted by the current rules.
     #[inline]
     pub(super) fn stamp(&self, program: &mut Vec<u8>, shared: &Shared) {
         if shared.rules.are_stamped() {
-            let rules = Some(shared.rules.name()).filter(|&it| it == self.confirmation.admitted_by);
+            let rules = self.admitting_rules(shared);
             let (user, created) =
                 self.account().map_or((&[][..], 0), |it| (it.name.as_bytes(), it.created));
             Stamp { rules: rules.unwrap_or(UNSURE), user, created }.put(program);

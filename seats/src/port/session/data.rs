@@ -150,6 +150,14 @@ pub(super) fn exec(session: &mut Session, _: Args, sink: &mut Sink) -> Result<()
     let outcome = session.transaction.finish(&mut sink.dispatch.program);
     let outcome = outcome.map(|route| {
         match session.exec_verdict(route.slot) {
+            // A stale read's table cannot give it the new code.
+            ExecVerdict::Run
+                if calls_functions
+                    && session.may_read_stale(route)
+                    && session.admitting_rules(&sink.dispatch.shared).is_none() =>
+            {
+                sink.fail("EXECABORT Transaction discarded because of: users or functions changed");
+            }
             ExecVerdict::Run => {
                 if session.is_watching {
                     session.watched_execs.add(sink.output.next_sequence(), session.protocol);
