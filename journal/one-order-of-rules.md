@@ -36,6 +36,8 @@ The reply waits until a round vouches for the edit.
 
 ## What it costs
 
+On four crowded cores, a named user's `GET` took 457 µs at a node and the default user's 495 µs, at the median. At a gateway they took 1,009 and 915 µs. A login took 456 and 1,471 µs. Beside 108 edits a second, no request failed, and a login at a gateway took 14 ms.
+
 - A named user's login, and each batch of its stale reads, denials or commands such as `SCAN` and `INFO`, waits for one more round. So does any login with a password at a gateway.
 - Those are refused while the node is loading, or hears no majority. The configured passwords work at a node as before.
 - An edit is refused without a Raft leader, without most members, at a site that does not sell, and if its client has closed its side of the connection.
@@ -46,6 +48,7 @@ The reply waits until a round vouches for the edit.
 
 - A client that gives up on an edit, and whose close never arrives, looks like one that still waits. Its edit can apply when a paused node wakes.
 - A majority is of the members that count in the asker's map, as for the time. A node that is cut off just as the members change still counts the old ones. It would go by old rules only if most of those had missed both that change and the edit.
+- A message is no request. A subscriber gets messages by its old rules until its own node has the edit, or has been cut off for a second.
 - A gateway of 0.8.0 stamps nothing, and keeps its old ways until it is upgraded.
 
 ## Tests

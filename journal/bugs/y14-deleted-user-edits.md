@@ -9,6 +9,7 @@ An admin that kept applying its own rules was back after 30 of 30 deletions. A d
 **Cause.** Rights were checked when the request was read, and never again. A gateway passed loads on with the admin password.
 
 **Fix.** An edit checks its author in the users that it is worked out from, and the map takes it only if those are unchanged. See [the design](../one-order-of-rules.md). A node's log names the author of a gateway's edit.
+The two other ways to set users are shut to a named admin: a gateway's order needs the admin password, and a follower's copy needs a site that does not sell.
 
 **Cost.** None beyond rule U1's.
 

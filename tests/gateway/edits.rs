@@ -5,8 +5,10 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
+use braidstream_cluster::{Site, SiteChange};
 use braidstream_local::Signal;
-use braidstream_rig::{Rig, Setup, Wire, assert_says, until};
+use braidstream_rig::{Rig, Setup, Wire, assert_says, show, until};
+use braidstream_runtime::admin::{Operation, Request};
 
 use crate::functions::{library, load};
 use crate::support::Gateway;
@@ -120,6 +122,25 @@ fn a_deleted_admin_cannot_make_itself_again() {
             (1..200).map_while(|_| user.0.receive().ok()).for_each(drop);
         }
         assert_eq!(admin.call("acl users"), "default");
+    }
+}
+
+#[test]
+fn no_admin_request_sets_the_users_past_the_check_of_its_author() {
+    let rig = Setup::nodes(1).init("").start();
+    let (mut admin, mut named) = (rig.wire(0), rig.wire(0));
+    admin.0.authenticate(None, &rig.read("admin-password")).unwrap();
+    assert_eq!(admin.call(&format!("{SHOP} role=admin")), "OK");
+    assert_eq!(named.call("auth shop secret"), "OK");
+    let ask = |wire: &mut Wire, request: Request| {
+        show(&wire.0.call(&[&b"BRAID"[..], &request.to_json()]).unwrap())
+    };
+    assert_says(&ask(&mut named, Request::EditTurn), "admin password");
+    until("its version is raised", || rig.status().map.knows_edits());
+    for (users, reply) in [(Some(Default::default()), "the cluster changed"), (None, "null")] {
+        let change = SiteChange { site: Site { revision: 1, ..Site::default() }, users };
+        let request = Request::Operate(Operation::ChangeSite(Box::new(change)));
+        assert_says(&ask(&mut named, request), reply);
     }
 }
 

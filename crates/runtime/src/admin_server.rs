@@ -65,7 +65,9 @@ impl<T: Table> Admin<T> {
             "an admin request may have {MAX_REQUEST_BYTES} bytes at most"
         );
         let request = Request::from_json(json).context("not an admin request")?;
-        if request.needs_admin_password() && !asker.is_named_admin {
+        // A gateway checks its edits' authors. Nothing would check a named admin who sent one.
+        let is_from_gateway = matches!(request, Request::EditTurn | Request::EditUsers(_));
+        if request.needs_admin_password() && (is_from_gateway || !asker.is_named_admin) {
             self.credentials.access.require_admin(&asker.login).inspect_err(|_| {
                 asker.actor.denied("braid", "admin", "toplevel", request.summary().as_bytes());
             })?;

@@ -109,7 +109,8 @@ impl Map {
         let is_next = site.revision == self.site.revision + 1
             && site.turn >= self.site.turn
             && site.turn.is_multiple_of(2) == site.is_selling();
-        if !is_next {
+        // Where the site sells, only an edit changes the users, since that checks its author (rule U1).
+        if !is_next || users.is_some() && self.site.is_selling() && self.knows_edits() {
             return Err(CommandError::Stale);
         }
         if let Some(users) = users {
