@@ -13,6 +13,17 @@ use crate::world::{Failure, NAMES, World};
 const EVENTS: usize = 120;
 const MOST_ADVICE: usize = 6;
 
+/// The commands of one seed. A promotion that misses the other site excuses much, so some have none.
+const HABITS: [&[Verb]; 4] = {
+    use Verb::{Cancel, Follow, Lost, Promote, Switch};
+    [
+        &[Follow(1), Follow(3), Follow(20), Switch, Switch, Switch, Cancel, Promote, Promote, Lost],
+        &[Follow(3), Switch, Switch, Cancel],
+        &[Follow(1), Switch, Promote, Promote, Promote],
+        &[Follow(40), Switch],
+    ]
+};
+
 struct Operator {
     world: Arc<Mutex<World>>,
     running: Vec<Process>,
@@ -20,13 +31,15 @@ struct Operator {
     gateway: Option<Gateway>,
     /// Most seeds have no recovery, since the checks must then excuse more.
     has_disasters: bool,
+    verbs: &'static [Verb],
 }
 
 pub fn run(seed: u64) -> Vec<Failure> {
     let world = Arc::new(Mutex::new(World::new(seed)));
     Process::start(&world, Verb::Follow(1), 0).finish().expect("nothing is in its way");
     let (running, frozen, has_disasters) = (Vec::new(), Vec::new(), seed.is_multiple_of(3));
-    let mut operator = Operator { world, running, frozen, gateway: None, has_disasters };
+    let verbs = HABITS[seed as usize % HABITS.len()];
+    let mut operator = Operator { world, running, frozen, gateway: None, has_disasters, verbs };
     {
         let mut world = operator.world.lock();
         world.clusters[0].maps.drain(..1);
@@ -64,20 +77,7 @@ impl Operator {
     }
 
     fn start_command(&mut self) {
-        use Verb::{Cancel, Follow, Lost, Promote, Switch};
-        let verbs = [
-            Follow(1),
-            Follow(3),
-            Follow(20),
-            Switch,
-            Switch,
-            Switch,
-            Cancel,
-            Promote,
-            Promote,
-            Lost,
-        ];
-        let verb = verbs[self.roll(verbs.len())];
+        let verb = self.verbs[self.roll(self.verbs.len())];
         // Mostly from the site that sells, or nothing much would happen.
         let seller = self.world.lock().clusters.iter().position(|it| it.sells());
         let source = seller.filter(|_| self.roll(3) > 0).unwrap_or_else(|| self.roll(2));
