@@ -1,5 +1,8 @@
 //! Nothing that reads a standby takes half a copy for a whole one (rule B3).
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use braidstream_cluster::{SiteChange, SiteRole};
 use braidstream_local::Process;
 use braidstream_rig::{assert_refused, assert_says, until};
@@ -7,7 +10,7 @@ use braidstream_seats::table::standby::{Put, Verdict};
 
 use crate::contents::assert_equal;
 use crate::late_requests::{orphan, put};
-use crate::sites::{catch_up, follow, setup, short_of_memory, stale, start_both};
+use crate::sites::{attempt, catch_up, follow, setup, short_of_memory, stale, start_both};
 use crate::traffic::sell_seats;
 
 const PROMOTE: &str = "standby promote --accept-data-loss";
@@ -82,4 +85,22 @@ fn a_partition_on_disk_is_copied_again() {
     catch_up(&old);
     assert_equal(&new, &old);
     assert!(old.node_status(0).counters.block_reads > 0, "nothing was read from disk");
+}
+
+#[test]
+fn a_backup_has_no_moment_at_which_another_site_sold() {
+    let (first, second) = start_both(setup(1), setup(1));
+    let _follower = follow(&first, &second);
+    catch_up(&second);
+    let _backup = Process::spawn(first.command("backup --follow --to backup")).unwrap();
+    let list = || braidstream_rig::attempt_in(first.folder.path(), "backup --to backup --list");
+    let spans = || list().unwrap_or_default().matches("can restore").count();
+    until("it has a moment", || spans() > 0);
+    attempt("switch", &first, &second).unwrap();
+    sleep(Duration::from_secs(2));
+    let (stopped, before) = (list().unwrap(), spans());
+    sleep(Duration::from_secs(2));
+    assert_eq!(list().unwrap(), stopped);
+    attempt("switch", &second, &first).unwrap();
+    until("a new span begins", || spans() > before);
 }

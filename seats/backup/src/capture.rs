@@ -34,6 +34,7 @@ const SHORT_REPEAT: Duration = Duration::from_secs(10);
 
 const TOO_SLOW: &str = "it was too far behind the cluster's writes, and got snapshots";
 const UNVOUCHED: &str = "the nodes' clocks disagree, so a change has no time";
+const STOPPED: &str = "the cluster has not sold throughout";
 const SET_BACK: &str =
     "this time may have come before, since the clocks were set back or most nodes crashed";
 
@@ -126,7 +127,7 @@ impl Capture<'_> {
             timeline: Timeline::default(),
             peak_memory_bytes: 0,
             addresses: Default::default(),
-            libraries: Vec::new(),
+            libraries: Vec::new(), site_turn: 0,
         });
         // Segments with no head are then a sure sign of damage.
         replace(&envelope::seal_json(&head)?)?;
@@ -311,8 +312,10 @@ impl Run<'_, '_> {
             self.attempt = Some(attempt);
             return Ok(None);
         };
-        self.end_segment()?;
-        let (through, &Goal { clock_lag, memory_bytes, .. }) = (self.head.segments, goal);
+        if std::mem::replace(&mut self.head.site_turn, goal.site_turn) != goal.site_turn {
+self.lose_detail(STOPPED);
+}
+self.end_segment()?; let (through, &Goal { clock_lag, memory_bytes, .. }) = (self.head.segments, goal);
         self.head.libraries.clone_from(&goal.libraries);
         let timeline = &mut self.head.timeline;
         let doubt = match goal.time {
