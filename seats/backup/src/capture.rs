@@ -127,7 +127,8 @@ impl Capture<'_> {
             timeline: Timeline::default(),
             peak_memory_bytes: 0,
             addresses: Default::default(),
-            libraries: Vec::new(), site_turn: 0,
+            libraries: Vec::new(),
+            site_turn: 0,
         });
         // Segments with no head are then a sure sign of damage.
         replace(&envelope::seal_json(&head)?)?;
@@ -313,9 +314,10 @@ impl Run<'_, '_> {
             return Ok(None);
         };
         if std::mem::replace(&mut self.head.site_turn, goal.site_turn) != goal.site_turn {
-self.lose_detail(STOPPED);
-}
-self.end_segment()?; let (through, &Goal { clock_lag, memory_bytes, .. }) = (self.head.segments, goal);
+            self.lose_detail(STOPPED);
+        }
+        self.end_segment()?;
+        let (through, &Goal { clock_lag, memory_bytes, .. }) = (self.head.segments, goal);
         self.head.libraries.clone_from(&goal.libraries);
         let timeline = &mut self.head.timeline;
         let doubt = match goal.time {

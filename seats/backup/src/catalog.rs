@@ -36,9 +36,9 @@ pub struct Head {
     /// The text of each library of functions, as of the newest moment.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub libraries: Vec<String>,
-/// The cluster's turn at the newest moment. Between two turns it sold nothing, and another site may have.
-#[serde(default)]
-pub site_turn: u64,
+    /// The cluster's turn at the newest moment. Between two turns it sold nothing, and another site may have.
+    #[serde(default)]
+    pub site_turn: u64,
 }
 
 /// The net result of the segments that have been dropped.

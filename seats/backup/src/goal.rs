@@ -26,8 +26,8 @@ pub struct Goal {
     /// A moment after the survey was asked for. There is none while the members' clocks disagree.
     pub time: Result<(Sighting, Passage)>,
     pub clock_lag: i64,
-/// The turn in which the cluster sells.
-pub site_turn: u64,
+    /// The turn in which the cluster sells.
+    pub site_turn: u64,
     /// What one copy of the keys takes.
     pub memory_bytes: u64,
     pub libraries: Vec<String>,
@@ -80,9 +80,11 @@ impl Surveyor {
             let ClusterStatus { nodes, map, .. } = &self.status;
             ensure!(map.is_bootstrapped(), "the cluster has not been founded");
             if let Some(closure) = map.site().closure() {
-bail!("this cluster {closure}, so it lacks the latest sales; back up the site that sells");
-}
-let is_same_time = self.status.clock_lag_ms() == clock_lag
+                bail!(
+                    "this cluster {closure}, so it lacks the latest sales; back up the site that sells"
+                );
+            }
+            let is_same_time = self.status.clock_lag_ms() == clock_lag
                 && time.as_ref().ok().is_none_or(|it| it.is_in_the_turn_of(&self.status));
             ensure!(is_same_time, "the cluster's time has just been moved");
             commits.resize(map.partition_count(), None);
@@ -102,7 +104,10 @@ let is_same_time = self.status.clock_lag_ms() == clock_lag
                 None => Ok((Sighting::new(time, &self.status), Passage::Forgotten(Vec::new()))),
             });
             return Ok(Goal {
-                time, clock_lag, site_turn: map.site().turn, libraries: self.libraries()?,
+                time,
+                clock_lag,
+                site_turn: map.site().turn,
+                libraries: self.libraries()?,
                 memory_bytes: memory_bytes / copies.div_ceil(commits.len()).max(1) as u64,
                 commits: commits.into_iter().flatten().collect(),
             });

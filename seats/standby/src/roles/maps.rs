@@ -60,7 +60,7 @@ impl dyn Control + '_ {
         let Some(turn) = newest.filter(|&it| it > view.site.turn) else { return Ok(view) };
         let view = self.advance(&view, |change, _| {
             let site = &mut change.site;
-            site.turn = turn + (turn - site.turn) % 2;
+            site.turn = turn + (turn + site.turn) % 2;
             // They may have sold.
             if site.is_standby() {
                 (site.role, site.switch) = (SiteRole::Fenced, None);

@@ -20,7 +20,7 @@ const HABITS: [&[Verb]; 4] = {
         &[Follow(1), Follow(3), Follow(20), Switch, Switch, Switch, Cancel, Promote, Promote, Lost],
         &[Follow(3), Switch, Switch, Cancel],
         &[Follow(1), Switch, Promote, Promote, Promote],
-        &[Follow(40), Switch],
+        &[Follow(200), Switch],
     ]
 };
 
@@ -31,6 +31,8 @@ struct Operator {
     gateway: Option<Gateway>,
     /// Most seeds have no recovery, since the checks must then excuse more.
     has_disasters: bool,
+    /// That a command makes in a row. With few the commands race, and with many they get far.
+    most_calls: usize,
     verbs: &'static [Verb],
 }
 
@@ -39,7 +41,9 @@ pub fn run(seed: u64) -> Vec<Failure> {
     Process::start(&world, Verb::Follow(1), 0).finish().expect("nothing is in its way");
     let (running, frozen, has_disasters) = (Vec::new(), Vec::new(), seed.is_multiple_of(3));
     let verbs = HABITS[seed as usize % HABITS.len()];
-    let mut operator = Operator { world, running, frozen, gateway: None, has_disasters, verbs };
+    let most_calls = [4, 8, 16, 32, 64][seed as usize % 5];
+    let mut operator =
+        Operator { world, running, frozen, gateway: None, has_disasters, verbs, most_calls };
     {
         let mut world = operator.world.lock();
         world.clusters[0].maps.drain(..1);
@@ -61,7 +65,7 @@ impl Operator {
         match roll {
             0..60 if !self.running.is_empty() => {
                 let at = self.roll(self.running.len());
-                if !self.running[at].step(1 + self.roll(6)) {
+                if !self.running[at].step(1 + self.roll(self.most_calls)) {
                     _ = self.running.remove(at).finish();
                 }
             }
