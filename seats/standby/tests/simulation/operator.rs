@@ -14,13 +14,16 @@ const EVENTS: usize = 120;
 const MOST_ADVICE: usize = 6;
 
 /// The commands of one seed. A promotion that misses the other site excuses much, so some have none.
-const HABITS: [&[Verb]; 4] = {
+const HABITS: [&[Verb]; 7] = {
     use Verb::{Cancel, Follow, Lost, Promote, Switch};
     [
         &[Follow(1), Follow(3), Follow(20), Switch, Switch, Switch, Cancel, Promote, Promote, Lost],
         &[Follow(3), Switch, Switch, Cancel],
         &[Follow(1), Switch, Promote, Promote, Promote],
         &[Follow(200), Switch],
+        &[Promote],
+        &[Promote, Promote, Promote, Lost],
+        &[Promote, Promote, Follow(1)],
     ]
 };
 
