@@ -270,6 +270,11 @@ impl Uplinks {
                 }
             }
         }
+        self.report_lost_messages(now);
+    }
+
+    /// It goes ahead of any later message, so that no subscriber reads past a gap.
+    fn report_lost_messages(&mut self, now: Instant) {
         if self.has_lost_messages && !self.links.is_empty() {
             self.has_lost_messages = false;
             self.publish(LOST_MESSAGES, now);
@@ -279,6 +284,7 @@ impl Uplinks {
     /// All go through one node, which keeps their order. That passes no sharded one on to its peers,
     /// so the slot's node gets a copy for its own subscribers.
     fn route_messages(&mut self, unstamped: &[u8], now: Instant) {
+        self.report_lost_messages(now);
         let (mut all, stamp) = (Vec::new(), Some(self.stamp));
         messages::read(unstamped).for_each(|it| messages::Message { stamp, ..it }.put(&mut all));
         self.publish(&all, now);
