@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use braidstream_rig::{Setup, assert_says};
+use braidstream_rig::{Setup, assert_says, until};
 use braidstream_seats::resp::key_slot;
 
 use crate::support::Gateway;
@@ -48,6 +48,8 @@ fn clusterscan_gives_every_key_and_ends() {
     let mut client = gateway.wire();
     let pairs = Vec::from_iter((0..3_000).map(|number| format!("{{k}}{number} v")));
     assert_eq!(client.call(&format!("mset {}", pairs.join(" "))), "OK");
+    // Keys that are only staged all come in one step.
+    until("they are applied", || client.call("scan 0").split(' ').count() < 1_000);
     let (mut cursor, mut seen) = ("0".to_owned(), BTreeSet::new());
     let has_ended = (0..1_000).any(|_| {
         let page = client.call(&format!("clusterscan {cursor}"));
