@@ -175,3 +175,15 @@ fn parsing_a_number_counts_as_work_even_if_the_command_then_fails() {
     (0..1_000).for_each(|_| _ = session.say("INCRBYFLOAT k x"));
     assert_error(&session.say("EXEC"), TOO_MUCH_WORK);
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_scan_of_one_database_skips_the_others_keys_in_memory() {
+    use braidstream_seats::{Database, table::Scratch};
+    let mut session = Session::default();
+    session.database = Database::new(1).unwrap();
+    (0..10_000).for_each(|it| _ = session.say(&format!("SET {it} v")));
+    let mut scratch = Scratch::default();
+    let cursor = session.table.begin(0, &mut scratch).scan_for(Some(Database::ZERO), 0, |_, _| {});
+    assert!(cursor == 0, "known bug: an empty database takes as many steps as its neighbour");
+}
