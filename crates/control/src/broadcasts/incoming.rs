@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 use braidstream_replication::NodeId;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::Batch;
 use crate::guard::RunId;
@@ -23,6 +24,7 @@ pub struct Incoming {
 #[derive(Default)]
 struct Progress {
     next: u64,
+    heard_at: Option<Instant>,
     has_sent_all: bool,
 }
 
@@ -38,6 +40,11 @@ impl Incoming {
         self.deliver(batch.notes.get(repeated..).unwrap_or_default());
         progress.next = progress.next.max(batch.first.saturating_add(batch.notes.len() as u64));
         progress.has_sent_all |= batch.is_last;
+        progress.heard_at = Some(Instant::now());
+    }
+
+    pub fn heard_at(&self, run: RunId) -> Option<Instant> {
+        self.senders.lock().get(&run)?.heard_at
     }
 
     fn deliver(&self, notes: &[Bytes]) {

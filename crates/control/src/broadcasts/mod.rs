@@ -13,6 +13,7 @@ use braidstream_cluster::{Map, MemberState};
 use braidstream_replication::NodeId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
 
 pub use self::incoming::Incoming;
 pub use self::outgoing::Outgoing;
@@ -23,7 +24,8 @@ use crate::wire::{Reply, Request};
 
 /// Shorter than the sender's own wait.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
-/// The map shows a node as stopped before its port has closed, which can take 3 s.
+/// The map shows a node as stopped while its port still serves, for as long as its clients need. It
+/// goes on calling meanwhile, so this is the silence after which it counts as having crashed.
 const LAST_NOTE_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,14 +56,19 @@ pub async fn follow_members(control: Control) {
     let me = control.process.config.node_id;
     loop {
         let map = maps.borrow_and_update().clone();
-        control.process.outgoing.follow(&control, live_peers(&map, me).collect());
+        let is_stopping = map.member(me).is_some_and(|it| it.state == MemberState::Stopped);
+        control.process.outgoing.follow(&control, live_peers(&map, me).collect(), is_stopping);
         for (peer, run) in live_peers(&last, me) {
             match map.member(peer).filter(|it| it.token == run).map(|it| it.state) {
                 Some(state) if state.is_alive() => {}
                 Some(MemberState::Stopped) => {
                     let process = control.process.clone();
                     control.spawn(async move {
-                        tokio::time::sleep(LAST_NOTE_TIME).await;
+                        let mut since = Some(Instant::now());
+                        while let Some(at) = since {
+                            sleep_until(at + LAST_NOTE_TIME).await;
+                            since = process.incoming.heard_at(run).filter(|&it| it > at);
+                        }
                         process.incoming.note_end(peer, run);
                     });
                 }

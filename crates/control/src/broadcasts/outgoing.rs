@@ -8,7 +8,7 @@ use braidstream_replication::NodeId;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Batch;
 use crate::Control;
@@ -26,6 +26,8 @@ const CALL_BYTES: usize = 128 << 10;
 const PAUSE: Duration = Duration::from_millis(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const TIMEOUT: Duration = Duration::from_millis(1500);
+/// How often a process that is stopping shows that it has not crashed.
+const STOPPING_PERIOD: Duration = Duration::from_secs(1);
 /// How long calls go through another member before the direct way is tried again.
 const DETOUR_TIME: Duration = Duration::from_secs(10);
 
@@ -39,6 +41,8 @@ pub struct Outgoing(Mutex<State>);
 struct State {
     /// How many notes this process has sent.
     count: u64,
+    /// The map shows this node as stopped.
+    is_stopping: bool,
     has_ended: bool,
     queues: BTreeMap<Peer, Queue>,
 }
@@ -90,8 +94,12 @@ impl Outgoing {
         }
     }
 
-    pub(super) fn follow(&self, control: &Control, peers: Vec<Peer>) {
-        let queues = &mut self.0.lock().queues;
+    pub(super) fn follow(&self, control: &Control, peers: Vec<Peer>, is_stopping: bool) {
+        let mut state = self.0.lock();
+        if std::mem::replace(&mut state.is_stopping, is_stopping) != is_stopping {
+            state.queues.values().for_each(|queue| queue.wake.notify_one());
+        }
+        let queues = &mut state.queues;
         for (_, gone) in queues.extract_if(.., |peer, _| !peers.contains(peer)) {
             gone.wake.notify_one();
         }
@@ -120,14 +128,14 @@ impl State {
 
 impl Queue {
     /// The next call's notes and the first one's number, if the peer has anything to learn.
-    fn next(&self, count: u64, has_ended: bool) -> Option<(u64, Vec<Bytes>)> {
+    fn next(&self, count: u64, has_ended: bool, must_call: bool) -> Option<(u64, Vec<Bytes>)> {
         let mut bytes = 0;
         let notes = self.notes.iter().take_while(|note| {
             let has_room = bytes < CALL_BYTES;
             bytes += weight(note);
             has_room
         });
-        let is_due = self.confirmed < count || has_ended != self.has_confirmed_end;
+        let is_due = must_call || self.confirmed < count || has_ended != self.has_confirmed_end;
         is_due.then(|| (count - self.notes.len() as u64, notes.cloned().collect()))
     }
 
@@ -140,16 +148,20 @@ impl Queue {
 
 async fn drain(control: Control, peer @ (receiver, _): Peer, wake: Arc<Notify>) {
     let (process, outgoing) = (&control.process, &control.process.outgoing);
-    let (mut via, mut chosen_at) = (receiver, Instant::now());
+    let (mut via, mut chosen_at, mut is_idle) = (receiver, Instant::now(), false);
     loop {
-        let (next, count, has_ended) = {
+        let (next, count, is_stopping, has_ended) = {
             let mut state = outgoing.0.lock();
-            let State { count, has_ended, .. } = *state;
+            let State { count, is_stopping, has_ended, .. } = *state;
             let Some(queue) = state.queue(peer, &wake) else { return };
-            (queue.next(count, has_ended), count, has_ended)
+            let must_call = is_stopping && !has_ended && std::mem::take(&mut is_idle);
+            (queue.next(count, has_ended, must_call), count, is_stopping, has_ended)
         };
         let Some((first, notes)) = next else {
-            wake.notified().await;
+            match is_stopping {
+                true => is_idle = timeout(STOPPING_PERIOD, wake.notified()).await.is_err(),
+                false => wake.notified().await,
+            }
             continue;
         };
         if chosen_at.elapsed() > DETOUR_TIME {
