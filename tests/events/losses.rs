@@ -83,6 +83,34 @@ fn a_clean_stop_of_another_node_delivers_its_messages_and_closes_nobody() {
 }
 
 #[test]
+fn a_stop_that_waits_long_for_its_clients_closes_nobody() {
+    let mut rig = Rig::start(3);
+    let key = (0..32).map(|it| rig.key(it, "seat")).find(|it| rig.active_of(it) == 0).unwrap();
+    let (mut writer, mut listener) = (rig.wire(0), rig.wire(1));
+    listener.call("SUBSCRIBE news");
+    // The node waits to redirect this client, and then for it to read its replies.
+    assert_eq!(writer.0.call(&["SET", &key, &"x".repeat(1 << 20)]).unwrap().as_str(), Some("OK"));
+    writer.send(&vec![format!("GET {key}"); 30].join("\n"));
+    assert!(rig.cluster.stop(0, PATIENCE).unwrap().success());
+    until("node 2 publishes", || rig.wire(2).call("PUBLISH news later") == "0");
+    assert_eq!(listener.receive(), "message news later");
+}
+
+#[test]
+fn an_active_that_cannot_learn_of_its_last_commits_closes_the_subscribers_to_events() {
+    // With five nodes it still hears most of them, and so does not count as cut off.
+    let lab = Setup::nodes(5).partitions(16).shim_and_proxies().start();
+    let (owner, holders) = (lab.active_of("seat"), lab.holders("seat"));
+    let [mut writer, mut listener] = [owner; 2].map(|it| lab.wire(it));
+    listener.call("SUBSCRIBE __keyevent@0__:set");
+    // The replicas get the change, and so it commits once one of them is elected.
+    let is_from_replica = |path: &Path| path.to == owner && holders.contains(&path.from);
+    lab.network.trouble(Trouble::Cut, |path| path.plane == Plane::Link && is_from_replica(path));
+    writer.send("SET seat ada");
+    assert!(was_closed(&listener.0.receive()));
+}
+
+#[test]
 fn nobody_publishes_where_only_events_are_expected() {
     let rig = Rig::start(1);
     for channel in ["__keyspace@0__:seat", "__keyevent@16", "__keys__:seat"] {

@@ -3,6 +3,10 @@
 mod differential;
 #[path = "../../seats/tests/differential/events.rs"]
 mod events;
+#[path = "../gateway/support.rs"]
+#[allow(dead_code, reason = "the gateway's tests use the rest")]
+mod gateway;
+mod gateways;
 #[path = "../../seats/tests/differential/generator.rs"]
 #[allow(dead_code, reason = "the comparison of replies uses the rest")]
 mod generator;

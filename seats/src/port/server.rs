@@ -22,7 +22,7 @@ use crate::port::shared::{LOST_MESSAGES, Role, Shared, ThreadShare, lock};
 use crate::port::worker::{Message, Worker};
 use crate::port::{Counters, Topology, acceptor};
 use crate::pubsub::courier::{self, Audience, drop_subscribers};
-use crate::pubsub::unanswered;
+use crate::pubsub::{stamps, unanswered};
 
 /// The most that tickets can tell apart, beside the relay.
 const MAX_THREADS: usize = u8::MAX as usize;
@@ -157,6 +157,7 @@ impl ClientPort for Port {
 
     fn publish(&self, map: &Map) {
         self.shared.custody.follow(map);
+        stamps::follow_tenures(map, self.shared.config.node);
         let words = |it| format!("STANDBY this cluster {it}, and serves only READONLY STALE reads");
         self.shared.set_closure(map.site().closure().map(words));
         self.set_topology(Topology::of(map, self.shared.config.node));

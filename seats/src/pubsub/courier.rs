@@ -51,6 +51,7 @@ static QUEUE: LazyLock<mpsc::Sender<Parcel>> = LazyLock::new(|| {
 });
 static QUEUED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static HAS_OVERFLOWED: AtomicBool = AtomicBool::new(false);
+static FORGETS_EPOCHS: AtomicBool = AtomicBool::new(false);
 
 pub fn send_messages(messages: &[u8]) {
     if board::has_subscribers() {
@@ -66,6 +67,12 @@ pub fn send_heard(messages: &[u8]) {
 
 pub fn send_mail(mail: &[u8]) {
     send(Parcel::Mail(mail.to_vec()));
+}
+
+/// Call it when a gateway has no link left. The cluster may return from old data folders, with
+/// earlier epochs.
+pub fn forget_epochs() {
+    FORGETS_EPOCHS.store(true, Relaxed);
 }
 
 /// Tells of committed changes.
@@ -109,6 +116,9 @@ fn run(parcels: &mpsc::Receiver<Parcel>) {
     let (mut round, mut channel) = (Round::default(), Vec::new());
     while let Ok(first) = parcels.recv() {
         let started = Instant::now();
+        if FORGETS_EPOCHS.swap(false, Relaxed) {
+            round.stamps.forget_slots();
+        }
         for parcel in [first].into_iter().chain(parcels.try_iter()) {
             if HAS_OVERFLOWED.load(Relaxed) {
                 QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed);

@@ -12,8 +12,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::courier::{self, Audience};
 use super::messages::Message;
+use super::overdue::Deadline;
+use super::stamps::Stamp;
 use crate::Database;
-use crate::resp::parse_unsigned;
+use crate::resp::{key_slot, parse_unsigned};
 
 /// A channel starts with one of these, a database's number, and [`AFTER_DATABASE`].
 const KEYSPACE: &[u8] = b"__keyspace@";
@@ -101,13 +103,15 @@ pub enum Event {
 pub struct KeyEvents {
     bytes: Vec<u8>,
     has_overflowed: bool,
+    /// Set when their change is staged.
+    tenure: Option<Stamp>,
 }
 
 impl KeyEvents {
     #[inline(never)]
     pub fn push(&mut self, event: Event, key: &[u8]) {
         if self.bytes.len() + key.len() > MAX_BYTES {
-            *self = Self { bytes: Vec::new(), has_overflowed: true };
+            *self = Self { has_overflowed: true, ..Self::default() };
         }
         if !self.has_overflowed {
             self.bytes.push(event as u8);
@@ -128,6 +132,10 @@ impl KeyEvents {
         self.has_overflowed
     }
 
+    fn is_empty(&self) -> bool {
+        self.bytes.is_empty() && !self.has_overflowed
+    }
+
     pub(super) fn memory_bytes(&self) -> usize {
         self.bytes.capacity()
     }
@@ -135,11 +143,12 @@ impl KeyEvents {
     /// Gives each event on its two channels. `channel` is a buffer to reuse.
     pub(super) fn for_each_message(&self, channel: &mut Vec<u8>, mut visit: impl FnMut(Message)) {
         for (event, key) in self.iter().map(|(event, key)| (event.as_bytes(), key)) {
+            let stamp = self.tenure.map(|it| it.for_slot(key_slot(key)));
             let (database, key) = Database::split(key);
             for (start, end, payload) in [(KEYSPACE, key, event), (KEYEVENT, event, key)] {
                 start_channel(channel, start, database);
                 channel.extend_from_slice(end);
-                visit(Message { is_sharded: false, channel, payload, stamp: None });
+                visit(Message { is_sharded: false, channel, payload, stamp });
             }
         }
     }
@@ -173,7 +182,7 @@ pub(crate) fn key_in<'a>(
 pub(crate) struct StagedEvents {
     /// Of the last evaluation, whose change may or may not be staged next.
     evaluated: Cell<Option<Box<OfChange>>>,
-    staged: VecDeque<(Seqno, Box<OfChange>)>,
+    staged: VecDeque<(Seqno, Box<OfChange>, Deadline)>,
     staged_bytes: usize,
 }
 
@@ -185,19 +194,21 @@ struct OfChange {
 impl StagedEvents {
     #[inline]
     pub fn note_evaluated(&self, change: &[u8], events: Option<KeyEvents>) {
-        let events = events.filter(|_| !change.is_empty());
+        let events = events.filter(|it| !it.is_empty() && !change.is_empty());
         self.evaluated
             .set(events.map(|events| Box::new(OfChange { hash: xxh3_64(change), events })));
     }
 
     #[inline]
     pub fn note_staged(&mut self, seqno: Seqno) {
-        while let Some((_, rolled_back)) = self.staged.pop_back_if(|(other, _)| *other >= seqno) {
+        while let Some((_, rolled_back, _)) = self.staged.pop_back_if(|it| it.0 >= seqno) {
             self.staged_bytes -= rolled_back.events.memory_bytes();
         }
-        if let Some(evaluated) = self.evaluated.take() {
+        if let Some(mut evaluated) = self.evaluated.take() {
+            let slot = evaluated.events.iter().next().map(|(_, key)| key_slot(key));
+            evaluated.events.tenure = slot.and_then(Stamp::of_tenure);
             self.staged_bytes += evaluated.events.memory_bytes();
-            self.staged.push_back((seqno, evaluated));
+            self.staged.push_back((seqno, evaluated, Deadline::start()));
         }
     }
 
@@ -207,19 +218,28 @@ impl StagedEvents {
         &mut self,
         mut changes: impl Iterator<Item = (Seqno, &'a [u8])>,
     ) -> Option<KeyEvents> {
-        let mut all: Option<KeyEvents> = None;
+        let (mut all, mut is_too_late) = (None::<KeyEvents>, false);
         while !self.staged.is_empty()
             && let Some((applied, change)) = changes.next()
         {
-            while let Some((seqno, own)) = self.staged.pop_front_if(|(seqno, _)| *seqno <= applied)
+            while let Some((seqno, own, deadline)) = self.staged.pop_front_if(|it| it.0 <= applied)
             {
                 self.staged_bytes -= own.events.memory_bytes();
-                if seqno == applied && own.hash == xxh3_64(change) {
-                    let all = all.get_or_insert_default();
-                    all.bytes.extend_from_slice(&own.events.bytes);
-                    all.has_overflowed |= own.events.has_overflowed;
+                if seqno != applied || own.hash != xxh3_64(change) {
+                    continue;
+                } else if deadline.has_passed() {
+                    is_too_late = true;
+                    continue;
                 }
+                let all = all.get_or_insert_default();
+                all.bytes.extend_from_slice(&own.events.bytes);
+                all.has_overflowed |= own.events.has_overflowed;
+                all.tenure = all.tenure.or(own.events.tenure);
             }
+        }
+        // Those who have subscribed again may have read later changes, or none of these.
+        if is_too_late {
+            courier::drop_subscribers(Audience::Events, "a copy applied its own changes too late");
         }
         all
     }
@@ -233,8 +253,7 @@ impl StagedEvents {
 impl Drop for StagedEvents {
     /// A snapshot has replaced the table, or its copy has left. The changes may have committed.
     fn drop(&mut self) {
-        if self.staged.iter().any(|(_, it)| !it.events.bytes.is_empty() || it.events.has_overflowed)
-        {
+        if !self.staged.is_empty() {
             let reason = "a copy was replaced before it had applied its own changes";
             courier::drop_subscribers(Audience::Events, reason);
         }

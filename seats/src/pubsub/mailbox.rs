@@ -24,8 +24,8 @@ pub fn read_mail(mut mail: &[u8], mut visit: impl FnMut(Message, (Kind, &[u8])))
     while let Ok(Some((Value::Array(words), length))) = parse_reply(mail) {
         mail = &mail[length..];
         let stamp = match words[..] {
-            [.., Value::Integer(publisher), Value::Integer(lost_links)] => {
-                Some(Stamp { publisher: publisher as u64, lost_links: lost_links as u64 })
+            [.., Value::Integer(source), Value::Integer(way)] => {
+                Some(Stamp { source: source as u64, way: way as u64 })
             }
             _ => None,
         };
@@ -149,9 +149,9 @@ impl Subscriber {
         }
         write::bulk(mail, message.channel);
         write::bulk(mail, message.payload);
-        if let Some(Stamp { publisher, lost_links }) = stamp {
-            write::integer(mail, publisher as i64);
-            write::integer(mail, lost_links as i64);
+        if let Some(Stamp { source, way }) = stamp {
+            write::integer(mail, source as i64);
+            write::integer(mail, way as i64);
         }
         WAITING_BYTES.fetch_add(mail.len() - before, Relaxed);
         *counted += mail.len() - before;

@@ -1,7 +1,7 @@
 //! Published messages, on their way from a table thread to the port, and to other nodes.
 //!
 //! ```text
-//! messages := (flags (publisher lost-links)? bytes(channel) bytes(payload))*
+//! messages := (flags (source way)? bytes(channel) bytes(payload))*
 //! answer   := reply | MARK bytes(messages) reply
 //! ```
 
@@ -29,9 +29,9 @@ impl Message<'_> {
     pub fn put(self, messages: &mut Vec<u8>) {
         let flags = if self.is_sharded { IS_SHARDED } else { 0 };
         messages.push(flags | self.stamp.map_or(0, |_| HAS_STAMP));
-        if let Some(Stamp { publisher, lost_links }) = self.stamp {
-            put_varint(messages, publisher);
-            put_varint(messages, lost_links);
+        if let Some(Stamp { source, way }) = self.stamp {
+            put_varint(messages, source);
+            put_varint(messages, way);
         }
         put_bytes(messages, self.channel);
         put_bytes(messages, self.payload);
@@ -45,9 +45,7 @@ pub fn read(messages: &[u8]) -> impl Iterator<Item = Message<'_>> {
         let flags = reader.byte().ok()?;
         let stamp = match flags & HAS_STAMP {
             0 => None,
-            _ => {
-                Some(Stamp { publisher: reader.varint().ok()?, lost_links: reader.varint().ok()? })
-            }
+            _ => Some(Stamp { source: reader.varint().ok()?, way: reader.varint().ok()? }),
         };
         let (channel, payload) = (reader.bytes().ok()?, reader.bytes().ok()?);
         Some(Message { is_sharded: flags & IS_SHARDED != 0, channel, payload, stamp })

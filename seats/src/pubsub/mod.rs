@@ -13,6 +13,7 @@ pub(crate) mod key_events;
 pub(crate) mod lister;
 pub(crate) mod mailbox;
 pub(crate) mod messages;
+mod overdue;
 pub(crate) mod stamps;
 pub(crate) mod unanswered;
 

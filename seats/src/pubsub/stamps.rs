@@ -1,33 +1,79 @@
-//! Keeps a gateway's messages in order when it sends them through another node (rule E2).
+//! Finds a message or an event that later ones have passed on another way (rule E2).
 //!
-//! The node that it has lost may still hold earlier ones, and pass them on at any time. Only the
-//! process of a subscriber sees both, so that is where a late one is found.
+//! A gateway's messages take another way when it loses a link, and a slot's events do when the slot
+//! gets another active. The node of the old way may still hold earlier ones, and pass them on at any
+//! time. Only the process of a subscriber sees both, so that is where a late one is found.
 
-use std::collections::HashMap;
+use braidstream_cluster::Map;
+use braidstream_replication::NodeId;
+use foldhash::HashMap;
+use parking_lot::RwLock;
 
-/// Beyond this many publishers, all are forgotten. Each start of a gateway adds a few.
-const MAX_PUBLISHERS: usize = 1 << 16;
+use crate::port::partition_of;
 
-/// A publisher's messages with the same stamp take the same way.
-#[derive(Clone, Copy)]
+/// Beyond this many sources, all are forgotten. Each slot is one, and each start of a gateway adds a few.
+const MAX_SOURCES: usize = 1 << 17;
+
+/// Set in the sources that are slots.
+const OF_SLOT: u64 = 1 << 63;
+
+/// For each partition, the lineage and the last epoch in which this node was its active.
+static TENURES: RwLock<Vec<Stamp>> = RwLock::new(Vec::new());
+
+/// What has the same stamp takes the same way, and so keeps its order.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Stamp {
-    /// Stands for one thread of a gateway.
-    pub publisher: u64,
-    pub lost_links: u64,
+    /// Stands for one thread of a gateway, or one slot of a cluster.
+    pub source: u64,
+    /// Rises when the way changes. It is the gateway's count of lost links, or the partition's epoch.
+    pub way: u64,
 }
 
-/// The most lost links that each publisher's stamps have shown.
+impl Stamp {
+    pub fn of_new_publisher() -> Self {
+        Self { source: rand::random::<u64>() & !OF_SLOT, way: 0 }
+    }
+
+    /// For a change that this node stages now, in this slot's partition.
+    pub fn of_tenure(slot: u16) -> Option<Self> {
+        let tenures = TENURES.read();
+        tenures.get(usize::from(partition_of(slot, tenures.len()))).copied()
+    }
+
+    /// A tenure's stamp for one slot, so that a late event does not count against other slots.
+    pub fn for_slot(self, slot: u16) -> Self {
+        Self { source: (self.source ^ u64::from(slot)) | OF_SLOT, ..self }
+    }
+}
+
+/// Call it before the node acts on the map.
+pub fn follow_tenures(map: &Map, me: NodeId) {
+    let Some(lineage) = map.lineage() else { return };
+    let mut tenures = TENURES.write();
+    tenures.resize(map.partitions().count(), Stamp::default());
+    for (tenure, (_, partition)) in tenures.iter_mut().zip(map.partitions()) {
+        if partition.active() == Some(me) {
+            *tenure = Stamp { source: lineage.id.0, way: partition.assignment.epoch };
+        }
+    }
+}
+
+/// The newest way that each source's stamps have shown.
 #[derive(Default)]
 pub struct NewestStamps(HashMap<u64, u64>);
 
 impl NewestStamps {
     /// Returns whether a newer stamp has come before it.
-    pub fn note(&mut self, Stamp { publisher, lost_links }: Stamp) -> bool {
-        if self.0.len() > MAX_PUBLISHERS {
+    pub fn note(&mut self, Stamp { source, way }: Stamp) -> bool {
+        if self.0.len() > MAX_SOURCES {
             self.0.clear();
         }
-        let newest = self.0.entry(publisher).or_default();
-        *newest = lost_links.max(*newest);
-        lost_links < *newest
+        let newest = self.0.entry(source).or_default();
+        *newest = way.max(*newest);
+        way < *newest
+    }
+
+    pub fn forget_slots(&mut self) {
+        self.0.retain(|source, _| source & OF_SLOT == 0);
     }
 }

@@ -231,7 +231,7 @@ impl Uplinks {
             attempts: BTreeMap::new(),
             publisher: None,
             backlog: Backlog::default(),
-            stamp: Stamp { publisher: rand::random(), lost_links: 0 },
+            stamp: Stamp::of_new_publisher(),
             has_lost_messages: false,
             scratch: vec![0; READ_BYTES].into(),
             next_beat: Instant::now(),
@@ -413,7 +413,7 @@ impl Uplinks {
         for (node, reason) in failures {
             tracing::warn!(node, %reason, "the link to a node has ended");
             self.links.remove(&node);
-            self.stamp.lost_links += 1;
+            self.stamp.way += 1;
             self.atlas.router.handle_link_down(node);
             self.waits.handle_link_down(node);
             leases::invalidate_keys_at(node, &self.atlas.chart.routes);

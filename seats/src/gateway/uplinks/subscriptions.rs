@@ -12,7 +12,7 @@ use super::Links;
 use crate::gateway::link::{Link, SILENCE};
 use crate::gateway::wire;
 use crate::pubsub::board;
-use crate::pubsub::courier::{Audience, drop_subscribers};
+use crate::pubsub::courier::{self, Audience, drop_subscribers};
 
 /// How long a live node may be out of reach before subscribers are told.
 const UNHEARD_TIME: Duration = Duration::from_secs(1);
@@ -54,7 +54,9 @@ impl Subscriptions {
     }
 
     pub fn handle_link_down(&mut self, node: NodeId) {
-        self.echoed.remove(&node);
+        if self.echoed.remove(&node).is_some() && self.echoed.is_empty() {
+            courier::forget_epochs();
+        }
         if self.is_relied_on {
             self.drop_all("the link to a node has ended");
         }
