@@ -54,4 +54,4 @@ The commit "Simulate two sites under a careless operator" has it with the rules 
 
 - A recovered map has forgotten the promotions that it knew of. If that site is then promoted blindly, the other can outrank it.
 - `promote` at a site that already sells changes nothing unless it reaches the other.
-- A site records one peer. Once it has begun to switch over to a third, one that it replaced and never fenced is a stranger.
+- The simulator has two sites. Three are tested only on real nodes.

@@ -13,7 +13,8 @@ pub struct Standing {
     pub replaces: Vec<LineageId>,
     pub is_selling: bool,
     pub generation: u64,
-    pub peer: Option<LineageId>,
+    /// With its former ones, which a gateway is not told.
+    pub peers: Vec<LineageId>,
 }
 
 impl Standing {
@@ -23,7 +24,7 @@ impl Standing {
             replaces: lineage.replaces.iter().copied().collect(),
             is_selling: site.is_selling(),
             generation: site.generation,
-            peer: site.peer.as_ref().map(|it| it.lineage),
+            peers: site.peer.iter().map(|it| it.lineage).chain(site.former_peers.clone()).collect(),
         }
     }
 
@@ -37,7 +38,7 @@ impl Standing {
 
     /// Whether the two are different sites, of which one is or was the other's standby.
     pub fn is_paired_with(&self, other: &Self) -> bool {
-        let names = |a: &Self, b: &Self| a.peer.is_some_and(|peer| b.continues(peer));
+        let names = |a: &Self, b: &Self| a.peers.iter().any(|&peer| b.continues(peer));
         !self.is_same_site_as(other) && (names(self, other) || names(other, self))
     }
 
@@ -57,7 +58,7 @@ impl Standing {
 
     /// As a cluster that was just deployed to become a standby.
     fn has_had_no_peer(&self) -> bool {
-        self.peer.is_none() && self.generation == 0
+        self.peers.is_empty() && self.generation == 0
     }
 }
 
@@ -91,9 +92,10 @@ impl Lookout {
     pub fn is_holding(&self, own: &Standing) -> bool {
         let casts_doubt = |other: &Standing| match own.is_paired_with(other) {
             true => !own.is_selling || other.outranks(own) || other.ties_with(own),
-            false => {
-                own.has_had_no_peer() && !other.has_had_no_peer() && !own.is_same_site_as(other)
-            }
+            false if own.is_same_site_as(other) => false,
+            // The sales may have gone on to a third site.
+            false if other.is_selling && other.generation > own.generation => true,
+            false => own.has_had_no_peer() && !other.has_had_no_peer(),
         };
         self.0.values().any(casts_doubt)
     }

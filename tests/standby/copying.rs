@@ -98,3 +98,43 @@ fn a_full_standby_takes_the_deletions_that_free_it() {
     catch_up(&standby);
     assert_equal(&source, &standby);
 }
+
+#[test]
+fn pending_jobs_keep_their_age_whatever_the_standbys_clock_shows() {
+    let mut standby = setup(1).shim().open();
+    standby.turn(0, Knob::ClockSeconds, 3_600).unwrap();
+    standby.start_all();
+    let source = setup(1).start();
+    until("both know of sites", || {
+        [&source, &standby].iter().all(|it| it.status().map.knows_sites())
+    });
+    let _follower = follow(&source, &standby);
+    source.say("XGROUP CREATE jobs payers 0 MKSTREAM");
+    source.say("XADD jobs 1-1 charge ada");
+    source.say("XREADGROUP GROUP payers first STREAMS jobs >");
+    catch_up(&standby);
+    attempt("switch", &source, &standby).unwrap();
+    assert_eq!(
+        standby.say("XCLAIM jobs payers second 600000 1-1 JUSTID"),
+        standby.say("KEYS none")
+    );
+    assert_eq!(standby.say("XCLAIM jobs payers second 0 1-1 JUSTID"), "1-1");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_standby_has_the_same_expiry_to_the_millisecond() {
+    let (source, standby) = start_both(setup(1), setup(1));
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    // Each batch has its own reading of the clocks, and some are exact.
+    for hold in (0..300).map(|it| format!("hold{it}")) {
+        source.say(&format!("SET {hold} ada PX 600000"));
+        until("it arrives", || stale(&standby, &format!("GET {hold}")) == "ada");
+        let line = format!("PEXPIRETIME {hold}");
+        let [copy, original] =
+            [stale(&standby, &line), source.say(&line)].map(|it| it.parse::<u64>().unwrap());
+        assert!(copy.abs_diff(original) < 10_000, "{copy} is far from {original}");
+        assert_eq!(copy, original, "known bug: a standby's expiry is off by the link's delay");
+    }
+}

@@ -36,7 +36,7 @@ pub fn put(standby: &Rig, base: Put, after: u64, writes: &[(&str, &str)]) -> Ver
         let mut txn = table.begin(1, &mut scratch);
         txn.set(key.as_bytes(), value.as_bytes(), None).unwrap();
         let change = txn.finish().unwrap();
-        entries.add_change(seqno, change, Conversion(0)).unwrap();
+        entries.add_change(seqno, change, Conversion::default()).unwrap();
         table.apply(seqno, change);
     }
     let put = Put { from: Some(place(after)), to: place(after + writes.len() as u64), ..base };

@@ -15,6 +15,7 @@ mod late_requests;
 mod promoting;
 mod seeded;
 mod sites;
+mod subscribers;
 mod switching;
 mod traffic;
 mod wholeness;

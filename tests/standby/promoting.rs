@@ -190,6 +190,7 @@ fn a_follower_that_starts_after_a_promotion_fences_its_source() {
     drop(follower);
     old.cluster.kill(0).unwrap();
     new.attempt(PROMOTE).unwrap();
+    new.say("SET sold bob");
     old.start_all();
     assert_refused(attempt("follow", &old, &new), "`standby follow` the other way round");
     assert_says(&old.say("SET seat ada"), "has been replaced by");
@@ -212,4 +213,54 @@ fn the_operator_chooses_between_sites_that_were_promoted_apart() {
     assert_says(&second.attempt(PROMOTE).unwrap(), "the other site sells nothing");
     assert_says(&first.say("SET seat ada"), "has been replaced by");
     assert_eq!(second.say("SET seat bob NX"), "OK");
+}
+
+#[test]
+fn a_replaced_site_is_fenced_by_a_third_that_has_taken_over_since() {
+    let (mut first, second) = start_both(setup(1), setup(1));
+    let third = setup(1).start();
+    until("they know of former peers", || {
+        [&second, &third].iter().all(|it| it.status().map.cluster_version() >= 4)
+    });
+    let follower = follow(&first, &second);
+    catch_up(&second);
+    drop(follower);
+    first.say("ACL SETUSER eve on >secret");
+    first.cluster.kill(0).unwrap();
+    second.attempt(PROMOTE).unwrap();
+    let _follower = follow(&second, &third);
+    catch_up(&third);
+    attempt("switch", &second, &third).unwrap();
+    first.start_all();
+    let said = command("lost", &third, &first).output().unwrap().stderr;
+    assert_says(&String::from_utf8(said).unwrap(), "differ between the sites: eve");
+    assert_says(&first.say("SET seat ada"), "has been replaced by");
+}
+
+#[test]
+fn a_promotion_warns_of_a_third_site_that_sells() {
+    let (first, second) = start_both(setup(1), setup(1));
+    let third = setup(1).start();
+    until("it knows of sites", || third.status().map.knows_sites());
+    let _followers = [follow(&first, &second), follow(&first, &third)];
+    [&second, &third].into_iter().for_each(catch_up);
+    attempt("switch", &first, &second).unwrap();
+    assert_says(&third.attempt(PROMOTE).unwrap(), &format!("given way to {}", second.address(0)));
+}
+
+#[test]
+fn a_follower_stops_and_asks_before_it_copies_a_loss() {
+    let (source, standby) = start_both(setup(1), setup(1));
+    until("they count losses", || {
+        [&source, &standby].iter().all(|it| it.status().map.cluster_version() >= 4)
+    });
+    let mut follower = follow(&source, &standby);
+    catch_up(&standby);
+    braidstream_standby::announce_loss(source.cluster.admin()).unwrap();
+    assert!(!exit_of(&mut follower).success());
+    assert_refused(attempt("follow", &source, &standby), "`mend` has given up keys");
+    let _follower =
+        Process::spawn(command("follow --accept-data-loss", &source, &standby)).unwrap();
+    source.say("SET seat ada");
+    until("it goes on", || stale(&standby, "GET seat") == "ada");
 }

@@ -148,8 +148,8 @@ impl<T: Table> Admin<T> {
                     branches.await.flatten().context("partitions are changing hands")?,
                 )
             }
-            Request::StandbyLag { turn, lag_ms } => {
-                self.standby_lag.note(turn, lag_ms);
+            Request::StandbyLag { turn, last_forced, lag_ms } => {
+                self.standby_lag.note(turn, last_forced, lag_ms);
                 Response::Done
             }
             Request::DigestEffort => Response::Millis(self.digests.effort().as_millis() as i64),
@@ -233,7 +233,7 @@ impl<T: Table> Admin<T> {
         status.overload = self.control.overload();
         let map = self.control.maps().borrow().clone();
         status.take_marks_from(&map);
-        status.standby = self.standby_lag.status(map.site());
+        status.standby = self.standby_lag.status(&map);
         status.take_standing(self.control.standing());
         status.misplaced = self.control.is_misplaced();
         (status.departures, status.heard_departures) = self.control.departures();

@@ -77,7 +77,7 @@ impl Chart {
             replaces: self.replaces.clone(),
             is_selling,
             generation,
-            peer,
+            peers: Vec::from_iter(peer),
         }
     }
 }

@@ -160,6 +160,9 @@ impl ClientPort for Port {
         stamps::follow_tenures(map, self.shared.config.node);
         let words = |it| format!("STANDBY this cluster {it}, and serves only READONLY STALE reads");
         self.shared.set_closure(map.site().closure().map(words));
+        if !map.site().is_selling() {
+            drop_subscribers(Audience::All, "this site does not sell");
+        }
         self.set_topology(Topology::of(map, self.shared.config.node));
         self.tell_relay(relay::Message::Map(Box::new(map.clone())));
     }

@@ -196,6 +196,11 @@ impl Shared {
         lock(&self.closure).clone().unwrap_or_else(|| Refusal::Standby.message())
     }
 
+    /// Whether this is a node of a site that does not sell. The messages are then at another.
+    pub fn has_stopped_selling(&self) -> bool {
+        !self.is_gateway() && lock(&self.closure).is_some()
+    }
+
     pub fn set_closure(&self, words: Option<String>) {
         *lock(&self.closure) = words;
     }

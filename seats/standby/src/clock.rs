@@ -1,11 +1,11 @@
-//! Compares the two clusters' times (rule B5). No wall clock counts, so the sites need not agree.
+//! Compares the two clusters' times (rule B5). The sites need not agree.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use braidstream_admin::{Admin, SiteView, Stream};
 use braidstream_seats::bulk::connect;
-use braidstream_seats::resp::Connection;
+use braidstream_seats::resp::{Connection, OwnedReply};
 use braidstream_seats::table::standby::{Conversion, Request, encode};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -13,11 +13,17 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// lengthen holds.
 const SLACK: Duration = Duration::from_millis(50);
 const ATTEMPTS: usize = 3;
+/// How often the wall clocks are compared, which takes a round trip.
+const LABELS_INTERVAL: Duration = Duration::from_secs(5);
+/// How far a cluster's time may be from that of most of its clocks.
+const TOLERANCE_MS: i64 = 60;
 
 pub struct Clocks<'a> {
     source: Clock<'a>,
     standby: Clock<'a>,
     quickest: Duration,
+    labels: i64,
+    labels_due: Instant,
 }
 
 struct Clock<'a> {
@@ -34,7 +40,13 @@ impl<'a> Clocks<'a> {
             addresses: view.addresses.clone(),
             connection: None,
         };
-        Self { source: clock(source), standby: clock(standby), quickest: Duration::MAX }
+        Self {
+            source: clock(source),
+            standby: clock(standby),
+            quickest: Duration::MAX,
+            labels: 0,
+            labels_due: Instant::now(),
+        }
     }
 
     /// The standby is asked last, so the difference errs only towards longer holds. The source's time
@@ -53,7 +65,21 @@ impl<'a> Clocks<'a> {
                 break;
             }
         }
-        Ok(Conversion(least))
+        if self.labels_due <= Instant::now() {
+            self.labels_due = Instant::now() + LABELS_INTERVAL;
+            // Neither tells the time while its wall clocks disagree, and that must not stop the copying.
+            self.labels = self.compare_wall_clocks().unwrap_or(self.labels);
+        }
+        Ok(Conversion { deadlines: least, labels: self.labels })
+    }
+
+    /// Only the part of the difference that is beyond doubt, so that clocks which agree move no label.
+    fn compare_wall_clocks(&mut self) -> Result<i64> {
+        let started = Instant::now();
+        let source = self.source.unix_time()?;
+        let difference = self.standby.unix_time()? - source;
+        let doubt = started.elapsed().as_millis() as i64 + 2 * TOLERANCE_MS;
+        Ok(difference - difference.clamp(-doubt, doubt))
     }
 }
 
@@ -71,11 +97,22 @@ impl Clock<'_> {
     }
 
     fn read_once(&mut self, request: Request) -> Result<i64> {
+        self.ask(&[b"BULKFOLLOW", b"-", &encode(&request)], OwnedReply::as_integer)
+    }
+
+    fn unix_time(&mut self) -> Result<i64> {
+        self.ask(&[b"TIME"], |reply| {
+            let number = |at: usize| reply.as_array()?.get(at)?.as_str()?.parse::<i64>().ok();
+            Some(number(0)? * 1_000 + number(1)? / 1_000)
+        })
+    }
+
+    fn ask(&mut self, words: &[&[u8]], parse: fn(&OwnedReply) -> Option<i64>) -> Result<i64> {
         let address = self.addresses.first().context("it has no members")?;
         let known = self.connection.take();
         let mut connection = known.map_or_else(|| connect(self.admin, address, TIMEOUT), Ok)?;
-        let reply = connection.call(&[b"BULKFOLLOW", &b"-"[..], &encode(&request)])?;
-        let time = reply.as_integer().with_context(|| format!("{address} answered {reply:?}"))?;
+        let reply = connection.call(words)?;
+        let time = parse(&reply).with_context(|| format!("{address} answered {reply:?}"))?;
         self.connection = Some(connection);
         Ok(time)
     }

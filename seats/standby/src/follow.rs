@@ -67,6 +67,9 @@ impl Pair {
         braidstream_tail::ensure_seat_store(&status.nodes)?;
         let join = || self.roles().join(&mut Mover::new(self, options.lost_writes.as_deref()));
         let (mut standby, mut accepts_loss) = (Some(join()?), options.accepts_loss);
+        if accepts_loss {
+            self.roles().accept_losses()?;
+        }
         while let Some(view) = standby {
             tracing::info!(source = view.site.peer_name(), "following");
             standby = match self.keep_up(&view, std::mem::take(&mut accepts_loss), stop)? {
@@ -158,6 +161,10 @@ impl Pair {
             ensure!(!shared.lag.lock().is_void, "the standby has lost some of its data");
             let Some(batch) = consumer.next_batch(TICK)? else { continue };
             ensure!(!batch.goes_back(), "the source has gone back");
+            // That is how a partition arrives that `mend` has left with fewer keys.
+            if batch.full_snapshots().next().is_some() && self.check(view, shared)?.is_none() {
+                break;
+            }
             let (partitions, position) = (batch.partitions(), consumer.position());
             may_overfill = may_overfill && self.would_shrink_a_full_standby()?;
             senders.iter_mut().for_each(|it| it.may_overfill = may_overfill);

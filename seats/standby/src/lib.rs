@@ -89,3 +89,8 @@ pub fn promote(admin: Admin, old: impl FnOnce(&[String]) -> Result<Admin>) -> Re
 pub fn forget(admin: Admin) -> Result<bool> {
     roles::forget(&Cluster::new(admin, "--node"))
 }
+
+/// See [`roles::announce_loss`].
+pub fn announce_loss(admin: Admin) -> Result<()> {
+    roles::announce_loss(&Cluster::new(admin, "--node"))
+}

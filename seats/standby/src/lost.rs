@@ -1,5 +1,6 @@
 //! `standby lost`: what an old source had that its standby lacked, when that was promoted.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -19,6 +20,8 @@ pub struct Losses {
     pub partitions: usize,
     /// Those that are listed with all their keys, since it is not known which were lost.
     pub listed_whole: usize,
+    /// The users and libraries that differ between the sites.
+    pub differing_names: Vec<String>,
 }
 
 impl Pair {
@@ -60,7 +63,16 @@ impl Pair {
         let role = self.roles().standby.confirm()?.site.role;
         ensure!(matches!(role, SiteRole::Fenced | SiteRole::Leaving), "it has begun to follow");
         let count = |flags: &[bool]| flags.iter().filter(|&&it| it).count();
-        Ok(Losses { partitions: count(&touched), listed_whole: count(&whole) })
+        let (ours, theirs) = (&old.users.by_name, &new.users.by_name);
+        let differs = |name: &&String| {
+            ours.get(*name).map(|it| &it.rules) != theirs.get(*name).map(|it| &it.rules)
+        };
+        let names = BTreeSet::from_iter(ours.keys().chain(theirs.keys()).filter(differs).cloned());
+        Ok(Losses {
+            partitions: count(&touched),
+            listed_whole: count(&whole),
+            differing_names: names.into_iter().collect(),
+        })
     }
 
     pub(crate) fn save_lost_writes(&self, new: &SiteView, path: Option<&Path>) -> Result<()> {
@@ -81,9 +93,12 @@ impl Pair {
 impl std::fmt::Display for Losses {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(f, "{} partitions have lost writes", self.partitions)?;
-        match self.listed_whole {
-            0 => Ok(()),
-            whole => write!(f, "; {whole} are listed with all their keys, lost or not"),
+        if self.listed_whole > 0 {
+            write!(f, "; {} are listed with all their keys, lost or not", self.listed_whole)?;
+        }
+        match self.differing_names.join(", ") {
+            names if names.is_empty() => Ok(()),
+            names => write!(f, "; these users and libraries differ between the sites: {names}"),
         }
     }
 }

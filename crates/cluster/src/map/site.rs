@@ -1,6 +1,6 @@
 //! Whether the cluster sells, or is another's standby (rules B1 to B4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ use crate::{CommandError, LineageId};
 
 /// The first cluster version at which every member knows of sites.
 const FIRST_VERSION_WITH_SITES: u32 = 3;
+const FIRST_VERSION_WITH_FORMER_PEERS: u32 = 4;
 
 /// The default is that of a cluster that has never had a standby.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +31,16 @@ pub struct Site {
     pub has_standby: bool,
     /// The [`Users::revision`] at the source that its users are a copy of.
     pub users_revision: u64,
+    /// The peers that it and its sources have had before. One of them may have yet to be fenced.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_peers: BTreeSet<LineageId>,
+    /// How often `mend` has given up keys at the source. A standby has the count that it has accepted.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub losses: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +93,12 @@ impl Site {
         self.role = role;
     }
 
+    /// Keeps on record the peers that `other` has, or has had.
+    pub fn remember_peers_of(&mut self, other: &Self) {
+        self.former_peers
+            .extend(other.former_peers.iter().chain(other.peer.iter().map(|it| &it.lineage)));
+    }
+
     /// The peer's addresses, for an operator.
     pub fn peer_name(&self) -> String {
         self.peer.as_ref().map_or("another cluster".into(), |peer| peer.addresses.join(","))
@@ -116,7 +133,12 @@ impl Map {
         if let Some(users) = users {
             self.users = Arc::new(Users { revision: self.version + 1, by_name: users.clone() });
         }
-        self.site = Arc::new(site.clone());
+        let mut site = site.clone();
+        // A member of an earlier version skips these fields, and every map must be the same.
+        if self.cluster_version < FIRST_VERSION_WITH_FORMER_PEERS {
+            (site.former_peers, site.losses) = Default::default();
+        }
+        self.site = Arc::new(site);
         Ok(())
     }
 
@@ -129,5 +151,6 @@ impl Map {
     pub(super) fn forget_peer(&mut self) {
         let site = Arc::make_mut(&mut self.site);
         (site.peer, site.switch, site.has_standby) = (None, None, false);
+        site.former_peers.clear();
     }
 }

@@ -89,7 +89,12 @@ pub enum Request {
     /// Gives [`Response::Branches`]: those of these records, in the actives here.
     Branches(Vec<(PartitionId, Seqno)>),
     /// Gives [`Response::Done`]. A follower says how far behind this standby is.
-    StandbyLag { turn: u64, lag_ms: u64 },
+    StandbyLag {
+        turn: u64,
+        #[serde(default)]
+        last_forced: u64,
+        lag_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -25,6 +25,9 @@ pub struct SiteView {
     pub addresses: Vec<String>,
     pub site: Site,
     pub users: Users,
+    /// See [`Map::last_forced`].
+    #[serde(default)]
+    pub last_forced: u64,
 }
 
 impl SiteView {
@@ -39,6 +42,7 @@ impl SiteView {
             addresses: members.map(|it| it.info.client_address.clone()).collect(),
             site: map.site().clone(),
             users: Users::clone(map.users()),
+            last_forced: map.last_forced(),
         })
     }
 }
@@ -46,8 +50,9 @@ impl SiteView {
 /// What a node has heard from its follower. It is kept only in memory.
 pub(crate) struct StandbyLag {
     started: Instant,
-    /// A turn, and a moment by which the standby has all that its source had acknowledged.
-    complete: Mutex<Option<(u64, Instant)>>,
+    /// A moment by which the standby has all that its source had acknowledged. That holds for one turn,
+    /// and until an election is forced.
+    complete: Mutex<Option<((u64, u64), Instant)>>,
 }
 
 impl Default for StandbyLag {
@@ -57,14 +62,15 @@ impl Default for StandbyLag {
 }
 
 impl StandbyLag {
-    pub fn note(&self, turn: u64, lag_ms: u64) {
+    pub fn note(&self, turn: u64, last_forced: u64, lag_ms: u64) {
         let moment = Instant::now().checked_sub(Duration::from_millis(lag_ms));
         let mut complete = self.complete.lock();
-        *complete = complete.max(moment.map(|it| (turn, it)));
+        *complete = complete.max(moment.map(|it| ((last_forced, turn), it)));
     }
 
-    pub fn status(&self, site: &Site) -> Option<StandbyStatus> {
-        let complete = self.complete.lock().filter(|&(turn, _)| turn == site.turn);
+    pub fn status(&self, map: &Map) -> Option<StandbyStatus> {
+        let site = map.site();
+        let complete = self.complete.lock().filter(|it| it.0 == (map.last_forced(), site.turn));
         let since = complete.map_or(self.started, |(_, moment)| moment);
         let lag_seconds = since.elapsed().as_millis() as f64 / 1e3;
         site.is_standby().then_some(StandbyStatus { lag_seconds, is_known: complete.is_some() })
@@ -154,7 +160,8 @@ impl Admin {
     pub fn report_lag(&self, view: &SiteView, complete: Instant) {
         in_parallel(&view.addresses, |address| {
             let lag_ms = complete.elapsed().as_millis() as u64;
-            let request = Request::StandbyLag { turn: view.site.turn, lag_ms };
+            let request =
+                Request::StandbyLag { turn: view.site.turn, last_forced: view.last_forced, lag_ms };
             self.call::<()>(address, &request, STATUS_TIMEOUT).ok()
         });
     }
@@ -178,5 +185,26 @@ impl Admin {
             indexes.iter().zip(answer?).for_each(|(&index, branch)| branches[index] = branch);
         }
         Ok(branches)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use braidstream_cluster::{Command, LineageId, NodeInfo};
+
+    use super::*;
+
+    #[test]
+    fn a_lag_from_before_a_recovery_is_not_shown() {
+        let (mut map, members) = (Map::default(), vec![NodeInfo::default()]);
+        map.apply(&Command::Bootstrap { members: members.clone(), partitions: 1 }).unwrap();
+        let site = Site { revision: 1, turn: 1, role: SiteRole::Following, ..Site::default() };
+        map.apply(&Command::ChangeSite(SiteChange { site, users: None }.into())).unwrap();
+        let lag = StandbyLag::default();
+        lag.note(1, 0, 100);
+        assert!(lag.status(&map).unwrap().is_known);
+        map.recover(Lineage::new(LineageId(2)), &members, Lineage::ERA);
+        lag.note(1, 0, 100);
+        assert!(!lag.status(&map).unwrap().is_known);
     }
 }

@@ -565,7 +565,8 @@ fn take_notice(
         Frame::Leave(waiter) => waiters.leave(waiter),
         Frame::Listen(kind, name, clients) => {
             let new = || Listener::new(waker(peer, shared));
-            if !listener.get_or_insert_with(new).set(kind, name, clients) {
+            let is_taken = listener.get_or_insert_with(new).set(kind, name, clients);
+            if !is_taken || (clients > 0 && shared.has_stopped_selling()) {
                 wire::put_listen(out, kind, name, 0);
             }
         }

@@ -69,7 +69,8 @@ fn kind_of(command: &[u8], verb: &str) -> Kind {
     Kind::ALL.into_iter().find(is_named).expect("the table has only these names")
 }
 
-/// No peer sends any to a node that is cut off, or that the cluster has yet to admit. A node's
+/// No peer sends any to a node that is cut off, or that the cluster has yet to admit, and
+/// a site that does not sell has none. A node's
 /// keyspace events are its own, so one that is starting misses none.
 pub(super) fn would_miss_messages(args: Args, shared: &Shared) -> bool {
     let needs_peers = kind_of(&args[0], "subscribe") != Kind::Shard
@@ -77,7 +78,7 @@ pub(super) fn would_miss_messages(args: Args, shared: &Shared) -> bool {
     // One that is fenced or removed will never be admitted, and `subscribe` says so.
     let is_out = shared.is_fenced() || shared.is_removed();
     let is_waiting = !shared.is_gateway() && !is_out && !shared.view().has_map();
-    !shared.cut_off_from().is_empty() || needs_peers && is_waiting
+    !shared.cut_off_from().is_empty() || shared.has_stopped_selling() || needs_peers && is_waiting
 }
 
 pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
@@ -100,6 +101,13 @@ pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> R
         session.confirm(kind, "subscribe", Some(name), sink.output);
         Ok(())
     });
+    // The sales may have stopped since this command was admitted.
+    if let Some(Subscriptions { mailbox, .. }) = session.subscriptions.as_deref()
+        && sink.dispatch.shared.has_stopped_selling()
+        && mailbox.close()
+    {
+        mailbox.wake();
+    }
     session.subscriptions.take_if(|it| it.bytes == 0);
     outcome
 }
@@ -177,6 +185,9 @@ impl Session {
     ) -> Result<Flow, Failure> {
         if !self.identity.library.starts_with("Glide") {
             return Ok(Flow::Close);
+        }
+        if shared.has_stopped_selling() {
+            return Err(Failure(shared.closure()));
         }
         let view = shared.view();
         let other = shared.cut_off_from().iter().copied().find(|&id| view.is_alive(id));

@@ -9,6 +9,7 @@ use braidstream_replication::{Malformed, Seqno};
 use super::parcel;
 use crate::table::draft::Content;
 use crate::table::hash::{MAX_PACKED_BYTES, name_in};
+use crate::table::kinds::stream::{Consumer, Delivery, Name};
 use crate::table::{
     Effect, FieldEdits, Fields, Head, Kind, MAX_KEY_BYTES, MAX_VALUE_BYTES, Row, RowEdits, Txn,
     UnixMillis, Value, decode_change, decode_chunk,
@@ -43,11 +44,31 @@ pub struct Entries {
 
 /// What to add to a time of the source's cluster to get the standby's.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Conversion(pub i64);
+pub struct Conversion {
+    pub deadlines: i64,
+    /// For the Unix times of a stream's deliveries and consumers.
+    pub labels: i64,
+}
 
 impl Conversion {
     fn of(self, time: UnixMillis) -> UnixMillis {
-        time.saturating_add_signed(self.0).clamp(1, i64::MAX as u64)
+        time.saturating_add_signed(self.deadlines).clamp(1, i64::MAX as u64)
+    }
+
+    /// The new value of a stream's row, if it has times to move.
+    fn of_stream_row(self, row: Row) -> Option<Vec<u8>> {
+        let (value, of) = (row.value?, |time: u64| time.saturating_add_signed(self.labels));
+        match Name::decode(row.subkey).filter(|_| self.labels != 0)? {
+            Name::Pending(..) => {
+                let delivery = Delivery::decode(value);
+                Some(Delivery { time: of(delivery.time), ..delivery }.encode())
+            }
+            Name::Consumer(..) => {
+                let Consumer { seen_at, active_at } = Consumer::decode(value);
+                Some(Consumer { seen_at: of(seen_at), active_at: active_at.map(of) }.encode())
+            }
+            _ => None,
+        }
     }
 }
 
@@ -153,13 +174,17 @@ fn cut_rows(edits: RowEdits, times: Conversion, mut take: impl FnMut(&[u8])) {
     RowEdits::put_start(&mut body, None);
     let (head_bytes, mut count) = (body.len(), 0);
     for mut row in edits.rows() {
-        let deadline;
+        let (deadline, moved);
         match (kind.finished(), row.subkey.first()) {
             (Kind::Hash, Some(&DEADLINE_SPACE)) => {
                 deadline = time_in(row).map(|time| times.of(time).to_be_bytes());
                 row.value = deadline.as_ref().map(|it| &it[..]);
             }
             (Kind::Hash, Some(&space)) if space != FIELD_SPACE => continue,
+            (Kind::Stream, _) => {
+                moved = times.of_stream_row(row);
+                row.value = moved.as_deref().or(row.value);
+            }
             _ => {}
         }
         if count == ROWS_PER_ENTRY || (count > 0 && body.len() + row.byte_len() > PART_BYTES) {

@@ -12,7 +12,7 @@ pub enum Progress {
     /// With the source's view.
     Follows(Box<SiteView>),
     TookOver,
-    /// It was recovered, or put back to old data folders, and may sell. It must join again.
+    /// It was recovered, or had a forced election, so it may sell or lack writes. It must join again.
     WentBack,
 }
 
@@ -20,7 +20,8 @@ impl Roles<'_> {
     /// `view` is from when the standby joined. Also copies what its map needs.
     pub fn check(self, view: &SiteView, is_whole: impl Fn() -> bool) -> Result<Progress> {
         let follows = |own: &SiteView| {
-            (own.lineage.id, own.site.turn) == (view.lineage.id, view.site.turn)
+            (own.lineage.id, own.last_forced, own.site.turn)
+                == (view.lineage.id, view.last_forced, view.site.turn)
                 && own.site.is_standby()
         };
         // A switchover opens the standby before it turns the source round, so that is read last.
@@ -40,8 +41,14 @@ impl Roles<'_> {
                 source.site.peer_name(),
                 advice(source, own)
             );
-            let site = &mut change.site;
-            if site.peer.as_ref().is_some_and(|it| it.lineage != source.lineage.id) {
+            require!(
+source.site.losses <= own.site.losses,
+"`mend` has given up keys at the source that the standby may have. Either promote the \
+                 standby, or give them up too with `standby follow --accept-data-loss`"
+);
+let site = &mut change.site;
+site.remember_peers_of(&source.site);
+if site.peer.as_ref().is_some_and(|it| it.lineage != source.lineage.id) {
                 site.users_revision = 0;
             }
             site.peer = peer(source);
@@ -74,6 +81,16 @@ impl Roles<'_> {
         } else {
             Progress::TookOver
         })
+    }
+
+    /// Lets the standby give up what `mend` has given up at the source so far.
+    pub fn accept_losses(self) -> Result<()> {
+        let losses = self.source.view()?.site.losses;
+        self.standby.update(|change, own| {
+            change.site.losses = losses;
+            Ok(own.site.is_standby() && own.site.losses != losses)
+        })?;
+        Ok(())
     }
 
     /// Some partition is to be copied from nothing.

@@ -98,9 +98,18 @@ impl Roles<'_> {
         role: SiteRole,
     ) -> Result<SiteView> {
         self.standby.advance(view, |change, _| {
-            let Site { revision, turn, .. } = change.site;
-            let (generation, peer) = (source.site.generation, peer(source));
-            change.site = Site { revision, turn, role, generation, peer, ..Site::default() };
+            let (Site { revision, turn, .. }, Site { generation, losses, .. }) =
+                (change.site.clone(), source.site.clone());
+            change.site = Site {
+                revision,
+                turn,
+                role,
+                generation,
+                losses,
+                peer: peer(source),
+                ..Site::default()
+            };
+            change.site.remember_peers_of(&source.site);
             Ok(())
         })
     }

@@ -21,7 +21,7 @@ use braidstream_seats::standing::Standing;
 use braidstream_seats::table::standby::Answer;
 
 pub use self::follow::Progress;
-pub use self::promote::{Promotion, forget, promote};
+pub use self::promote::{Promotion, announce_loss, forget, promote};
 use crate::require;
 
 /// One cluster's map, and what its partitions have made of that.

@@ -6,7 +6,7 @@ use braidstream_cluster::{Site, SiteRole};
 
 use super::fence::give_way;
 use super::maps::Overtaken;
-use super::{Control, Roles, outranks, standing};
+use super::{Control, Roles, names, outranks, standing};
 use crate::{Refused, require};
 
 /// A promotion that cannot fence the other site goes to the next multiple of this generation. So it
@@ -34,11 +34,19 @@ pub fn promote<C: Control>(
         require!(records.iter().all(|it| it.record.is_whole(true)), "{NOT_WHOLE}");
     }
     let old = view.site.peer.as_ref().map(|it| old(&it.addresses)).transpose()?;
-    let own = standing(&view);
+    let own_view = view.clone();
     let reach_old = || {
         let old: &dyn Control = old.as_ref().context("none is on record")?;
         let found = old.confirm()?;
-        ensure!(own.is_paired_with(&standing(&found)), "another cluster answers in its place");
+        ensure!(
+            standing(&own_view).is_paired_with(&standing(&found)),
+            "another cluster answers in its place"
+        );
+        ensure!(
+            found.site.is_selling() || names(&found.site, &own_view),
+            "it has given way to {}, which may be selling",
+            found.site.peer_name()
+        );
         Ok((old, found))
     };
     let rival = reach_old().ok();
@@ -109,4 +117,13 @@ pub fn forget(cluster: &dyn Control) -> Result<bool> {
         Ok(std::mem::take(&mut change.site.has_standby))
     })?;
     Ok(had_standby)
+}
+
+/// Makes the cluster's followers stop and ask, before `mend` gives up keys that their standbys may have.
+pub fn announce_loss(cluster: &dyn Control) -> Result<()> {
+    cluster.update(|change, own| {
+        change.site.losses += 1;
+        Ok(!own.site.is_standby())
+    })?;
+    Ok(())
 }

@@ -94,6 +94,7 @@ impl Roles<'_> {
             // A `--cancel` since this command began has changed nothing else.
             ensure!(own.site.revision == source.site.revision, Overtaken(self.source.name()));
             change.site.set_role(SiteRole::Leaving);
+            change.site.remember_peers_of(&own.site);
             (change.site.peer, change.site.switch) = (peer(standby), None);
             Ok(())
         });
@@ -118,6 +119,7 @@ impl Roles<'_> {
         let standby = self.standby.advance(standby, |change, own| {
             copy_users(change, own, &source);
             change.site.set_role(SiteRole::Selling);
+            change.site.remember_peers_of(&source.site);
             (change.site.generation, change.site.has_standby) = (generation + 1, true);
             Ok(())
         })?;
