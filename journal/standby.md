@@ -74,7 +74,7 @@ A gateway dials every seed that is not of its own cluster once a second, and mov
 
 `tests/standby` uses real processes. In the seeded test, buyers append numbered orders at both sites in turn, so two sites that both sold would tell one place twice. Another client writes every type. Nodes have 8 MiB for 12 MB of keys.
 A fault strikes after a step that the seed picks: the command is killed or frozen, the follower or a node or a whole site is killed, a site is frozen, or a rival cancels. Both sides are then compared through clients' commands.
-A frozen site stands in for a cut link. No test drops packets between the sites, and the simulator has no standby.
+A frozen site stands in for a cut link. No test drops packets between the sites. [A simulator](which-site-sells.md) runs the commands.
 
 | Run, with a debug build on a busy machine | Result |
 |---|---|
