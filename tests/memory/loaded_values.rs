@@ -87,3 +87,83 @@ fn a_replica_stops_loading_values_near_its_limit() {
     rig.wait_until(|status| status.healthy);
     rig.verify();
 }
+
+/// Node 2's reads hang behind more new expiries than it has room for. Returns the other partitions
+/// whose active is not node 2.
+fn with_no_room_to_expand() -> (Rig, Vec<u16>) {
+    let mut rig = limited(3, 64, LIMIT).shim().open();
+    rig.edit_configs(|config| (config.data_limit, config.pin_actives) = (None, true));
+    rig.start_all();
+    let is_elsewhere = |&it: &u16| rig.map.partition(it).unwrap().active() != Some(2);
+    let mut partitions = Vec::from_iter((0..64).filter(is_elsewhere));
+    let others = partitions.split_off(8);
+    let keys = Vec::from_iter((0..16).flat_map(|n| partitions.iter().map(move |&it| (it, n))));
+    let keys = Vec::from_iter(keys.into_iter().map(|(partition, name)| rig.key(partition, name)));
+    keys.iter().for_each(|key| send(&rig, &["SET", key, &"a".repeat(MIB as usize)]));
+    rig.settle();
+    rig.turn(2, Knob::ReadsStalled, 1).unwrap();
+    keys.iter().for_each(|key| send(&rig, &["EXPIRE", key, "9999"]));
+    (rig, others)
+}
+
+#[test]
+fn large_values_that_wait_to_be_loaded_hold_up_no_sale_in_another_partition() {
+    let (rig, others) = with_no_room_to_expand();
+    let seat = rig.key(others[0], "seat");
+    send(&rig, &["SET", &seat, &"a".repeat(1_000), "PX", "600000"]);
+    send(&rig, &["PERSIST", &seat]);
+    let mut replica = rig.wire(2);
+    assert_eq!(replica.call("READONLY STALE"), "OK");
+    within(TIMEOUT, "the replica has the sale", || replica.call(&format!("TTL {seat}")) == "-1");
+}
+
+#[test]
+fn a_replica_keeps_little_of_what_follows_the_changes_that_wait() {
+    let (mut rig, others) = with_no_room_to_expand();
+    let value = "b".repeat(256 << 10);
+    for key in others.iter().map(|&it| rig.key(it, "map")) {
+        send(&rig, &["SET", &key, &value]);
+        send(&rig, &["EXPIRE", &key, "9999"]);
+    }
+    // What it has received, less what it has logged. On a slow machine the line may move meanwhile.
+    let unlogged = |rig: &Rig| {
+        let status = rig.cluster.admin().node_status(&rig.address(2), true).unwrap();
+        let copies = status.partitions.iter().filter(|it| others.contains(&it.partition));
+        let logged = copies.map(|it| it.seqno).sum::<u64>() * value.len() as u64;
+        status.counters.wire_bytes_received as i64 - logged as i64
+    };
+    let before = unlogged(&rig);
+    for _ in 0..14 {
+        others.iter().for_each(|&it| send(&rig, &["SET", &rig.key(it, "map"), &value]));
+    }
+    let (sent, kept) = ((14 * others.len() * value.len()) >> 20, (unlogged(&rig) - before) >> 20);
+    // Its two links still have their credit once it has enough.
+    assert!(sent > 100 && kept < 80, "it keeps {kept} MiB");
+    rig.turn(2, Knob::ReadsStalled, 0).unwrap();
+    rig.wait_until(|status| status.healthy);
+    rig.verify();
+}
+
+#[test]
+fn a_node_that_returns_keeps_little_of_the_records_that_wait_for_its_checkpoint() {
+    const PARTITIONS: u64 = 64;
+    let mut rig = limited(5, PARTITIONS as u32, LIMIT).shim().open();
+    rig.edit_configs(|config| config.data_limit = None);
+    rig.start_all();
+    rig.cluster.kill(4).unwrap();
+    let value = "a".repeat(256 << 10);
+    let set = |it| Some(Request::set(&spread_key(&rig, "map", it), &value));
+    let has_copy = |it| rig.map.assignment((it % PARTITIONS) as u16).unwrap().is_held_by(4);
+    assert_eq!(send_each(&rig, 24 * PARTITIONS, |it| set(it).filter(|_| has_copy(it))), 0);
+    rig.turn(4, Knob::CheckpointWriteMillis, i64::MAX).unwrap();
+    rig.cluster.start(4).unwrap();
+    let received = |rig: &Rig| rig.status().node(4).map_or(0, |it| it.counters.wire_bytes_received);
+    within(TIMEOUT, "it catches up", || received(&rig) > LIMIT);
+    std::thread::sleep(Duration::from_secs(3));
+    let kept = received(&rig).saturating_sub(rig.node_status(4).usage.memory_bytes);
+    // Its links still have their credit once it has enough.
+    assert!(kept < 80 * MIB, "it keeps {} MiB beside its tables", kept / MIB);
+    rig.turn(4, Knob::CheckpointWriteMillis, 0).unwrap();
+    rig.wait_until(|status| status.healthy);
+    rig.verify();
+}

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use braidstream_log::run::{Excerpt, Footer, Hole, Outgoing, Stack};
+use braidstream_log::run::{Excerpt, Hole, Outgoing, Stack};
 use braidstream_replication::Seqno;
 
 use crate::{Settings, Table, TableSnapshot};
@@ -66,11 +66,16 @@ impl Mend {
     }
 }
 
-/// About what the entries after `since` would take in memory, if each run is spread evenly over its seqnos.
+/// The most that the entries after `since` would take in memory, going by the blocks that have any.
+/// A count of seqnos would not do, since a few large writes can follow many small ones.
 fn bytes_since(stack: &Stack, since: Seqno) -> u64 {
-    let newer = stack.runs().iter().map(|run| {
-        let Footer { since: first, seqno: last, .. } = run.footer();
-        let share = last.saturating_sub(since.max(first)) as f64 / (last - first).max(1) as f64;
+    let newer = stack.runs().iter().filter(|run| run.footer().seqno > since).map(|run| {
+        let (mut all, mut changed) = (0, 0);
+        for line in (0..run.block_count()).map(|block| run.line(block)) {
+            all += line.stored_bytes;
+            changed += if line.newest > since { line.stored_bytes } else { 0 };
+        }
+        let share = changed as f64 / all.max(1) as f64;
         ((run.loaded_bytes() + run.entry_count() * KEY_OVERHEAD_BYTES) as f64 * share) as u64
     });
     let keys = stack.runs().first().map_or(0, |run| run.footer().key_count);
@@ -93,16 +98,16 @@ impl TableSnapshot for RunSnapshot {
 
 #[cfg(test)]
 mod tests {
-    use braidstream_log::run::{Entry, RunWriter};
+    use braidstream_log::run::{Entry, Footer, RunWriter};
 
     use super::*;
 
-    #[test]
-    fn small_keys_are_judged_by_the_memory_that_they_take() {
+    /// One run, with a new key for each of 10,000 seqnos.
+    fn stack_of(value_bytes: impl Fn(Seqno) -> usize) -> Stack {
         let mut run =
             RunWriter::new(Footer { seqno: 10_000, key_count: 10_000, ..Footer::default() });
         for seqno in 1..=10_000u64 {
-            let (key, value) = (&seqno.to_be_bytes(), b"1");
+            let (key, value) = (&seqno.to_be_bytes(), &vec![b'1'; value_bytes(seqno)]);
             run.push(&Entry {
                 key,
                 subkey: None,
@@ -114,8 +119,19 @@ mod tests {
             });
         }
         run.finish();
-        let stack = Stack::default().with_run(std::iter::from_fn(|| run.take_block()).collect());
-        let bytes_per_key = bytes_since(&stack, 5_000) / 5_000;
+        Stack::default().with_run(std::iter::from_fn(|| run.take_block()).collect())
+    }
+
+    #[test]
+    fn small_keys_are_judged_by_the_memory_that_they_take() {
+        let bytes_per_key = bytes_since(&stack_of(|_| 1), 5_000) / 5_000;
         assert!((50..70).contains(&bytes_per_key), "{bytes_per_key}");
+    }
+
+    #[test]
+    fn a_few_large_writes_after_many_small_ones_are_judged_by_their_size() {
+        let stack = stack_of(|seqno| if seqno > 9_900 { 100_000 } else { 1 });
+        let bytes = bytes_since(&stack, 9_900);
+        assert!((10_000_000..11_000_000).contains(&bytes), "{bytes}");
     }
 }

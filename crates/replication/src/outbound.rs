@@ -235,7 +235,7 @@ impl<T: Snapshot> Outbound<T> {
 
     /// `None` once it is of no use, as when the snapshot that it follows has been given up.
     #[inline]
-    fn overflow(&self) -> Option<&Overflow> {
+    pub fn overflow(&self) -> Option<&Overflow> {
         self.overflow.as_deref().filter(|overflow| {
             overflow.after <= self.position() && (self.sending.is_some() || self.rebuild.is_none())
         })

@@ -100,8 +100,9 @@ pub trait State: Default + Send + 'static {
         0
     }
 
-    /// Like [`has_room`](Self::has_room), for such changes.
-    fn has_room_to_expand(&self) -> bool {
+    /// Like [`has_room`](Self::has_room), for such changes, which expand to `bytes` together. If it
+    /// has, they are taken, or the first of them.
+    fn has_room_to_expand(&self, _bytes: u64) -> bool {
         true
     }
 

@@ -8,6 +8,9 @@ use super::Node;
 use crate::messages::{Order, Task};
 use crate::{Table, Usage};
 
+/// What waits in streams that are held back may take this fraction of the tables' longest backlog.
+const BACKLOG_PER_HOARD: u64 = 4;
+
 impl<T: Table> Node<T> {
     /// Takes the memory that the process holds. Call it many times a second. Returns whether the
     /// allocator should now give its free memory back to the system.
@@ -126,6 +129,7 @@ impl<T: Table> Node<T> {
             && !(outbox.sizes.reserved > 0 && self.replicator.has_failed_copy());
         outbox.sizes.capacity = self.memory.capacity;
         if std::mem::replace(&mut outbox.holds_snapshots, holds) && !holds {
+            outbox.held_catch_ups.clear();
             drop(outbox);
             // Also those whose reservation has ended since their streams were held.
             let partitions = (0..self.identity.partitions).map(|it| it as PartitionId);
@@ -134,13 +138,18 @@ impl<T: Table> Node<T> {
     }
 
     fn review_expanding_changes(&mut self) {
-        let mut outbox = self.outbox.lock();
-        outbox.is_overrun = self.memory.is_overrun;
-        if !outbox.awaiting_room.is_empty() && outbox.has_room_to_expand() {
-            let waiting = std::mem::take(&mut outbox.awaiting_room);
-            drop(outbox);
-            waiting.into_iter().for_each(|partition| self.replicator.handle_state_ready(partition));
+        let is_overrun = self.memory.is_overrun;
+        while let Some(partition) = { self.outbox.lock().call_next_expansion(is_overrun) } {
+            self.replicator.handle_state_ready(partition);
         }
+    }
+
+    /// Whether so much waits in streams that are held back that the links must get no more credit.
+    /// Each stream may hold a whole window of it, and no table's backlog shows that.
+    pub(super) fn is_hoarding(&self) -> bool {
+        let outbox = self.outbox.lock();
+        let held = outbox.held_back().map(|it| self.replicator.deferred_bytes(it));
+        held.sum::<u64>() > self.settings.backlog_bytes / BACKLOG_PER_HOARD
     }
 
     /// A copy must take whatever is committed, so its active refuses growth on its behalf.

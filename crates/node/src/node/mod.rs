@@ -267,6 +267,7 @@ impl<T: Table> Node<T> {
         if backlog < self.settings.backlog_bytes {
             self.replicator.handle_synced(self.last_counted);
         }
+        self.replicator.set_hoarding(self.is_hoarding());
         self.replicator.set_busy(backlog > self.settings.table_backlog_bytes);
         host.receive(&mut self.replicator);
         if self.replicator.is_reverted() {

@@ -7,6 +7,7 @@ use braidstream_log::Inlet;
 use braidstream_replication::{Identity, Millis, NodeId, PartitionId};
 use parking_lot::Mutex;
 
+use super::expansion::{Expansions, Work};
 use crate::disk_queue::QueueFiles;
 use crate::messages::{Gate, Generation, Order, Pressure, StaleReads, Task, Tasks, of_like_size};
 use crate::sizes::Sizes;
@@ -15,8 +16,6 @@ use crate::{Settings, Table, shard_of};
 
 /// Changes to apply leave early once there are this many bytes of them.
 const FULL_BATCH_BYTES: usize = 256 << 10;
-/// Changes that expand wait from this fraction of the backlog at which credit is withheld.
-const BACKLOG_PER_EXPANDING: u64 = 8;
 
 /// The tasks that have yet to leave for the shards, and how far behind those are. Only the node's
 /// thread takes the lock. It is there because a [`State`] is given no context.
@@ -27,10 +26,9 @@ pub(crate) struct ShardOutbox<T: Table> {
     pub sizes: Sizes,
     /// No snapshot may begin to arrive.
     pub holds_snapshots: bool,
-    /// The node takes no more from its peers until a checkpoint has freed memory.
-    pub is_overrun: bool,
-    /// The partitions that found no [room to expand](Self::has_room_to_expand).
-    pub awaiting_room: BTreeSet<PartitionId>,
+    /// The catch-ups that have had to wait for that.
+    pub held_catch_ups: BTreeSet<PartitionId>,
+    expansions: Expansions,
     /// `None` while the node is loading.
     pub inlet: Option<Inlet>,
     pub queue_files: Arc<QueueFiles>,
@@ -99,8 +97,8 @@ impl<T: Table> ShardOutbox<T> {
             tables,
             sizes,
             holds_snapshots: false,
-            is_overrun: false,
-            awaiting_room: BTreeSet::new(),
+            held_catch_ups: BTreeSet::new(),
+            expansions: Expansions::new(partitions, settings.backlog_bytes),
             inlet: None,
             request_load: 0.0,
             queue_files: QueueFiles::new(settings.replication.retained_bytes),
@@ -230,10 +228,11 @@ impl<T: Table> ShardOutbox<T> {
         self.shards.iter().map(of_shard).sum()
     }
 
-    pub(super) fn has_room(&self, partition: PartitionId, incoming_bytes: u64) -> bool {
+    pub(super) fn has_room(&mut self, partition: PartitionId, incoming_bytes: u64) -> bool {
         let table = &self.tables[usize::from(partition)];
         let is_held =
             self.holds_snapshots && !table.has_successor && self.sizes.awaits_snapshot(partition);
+        self.held_catch_ups.extend(is_held.then_some(partition));
         table.installs == 0
             && !is_held
             && table.weight_queued - table.weight_done + incoming_bytes
@@ -241,8 +240,24 @@ impl<T: Table> ShardOutbox<T> {
     }
 
     /// Withholding credit stops other changes soon enough, but not those that expand.
-    pub fn has_room_to_expand(&self) -> bool {
-        !self.is_overrun && self.backlog() <= self.settings.backlog_bytes / BACKLOG_PER_EXPANDING
+    pub(super) fn admit_expansion(&mut self, partition: PartitionId, bytes: u64) -> bool {
+        let work = self.work();
+        self.expansions.admit(partition, bytes, work)
+    }
+
+    /// The next partition that has waited to expand, and now may.
+    pub fn call_next_expansion(&mut self, is_overrun: bool) -> Option<PartitionId> {
+        let work = self.work();
+        self.expansions.call_next(work, is_overrun)
+    }
+
+    /// The partitions whose streams wait for the node's sake, and not for their own tables.
+    pub fn held_back(&self) -> impl Iterator<Item = PartitionId> {
+        self.expansions.waiting().chain(self.held_catch_ups.iter().copied())
+    }
+
+    fn work(&self) -> Work {
+        Work { backlog: self.backlog(), done: self.shards.iter().map(|it| it.weight_done).sum() }
     }
 
     pub fn note_stuck(&mut self, shard: usize, partitions: Vec<PartitionId>) {

@@ -254,11 +254,8 @@ impl<T: Table> State for RemoteTable<T> {
         contain(|| T::expanded_bytes(change)).unwrap_or(0)
     }
 
-    fn has_room_to_expand(&self) -> bool {
-        let mut outbox = self.outbox().lock();
-        let has_room = outbox.has_room_to_expand();
-        outbox.awaiting_room.extend((!has_room).then_some(self.partition));
-        has_room
+    fn has_room_to_expand(&self, bytes: u64) -> bool {
+        self.outbox().lock().admit_expansion(self.partition, bytes)
     }
 
     fn note_expanded(&mut self, bytes: u64) {

@@ -48,6 +48,8 @@ pub(super) struct Expiry {
 #[derive(PartialEq, Eq)]
 pub(super) enum Readiness {
     Ready,
+    /// Much is staged. Writes may keep it so for good, so one search's deletions still join them.
+    Crowded,
     Busy,
     NotActive,
 }
@@ -122,6 +124,10 @@ impl Expiry {
         // Whole rounds are skipped, so that no table loses its turn.
         self.visits += (due - self.visits) / self.slots.max(1) / 2 * self.slots;
         loop {
+            let readiness = |slot: usize| match readiness(slot) {
+                Readiness::Crowded if !self.staged[slot].is_empty() => Readiness::Busy,
+                other => other,
+            };
             let is_free = |&slot: &usize| readiness(slot) != Readiness::Busy;
             let is_rounds_turn = self.visits < due && self.visits_in_a_row < VISITS_IN_A_ROW;
             let unfinished = (!is_rounds_turn).then(|| {
@@ -138,7 +144,7 @@ impl Expiry {
                 None => return None,
             };
             match readiness(slot) {
-                Readiness::Ready => return Some(slot),
+                Readiness::Ready | Readiness::Crowded => return Some(slot),
                 Readiness::Busy => self.come_back_to(slot),
                 Readiness::NotActive => {}
             }
@@ -195,6 +201,19 @@ mod tests {
         assert_eq!(searches as u64, MAX_STAGED / KEYS_PER_SEARCH);
         expiry.note_ended(CROWDED, 1);
         assert_eq!([1_000, 1_001].map(|seqno| search(&mut expiry, seqno)), [true, false]);
+    }
+
+    #[test]
+    fn a_table_that_writes_keep_full_has_one_search_staged_at_a_time() {
+        let mut expiry = Expiry::new(SLOTS, &Settings::default());
+        for seqno in 1..10 {
+            expiry.come_back_to(CROWDED);
+            assert_eq!(expiry.next(0, true, |_| Readiness::Crowded), Some(CROWDED));
+            expiry.note_staged(CROWDED, seqno, KEYS_PER_SEARCH);
+            expiry.come_back_to(CROWDED);
+            assert_eq!(expiry.next(0, true, |_| Readiness::Crowded), None);
+            expiry.note_ended(CROWDED, seqno);
+        }
     }
 
     #[test]

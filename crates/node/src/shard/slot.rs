@@ -266,11 +266,10 @@ impl<T: Table> Slot<T> {
         {
             Readiness::NotActive
         } else if self.is_current()
-            && has_room
             && !is_reading(&self.expiry_pins)
             && self.opened_before <= answered
         {
-            Readiness::Ready
+            if has_room { Readiness::Ready } else { Readiness::Crowded }
         } else {
             Readiness::Busy
         }

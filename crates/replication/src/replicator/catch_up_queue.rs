@@ -43,9 +43,11 @@ impl<S: State> Replicator<S> {
         let is_under_way = stream.sending.is_some();
         if link.peer_queues_offers && stream.catch_up != CatchUp::Snapshot {
             stream.catch_up = CatchUp::Queued;
-            return match is_under_way || self.is_needed(id, queued) {
-                true => self.offer(id, queued, out),
-                false => self.link(id).unoffered.push_back(queued),
+            let is_on_disk = stream.overflow().is_some();
+            return match (is_under_way, self.is_needed(id, queued)) {
+                (false, false) => self.link(id).unoffered.push_back(queued),
+                (false, true) if is_on_disk => self.link(id).unoffered.push_front(queued),
+                _ => self.offer(id, queued, out),
             };
         }
         // Any other consumer is sent its snapshot at once. The offer goes straight into the frame:
@@ -64,14 +66,63 @@ impl<S: State> Replicator<S> {
 
     /// Offers the first streams of the queue, if earlier ones have made room.
     pub(super) fn put_offers(&mut self, id: LinkId, out: &mut Vec<u8>) {
+        let mut read_ahead = None;
         while let Some(&next) = self.links[&id].unoffered.front() {
-            self.forget_finished(id);
-            if !self.may_offer(id) {
-                return;
+            if self.is_needed(id, next) {
+                let read_ahead = read_ahead.get_or_insert_with(|| self.needed_read_ahead(id));
+                if !self.offer_needed(id, next, read_ahead, out) {
+                    return;
+                }
+            } else {
+                self.forget_finished(id);
+                if !self.may_offer(id) {
+                    return;
+                }
+                self.offer(id, next, out);
             }
             self.link(id).unoffered.pop_front();
-            self.offer(id, next, out);
         }
+    }
+
+    /// Commits wait for it, so only memory can hold it up. Each stream reads its records from disk
+    /// ahead of its credit, and after a death thousands are needed at once.
+    fn offer_needed(
+        &mut self,
+        id: LinkId,
+        queued: QueuedStream,
+        read_ahead: &mut u64,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        let is_on_disk =
+            outbound(&self.copies, id, queued).is_some_and(|it| it.overflow().is_some());
+        let fits = !is_on_disk || *read_ahead < self.settings.retained_bytes as u64;
+        if fits {
+            self.offer(id, queued, out);
+            *read_ahead += self.read_ahead_of(id, queued);
+        }
+        fits
+    }
+
+    fn needed_read_ahead(&mut self, id: LinkId) -> u64 {
+        self.forget_finished(id);
+        self.links[&id].offered.iter().map(|&queued| self.read_ahead_of(id, queued)).sum()
+    }
+
+    /// The most that a needed stream may have read from disk. One that its consumer has stopped taking
+    /// must not keep the others out, and neither must a long one.
+    fn read_ahead_of(&self, id: LinkId, queued: QueuedStream) -> u64 {
+        let replays = |stream: &&Outbound<_>| {
+            let is_needed = matches!(
+                stream.catch_up,
+                CatchUp::Offered { is_snapshot: false, is_needed: true }
+                    | CatchUp::Records { is_needed: true }
+            );
+            is_needed && stream.overflow().is_some() && stream.window.available() > 0
+        };
+        let most = self.settings.retained_bytes as u64 / MIN_OFFERED;
+        outbound(&self.copies, id, queued)
+            .filter(replays)
+            .map_or(0, |it| it.offered_bytes.min(most))
     }
 
     fn forget_finished(&mut self, id: LinkId) {
@@ -137,13 +188,15 @@ impl<S: State> Replicator<S> {
             for queued in self.link(id).offered.clone() {
                 self.review_need(id, queued, &mut offers);
             }
+            let (mut read_ahead, mut waiting) = (self.needed_read_ahead(id), Vec::new());
             unoffered.retain(|&queued| {
                 let is_needed = self.is_needed(id, queued);
-                if is_needed {
-                    self.offer(id, queued, &mut offers);
+                if is_needed && !self.offer_needed(id, queued, &mut read_ahead, &mut offers) {
+                    waiting.push(queued);
                 }
                 !is_needed && outbound(&self.copies, id, queued).is_some()
             });
+            waiting.into_iter().rev().for_each(|queued| unoffered.push_front(queued));
             let link = self.links.get_mut(&id).expect("it was listed");
             link.unoffered = unoffered;
             link.control.append(&mut offers);

@@ -194,6 +194,12 @@ impl<S: State> Replicator<S> {
         }
     }
 
+    /// What has arrived for this copy, and waits for its state.
+    pub fn deferred_bytes(&self, partition: PartitionId) -> u64 {
+        let Role::Consumer(inbound) = &self.copy(partition).role else { return 0 };
+        inbound.deferred_bytes
+    }
+
     /// Takes the data that waits, as far as the state is ready for it.
     fn take_deferred(&mut self, partition: PartitionId) -> Result<(), EndReason> {
         let max_bytes = self.settings.stream_window_bytes / PIECES_PER_WINDOW;
@@ -203,7 +209,7 @@ impl<S: State> Replicator<S> {
             let (log, stream) = (&mut copy.stored.log, inbound.id);
             let is_ready = |it: &mut Deferred| {
                 log.is_ready_for(it.part(partition, stream))
-                    && (it.expanded_bytes == 0 || log.state.has_room_to_expand())
+                    && (it.expanded_bytes == 0 || log.state.has_room_to_expand(it.expanded_bytes))
             };
             let Some(mut next) = inbound.deferred.pop_front_if(is_ready) else { return Ok(()) };
             if next.expanded_bytes > max_bytes {

@@ -262,7 +262,7 @@ impl<S: State> Replicator<S> {
                     self.acknowledge(partition, stream, seqno, received);
                 }
                 AfterSync::ReturnLinkCredit { link, received } => {
-                    self.links.entry(link).and_modify(|link| link.receive.free_through(received));
+                    self.return_link_credit(link, received);
                 }
                 AfterSync::AnswerElection { partition, epoch } => {
                     self.answer_election(partition, epoch);

@@ -85,6 +85,8 @@ pub struct Replicator<S: State> {
     reopens: BTreeSet<(Millis, PartitionId)>,
     /// Every member knows the messages by which streams wait for their catch-up.
     queues_offers: bool,
+    /// While the host is [hoarding](Self::set_hoarding), how far each link's credit is due.
+    withheld_credit: Option<BTreeMap<LinkId, u64>>,
     /// The offers that wait for memory or for the states, oldest first.
     postponed: Vec<(LinkId, Offer)>,
     /// Since when they have waited for the states.
@@ -151,6 +153,7 @@ impl<S: State> Replicator<S> {
             last_stream: 0,
             reopens: BTreeSet::new(),
             queues_offers: false,
+            withheld_credit: None,
             postponed: Vec::new(),
             busy_since: None,
             is_yielding: false,

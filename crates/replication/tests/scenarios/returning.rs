@@ -235,3 +235,25 @@ fn a_snapshot_that_commits_come_to_need_leaves_the_queue() {
         assert!(cluster.on(0).commit(partition) >= seqno);
     }
 }
+
+/// Each stream that has been taken up reads ahead, whether or not the link has credit.
+#[test]
+fn a_death_does_not_have_every_missed_record_read_from_disk_at_once() {
+    let mut cluster = with_disks(40);
+    kill(&mut cluster, 2, &[0, 1]);
+    cluster.partitions().for_each(|partition| cluster.overflow_memory(partition));
+    for partition in cluster.partitions() {
+        cluster.edit(partition, |entry| entry.excluded.clear());
+    }
+    cluster.crash(1);
+    cluster.restart(2);
+    let mut most_at_once = 0;
+    for _ in 0..3_000 {
+        cluster.turn();
+        let is_taken = |&it: &_| cluster.node(2).replicator.state_mut(it).reserved_bytes > 0;
+        most_at_once = (0..40).filter(is_taken).count().max(most_at_once);
+    }
+    assert!((2..=8).contains(&most_at_once), "{most_at_once} streams");
+    cluster.partitions().for_each(|it| assert_eq!(cluster.text(2, it), cluster.text(0, it)));
+    assert_eq!(snapshots_to(&cluster, 2), 0);
+}

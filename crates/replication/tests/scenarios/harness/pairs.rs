@@ -147,7 +147,7 @@ impl State for Pairs {
         split(change).filter(|(_, value)| value.starts_with('!')).map_or(0, |_| 1_000)
     }
 
-    fn has_room_to_expand(&self) -> bool {
+    fn has_room_to_expand(&self, _: u64) -> bool {
         self.expansion_limit.is_none_or(|limit| self.expanded_bytes < limit)
     }
 
