@@ -9,7 +9,7 @@ use braidstream_node::{
     Application, Call, ClusterVersion, Decline, Digest, Eviction, Expired, Reads, UnixMillis,
     Upcoming,
 };
-use braidstream_replication::{MAX_RECORD_BYTES, PartitionId, Seqno, State};
+use braidstream_replication::{History, MAX_RECORD_BYTES, PartitionId, Seqno, State};
 
 use crate::Database;
 use crate::caching::registry;
@@ -102,6 +102,8 @@ impl braidstream_node::Table for Table {
 
     fn follow_cluster_version(&mut self, version: ClusterVersion) {
         Table::follow_cluster_version(self, version);
+        // It has loaded.
+        self.keep_young_tombstones();
     }
 
     fn put_change_for_observer(change: &[u8], out: &mut Vec<u8>) {
@@ -214,6 +216,10 @@ impl braidstream_node::Table for Table {
         self.wait_queues.note_staged(change);
         registry::note_staged(change);
         Ok(())
+    }
+
+    fn begin_tenure(&mut self, history: History, last: Seqno) {
+        self.follow_history(history, last);
     }
 
     fn discard_staged(&mut self) {
@@ -347,6 +353,7 @@ impl braidstream_node::Table for Table {
 
     #[inline]
     fn age(&mut self) -> bool {
+        self.age_tombstones();
         self.age_sessions()
     }
 

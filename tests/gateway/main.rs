@@ -12,3 +12,4 @@ mod one_order;
 mod operating;
 mod support;
 mod waiting;
+mod watches;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
+use braidstream_replication::{Assignment, Epoch};
 use serde::{Deserialize, Serialize};
 
 /// Written as 16 hex digits.
@@ -29,6 +30,11 @@ impl Lineage {
     /// More than any counter of the map or of Raft ever rises. A recovery starts them all at its next
     /// multiple, since the nodes that it leaves out may have got further than any survivor knows.
     pub const ERA: u64 = 1_000_000_000_000;
+
+    /// The epoch of a partition's last forced election or recovery, either of which may lose writes.
+    pub fn last_break(assignment: &Assignment) -> Epoch {
+        assignment.forced_epoch.max(assignment.epoch - assignment.epoch % Self::ERA)
+    }
 
     pub fn new(id: LineageId) -> Self {
         Self { id, replaces: BTreeSet::new(), origin: None }

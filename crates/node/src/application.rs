@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::io;
 
 use braidstream_log::run::{Entry, Outgoing, Stack};
-use braidstream_replication::{MAX_CHANGE_BYTES, PartitionId, Seqno, Snapshot};
+use braidstream_replication::{History, MAX_CHANGE_BYTES, PartitionId, Seqno, Snapshot};
 
 use crate::Refusal;
 use crate::{ClusterVersion, Moment, Reads, Request, UnixMillis};
@@ -82,6 +82,10 @@ pub trait Table: Sized + Send + 'static {
 
     /// Shows an uncommitted change to later requests, until it is applied or discarded.
     fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()>;
+
+    /// Begins each tenure, when the log ends at `last`. The history leaves out the branches from before
+    /// a forced election or recovery, so nothing that was committed in those that it has is lost.
+    fn begin_tenure(&mut self, _history: History, _last: Seqno) {}
 
     /// Ends each tenure, even if nothing is staged.
     fn discard_staged(&mut self);

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use braidstream_cluster::{Map, Phase};
+use braidstream_cluster::{Lineage, Map, Phase};
 use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{
     self as replication, Assignment, Millis, NodeId, PartitionId, Replicator,
@@ -242,6 +242,11 @@ impl Gates {
         let gate = Gate { admission, stale_reads, is_draining, is_beyond_cut };
         if std::mem::replace(&mut entry.gate, gate) != gate {
             let mut outbox = outbox.lock();
+            if is_opening {
+                let mut history = replicator.history(partition).clone();
+                history.0.retain(|it| it.id.epoch >= Lineage::last_break(assignment));
+                outbox.queue_task(partition, Task::BeginTenure(history, last));
+            }
             outbox.set_gate(partition, gate, was_open);
             if was_open {
                 outbox.queue_task(partition, Task::DiscardStaged);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use braidstream_log::run::{Outgoing, Stack};
-use braidstream_replication::{Fullness, Millis, NodeId, PartitionId, Seqno};
+use braidstream_replication::{Fullness, History, Millis, NodeId, PartitionId, Seqno};
 
 use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
@@ -137,6 +137,7 @@ pub(crate) enum Task<T: Table> {
     Apply(Seqno),
     /// It does nothing, and weighs what the changes before it [expand](Table::expanded_bytes) to.
     Expanded(u64),
+    BeginTenure(History, Seqno),
     DiscardStaged,
     Forget {
         before: Seqno,

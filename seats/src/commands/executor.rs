@@ -7,7 +7,7 @@ use crate::pubsub::{Kind, lister};
 use crate::resp::{Args, Protocol, Span, write};
 use crate::rules::TableRules;
 use crate::stats::Timing;
-use crate::table::{Txn, WriteError, take_compared_bytes};
+use crate::table::{Txn, Watch, WriteError, take_compared_bytes};
 use braidstream_node::Decline;
 use braidstream_replication::MAX_CHANGE_BYTES;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
@@ -94,8 +94,8 @@ impl Executor {
 
     fn transaction(&mut self, call: &mut Call, mut watches: Reader, steps: Steps) -> Outcome {
         while !watches.is_empty() {
-            let (key, version, history) = (watches.bytes()?, watches.varint()?, watches.varint()?);
-            if history != call.txn.history_id() || call.txn.changed_since(key, version) {
+            let (key, version, stamp) = (watches.bytes()?, watches.varint()?, watches.varint()?);
+            if !call.txn.is_unchanged(key, Watch { version, stamp }) {
                 write::null_array(call.out, call.protocol);
                 return Ok(());
             }
@@ -182,14 +182,15 @@ impl Executor {
     }
 }
 
-/// Replies with each key and its version, which `EXEC` gets back.
+/// Replies with each key and its [`Watch`], which `EXEC` gets back.
 fn watch(call: &mut Call, keys: Args<'_>) {
     let mut conditions = Vec::new();
     for name in keys.iter() {
         let key = call.limits.database.key_of(name);
         put_bytes(&mut conditions, &key);
-        put_varint(&mut conditions, call.txn.version(&key));
-        put_varint(&mut conditions, call.txn.history_id());
+        let Watch { version, stamp } = call.txn.watch(&key);
+        put_varint(&mut conditions, version);
+        put_varint(&mut conditions, stamp);
     }
     write::bulk(call.out, conditions);
 }

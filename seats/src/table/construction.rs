@@ -11,7 +11,7 @@ use crate::table::items::Items;
 use crate::table::metadata::Metadata;
 use crate::table::residency::Residency;
 use crate::table::session_memory::Charge;
-use crate::table::state::HistoryId;
+use crate::table::watch::Youth;
 use crate::table::{FIRST_VERSION_WITH_NOTES, Table};
 
 /// What all of a partition's tables on one node have in common.
@@ -19,6 +19,7 @@ struct Identity {
     partition: PartitionId,
     cluster_version: ClusterVersion,
     session_charge: Charge,
+    youth: Youth,
 }
 
 /// What a table has committed. These parts describe each other, so they are only taken together.
@@ -27,14 +28,13 @@ struct Contents {
     items: Items,
     metadata: Metadata,
     search: Search,
-    history: HistoryId,
 }
 
 impl Contents {
     /// Of a table that shares nothing with any other.
     fn new(items: Items, metadata: Metadata) -> Self {
         let (hasher, search) = (KeyHasher::default(), Search::over(&items));
-        Self { hasher, items, metadata, search, history: HistoryId::new() }
+        Self { hasher, items, metadata, search }
     }
 
     fn empty(residency: Residency) -> Self {
@@ -45,8 +45,8 @@ impl Contents {
 /// An empty table of partition 0.
 impl Default for Table {
     fn default() -> Self {
-        let (cluster_version, session_charge) = Default::default();
-        let identity = Identity { partition: 0, cluster_version, session_charge };
+        let (cluster_version, session_charge, youth) = Default::default();
+        let identity = Identity { partition: 0, cluster_version, session_charge, youth };
         Self::new(identity, Contents::empty(Residency::default()))
     }
 }
@@ -54,9 +54,10 @@ impl Default for Table {
 impl Table {
     /// It has staged nothing, and nobody waits on it.
     fn new(identity: Identity, contents: Contents) -> Self {
-        let Identity { partition, cluster_version, session_charge } = identity;
-        let Contents { hasher, items, metadata, search, history } = contents;
-        let (pending, mark, events, wait_queues, hand) = Default::default();
+        let Identity { partition, cluster_version, session_charge, youth } = identity;
+        let Contents { hasher, mut items, metadata, search } = contents;
+        items.youth = youth;
+        let (pending, mark, events, wait_queues, hand, ancestry) = Default::default();
         Self {
             partition,
             cluster_version,
@@ -65,7 +66,7 @@ impl Table {
             items,
             metadata,
             search,
-            history,
+            ancestry,
             pending,
             mark,
             events,
@@ -79,6 +80,7 @@ impl Table {
             partition: self.partition,
             cluster_version: self.cluster_version.clone(),
             session_charge: self.session_charge.sibling(),
+            youth: self.items.youth.of_replacement(),
         }
     }
 
@@ -102,11 +104,8 @@ impl Table {
         }
         items.residency = self.items.residency.of_fork(items.seqno);
         let (hasher, metadata) = (self.hasher.clone(), self.metadata.clone());
-        let search = self.search.clone();
-        Self::new(
-            self.identity(),
-            Contents { hasher, items, metadata, search, history: self.history },
-        )
+        let contents = Contents { hasher, items, metadata, search: self.search.clone() };
+        Self { ancestry: self.ancestry.clone(), ..Self::new(self.identity(), contents) }
     }
 
     /// The default table, [reopened](Self::reopen).

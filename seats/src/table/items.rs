@@ -15,6 +15,7 @@ use crate::table::page::{Page, ProbePosition};
 use crate::table::recency::Recency;
 use crate::table::residency::Residency;
 use crate::table::slot::{NEVER, Slot, Tick};
+use crate::table::watch::Youth;
 
 /// The average of items per page above which a page is split. Below a quarter, two are merged.
 const ITEMS_PER_PAGE: usize = 128;
@@ -70,6 +71,8 @@ pub struct Items {
     unimaged_bytes: usize,
     imaged_bytes: usize,
     pub spares_tombstones: bool,
+    /// Young tombstones are never purged for their weight, only when memory is short.
+    pub(super) youth: Youth,
     /// The next page to sweep, while some may hold purged tombstones.
     sweep_at: Option<usize>,
     /// The purge point when the latest sweep began.
@@ -100,6 +103,7 @@ impl Items {
             unimaged_bytes: 0,
             imaged_bytes: 0,
             spares_tombstones: false,
+            youth: Youth::default(),
             sweep_at: None,
             swept: 0,
             unpaid_tombstones: 0,
@@ -337,8 +341,11 @@ impl Items {
     /// half as much as the data, which leaves the rest of the disk's bound to the waste of merges.
     pub fn purge_heavy_runs(&mut self, runs: &[std::sync::Arc<Run>]) {
         let allowance = self.tombstone_allowance(self.live_encoded_bytes() as usize / 2) as u64;
-        while runs.iter().map(|it| it.tombstone_bytes_after(self.purged)).sum::<u64>() > allowance {
-            self.purged = self.purged.midpoint(runs[0].footer().seqno) + 1;
+        while self.purged < self.youth.after()
+            && runs.iter().map(|it| it.tombstone_bytes_after(self.purged)).sum::<u64>() > allowance
+        {
+            let half = self.purged.midpoint(runs[0].footer().seqno) + 1;
+            self.purged = half.min(self.youth.after());
         }
     }
 
@@ -346,7 +353,7 @@ impl Items {
         let too_heavy = self.tombstones.bytes > self.tombstone_allowance(self.total().bytes);
         if too_heavy && self.swept == self.purged {
             let half = self.purged.midpoint(self.seqno).saturating_add(1);
-            self.purge(half.min(self.residency.tombstones_kept_after));
+            self.purge(half.min(self.residency.tombstones_kept_after).min(self.youth.after()));
         }
         let sweepable = self.sweepable();
         let has_moved = std::mem::replace(&mut self.swept, sweepable) < sweepable;

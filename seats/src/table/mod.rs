@@ -68,6 +68,7 @@ pub mod standby;
 mod state;
 mod tree;
 mod txn;
+mod watch;
 mod writer;
 
 pub use change::{
@@ -97,6 +98,7 @@ pub(crate) use slabs::finish_freeing;
 pub use snapshot::{ChunkHeader, ChunkItem, TableSnapshot, decode_chunk};
 pub use state::{Mark, Table};
 pub use txn::{Part, Txn, WriteError};
+pub use watch::Watch;
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 64 << 10;

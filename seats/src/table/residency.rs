@@ -161,13 +161,17 @@ impl Table {
     /// It ignores those of a table that it has replaced.
     pub fn take_stack(&mut self, stack: Stack) {
         self.lie_on(stack);
+        self.purge_heavy_runs();
+    }
+
+    pub(super) fn purge_heavy_runs(&mut self) {
         if let Some(stack) = self.items.residency.cold().map(|disk| disk.stack().clone()) {
             self.items.purge_heavy_runs(stack.runs());
         }
         self.items.allow_purge();
     }
 
-    /// The same, but it gives up no further tombstone.
+    /// Like [`Self::take_stack`], but it gives up no further tombstone.
     pub(super) fn lie_on(&mut self, stack: Stack) {
         let (residency, runs) = (&mut self.items.residency, stack.runs());
         let footer = runs.first().map(|run| run.footer());

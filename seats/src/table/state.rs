@@ -1,8 +1,5 @@
 //! The table: committed items, with the active's pending changes on top.
 
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use braidstream_log::run;
 use braidstream_node::{ClusterVersion, Moment};
 use braidstream_replication::{Malformed, PartitionId, Seqno, State};
@@ -22,6 +19,7 @@ use crate::table::session_memory::Charge;
 use crate::table::sessions::Sessions;
 use crate::table::size::Growth;
 use crate::table::snapshot::{Chunk, read_chunk};
+use crate::table::watch::Ancestry;
 use crate::table::writer::Writer;
 use crate::table::{
     ChunkItem, Effect, FIRST_VERSION_WITH_NOTES, Note, Scratch, TableSnapshot, Txn, decode_change,
@@ -44,21 +42,8 @@ pub struct Table {
     pub(crate) wait_queues: WaitQueues,
     pub(super) search: Search,
     pub(super) hand: EvictionHand,
-    pub(super) history: HistoryId,
+    pub(super) ancestry: Ancestry,
     pub(super) cluster_version: ClusterVersion,
-}
-
-/// Tells a table from all others, but not from its forks. A table that replaces another
-/// may have gone back, as after a forced election, so the two tables' seqnos cannot be compared.
-#[derive(Clone, Copy)]
-pub(super) struct HistoryId(pub u64);
-
-impl HistoryId {
-    pub fn new() -> Self {
-        // A gateway takes a watch along to the next active, whose table must not pass for this one.
-        static NEXT: LazyLock<AtomicU64> = LazyLock::new(|| rand::random::<u64>().into());
-        Self(NEXT.fetch_add(1, Ordering::Relaxed))
-    }
 }
 
 /// The state at which a [`digest_mark`](crate::table::digest_mark) was applied.
@@ -156,7 +141,7 @@ impl Table {
     ///
     /// It frees a bounded number, and returns whether another call would free more. Later
     /// deletions free them too. Without any call, tombstones are purged when they outweigh the
-    /// live items.
+    /// live items, and are [no longer young](Self::age_tombstones).
     pub fn purge_tombstones(&mut self, up_to: Seqno) -> bool {
         self.items.purge(up_to);
         self.items.allow_purge();

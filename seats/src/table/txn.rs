@@ -367,18 +367,13 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.edit_hash(key, fields.into_iter().map(|field| (field, None)))
     }
 
-    /// A [version](Self::version) means nothing to a table for which this differs.
-    pub(crate) fn history_id(&self) -> u64 {
-        self.base.table.history.0
-    }
-
-    /// What `WATCH` remembers of a key. Compare it only through [`Self::changed_since`].
+    /// A point in this table's log. Compare it only through [`Self::changed_since`].
     pub fn version(&mut self, key: &[u8]) -> u64 {
         // Overdue fields that are left will count as a change.
         let (_, key) = (self.expire_all_fields(key), self.key(key));
         if self.scratch.position(key).is_some() {
-            // The lowest seqno that this transaction can get.
-            return self.base.newest().saturating_add(1);
+            // The seqno that this transaction gets.
+            return self.base.newest().max(self.base.table.ancestry.last).saturating_add(1);
         }
         self.base.record(key).map_or(0, |record| record.seqno).max(self.base.table.items.seqno)
     }

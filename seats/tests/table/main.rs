@@ -11,3 +11,4 @@ mod rows;
 mod runs;
 mod sizes;
 mod support;
+mod watches;

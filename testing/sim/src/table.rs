@@ -186,7 +186,7 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
     const MAX_CHANGE_BYTES: usize = <SeatTable as Table>::MAX_CHANGE_BYTES;
 
     fn follow_cluster_version(&mut self, version: braidstream_node::ClusterVersion) {
-        self.seats.follow_cluster_version(version);
+        Table::follow_cluster_version(&mut self.seats, version);
     }
 
     /// The seeds' values are too small to expand, so some of their changes only claim to.
@@ -216,6 +216,10 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
 
     fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
         Table::stage(&mut self.seats, seqno, change)
+    }
+
+    fn begin_tenure(&mut self, history: braidstream_replication::History, last: Seqno) {
+        self.seats.begin_tenure(history, last);
     }
 
     fn discard_staged(&mut self) {

@@ -91,6 +91,7 @@ impl<T: Table> Task<T> {
             | Self::LendRuns(_)
             | Self::Freeze { .. } => Access::Reads,
             Self::Apply(_)
+            | Self::BeginTenure(..)
             | Self::DiscardStaged
             | Self::Forget { .. }
             | Self::TakeStack(_)
@@ -279,6 +280,7 @@ impl<T: Table> Tables<T> {
         let table = &mut self.current;
         match task {
             Task::Apply(after) => table.apply_all(Changes { after, records: bytes })?,
+            Task::BeginTenure(history, last) => table.begin_tenure(history, last),
             Task::DiscardStaged => table.discard_staged(),
             Task::Forget { before, is_awaited } => table.forget_before(before, is_awaited),
             Task::Mark { token, .. } => *mark = T::digest_mark(token).unwrap_or_default(),

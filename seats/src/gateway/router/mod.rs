@@ -85,9 +85,8 @@ pub struct Route {
 
 impl Route {
     pub fn of(assignment: &braidstream_replication::Assignment) -> Self {
-        let recovered_at = assignment.epoch - assignment.epoch % braidstream_cluster::Lineage::ERA;
         let active = assignment.active.map(|it| it.node);
-        Self { active, history: assignment.forced_epoch.max(recovered_at) }
+        Self { active, history: braidstream_cluster::Lineage::last_break(assignment) }
     }
 }
 

@@ -146,6 +146,10 @@ impl Table {
         self.pending.site.as_deref().unwrap_or(&self.metadata.site)
     }
 
+    pub(super) fn turn(&self) -> u64 {
+        self.cluster_version.turn().max(self.site_record().turn)
+    }
+
     #[inline]
     pub(crate) fn gate(&self, is_stale_read: bool) -> Gate {
         let record = if is_stale_read { &self.metadata.site } else { self.site_record() };
