@@ -58,8 +58,8 @@ pub(crate) struct Connection {
     /// `None` once closed. The rest stays until the node has answered, to receive the answers.
     socket: Option<Socket>,
     phase: Phase,
-    /// Its port is.
-    is_stopping: bool,
+    /// When it learned that its port is stopping.
+    stopping_since: Option<Instant>,
     input: Vec<u8>,
     /// How much of `input` has been acted on.
     consumed: usize,
@@ -94,7 +94,7 @@ impl Connection {
         Self {
             socket: Some(Socket::new(stream, admission)),
             phase: Phase::Serving,
-            is_stopping: false,
+            stopping_since: None,
             input: Vec::new(),
             consumed: 0,
             postponed_bytes: 0,
@@ -163,6 +163,17 @@ impl Connection {
         }
     }
 
+    /// A stop lets an open transaction end. Libraries cannot carry one over to a new connection, and
+    /// arq's worker exits if it loses its watch.
+    #[inline]
+    fn follow_stop(&mut self, now: Instant) {
+        if let Some(since) = self.stopping_since
+            && (!self.session.has_transaction() || now - since >= TRANSACTION_TIME)
+        {
+            self.stop_serving();
+        }
+    }
+
     /// It starts nothing more, and closes behind the replies that it owes (rule W10).
     fn stop_serving(&mut self) {
         self.session.cancel_wait();
@@ -183,7 +194,11 @@ impl Connection {
         let Some(outcome) = self.session.unless_withdrawn(request.ticket.sequence, outcome) else {
             self.stop_serving();
             // Job workers take an error for the end, and a closed connection for a reason to reconnect.
-            return if self.is_stopping { Reply::default() } else { CLOSING.to_vec().into() };
+            return if self.stopping_since.is_some() {
+                Reply::default()
+            } else {
+                CLOSING.to_vec().into()
+            };
         };
         // Of the requests with no key, `PUBLISH` must not be repeated either.
         if request.may_write || request.is_keyless {
@@ -393,6 +408,7 @@ impl Connection {
             }
             let unread = self.input.len() - self.consumed;
             self.start_request(index, dispatch);
+            self.follow_stop(dispatch.now);
             let reads_clock = count % REQUESTS_PER_CLOCK_READ == 0
                 || unread > self.input.len() - self.consumed + PLAIN_REQUEST_BYTES;
             if !self.has_share(dispatch) || (reads_clock && started.elapsed() > TURN_TIME) {
@@ -458,9 +474,9 @@ impl Connection {
 
     /// Writes what it can, and moves on towards closing if the time has come.
     pub fn settle(&mut self, index: usize, is_stopping: bool, dispatch: &mut Dispatch) {
-        self.is_stopping = is_stopping;
         if is_stopping {
-            self.stop_serving();
+            self.stopping_since.get_or_insert(dispatch.now);
+            self.follow_stop(dispatch.now);
         }
         self.end_wait_if_gone();
         let is_input_full = self.input.len() - self.consumed >= PIPELINE_BYTES;

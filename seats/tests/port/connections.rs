@@ -191,6 +191,22 @@ fn a_stop_starts_none_of_the_requests_that_wait_in_the_port() {
 }
 
 #[test]
+fn a_stop_lets_an_open_transaction_end_but_does_not_wait_long_for_it() {
+    let node = Node::start();
+    let [mut buyer, mut idler] = [(); 2].map(|()| node.connect());
+    for client in [&mut buyer, &mut idler] {
+        client.send("auth watch any\nwatch seat");
+        assert_eq!([client.receive(), client.receive()], ["OK", "OK"]);
+    }
+    let stopping = begin_stop(&node);
+    buyer.send("multi\nset seat ada\nexec\nget seat");
+    assert_eq!([(); 3].map(|()| buyer.receive()), ["OK", "QUEUED", "[OK]"]);
+    assert!(buyer.is_at_end() && idler.is_at_end());
+    drop((buyer, idler));
+    stopping.join().unwrap();
+}
+
+#[test]
 fn a_stop_does_not_reset_a_client_that_has_yet_to_read_the_reply_to_its_write() {
     let node = Node::start();
     let mut client = node.connect();

@@ -119,6 +119,10 @@ impl WatchedExecs {
 }
 
 impl Session {
+    pub fn has_transaction(&self) -> bool {
+        self.is_watching || self.is_queueing
+    }
+
     /// What to send in place of a reply after which the client would go on without its watch.
     pub fn safer_reply(&mut self, sequence: u32, reply: &[u8]) -> Option<Vec<u8>> {
         if let Some((slot, _)) = self.watches.origin
