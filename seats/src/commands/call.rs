@@ -19,6 +19,8 @@ use crate::commands::{Keys, Refusal, Spec};
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// How many bytes of strings, collections and `MATCH` patterns one program may go through.
 const MAX_WORK_BYTES: usize = 64 << 20;
+/// The same for [work that is set aside](Call::aside). It is about what a full change takes.
+const MAX_BULK_WORK_BYTES: usize = 256 << 20;
 
 /// Takes the words after the command's name, whose number has been checked against its arity.
 pub(crate) type Handler = fn(&mut Call<'_, '_, '_>, Args<'_>) -> Outcome;
@@ -83,10 +85,21 @@ impl From<Malformed> for Failure {
     }
 }
 
+struct Work {
+    left: usize,
+    limit: usize,
+}
+
+impl Work {
+    const fn new(limit: usize) -> Self {
+        Self { left: limit, limit }
+    }
+}
+
 /// The limits that all the commands of a program share.
 pub(crate) struct Limits {
-    work_left: usize,
-    work_limit: usize,
+    work: Work,
+    bulk_work: Work,
     memory_full: bool,
     /// A handler gets its keys as they are stored. One that finds keys in another way must keep to this.
     pub database: Database,
@@ -104,8 +117,8 @@ impl Limits {
     #[inline]
     pub fn new(memory_full: bool) -> Self {
         Self {
-            work_left: MAX_WORK_BYTES,
-            work_limit: MAX_WORK_BYTES,
+            work: Work::new(MAX_WORK_BYTES),
+            bulk_work: Work::new(MAX_BULK_WORK_BYTES),
             memory_full,
             database: Database::ZERO,
             script_budget: None,
@@ -115,21 +128,23 @@ impl Limits {
         }
     }
 
-    pub fn with_work(work_left: usize) -> Self {
-        Self { work_left, ..Self::new(false) }
+    pub fn with_work(bytes: usize) -> Self {
+        Self { work: Work::new(bytes), ..Self::new(false) }
     }
 
     /// A script that may take longer may also do more.
     pub fn multiply_work(&mut self, factor: usize) {
-        let more = self.work_limit * factor.saturating_sub(1);
-        (self.work_left, self.work_limit) = (self.work_left + more, self.work_limit + more);
+        for Work { left, limit } in [&mut self.work, &mut self.bulk_work] {
+            let more = *limit * factor.saturating_sub(1);
+            (*left, *limit) = (*left + more, *limit + more);
+        }
     }
 
     #[inline]
     pub fn charge(&mut self, bytes: usize) -> Outcome {
-        self.work_left = self.work_left.checked_sub(bytes).ok_or_else(|| {
+        self.work.left = self.work.left.checked_sub(bytes).ok_or_else(|| {
             let what = "bytes of collections and patterns; ask for fewer elements at a time";
-            Failure::Program(format!("ERR a request may search {} {what}", self.work_limit).into())
+            Failure::Program(format!("ERR a request may search {} {what}", self.work.limit).into())
         })?;
         let in_time = self.script_budget.as_deref().map_or(Ok(()), Budget::check);
         in_time.map_err(|exhausted| Failure::Program(exhausted.into()))
@@ -150,6 +165,15 @@ impl Call<'_, '_, '_> {
     pub fn check_growth(&self) -> Outcome {
         let full = Failure::Declined(Decline::Refused(braidstream_node::Refusal::Full));
         if self.limits.memory_full { Err(full) } else { Ok(()) }
+    }
+
+    /// Charges a larger allowance, for work that a client cannot ask for in smaller parts. A job queue
+    /// that may not trim its backlog at once never trims it.
+    pub fn aside<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        std::mem::swap(&mut self.limits.work, &mut self.limits.bulk_work);
+        let result = work(self);
+        std::mem::swap(&mut self.limits.work, &mut self.limits.bulk_work);
+        result
     }
 
     /// [Runs](Self::run) a command whose keys are as its client named them.

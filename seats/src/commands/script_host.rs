@@ -8,6 +8,7 @@ use crate::table::{Txn, WriteError};
 
 use crate::commands::call::{Call, Failure, Limits, Outcome, is_option, quoted};
 use crate::commands::encode::common_slot;
+use crate::commands::handlers::key_search::KeySearch;
 use crate::commands::lua::{Exhausted, Host};
 use crate::commands::program::ScriptHead;
 use crate::commands::{CommandInfo, Keys, Refusal, Spec, lookup};
@@ -25,6 +26,7 @@ pub(crate) struct ScriptHost<'a, 'table, 'scratch> {
     /// How many blocks it had asked for after its last command, once it lacks any.
     blocks: usize,
     fruitless_calls: usize,
+    key_search: KeySearch<'table>,
 }
 
 impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
@@ -33,7 +35,8 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
         limits: &'a mut Limits,
         script: &'a ScriptHead<'a>,
     ) -> Self {
-        Self { txn, limits, script, fatal: None, blocks: 0, fruitless_calls: 0 }
+        let key_search = KeySearch::default();
+        Self { txn, limits, script, fatal: None, blocks: 0, fruitless_calls: 0, key_search }
     }
 
     pub fn finish(self) -> Outcome {
@@ -121,14 +124,21 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
     }
 
     /// The few of the port's own commands that a script may call.
-    fn answer_keyless(&self, args: Args<'_>, out: &mut Vec<u8>) -> Outcome {
-        let mut names = ["time", "ping", "echo"].into_iter();
+    fn answer_keyless(&mut self, args: Args<'_>, out: &mut Vec<u8>) -> Outcome {
+        let mut names = ["time", "ping", "echo", "keys"].into_iter();
         let name = names.find(|it| is_option(&args[0], it)).ok_or_else(|| unknown(&args[0]))?;
         self.authorize(&CommandInfo { name, arity: -1, flags: &[], keys: Keys::None }, args)?;
         match (name, args.len()) {
             ("time", 1) => write::time(out, self.txn.time().unix_time()),
             ("ping", 1) => write::simple(out, "PONG"),
             ("ping" | "echo", 2) => write::bulk(out, &args[1]),
+            ("keys", 2) if self.limits.database.is_zero() => return Err(KEYS_OF_CLUSTER),
+            ("keys", 2) => {
+                let (txn, limits, protocol) = (&mut *self.txn, &mut *self.limits, Protocol::Resp2);
+                let call = &mut Call { txn, out, reply_start: 0, protocol, limits };
+                let permissions = self.script.caller.map(|(_, permissions)| permissions);
+                self.key_search.run(call, permissions, &args[1]).inspect_err(|_| out.clear())?;
+            }
             _ => return Err(WRONG_ARITY),
         }
         Ok(())
@@ -157,6 +167,8 @@ const NO_ARGUMENTS: Failure =
     Failure::text("ERR Please specify at least one argument for this call");
 const WRONG_ARITY: Failure = Failure::text("ERR Wrong number of args calling command from script");
 const NOT_ALLOWED: Failure = Failure::text("ERR This Valkey command is not allowed from script");
+const KEYS_OF_CLUSTER: Failure =
+    Failure::text("ERR A script can call KEYS only in databases 1 to 15");
 const READ_ONLY: Failure =
     Failure::text("ERR Write commands are not allowed from read-only scripts.");
 const OTHER_SLOT: Failure =

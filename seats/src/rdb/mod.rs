@@ -11,6 +11,7 @@ mod stream;
 mod writer;
 
 use crc::{CRC_64_REDIS, Crc, Table};
+use either::Either;
 
 pub use self::packed::BackLength;
 use self::packed::{intset, listpack, ziplist};
@@ -138,7 +139,8 @@ impl Elements {
 }
 
 /// Its work and memory are in proportion to the payload and to `max_bytes`, which bounds the unpacked value.
-pub fn parse(payload: &[u8], max_bytes: usize) -> Parsed<Contents> {
+/// How many bytes it went through is added to `unpacked`, also if it fails.
+pub fn parse(payload: &[u8], max_bytes: usize, unpacked: &mut usize) -> Parsed<Contents> {
     let (checked, checksum) = payload.split_last_chunk().ok_or(BadPayload::Footer)?;
     let (body, version) = checked.split_last_chunk().ok_or(BadPayload::Footer)?;
     let version = u16::from_le_bytes(*version);
@@ -146,19 +148,28 @@ pub fn parse(payload: &[u8], max_bytes: usize) -> Parsed<Contents> {
         return Err(BadPayload::Footer);
     }
     let mut reader = Reader::new(body, max_bytes);
+    let mut elements = Elements { room: max_bytes, ..Elements::default() };
+    let read = read_contents(&mut reader, version, &mut elements);
+    *unpacked += 2 * max_bytes - reader.room - elements.room;
+    read.map(|it| it.either(Contents::String, |kind| Contents::Collection(kind, elements)))
+}
+
+/// Gives a string, or the kind of the elements.
+fn read_contents(
+    reader: &mut Reader,
+    version: u16,
+    elements: &mut Elements,
+) -> Parsed<Either<Vec<u8>, Kind>> {
     let encoding = Type::from_repr(reader.byte()?).ok_or(BadPayload::Body)?;
     let contents = match encoding {
-        Type::String => Contents::String(reader.string()?.to_vec()),
+        Type::String => Either::Left(reader.string()?.to_vec()),
         Type::HashWithDeadlines if version < VALKEY_9 => return Err(BadPayload::Body),
         Type::StreamWithProducers | Type::StreamWithNacks if version >= VALKEY_9 => {
             return Err(BadPayload::Body);
         }
         _ => {
-            let mut elements = Elements { room: max_bytes, ..Elements::default() };
-            let kind = read_elements(encoding, &mut reader, &mut elements)?;
-            (elements.len() > 0)
-                .then_some(Contents::Collection(kind, elements))
-                .ok_or(BadPayload::Body)?
+            let kind = read_elements(encoding, reader, elements)?;
+            (elements.len() > 0).then_some(Either::Right(kind)).ok_or(BadPayload::Body)?
         }
     };
     reader.is_empty().then_some(contents).ok_or(BadPayload::Body)

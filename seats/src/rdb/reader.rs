@@ -7,7 +7,7 @@ use super::{BadPayload, Parsed};
 pub struct Reader<'a> {
     bytes: &'a [u8],
     /// How many more bytes its compressed strings may come to.
-    room: usize,
+    pub room: usize,
 }
 
 impl<'a> Reader<'a> {

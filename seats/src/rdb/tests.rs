@@ -6,7 +6,7 @@ const ROOM: usize = 1 << 20;
 type Row = (Vec<u8>, Vec<u8>);
 
 fn elements_in(payload: &[u8]) -> Parsed<Vec<Row>> {
-    let Contents::Collection(_, all) = parse(payload, ROOM)? else { return Ok(Vec::new()) };
+    let Contents::Collection(_, all) = parse(payload, ROOM, &mut 0)? else { return Ok(Vec::new()) };
     Ok(all.iter().map(|(name, value, _)| (name.to_vec(), value.to_vec())).collect())
 }
 
@@ -51,7 +51,7 @@ fn a_stream_reads_back_with_its_groups() {
 fn a_payload_that_unpacks_to_too_much_is_refused_unread() {
     let mut body = vec![Type::String as u8, 0xc3, 1];
     put_length(&mut body, 1 << 40);
-    assert_eq!(parse(&sealed(body, REDIS_5), ROOM).err(), Some(BadPayload::TooLarge));
+    assert_eq!(parse(&sealed(body, REDIS_5), ROOM, &mut 0).err(), Some(BadPayload::TooLarge));
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn damaged_bodies_with_right_checksums_are_refused_or_give_valid_elements() {
                 let at = random.usize(..body.len());
                 body[at] = if at == 0 { random.u8(..24) } else { random.u8(..) };
             }
-            match parse(&sealed(body, VALKEY_9), ROOM) {
+            match parse(&sealed(body, VALKEY_9), ROOM, &mut 0) {
                 Ok(Contents::Collection(kind, all)) => {
                     assert!(all.iter().all(|(name, value, _)| kind.accepts((name, value))));
                 }

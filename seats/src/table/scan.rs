@@ -7,6 +7,7 @@ use crate::Database;
 use crate::table::disk::{BOOKMARK_BITS, Disk};
 use crate::table::hasher::{Key, KeyHasher};
 use crate::table::items::PAGE_BITS;
+use crate::table::page::Page;
 use crate::table::slot::Slot;
 use crate::table::{Entry, Txn};
 
@@ -31,7 +32,26 @@ pub fn scan_cursor_at(position: u64) -> u64 {
     u64::from(KeyHasher::default().fingerprint()) << SCAN_POSITION_BITS | position
 }
 
-impl Txn<'_, '_> {
+impl<'table> Txn<'table, '_> {
+    /// With those on disk and those that it has written, these include every key that exists.
+    pub(crate) fn keys_in_memory(&mut self) -> impl Iterator<Item = &'table [u8]> + use<'table> {
+        self.depends_on = self.base.newest();
+        let slots = self.base.table.items.pages.iter().flat_map(Page::slots);
+        let committed = slots.filter(|slot| !slot.is_tombstone()).filter_map(Slot::key);
+        committed.chain(self.base.pending_keys()).map(|key| key.bytes)
+    }
+
+    /// Those that have the prefix, and are live in the runs.
+    pub(crate) fn keys_on_disk<'a>(&'a self, prefix: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        let (disk, mut from) = (self.base.table.items.residency.cold(), Some(prefix));
+        let steps = std::iter::from_fn(move || {
+            let (keys, next) = disk?.live_keys_from(from?);
+            from = next.filter(|key| key.starts_with(prefix) && !self.lacks_blocks());
+            Some(keys)
+        });
+        steps.flatten().filter(move |key| key.starts_with(prefix))
+    }
+
     /// Visits up to a few hundred keys, and returns the next cursor. A scan starts and ends at 0.
     ///
     /// A key that exists all along is visited at least once, however the table grows or shrinks.

@@ -7,7 +7,7 @@ use crate::support::Session;
 
 impl Session {
     /// Sends `start` with the words for each number below `count`.
-    fn fill(&mut self, start: &str, count: usize, words: impl Fn(usize) -> String) {
+    pub fn fill(&mut self, start: &str, count: usize, words: impl Fn(usize) -> String) {
         for words in Vec::from_iter((0..count).map(words)).chunks(10_000) {
             assert!(!self.say(&format!("{start} {}", words.join(" "))).starts_with('-'));
         }
@@ -24,7 +24,6 @@ fn work_past_the_limit_is_refused_and_has_no_effect() {
     session.fill("ZADD {s}line", 120_000, |fan| format!("{fan} {fan}"));
     let seqno = session.seqno;
     for line in [
-        "ZREMRANGEBYRANK {s}line 1 -1",
         "ZPOPMIN {s}line 119000",
         "ZRANGESTORE {s}line {s}line 1 -1",
         "ZRANDMEMBER {s}line -9000000000000",

@@ -1,5 +1,6 @@
 //! What the comparison with Valkey cannot check: time, limits, the sandbox and atomicity.
 
+mod backlogs;
 mod bulk;
 mod collections;
 mod commands;

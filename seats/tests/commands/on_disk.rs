@@ -14,7 +14,7 @@ use crate::support::Session;
 
 const LARGE_BYTES: usize = 4 << 20;
 
-fn checkpoint(session: &mut Session, stack: &mut Stack) {
+pub fn checkpoint(session: &mut Session, stack: &mut Stack) {
     let (mut run, mut blocks) = (session.table.sorted_run(7), vec![Vec::new()]);
     while run.next_chunk(blocks.last_mut().unwrap()) {
         blocks.push(Vec::new());
@@ -23,7 +23,7 @@ fn checkpoint(session: &mut Session, stack: &mut Stack) {
     session.table.take_stack(stack.clone());
 }
 
-fn evict_all(session: &mut Session) {
+pub fn evict_all(session: &mut Session) {
     while session.table.evict(Eviction::All) {}
 }
 

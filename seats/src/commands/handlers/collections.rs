@@ -25,6 +25,9 @@ pub const LOOKUP_WORK: usize = 256;
 pub const WRITE_WORK: usize = 512;
 pub const RANK_SEARCH_WORK: usize = 8 << 10;
 
+/// So few are deleted one by one, however few are kept.
+const MAX_TRIMMED_SINGLY: usize = 1_000;
+
 /// The work of finding the element with this index, from the nearer end or by its rank.
 pub fn seek_work(index: usize, len: usize) -> usize {
     (index.min(len.saturating_sub(index)) * VISIT_WORK).min(RANK_SEARCH_WORK)
@@ -129,6 +132,11 @@ pub fn replace(
     edit(call, place, words.iter().step_by(2).zip(words.skip(1).iter().step_by(2).map(Some)))?;
     call.txn.set_expiry(key, expires_at);
     Ok(())
+}
+
+/// Whether a trim is better done by writing the kept elements anew.
+pub fn is_mostly_trimmed(removed: usize, kept: usize) -> bool {
+    removed > kept.max(MAX_TRIMMED_SINGLY)
 }
 
 /// What one command has set aside in memory. A script's user may be allowed more work, but no more of this.

@@ -80,7 +80,11 @@ pub fn restore(call: &mut Call, args: Args) -> Outcome {
     let deadline =
         (time > 0).then(|| unit.deadline(time, call.txn.time(), "restore")).transpose()?;
     call.limits.charge(args[2].len())?;
-    let contents = rdb::parse(&args[2], MAX_UNPACKED_BYTES).map_err(refusal)?;
+    let mut unpacked = 0;
+    let contents = rdb::parse(&args[2], MAX_UNPACKED_BYTES, &mut unpacked);
+    // A short payload can unpack to much, whether or not any of that is then stored.
+    call.aside(|call| call.limits.charge(unpacked))?;
+    let contents = contents.map_err(refusal)?;
     let expires_at = deadline.map(|deadline| deadline.expires_at(call.txn));
     if expires_at == Some(ENDED) {
         keys::delete(call.txn, key);

@@ -19,8 +19,6 @@ use crate::table::list::{Position, is_crowded, position_between, spread};
 const ENDS: [&str; 2] = ["left", "right"];
 const LEFT: bool = false;
 const RIGHT: bool = true;
-/// If `LTRIM` removes more than this, and more than it keeps, it writes the kept elements anew.
-const MAX_TRIMMED_SINGLY: usize = 1_000;
 /// What `LINSERT` may spend on each side of a crowded place, to give elements new positions.
 const SPREAD_WORK: usize = 128 << 10;
 
@@ -292,13 +290,17 @@ pub fn lrem(call: &mut Call, args: Args) -> Outcome {
 }
 
 pub fn ltrim(call: &mut Call, args: Args) -> Outcome {
+    call.aside(|call| trim(call, args))
+}
+
+fn trim(call: &mut Call, args: Args) -> Outcome {
     let (key, first, last) = (&args[0], integer(&args[1])?, integer(&args[2])?);
     let Some(expires_at) = call.txn.get(key).map(|it| it.expires_at) else {
         return call.reply_ok();
     };
     let list = read(call.txn, key, List)?;
     let (len, kept) = (list.len(), indexes(first, last, list.len()));
-    if len - kept.len() > kept.len().max(MAX_TRIMMED_SINGLY) {
+    if collections::is_mostly_trimmed(len - kept.len(), kept.len()) {
         let rows = list.counted().slice(kept, false).map(placed);
         let copy = copied(call.limits, rows.flat_map(<[_; 2]>::from))?;
         collections::replace(call, (key, List), copy.args(), expires_at)?;

@@ -13,6 +13,7 @@ pub(crate) mod float_counters;
 pub(crate) mod geo;
 pub(crate) mod hashes;
 pub(crate) mod hyperloglog;
+pub(crate) mod key_search;
 pub(crate) mod keys;
 pub(crate) mod lists;
 pub(crate) mod objects;

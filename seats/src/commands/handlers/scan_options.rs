@@ -25,6 +25,10 @@ pub(super) struct ScanOptions<'a> {
 }
 
 impl<'a> ScanOptions<'a> {
+    pub fn matching(pattern: &'a [u8]) -> Self {
+        Self { pattern: Some(pattern), ..Self::default() }
+    }
+
     /// `scanned` is `None` for a scan of keys.
     pub fn parse(words: Args<'a>, scanned: Option<Kind>) -> Outcome<Self> {
         let mut options = Self::default();

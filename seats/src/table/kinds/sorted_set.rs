@@ -27,9 +27,14 @@ pub(super) fn is_score(bytes: &[u8]) -> bool {
 }
 
 /// The member and the score in a row of the index.
-pub fn scored((subkey, _): Element<'_>) -> (&[u8], f64) {
-    let from = |start| subkey.get(start..).unwrap_or_default();
-    (from(1 + SCORE_BYTES), score_in(from(1)))
+pub fn scored(row: Element<'_>) -> (&[u8], f64) {
+    let [member, score] = member_and_score(row);
+    (member, score_in(score))
+}
+
+/// The same, with the score's bytes.
+pub fn member_and_score((subkey, _): Element<'_>) -> [&[u8]; 2] {
+    [subkey.get(1 + SCORE_BYTES..), subkey.get(1..=SCORE_BYTES)].map(Option::unwrap_or_default)
 }
 
 pub fn score(set: Collection, member: &[u8]) -> Option<f64> {

@@ -7,11 +7,13 @@ use crate::commands::call::{Call, Failure, Limits, Outcome, integer, is_option};
 use crate::commands::float;
 use crate::commands::handlers::SYNTAX;
 use crate::commands::handlers::collections::{
-    self, LOOKUP_WORK, copied, indexes, notify_removal, read, seek_work,
+    self, LOOKUP_WORK, collection_in, copied, indexes, notify_removal, read, seek_work,
 };
 use crate::resp::Args;
 use crate::table::Kind::SortedSet;
-use crate::table::sorted_set::{by_member, by_score, in_order, score_bytes, scored};
+use crate::table::sorted_set::{
+    by_member, by_score, in_order, member_and_score, rank, score_bytes, scored,
+};
 use crate::table::{Collection, Stretch};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -208,15 +210,29 @@ pub fn zremrangebylex(call: &mut Call, args: Args) -> Outcome {
 
 fn remove(call: &mut Call, args: Args, by: By, event: Event) -> Outcome {
     let (key, query) = (&args[0], Query::all_in(Bounds::parse(by, &args[1], &args[2])?));
-    let set = read(call.txn, key, SortedSet)?;
+    let count = call.aside(|call| remove_selected(call, key, &query))?;
+    notify_removal(call.txn, event, key, count);
+    call.reply_count(count)
+}
+
+/// It writes the members that go or those that stay, whichever are fewer.
+fn remove_selected(call: &mut Call, key: &[u8], query: &Query) -> Outcome<usize> {
+    let entry = call.txn.get(key);
+    let (set, expires_at) =
+        (collection_in(entry, &[SortedSet])?, entry.and_then(|it| it.expires_at));
     let selection = query.select(set, call.limits)?;
-    let count = selection.indexes.len();
-    if count == set.len() {
+    let (count, len) = (selection.indexes.len(), set.len());
+    if count == len {
         call.txn.delete(key);
+    } else if collections::is_mostly_trimmed(count, len.saturating_sub(count)) {
+        let first = selection.members().next().map_or(0, |it| rank(set, it.0, it.1));
+        let (rows, after) = (in_order(set), len.saturating_sub(first + count));
+        let kept = rows.slice(0..first, false).chain(rows.slice(0..after, true));
+        let copy = copied(call.limits, kept.flat_map(member_and_score))?;
+        collections::replace(call, (key, SortedSet), copy.args(), expires_at)?;
     } else {
         let members = copied(call.limits, selection.members().map(|(member, _)| member))?;
         collections::remove(call, (key, SortedSet), members.args())?;
     }
-    notify_removal(call.txn, event, key, count);
-    call.reply_count(count)
+    Ok(count)
 }

@@ -83,7 +83,10 @@ impl Options {
 
     /// Returns how many entries it removed.
     fn trim(&self, call: &mut Call, key: &[u8]) -> Outcome<usize> {
-        let Some(keep) = self.keep else { return Ok(0) };
+        self.keep.map_or(Ok(0), |keep| call.aside(|call| self.trim_to(keep, call, key)))
+    }
+
+    fn trim_to(&self, keep: Keep, call: &mut Call, key: &[u8]) -> Outcome<usize> {
         let stream = read(call.txn, key)?;
         let kept = match keep {
             Keep::Newest(count) => count,
