@@ -22,6 +22,14 @@ GATEWAY_OFFSET = 800
 JOBS, PREFETCHED = 20, 8
 
 
+def add_jobs_user(node: int, gateway: int) -> str:
+    """Takes two ports, and returns the manual's URL."""
+    rules = "on >secret ~* &* +@all db=1 watch=unguarded script-time=1000"
+    connect(node).execute_command("ACL SETUSER", "jobs", *rules.split(), target_nodes="all")
+    wait_until("the user", lambda: "jobs" in map(str, redis.Redis(HOST, gateway).acl_users()))
+    return f"redis://jobs:secret@{HOST}:{gateway}/1"
+
+
 def check_redis_py(port: int) -> None:
     client, prices = redis.Redis(HOST, port, db=2), {f"price:{n}": b"%d" % n for n in range(50)}
     assert client.mset(prices) and client.mget(prices) == list(prices.values())
@@ -86,10 +94,7 @@ def main() -> None:
     port = free_base_port()
     with ExitStack() as stack:
         nodes, gateway = Nodes(parser.parse_args().binary, port, stack), port + GATEWAY_OFFSET
-        rules = "on >secret ~* &* +@all db=1 watch=unguarded script-time=1000"
-        connect(port).execute_command("ACL SETUSER", "jobs", *rules.split(), target_nodes="all")
-        wait_until("the user", lambda: "jobs" in map(str, redis.Redis(HOST, gateway).acl_users()))
-        url = f"redis://jobs:secret@{HOST}:{gateway}/1"
+        url = add_jobs_user(port, gateway)
         check_redis_py(gateway)
         check_rq(url)
         check_queues_through_faults(nodes, url, stack)
