@@ -104,7 +104,8 @@ impl Table {
         }
         items.residency = self.items.residency.of_fork(items.seqno);
         let (hasher, metadata) = (self.hasher.clone(), self.metadata.clone());
-        let contents = Contents { hasher, items, metadata, search: self.search.clone() };
+        let search = self.search.clone();
+        let contents = Contents { hasher, items, metadata, search };
         Self { ancestry: self.ancestry.clone(), ..Self::new(self.identity(), contents) }
     }
 
