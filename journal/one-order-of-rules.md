@@ -40,6 +40,7 @@ On four crowded cores, a named user's `GET` took 457 µs at a node and the defau
 
 - A named user's login, and each batch of its stale reads, denials or commands such as `SCAN` and `INFO`, waits for one more round. So does any login with a password at a gateway.
 - Those are refused while the node is loading, or hears no majority. The configured passwords work at a node as before.
+- A gateway asks one node. If that one hangs, its logins wait until the link times out: 3.1 s in a test, with no error.
 - An edit is refused without a Raft leader, without most members, at a site that does not sell, and if its client has closed its side of the connection.
 - For a moment after each edit, named users' requests and function calls wait for a second round. At a node that gets no maps they are refused.
 - Until every node runs this version, nothing is stamped, and a node that is cut off refuses named users as before.
