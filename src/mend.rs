@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_replication::{NodeId, PartitionId};
-use braidstream_runtime::admin::{Admin, ClusterStatus, NodeState, NodeStatus};
+use braidstream_runtime::admin::{Admin, ClusterStatus, KeyRange, NodeState, NodeStatus};
 
 use crate::target::Target;
 use crate::terminal::print;
@@ -104,7 +104,7 @@ fn mend(
             "partition {partition} was mended; the bad block held no keys"
         ))?);
     }
-    for (first, last) in &ranges {
+    for KeyRange { first, last, .. } in &ranges {
         let last =
             last.as_ref().map_or("the last".into(), |it| format!("\"{}\"", it.escape_ascii()));
         print(&format!(

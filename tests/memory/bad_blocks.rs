@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use braidstream_cluster::WaitReason::CopiesLost;
 use braidstream_config::ByteSize;
 use braidstream_rig::{Rig, assert_says, show, within};
+use braidstream_runtime::admin::KeyRange;
 use braidstream_seats::resp::Value;
 
 use crate::limits::{MIB, TIMEOUT, limited};
@@ -392,21 +393,21 @@ fn a_bad_footer_with_a_bad_duplicate_costs_no_key() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn two_copies_mend_each_other_within_one_hash() {
     let mut rig = sold_without_node_2(&[]);
     [(0, "block:b/5"), (1, "block:b/25")].iter().for_each(|&(node, name)| spoil(&rig, node, name));
     start_until_failed(&mut rig, &[0, 1], 2);
-    assert!(rig.attempt("mend").is_ok(), "known bug: a collection is fetched only whole");
+    assert_says(&rig.run("mend"), "nothing was lost");
+    assert_eq!(lost(&rig), (vec![], vec![]));
 }
 
-/// This is what `mend` asks of a sound copy, if another has a bad block in that hash.
+/// This is what `mend` asks of a sound copy, if another's bad block has that hash's head.
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_copy_supplies_a_hash_of_25_mib() {
     let rig = start(1);
     let fetch = |key: &str| {
-        let range = (key.as_bytes().into(), Some(key.as_bytes().into()));
+        let range = KeyRange { first: key.into(), last: Some(key.into()), rows: None };
         rig.cluster.admin().excerpt(&rig.address(0), 0, &[range]).map(|it| it.blocks.concat().len())
     };
     let row = "r".repeat(MIB as usize / 4);

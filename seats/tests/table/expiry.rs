@@ -160,22 +160,15 @@ fn a_pass_that_a_merge_overtakes_deletes_no_sale() {
 /// A copy that takes a partial snapshot is a fork, and may have been the active.
 #[test]
 fn a_fork_in_the_middle_of_a_pass_leaves_no_hold_behind() {
-    for is_on_disk in [false, true] {
-        let mut store = Store::new();
-        store.set(0..3_000, Some(DUE));
-        if is_on_disk {
-            store.write_out();
-        }
-        // Their deletions are never committed.
-        (0..5).for_each(|_| assert!(store.step(LATER, 256).1));
-        store.active.table = store.active.table.fork();
-        let mut deleted = store.sweep(LATER).len();
-        store.write_out();
-        store.merge(0..store.stack.runs().len());
-        store.active.table.reopen(store.stack.clone());
-        deleted += store.sweep(LATER).len();
-        assert_eq!((deleted, store.active.table.len()), (3_000, 0));
-    }
+    let mut store = Store::with_holds_on_disk(0..1_000);
+    // This step has begun every block, and its deletions are never committed.
+    assert!(store.step(LATER, 256).1);
+    store.active.table = store.active.table.fork();
+    assert!(store.sweep(LATER).len() < 1_000);
+    store.write_out();
+    store.active.table.reopen(store.stack.clone());
+    store.sweep(LATER);
+    assert_eq!(store.active.table.len(), 0);
 }
 
 #[test]

@@ -62,7 +62,7 @@ struct Located {
     rows_before: i64,
 }
 
-type Name<'a> = (&'a [u8], Option<&'a [u8]>);
+pub(super) type Name<'a> = (&'a [u8], Option<&'a [u8]>);
 
 impl Index {
     /// Takes the next index block, whose data blocks must fill `part` of the run.

@@ -4,12 +4,45 @@ use std::io;
 use std::sync::Arc;
 
 use braidstream_replication::Seqno;
+use serde::{Deserialize, Serialize};
 
+use super::index::Name;
 use super::transfer::Unwritten;
 use super::{BadBlock, Entry, Merge, MergedRun, Run, RunWriter, Stack, is_data, key_hash};
 
-/// Both ends are included. Without a `last`, it has no end.
-pub type KeyRange = (Vec<u8>, Option<Vec<u8>>);
+/// Keys with their rows. Both ends are included.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRange {
+    pub first: Vec<u8>,
+    /// Without one, it has no end.
+    pub last: Option<Vec<u8>>,
+    /// Of the first key, it has only the head and these rows.
+    #[serde(default)]
+    pub rows: Option<RowRange>,
+}
+
+/// Subkeys from the first on, and before the second if there is one.
+type RowRange = (Vec<u8>, Option<Vec<u8>>);
+
+fn has_row((from, to): &RowRange, subkey: &[u8]) -> bool {
+    **from <= *subkey && to.as_deref().is_none_or(|to| subkey < to)
+}
+
+impl KeyRange {
+    fn has(&self, (key, subkey): Name) -> bool {
+        let rows = self.rows.as_ref().filter(|_| key == self.first).zip(subkey);
+        *self.first <= *key
+            && self.last.as_deref().is_none_or(|last| key <= last)
+            && rows.is_none_or(|(rows, subkey)| has_row(rows, subkey))
+    }
+
+    /// Whether it has any name from `start` on, and before `end` if there is one.
+    fn overlaps(&self, start: Name, end: Option<Name>) -> bool {
+        let first_row = self.rows.as_ref().map(|(from, _)| (&*self.first, Some(&**from)));
+        let is_within = |name| start <= name && end.is_none_or(|end| name < end);
+        self.has(start) || is_within((&self.first, None)) || first_row.is_some_and(is_within)
+    }
+}
 
 /// A block that cannot be read.
 #[derive(Clone)]
@@ -46,8 +79,18 @@ impl Stack {
 
 impl Hole {
     pub fn range(&self) -> KeyRange {
-        let (first, last) = self.run.key_range(self.block);
-        (first.to_vec(), last.map(<[u8]>::to_vec))
+        let ((first, from), end) = self.run.name_range(self.block);
+        let to = end.filter(|end| end.0 == first).and_then(|end| end.1).map(Vec::from);
+        // A gap has no length, and may follow another that has the head.
+        let from = from.filter(|_| self.run.line(self.block).stored_bytes > 0);
+        let (last, rows) = (end.map(|end| end.0.to_vec()), from.map(|from| (from.to_vec(), to)));
+        KeyRange { first: first.to_vec(), last, rows }
+    }
+
+    /// The rows that it may hold of a key whose head lies before it.
+    fn rows_of(&self, key: &[u8]) -> Option<RowRange> {
+        let KeyRange { first, rows, .. } = self.range();
+        rows.filter(|_| first == key)
     }
 
     /// The seqno that another copy must have reached to supply its keys. An older one could also
@@ -74,7 +117,21 @@ impl Hole {
 enum Source {
     Own,
     Excerpt,
+    /// The excerpt for these rows, and this copy for the rest. Both have the same version of the key.
+    Both(Vec<RowRange>),
     Neither,
+}
+
+impl Source {
+    /// Whether an entry of its key comes from the excerpt.
+    fn is_spare(&self, subkey: Option<&[u8]>) -> bool {
+        match self {
+            Self::Both(ranges) => {
+                subkey.is_some_and(|it| ranges.iter().any(|rows| has_row(rows, it)))
+            }
+            _ => *self == Self::Excerpt,
+        }
+    }
 }
 
 /// Decides which version of each key goes into the new run.
@@ -124,40 +181,47 @@ impl Mending {
             return Ok(false);
         };
         if self.current.as_ref().is_none_or(|(key, _)| key != entry.key) {
-            self.take_spares_before(Some(entry.key), writer)?;
-            let source = match self.spares {
-                _ if self.is_whole(entry, runs_used) => Source::Own,
-                Some((_, seqno)) if entry.seqno <= seqno => Source::Excerpt,
-                // The other copy lacks this key's last change, so its version would be an old one.
-                _ if self.accepts_loss => Source::Neither,
-                _ => return Err(BadBlock),
-            };
+            self.take_spares_before(Some((entry.key, None)), writer)?;
+            let source = self.source_of(entry, runs_used)?;
             self.current = Some((entry.key.to_vec(), source));
         }
-        if entry.kind != 0 && matches!(self.current, Some((_, Source::Own))) {
+        let is_own = |(_, it): &(_, Source)| *it != Source::Neither && !it.is_spare(entry.subkey);
+        if entry.kind != 0 && self.current.as_ref().is_some_and(is_own) {
+            self.take_spares_before(Some(entry.name()), writer)?;
             writer.push(&entry);
         }
         merge.advance();
         Ok(true)
     }
 
-    /// Whether a key owes nothing to any hole. `first` is its first entry that can be read.
-    fn is_whole(&self, first: Entry, runs_used: usize) -> bool {
+    /// `first` is the key's first entry that can be read.
+    fn source_of(&mut self, first: Entry, runs_used: usize) -> Result<Source, BadBlock> {
         let is_above =
             |hole: &Hole| runs_used <= hole.depth + 1 && (self.trusts_memory || runs_used > 1);
-        first.subkey.is_none()
-            && self.holes.iter().all(|hole| is_above(hole) || !hole.may_hold(first.key))
+        let holes = self.holes.iter().filter(|hole| !is_above(hole) && hole.may_hold(first.key));
+        let lost_rows: Option<Vec<_>> = holes.map(|hole| hole.rows_of(first.key)).collect();
+        let source = match (lost_rows.filter(|_| first.subkey.is_none()), &mut self.spares) {
+            (Some(rows), _) if rows.is_empty() => Some(Source::Own),
+            (Some(rows), Some((spares, _))) if first.kind != 0 => {
+                let is_same = |it: Entry| (it.name(), it.seqno) == (first.name(), first.seqno);
+                spares.peek()?.is_some_and(is_same).then_some(Source::Both(rows))
+            }
+            (_, Some((_, seqno))) => (first.seqno <= *seqno).then_some(Source::Excerpt),
+            (_, None) => None,
+        };
+        // The other copy lacks this key's last change, so its version would be an old one.
+        source.or(self.accepts_loss.then_some(Source::Neither)).ok_or(BadBlock)
     }
 
     fn take_spares_before(
         &mut self,
-        end: Option<&[u8]>,
+        end: Option<Name>,
         writer: &mut RunWriter,
     ) -> Result<(), BadBlock> {
         let Some((spares, _)) = &mut self.spares else { return Ok(()) };
-        while let Some(spare) = spares.peek()?.filter(|it| end.is_none_or(|end| it.key < end)) {
+        while let Some(spare) = spares.peek()?.filter(|it| end.is_none_or(|end| it.name() < end)) {
             let is_wanted = (self.current.as_ref())
-                .is_none_or(|(key, source)| key != spare.key || *source == Source::Excerpt);
+                .is_none_or(|(key, source)| key != spare.key || source.is_spare(spare.subkey));
             if is_wanted && self.holes.iter().any(|hole| hole.may_hold(spare.key)) {
                 writer.push(&spare);
             }
@@ -173,16 +237,14 @@ pub(super) fn excerpt(
     ranges: &[KeyRange],
     max_bytes: usize,
 ) -> Result<Option<Vec<Vec<u8>>>, BadBlock> {
-    let overlaps = |(first, last): (&[u8], Option<&[u8]>)| {
-        ranges.iter().any(|(from, to)| {
-            last.is_none_or(|last| **from <= *last) && to.as_deref().is_none_or(|to| first <= to)
-        })
-    };
-    merge.skip_blocks(&|run, block| !overlaps(run.key_range(block)));
+    merge.skip_blocks(&|run, block| {
+        let (start, end) = run.name_range(block);
+        !ranges.iter().any(|range| range.overlaps(start, end))
+    });
     let (mut blocks, mut bytes, mut has_more) = (Vec::new(), 0, true);
     while has_more && bytes <= max_bytes {
         match merge.peek()? {
-            Some(entry) if entry.kind == 0 || !overlaps((entry.key, Some(entry.key))) => {}
+            Some(entry) if entry.kind == 0 || !ranges.iter().any(|it| it.has(entry.name())) => {}
             Some(entry) => writer.push(&entry),
             None => {
                 writer.finish();

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::deadlines::{Directory, listed_value_bytes};
 use super::footer::{Layout, Section};
-use super::index::Index;
+use super::index::{Index, Name};
 use super::requests::Requests;
 use super::salvage::salvage;
 use super::{Census, DataBlock, DueBlock, Entry, Filter, Footer, Line, split_header};
@@ -298,10 +298,10 @@ impl Run {
         self.index.line(block).0
     }
 
-    /// No key of the block comes before the first of these, or after the second.
-    pub(super) fn key_range(&self, block: usize) -> (&[u8], Option<&[u8]>) {
-        let next = (block + 1 < self.block_count()).then(|| self.line(block + 1).key);
-        (self.line(block).key, next)
+    /// No entry of the block comes before the first of these, and each comes before the second.
+    pub(super) fn name_range(&self, block: usize) -> (Name<'_>, Option<Name<'_>>) {
+        let name = |block| (self.line(block).key, self.line(block).subkey);
+        (name(block), (block + 1 < self.block_count()).then(|| name(block + 1)))
     }
 
     /// The block that is about this far into the run.

@@ -29,6 +29,8 @@ mod token;
 mod user_edits;
 mod verify;
 
+pub use braidstream_log::run::KeyRange;
+
 pub use crate::admin::activity::{ClientActivity, HotKey, HotPartition, WorstDelays};
 pub use crate::admin::client::{Admin, OutcomeUnknown, Stream};
 pub use crate::admin::cluster_status::{ClusterStatus, STATUS_FORMAT};
