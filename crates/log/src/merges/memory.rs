@@ -58,13 +58,14 @@ struct Offer {
     written_bytes: u64,
 }
 
-/// The longest merge that is worth its work. It leaves fewer runs, or no purged tombstone, so merges end.
+/// The cheapest merge that frees nearly as much as any. It leaves fewer runs, or no purged tombstone, so
+/// merges end.
 fn offer(slot: &Slot, garbage: u64, is_crowded: bool) -> Option<Offer> {
-    (0..slot.runs.len()).find_map(|first| {
-        let runs = &slot.runs[first..];
-        let held_bytes = memory_bytes(runs);
-        let mut written_bytes: u64 = runs.iter().map(|run| run.stored_bytes()).sum();
-        let mut freed_bytes = (runs.len() as u64 - 1) * RUN_BYTES;
+    let (mut offers, mut held_bytes, mut written_bytes) = (Vec::new(), 0, 0);
+    for (above, (first, run)) in (0..).zip(slot.runs.iter().enumerate().rev()) {
+        let (newer_bytes, mut freed_bytes) = (held_bytes, above * RUN_BYTES);
+        held_bytes += run.memory_bytes() as u64;
+        written_bytes += run.stored_bytes();
         if first == 0 {
             let entry_bytes = held_bytes - freed_bytes - RUN_BYTES;
             freed_bytes += (entry_bytes as f64 * garbage as f64 / written_bytes as f64) as u64;
@@ -73,17 +74,16 @@ fn offer(slot: &Slot, garbage: u64, is_crowded: bool) -> Option<Offer> {
         // Garbage is estimated by its bytes, so dead holds among large values hardly show. Each newer
         // entry may hide one, and a tombstone takes about a quarter as much in memory as on disk.
         if first == 0 && is_crowded {
-            let purged =
-                runs[0].tombstone_bytes_after(0) - runs[0].tombstone_bytes_after(slot.purged());
-            freed_bytes = freed_bytes.max(memory_bytes(&runs[1..]) + purged.min(held_bytes) / 4);
+            let purged = run.tombstone_bytes_after(0) - run.tombstone_bytes_after(slot.purged());
+            freed_bytes = freed_bytes.max(newer_bytes + purged.min(held_bytes) / 4);
         }
         let is_cheap = is_crowded || written_bytes <= WRITTEN_PER_FREED * freed_bytes;
-        (is_cheap && freed_bytes * HELD_PER_FREED >= held_bytes).then_some(Offer {
-            first,
-            freed_bytes,
-            written_bytes,
-        })
-    })
+        if is_cheap && freed_bytes * HELD_PER_FREED >= held_bytes {
+            offers.push(Offer { first, freed_bytes, written_bytes });
+        }
+    }
+    let most = offers.iter().map(|it| it.freed_bytes).max()?;
+    offers.into_iter().filter(|it| it.freed_bytes >= most / 4 * 3).min_by_key(|it| it.written_bytes)
 }
 
 /// What a run takes, whatever its entries.
