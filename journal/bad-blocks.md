@@ -42,6 +42,6 @@ So no rule gives the right buyer in both. Parity is one more copy: it moves the 
 - An excerpt that is refused for a newer key takes about 10 s, since the failed snapshot is noticed only when it has stalled.
 - An excerpt is held in memory, and may have 24 MiB. A larger collection, or the wide range of a small run's block, cannot be fetched. `mend` says so, and gives nothing up unless it is told to.
   `a_copy_supplies_a_hash_of_25_mib` is expected to fail.
-- A collection is fetched only whole, so two copies with bad blocks in the same one do not mend each other. `two_copies_mend_each_other_within_one_hash` is expected to fail.
+- Until 0.9.0 a collection was fetched only whole. It is now [fetched by rows](bugs/k02-080-mend-takes-collections-whole.md), unless its head is lost.
 - A start builds a bad index block again from the run's data. The footer and the entries around the run have a duplicate, unless 0.6.0 wrote them.
   One sector that holds both keys and their index is [worked out from the run's parity](bugs/new-sector-with-keys-and-index.md). More bad sectors leave [gaps](gaps-in-runs.md).

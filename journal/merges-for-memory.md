@@ -2,7 +2,7 @@
 
 **The problem.** Indexes and filters are never evicted. Merges were planned for depth and for the disk, so dead entries and small runs could fill the memory, and a full node takes no write that would make a merge due ([Y4](bugs/y04-dead-indexes-fill-the-memory.md)).
 
-**Now.** `merges/memory.rs` finds each stack's longest merge that frees an eighth of its runs' memory.
+**Now.** `merges/memory.rs` looks for merges that free an eighth of their runs' memory. In each stack it takes the cheapest that frees three quarters as much as the best.
 
 | The node | Merges | If a merge writes, for each byte freed |
 |---|---|---|
@@ -21,5 +21,7 @@ What can be freed is also a debt, which is 100% at an eighth of the limit. Write
 | **Let the table tell the merges its purge point** | Kept. A merged run can then have a later one than the run above it, so a table takes the latest in its stack. |
 
 Our first version sampled every changed stack at each plan. With collections that takes reads, and in one run of a tester's script stacks reached 31 runs, against 15 on 0.8.0. Now no sample is taken while stacks are deep, unless memory is crowded.
+
+It also took each stack's longest merge. With 4,096 partitions and 128 MiB, that left up to 52,000 runs and 81 MiB of indexes, in one run of a debug build on starved cores. A tester saw 80,000 and 105 MiB on 0.8.0, at a higher rate.
 
 Deletions that no round has written hide nothing yet. So a node that is quiet for 30 s has a round, if 1 MiB is unwritten, and so has one whose data has halved.
