@@ -90,7 +90,7 @@ fn a_request_is_told_to_try_again_only_if_others_have_taken_its_room() {
 #[test]
 fn a_request_that_will_be_refused_keeps_no_block() {
     let (mut session, value) = (Session::default(), "v".repeat(LARGE_BYTES));
-    (0..60).for_each(|it| _ = session.say(&format!("SET {it} {value}")));
+    (0..=60).for_each(|it| _ = session.say(&format!("SET {it} {value}")));
     checkpoint(&mut session, &mut Stack::default());
     evict_all(&mut session);
     let budget = budget();
@@ -98,7 +98,7 @@ fn a_request_that_will_be_refused_keeps_no_block() {
         Vec::from_iter((0..60).map(|it| pin_for(&mut session, &format!("EXISTS {it}"), &budget)));
     assert_eq!(all[59].progress(), Progress::NoRoom);
     all.drain(..2);
-    assert_eq!(pin_for(&mut session, "EXISTS 59", &budget).progress(), Progress::Ready);
+    assert_eq!(pin_for(&mut session, "EXISTS 60", &budget).progress(), Progress::Ready);
 }
 
 /// What the table has borrowed stays in memory until its job ends, as in a start, which pins nothing.
@@ -131,7 +131,7 @@ fn the_end_of_a_hashs_last_deadline_reads_no_other_field() {
     let mut stack = Stack::default();
     checkpoint(&mut session, &mut stack);
     evict_all(&mut session);
-    let _pins = pin_for(&mut session, "HPERSIST row FIELDS 1 seat", &budget());
+    let _pins = pin_for(&mut session, "HDEL row seat", &budget());
     let run = &stack.runs()[0];
     let large = (0..run.block_count()).find(|&it| run.line(it).is_lone_row).unwrap();
     assert!(run.cached(large).is_none());
