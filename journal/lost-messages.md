@@ -62,7 +62,6 @@ The longest from a missed message to the close was 0.9 s, or the length of the s
 
 - A subscriber can hear a later message from another node in the second before it is closed.
 - While members run 0.7.0, notes have no numbers, and can be lost as before. Subscribers are closed when the upgrade ends.
-- A `PUBLISH` to a channel that is named like those of keyspace events is not covered.
 
 ## Tests
 

@@ -325,3 +325,9 @@ Some expected failures became limits. We asked of each whether a refusal could a
 | `at_version_2_a_replica_reads_the_keys_that_it_replaces`, `deleted_collections_take_off_nothing_of_their_large_neighbours` | Deleted with the estimates that they tested. Such changes now leave a guess, and other tests demand the exact size after the count. |
 | `Runs::publish` in `seats/tests/table/runs.rs` | By design. A table that is loaded has the purge point of its last image, or of a merge since. |
 | `the_purged_tombstones_of_an_idle_partition_are_freed` | An expected failure now passes. Its model's table now tells the store its purge point, as the real one does, and no other partition is written. |
+
+## For K14
+
+| Test | Change | Why |
+|---|---|---|
+| `subscribers_and_scans_get_the_same_bytes_as_from_valkey` | After `RESET`, it asks `PUBSUB NUMPAT` in place of publishing to `__keyspace@0__:seat` | That `PUBLISH` is now refused. Both show that the pattern is gone. |

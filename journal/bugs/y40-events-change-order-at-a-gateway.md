@@ -6,8 +6,8 @@ Rank 1, fixed. A tester, a model, found it.
 
 **Cause.** A node tells of a change up to 100 ms after its reply, and the gateway merged the nodes' mail in the order of its arrival.
 
-**Fix.** An event carries its slot and the epoch in which its change was staged. One that arrives behind a later epoch of its slot closes those who would hear it (rule E2). [The choice](../one-way-for-messages.md#events).
+**Fix.** An event carries the epoch in which its change was staged. The gateway holds the events of a new epoch until every node has flushed what it had staged, and then sorts them (rule E2). [A first fix](../one-way-for-messages.md#events) was not enough.
 
-**Test.** `an_event_of_the_old_active_does_not_follow_one_of_the_new` holds back the old active's link.
+**Tests.** `a_new_actives_event_waits_for_those_of_the_old` holds back the old active's link. `moves_swap_no_events_and_close_no_subscriber` drains a node under writes.
 
-**Cost.** A move can close a gateway's subscribers to a busy slot's events. Each event takes about 25 more bytes on the link. Gateways of 0.8.0 read the stamp too, so no format has changed.
+**Cost.** At a gateway, a partition's first events, and those after each election, come about 100 ms later. They wait for a frozen node until its link ends, which closes the subscribers anyway. Each event takes about 25 more bytes on the link, and the gateways' protocol 5 has one more frame. A gateway of 0.8.0 reads the stamp, and closes its subscribers at a late event.

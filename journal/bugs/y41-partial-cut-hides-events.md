@@ -6,7 +6,7 @@ Rank 1, fixed. A tester, a model, found it.
 
 **Cause.** Only the node that evaluated a change has its events, and tells of them once it has applied it. The deposed active never learned that its last changes had committed. A copy that has failed, or waits for its disk, is in the same place.
 
-**Fix.** Events that have waited 3 to 4 s count as lost (rule E1). A thread of its own times that, since the table may be stuck. If their change is applied after all, they are not told, and subscribers are closed again.
+**Fix.** Events that have waited about 4 s count as lost (rule E1). A thread of its own times that, since the table may be stuck. If their change is applied after all, they are not told, and subscribers are closed again.
 
 **Test.** `an_active_that_cannot_learn_of_its_last_commits_closes_the_subscribers_to_events`.
 

@@ -1,7 +1,11 @@
 //! What passes through a gateway keeps its order and is not lost, or its subscriber is disconnected.
 
+use std::time::Duration;
+
+use braidstream_chaos::lab::network::Plane;
 use braidstream_peer::{Proxy, Side, Trouble};
-use braidstream_rig::{Rig, Setup, Wire, assert_says, show, until, was_closed};
+use braidstream_rig::{Rig, Setup, Wire, assert_says, show, stdout_of, until, was_closed};
+use braidstream_seats::Database;
 
 use crate::gateway::Gateway;
 
@@ -31,7 +35,72 @@ fn name_at(rig: &Rig, node: u32) -> String {
 }
 
 #[test]
-fn an_event_of_the_old_active_does_not_follow_one_of_the_new() {
+fn a_sharded_message_reaches_a_node_that_its_gateway_cannot() {
+    let (rig, gateway, proxy, direct) = start_with_proxy();
+    let (channel, mut publisher) = (name_at(&rig, 2), gateway.wire());
+    let is_elsewhere = |&it: &u64| rig.active_of(Database::new(it).unwrap().key_of(b"")) != 2;
+    let database = (1..16).find(is_elsewhere).unwrap();
+    assert_eq!(publisher.call(&format!("select {database}")), "OK");
+    let mut subscriber = Wire(braidstream_rig::connect(&direct));
+    assert_says(&subscriber.call(&format!("ssubscribe {channel}")), "ssubscribe");
+    proxy.trouble(Side::Dialer, Trouble::Cut);
+    assert_eq!(publisher.call(&format!("spublish {channel} sold")), "0");
+    assert_eq!(subscriber.receive(), format!("smessage {channel} sold"));
+}
+
+#[test]
+fn a_sharded_message_does_not_pass_a_plain_one() {
+    let rig = Setup::nodes(3).shim_and_proxies().start();
+    let (gateway, channel) = (start_linked(&rig), name_at(&rig, 2));
+    let (mut publisher, mut subscriber) = (gateway.wire(), rig.wire(2));
+    subscriber.call("subscribe news");
+    subscriber.call(&format!("ssubscribe {channel}"));
+    let delay = Trouble::Delay(Duration::from_millis(50));
+    rig.network.trouble(delay, |path| path.plane == Plane::Control && path.to == 2);
+    for round in 0..10 {
+        publisher.send(&format!("publish news {round}\nspublish {channel} {round}"));
+        assert_eq!(subscriber.receive(), format!("message news {round}"));
+        assert_eq!(subscriber.receive(), format!("smessage {channel} {round}"));
+    }
+}
+
+#[test]
+fn a_crash_of_a_node_that_may_have_carried_sharded_messages_closes_their_subscribers() {
+    let mut rig = Rig::start(3);
+    let (gateway, channel) = (start_linked(&rig), name_at(&rig, 2));
+    let mut subscriber = rig.wire(2);
+    assert_says(&subscriber.call(&format!("ssubscribe {channel}")), "ssubscribe");
+    drop(gateway);
+    rig.cluster.kill(0).unwrap();
+    assert!(was_closed(&subscriber.0.receive()));
+}
+
+#[test]
+fn a_flood_of_sharded_messages_slows_its_publisher_and_loses_nothing() {
+    const MESSAGES: usize = 100;
+    let rig = Setup::nodes(3).shim_and_proxies().start();
+    let (gateway, channel) = (start_linked(&rig), name_at(&rig, 2));
+    let (mut publisher, mut subscriber) = (gateway.wire(), rig.wire(2));
+    subscriber.call(&format!("ssubscribe {channel}"));
+    let delay = Trouble::Delay(Duration::from_millis(20));
+    rig.network.trouble(delay, |path| path.plane == Plane::Control && path.touches(2));
+    let payload = |n| format!("{n:03}").repeat(300_000);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for n in 0..MESSAGES {
+                let reply = publisher.0.call(&["spublish", &channel, &payload(n)]).unwrap();
+                assert!(reply.as_integer().is_some(), "{reply:?}");
+            }
+        });
+        for n in 0..MESSAGES {
+            let heard = subscriber.receive();
+            assert!(heard == format!("smessage {channel} {}", payload(n)), "{n} is lost");
+        }
+    });
+}
+
+#[test]
+fn a_new_actives_event_waits_for_those_of_the_old() {
     let (mut rig, gateway, proxy, direct) = start_with_proxy();
     let (seat, mut subscriber) = (name_at(&rig, 2), gateway.wire());
     let [mut writer, mut witness] = [(); 2].map(|()| Wire(braidstream_rig::connect(&direct)));
@@ -47,11 +116,37 @@ fn an_event_of_the_old_active_does_not_follow_one_of_the_new() {
     rig.cluster.pause(2).unwrap();
     let append = |node| rig.wire(node).call(&format!("append {seat} m")) == "4";
     until("another node takes a write", || append(0) || append(1));
-    // On a crowded machine, the link may have timed out first.
-    if let Ok(heard) = subscriber.0.receive() {
-        assert_says(&show(&heard), "append");
-        proxy.heal();
-        let next = subscriber.0.receive();
-        assert!(was_closed(&next), "{next:?}");
+    // Time for the new event to arrive first.
+    std::thread::sleep(Duration::from_millis(200));
+    proxy.heal();
+    rig.cluster.resume(2).unwrap();
+    for event in ["set", "set", "append"] {
+        // The paused node's link may time out, or it may find itself cut off.
+        match subscriber.0.receive() {
+            Ok(heard) => assert!(show(&heard).ends_with(event), "{heard:?} came before {event}"),
+            end => return assert!(was_closed(&end), "{end:?}"),
+        }
+    }
+}
+
+#[test]
+fn moves_swap_no_events_and_close_no_subscriber() {
+    let rig = Setup::nodes(3).partitions(16).edit(|it| it.pin_actives = true).start();
+    let (gateway, seat) = (start_linked(&rig), name_at(&rig, 2));
+    let (mut writer, mut subscriber) = (gateway.wire(), gateway.wire());
+    assert_says(&subscriber.call(&format!("subscribe __keyspace@0__:{seat}")), "subscribe");
+    let cycle = [("set", "1"), ("incrby", "1"), ("append", "1"), ("setrange", "0 1"), ("del", "")];
+    let mut drains = ["drain 2", "drain 2 --undo"].map(|it| rig.command(it));
+    let mover = std::thread::spawn(move || {
+        (0..6).for_each(|turn| drop(stdout_of(&mut drains[turn % 2])));
+    });
+    let mut written = Vec::new();
+    for (command, rest) in cycle.iter().cycle().take_while(|_| !mover.is_finished()) {
+        assert!(!writer.call(&format!("{command} {seat} {rest}")).starts_with('-'));
+        written.push(command);
+    }
+    mover.join().unwrap();
+    for command in written {
+        assert_eq!(subscriber.receive(), format!("message __keyspace@0__:{seat} {command}"));
     }
 }

@@ -22,7 +22,7 @@ use crate::Database;
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::SILENCE;
-use crate::gateway::uplinks::{Message, Uplinks, backlog};
+use crate::gateway::uplinks::{Message, Uplinks, publisher};
 use crate::gateway::wire::{Logins, Welcome};
 use crate::port::{Config, Port};
 use crate::standing::Lookout;
@@ -270,7 +270,7 @@ impl braidstream_runtime::Gateway for Backend {
     }
 
     fn are_broadcasts_behind(&self) -> bool {
-        backlog::is_behind()
+        publisher::is_behind()
     }
 
     fn ask_admin(&self, _: &[u8], _: Asker, answer: AdminAnswer) {

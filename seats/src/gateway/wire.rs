@@ -16,7 +16,6 @@ use crate::blocking::Terms;
 use crate::gateway::chart::Chart;
 use crate::gateway::{Call, CallId};
 use crate::pubsub::Kind;
-use crate::pubsub::messages::Message;
 
 /// Raise the number with any change to these frames, or to the format of programs. A command that
 /// is added at the end of the table is none.
@@ -44,6 +43,8 @@ const LOCAL_MESSAGES: u8 = 13;
 const INVALIDATE: u8 = 14;
 const CLOSURE: u8 = 15;
 const GOODBYE: u8 = 16;
+const BEHIND: u8 = 17;
+const FLUSH: u8 = 18;
 
 /// A call's flags. A gateway of 0.8.0 sets only the first.
 const MAY_WRITE: u8 = 1;
@@ -106,7 +107,7 @@ pub enum Frame<'a> {
     },
     /// To a node, for all subscribers. Empty if some were lost.
     Messages(&'a [u8]),
-    /// To a node, for its own subscribers alone. Gateways get these through another.
+    /// From a gateway of 0.8.0, to a node: sharded messages for its own subscribers alone.
     LocalMessages(&'a [u8]),
     /// To a gateway, in any order.
     Answer(CallId, Result<&'a [u8], Refusal>),
@@ -122,6 +123,8 @@ pub enum Frame<'a> {
     Listen(Kind, &'a [u8], usize),
     /// A node sends it back.
     Echo(u64),
+    /// A node sends it back behind the events of all that it had staged.
+    Flush(u64),
     /// To a gateway, from its mailbox. Empty if some was lost, which ends all its subscriptions there.
     Mail(&'a [u8]),
     /// With the gateway's time. A node sends it back, behind the last chart that it has.
@@ -130,6 +133,8 @@ pub enum Frame<'a> {
     Invalidate(&'a [u8]),
     /// To a gateway, before a [`Refusal::Standby`]: the words for it.
     Closure(&'a str),
+    /// To a gateway that publishes here: whether the other nodes take messages slower than they come.
+    Behind(bool),
     /// Its sender is stopping, and has passed on every reply and message. The other side closes the link.
     Goodbye,
 }
@@ -168,9 +173,11 @@ impl<'a> Frame<'a> {
                 Self::Listen(kind, reader.bytes()?, reader.narrow::<u32>()? as usize)
             }
             ECHO => Self::Echo(reader.varint()?),
+            FLUSH => Self::Flush(reader.varint()?),
             MAIL => Self::Mail(reader.0),
             INVALIDATE => Self::Invalidate(reader.0),
             CLOSURE => Self::Closure(str::from_utf8(reader.0).map_err(|_| Malformed)?),
+            BEHIND => Self::Behind(reader.byte()? != 0),
             PING => Self::Ping(reader.varint()?),
             _ => return Err(Malformed),
         })
@@ -204,8 +211,8 @@ pub fn put_messages(out: &mut Vec<u8>, messages: &[u8]) {
     put_frame(out, MESSAGES, |out| out.extend_from_slice(messages));
 }
 
-pub fn put_local_message(out: &mut Vec<u8>, message: Message) {
-    put_frame(out, LOCAL_MESSAGES, |out| message.put(out));
+pub fn put_behind(out: &mut Vec<u8>, is_behind: bool) {
+    put_frame(out, BEHIND, |out| out.push(is_behind.into()));
 }
 
 pub fn put_answer(out: &mut Vec<u8>, id: CallId, outcome: Result<&[u8], Refusal>) {
@@ -253,6 +260,10 @@ pub fn put_listen(out: &mut Vec<u8>, kind: Kind, name: &[u8], clients: usize) {
 
 pub fn put_echo(out: &mut Vec<u8>, round: u64) {
     put_frame(out, ECHO, |out| put_varint(out, round));
+}
+
+pub fn put_flush(out: &mut Vec<u8>, round: u64) {
+    put_frame(out, FLUSH, |out| put_varint(out, round));
 }
 
 pub fn put_mail(out: &mut Vec<u8>, mail: &[u8]) {

@@ -22,7 +22,7 @@ use crate::port::shared::{LOST_MESSAGES, Role, Shared, ThreadShare, lock};
 use crate::port::worker::{Message, Worker};
 use crate::port::{Counters, Topology, acceptor};
 use crate::pubsub::courier::{self, Audience, drop_subscribers};
-use crate::pubsub::{stamps, unanswered};
+use crate::pubsub::{messages, stamps, unanswered};
 
 /// The most that tickets can tell apart, beside the relay.
 const MAX_THREADS: usize = u8::MAX as usize;
@@ -213,15 +213,19 @@ impl ClientPort for Port {
     }
 
     fn hear(&self, messages: &[u8]) {
-        match messages {
-            LOST_MESSAGES => drop_subscribers(Audience::Broadcasts, "another node lost messages"),
-            _ => courier::send_heard(messages),
+        if messages == LOST_MESSAGES {
+            let audience = Audience::Broadcasts { with_sharded: true };
+            return drop_subscribers(audience, "another node lost messages");
+        } else if messages::read(messages).next().is_some_and(|it| it.stamp.is_some()) {
+            self.shared.note_gateway();
         }
+        courier::send_heard(messages);
     }
 
     fn note_missed(&self, sender: u32) {
         let reason = format_args!("not all broadcasts of node {sender} are known to have arrived");
-        drop_subscribers(Audience::Broadcasts, reason);
+        let with_sharded = self.shared.has_seen_gateway();
+        drop_subscribers(Audience::Broadcasts { with_sharded }, reason);
     }
 
     /// Waits at most 8 s at a node.

@@ -61,6 +61,7 @@ pub(crate) struct Shared {
     view: Mutex<Arc<View>>,
     cut_off_from: Mutex<Vec<u32>>,
     closure: Mutex<Option<String>>,
+    has_seen_gateway: AtomicBool,
     is_removed: AtomicBool,
     is_fenced: AtomicBool,
     last_client_id: AtomicU64,
@@ -120,6 +121,7 @@ impl Shared {
             view: Mutex::default(),
             cut_off_from: Mutex::default(),
             closure: Mutex::default(),
+            has_seen_gateway: AtomicBool::default(),
             is_removed: AtomicBool::default(),
             is_fenced: AtomicBool::default(),
             last_client_id: AtomicU64::new(0),
@@ -168,6 +170,15 @@ impl Shared {
     pub fn declare_messages_lost(&self, reason: &str) {
         drop_subscribers(Audience::Messages, reason);
         self.gateway.broadcast(LOST_MESSAGES.into());
+    }
+
+    pub fn note_gateway(&self) {
+        self.has_seen_gateway.store(true, Ordering::Relaxed);
+    }
+
+    /// Only a gateway's sharded messages travel between nodes.
+    pub fn has_seen_gateway(&self) -> bool {
+        self.has_seen_gateway.load(Ordering::Relaxed)
     }
 
     pub fn view(&self) -> Arc<View> {

@@ -10,6 +10,7 @@ use braidstream_node::panics::contain;
 
 use super::Kind;
 use super::board::{self, Topic};
+use super::handovers::Handovers;
 use super::key_events::{self, KeyEvents};
 use super::mailbox::{Mailbox, read_mail, waiting_bytes};
 use super::messages::{self, Message};
@@ -33,6 +34,18 @@ enum Parcel {
     Events(KeyEvents),
     /// At a gateway: what a node has put in its mailbox there.
     Mail(Vec<u8>),
+    /// At a gateway: every node has answered this round, behind its mail.
+    Flushed(u64),
+    Receipt(#[expect(dead_code, reason = "it acts when it is dropped")] Receipt),
+}
+
+/// Runs its function when it is dropped, so that nobody waits for one that was given up.
+pub struct Receipt(pub Box<dyn Fn() + Send>);
+
+impl Drop for Receipt {
+    fn drop(&mut self) {
+        (self.0)();
+    }
 }
 
 /// Which of a message's subscribers get it.
@@ -69,6 +82,15 @@ pub fn send_mail(mail: &[u8]) {
     send(Parcel::Mail(mail.to_vec()));
 }
 
+/// It is given once all that was sent before it is in the mailboxes.
+pub fn send_receipt(receipt: Receipt) {
+    send(Parcel::Receipt(receipt));
+}
+
+pub fn send_flushed(round: u64) {
+    send(Parcel::Flushed(round));
+}
+
 /// Call it when a gateway has no link left. The cluster may return from old data folders, with
 /// earlier epochs.
 pub fn forget_epochs() {
@@ -76,7 +98,8 @@ pub fn forget_epochs() {
 }
 
 /// Tells of committed changes.
-pub fn send_events(events: KeyEvents) {
+pub fn send_events(mut events: KeyEvents) {
+    let _until_queued = events.deadline.take();
     if events.has_overflowed() {
         HAS_OVERFLOWED.store(true, Relaxed);
     }
@@ -96,19 +119,9 @@ impl Parcel {
         let contents = match self {
             Self::Messages(bytes) | Self::Heard(bytes) | Self::Mail(bytes) => bytes.capacity(),
             Self::Events(events) => events.memory_bytes(),
+            Self::Flushed(_) | Self::Receipt(_) => 0,
         };
         size_of::<Self>() + contents
-    }
-
-    fn for_each(&self, channel: &mut Vec<u8>, mut visit: impl FnMut(Message, Reach)) {
-        match self {
-            Self::Messages(bytes) => messages::read(bytes).for_each(|it| visit(it, Reach::All)),
-            Self::Heard(bytes) => messages::read(bytes).for_each(|it| visit(it, Reach::NoGateways)),
-            Self::Events(events) => events.for_each_message(channel, |it| visit(it, Reach::All)),
-            Self::Mail(mail) => {
-                read_mail(mail, |it, (kind, name)| visit(it, Reach::Topic(kind, name)))
-            }
-        }
     }
 }
 
@@ -117,17 +130,16 @@ fn run(parcels: &mpsc::Receiver<Parcel>) {
     while let Ok(first) = parcels.recv() {
         let started = Instant::now();
         if FORGETS_EPOCHS.swap(false, Relaxed) {
-            round.stamps.forget_slots();
+            round.stamps.forget_epochs();
         }
         for parcel in [first].into_iter().chain(parcels.try_iter()) {
             if HAS_OVERFLOWED.load(Relaxed) {
                 QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed);
                 give_up(parcels);
+                round.handovers.clear();
                 break;
             }
-            if contain(|| parcel.for_each(&mut channel, |it, reach| round.deliver(it, reach)))
-                .is_err()
-            {
+            if contain(|| round.open(&parcel, &mut channel)).is_err() {
                 drop_subscribers(Audience::All, "delivering a message caused a panic");
             }
             QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed);
@@ -137,6 +149,7 @@ fn run(parcels: &mpsc::Receiver<Parcel>) {
         }
         let length = LONGEST_ROUND.min(ROUND_PER_WAKING * (1 + round.filled.len() as u32));
         round.topics.clear();
+        round.handovers.ask();
         wake(&mut round.filled);
         thread::sleep(length.saturating_sub(started.elapsed()));
     }
@@ -152,8 +165,10 @@ fn give_up(parcels: &mpsc::Receiver<Parcel>) {
 #[derive(Clone, Copy)]
 pub enum Audience {
     All,
-    /// Of another node's `PUBLISH`.
-    Broadcasts,
+    /// Of another node's `PUBLISH`, and perhaps of a gateway's `SPUBLISH` through that node.
+    Broadcasts {
+        with_sharded: bool,
+    },
     /// Of this node's `PUBLISH` or `SPUBLISH`.
     Messages,
     Events,
@@ -161,11 +176,11 @@ pub enum Audience {
 
 impl Audience {
     fn includes(self, topic: &Topic) -> bool {
-        let is_sharded = topic.kind == Kind::Shard;
         match self {
             Self::All => true,
-            Self::Broadcasts => !is_sharded && !key_events::is_only_for_events(&topic.name),
-            Self::Messages => is_sharded || Self::Broadcasts.includes(topic),
+            Self::Broadcasts { with_sharded } if topic.kind == Kind::Shard => with_sharded,
+            Self::Broadcasts { .. } => !key_events::is_only_for_events(&topic.name),
+            Self::Messages => Self::Broadcasts { with_sharded: true }.includes(topic),
             Self::Events => topic.can_hear_events(),
         }
     }
@@ -176,8 +191,8 @@ pub fn drop_subscribers(audience: Audience, reason: impl Display) {
     let mut closed = 0;
     for topic in board::all_topics().iter().filter(|topic| audience.includes(topic)) {
         let mailboxes = topic.subscribers.iter().map(|it| &it.mailbox);
-        let reached =
-            mailboxes.filter(|it| !(it.is_gateway && matches!(audience, Audience::Broadcasts)));
+        let reached = mailboxes
+            .filter(|it| !(it.is_gateway && matches!(audience, Audience::Broadcasts { .. })));
         for mailbox in reached.filter(|it| it.close()) {
             mailbox.wake();
             closed += 1;
@@ -194,9 +209,39 @@ struct Round {
     /// Those whose owners have yet to be woken.
     filled: Vec<Arc<Mailbox>>,
     stamps: NewestStamps,
+    handovers: Handovers,
 }
 
 impl Round {
+    /// `channel` is a buffer to reuse.
+    fn open(&mut self, parcel: &Parcel, channel: &mut Vec<u8>) {
+        match parcel {
+            Parcel::Messages(bytes) => {
+                messages::read(bytes).for_each(|it| self.deliver(it, Reach::All));
+            }
+            Parcel::Heard(bytes) => {
+                messages::read(bytes).for_each(|it| self.deliver(it, Reach::NoGateways));
+            }
+            Parcel::Events(events) => {
+                events.for_each_message(channel, |it| self.deliver(it, Reach::All));
+            }
+            Parcel::Mail(mail) => read_mail(mail, |message, (kind, name), bytes| {
+                match message.stamp.filter(|&it| self.stamps.is_new_tenure(it)) {
+                    None => self.deliver(message, Reach::Topic(kind, name)),
+                    Some(tenure) if self.handovers.hold(tenure, bytes) => {}
+                    Some(_) => {
+                        drop_subscribers(Audience::Events, "too many wait for an old active")
+                    }
+                }
+            }),
+            Parcel::Flushed(round) => {
+                let mail = self.handovers.release(*round);
+                read_mail(&mail, |it, (kind, name), _| self.deliver(it, Reach::Topic(kind, name)));
+            }
+            Parcel::Receipt(_) => {}
+        }
+    }
+
     fn deliver(&mut self, message: Message, reach: Reach) {
         if let Reach::Topic(kind, name) = reach {
             self.topics.clear();

@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::courier::{self, Audience};
 use super::messages::Message;
-use super::overdue::Deadline;
 use super::stamps::Stamp;
+use super::untold::Deadline;
 use crate::Database;
 use crate::resp::{key_slot, parse_unsigned};
 
@@ -105,6 +105,8 @@ pub struct KeyEvents {
     has_overflowed: bool,
     /// Set when their change is staged.
     tenure: Option<Stamp>,
+    /// Set when it is applied, and kept until the courier has them.
+    pub(super) deadline: Option<Deadline>,
 }
 
 impl KeyEvents {
@@ -143,12 +145,11 @@ impl KeyEvents {
     /// Gives each event on its two channels. `channel` is a buffer to reuse.
     pub(super) fn for_each_message(&self, channel: &mut Vec<u8>, mut visit: impl FnMut(Message)) {
         for (event, key) in self.iter().map(|(event, key)| (event.as_bytes(), key)) {
-            let stamp = self.tenure.map(|it| it.for_slot(key_slot(key)));
             let (database, key) = Database::split(key);
             for (start, end, payload) in [(KEYSPACE, key, event), (KEYEVENT, event, key)] {
                 start_channel(channel, start, database);
                 channel.extend_from_slice(end);
-                visit(Message { is_sharded: false, channel, payload, stamp });
+                visit(Message { is_sharded: false, channel, payload, stamp: self.tenure });
             }
         }
     }
@@ -226,6 +227,7 @@ impl StagedEvents {
             {
                 self.staged_bytes -= own.events.memory_bytes();
                 if seqno != applied || own.hash != xxh3_64(change) {
+                    self.drop_rest_of(own.events.tenure);
                     continue;
                 } else if deadline.has_passed() {
                     is_too_late = true;
@@ -235,6 +237,7 @@ impl StagedEvents {
                 all.bytes.extend_from_slice(&own.events.bytes);
                 all.has_overflowed |= own.events.has_overflowed;
                 all.tenure = all.tenure.or(own.events.tenure);
+                all.deadline.get_or_insert(deadline);
             }
         }
         // Those who have subscribed again may have read later changes, or none of these.
@@ -242,6 +245,14 @@ impl StagedEvents {
             courier::drop_subscribers(Audience::Events, "a copy applied its own changes too late");
         }
         all
+    }
+
+    /// Nothing that a tenure staged behind a change that did not commit can commit.
+    fn drop_rest_of(&mut self, tenure: Option<Stamp>) {
+        let is_void = |of: &OfChange| tenure.is_some() && of.events.tenure == tenure;
+        while let Some((_, void, _)) = self.staged.pop_front_if(|it| is_void(&it.1)) {
+            self.staged_bytes -= void.events.memory_bytes();
+        }
     }
 
     #[inline]

@@ -19,10 +19,10 @@ static WAITING_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// What a message is called, for each kind.
 const PUSHES: [&str; 3] = ["message", "pmessage", "smessage"];
 
-/// Visits the messages that were taken from a mailbox, each with its topic's kind and name.
-pub fn read_mail(mut mail: &[u8], mut visit: impl FnMut(Message, (Kind, &[u8]))) {
+/// Visits the messages that were taken from a mailbox, each with its topic's kind and name, and its bytes.
+pub fn read_mail(mut mail: &[u8], mut visit: impl FnMut(Message, (Kind, &[u8]), &[u8])) {
     while let Ok(Some((Value::Array(words), length))) = parse_reply(mail) {
-        mail = &mail[length..];
+        let bytes = mail.split_off(..length).expect("it was parsed");
         let stamp = match words[..] {
             [.., Value::Integer(source), Value::Integer(way)] => {
                 Some(Stamp { source: source as u64, way: way as u64 })
@@ -37,6 +37,7 @@ pub fn read_mail(mut mail: &[u8], mut visit: impl FnMut(Message, (Kind, &[u8])))
             visit(
                 Message { is_sharded: kind == Kind::Shard, channel, payload, stamp },
                 (kind, name),
+                bytes,
             );
         }
     }

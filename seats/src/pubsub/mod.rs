@@ -9,13 +9,14 @@
 
 pub(crate) mod board;
 pub(crate) mod courier;
+pub(crate) mod handovers;
 pub(crate) mod key_events;
 pub(crate) mod lister;
 pub(crate) mod mailbox;
 pub(crate) mod messages;
-mod overdue;
 pub(crate) mod stamps;
 pub(crate) mod unanswered;
+pub(crate) mod untold;
 
 /// What a subscription names.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,6 +1,6 @@
 //! Finds a message or an event that later ones have passed on another way (rule E2).
 //!
-//! A gateway's messages take another way when it loses a link, and a slot's events do when the slot
+//! A gateway's messages take another way when it loses a link, and a partition's events do when it
 //! gets another active. The node of the old way may still hold earlier ones, and pass them on at any
 //! time. Only the process of a subscriber sees both, so that is where a late one is found.
 
@@ -11,19 +11,19 @@ use parking_lot::RwLock;
 
 use crate::port::partition_of;
 
-/// Beyond this many sources, all are forgotten. Each slot is one, and each start of a gateway adds a few.
-const MAX_SOURCES: usize = 1 << 17;
+/// Beyond this many sources, all are forgotten. Each partition is one, and each start of a gateway adds a few.
+const MAX_SOURCES: usize = 1 << 16;
 
-/// Set in the sources that are slots.
-const OF_SLOT: u64 = 1 << 63;
+/// Set in the sources that are partitions.
+const OF_PARTITION: u64 = 1 << 63;
 
-/// For each partition, the lineage and the last epoch in which this node was its active.
+/// For each partition, with the last epoch in which this node was its active.
 static TENURES: RwLock<Vec<Stamp>> = RwLock::new(Vec::new());
 
 /// What has the same stamp takes the same way, and so keeps its order.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp {
-    /// Stands for one thread of a gateway, or one slot of a cluster.
+    /// Stands for one thread of a gateway, or one partition of a cluster.
     pub source: u64,
     /// Rises when the way changes. It is the gateway's count of lost links, or the partition's epoch.
     pub way: u64,
@@ -31,18 +31,13 @@ pub struct Stamp {
 
 impl Stamp {
     pub fn of_new_publisher() -> Self {
-        Self { source: rand::random::<u64>() & !OF_SLOT, way: 0 }
+        Self { source: rand::random::<u64>() & !OF_PARTITION, way: 0 }
     }
 
     /// For a change that this node stages now, in this slot's partition.
     pub fn of_tenure(slot: u16) -> Option<Self> {
         let tenures = TENURES.read();
         tenures.get(usize::from(partition_of(slot, tenures.len()))).copied()
-    }
-
-    /// A tenure's stamp for one slot, so that a late event does not count against other slots.
-    pub fn for_slot(self, slot: u16) -> Self {
-        Self { source: (self.source ^ u64::from(slot)) | OF_SLOT, ..self }
     }
 }
 
@@ -51,9 +46,10 @@ pub fn follow_tenures(map: &Map, me: NodeId) {
     let Some(lineage) = map.lineage() else { return };
     let mut tenures = TENURES.write();
     tenures.resize(map.partitions().count(), Stamp::default());
-    for (tenure, (_, partition)) in tenures.iter_mut().zip(map.partitions()) {
+    for (tenure, (id, partition)) in tenures.iter_mut().zip(map.partitions()) {
         if partition.active() == Some(me) {
-            *tenure = Stamp { source: lineage.id.0, way: partition.assignment.epoch };
+            let source = (lineage.id.0 ^ u64::from(id)) | OF_PARTITION;
+            *tenure = Stamp { source, way: partition.assignment.epoch };
         }
     }
 }
@@ -73,7 +69,12 @@ impl NewestStamps {
         way < *newest
     }
 
-    pub fn forget_slots(&mut self) {
-        self.0.retain(|source, _| source & OF_SLOT == 0);
+    /// Whether it is an event's, and the first of its epoch.
+    pub fn is_new_tenure(&self, Stamp { source, way }: Stamp) -> bool {
+        source & OF_PARTITION != 0 && self.0.get(&source) < Some(&way)
+    }
+
+    pub fn forget_epochs(&mut self) {
+        self.0.retain(|source, _| source & OF_PARTITION == 0);
     }
 }

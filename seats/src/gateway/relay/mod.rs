@@ -10,6 +10,7 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use braidstream_cluster::Map;
@@ -30,7 +31,8 @@ use crate::gateway::chart::Chart;
 use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES};
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
 use crate::port::{ANSWER_TIME, Admission, LOST_MESSAGES, STALL_TIMEOUT, Shared};
-use crate::pubsub::{courier, messages};
+use crate::pubsub::courier::{self, Receipt};
+use crate::pubsub::{messages, untold};
 use crate::resp::write;
 use crate::table::FIRST_VERSION_WITH_NOTES;
 
@@ -41,6 +43,9 @@ const LINK_BYTES: usize = 64 << 20;
 const MAX_CLIENTS: u32 = 1 << 20;
 /// A gateway passes on the messages in a reply within this time.
 const MESSAGE_TIME: Duration = Duration::from_secs(20);
+
+/// How soon a gateway learns that it may publish again.
+const PACING_PERIOD: Duration = Duration::from_millis(10);
 
 const GATEWAY_LOST: &str = "a gateway may have lost messages";
 
@@ -94,8 +99,12 @@ struct Peer {
     /// Each with the count of sent bytes at which its reply has left, and that reply's length.
     reservations: VecDeque<(u64, usize, Box<Reservation>)>,
     gave_messages_at: Option<Instant>,
+    /// Set from its last messages until the other nodes keep up: whether it was told that they do not.
+    is_slowed: Option<bool>,
     waiters: Waiters,
     listener: Option<Listener>,
+    /// A round of flushing whose events are in its mailbox, until it has been told. Otherwise 0.
+    flushed: Arc<AtomicU64>,
     tracker: Option<Tracker>,
 }
 
@@ -125,6 +134,17 @@ impl Peer {
         }
     }
 
+    /// A link that was left unread would hold up its requests too, so the gateway slows its publishers.
+    fn pace_messages(&mut self, shared: &Shared) {
+        if let (Some((link, _)), Some(is_slowed)) = (&mut self.link, &mut self.is_slowed)
+            && *is_slowed != shared.gateway.are_broadcasts_behind()
+        {
+            *is_slowed = !*is_slowed;
+            wire::put_behind(&mut link.output, *is_slowed);
+        }
+        self.is_slowed.take_if(|is_slowed| !*is_slowed);
+    }
+
     fn collect_invalidations(&mut self) {
         let (Some((link, _)), Some(tracker)) = (&mut self.link, &self.tracker) else { return };
         if link.unsent_bytes() >= LINK_BYTES {
@@ -138,7 +158,15 @@ impl Peer {
     }
 
     fn collect_mail(&mut self) {
+        let flushed = self.flushed.swap(0, SeqCst);
         self.collect_invalidations();
+        self.collect_messages();
+        if let Some((link, _)) = self.link.as_mut().filter(|_| flushed > 0) {
+            wire::put_flush(&mut link.output, flushed);
+        }
+    }
+
+    fn collect_messages(&mut self) {
         let (Some((link, _)), Some(listener)) = (&mut self.link, &self.listener) else { return };
         match listener.take_mail().filter(|_| link.unsent_bytes() < LINK_BYTES) {
             Some(mail) if mail.is_empty() => {}
@@ -161,7 +189,10 @@ impl EventLoop for Relay {
     fn deadlines(&mut self) -> (Instant, Option<Instant>) {
         let has_input = self.peers.iter().any(|(key, _)| self.readable_bytes(key) > 0);
         let pause = if self.peers.is_empty() { STALL_TIMEOUT } else { Duration::ZERO };
-        (if has_input { Instant::now() } else { self.next_beat + pause }, None)
+        let is_pacing =
+            self.peers.iter().any(|(_, it)| it.link.is_some() && it.is_slowed.is_some());
+        let due = if is_pacing { Instant::now() + PACING_PERIOD } else { self.next_beat + pause };
+        (if has_input { Instant::now() } else { due }, None)
     }
 
     fn take_turn(&mut self) -> io::Result<ControlFlow<()>> {
@@ -277,6 +308,7 @@ impl Relay {
             return;
         };
         tracing::info!(%address, "a gateway has connected");
+        self.shared.note_gateway();
         let welcome = Welcome {
             node: self.shared.config.node,
             commands: COMMANDS.iter().map(|spec| spec.info.name.into()).collect(),
@@ -298,8 +330,10 @@ impl Relay {
             account: Account::default(),
             reservations: VecDeque::new(),
             gave_messages_at: None,
+            is_slowed: None,
             waiters: Waiters::default(),
             listener: None,
+            flushed: Arc::default(),
             tracker: None,
         });
     }
@@ -375,6 +409,7 @@ impl Relay {
         let is_leaving = self.is_leaving();
         let peer = self.peers.get_mut(key).filter(|it| is_leaving && !it.is_old);
         let is_parting = peer.map(Peer::say_goodbye_if_settled).is_some();
+        self.peers.get_mut(key).into_iter().for_each(|peer| peer.pace_messages(&self.shared));
         let obstacle = (is_beat && !is_parting).then(|| self.obstacle()).flatten();
         let Some(Peer { link: Some((link, _)), reservations, account, .. }) =
             self.peers.get_mut(key)
@@ -400,7 +435,18 @@ impl Relay {
     fn read(&mut self, key: usize, bytes: usize, now: Instant) -> io::Result<()> {
         let is_leaving = self.is_leaving();
         let Self { shared, peers, clients, batches, scratch, intake, .. } = self;
-        let Peer { link, clients: keys, account, waiters, listener, tracker, .. } = &mut peers[key];
+        let Peer {
+            link,
+            clients: keys,
+            account,
+            waiters,
+            listener,
+            flushed,
+            tracker,
+            is_old,
+            is_slowed,
+            ..
+        } = &mut peers[key];
         let (mut responses, mut has_stopped) = (Vec::new(), false);
         let (link, _) = link.as_mut().expect("it is readable");
         if link.awaited_bytes().1 > 0 {
@@ -408,9 +454,23 @@ impl Relay {
             intake.first = key + 1;
         }
         let result = link.receive(&mut scratch[..bytes], now, |frame| {
+            // A gateway of 0.8.0 sends its sharded messages to their slots' nodes itself.
+            if let Frame::Messages(messages @ [_, ..]) = frame
+                && !*is_old
+            {
+                is_slowed.get_or_insert(false);
+                courier::send_messages(messages);
+                shared.gateway.broadcast(messages.to_vec());
+                return Ok(());
+            }
             let Frame::Call { id, client, may_write, terms, tag, body } = frame else {
                 has_stopped |= matches!(frame, Frame::Goodbye);
-                return take_notice(frame, (key, waiters, listener), shared, &mut responses);
+                return take_notice(
+                    frame,
+                    (key, waiters, listener, flushed),
+                    shared,
+                    &mut responses,
+                );
             };
             let (partition, is_keyless) = (id.partition.unwrap_or(0), id.partition.is_none());
             if client >= MAX_CLIENTS || usize::from(partition) >= shared.config.partitions {
@@ -553,7 +613,12 @@ fn waker(peer: usize, shared: &Shared) -> impl Fn() + Send + Sync + use<> {
 /// Acts on any frame of a gateway's but a call.
 fn take_notice(
     frame: Frame,
-    (peer, waiters, listener): (usize, &mut Waiters, &mut Option<Listener>),
+    (peer, waiters, listener, flushed): (
+        usize,
+        &mut Waiters,
+        &mut Option<Listener>,
+        &Arc<AtomicU64>,
+    ),
     shared: &Shared,
     out: &mut Vec<u8>,
 ) -> Result<(), Malformed> {
@@ -571,6 +636,13 @@ fn take_notice(
             }
         }
         Frame::Echo(round) => wire::put_echo(out, round),
+        Frame::Flush(round) => {
+            let (flushed, wake) = (flushed.clone(), waker(peer, shared));
+            untold::flush(Receipt(Box::new(move || {
+                flushed.fetch_max(round, SeqCst);
+                wake();
+            })));
+        }
         Frame::Ping(sent_at) => wire::put_ping(out, sent_at),
         _ => return Err(Malformed),
     }

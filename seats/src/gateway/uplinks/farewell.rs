@@ -31,13 +31,9 @@ impl Uplinks {
     pub(super) fn take_leave(&mut self, now: Instant) -> ControlFlow<()> {
         let Some(farewell) = &mut self.farewell else { return ControlFlow::Continue(()) };
         // The messages of all nodes' replies leave by one link, whose node must have them first.
-        let are_messages_through = !self.has_lost_messages
-            && self
-                .publisher
-                .is_none_or(|(node, at)| self.leases.has_heard(node, self.cluster.millis(at)));
-        if are_messages_through && !std::mem::replace(&mut farewell.is_sent, true) {
+        let has_heard = |node, at| self.leases.has_heard(node, self.cluster.millis(at));
+        if self.publisher.finish(has_heard) && !std::mem::replace(&mut farewell.is_sent, true) {
             self.links.values_mut().for_each(|link| wire::put_goodbye(&mut link.output));
-            self.publisher = None;
         }
         let is_over = self.links.is_empty() || now >= farewell.ends_at;
         if is_over { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

@@ -1,8 +1,8 @@
 //! One gateway thread's links to the nodes, which carry its router's calls.
 
-pub mod backlog;
 mod farewell;
 mod leases;
+pub mod publisher;
 mod sites;
 mod subscriptions;
 mod waits;
@@ -21,9 +21,9 @@ use braidstream_replication::{Malformed, NodeId};
 use braidstream_runtime::{ClientPort, EventLoop};
 use smallvec::SmallVec;
 
-use self::backlog::Backlog;
 use self::farewell::Farewell;
 use self::leases::Leases;
+use self::publisher::Publisher;
 use self::sites::Sighting;
 pub use self::subscriptions::Confirm;
 use self::subscriptions::Subscriptions;
@@ -35,10 +35,7 @@ use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES, SILENCE};
 use crate::gateway::process::{Cluster, Reach};
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
 use crate::gateway::{Call, Route, Router, Timeouts};
-use crate::port::{LOST_MESSAGES, partition_of};
-use crate::pubsub::stamps::Stamp;
-use crate::pubsub::{board, courier, messages};
-use crate::resp::key_slot;
+use crate::pubsub::{board, courier};
 use crate::standing::Lookout;
 
 type Links = BTreeMap<NodeId, Link>;
@@ -50,6 +47,8 @@ pub enum Message {
     Published(Vec<u8>),
     /// A client has changed its subscriptions.
     Subscribed(Confirm),
+    /// Events are held until every node has answered this round.
+    Flush(u64),
     Dialed(String, Result<Box<(Stream, Welcome)>>),
 }
 
@@ -66,11 +65,7 @@ pub struct Uplinks {
     subscriptions: Option<Subscriptions>,
     /// By address.
     attempts: BTreeMap<String, Attempt>,
-    /// The link that carries its clients' messages, which keeps their order, and when it last did.
-    publisher: Option<(NodeId, Instant)>,
-    backlog: Backlog,
-    stamp: Stamp,
-    has_lost_messages: bool,
+    publisher: Publisher,
     scratch: Box<[u8]>,
     next_beat: Instant,
     /// Set once its port has stopped.
@@ -192,7 +187,7 @@ impl EventLoop for Uplinks {
         }
         let flow = self.take_leave(now);
         self.with_each_link(Link::flush);
-        self.backlog.review(&self.links);
+        self.publisher.review(&self.links);
         if let Some(thread) = answers.first().map(|it| it.request.ticket.thread) {
             self.cluster.port().deliver(thread.into(), answers);
         }
@@ -204,6 +199,7 @@ impl Uplinks {
     pub(super) fn new(cluster: Arc<Cluster>, index: usize) -> io::Result<Self> {
         let (outbox, poller) = Poller::new()?;
         let chart = cluster.first_chart.clone();
+        let subscriptions = (index == 0).then(|| Subscriptions::new(outbox.clone()));
         let router = Router::new(
             rand::random(),
             chart.routes.len(),
@@ -227,12 +223,9 @@ impl Uplinks {
             links: BTreeMap::new(),
             waits: Waits::default(),
             leases: Leases::default(),
-            subscriptions: (index == 0).then(Subscriptions::new),
+            subscriptions,
             attempts: BTreeMap::new(),
-            publisher: None,
-            backlog: Backlog::default(),
-            stamp: Stamp::of_new_publisher(),
-            has_lost_messages: false,
+            publisher: Publisher::new(),
             scratch: vec![0; READ_BYTES].into(),
             next_beat: Instant::now(),
             farewell: None,
@@ -251,11 +244,16 @@ impl Uplinks {
                     self.atlas.router.submit_all(&batch);
                 }
                 Message::Departed(connection) => self.atlas.router.note_departure(connection),
-                Message::Published(messages) => self.route_messages(&messages, now),
+                Message::Published(messages) => {
+                    self.publisher.publish(&messages, &mut self.links, now)
+                }
                 Message::Subscribed(confirm) => {
                     let subscriptions =
                         self.subscriptions.as_mut().expect("it was sent to that thread");
                     subscriptions.confirm_soon(confirm, now);
+                }
+                Message::Flush(round) => {
+                    self.subscriptions.iter_mut().for_each(|it| it.flush(round, &mut self.links));
                 }
                 Message::Dialed(address, outcome) => {
                     let attempt = self.attempts.entry(address.clone()).or_default();
@@ -270,41 +268,7 @@ impl Uplinks {
                 }
             }
         }
-        self.report_lost_messages(now);
-    }
-
-    /// It goes ahead of any later message, so that no subscriber reads past a gap.
-    fn report_lost_messages(&mut self, now: Instant) {
-        if self.has_lost_messages && !self.links.is_empty() {
-            self.has_lost_messages = false;
-            self.publish(LOST_MESSAGES, now);
-        }
-    }
-
-    /// All go through one node, which keeps their order. That passes no sharded one on to its peers,
-    /// so the slot's node gets a copy for its own subscribers.
-    fn route_messages(&mut self, unstamped: &[u8], now: Instant) {
-        self.report_lost_messages(now);
-        let (mut all, stamp) = (Vec::new(), Some(self.stamp));
-        messages::read(unstamped).for_each(|it| messages::Message { stamp, ..it }.put(&mut all));
-        self.publish(&all, now);
-        let (routes, publisher) = (&self.atlas.chart.routes, self.publisher.map(|it| it.0));
-        for message in messages::read(&all).filter(|it| it.is_sharded) {
-            let route = routes[usize::from(partition_of(key_slot(message.channel), routes.len()))];
-            let node = route.active.filter(|&node| Some(node) != publisher);
-            if let Some(node) = node.filter(|it| self.links.contains_key(it)) {
-                let put = |out: &mut _| wire::put_local_message(out, message);
-                self.has_lost_messages |= !self.backlog.send(node, &mut self.links, put);
-            }
-        }
-    }
-
-    fn publish(&mut self, messages: &[u8], now: Instant) {
-        let node = self.publisher.map(|it| it.0).or(self.links.keys().next().copied());
-        let put = |out: &mut _| wire::put_messages(out, messages);
-        self.has_lost_messages |=
-            !node.is_some_and(|it| self.backlog.send(it, &mut self.links, put));
-        self.publisher = node.map(|node| (node, now));
+        self.publisher.report_losses(&mut self.links, now);
     }
 
     fn adopt(&mut self, address: &str, stream: Stream, welcome: Welcome) -> Result<()> {
@@ -349,7 +313,9 @@ impl Uplinks {
     }
 
     fn receive(&mut self, now: Instant) {
-        let Self { links, atlas, cluster, scratch, subscriptions, leases, waits, .. } = self;
+        let Self {
+            links, atlas, cluster, scratch, subscriptions, leases, waits, publisher, ..
+        } = self;
         let mut failures = Vec::new();
         for (&node, link) in links.iter_mut().filter(|(_, link)| link.is_readable) {
             let mut has_stopped = false;
@@ -380,10 +346,14 @@ impl Uplinks {
                     Frame::Echo(round) => {
                         subscriptions.as_mut().ok_or(Malformed)?.handle_echo(node, round)
                     }
+                    Frame::Flush(round) => {
+                        subscriptions.as_mut().ok_or(Malformed)?.handle_flushed(node, round)
+                    }
                     Frame::Mail([]) => subscriptions
                         .as_mut()
                         .ok_or(Malformed)?
                         .drop_all("a node has lost messages"),
+                    Frame::Behind(is_behind) => publisher.handle_behind(is_behind),
                     Frame::Mail(mail) => courier::send_mail(mail),
                     Frame::Listen(kind, name, _) => {
                         let topic = board::find_topic(kind, name);
@@ -413,15 +383,11 @@ impl Uplinks {
         for (node, reason) in failures {
             tracing::warn!(node, %reason, "the link to a node has ended");
             self.links.remove(&node);
-            self.stamp.way += 1;
+            self.publisher.handle_link_down(node);
             self.atlas.router.handle_link_down(node);
             self.waits.handle_link_down(node);
             leases::invalidate_keys_at(node, &self.atlas.chart.routes);
             self.subscriptions.iter_mut().for_each(|it| it.handle_link_down(node));
-            // Subscribers must learn that they may have missed some (rule E1).
-            if let Some((_, at)) = self.publisher.take_if(|it| it.0 == node) {
-                self.has_lost_messages |= at.elapsed() < 2 * SILENCE;
-            }
         }
     }
 

@@ -6,13 +6,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use braidstream_net::mailbox::Outbox;
 use braidstream_replication::NodeId;
 
-use super::Links;
+use super::{Links, Message};
 use crate::gateway::link::{Link, SILENCE};
 use crate::gateway::wire;
 use crate::pubsub::board;
 use crate::pubsub::courier::{self, Audience, drop_subscribers};
+use crate::pubsub::handovers::ASK_FOR_FLUSH;
 
 /// How long a live node may be out of reach before subscribers are told.
 const UNHEARD_TIME: Duration = Duration::from_secs(1);
@@ -26,6 +28,9 @@ pub struct Subscriptions {
     round: u64,
     echoed: BTreeMap<NodeId, u64>,
     unconfirmed: VecDeque<(u64, Instant, Confirm)>,
+    /// The last round in which it has asked the nodes to [flush](crate::pubsub::handovers) their events.
+    flush_round: u64,
+    flushed: BTreeMap<NodeId, u64>,
     /// Some subscriber may be counting on every message.
     is_relied_on: bool,
     /// When it last had a link to every live node.
@@ -33,10 +38,20 @@ pub struct Subscriptions {
 }
 
 impl Subscriptions {
-    pub fn new() -> Self {
+    pub fn new(outbox: Outbox<Message>) -> Self {
         board::take_changes();
+        ASK_FOR_FLUSH.get_or_init(|| Box::new(move |round| outbox.send(Message::Flush(round))));
+        let (flush_round, flushed) = Default::default();
         let (round, echoed, unconfirmed, is_relied_on) = Default::default();
-        Self { round, echoed, unconfirmed, is_relied_on, whole_at: Instant::now() }
+        Self {
+            round,
+            echoed,
+            unconfirmed,
+            flush_round,
+            flushed,
+            is_relied_on,
+            whole_at: Instant::now(),
+        }
     }
 
     pub fn confirm_soon(&mut self, confirm: Confirm, now: Instant) {
@@ -59,6 +74,28 @@ impl Subscriptions {
         }
         if self.is_relied_on {
             self.drop_all("the link to a node has ended");
+        }
+        self.flushed.remove(&node);
+        self.report_flushes();
+    }
+
+    pub fn flush(&mut self, round: u64, links: &mut Links) {
+        for (&node, link) in links {
+            wire::put_flush(&mut link.output, round);
+            self.flushed.entry(node).or_insert(self.flush_round);
+        }
+        self.flush_round = round;
+        self.report_flushes();
+    }
+
+    pub fn handle_flushed(&mut self, node: NodeId, round: u64) {
+        self.flushed.insert(node, round);
+        self.report_flushes();
+    }
+
+    fn report_flushes(&self) {
+        if self.flush_round > 0 {
+            courier::send_flushed(self.flushed.values().copied().min().unwrap_or(self.flush_round));
         }
     }
 
