@@ -48,6 +48,7 @@ The commit "Simulate two sites under a careless operator" has it with the rules 
 | A fence has only to stop a site that sells. | It must also fail the step that is about to open one. So it always raises the generation. |
 | A command may trust a recovered map. | Partitions go by the later of its turn and their own. Each command now brings the map up to them. |
 | A gateway may remember that it was outranked. | It then held for good if the other site died, and its own was promoted. It now keeps what it last saw at each address, and judges afresh. |
+| A revision names one state of a site. | A recovery took it back, and a frozen order then fitted again. It now jumps, like the map's other counters. |
 | A source that sells again may forget its peer. | Then nothing could fence a site that it had replaced. |
 
 ## What is left

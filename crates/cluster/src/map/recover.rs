@@ -30,6 +30,7 @@ impl Map {
         if is_copy {
             self.forget_peer();
         }
+        self.restart_site(start);
         let given_up_before = self.given_up.len();
         self.set_lineage(lineage);
         self.drop_moves();

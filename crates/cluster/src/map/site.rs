@@ -147,6 +147,13 @@ impl Map {
         self.cluster_version >= FIRST_VERSION_WITH_SITES
     }
 
+    /// A change that was made for the map before a recovery must not fit one after it.
+    pub(super) fn restart_site(&mut self, start: u64) {
+        if !self.site.is_default() {
+            Arc::make_mut(&mut self.site).revision = start;
+        }
+    }
+
     /// A drill must not fence its original's source, or answer for a switchover.
     pub(super) fn forget_peer(&mut self) {
         let site = Arc::make_mut(&mut self.site);

@@ -1,6 +1,6 @@
 //! `standby promote`: a cluster starts selling without its peer's consent, and fences that if it can.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use braidstream_admin::SiteView;
 use braidstream_cluster::{Site, SiteRole};
 
@@ -34,22 +34,18 @@ pub fn promote<C: Control>(
         require!(records.iter().all(|it| it.record.is_whole(true)), "{NOT_WHOLE}");
     }
     let old = view.site.peer.as_ref().map(|it| old(&it.addresses)).transpose()?;
-    let own_view = view.clone();
+    let own = standing(&view);
     let reach_old = || {
         let old: &dyn Control = old.as_ref().context("none is on record")?;
         let found = old.confirm()?;
-        ensure!(
-            standing(&own_view).is_paired_with(&standing(&found)),
-            "another cluster answers in its place"
-        );
-        ensure!(
-            found.site.is_selling() || names(&found.site, &own_view),
-            "it has given way to {}, which may be selling",
-            found.site.peer_name()
-        );
+        ensure!(own.is_paired_with(&standing(&found)), "another cluster answers in its place");
         Ok((old, found))
     };
     let rival = reach_old().ok();
+    let third =
+        rival.as_ref().map(|it| &it.1.site).filter(|it| !it.is_selling() && !names(it, &view));
+    let third =
+        third.map(|it| anyhow!("it has given way to {}, which may be selling", it.peer_name()));
     if !view.site.is_selling() || rival.as_ref().is_some_and(|it| !outranks(&view, &it.1)) {
         let mut fenced = None;
         if let Some((old, found)) = rival {
@@ -80,7 +76,7 @@ pub fn promote<C: Control>(
     });
     match fenced {
         Err(error) if error.is::<Refused>() => Err(error),
-        fenced => Ok(Promotion { unfenced: fenced.err() }),
+        fenced => Ok(Promotion { unfenced: fenced.err().or(third) }),
     }
 }
 

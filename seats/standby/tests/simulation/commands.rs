@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use braidstream_admin::SiteView;
-use braidstream_cluster::SiteChange;
+use braidstream_cluster::{SiteChange, SiteRole};
 use braidstream_replication::{Branch, HistoryId, Seqno};
 use braidstream_seats::table::standby::{Answer, Place, Verdict};
 use braidstream_standby::Refused;
@@ -178,8 +178,8 @@ impl Line {
         let mut world = self.reach(1 - self.source)?;
         let cluster = &mut world.clusters[1 - self.source];
         ensure!(cluster.log_turn().turn == standby.site.turn, "its turn is over; run this again");
-        // What is older than its place is refused.
-        if !cluster.sales.starts_with(&sales) {
+        // What is older than its place is refused, unless it is copied anew.
+        if cluster.site().role == SiteRole::Copying || !cluster.sales.starts_with(&sales) {
             cluster.sales = sales;
         }
         Ok(())
@@ -220,10 +220,10 @@ impl Transfer for &Line {
     }
 
     fn save_lost_writes(&mut self, _: &SiteView) -> Result<()> {
-        let mut world = Line::reach(self, 1 - self.source)?;
-        let cluster = &mut world.clusters[1 - self.source];
+        let world = Line::reach(self, 1 - self.source)?;
+        let cluster = &world.clusters[1 - self.source];
         ensure!(!cluster.sells() && !cluster.site().is_standby(), "it has changed; run this again");
-        cluster.sales.clear();
+
         Ok(())
     }
 
