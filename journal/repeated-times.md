@@ -59,7 +59,7 @@ The backup's head has two more optional fields.
 | Meanwhile | An hour passes. | The clocks are set back to 9:00, and two hours pass. |
 | `--until 9:30` must be | Restored | Refused, since it may mean the second 9:30, when the state was that of 10:00 |
 
-No process runs in between, and a boot resets the monotonic clock, so the disks and all later readings are the same. This breaks "most clocks are right", and is a limit.
+No process runs in between, and a boot resets the monotonic clock, so the disks and all later readings are the same. So `restore` [now asks for `--trust-clocks` in both runs](bugs/l15-time-came-again-while-off.md).
 
 A step in the last 0.2 s and a sync before the power fails, or while most disks hang, is its edge. The nodes have run in the second turn, and have not saved that.
 Requests could wait for the file. In run 2 that would refuse the first instant after 9:00, and leave the rest of the hour as it is, so it ends the fault in no run. It was not built, since the members' answers about the time would then wait for disks.
@@ -68,4 +68,4 @@ The restore is always that of one turn, and never a mix of both.
 
 ## Tests
 
-In `tests/backup/clocks.rs`, the two that begin with `a_time_that_may_have_come_twice` lose the record, and `a_time_that_came_again_while_the_machines_were_off_is_refused` has the limit. `seats/backup/src/turns.rs` has the votes.
+In `tests/backup/clocks.rs`, the two that begin with `a_time_that_may_have_come_twice` lose the record, and `a_time_that_came_again_while_the_machines_were_off_is_refused` has the power cut. `seats/backup/src/turns.rs` has the votes.

@@ -215,9 +215,8 @@ fn a_time_that_may_have_come_twice_is_refused_however_many_steps_follow() {
     });
 }
 
-/// To the nodes it is a plain stop: journal/repeated-times.md.
+/// The nodes cannot tell it from any other power cut: journal/repeated-times.md.
 #[test]
-#[should_panic(expected = "known limit:")]
 fn a_time_that_came_again_while_the_machines_were_off_is_refused() {
     let site = Site::new();
     let mut lab = start(&site, 1, 2);
@@ -234,7 +233,8 @@ fn a_time_that_came_again_while_the_machines_were_off_is_refused() {
     site.run(&backup);
     let target = site.cluster(1, 2);
     let restore = format!("restore --from b --until {twice} {}", node(&target));
-    assert!(site.attempt(&restore).is_err(), "known limit: it gives the first turn");
+    site.refuses(&restore, "add --trust-clocks");
+    site.run(&format!("{restore} --trust-clocks"));
 }
 
 fn turns_path(lab: &Lab) -> PathBuf {

@@ -7,11 +7,19 @@ use braidstream_node::{Clocks, KernelClocks, Nanos};
 use braidstream_replication::{Millis, NodeId};
 use nix::time::ClockId;
 
+fn read(clock: ClockId) -> i64 {
+    let time = clock.now().expect("Linux has this clock");
+    time.tv_sec() * 1_000_000_000 + time.tv_nsec()
+}
+
+/// In Unix milliseconds. Only a new boot or a step of the wall clock changes it.
+pub fn boot_time() -> i64 {
+    // A delay between the two readings can only lower one.
+    let readings = [(); 3].map(|()| read(ClockId::CLOCK_REALTIME) - read(ClockId::CLOCK_BOOTTIME));
+    readings.into_iter().fold(i64::MIN, i64::max) / 1_000_000
+}
+
 pub fn read_clocks() -> Clocks {
-    let read = |clock: ClockId| {
-        let time = clock.now().expect("Linux has this clock");
-        time.tv_sec() * 1_000_000_000 + time.tv_nsec()
-    };
     Clocks::from(KernelClocks {
         raw: read(ClockId::CLOCK_MONOTONIC_RAW),
         monotonic: read(ClockId::CLOCK_MONOTONIC),

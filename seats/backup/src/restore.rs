@@ -70,8 +70,9 @@ pub fn restore(
     let wanted = catalog.point(until)?;
     ensure!(
         trusts_clocks || !until.is_some_and(|time| catalog.timeline().is_unchecked(time)),
-        "{} may have come twice. Between two later runs of the backup, most nodes were replaced, or \
-         lost the record of their clocks. If those were not set back past it, add --trust-clocks",
+        "{} may have come twice. Between two later runs of the backup, most nodes were replaced, were \
+         off at once, or lost the record of their clocks. If those were not set back past it, \
+         add --trust-clocks",
         wanted.time
     );
     ensure_seat_store(&admin.status()?.nodes)?;

@@ -15,6 +15,8 @@ use crate::Time;
 
 /// Each node goes back when it next asks the others, which in a large, idle cluster takes seconds.
 const STEP_SPREAD_MS: u64 = 10_000;
+/// A process that has crashed claims to have run up to this much longer than it has.
+const RESERVE_MS: u64 = 7_000;
 
 /// A node's process, and how many turns of that have ended.
 type TurnId = (Incarnation, u64);
@@ -35,7 +37,8 @@ pub enum Passage {
     Steady,
     /// It has jumped, or may have. These stretches are known to have passed.
     Broken(Vec<RangeInclusive<Time>>),
-    /// So are these, but too few nodes remember all the way, and any other time may have passed too.
+    /// So are these, but too few nodes have watched and remember all the way, and any other time may
+    /// have passed too.
     Forgotten(Vec<RangeInclusive<Time>>),
 }
 
@@ -84,10 +87,27 @@ impl Sighting {
         let members = status.map.counted().count();
         let witnesses = (members / 2 + 1).saturating_sub(members - whole_ways).max(1);
         let stretches = shared_by(witnesses, &ways);
-        Ok(match whole_ways > self.members.unwrap_or(members) / 2 {
+        let absences = Vec::from_iter(nodes().map(|node| self.unwatched_by(node)));
+        let was_watched = shared_by(witnesses, &absences).is_empty();
+        Ok(match was_watched && whole_ways > self.members.unwrap_or(members) / 2 {
             true => (next, Passage::Broken(stretches)),
             false => (next, Passage::Forgotten(stretches)),
         })
+    }
+
+    /// Around when, since this sighting, `node` was stopped and lost track of its clock.
+    fn unwatched_by(&self, node: &NodeStatus) -> Vec<RangeInclusive<Time>> {
+        let processes = processes_of(node);
+        let absence = |[stopped, next]: &[ProcessTurns; 2]| {
+            let is_later = match self.turns.get(&node.id) {
+                Some(&(sighted, _)) => stopped.incarnation >= sighted,
+                None => Some(next.incarnation) > self.last_incarnation,
+            };
+            let ([_, end], [start, _]) = (*stopped.turns.last()?, *next.turns.first()?);
+            let from = end.saturating_sub(RESERVE_MS).min(start);
+            (is_later && stopped.ends_unwatched).then_some(Time(from)..=Time(end.max(start)))
+        };
+        processes.array_windows().filter_map(absence).collect()
     }
 
     /// Whether `node` still has all its turns since this sighting. It keeps only so many, and none
@@ -138,7 +158,7 @@ impl Sighting {
 /// The oldest first, and the present one last.
 fn processes_of(node: &NodeStatus) -> Vec<ProcessTurns> {
     let (incarnation, turns) = (node.incarnation, node.clock_turns.clone());
-    let present = ProcessTurns { incarnation, turn: node.clock_turn, turns };
+    let present = ProcessTurns { incarnation, turn: node.clock_turn, turns, ..Default::default() };
     node.earlier_clock_turns.iter().cloned().chain([present]).collect()
 }
 
@@ -230,6 +250,7 @@ mod tests {
                 incarnation: 1,
                 turn,
                 turns: turns.into(),
+                ..Default::default()
             });
         }
         let first = Sighting::new(Time(100), &status([STEADY; 3]));
@@ -350,5 +371,23 @@ mod tests {
             let expected = passed.then(|| vec![[101, 800]]);
             assert_eq!(stretches(first.followed_by(Time(800), &status).unwrap().1), expected);
         }
+    }
+
+    #[test]
+    fn earlier_times_are_in_doubt_only_if_most_machines_were_off_at_once() {
+        let is_in_doubt = |stops: [(u64, bool); 3]| {
+            let mut later = status([STEADY; 3]);
+            for (node, (stop, ends_unwatched)) in later.nodes.iter_mut().zip(stops) {
+                let (incarnation, turns) = (1, vec![[0, stop]]);
+                let first = ProcessTurns { incarnation, turns, ends_unwatched, ..<_>::default() };
+                node.earlier_clock_turns.push(first);
+                (node.incarnation, node.clock_turns) = (2, vec![[stop + 60_000, 900_000]]);
+            }
+            let first = Sighting::new(Time(100), &status([STEADY; 3]));
+            matches!(first.followed_by(Time(900_000), &later).unwrap().1, Passage::Forgotten(_))
+        };
+        assert!(is_in_doubt([(100_000, true), (150_000, true), (500_000, false)]));
+        assert!(!is_in_doubt([(100_000, true), (200_000, true), (300_000, true)]));
+        assert!(!is_in_doubt([(100_000, true), (100_000, false), (100_000, false)]));
     }
 }

@@ -21,6 +21,13 @@ pub struct ProcessTurns {
     pub turn: u64,
     /// See [`NodeStatus::clock_turns`].
     pub turns: Vec<[u64; 2]>,
+    /// The Unix time of the machine's boot, by its wall clock at the last save. 0.8.0 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub booted_at: Option<i64>,
+    /// The machine was restarted, or its clock was set, before the next process began. So any time may
+    /// have passed in between.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ends_unwatched: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

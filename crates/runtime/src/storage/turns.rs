@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::admin::ProcessTurns;
 use crate::link_thread::{Message, call};
-use crate::timing::read_clocks;
+use crate::timing::{boot_time, read_clocks};
 
 const FILE: &str = "turns.json";
 const MAX_PROCESSES: usize = 32;
@@ -26,6 +26,7 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 const RESERVE: Duration = SAVE_INTERVAL.saturating_add(Duration::from_secs(2));
 /// A hung disk must not keep the node from stopping.
 const LAST_SAVE_LIMIT: Duration = Duration::from_secs(2);
+const BOOT_TIME_ERROR_MS: u64 = 10;
 
 pub struct SavedTurns {
     path: PathBuf,
@@ -41,6 +42,10 @@ impl SavedTurns {
         let text = std::fs::read(&path).unwrap_or_default();
         let mut earlier: Vec<ProcessTurns> = serde_json::from_slice(&text).unwrap_or_default();
         earlier.drain(..earlier.len().saturating_sub(MAX_PROCESSES));
+        if let Some(last) = earlier.last_mut() {
+            last.ends_unwatched =
+                last.booted_at.is_some_and(|it| it.abs_diff(boot_time()) > BOOT_TIME_ERROR_MS);
+        }
         Self { path, earlier, last_save: Mutex::default() }
     }
 
@@ -94,7 +99,8 @@ pub(super) fn overwrite(path: &Path, mut text: Vec<u8>) -> io::Result<()> {
 async fn own_turns<T: Table>(link: &Outbox<Message<T>>) -> Option<ProcessTurns> {
     let own = call(link, |node, _| {
         let (incarnation, clock) = (node.identity().incarnation, node.clock_status(read_clocks()));
-        ProcessTurns { incarnation, turn: clock.turn, turns: clock.turns }
+        let (turn, turns, booted_at) = (clock.turn, clock.turns, Some(boot_time()));
+        ProcessTurns { incarnation, turn, turns, booted_at, ends_unwatched: false }
     });
     own.await.filter(|it| it.turns.iter().any(|[from, to]| from <= to))
 }
