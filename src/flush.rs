@@ -22,5 +22,5 @@ pub fn run(Args { yes, target }: Args) -> Result<()> {
     let nodes = Vec::from_iter(map.members().map(|it| it.info.client_address.as_str())).join(", ");
     ensure!(yes, "nothing was changed. To delete every key of the cluster on {nodes}, add --yes");
     bulk::flush(&admin).context("some keys may be left")?;
-    Ok(print("deleted every key that was there at the start")?)
+    Ok(print("deleted every key that has not been written since the start")?)
 }

@@ -5,6 +5,7 @@ mod cut_off;
 mod doubts;
 mod every_type;
 mod export;
+mod flush;
 mod functions;
 #[expect(dead_code, reason = "the gateway's own tests use the rest")]
 #[path = "../gateway/support.rs"]

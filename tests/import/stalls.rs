@@ -3,6 +3,7 @@
 
 use braidstream_local::{Process, Signal};
 use braidstream_rig::{Rig, assert_ok, eventually, show, until};
+use braidstream_seats::resp::OwnedReply;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -95,6 +96,27 @@ fn empty(rig: &Rig) {
 
 const POINTS_OF_A_RUN: [(&str, std::ops::Range<usize>); 3] =
     [("LOAD", 0..LIBRARIES), ("BULKSET", 0..4), ("", 0..60)];
+
+#[test]
+fn a_stalled_flush_deletes_no_later_write() {
+    let site = behind_a_line();
+    let rig = &site.0;
+    for seed in seeds() {
+        write_here(rig, "free", 10);
+        // Too many for one step.
+        let script = "for i = 1, 500 do redis.call('SET', KEYS[1] .. i, 1) end";
+        for tag in ["{seat0}a", "{seat0}b", "{seat0}c", "{seat0}d"] {
+            until("they are written", || rig.call(&["EVAL", script, "1", tag]) == OwnedReply::Null);
+        }
+        // Its first requests only learn where it starts. Until then, it is a run that is yet to come.
+        stall(&site, ("flush --yes", &[("BULKFLUSH", 1..4)]), seed, || {
+            rig.run("flush --yes");
+            assert_eq!(key_count(rig), 0);
+            write_here(rig, "sold", 25);
+        });
+        assert_sold(|line| rig.wire(0).call(line), seed);
+    }
+}
 
 #[test]
 fn a_stalled_restore_undoes_no_later_write() {

@@ -171,7 +171,7 @@ impl Versioned {
 }
 
 /// Nodes check this too, but only once they are written to, which a dry run never does.
-fn ensure_same_release(nodes: &[NodeStatus]) -> Result<()> {
+pub(super) fn ensure_same_release(nodes: &[NodeStatus]) -> Result<()> {
     match nodes.iter().find(|node| !["", RELEASE].contains(&&*node.version)) {
         Some(NodeStatus { id, version, .. }) => bail!(
             "node {id} runs version {version}, and this program is {RELEASE}, so nothing was \

@@ -9,7 +9,7 @@ use braidstream_replication::codec::{put_bytes, put_varint};
 use std::net::{IpAddr, SocketAddr};
 
 use crate::acl::Grant;
-use crate::commands::program::{Command, Extent, HEADER, NO_SLOT, Opcode};
+use crate::commands::program::{Age, Command, Extent, HEADER, NO_SLOT, Opcode};
 use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Sha, Spec};
 use crate::pubsub::Kind;
 use crate::pubsub::lister::Question;
@@ -179,6 +179,12 @@ fn put_caller(out: &mut Vec<u8>, caller: Option<&Grant>) {
 pub(crate) fn flush(extent: Extent, cursor: u64, out: &mut Vec<u8>) {
     out.extend_from_slice(&[Opcode::Flush as u8, extent as u8]);
     put_varint(out, cursor);
+}
+
+/// The same in every database, for the keys of an age. The reply is that of `BULKFLUSH`.
+pub(crate) fn flush_of_age(cursor: u64, Age { start, seen }: Age, out: &mut Vec<u8>) {
+    flush(Extent::Partition, cursor, out);
+    [start, seen].into_iter().for_each(|seqno| put_varint(out, seqno));
 }
 
 /// A question about the subscribers that a node knows. `words` follow the subcommand.

@@ -35,4 +35,4 @@ pub(crate) use shared::{LOST_MESSAGES, Shared};
 
 pub use counters::{Counters, ErrorCounts};
 pub use server::{Config, Port};
-pub use topology::{Member, Placement, Topology, partition_of, slots_of};
+pub use topology::{Member, Placement, Topology, history_of, partition_of, slots_of};

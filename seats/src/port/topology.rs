@@ -18,6 +18,11 @@ pub fn slots_of(partition: u16, partitions: usize) -> RangeInclusive<u16> {
     first_slot(partition.into())..=first_slot(usize::from(partition) + 1) - 1
 }
 
+/// While this stays the same, no partition goes back, so its committed seqnos can be compared.
+pub fn history_of(map: &Map) -> u64 {
+    map.lineage().map_or(0, |lineage| lineage.id.0) ^ map.last_forced()
+}
+
 /// What a node knows of the cluster. It publishes a new one whenever the map changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
@@ -35,6 +40,8 @@ pub struct Topology {
     /// Clients may have slot maps that differ from this one.
     pub may_have_moved: bool,
     pub users: Arc<Users>,
+    /// See [`history_of`].
+    pub history: u64,
 }
 
 /// A node of the cluster.
@@ -85,6 +92,7 @@ impl Topology {
             prefers_racks,
             may_have_moved: may_have_moved(map),
             users: map.users().clone(),
+            history: history_of(map),
         }
     }
 }

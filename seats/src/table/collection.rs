@@ -199,6 +199,12 @@ impl<'a> Collection<'a> {
         self.in_memory(subkey).map_or_else(on_disk, |row| row.value.is_some())
     }
 
+    /// The change that wrote its first row.
+    pub fn first_row_seqno(self) -> Option<u64> {
+        let (subkey, _) = self.starting_at(&[]).next()?;
+        Some(self.in_memory(subkey).or_else(|| self.on_disk?.get(subkey))?.seqno)
+    }
+
     pub(super) fn in_memory(self, subkey: &[u8]) -> Option<Row<'a>> {
         self.trees().find_map(|(rows, _)| rows.get(subkey))
     }

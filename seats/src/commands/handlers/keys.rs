@@ -1,8 +1,8 @@
 //! Commands for keys of any type.
 
 use crate::acl::Permissions;
-use crate::commands::Extent;
 use crate::commands::encode::ANY_PLACE;
+use crate::commands::program::{Age, Extent, FlushExtent};
 use crate::resp::{Args, ArgsBuf, write};
 use crate::table::{Kind, Txn, Value};
 use crate::{Database, Event};
@@ -42,20 +42,44 @@ pub(super) fn type_name(value: Value) -> &'static str {
 }
 
 /// One step of a flush. As on Valkey, it causes no keyspace events.
-pub fn flush(call: &mut Call, extent: Extent, cursor: u64) -> Outcome {
+pub(crate) fn flush(call: &mut Call, extent: FlushExtent, cursor: u64) -> Outcome {
     crate::stats::count_attempted_write();
-    let mut visited = ArgsBuf::default();
+    let (mut visited, mut must_repeat) = (ArgsBuf::default(), false);
+    let has_one_database = matches!(extent, FlushExtent::Every(Extent::Database));
     let next = call.txn.scan_with_hidden(cursor, |key, _| {
-        if extent == Extent::Partition || Database::of(key) == call.limits.database {
+        if !has_one_database || Database::of(key) == call.limits.database {
             visited.push(key);
         }
     });
     for key in visited.args().iter() {
+        if let FlushExtent::Older(Age { start, seen }) = extent
+            && let Some((value, seqno)) = call.txn.stored(key).filter(|it| it.1 > start)
+        {
+            let is_old = has_field_from_before(value, start);
+            // After `seen`, the flush may have been killed, and a client may have written it.
+            must_repeat |= is_old && seqno > seen;
+            if !is_old || seqno > seen {
+                continue;
+            }
+        }
         if !call.txn.delete(key) {
             call.txn.delete_if_unfinished(key);
         }
     }
-    call.reply_integer(next as i64)
+    if let FlushExtent::Every(_) = extent {
+        return call.reply_integer(next as i64);
+    }
+    write::array(call.out, 3);
+    write::integer(call.out, next as i64);
+    write::integer(call.out, call.txn.depends_on() as i64);
+    call.reply_integer(must_repeat)
+}
+
+/// A field's expiry gives its hash a new seqno, though no client has written it. It leaves the other
+/// fields' seqnos, so one of those tells such a hash from a new one.
+fn has_field_from_before(value: Value, start: u64) -> bool {
+    matches!(value, Value::Collection(rows) if rows.head.kind.finished() == Kind::Hash
+        && rows.first_row_seqno().is_some_and(|seqno| seqno <= start))
 }
 
 /// One step of `SCAN`, whose size is the table's choice. `COUNT` is only checked.

@@ -7,7 +7,7 @@
 //! ```text
 //! program := [HEADER bytes(gateway's header)] [STAMP bytes(stamp)] step
 //! step    := EXEC bytes(watches) confines count (length step)* | WATCH words | SCAN cursor caller words
-//!          | COUNT extent | FLUSH extent cursor | REPLY reply | TIME | ATTEMPT waiter command | command
+//!          | COUNT extent | FLUSH extent cursor [start seen] | REPLY reply | TIME | ATTEMPT waiter command | command
 //!          | CENSUS question is-sharded caller words
 //! command := command-id key-count [seed] [slot sha bytes(body) caller [bytes(host) port]] words
 //! caller  := bytes(user) [bytes(permissions)]
@@ -59,6 +59,22 @@ pub enum Extent {
     /// Those of the request's database.
     Database,
     Partition,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum FlushExtent {
+    Every(Extent),
+    /// In every database.
+    Older(Age),
+}
+
+/// Which keys a step of `braidstream flush` may delete, by two of its partition's committed seqnos.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Age {
+    /// Where the partition stood when the flush began.
+    pub start: u64,
+    /// Where it stood at the last answer that the flush has read, so while that was alive.
+    pub seen: u64,
 }
 
 const MAX_CHEAP_BYTES: usize = 2 << 10;
@@ -121,7 +137,7 @@ pub(super) enum Step<'a> {
     },
     /// One step of `FLUSHALL`.
     Flush {
-        extent: Extent,
+        extent: FlushExtent,
         cursor: u64,
     },
     /// `PUBSUB`, from a gateway. Every node knows every gateway's subscribers.
@@ -213,7 +229,14 @@ impl<'a> Step<'a> {
                 options: Words(reader.0),
             },
             Some(Opcode::Flush) => {
-                Self::Flush { extent: decode_extent(&mut reader)?, cursor: reader.varint()? }
+                let (extent, cursor) = (decode_extent(&mut reader)?, reader.varint()?);
+                let extent = match reader.is_empty() {
+                    true => FlushExtent::Every(extent),
+                    false => {
+                        FlushExtent::Older(Age { start: reader.varint()?, seen: reader.varint()? })
+                    }
+                };
+                Self::Flush { extent, cursor }
             }
             Some(Opcode::Census) => Self::Census {
                 question: Question::from_repr(reader.byte()?).ok_or(Malformed)?,
