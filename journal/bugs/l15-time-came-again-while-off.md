@@ -14,8 +14,11 @@ Fixed, by refusing. It was a stated limit, which a reviewer, a model, showed to 
 | After any reboot of most, also one by one | The others watch the time meanwhile. |
 | **After a reboot or a step, of most at once** | Chosen. |
 
-**What is left.** Stops of 0.8.0's processes say nothing. Machines that went off at different times, and returned with clocks set back by about that difference, can look as if they had taken turns.
+**Wrong guess:** that the nodes' times show whether their stops overlapped ("Doubt earlier moments once most machines have been off at once"). Nodes that booted days behind, one by one, then all seemed to be off together.
+The map numbers the members' starts, so each process now saves the last that it has heard of, and no clock is needed.
+
+**What is left.** Stops of 0.8.0's processes say nothing.
 
 **Tests.** `a_time_that_came_again_while_the_machines_were_off_is_refused`, which was expected to fail, and `earlier_times_are_in_doubt_only_if_most_machines_were_off_at_once`.
 
-**Cost.** After a power cut of most machines, `restore --until` an earlier moment needs the flag. The newest state does not. `turns.json` and the status have two more optional fields.
+**Cost.** After a power cut of most machines, `restore --until` an earlier moment needs the flag. The newest state does not. `turns.json` and the status have three more optional fields.

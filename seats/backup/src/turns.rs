@@ -15,8 +15,6 @@ use crate::Time;
 
 /// Each node goes back when it next asks the others, which in a large, idle cluster takes seconds.
 const STEP_SPREAD_MS: u64 = 10_000;
-/// A process that has crashed claims to have run up to this much longer than it has.
-const RESERVE_MS: u64 = 7_000;
 
 /// A node's process, and how many turns of that have ended.
 type TurnId = (Incarnation, u64);
@@ -88,24 +86,24 @@ impl Sighting {
         let witnesses = (members / 2 + 1).saturating_sub(members - whole_ways).max(1);
         let stretches = shared_by(witnesses, &ways);
         let absences = Vec::from_iter(nodes().map(|node| self.unwatched_by(node)));
-        let was_watched = shared_by(witnesses, &absences).is_empty();
+        let absent_at =
+            |start| absences.iter().filter(|all| all.iter().any(|it| it.contains(start))).count();
+        let was_watched = absences.iter().flatten().all(|it| absent_at(it.end()) < witnesses);
         Ok(match was_watched && whole_ways > self.members.unwrap_or(members) / 2 {
             true => (next, Passage::Broken(stretches)),
             false => (next, Passage::Forgotten(stretches)),
         })
     }
 
-    /// Around when, since this sighting, `node` was stopped and lost track of its clock.
-    fn unwatched_by(&self, node: &NodeStatus) -> Vec<RangeInclusive<Time>> {
+    /// When, since this sighting, `node` was stopped and lost track of its clock. Times could be wrong
+    /// just then, so this goes by the members' starts, which the map numbers in their order.
+    fn unwatched_by(&self, node: &NodeStatus) -> Vec<RangeInclusive<Incarnation>> {
         let processes = processes_of(node);
         let absence = |[stopped, next]: &[ProcessTurns; 2]| {
-            let is_later = match self.turns.get(&node.id) {
-                Some(&(sighted, _)) => stopped.incarnation >= sighted,
-                None => Some(next.incarnation) > self.last_incarnation,
-            };
-            let ([_, end], [start, _]) = (*stopped.turns.last()?, *next.turns.first()?);
-            let from = end.saturating_sub(RESERVE_MS).min(start);
-            (is_later && stopped.ends_unwatched).then_some(Time(from)..=Time(end.max(start)))
+            // A process that never registered has no number.
+            let back = Some(next.incarnation).filter(|&it| it > 0).unwrap_or(node.incarnation);
+            let is_later = Some(back) > self.last_incarnation;
+            (is_later && stopped.ends_unwatched).then_some(stopped.outlived_start_of + 1..=back)
         };
         processes.array_windows().filter_map(absence).collect()
     }
@@ -375,19 +373,29 @@ mod tests {
 
     #[test]
     fn earlier_times_are_in_doubt_only_if_most_machines_were_off_at_once() {
-        let is_in_doubt = |stops: [(u64, bool); 3]| {
+        // Each node is given as the last start that it heard of, its own next, and whether it rebooted.
+        let is_in_doubt = |stops: [(Incarnation, Incarnation, bool); 3]| {
             let mut later = status([STEADY; 3]);
-            for (node, (stop, ends_unwatched)) in later.nodes.iter_mut().zip(stops) {
-                let (incarnation, turns) = (1, vec![[0, stop]]);
-                let first = ProcessTurns { incarnation, turns, ends_unwatched, ..<_>::default() };
+            for (node, (outlived_start_of, next, ends_unwatched)) in
+                later.nodes.iter_mut().zip(stops)
+            {
+                let (incarnation, turns, booted_at) = (1, vec![[0, 200]], None);
+                let first = ProcessTurns {
+                    incarnation,
+                    turn: 0,
+                    turns,
+                    booted_at,
+                    outlived_start_of,
+                    ends_unwatched,
+                };
                 node.earlier_clock_turns.push(first);
-                (node.incarnation, node.clock_turns) = (2, vec![[stop + 60_000, 900_000]]);
+                (node.incarnation, node.clock_turns) = (next, vec![[300, 900]]);
             }
             let first = Sighting::new(Time(100), &status([STEADY; 3]));
-            matches!(first.followed_by(Time(900_000), &later).unwrap().1, Passage::Forgotten(_))
+            matches!(first.followed_by(Time(900), &later).unwrap().1, Passage::Forgotten(_))
         };
-        assert!(is_in_doubt([(100_000, true), (150_000, true), (500_000, false)]));
-        assert!(!is_in_doubt([(100_000, true), (200_000, true), (300_000, true)]));
-        assert!(!is_in_doubt([(100_000, true), (100_000, false), (100_000, false)]));
+        assert!(is_in_doubt([(3, 4, true), (3, 5, true), (5, 6, false)]));
+        assert!(!is_in_doubt([(3, 4, true), (4, 5, true), (5, 6, true)]));
+        assert!(!is_in_doubt([(3, 4, true), (3, 5, false), (3, 6, false)]));
     }
 }

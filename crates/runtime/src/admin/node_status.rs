@@ -24,6 +24,9 @@ pub struct ProcessTurns {
     /// The Unix time of the machine's boot, by its wall clock at the last save. 0.8.0 did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub booted_at: Option<i64>,
+    /// The latest process of any member that it had heard of by then.
+    #[serde(default)]
+    pub outlived_start_of: Incarnation,
     /// The machine was restarted, or its clock was set, before the next process began. So any time may
     /// have passed in between.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

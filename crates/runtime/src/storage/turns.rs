@@ -31,8 +31,8 @@ const BOOT_TIME_ERROR_MS: u64 = 10;
 pub struct SavedTurns {
     path: PathBuf,
     pub earlier: Vec<ProcessTurns>,
-    /// Which turn was last saved, and when.
-    last_save: Mutex<Option<(u64, Instant)>>,
+    /// Which turn was last saved, with which member's start, and when.
+    last_save: Mutex<Option<([u64; 2], Instant)>>,
 }
 
 impl SavedTurns {
@@ -69,10 +69,11 @@ impl SavedTurns {
     ) {
         let mut last_save = self.last_save.lock().await;
         let Some(mut own) = own_turns(link).await else { return };
-        if last_save.is_some_and(|(turn, at)| turn == own.turn && at.elapsed() < age) {
+        let news = [own.turn, own.outlived_start_of];
+        if last_save.is_some_and(|(saved, at)| saved == news && at.elapsed() < age) {
             return;
         }
-        *last_save = Some((own.turn, Instant::now()));
+        *last_save = Some((news, Instant::now()));
         if let Some([_, end]) = own.turns.last_mut() {
             *end += reserve.as_millis() as u64;
         }
@@ -100,7 +101,15 @@ async fn own_turns<T: Table>(link: &Outbox<Message<T>>) -> Option<ProcessTurns> 
     let own = call(link, |node, _| {
         let (incarnation, clock) = (node.identity().incarnation, node.clock_status(read_clocks()));
         let (turn, turns, booted_at) = (clock.turn, clock.turns, Some(boot_time()));
-        ProcessTurns { incarnation, turn, turns, booted_at, ends_unwatched: false }
+        let outlived_start_of = node.map().members().map(|it| it.incarnation).max().unwrap_or(0);
+        ProcessTurns {
+            incarnation,
+            turn,
+            turns,
+            booted_at,
+            outlived_start_of,
+            ends_unwatched: false,
+        }
     });
     own.await.filter(|it| it.turns.iter().any(|[from, to]| from <= to))
 }
