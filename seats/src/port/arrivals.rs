@@ -18,17 +18,13 @@ const STEP_BYTES: usize = PIPELINE_BYTES / 16;
 #[derive(Default)]
 pub(crate) struct Arrivals {
     read_bytes: u64,
-    /// Where each run of the input ends, and when it came.
+    /// Where each run of the input ends, and when it came. The last may still be in the socket.
     runs: VecDeque<(u64, Instant)>,
     /// The times of the steps within the last [`PIPELINE_BYTES`], and the bytes since the latest.
     steps: VecDeque<Instant>,
     moved_bytes: usize,
     /// The time of the step before those. No request counts as older.
     floor: Option<Instant>,
-    /// Since when input has been left unread for lack of memory. It may be as old as that.
-    unread_since: Option<Instant>,
-    /// Whether the last read emptied the socket.
-    was_drained: bool,
 }
 
 impl Arrivals {
@@ -39,18 +35,20 @@ impl Arrivals {
 
     /// `is_first` says that no whole request waits before these bytes.
     pub fn note_read(&mut self, bytes: usize, is_first: bool, is_drained: bool, now: Instant) {
+        while self.runs.pop_front_if(|(end, _)| is_first && *end <= self.read_bytes).is_some() {}
         self.read_bytes += bytes as u64;
-        if is_first {
-            self.runs.clear();
+        if is_drained {
+            self.note_caught_up();
         }
-        let date = self.unread_since.unwrap_or(now);
+        self.note_arrived(self.read_bytes, now);
+    }
+
+    #[inline]
+    fn note_arrived(&mut self, position: u64, now: Instant) {
         match self.runs.back_mut() {
-            Some((end, began)) if date - *began < NEGLIGIBLE_WAIT => *end = self.read_bytes,
-            _ => self.runs.push_back((self.read_bytes, date)),
-        }
-        // A sender that was still blocked would have refilled the socket.
-        if std::mem::replace(&mut self.was_drained, is_drained) && is_drained {
-            self.unread_since = None;
+            Some((end, _)) if *end >= position => {}
+            Some((end, began)) if now - *began < NEGLIGIBLE_WAIT => *end = position,
+            _ => self.runs.push_back((position, now)),
         }
     }
 
@@ -77,13 +75,17 @@ impl Arrivals {
         self.floor = Some(now);
     }
 
-    pub fn note_left_unread(&mut self, now: Instant) {
-        self.unread_since.get_or_insert(now);
+    /// This much is in the socket, and stays there for lack of memory. Only that has this date, or a
+    /// connection that is never empty would pass it on to fresh requests for good.
+    pub fn note_left_unread(&mut self, bytes: u64, now: Instant) {
+        self.note_arrived(self.read_bytes + bytes, now);
     }
 
-    /// No request waits, in the socket or in the buffer.
+    /// The socket is empty. With TLS, it had more bytes than came of them.
+    #[inline]
     pub fn note_caught_up(&mut self) {
-        self.unread_since = None;
+        let unread = self.runs.iter_mut().rev().take_while(|(end, _)| *end > self.read_bytes);
+        unread.for_each(|(end, _)| *end = self.read_bytes);
     }
 
     /// The date of the request that has this much read input behind it.
@@ -107,13 +109,35 @@ mod tests {
         let (mut arrivals, at) = (Arrivals::default(), |s| start + Duration::from_secs(s));
         arrivals.note_read(10, true, true, at(0));
         arrivals.note_read(10, false, false, at(1));
-        arrivals.note_left_unread(at(2));
-        arrivals.note_read(10, false, true, at(3));
-        arrivals.note_read(10, false, false, at(4));
+        arrivals.note_left_unread(20, at(2));
+        arrivals.note_read(10, false, false, at(3));
+        arrivals.note_read(10, false, true, at(4));
         assert_eq!([30, 29, 10, 0].map(|it| arrivals.date(it)), [0, 1, 2, 2].map(|s| Some(at(s))));
         arrivals.note_caught_up();
         arrivals.note_read(10, true, true, at(6));
         assert_eq!(arrivals.date(0), Some(at(6)));
+    }
+
+    #[test]
+    fn a_connection_that_is_never_empty_has_no_old_date() {
+        let (mut arrivals, start) = (Arrivals::default(), Instant::now());
+        let at = |step| start + Duration::from_millis(100) * step;
+        arrivals.note_left_unread(3_000, start);
+        for step in 1..50 {
+            arrivals.note_read(1_000, true, false, at(step));
+            assert_eq!(arrivals.date(0), Some(at(step.saturating_sub(3))));
+            arrivals.note_left_unread(3_000, at(step));
+        }
+    }
+
+    #[test]
+    fn the_framing_of_tls_gives_no_later_request_an_old_date() {
+        let (mut arrivals, start) = (Arrivals::default(), Instant::now());
+        let later = start + Duration::from_secs(9);
+        arrivals.note_left_unread(1_100, start);
+        arrivals.note_read(1_000, true, true, start);
+        arrivals.note_read(20, true, true, later);
+        assert_eq!(arrivals.date(0), Some(later));
     }
 
     #[test]
@@ -133,7 +157,7 @@ mod tests {
     fn unread_input_keeps_its_date_while_its_sender_refills_the_socket() {
         let (mut arrivals, start) = (Arrivals::default(), Instant::now());
         let resumed = start + Duration::from_secs(1);
-        arrivals.note_left_unread(start);
+        arrivals.note_left_unread(10, start);
         arrivals.note_read(10, true, true, resumed);
         assert_eq!(arrivals.date(0), Some(start));
         arrivals.note_caught_up();
@@ -148,8 +172,8 @@ mod tests {
         // Memory is short, and each `WATCH` holds up the next read, so something is always left.
         for now in (0..=150).map(|step| start + Duration::from_millis(10 * step)) {
             arrivals.note_read(100, true, true, now);
-            arrivals.note_left_unread(now);
+            arrivals.note_left_unread(100, now);
         }
-        assert_eq!(later - arrivals.date(0).unwrap(), Duration::from_millis(10));
+        assert!(later - arrivals.date(0).unwrap() < Duration::from_millis(10) + NEGLIGIBLE_WAIT);
     }
 }

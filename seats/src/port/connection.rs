@@ -456,7 +456,8 @@ impl Connection {
             && self.input.len() - self.consumed < PIPELINE_BYTES
         {
             if !self.session.is_authenticated() || !dispatch.shared.budget.has_plenty() {
-                return self.arrivals.note_left_unread(dispatch.now);
+                let unread = self.socket.as_ref().map_or(0, Socket::unread_bytes);
+                return self.arrivals.note_left_unread(unread, dispatch.now);
             }
             self.read(scratch, dispatch);
         }

@@ -53,6 +53,11 @@ impl Socket {
         Ok(count)
     }
 
+    /// What the kernel has received and not handed over. A failure shows at the next read.
+    pub fn unread_bytes(&self) -> u64 {
+        rustix::io::ioctl_fionread(&**self.stream.socket()).unwrap_or(0)
+    }
+
     /// Writes until the socket is full or nothing is left, and returns how much it took.
     pub fn send(&mut self, output: &mut Output, now: Instant) -> io::Result<usize> {
         let mut total = 0;

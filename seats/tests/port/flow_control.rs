@@ -70,15 +70,17 @@ fn requests_that_were_held_back_are_dated_from_when_they_came() {
     assert!(*node.engine.last_arrival.lock().unwrap() > Some(resumed_at));
 }
 
-/// Passed on a few at a time, they would keep all that is behind them late too.
-#[test]
-fn after_an_overdue_request_the_port_refuses_a_late_backlog_by_itself() {
-    const REQUESTS: usize = 20_000;
-    const WINDOW: usize = 4096;
+const BACKLOG_REQUESTS: usize = 20_000;
+const WINDOW: usize = 4096;
+
+/// The node has refused one request for its wait, and then answers at once. The client's window of
+/// increments is answered, and the rest of its backlog has waited a second in the port.
+fn with_a_late_backlog() -> (Node, Client) {
     let node = Node::start();
     let mut client = node.connect();
     // Small replies open its window to the full, so it is known how many go to the node.
-    let (opening, backlog) = (["get refused"; 100].join("\n"), ["incr n"; REQUESTS].join("\n"));
+    let (opening, backlog) =
+        (["get refused"; 100].join("\n"), ["incr n"; BACKLOG_REQUESTS].join("\n"));
     client.call(&opening);
     let partition = node.engine.last_request.lock().unwrap().unwrap().partition;
     node.engine.refusing.lock().unwrap().push((partition, Refusal::Overloaded));
@@ -94,8 +96,24 @@ fn after_an_overdue_request_the_port_refuses_a_late_backlog_by_itself() {
     node.set_paused(false);
     assert!(client.receive().contains("UNAVAILABLE"));
     (1..WINDOW).for_each(|n| assert_eq!(client.receive(), n.to_string()));
-    (WINDOW..=REQUESTS).for_each(|_| assert!(client.receive().contains("UNAVAILABLE")));
+    (node, client)
+}
+
+/// Passed on a few at a time, they would keep all that is behind them late too.
+#[test]
+fn after_an_overdue_request_the_port_refuses_a_late_backlog_by_itself() {
+    let (_node, mut client) = with_a_late_backlog();
+    (WINDOW..=BACKLOG_REQUESTS).for_each(|_| assert!(client.receive().contains("UNAVAILABLE")));
     assert_eq!(client.call("incr n"), WINDOW.to_string());
+}
+
+/// If clients resend, the next backlog is as late, and the node then takes nothing at all.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_whose_tables_are_idle_takes_some_of_a_late_backlog() {
+    let (_node, mut client) = with_a_late_backlog();
+    let is_served = (WINDOW..=BACKLOG_REQUESTS).any(|_| !client.receive().starts_with('-'));
+    assert!(is_served, "known bug: the port refuses it all");
 }
 
 /// Sockets do not hold this much, and what waits in the sender's cannot be dated.
