@@ -136,6 +136,10 @@ fn mend(
         "start any node that has another copy, and run this again. To give up the keys of those \
          blocks instead, add --accept-data-loss"
     );
+    if now.site.has_standby {
+        braidstream_standby::announce_loss(admin.clone())?;
+        print("  its standby may have those keys, so `standby follow` will stop and ask")?;
+    }
     // The copy that is least behind lacks the fewest changes.
     refused.sort_by_key(|(_, excerpt)| excerpt.seqno);
     for (other, excerpt) in refused.iter().rev() {

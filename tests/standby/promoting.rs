@@ -8,7 +8,9 @@ use braidstream_rig::{assert_refused, assert_says, eventually, stdout_of, until}
 use serde_json::Value;
 
 use crate::contents::{assert_equal, contents};
-use crate::sites::{attempt, catch_up, command, exit_of, follow, setup, stale, start_both};
+use crate::sites::{
+    attempt, catch_up, command, exit_of, follow, setup, short_of_memory, stale, start_both,
+};
 use crate::traffic::{fill, sell_seats};
 
 const PROMOTE: &str = "standby promote --accept-data-loss";
@@ -250,17 +252,36 @@ fn a_promotion_warns_of_a_third_site_that_sells() {
 
 #[test]
 fn a_follower_stops_and_asks_before_it_copies_a_loss() {
-    let (source, standby) = start_both(setup(1), setup(1));
+    let (mut source, standby) =
+        start_both(short_of_memory(1).partitions(1), setup(1).partitions(1));
     until("they count losses", || {
         [&source, &standby].iter().all(|it| it.status().map.cluster_version() >= 4)
     });
+    let sale = "<ada>".repeat(200);
+    source.say(&format!("SET seat {sale}"));
+    sell_seats(&source, "sold", 15_000);
     let mut follower = follow(&source, &standby);
     catch_up(&standby);
-    braidstream_standby::announce_loss(source.cluster.admin()).unwrap();
+    source.cluster.kill(0).unwrap();
+    for file in std::fs::read_dir(source.cluster.data_dir(0)).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("checkpoint") {
+            let mut bytes = std::fs::read(file.path()).unwrap();
+            memchr::memmem::find(&bytes, sale.as_bytes())
+                .into_iter()
+                .for_each(|at| bytes[at] = b'!');
+            std::fs::write(file.path(), bytes).unwrap();
+        }
+    }
+    source.cluster.start(0).unwrap();
+    until("it meets the bad block", || {
+        source.ask(0, &["GET", "seat"]);
+        source.attempt("mend --accept-data-loss").is_ok_and(|it| it.contains("were given up"))
+    });
     assert!(!exit_of(&mut follower).success());
     assert_refused(attempt("follow", &source, &standby), "`mend` has given up keys");
+    assert_eq!(stale(&standby, "GET seat"), sale);
+
     let _follower =
         Process::spawn(command("follow --accept-data-loss", &source, &standby)).unwrap();
-    source.say("SET seat ada");
-    until("it goes on", || stale(&standby, "GET seat") == "ada");
+    until("it goes on", || stale(&standby, "EXISTS seat") == "0");
 }
