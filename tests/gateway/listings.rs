@@ -60,3 +60,12 @@ fn clusterscan_gives_every_key_and_ends() {
     });
     assert_eq!((has_ended, seen.len()), (true, 3_000));
 }
+
+#[test]
+fn info_gives_no_count_of_keys_rather_than_a_wrong_one() {
+    let rig = Setup::nodes(1).start();
+    let gateway = Gateway::start(&rig);
+    let mut client = gateway.wire();
+    assert_eq!(client.call("set seat ada"), "OK");
+    assert_eq!(client.call("info keyspace"), "# Keyspace\r\n");
+}

@@ -22,9 +22,10 @@ pub(super) fn info(
     if wants_all || asked("commandstats") {
         sections.push(("Commandstats", command_stats()));
     }
-    let texts = sections
-        .iter()
-        .map(|(title, fields)| format!("# {title}\r\n{}\r\n", fields.replace(' ', "\r\n")));
+    let texts = sections.iter().map(|(title, fields)| {
+        let lines = fields.split_terminator(' ').flat_map(|field| [field, "\r\n"]);
+        format!("# {title}\r\n{}", String::from_iter(lines))
+    });
     write::verbatim(out, session.protocol, Vec::from_iter(texts).join("\r\n"));
     Ok(())
 }
@@ -79,6 +80,8 @@ fn usual_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, Str
         usage.expired_keys,
         stats::attempted_writes(),
     );
+    // Keys with an expiry are not counted apart, but parsers expect the field. A gateway has no counts.
+    let keys = format!("db0:keys={},expires=-1,avg_ttl=0", usage.keys);
     [
         ("Server", server),
         ("Clients", clients),
@@ -90,7 +93,6 @@ fn usual_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, Str
         ("Replication", "role:master connected_slaves:0".into()),
         ("CPU", format!("used_cpu_sys:{system:.6} used_cpu_user:{user:.6}")),
         ("Cluster", format!("cluster_enabled:{}", u8::from(shared.is_cluster()))),
-        // Keys with an expiry are not counted apart, but parsers expect the field.
-        ("Keyspace", format!("db0:keys={},expires=-1,avg_ttl=0", usage.keys)),
+        ("Keyspace", if shared.is_gateway() { String::new() } else { keys }),
     ]
 }
