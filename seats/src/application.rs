@@ -13,7 +13,9 @@ use braidstream_replication::{History, MAX_RECORD_BYTES, PartitionId, Seqno, Sta
 
 use crate::Database;
 use crate::caching::registry;
-use crate::commands::{Executed, Executor, Stamp, for_each_key, is_cheap, split_header};
+use crate::commands::{
+    Executed, Executor, Stamp, for_each_key, for_each_read_key, is_cheap, split_header,
+};
 use crate::gateway::header::{Header, ReplyLimit};
 use crate::pubsub::key_events::{Event, KeyEvents};
 use crate::pubsub::{board, courier, messages, unanswered};
@@ -54,7 +56,7 @@ pub struct Tag {
 }
 
 impl Tag {
-    /// A bit that no slot has. A gateway sets it on a request whose reply its client may cache.
+    /// A bit that no slot has. It is set on a request whose reply its client may cache.
     pub(crate) const TRACKED: u32 = 1 << 16;
 }
 
@@ -156,12 +158,17 @@ impl braidstream_node::Table for Table {
         executor.set_memory_full(call.is_memory_full);
         let (Tag { protocol, database, .. }, reply_start) = (call.request.tag.into(), reply.len());
         executor.set_database(database);
+        executor.set_tracked(call.request.tag & Tag::TRACKED != 0);
         let mut header = match header.map(|it| Header::admitted(it, self, reply)) {
             Some(None) => return Ok(txn.finish().expect("it is empty")),
             header => header.flatten(),
         };
-        let Executed { mut published, declined } =
+        let Executed { mut published, declined, has_untracked_reads } =
             executor.execute(program, &mut txn, protocol, reply);
+        if has_untracked_reads {
+            // No change to those other keys would reach the client, so the reply must not stay cached.
+            for_each_read_key(call.body, |key| registry::invalidate(&database.key_of(key)));
+        }
         if let Some(how) = declined {
             call.decline(how);
             header = None;

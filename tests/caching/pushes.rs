@@ -74,6 +74,37 @@ fn a_reply_that_an_invalidation_has_passed_is_invalidated_again() {
 }
 
 #[test]
+fn a_reply_that_depends_on_keys_that_are_not_tracked_is_invalidated_at_once() {
+    everywhere(|reader, writer| {
+        writer.call("RPUSH {a}row 7\nSET {a}seat7 ada\nXADD {a}log 1-1 seat 7");
+        for (read, key) in [
+            ("SORT_RO {a}row GET {a}seat*", "{a}row"),
+            (r#"EVAL_RO "return redis.call('GET', '{a}seat7')" 1 {a}row"#, "{a}row"),
+            ("XREAD BLOCK 10 STREAMS {a}log 0", "{a}log"),
+            ("XREAD BLOCK 10 STREAMS {a}log $", "{a}log"),
+        ] {
+            reader.call(read);
+            reader.expect_invalidation(key);
+        }
+        reader.invalidated.clear();
+        reader.call("SORT_RO {a}row\nXREAD STREAMS {a}log 0");
+        reader.call(r#"EVAL_RO "return redis.call('GET', KEYS[1])" 1 {a}seat7"#);
+        reader.call("PING");
+        assert_eq!(reader.invalidated, [""; 0], "these can stay cached");
+    });
+}
+
+#[test]
+fn a_script_that_names_no_key_and_can_read_any_invalidates_every_key() {
+    let rig = Rig::start(1);
+    let gateway = Gateway::start(&rig);
+    let mut reader = Client::tracking(&gateway.address);
+    reader.call("SELECT 1");
+    assert_eq!(reader.call(r#"EVAL_RO "return redis.call('EXISTS', 'seat')" 0"#), "0");
+    reader.expect_invalidation(EVERY_KEY);
+}
+
+#[test]
 fn the_same_name_in_another_database_invalidates_nothing() {
     let rig = Rig::start(1);
     let gateway = Gateway::start(&rig);

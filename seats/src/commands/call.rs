@@ -107,6 +107,10 @@ pub(crate) struct Limits {
     pub script_budget: Option<Rc<Budget>>,
     /// If set, scripts may write no others.
     pub writable_keys: Option<BTreeSet<Box<[u8]>>>,
+    /// Its client may cache the reply, until a key that the program names changes.
+    pub is_tracked: bool,
+    /// The reply depends on other keys too.
+    pub has_untracked_reads: bool,
     /// What they have published.
     pub messages: Vec<u8>,
     /// Each command brings its seed.
@@ -123,6 +127,8 @@ impl Limits {
             database: Database::ZERO,
             script_budget: None,
             writable_keys: None,
+            is_tracked: false,
+            has_untracked_reads: false,
             messages: Vec::new(),
             random: fastrand::Rng::with_seed(0),
         }

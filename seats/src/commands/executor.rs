@@ -31,6 +31,7 @@ const COMPARED_BYTES_PER_WORK: usize = 16;
 pub struct Executor {
     spans: Vec<Span>,
     memory_full: bool,
+    is_tracked: bool,
     database: Database,
     scripts: ScriptRunner,
     pub(crate) rules: Option<TableRules>,
@@ -41,6 +42,8 @@ pub struct Executed {
     pub published: Vec<u8>,
     /// If set, its reply is an error that no client must get as it is.
     pub declined: Option<Decline>,
+    /// It is tracked, and has used keys that it does not name.
+    pub has_untracked_reads: bool,
 }
 
 impl Executor {
@@ -52,6 +55,11 @@ impl Executor {
     /// The database whose keys the next programs name.
     pub fn set_database(&mut self, database: Database) {
         self.database = database;
+    }
+
+    /// Whether the replies to the next programs may be cached.
+    pub fn set_tracked(&mut self, is_tracked: bool) {
+        self.is_tracked = is_tracked;
     }
 
     /// Lets scripts run for any time, so that tests of their other limits do not race a clock.
@@ -72,16 +80,18 @@ impl Executor {
         reply: &mut Vec<u8>,
     ) -> Executed {
         let (reply_start, mut limits) = (reply.len(), Limits::new(self.memory_full));
-        limits.database = self.database;
+        (limits.database, limits.is_tracked) = (self.database, self.is_tracked);
         let mut call = Call { txn, out: reply, reply_start, protocol, limits: &mut limits };
-        if let Err(failure) = self.program(&mut call, program) {
+        let outcome = self.program(&mut call, program);
+        let has_untracked_reads = limits.has_untracked_reads;
+        if let Err(failure) = outcome {
             txn.rollback();
             reply.truncate(reply_start);
             failure.write(reply);
             let declined = if let Failure::Declined(how) = failure { Some(how) } else { None };
-            return Executed { published: Vec::new(), declined };
+            return Executed { published: Vec::new(), declined, has_untracked_reads };
         }
-        Executed { published: limits.messages, declined: None }
+        Executed { published: limits.messages, declined: None, has_untracked_reads }
     }
 
     fn program(&mut self, call: &mut Call, program: &[u8]) -> Outcome {
@@ -175,7 +185,7 @@ impl Executor {
             call.limits.script_budget = Some(self.scripts.start_budget(time));
             call.limits.multiply_work(time.div_duration_f32(DEFAULT_SCRIPT_TIME) as usize);
         }
-        let mut host = ScriptHost::new(call.txn, call.limits, &script);
+        let mut host = ScriptHost::new(call.txn, call.limits, &script, invocation.keys);
         let outcome = self.scripts.run(&invocation, &mut host, call.out);
         host.finish()?;
         outcome.map_err(Failure::Program)

@@ -1,6 +1,7 @@
 //! Runs the commands that a script calls.
 
 use braidstream_net::audit::Actor;
+use foldhash::HashSet;
 
 use crate::acl::log::{self, Context};
 use crate::resp::{Args, Protocol, parse_reply, write};
@@ -21,6 +22,8 @@ pub(crate) struct ScriptHost<'a, 'table, 'scratch> {
     txn: &'a mut Txn<'table, 'scratch>,
     limits: &'a mut Limits,
     script: &'a ScriptHead<'a>,
+    /// Kept only if its reply may be cached.
+    declared_keys: Option<HashSet<&'a [u8]>>,
     /// A failure that undoes the script even if `redis.pcall` caught it.
     fatal: Option<Failure>,
     /// How many blocks it had asked for after its last command, once it lacks any.
@@ -34,9 +37,20 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
         txn: &'a mut Txn<'table, 'scratch>,
         limits: &'a mut Limits,
         script: &'a ScriptHead<'a>,
+        keys: Args<'a>,
     ) -> Self {
+        let declared_keys = limits.is_tracked.then(|| keys.iter().collect());
         let key_search = KeySearch::default();
-        Self { txn, limits, script, fatal: None, blocks: 0, fruitless_calls: 0, key_search }
+        Self {
+            txn,
+            limits,
+            script,
+            declared_keys,
+            fatal: None,
+            blocks: 0,
+            fruitless_calls: 0,
+            key_search,
+        }
     }
 
     pub fn finish(self) -> Outcome {
@@ -49,6 +63,10 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
             return self.answer_keyless(args, out);
         };
         let key_count = self.check(spec, args, may_write)?;
+        if let Some(declared) = self.declared_keys.as_ref().filter(|_| !spec.names_channel()) {
+            self.limits.has_untracked_reads |=
+                !spec.info.keys(args)?.all(|it| declared.contains(it));
+        }
         let (txn, limits) = (&mut *self.txn, &mut *self.limits);
         Call { txn, out, reply_start: 0, protocol: Protocol::Resp2, limits }.run_named(
             spec,
@@ -137,6 +155,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
                 let (txn, limits, protocol) = (&mut *self.txn, &mut *self.limits, Protocol::Resp2);
                 let call = &mut Call { txn, out, reply_start: 0, protocol, limits };
                 let permissions = self.script.caller.map(|(_, permissions)| permissions);
+                call.limits.has_untracked_reads |= call.limits.is_tracked;
                 self.key_search.run(call, permissions, &args[1]).inspect_err(|_| out.clear())?;
             }
             _ => return Err(WRONG_ARITY),

@@ -53,6 +53,7 @@ impl<'a> Pattern<'a> {
         if Database::of(&key) != call.limits.database {
             return Err(Refusal::ReservedName.into());
         }
+        call.limits.has_untracked_reads |= call.limits.is_tracked;
         let expired = self.field.map_or(0, |it| call.txn.expire_fields(&key, [it].into_iter()));
         let found = call.txn.get(&key).and_then(|entry| match (entry.value, self.field) {
             (Value::String(bytes), None) => Some(bytes),

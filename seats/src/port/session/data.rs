@@ -34,6 +34,9 @@ impl Session {
             let keys = spec.info.keys(args).into_iter().flatten();
             sink.dispatch.keys.sample(keys.filter(|_| self.database.is_zero()));
         }
+        if self.is_tracking() {
+            self.note_untrackable_reads(spec, args);
+        }
         if self.is_queueing {
             self.transaction.queue(spec, args, script.as_deref())?;
             self.note_queued_writes(spec, args);

@@ -150,6 +150,7 @@ impl Session {
     /// Takes every reply, and gives it back unless it is held for now.
     #[inline]
     pub fn hold_pipelined(&mut self, sequence: u32, mut reply: Reply) -> Option<Reply> {
+        self.note_tracked_reply(sequence);
         let Some((first, request @ Pipelined { route, .. })) =
             self.pipelines.unanswered.remove(&sequence)
         else {

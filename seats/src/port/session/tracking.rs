@@ -8,7 +8,7 @@ use foldhash::HashSet;
 use super::{Failure, Session};
 use crate::Database;
 use crate::caching::{Invalidated, Tracker};
-use crate::commands::for_each_read_key;
+use crate::commands::{Spec, for_each_read_key};
 use crate::port::dispatch::Sink;
 use crate::port::output::Output;
 use crate::resp::{Args, Protocol, write};
@@ -32,16 +32,29 @@ pub(super) struct Tracking {
     is_reversed: bool,
     /// The keys of the reads whose replies have yet to join the output, oldest first.
     open_reads: VecDeque<OpenRead>,
+    /// Those of a blocking read, whose reply has no place in the output yet.
+    awaited_keys: Vec<Box<[u8]>>,
     key_bytes: usize,
+    /// The next program has a script that names no key, and can read any.
+    has_keyless_script: bool,
 }
 
 struct OpenRead {
     sequence: u32,
-    key: Box<[u8]>,
+    /// `None` stands for every key.
+    key: Option<Box<[u8]>>,
     is_invalid: bool,
 }
 
 impl Tracking {
+    fn wants_next_read(&self) -> bool {
+        match self.mode {
+            Mode::Plain => true,
+            Mode::OptIn => self.is_reversed,
+            Mode::OptOut => !self.is_reversed,
+        }
+    }
+
     pub fn allocated_bytes(&self) -> usize {
         self.key_bytes + self.open_reads.capacity() * size_of::<OpenRead>()
     }
@@ -60,8 +73,9 @@ impl Tracking {
                 }
                 if !self.open_reads.is_empty() {
                     let keys = HashSet::from_iter(Invalidated::keys(&keys));
-                    let reads = self.open_reads.iter_mut();
-                    reads.for_each(|read| read.is_invalid |= keys.contains(&*read.key));
+                    for OpenRead { key, is_invalid, .. } in &mut self.open_reads {
+                        *is_invalid |= key.as_deref().is_some_and(|key| keys.contains(key));
+                    }
                 }
             }
         }
@@ -70,9 +84,9 @@ impl Tracking {
     /// A reply that an invalidation has passed may hold the old value, so it gets one of its own.
     fn close_answered_reads(&mut self, output: &mut Output) {
         while let Some(read) = self.open_reads.pop_front_if(|it| !output.is_open(it.sequence)) {
-            self.key_bytes -= read.key.len();
+            self.key_bytes -= read.key.as_ref().map_or(0, |key| key.len());
             if read.is_invalid {
-                output.push_ahead(|out| write_invalidation(out, Some(&read.key)));
+                output.push_ahead(|out| write_invalidation(out, read.key.as_deref()));
             }
         }
     }
@@ -120,9 +134,16 @@ impl Session {
             }
         };
         let tracking = self.tracking.get_or_insert_with(|| {
-            let (tracker, open_reads) = (Tracker::new(sink.waker()), VecDeque::new());
-            let (is_reversed, key_bytes) = Default::default();
-            Box::new(Tracking { tracker, mode, has_no_loop, is_reversed, open_reads, key_bytes })
+            Box::new(Tracking {
+                tracker: Tracker::new(sink.waker()),
+                mode,
+                has_no_loop,
+                is_reversed: false,
+                open_reads: VecDeque::new(),
+                awaited_keys: Vec::new(),
+                key_bytes: 0,
+                has_keyless_script: false,
+            })
         });
         if ![mode, tracking.mode].contains(&Mode::Plain) && mode != tracking.mode {
             return Err("ERR You can't switch OPTIN/OPTOUT mode before disabling tracking for \
@@ -188,20 +209,48 @@ impl Session {
     /// Call it right before the program that has been built is sent. Returns whether it tracks any key.
     #[cold]
     pub(super) fn track_reads(&mut self, sink: &Sink) -> bool {
-        let is_wanted = |it: &&mut Box<Tracking>| match it.mode {
-            Mode::Plain => true,
-            Mode::OptIn => it.is_reversed,
-            Mode::OptOut => !it.is_reversed,
+        let Some(tracking) = self.tracking.as_mut().filter(|it| it.wants_next_read()) else {
+            return false;
         };
-        let Some(tracking) = self.tracking.as_mut().filter(is_wanted) else { return false };
-        let (sequence, before) = (sink.output.next_sequence(), tracking.open_reads.len());
+        let sequence = sink.output.next_sequence();
+        if std::mem::take(&mut tracking.has_keyless_script) {
+            tracking.open_reads.push_back(OpenRead { sequence, key: None, is_invalid: true });
+        }
+        let before = tracking.open_reads.len();
         for_each_read_key(&sink.dispatch.program, |name| {
             let key = Box::<[u8]>::from(self.database.key_of(name));
             tracking.tracker.track(&key, &sink.dispatch.shared.custody);
             tracking.key_bytes += key.len();
-            tracking.open_reads.push_back(OpenRead { sequence, key, is_invalid: false });
+            tracking.open_reads.push_back(OpenRead { sequence, key: Some(key), is_invalid: false });
         });
         tracking.open_reads.len() > before
+    }
+
+    /// Notes a command whose reads cannot be registered, so that its reply is invalidated at once (rule C1).
+    #[cold]
+    pub(super) fn note_untrackable_reads(&mut self, spec: &Spec, args: Args) {
+        let Some(tracking) = self.tracking.as_mut().filter(|it| it.wants_next_read()) else {
+            return;
+        };
+        let Ok(keys) = spec.info.keys(args) else { return };
+        tracking.has_keyless_script |=
+            spec.script.is_some() && keys.len() == 0 && !self.database.is_zero();
+        // A node sends its later attempts, at any time.
+        let blocks = spec.blocking.is_some_and(|it| it.timeout(args.skip(1)).is_some());
+        if blocks && !spec.writes && !self.is_queueing {
+            let keys = keys.map(|name| Box::<[u8]>::from(self.database.key_of(name)));
+            tracking.awaited_keys.extend(keys.inspect(|key| tracking.key_bytes += key.len()));
+        }
+    }
+
+    /// Call it with each reply's place in the output.
+    #[inline]
+    pub fn note_tracked_reply(&mut self, sequence: u32) {
+        if let Some(tracking) = self.tracking.as_mut().filter(|_| self.wait.is_none()) {
+            let read = |key| OpenRead { sequence, key: Some(key), is_invalid: true };
+            let keys = std::mem::take(&mut tracking.awaited_keys);
+            tracking.open_reads.extend(keys.into_iter().map(read));
+        }
     }
 
     /// Follows each command while tracking is on.
