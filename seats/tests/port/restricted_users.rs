@@ -22,6 +22,23 @@ fn worker(node: &Node) -> Client {
 }
 
 #[test]
+fn after_a_move_only_an_admin_lists_one_node_though_it_names_no_library() {
+    let node = Node::start();
+    let users = [("worker", "~*"), ("operator", "~* role=admin")].map(|(name, rules)| {
+        let rules = format!("on nopass +@all {rules}").split(' ').map(String::from).collect();
+        (name.into(), UserRecord { created: 1, rules })
+    });
+    let users = Arc::new(Users { revision: 1, by_name: users.into() });
+    node.port.set_topology(Topology { users, may_have_moved: true, ..topology(&[0; PARTITIONS]) });
+    let (mut application, mut operator) = (worker(&node), node.connect());
+    assert_eq!(operator.call("auth operator none"), "OK");
+    for command in ["keys *", "scan 0", "dbsize"] {
+        assert!(application.call(command).contains("could miss keys"), "{command}");
+        assert!(!operator.call(command).starts_with('-'), "{command}");
+    }
+}
+
+#[test]
 fn a_held_blocking_read_takes_no_job_that_came_after_its_rights_were_withdrawn() {
     let node = Node::start();
     allow_keys(&node, 1, "~jobs");

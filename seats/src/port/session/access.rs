@@ -97,6 +97,11 @@ impl Session {
         self.user.as_ref().is_some_and(|user| user.grant.user.is_admin)
     }
 
+    pub(super) fn is_admin(&self, shared: &Shared) -> bool {
+        // Where nobody has a password, every connection counts as having the admin's.
+        self.is_named_admin() || self.user.is_none() && self.has_admin_password(shared)
+    }
+
     /// `command` is its name in the catalog.
     pub(super) fn require_admin(
         &self,

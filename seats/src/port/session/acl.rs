@@ -75,7 +75,7 @@ fn show(
     let named =
         || Ok::<_, Failure>(grants(shared)?.into_iter().find(|it| *it.name.as_bytes() == args[2]));
     // A hash has no salt, so it gives a weak password away.
-    let is_admin = is_admin(session, shared);
+    let is_admin = session.is_admin(shared);
     let shown = |grant: &Grant| {
         let mut user = grant.user.clone();
         user.password_hashes.retain(|_| is_admin);
@@ -201,14 +201,9 @@ fn random_password(bits: i64) -> Result<String, Failure> {
         .collect())
 }
 
-fn is_admin(session: &Session, shared: &Shared) -> bool {
-    // Where nobody has a password, every connection counts as having the admin's.
-    session.is_named_admin() || session.user.is_none() && session.has_admin_password(shared)
-}
-
 fn change(session: &mut Session, subcommand: &Subcommand, sink: &mut Sink) -> Result<(), Failure> {
     let (shared, words) = (sink.dispatch.shared.clone(), subcommand.args.skip(2));
-    if !is_admin(session, &shared) {
+    if !session.is_admin(&shared) {
         let name = if subcommand.name() == "setuser" { "acl|setuser" } else { "acl|deluser" };
         session.note_denial(name, Denial::Command(name), sink.dispatch);
         return Err("NOPERM changing users needs the admin password, or role=admin".into());

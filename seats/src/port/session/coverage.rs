@@ -10,9 +10,10 @@ use super::cluster::NO_MAP;
 use super::{Failure, Session};
 use crate::commands::Extent;
 use crate::port::partition_of;
+use crate::port::shared::Shared;
 use crate::port::view::View;
 
-const MAY_MISS_KEYS: &str = "ERR after a move or a restart a library's listing or flush is refused, \
+const MAY_MISS_KEYS: &str = "ERR after a move or a restart an application's listing or flush is refused, \
     since it could miss keys; use CLUSTERSCAN or `braidstream flush`, or accept that with \
     listings = \"unguarded\" in the nodes' configs";
 pub(super) const MOVED_MEANWHILE: &str =
@@ -27,13 +28,16 @@ impl Session {
         }
     }
 
-    pub(super) fn check_coverage(&self, view: &View, mode: Listings) -> Result<(), Failure> {
+    pub(super) fn check_coverage(&self, view: &View, shared: &Shared) -> Result<(), Failure> {
         if !view.has_map() {
             return Err(NO_MAP.into());
         }
-        // A tool such as valkey-cli asks about one node. It names no library, and fetches no map.
-        let is_library = !self.identity.library.is_empty() || self.has_fetched_map;
-        if is_library && view.topology.may_have_moved && mode == Listings::Guarded {
+        // An operator's valkey-cli asks about one node. It names no library, and fetches no map. Nor
+        // need a library do either on this connection, so only the login tells them apart.
+        let is_operator =
+            self.identity.library.is_empty() && !self.has_fetched_map && self.is_admin(shared);
+        let is_guarded = shared.config.listings == Listings::Guarded;
+        if !is_operator && view.topology.may_have_moved && is_guarded {
             return Err(MAY_MISS_KEYS.into());
         }
         Ok(())

@@ -149,7 +149,7 @@ pub(super) fn flush_step(
 impl Sweep {
     fn start(goal: Goal, session: &mut Session, sink: &mut Sink) -> Result<(), Failure> {
         let view = sink.dispatch.shared.view();
-        session.check_coverage(&view, sink.dispatch.shared.config.listings)?;
+        session.check_coverage(&view, &sink.dispatch.shared)?;
         let extent = if let Goal::Flush(extent) = goal { extent } else { Extent::Database };
         let left = session
             .partitions_in(extent, &view)

@@ -66,7 +66,7 @@ enum Scope {
 pub(super) fn scan(session: &mut Session, args: Args, sink: &mut Sink) -> Result<(), Failure> {
     let cursor = parse_unsigned(&args[1]).ok_or("ERR invalid cursor")?;
     let view = sink.dispatch.shared.view();
-    session.check_coverage(&view, sink.dispatch.shared.config.listings)?;
+    session.check_coverage(&view, &sink.dispatch.shared)?;
     let stamp = (u64::from(*PROCESS) + view.reshuffles) % (1 << STAMP_BITS);
     let partitions = view.partitions();
     let (scope, start, cursor) = if sink.dispatch.shared.is_gateway() {
