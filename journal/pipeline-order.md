@@ -121,3 +121,11 @@ With `retryDelayOnFailover: 0`, ioredis raises the lost connection instead. In 4
 - In an outage, programs that pipeline or share a connection see errors which their library used to retry for them.
 - Under overload, one overdue request takes its connection's later ones for that partition with it.
 - A request is 8 bytes larger. The shard looks for a break only in the 3.5 s after a refusal. Speed was not measured.
+
+## The two limits, looked at again
+
+A review called both of them choices. These are arguments, and nothing was built.
+
+**A late part of a pipeline (L12).** Take a request that reaches a node after it has sent a refusal for the same partition. In one run it is the delayed end of the refused pipeline. In the other the client has read the refusal, and this is its next try. The bytes and their times are the same, for any delay. So a node that is safe in the first run refuses in the second, and since that is a refusal too, it does so for ever on that connection. It could close the connection to end that. But ioredis and others resend unanswered commands on their next one, where the late part looks like a new client's first request, which must be served. So no node can be safe here and ever recover. Refusing for longer only moves the edge.
+
+**A node that dies after a redirection (L13).** A node cannot redirect only the requests that stand alone: by the argument above, it cannot tell one from the start of a pipeline. So any node that ever sends `MOVED` to a stock ioredis can have it reorder, and the one safe way is to forward everything. That exists: a gateway with `--cluster-address` serves cluster libraries, and never redirects. Forwarding in the nodes would be the same design, and would cost every direct client the hop that it connects directly to save.

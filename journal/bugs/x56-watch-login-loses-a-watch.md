@@ -36,3 +36,14 @@ Likewise, a stray `UNWATCH` from a caller who never watched looks like the watch
 **Cost.** Programs must name all keys in one `WATCH`, and end each watch. One that abandons a watch needs a new connection. One that a move takes away from its watch gets one error at that connection's next `WATCH`, and then one nil.
 
 **Tests.** `callers_who_share_a_connection_cannot_use_each_others_watches`, `the_watch_login_writes_no_unwatched_key_that_a_script_leaves_undeclared`, and the expected failure `a_second_watch_is_refused_even_if_the_connection_was_replaced_before_it`, in `tests/routing/watch_modes.rs`.
+
+## What is left, looked at again (K10)
+
+| Case | Why no reply can close it |
+|---|---|
+| Two `WATCH`es across a reconnect | As above: the new connection's bytes are a correct program's. |
+| Sharers whose first overlap comes with a move | A correct program whose `EXEC` followed the move sends the same bytes, and must be able to watch again. Failing one more `EXEC` only hands the stolen watch to the next sharer. Closing the connection gives the first case. |
+| `watch=unguarded` | RQ and arq send plain writes, plain transactions and watched ones by one login. A transaction that has lost its watch in a reconnect is then, byte for byte, a plain one. The manual's user for queues has `db=1`, so it reaches no seat outside that database. Both use redis-py, which raises `WatchError` if it loses a watching connection. |
+| Celery's `unacked` | The same, for one key whose name ends so, and only with an `HDEL` of it. A lost watch there repeats a job. |
+
+These are arguments, and nothing was built.
