@@ -67,4 +67,5 @@ So `BULKFLUSH` exposes the step that `FLUSHALL` already had, by slot, and the pi
 ## What is left
 
 A library must show itself, by its name or by fetching the map on that connection. One that does neither sends the same bytes as `valkey-cli`, which asks about one node and is owed that node's answer.
+[Since 0.9.0](bugs/l14-nameless-library-misses-keys.md) only an admin gets that answer.
 A user whose rules have `-keys -scan -dbsize -flushall -flushdb` closes that too. A map that a client kept from another cluster on the same addresses is not covered either.

@@ -331,3 +331,9 @@ Some expected failures became limits. We asked of each whether a refusal could a
 | Test | Change | Why |
 |---|---|---|
 | `subscribers_and_scans_get_the_same_bytes_as_from_valkey` | After `RESET`, it asks `PUBSUB NUMPAT` in place of publishing to `__keyspace@0__:seat` | That `PUBLISH` is now refused. Both show that the pattern is gone. |
+
+## Trims, for 0.9.0
+
+| Test | Change |
+|---|---|
+| `work_past_the_limit_is_refused_and_has_no_effect` | By design. It demanded that a trim of 119,999 members be refused, which was the cause of [Y39](bugs/y39-backlogs-stop-job-queues.md). That line is gone, and `the_trims_of_one_transaction_have_a_limit` demands a refusal at the new limit. |

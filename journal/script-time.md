@@ -47,6 +47,21 @@ The most is 1 s, since a request must be answered in 2. So the threshold moves, 
 We expected twenty times the time to take back twenty times the jobs. But each is searched for in the list of active jobs, so the cost is quadratic.
 In a development build on a crowded machine, 2,000 took 334 ms, 3,000 passed, and 4,000 did not fit in 1 s.
 
+## Time for progress
+
+In 0.8.0 the manual's user had 1 s, and [BullMQ failed good jobs](bugs/y39-backlogs-stop-job-queues.md) beside 200,000 finished ones. The argument below had two holes.
+
+- Something does tell most of BullMQ's scripts from an endless one: they write new keys as they go, and a change has room for only so many.
+- A script need not end within the 2 s. Its node answers `AMBIGUOUS` and goes on, and a gateway then fetches the logged reply, for up to 10 s.
+
+| Way | Outcome |
+|---|---|
+| Make the script fit in 1 s | With 100,000 jobs on crowded cores it did not, and Valkey took 2.4 s there. Lua's table of strings and its collector took 27% of the time, and no function of ours over 7%. |
+| Allow `script-time=8000` | Not built. An endless loop would stop the partition for 8 s, every operator must change the user, and 0.8.0 cannot read that rule. |
+| **Give the extra time again for each 40,000 keys written** | An endless loop still ends after 1 s, unless it writes as much. Users with the usual 50 ms get nothing. |
+
+The limit remains for scripts that search much and write little: taking back over about 3,000 stalled jobs, and `clean` of a long queue of waiting ones. It also remains past a change's 16 MiB.
+
 ## Why no limit is enough
 
 Take two scripts that have each run for as long as their login allows. One is BullMQ's, and would end a moment later. The other never ends. Nothing tells them apart in general, and the second must be stopped, since it holds its partition and every request is answered in 2 s.
