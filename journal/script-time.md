@@ -51,16 +51,16 @@ In a development build on a crowded machine, 2,000 took 334 ms, 3,000 passed, an
 
 In 0.8.0 the manual's user had 1 s, and [BullMQ failed good jobs](bugs/y39-backlogs-stop-job-queues.md) beside 200,000 finished ones. The argument below had two holes.
 
-- Something does tell most of BullMQ's scripts from an endless one: they write new keys as they go, and a change has room for only so many.
+- Something does tell most of BullMQ's scripts from an endless one: they delete keys as they go, and a change has room for only so many.
 - A script need not end within the 2 s. Its node answers `AMBIGUOUS` and goes on, and a gateway then fetches the logged reply, for up to 10 s.
 
 | Way | Outcome |
 |---|---|
 | Make the script fit in 1 s | With 100,000 jobs on crowded cores it did not, and Valkey took 2.4 s there. Lua's table of strings and its collector took 27% of the time, and no function of ours over 7%. |
 | Allow `script-time=8000` | Not built. An endless loop would stop the partition for 8 s, every operator must change the user, and 0.8.0 cannot read that rule. |
-| **Give the extra time again for each 40,000 keys written** | An endless loop still ends after 1 s, unless it writes as much. Users with the usual 50 ms get nothing. |
+| **Give the extra time again for each 40,000 keys deleted** | An endless loop still ends after 1 s, unless it deletes as many that it did not make. Users with the usual 50 ms get nothing. |
 
-The limit remains for scripts that search much and write little: taking back over about 3,000 stalled jobs, and `clean` of a long queue of waiting ones. It also remains past a change's 16 MiB.
+The limit remains for scripts that search much and delete little: taking back over about 3,000 stalled jobs, and `clean` of a long queue of waiting ones. It also remains past a change's 16 MiB.
 
 ## Why no limit is enough
 

@@ -12,7 +12,7 @@ use crate::commands::DEFAULT_SCRIPT_TIME;
 
 /// One user's rules. Each of its requests is matched against them, and each script carries them.
 const MAX_RULES_BYTES: usize = 16 << 10;
-/// With more, the script's own request could not be answered in time.
+/// With more, a script that never ends would outlast its node's time for an answer.
 const SCRIPT_TIMES: RangeInclusive<Duration> = DEFAULT_SCRIPT_TIME..=Duration::from_secs(1);
 const BAD_SCRIPT_TIME: RuleError = "The time is from 50 to 1000 milliseconds";
 const BAD_HASH: RuleError = "A password's hash must be 64 hexadecimal digits, in lower case";

@@ -420,7 +420,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.depends_on
     }
 
-    pub(crate) fn written_keys(&self) -> impl Iterator<Item = &[u8]> {
+    pub(crate) fn written_keys(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.scratch.writes().iter().map(|write| write.key().bytes)
     }
 

@@ -182,6 +182,22 @@ fn a_users_rules_give_its_scripts_more_time_and_more_work() {
 }
 
 #[test]
+fn a_script_earns_its_users_extra_time_again_by_deleting_many_keys() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~* script-time=500");
+    let mut client = worker(&node);
+    let keys = Vec::from_iter((1..=20_000).map(|job| format!("{{j}}{job}")));
+    let words = keys.iter().flat_map(|key| [key.as_str(), "1"]);
+    client.0.call(&Vec::from_iter(["MSET"].into_iter().chain(words))).unwrap();
+    let script = "for job = 1, 20000 do redis.call('DEL', '{j}' .. job) end while true do end";
+    let started = std::time::Instant::now();
+    client.0.send(&["EVAL", script, "1", "{j}"]).unwrap();
+    assert!(client.receive().contains("exceeded its limit"));
+    assert!(started.elapsed().as_millis() >= 500 + 450 / 2, "{:?}", started.elapsed());
+    assert_eq!(client.call("exists {j}1 {j}20000"), "2");
+}
+
+#[test]
 fn a_script_that_may_do_more_work_may_copy_no_more() {
     let node = Node::start();
     allow_keys(&node, 1, "~* script-time=1000");

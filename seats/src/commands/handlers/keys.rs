@@ -13,7 +13,12 @@ use crate::commands::call::{Call, Failure, Outcome};
 pub(super) const NO_SUCH_KEY: Failure = Failure::text("ERR no such key");
 
 pub fn del(call: &mut Call, args: Args) -> Outcome {
+    let written = call.txn.written_keys().len();
     let deleted = args.iter().filter(|key| delete(call.txn, key)).count();
+    if let Some(budget) = &call.limits.script_budget {
+        // Those that it had written itself earn it nothing.
+        budget.note_deleted_keys(call.txn.written_keys().len() - written);
+    }
     call.reply_count(deleted)
 }
 

@@ -14,6 +14,11 @@ use crate::cpu_timer::CpuTimer;
 
 /// Unless a user's rules give more.
 pub(crate) const DEFAULT_SCRIPT_TIME: Duration = Duration::from_millis(50);
+/// A script gets its user's extra time again for every so many keys that it deletes. BullMQ deletes a
+/// whole backlog in one script, and a loop that never ends runs out of keys.
+const KEYS_PER_EXTENSION: usize = 40_000;
+/// With more, a gateway would give up on the request.
+const MAX_EXTENSIONS: usize = 7;
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(crate) enum Exhausted {
@@ -45,6 +50,7 @@ pub(crate) struct Budget {
     /// Starts at the first reading of the clock, which is at most a tick late.
     timer: Cell<Option<CpuTimer>>,
     limit: Cell<Duration>,
+    deleted_keys: Cell<usize>,
     exhausted: Cell<Option<Exhausted>>,
     pub(super) is_untimed: Cell<bool>,
 }
@@ -52,8 +58,19 @@ pub(crate) struct Budget {
 impl Budget {
     pub(super) fn reset(&self, limit: Duration) {
         self.limit.set(limit);
+        self.deleted_keys.set(0);
         self.timer.set(None);
         self.exhausted.set(None);
+    }
+
+    pub fn note_deleted_keys(&self, count: usize) {
+        self.deleted_keys.update(|keys| keys + count);
+    }
+
+    fn extension(&self) -> Duration {
+        let keys = self.deleted_keys.get().min(MAX_EXTENSIONS * KEYS_PER_EXTENSION);
+        let extra = self.limit.get().saturating_sub(DEFAULT_SCRIPT_TIME);
+        extra * keys as u32 / KEYS_PER_EXTENSION as u32
     }
 
     /// Once this has failed, it fails until the next request.
@@ -68,7 +85,9 @@ impl Budget {
         match self.timer.get() {
             None => self.timer.set(Some(CpuTimer::start())),
             Some(_) if self.is_untimed.get() => {}
-            Some(timer) if timer.elapsed() > limit => self.exhaust(Exhausted::Time(limit)),
+            Some(timer) if timer.elapsed() > limit + self.extension() => {
+                self.exhaust(Exhausted::Time(limit))
+            }
             Some(_) => {}
         }
         self.is_check_due.store(self.exhausted().is_some(), Ordering::Relaxed);
