@@ -22,6 +22,6 @@ What can be freed is also a debt, which is 100% at an eighth of the limit. Write
 
 Our first version sampled every changed stack at each plan. With collections that takes reads, and in one run of a tester's script stacks reached 31 runs, against 15 on 0.8.0. Now no sample is taken while stacks are deep, unless memory is crowded.
 
-It also took each stack's longest merge. With 4,096 partitions and 128 MiB, that left up to 52,000 runs and 81 MiB of indexes, in one run of a debug build on starved cores. A tester saw 80,000 and 105 MiB on 0.8.0, at a higher rate.
+It also took each stack's longest merge. With 4,096 partitions and 128 MiB, that left up to 52,000 runs and 81 MiB of indexes, in one run of a debug build on starved cores. A tester saw 80,000 and 105 MiB on 0.8.0, at a higher rate. With the cheapest merge we saw 21,000 and 54 MiB, but at only 8,000 writes/s, so the two runs do not compare. The tester's 45,000 were not tried on free cores.
 
 Deletions that no round has written hide nothing yet. So a node that is quiet for 30 s has a round, if 1 MiB is unwritten, and so has one whose data has halved.

@@ -161,6 +161,7 @@ fn a_pass_that_a_merge_overtakes_deletes_no_sale() {
 #[test]
 fn a_fork_in_the_middle_of_a_pass_leaves_no_hold_behind() {
     let mut store = Store::with_holds_on_disk(0..1_000);
+    store.active.table.reopen(store.stack.clone());
     // This step has begun every block, and its deletions are never committed.
     assert!(store.step(LATER, 256).1);
     store.active.table = store.active.table.fork();
