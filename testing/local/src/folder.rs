@@ -99,7 +99,7 @@ pub(crate) fn founding_configs(
     (shared.partitions, shared.copies) = (partitions, copies);
     shared.pid_file = Some("pid".into());
     shared.memory_limit = Some(ByteSize::b(default_memory_limit() / u64::from(nodes)));
-    let cores_each = (cores() as f64 / f64::from(nodes)).round() as usize;
+    let cores_each = (cores() as f64 / f64::from(nodes)).round().max(1.0) as usize;
     shared.table_threads = Some(default_table_threads(cores_each));
     shared.client_threads = Some(default_client_threads(cores_each));
     Ok(members.iter().map(|member| on_loopback(shared.clone(), member)).collect())
