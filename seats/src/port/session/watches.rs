@@ -119,8 +119,9 @@ impl WatchedExecs {
 }
 
 impl Session {
+    /// A `WATCH` counts before its answer.
     pub fn has_transaction(&self) -> bool {
-        self.is_watching || self.is_queueing
+        self.watches.origin.is_some() || self.is_queueing
     }
 
     /// What to send in place of a reply after which the client would go on without its watch.
