@@ -4,6 +4,7 @@
 //! the chain, and the rest of it gets that refusal too. The port starts a new chain with the input
 //! that arrives after it has heard of the break. [`Chains`] is the port's half, and [`Breaks`] the node's.
 
+use std::cmp::Ordering;
 use std::num::NonZeroU64;
 
 use braidstream_replication::{Millis, PartitionId};
@@ -12,9 +13,34 @@ use foldhash::HashMap;
 use crate::request::ClientId;
 use crate::{Refusal, Request, Ticket};
 
-/// A later chain of a connection is greater, and so is any of a later connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Chain(NonZeroU64);
+/// Packed, since every request carries one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(Rust, packed(2))]
+pub struct Chain {
+    /// That of a connection's later chain is greater, and so is any of a later connection.
+    number: NonZeroU64,
+    /// A refusal that spares reads ends only a *round* of writes. The chain goes on, since its
+    /// reads may yet be refused, and must then stop all that is behind them.
+    round: u16,
+}
+
+impl Chain {
+    fn first_round(number: NonZeroU64) -> Self {
+        Self { number, round: 0 }
+    }
+
+    fn next(self) -> Self {
+        Self::first_round(self.number.saturating_add(1))
+    }
+
+    fn compare_numbers(self, other: Self) -> Ordering {
+        self.number.get().cmp(&other.number.get())
+    }
+
+    fn compare_rounds(self, other: Self) -> Ordering {
+        self.round.wrapping_sub(other.round).cast_signed().cmp(&0)
+    }
+}
 
 /// One connection's chains. A *position* is any measure of its input that grows, such as bytes.
 #[derive(Debug)]
@@ -38,7 +64,7 @@ struct Restart {
 impl Chains {
     /// `connection` counts the port's connections, since their tickets are reused.
     pub fn new(connection: u64) -> Self {
-        let first = Chain(NonZeroU64::MIN.saturating_add(connection << 32));
+        let first = Chain::first_round(NonZeroU64::MIN.saturating_add(connection << 32));
         Self { usual: first, latest: first, restarts: HashMap::default(), unplaced: Vec::new() }
     }
 
@@ -57,19 +83,18 @@ impl Chains {
 
     /// Until [`Self::note_arrived`], all further requests to its partition are refused.
     pub fn note_refusal(&mut self, request: Request, refusal: Refusal) {
-        if refusal.invites_resend() && request.chain == Some(self.current(request.partition)) {
-            self.latest = Chain(self.latest.0.saturating_add(1));
-            let restart = Restart { chain: self.latest, position: u64::MAX, refusal };
-            self.restarts.insert(request.partition, restart);
-            self.unplaced.push(request.partition);
-        } else if request.chain.is_some()
-            && refusal.covers_reads()
-            && let Some(restart) = self.restarts.get_mut(&request.partition)
-            && !restart.refusal.covers_reads()
-        {
-            // Answers come in any order, and the first one may have spared the reads.
-            restart.refusal = refusal;
-        }
+        let current = self.current(request.partition);
+        let Some(broken) = request.chain.filter(|_| refusal.invites_resend()) else { return };
+        let chain = if refusal.covers_reads() && broken.compare_numbers(current).is_eq() {
+            self.latest = self.latest.next();
+            self.latest
+        } else if broken == current {
+            Chain { round: current.round.wrapping_add(1), ..current }
+        } else {
+            return;
+        };
+        self.restarts.insert(request.partition, Restart { chain, position: u64::MAX, refusal });
+        self.unplaced.push(request.partition);
     }
 
     /// Takes the end of the input that has arrived. Call it before any reply is sent, so that
@@ -85,7 +110,7 @@ impl Chains {
     #[inline]
     pub fn note_idle(&mut self) {
         if !self.restarts.is_empty() {
-            self.usual = Chain(self.latest.0.saturating_add(1));
+            self.usual = self.latest.next();
             (self.latest, self.restarts, self.unplaced) =
                 (self.usual, HashMap::default(), Vec::new());
         }
@@ -105,9 +130,9 @@ pub(crate) struct Breaks {
 
 struct Break {
     chain: Chain,
-    /// The chain's first refused request.
+    /// The first refused request of the round in `chain`.
     first: (Ticket, Refusal),
-    /// The first whose refusal covers reads too.
+    /// The chain's first whose refusal covers reads too.
     first_for_reads: Option<(Ticket, Refusal)>,
     /// When the chain last had a request refused.
     at: Millis,
@@ -120,34 +145,39 @@ impl Breaks {
         let new = || Break { chain, first: this, first_for_reads: None, at: now };
         let key = (request.ticket.client(), request.partition);
         let known = self.latest.entry(key).or_insert_with(new);
-        if chain > known.chain {
+        if chain.compare_numbers(known.chain).is_gt() {
             *known = new();
         }
-        let is_before = |other: (Ticket, _)| chain == known.chain && this.0.precedes(other.0);
-        if is_before(known.first) {
-            known.first = this;
-        }
-        if chain == known.chain
-            && refusal.covers_reads()
-            && known.first_for_reads.is_none_or(is_before)
+        let is_same = chain.compare_numbers(known.chain).is_eq();
+        let is_before = |other: (Ticket, _)| this.0.precedes(other.0);
+        if (is_same && chain.compare_rounds(known.chain).is_gt())
+            || (chain == known.chain && is_before(known.first))
         {
+            (known.chain, known.first) = (chain, this);
+        }
+        if is_same && refusal.covers_reads() && known.first_for_reads.is_none_or(is_before) {
             known.first_for_reads = Some(this);
         }
         known.at = now;
     }
 
     /// What the request gets in place of its turn. An older chain is refused whole, since its own
-    /// break is no longer known.
+    /// break is no longer known, and so are the writes of an older round.
     #[inline]
     pub fn refusal_of(&self, request: Request) -> Option<Refusal> {
         let chain = request.chain.filter(|_| !self.latest.is_empty())?;
         let known = self.latest.get(&(request.ticket.client(), request.partition))?;
-        if chain < known.chain {
+        match chain.compare_numbers(known.chain) {
+            Ordering::Less => return Some(known.first.1),
+            Ordering::Equal => {}
+            Ordering::Greater => return None,
+        }
+        let is_ahead = |it: &(Ticket, Refusal)| it.0.precedes(request.ticket);
+        let round = chain.compare_rounds(known.chain);
+        if request.may_write && (round.is_lt() || (round.is_eq() && is_ahead(&known.first))) {
             return Some(known.first.1);
         }
-        let (ticket, refusal) =
-            if request.may_write { known.first } else { known.first_for_reads? };
-        (chain == known.chain && ticket.precedes(request.ticket)).then_some(refusal)
+        known.first_for_reads.filter(is_ahead).map(|it| it.1)
     }
 
     /// A request that had arrived before a break is overdue by `answer_limit` after it. It may not
@@ -236,6 +266,25 @@ mod tests {
         breaks.note_refusal(request(&chains, 0, 0), Refusal::Full, 0);
         breaks.note_refusal(read(2), MOVED, 0);
         assert_eq!([1, 3].map(|it| breaks.refusal_of(read(it))), [None, Some(MOVED)]);
+    }
+
+    #[test]
+    fn a_read_that_is_refused_late_stops_what_was_sent_after_a_full_nodes_refusal() {
+        let (mut chains, mut breaks) = (Chains::new(1), Breaks::default());
+        let as_read = |request| Request { may_write: false, ..request };
+        let (refused, slow) = (request(&chains, 0, 0), as_read(request(&chains, 0, 1)));
+        breaks.note_refusal(refused, Refusal::Full, 0);
+        chains.note_refusal(refused, Refusal::Full);
+        chains.note_arrived(10);
+        let later = [request(&chains, 0, 2), as_read(request(&chains, 0, 3))];
+        assert_eq!(later.map(|it| breaks.refusal_of(it)), [None; 2]);
+        breaks.note_refusal(slow, MOVED, 0);
+        assert_eq!(later.map(|it| breaks.refusal_of(it)), [Some(MOVED); 2]);
+        chains.note_refusal(slow, MOVED);
+        chains.note_arrived(20);
+        let next = request(&chains, 0, 4);
+        assert_eq!([19, 20].map(|at| chains.refusal_at(next, at)), [Some(MOVED), None]);
+        assert_eq!(breaks.refusal_of(next), None);
     }
 
     #[test]

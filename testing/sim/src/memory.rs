@@ -32,7 +32,7 @@ pub struct MemoryWatch {
     /// The latest time in which a node held a partition and was at its limit.
     full_holders: BTreeMap<(PartitionId, NodeId), Range<Millis>>,
     was_any_full: bool,
-    /// When a client last got `OOM` from a node's partition. The writes behind that share it (W9).
+    /// When a client last got an `OOM` with a cause of its own. The writes behind that share it (W9).
     refused_at: BTreeMap<(NodeId, Client, PartitionId), Millis>,
     /// An offered size stands for the new table for a moment, so the map may record it.
     pub was_offer_inflated: bool,
@@ -160,7 +160,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         let mut spans = holders.map(|(_, span)| span);
         let may_grow = operation.commands.iter().any(Command::may_grow);
         if is_refused {
-            let last = self.memory.refused_at.insert((node, client, partition), self.now);
+            let last = self.memory.refused_at.get(&(node, client, partition)).copied();
             let is_behind_another =
                 last >= Some(sent_at) && operation.commands.iter().any(Command::is_write);
             // A fault can delay the news that a node has room for any time.
@@ -172,6 +172,9 @@ impl<const DURABLE: bool> World<DURABLE> {
                 (may_grow && has_cause) || is_behind_another,
                 "OOM has no cause (D2): {operation:?}"
             );
+            if may_grow && has_cause {
+                self.memory.refused_at.insert((node, client, partition), self.now);
+            }
         } else if may_grow && self.shape.is_filling {
             let is_full = spans.any(|span| span.start + NOTICE_TIME < sent_at && span.end == NEVER);
             ensure!(!is_full, "a copy's node is full, yet this ran (D2): {operation:?}");

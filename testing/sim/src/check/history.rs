@@ -41,7 +41,8 @@ pub struct Operation {
     pub sent_at: Millis,
     pub deadline: Millis,
     pub was_evaluated: bool,
-    /// How many refusals its connection had had from its partition, when it was sent.
+    /// How many refusals its connection had had from its partition, when it was sent. `OOM` does
+    /// not count.
     pub pipeline: u64,
 }
 
@@ -72,6 +73,9 @@ pub struct History {
     unknown: BTreeMap<Serial, (Operation, Window)>,
     ended: BTreeMap<Serial, Exchange>,
     refusals: BTreeMap<Flow, u64>,
+    /// How many refusals each flow has had, with `OOM`, and how many it had as each request was sent.
+    rounds: BTreeMap<Flow, u64>,
+    round_of: BTreeMap<Serial, u64>,
     first_sequence: u32,
     last_serial: Serial,
     writes_answered: BTreeMap<PartitionId, u64>,
@@ -111,6 +115,7 @@ impl History {
     pub fn begin(&mut self, mut operation: Operation) -> Ticket {
         operation.pipeline = self.refusals.get(&operation.flow()).copied().unwrap_or(0);
         let (serial, (thread, connection)) = (self.next_serial(), operation.client);
+        self.round_of.insert(serial, self.rounds.get(&operation.flow()).copied().unwrap_or(0));
         self.in_flight.insert(serial, operation);
         Ticket { thread, connection, sequence: serial.wrapping_add(self.first_sequence) }
     }
@@ -206,6 +211,9 @@ impl History {
         };
         self.ended.insert(serial, operation.exchange(outcome, now));
         if matches!(outcome, Outcome::Refused | Outcome::OutOfMemory) {
+            *self.rounds.entry(operation.flow()).or_default() += 1;
+        }
+        if outcome == Outcome::Refused {
             *self.refusals.entry(operation.flow()).or_default() += 1;
         }
         match reply {
@@ -300,9 +308,25 @@ impl History {
         let (serials, exchanges): (Vec<Serial>, Vec<Exchange>) = self.ended.iter().unzip();
         let show =
             |index: usize| (serials[index].wrapping_add(self.first_sequence), exchanges[index]);
-        let barred = check_pipelines(&exchanges).map_err(|Overtaking { refused, behind }| {
-            anyhow!("{:?} has passed the refused request {:?} (W9)", show(behind), show(refused))
-        })?;
+        let check = |exchanges: &[Exchange]| {
+            check_pipelines(exchanges).map_err(|Overtaking { refused, behind }| {
+                anyhow!(
+                    "{:?} has passed the refused request {:?} (W9)",
+                    show(behind),
+                    show(refused)
+                )
+            })
+        };
+        // `OOM` stops only the writes that were sent before it came.
+        let in_round =
+            |(serial, it): (_, &Exchange)| Exchange { pipeline: self.round_of[serial], ..*it };
+        check(&Vec::from_iter(self.ended.iter().map(in_round)))?;
+        // Other refusals stop their whole pipeline, whether or not it has had an `OOM`.
+        let without_oom = |it: &Exchange| match it.outcome {
+            Outcome::OutOfMemory => Exchange { outcome: Outcome::NotSent, ..*it },
+            _ => *it,
+        };
+        let barred = check(&Vec::from_iter(exchanges.iter().map(without_oom)))?;
         // They may explain no change.
         barred.into_iter().for_each(|index| drop(self.unknown.remove(&serials[index])));
         for (index, read) in exchanges.iter().enumerate().filter(|it| it.1.is_ambiguous_read()) {
