@@ -101,6 +101,49 @@ fn a_client_that_closes_while_its_attempt_is_on_its_way_takes_nothing() {
 }
 
 #[test]
+fn a_wake_for_nothing_lets_no_attempt_take_what_is_pushed_later() {
+    let mut rig = Rig::start(1);
+    let [mut stalling, other] = [(); 2].map(|()| Gateway::start(&rig));
+    let (mut first, mut second) = (other.wire(), stalling.wire());
+    let mut producer = other.wire();
+    assert_eq!(producer.call("del jobs"), "0");
+    first.send("blpop jobs 0");
+    until_blocked(&mut producer, 1);
+    second.send("blpop jobs 0");
+    until_blocked(&mut stalling.wire(), 1);
+    // The first one's leaving wakes the second, whose attempt then comes after the push.
+    stalling.process.pause().unwrap();
+    drop(first);
+    until_blocked(&mut producer, 0);
+    assert_eq!(producer.call("llen jobs"), "0");
+    sleep(Duration::from_millis(200));
+    assert_eq!(producer.call("rpush jobs a"), "1");
+    rig.cluster.pause(0).unwrap();
+    stalling.process.signal(Signal::CONT).unwrap();
+    sleep(Duration::from_millis(200));
+    // To the node this looks the same as a client that closed before the push.
+    second.0.stream().shutdown(Shutdown::Write).unwrap();
+    rig.cluster.resume(0).unwrap();
+    assert_says(&second.receive(), "nothing was applied");
+    assert_eq!(producer.call("llen jobs"), "1");
+}
+
+#[test]
+fn a_waiter_whose_timeout_passes_in_a_long_pause_of_its_gateway_gets_nil() {
+    let rig = Rig::start(1);
+    let mut gateway = Gateway::start(&rig);
+    let mut worker = gateway.wire();
+    assert_eq!(worker.call("del jobs"), "0");
+    worker.send("blpop jobs 2");
+    until_blocked(&mut gateway.wire(), 1);
+    gateway.process.pause().unwrap();
+    // Longer than the timeout, and the 10 s for which a gateway tries a request.
+    sleep(Duration::from_millis(12_500));
+    gateway.process.signal(Signal::CONT).unwrap();
+    assert_eq!(worker.receive(), "Null");
+}
+
+#[test]
 fn waiters_send_nothing_more_after_one_of_them_is_served() {
     let rig = Rig::start(1);
     let gateway = Gateway::start(&rig);

@@ -12,8 +12,9 @@ use std::time::Instant;
 
 use crate::resp::{Protocol, write};
 
-/// Sends a program to the node, as a request that arrived at the given time.
-pub type Submit = Box<dyn Fn(&[u8], Instant) + Send + Sync>;
+/// Sends a program to the node, as a request that arrived at the given time. The flag says that
+/// the waiter was woken for something that it can take.
+pub type Submit = Box<dyn Fn(&[u8], Instant, bool) + Send + Sync>;
 
 pub struct Attempts {
     program: Vec<u8>,
@@ -23,6 +24,8 @@ pub struct Attempts {
     pub(super) purpose: Purpose,
     /// Something has happened since its last attempt was evaluated, so it needs another.
     pub(super) is_due: bool,
+    /// What has happened is that there is something for it to take.
+    pub(super) has_supply: bool,
     /// Its next attempt is sent as soon as it can be, wherever it stands in its lines.
     skips_line: bool,
     /// See [`Terms::only_looks`].
@@ -59,7 +62,7 @@ pub struct Terms {
     /// It was sent after the timeout, so the node answers nil if there is nothing.
     pub is_last: bool,
     /// The node has shown it no element. One that is there now may have been pushed after its client
-    /// left, so it is only told [that there is one](super::READY).
+    /// left, so it is only told that there is one, by [its reply](super::READY) or by a wake.
     pub only_looks: bool,
 }
 
@@ -91,6 +94,7 @@ impl Attempts {
             stage,
             purpose,
             is_due: false,
+            has_supply: false,
             skips_line: false,
             only_looks: false,
         }
@@ -136,6 +140,6 @@ impl Attempts {
             (_, Some(_)) => self.purpose = Purpose::TakeOrGiveUp,
         }
         // The node's time limit counts from this date, so the last reply comes in time.
-        (self.submit)(&self.program, timed_out_at.unwrap_or(now));
+        (self.submit)(&self.program, timed_out_at.unwrap_or(now), self.has_supply);
     }
 }

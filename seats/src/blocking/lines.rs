@@ -81,7 +81,7 @@ impl Lines {
     /// The waiter stands in the lines for `needs`, which are in order, and in no others.
     pub(super) fn note_evaluated(&mut self, number: u64, needs: &Arc<[Need]>) {
         let Some((attempts, known)) = self.waiters.get_mut(&number) else { return };
-        (attempts.stage, attempts.is_due) = (Stage::Evaluated, false);
+        (attempts.stage, attempts.is_due, attempts.has_supply) = (Stage::Evaluated, false, false);
         self.due.remove(&number);
         // An id such as `+` means another entry each time.
         let old = std::mem::replace(known, needs.clone());
@@ -118,8 +118,18 @@ impl Lines {
 
     /// Wakes as many of a line as `supply` can serve.
     pub(super) fn wake(&mut self, need: &Need, supply: usize) {
-        self.visit(need, supply, |attempts| {
+        self.wake_first(need, supply, true);
+    }
+
+    /// Has some of a line look again, though there may be nothing for them.
+    pub(super) fn prompt(&mut self, need: &Need, count: usize) {
+        self.wake_first(need, count, false);
+    }
+
+    fn wake_first(&mut self, need: &Need, count: usize, has_supply: bool) {
+        self.visit(need, count, |attempts| {
             attempts.is_due = true;
+            attempts.has_supply |= has_supply;
             true
         });
         self.send_due(need);

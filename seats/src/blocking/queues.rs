@@ -88,7 +88,7 @@ impl WaitQueues {
     /// A group ends with its stream, which its consumers must be told.
     pub fn note_expired(&self, key: &[u8]) {
         if let Some(mut lines) = self.lines.get().map(|lines| lines.lock()) {
-            lines.needs_for(key, Id::default()).iter().for_each(|need| lines.wake(need, 1));
+            lines.needs_for(key, Id::default()).iter().for_each(|need| lines.prompt(need, 1));
         }
     }
 
@@ -115,9 +115,11 @@ fn wake_for_writes(lines: &SharedLines, txn: &mut Txn) {
         needs.extend(lines.lock().needs_for(&key, last_id));
     }
     for (need, supply) in needs.iter().zip(supplies(&needs, txn).unwrap_or_default()) {
+        lines.lock().wake(need, supply);
         // A group that has been made anew lacks the consumers that wait. Each joins it by its attempt.
-        let must_rejoin = txn.has_created_group && matches!(need.want, Want::Undelivered(_));
-        lines.lock().wake(need, if must_rejoin { usize::MAX } else { supply });
+        if txn.has_created_group && matches!(need.want, Want::Undelivered(_)) {
+            lines.lock().prompt(need, usize::MAX);
+        }
     }
 }
 

@@ -136,8 +136,8 @@ impl World {
         let words = ArgsBuf::from_iter(line.split(' '));
         let (args, spec) = (words.args(), lookup(&words.args()[0]).unwrap());
         encode::attempt((number, crate::Database::ZERO), spec, args, &mut program).unwrap();
-        let submit = move |program: &[u8], _| sent.lock().push((number, program.to_vec()));
-        submit(&program, Instant::now());
+        let submit = move |program: &[u8], _, _| sent.lock().push((number, program.to_vec()));
+        submit(&program, Instant::now(), false);
         let needs = spec.blocking.unwrap().claims(spec.info.keys(args).unwrap(), args.skip(1));
         let attempts = Attempts::new(program, None, Box::new(submit));
         let waiter = Waiter::arrive(number, self.lines.clone(), needs, attempts, None);

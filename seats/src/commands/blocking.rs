@@ -120,6 +120,8 @@ fn serve(
             how.write_reply(call.out, call.protocol);
             return Ok(true);
         }
+        // It keeps the place that it has waited for, and is woken for what it has seen.
+        Purpose::TakeOrWait if is_ready => return Ok(false),
         _ if is_ready => {
             call.out.extend_from_slice(READY);
             return Ok(true);

@@ -45,6 +45,7 @@ const CLOSURE: u8 = 15;
 const GOODBYE: u8 = 16;
 const BEHIND: u8 = 17;
 const FLUSH: u8 = 18;
+const OFFER: u8 = 19;
 
 /// A call's flags. A gateway of 0.8.0 sets only the first.
 const MAY_WRITE: u8 = 1;
@@ -115,8 +116,7 @@ pub enum Frame<'a> {
     /// With its map's version. It comes before any answer that relies on that map.
     Chart(u64, &'a [u8]),
     Logins(&'a [u8]),
-    /// To a gateway: the waiter with this number should send another attempt.
-    Wake(u64),
+    Wake(Wake),
     /// To a node: it will send none.
     Leave(u64),
     /// To a node, how many clients have this topic. From one, with 0, that it refuses the topic.
@@ -166,7 +166,8 @@ impl<'a> Frame<'a> {
             WELCOME => Self::Welcome(reader.0),
             CHART => Self::Chart(reader.varint()?, reader.0),
             LOGINS => Self::Logins(reader.0),
-            WAKE => Self::Wake(reader.varint()?),
+            WAKE => Self::Wake(Wake { waiter: reader.varint()?, may_take: false }),
+            OFFER => Self::Wake(Wake { waiter: reader.varint()?, may_take: true }),
             LEAVE => Self::Leave(reader.varint()?),
             LISTEN => {
                 let kind = *Kind::ALL.get(usize::from(reader.byte()?)).ok_or(Malformed)?;
@@ -242,8 +243,16 @@ pub fn put_logins(out: &mut Vec<u8>, logins: &Logins) {
     put_frame(out, LOGINS, |out| put_value(out, logins));
 }
 
-pub fn put_wake(out: &mut Vec<u8>, waiter: u64) {
-    put_frame(out, WAKE, |out| put_varint(out, waiter));
+/// To a gateway: the waiter with this number should send another attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wake {
+    pub waiter: u64,
+    /// The node has seen something for it. Otherwise that attempt [only looks](Terms::only_looks).
+    pub may_take: bool,
+}
+
+pub fn put_wake(out: &mut Vec<u8>, Wake { waiter, may_take }: Wake) {
+    put_frame(out, if may_take { OFFER } else { WAKE }, |out| put_varint(out, waiter));
 }
 
 pub fn put_leave(out: &mut Vec<u8>, waiter: u64) {

@@ -61,8 +61,8 @@ pub enum Message {
     Link(Stream, Admission, Caller),
     Answers(Vec<Answer>),
     SlowRequest(Ticket, Vec<Vec<u8>>, Duration),
-    /// The gateway with this key must send another attempt for this waiter.
-    Wake(usize, u64),
+    /// The gateway with this key must send another attempt for a waiter.
+    Wake(usize, wire::Wake),
     /// It may have messages or invalidations to collect.
     Mail(usize),
     Map(Box<Map>),
@@ -214,9 +214,13 @@ impl EventLoop for Relay {
                         self.shared.log_slow_request(sender, words, time);
                     }
                 }
-                Message::Wake(key, waiter) => {
-                    if let Some(Peer { link: Some((link, _)), .. }) = self.peers.get_mut(key) {
-                        wire::put_wake(&mut link.output, waiter);
+                Message::Wake(key, mut wake) => {
+                    if let Some(Peer { link: Some((link, _)), is_old, .. }) =
+                        self.peers.get_mut(key)
+                    {
+                        // An old gateway knows one kind of wake, and its attempts always take.
+                        wake.may_take &= !*is_old;
+                        wire::put_wake(&mut link.output, wake);
                     }
                 }
                 Message::Mail(key) => {
@@ -555,7 +559,7 @@ impl Relay {
         };
         peer.gave_messages_at = if has_messages { Some(now) } else { peer.gave_messages_at };
         if let Some(waiter) = waiter.filter(|&it| peer.waiters.take_answer(it, id, reply)) {
-            wire::put_wake(&mut link.output, waiter);
+            wire::put_wake(&mut link.output, wire::Wake { waiter, may_take: false });
         }
         match reply {
             Ok(_) => wire::put_answer(&mut link.output, id, reply),

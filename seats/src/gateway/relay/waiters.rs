@@ -12,6 +12,7 @@ use super::Message;
 use crate::blocking::{Attempts, STILL_WAITING, Terms, Waiter};
 use crate::commands::{renumber_attempt, waiter_of};
 use crate::gateway::CallId;
+use crate::gateway::wire::Wake;
 use crate::port::Shared;
 
 /// By the gateway's numbers for them, each with its latest attempt.
@@ -32,8 +33,9 @@ impl Waiters {
         let (number, partition) = (waiter_of(program)?, id.partition?);
         let (waiter, latest) = self.0.entry(number).or_insert_with(|| {
             let relay = shared.relay().cloned();
-            let wake = move |_: &[u8], _| {
-                _ = relay.as_ref().map(|it| it.send(Message::Wake(peer, number)))
+            let wake = move |_: &[u8], _, may_take| {
+                let wake = Wake { waiter: number, may_take };
+                _ = relay.as_ref().map(|it| it.send(Message::Wake(peer, wake)))
             };
             let (attempts, lines) =
                 (Attempts::new(Vec::new(), None, Box::new(wake)), shared.lines(partition));

@@ -78,11 +78,11 @@ impl Waits {
         (None, Terms { is_last: purpose == Purpose::TakeOrGiveUp, only_looks })
     }
 
-    pub fn wake(&mut self, number: u64, node: NodeId) {
-        if let Some(place) = self.places.get_mut(&number) {
-            place.may_take |= place.node == node;
+    pub fn wake(&mut self, wire::Wake { waiter, may_take }: wire::Wake, node: NodeId) {
+        if let Some(place) = self.places.get_mut(&waiter) {
+            place.may_take |= may_take && place.node == node;
         }
-        try_again(number);
+        try_again(waiter);
     }
 
     /// Gives the router again each attempt that has only looked, and found something. Returns whether

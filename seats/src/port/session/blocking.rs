@@ -66,7 +66,10 @@ impl Session {
         let request = self.chained(sink.request(route, (self.protocol, self.database), false));
         let Dispatch { shared, program, .. } = &*sink.dispatch;
         let gateway = shared.gateway.clone();
-        let submit = move |program: &[u8], arrival| {
+        let is_gateway = shared.is_gateway();
+        let submit = move |program: &[u8], due_at, _| {
+            // A gateway that was paused past the timeout has yet to ask its nodes, which may be well.
+            let arrival = if is_gateway { std::time::Instant::now() } else { due_at };
             let mut batch = RequestBatch::default();
             (batch.arrived_at, batch.repeats_tickets) = (gateway.millis(arrival), true);
             batch.push(request, program);
@@ -79,7 +82,7 @@ impl Session {
             (2 + usize::from(self.user.is_some())) * program.len() + keys.len() * BYTES_PER_KEY;
         let keys = keys.take(KEYS_CLAIMED_ON_ARRIVAL);
         // A gateway's waiters stand in the nodes' lines. Nothing would ever serve a line of its own.
-        let blocking = spec.blocking.filter(|_| !shared.is_gateway());
+        let blocking = spec.blocking.filter(|_| !is_gateway);
         let needs = blocking.map(|it| it.claims(keys, args.skip(1))).unwrap_or_default();
         let lines = shared.lines(request.partition);
         self.wait = Some(Box::new(Wait {
