@@ -85,7 +85,8 @@ pub fn run(args: Args) -> Result<()> {
     let client_ca = args.tls_client_ca;
     let files =
         args.tls_cert.zip(args.tls_key).map(|(cert, key)| ClientTls { cert, key, client_ca });
-    let mut certificate = files.map(|files| Certificate { files, contents: Default::default() });
+    let mut certificate =
+        files.map(|files| Certificate { files, contents: None, failure: String::new() });
     let tls = certificate.as_mut().and_then(Certificate::load_if_changed).transpose()?;
     let cores = std::thread::available_parallelism()?.get();
     let threads = args.threads.map_or(cores.min(MAX_DEFAULT_THREADS), usize::from);
@@ -148,17 +149,26 @@ fn status(gateway: Option<&Gateway>, is_stopping: &AtomicBool) -> Option<Gateway
 
 struct Certificate {
     files: ClientTls,
-    /// What they held when they were last tried.
+    /// What they held when they were last taken up.
     contents: Option<Vec<Option<Vec<u8>>>>,
+    /// Why the last try failed.
+    failure: String,
 }
 
 impl Certificate {
+    /// Bad files are tried again, since a certificate may only be early. Each reason is given once.
     fn load_if_changed(&mut self) -> Option<Result<PortTls>> {
         // A pipe can be read only once.
         let read = |file: &PathBuf| file.is_file().then(|| std::fs::read(file).ok())?;
         let contents = Some(self.files.files().map(read).collect());
-        let has_changed = std::mem::replace(&mut self.contents, contents) != self.contents;
-        has_changed.then(|| Ok(PortTls::load_for_any_name(&self.files)?))
+        (contents != self.contents).then_some(())?;
+        let loaded = PortTls::load_for_any_name(&self.files).map_err(anyhow::Error::from);
+        let failure = loaded.as_ref().err().map(|it| format!("{it:#}")).unwrap_or_default();
+        let is_news = std::mem::replace(&mut self.failure, failure) != self.failure;
+        if loaded.is_ok() {
+            self.contents = contents;
+        }
+        (loaded.is_ok() || is_news).then_some(loaded)
     }
 }
 

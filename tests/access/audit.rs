@@ -172,3 +172,36 @@ fn acl_log_says_what_it_says_on_valkey() {
     let differences = Vec::from_iter(ours.iter().zip(&theirs).filter(|(a, b)| a != b));
     assert!(ours == theirs, "{differences:?}");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn acl_log_shows_a_refused_admin_command() {
+    let (rig, mut admin) = with_passwords(1);
+    assert_refused(braidstream_rig::outcome(rig.unprivileged_command("drain 0")), "admin password");
+    assert!(admin.call("ACL LOG").contains("braid"), "known bug: only the audit log has it");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn an_unknown_subcommand_is_no_denial_for_a_user_who_may_run_everything() {
+    let (rig, mut admin) = with_passwords(1);
+    assert_eq!(admin.call("ACL SETUSER jobs on >secret ~* +@all"), "OK");
+    let mut jobs = rig.wire(0);
+    assert_eq!(jobs.call("AUTH jobs secret"), "OK");
+    assert_says(&jobs.call("CLIENT MAINT_NOTIFICATIONS ON"), "-");
+    assert_eq!(
+        admin.call("ACL LOG"),
+        "",
+        "known bug: each login of redis-py is logged as a denial"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_restore_needs_an_admin_or_is_logged() {
+    let (rig, _) = with_passwords(1);
+    rig.run("backup --to saved");
+    rig.clear_log(0);
+    let restored = braidstream_rig::outcome(rig.unprivileged_command("restore --from saved"));
+    assert!(restored.is_err() || rig.log(0).contains("audit"), "known bug: it leaves no line");
+}

@@ -6,6 +6,7 @@ mod client_certificates;
 #[path = "../gateway/support.rs"]
 #[allow(dead_code, reason = "the gateway's tests use the rest")]
 mod gateway;
+mod gateway_files;
 mod leaks;
 mod passwords;
 mod peers;

@@ -2,6 +2,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use braidstream_chaos::count_through;
+use braidstream_chaos::lab::network::{Path, Trouble};
 use braidstream_cluster::Rebalance;
 use braidstream_rig::{Rig, Setup, assert_says, until};
 use rustix::process::Signal;
@@ -66,4 +67,24 @@ fn it_stops_cleanly() {
     gateway.process.signal(Signal::TERM).unwrap();
     until("it has ended", || gateway.process.try_wait().unwrap().is_some());
     assert!(gateway.process.try_wait().unwrap().unwrap().success());
+}
+
+/// Three of the five voters go on with the map, and the other four nodes with the sales.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn in_a_split_a_gateway_serves_the_keys_that_the_nodes_do() {
+    let mut rig = braidstream_rig::Setup::nodes(7).partitions(32).shim_and_proxies().start();
+    let status = rig.wait_until(|it| it.nodes.iter().all(|node| node.raft_voters.len() == 5));
+    let (gateway, leader) = (Gateway::start(&rig), status.raft_leader.unwrap());
+    let others = status.nodes[0].raft_voters.iter().copied().filter(|&it| it != leader);
+    let few = Vec::from_iter(others.take(2).chain([leader]));
+    let is_cut = |path: &Path| few.contains(&path.from) != few.contains(&path.to);
+    rig.network.trouble(Trouble::Cut, is_cut);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+
+    let mut many = Vec::from_iter((0..7).filter(|it| !few.contains(it)).map(|it| rig.wire(it)));
+    let mut writes = (0..32).map(|partition| format!("SET {} ada", rig.key(partition, "seat")));
+    let served = writes.find(|write| many.iter_mut().any(|node| node.call(write) == "OK"));
+    let write = served.expect("the nodes serve");
+    assert_eq!(gateway.wire().call(&write), "OK", "known bug: it goes by the map of the three");
 }

@@ -519,6 +519,8 @@ impl Connection {
             if let Ok(()) = registry.deregister(&mut socket.stream)
                 && let Some((relay, login)) = shared.relay().zip(self.session.gateway_login.take())
             {
+                // As a guest it would be the oldest, and the first to be closed for a newcomer.
+                socket.admission.place.become_client();
                 relay.send(relay::Message::Link(socket.stream, socket.admission, login));
             }
             self.close();

@@ -134,6 +134,11 @@ impl Port {
         self.shared.publish(topology);
     }
 
+    /// For the logins from now on.
+    pub(crate) fn set_watch_mode(&self, mode: DefaultWatchMode) {
+        self.shared.set_watch_mode(mode);
+    }
+
     /// At a gateway: what a node says when its cluster does not sell.
     pub(crate) fn set_closure(&self, words: String) {
         self.shared.set_closure(Some(words));

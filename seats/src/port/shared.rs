@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
+use braidstream_config::DefaultWatchMode;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::Refusal;
 use braidstream_replication::PartitionId;
@@ -61,6 +62,8 @@ pub(crate) struct Shared {
     view: Mutex<Arc<View>>,
     cut_off_from: Mutex<Vec<u32>>,
     closure: Mutex<Option<String>>,
+    /// The default user's. A gateway's follows its nodes.
+    watch_mode: Mutex<DefaultWatchMode>,
     has_seen_gateway: AtomicBool,
     is_removed: AtomicBool,
     is_fenced: AtomicBool,
@@ -105,6 +108,7 @@ impl Shared {
         Ok(Self {
             budget: Budget::new(config.memory_limit),
             lines: (0..config.partitions).map(|_| SharedLines::default()).collect(),
+            watch_mode: config.watch.into(),
             config,
             gateway,
             threads,
@@ -210,6 +214,14 @@ impl Shared {
     /// Whether this is a node of a site that does not sell. The messages are then at another.
     pub fn has_stopped_selling(&self) -> bool {
         !self.is_gateway() && lock(&self.closure).is_some()
+    }
+
+    pub fn watch_mode(&self) -> DefaultWatchMode {
+        *lock(&self.watch_mode)
+    }
+
+    pub fn set_watch_mode(&self, mode: DefaultWatchMode) {
+        *lock(&self.watch_mode) = mode;
     }
 
     pub fn set_closure(&self, words: Option<String>) {

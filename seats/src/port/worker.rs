@@ -510,13 +510,18 @@ impl Worker {
     }
 
     /// Rations cannot hold back a request that is half read, nor replies larger than expected.
+    /// Those who have not logged in give way first.
     fn close_largest(&mut self) {
         // Spare room goes first.
         let indices: Vec<_> = self.entries.iter().map(|(index, _)| index).collect();
         indices.into_iter().for_each(|index| self.review(index));
+        let rank = |entry: &Entry| {
+            let is_stranger =
+                entry.buffer_bytes > 0 && !entry.connection.session.is_authenticated();
+            (is_stranger, entry.buffer_bytes)
+        };
         while self.is_overdrawn()
-            && let Some((index, entry)) =
-                self.entries.iter_mut().max_by_key(|(_, entry)| entry.buffer_bytes)
+            && let Some((index, entry)) = self.entries.iter_mut().max_by_key(|(_, it)| rank(it))
         {
             entry.connection.evict("clients' buffers take too much memory", &mut self.dispatch);
             self.review(index);

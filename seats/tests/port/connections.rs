@@ -308,3 +308,27 @@ fn tracking_is_refused_where_no_invalidation_would_come() {
     assert_eq!(client.call("client tracking on\nclient getredir"), "OK | 0");
     assert_eq!(client.call("reset\nclient getredir"), "RESET | -1");
 }
+
+#[test]
+fn strangers_that_use_up_the_memory_are_closed_before_a_client_is() {
+    let node = with_password();
+    let mut client = node.connect();
+    assert_eq!(client.call("auth sesame"), "OK");
+    let value = "v".repeat(500_000);
+    let mut request = Vec::new();
+    write::request(&mut request, &["set", "k", &value]);
+    let (start, end) = request.split_at(request.len() - 10);
+    client.0.send_raw(start).unwrap();
+
+    let maximum = rlimit::Resource::NOFILE.get_hard().unwrap();
+    rlimit::increase_nofile_limit(maximum).unwrap();
+    let unfinished = format!("*2\r\n$4\r\nauth\r\n$16000\r\n{}", "x".repeat(15_900));
+    let mut strangers = Vec::new();
+    while node.port.counters().connections_evicted == 0 {
+        assert!(strangers.len() < 12_000, "they take no memory");
+        strangers.push(node.connect());
+        _ = strangers.last_mut().unwrap().0.send_raw(unfinished.as_bytes());
+    }
+    client.0.send_raw(end).unwrap();
+    assert_eq!(client.receive(), "OK");
+}

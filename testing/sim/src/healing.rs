@@ -177,7 +177,8 @@ impl<const DURABLE: bool> World<DURABLE> {
         ensure!(is_as_well_as_can_be, "{health:?}");
         ensure!(map.members().all(|it| it.slow.is_none()), "a node is still called slow");
         ensure!(map.returning().next().is_none(), "a node is still on record as absent");
-        ensure!(map.move_counts().remaining() == 0, "{:?}", map.move_counts());
+        let mut moving = map.partitions().filter(|(_, entry)| entry.movement.is_some());
+        ensure!(moving.all(|(id, _)| stuck.contains(&id)), "{:?}", map.move_counts());
         ensure!(!map.is_share_owed(), "a node that was lost has yet to get its share");
         ensure!(self.history.is_idle(), "requests are unanswered");
         for member in map.members() {

@@ -16,6 +16,7 @@ use rustls::{AlertDescription, ClientConfig, ClientConnection, InvalidMessage, S
 use serde::de::DeserializeOwned;
 
 use crate::admin::framing::{read_reply, write_request};
+use crate::admin::last_good::LastGood;
 use crate::admin::{ClusterStatus, DROPPED, NodeState, NodeStatus, Operation, Request};
 
 /// Short, so that a paused node does not hold up a status.
@@ -51,8 +52,8 @@ pub struct Admin {
     pub(crate) seeds: Vec<String>,
     pub(crate) newest_map: Arc<Mutex<Map>>,
     user: Option<String>,
-    password: Option<Secret>,
-    tls: Option<Arc<ClientConfig>>,
+    password: LastGood<Option<Secret>>,
+    tls: LastGood<Option<Arc<ClientConfig>>>,
     /// The files are read again for each request, so that a long run follows their changes.
     password_file: Option<PathBuf>,
     ca: Option<PathBuf>,
@@ -68,8 +69,8 @@ impl Admin {
             seeds,
             newest_map: Arc::default(),
             user: None,
-            password: None,
-            tls: None,
+            password: LastGood::new(None),
+            tls: LastGood::new(None),
             password_file: None,
             ca: None,
             certificate: None,
@@ -86,12 +87,13 @@ impl Admin {
     }
 
     pub fn with_password(self, password: Option<String>) -> Self {
-        Self { password: password.map(Secret), ..self }
+        Self { password: LastGood::new(password.map(Secret)), ..self }
     }
 
     /// Takes the password from this file, in place of any other.
     pub fn with_password_file(self, file: Option<&Path>) -> Result<Self> {
-        let password = file.map(read_password).transpose()?.map(Secret).or(self.password);
+        let password = file.map(read_password).transpose()?.map(Secret);
+        let password = LastGood::new(password.or(self.password.after(None)));
         Ok(Self { password, password_file: rereadable(file), ..self })
     }
 
@@ -102,7 +104,7 @@ impl Admin {
 
     /// [`Self::with_ca`], and shows the certificate and key in these files.
     pub fn with_tls(self, ca: Option<&Path>, own: Option<(PathBuf, PathBuf)>) -> Result<Self> {
-        let tls = ca.map(|ca| load_tls(ca, own.as_ref())).transpose()?;
+        let tls = LastGood::new(ca.map(|ca| load_tls(ca, own.as_ref())).transpose()?);
         let are_files = own.iter().all(|(cert, key)| cert.is_file() && key.is_file());
         Ok(Self { tls, ca: rereadable(ca).filter(|_| are_files), certificate: own, ..self })
     }
@@ -216,7 +218,7 @@ impl Admin {
                     "that port needs a client's certificate; give --client-cert and --client-key"
                 )
             }
-            _ if self.tls.is_some() => error.into(),
+            _ if self.tls.after(None).is_some() => error.into(),
             io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock => anyhow!("timed out"),
             _ => anyhow!("{error} (if its client port has TLS, give --ca)"),
         }
@@ -224,8 +226,8 @@ impl Admin {
 
     /// The password as it is now.
     pub fn password(&self) -> Result<Option<Secret>> {
-        let in_file = self.password_file.as_deref().map(read_password).transpose()?.map(Secret);
-        Ok(in_file.or_else(|| self.password.clone()))
+        let read = |file| Ok(Some(Secret(read_password(file)?)));
+        Ok(self.password.after(self.password_file.as_deref().map(read)))
     }
 
     /// Connects to a client port, without logging in. `timeout` also bounds each read and write.
@@ -238,9 +240,8 @@ impl Admin {
 
     /// For a new connection to this address, if it uses TLS.
     pub fn tls_session(&self, address: &str) -> Result<Option<ClientConnection>> {
-        let tls =
-            self.ca.as_deref().map(|ca| load_tls(ca, self.certificate.as_ref())).transpose()?;
-        let Some(tls) = tls.or_else(|| self.tls.clone()) else { return Ok(None) };
+        let read = |ca| load_tls(ca, self.certificate.as_ref()).map(Some);
+        let Some(tls) = self.tls.after(self.ca.as_deref().map(read)) else { return Ok(None) };
         let host = address.parse::<Address>().map_err(anyhow::Error::msg)?.host;
         Ok(Some(ClientConnection::new(tls, ServerName::try_from(host)?)?))
     }

@@ -17,6 +17,7 @@ mod gateway_status;
 mod histogram;
 mod http;
 mod lag;
+mod last_good;
 mod mend;
 mod metrics;
 mod node_status;

@@ -5,6 +5,7 @@ mod leases;
 pub mod publisher;
 mod sites;
 mod subscriptions;
+mod terms;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -27,13 +28,14 @@ use self::publisher::Publisher;
 use self::sites::Sighting;
 pub use self::subscriptions::Confirm;
 use self::subscriptions::Subscriptions;
+use self::terms::Terms;
 use self::waits::Waits;
 use crate::caching::{Invalidated, registry};
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES, SILENCE};
 use crate::gateway::process::{Cluster, Reach};
-use crate::gateway::wire::{self, Frame, Logins, Welcome};
+use crate::gateway::wire::{self, Frame, Welcome};
 use crate::gateway::{Call, Route, Router, Timeouts};
 use crate::pubsub::{board, courier};
 use crate::standing::Lookout;
@@ -62,6 +64,7 @@ pub struct Uplinks {
     links: Links,
     waits: Waits,
     leases: Leases,
+    terms: Terms,
     subscriptions: Option<Subscriptions>,
     /// By address.
     attempts: BTreeMap<String, Attempt>,
@@ -223,6 +226,7 @@ impl Uplinks {
             links: BTreeMap::new(),
             waits: Waits::default(),
             leases: Leases::default(),
+            terms: Terms::default(),
             subscriptions,
             attempts: BTreeMap::new(),
             publisher: Publisher::new(),
@@ -272,7 +276,7 @@ impl Uplinks {
     }
 
     fn adopt(&mut self, address: &str, stream: Stream, welcome: Welcome) -> Result<()> {
-        let Welcome { node, logins, version, chart, .. } = welcome;
+        let Welcome { node, logins, watch, version, chart, .. } = welcome;
         let (own, seen) = (self.atlas.chart.standing(), chart.standing());
         let moves = self.atlas.lookout.note(&own, address, seen.clone());
         if self.atlas.is_holding != self.atlas.lookout.is_holding(&own) {
@@ -287,6 +291,7 @@ impl Uplinks {
             let atlas = &mut self.atlas;
             (atlas.chart.lineage, atlas.version) = (chart.lineage, 0);
             atlas.told.clear();
+            self.terms = Terms::default();
             self.next_beat = Instant::now();
         }
         if chart.lineage == self.atlas.chart.lineage && !self.links.contains_key(&node) {
@@ -305,7 +310,9 @@ impl Uplinks {
             self.subscriptions.iter_mut().for_each(|it| it.handle_link_up(&mut link));
             wire::put_ping(&mut link.output, self.cluster.millis(Instant::now()));
             self.links.insert(node, link);
-            self.cluster.take_logins(&logins);
+            self.terms.logins.insert(node, logins);
+            self.terms.watch.insert(node, watch);
+            self.terms.apply(&self.atlas.chart, &self.cluster);
             self.atlas.router.handle_link_up(node);
             tracing::info!(node, "linked to a node");
         }
@@ -314,7 +321,16 @@ impl Uplinks {
 
     fn receive(&mut self, now: Instant) {
         let Self {
-            links, atlas, cluster, scratch, subscriptions, leases, waits, publisher, ..
+            links,
+            atlas,
+            cluster,
+            scratch,
+            subscriptions,
+            leases,
+            terms,
+            waits,
+            publisher,
+            ..
         } = self;
         let mut failures = Vec::new();
         for (&node, link) in links.iter_mut().filter(|(_, link)| link.is_readable) {
@@ -334,7 +350,10 @@ impl Uplinks {
                             atlas.follow(version, chart, cluster).map_err(|_| Malformed)?;
                         }
                     }
-                    Frame::Logins(logins) => cluster.take_logins(&wire::decode::<Logins>(logins)?),
+                    Frame::Logins(logins) => {
+                        terms.logins.insert(node, wire::decode(logins)?);
+                        terms.apply(&atlas.chart, cluster);
+                    }
                     Frame::Ping(sent_at) => leases.renew(node, sent_at),
                     Frame::Invalidate([]) => leases::invalidate_keys_at(node, &atlas.chart.routes),
                     Frame::Invalidate(keys) => {

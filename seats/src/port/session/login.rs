@@ -130,7 +130,7 @@ impl Session {
 
     fn set_login(&mut self, login: Option<Login>, named: Option<NamedUser>, shared: &Shared) {
         let own_mode = named.as_ref().map(|it| it.grant.user.watch_mode);
-        self.watch_mode = own_mode.unwrap_or(shared.config.watch.into());
+        self.watch_mode = own_mode.unwrap_or(shared.watch_mode().into());
         (self.login, self.user) = (login, named);
     }
 }

@@ -1,0 +1,33 @@
+//! What a gateway takes from the nodes' config files. Those are edited one by one, and a node that was
+//! down can return with an old one, so the gateway goes by most members'.
+
+use std::collections::BTreeMap;
+
+use braidstream_config::DefaultWatchMode;
+use braidstream_replication::NodeId;
+
+use crate::gateway::chart::Chart;
+use crate::gateway::process::Cluster;
+use crate::gateway::wire::Logins;
+
+/// What each node said last.
+#[derive(Default)]
+pub(super) struct Terms {
+    pub logins: BTreeMap<NodeId, Logins>,
+    pub watch: BTreeMap<NodeId, DefaultWatchMode>,
+}
+
+impl Terms {
+    pub fn apply(&self, chart: &Chart, cluster: &Cluster) {
+        commonest(&self.logins, chart).inspect(|logins| cluster.take_logins(logins));
+        commonest(&self.watch, chart).inspect(|&&mode| cluster.port().set_watch_mode(mode));
+    }
+}
+
+/// `None` in a tie, so that the gateway keeps what it has.
+fn commonest<'a, T: PartialEq>(said: &'a BTreeMap<NodeId, T>, chart: &Chart) -> Option<&'a T> {
+    let values = || chart.members.iter().filter_map(|(node, _)| said.get(node));
+    let count = |value: &T| values().filter(|&it| it == value).count();
+    let first = values().max_by_key(|it| count(it))?;
+    values().all(|it| it == first || count(it) < count(first)).then_some(first)
+}
