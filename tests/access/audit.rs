@@ -200,7 +200,7 @@ fn an_unknown_subcommand_is_no_denial_for_a_user_who_may_run_everything() {
 #[should_panic(expected = "known bug:")]
 fn a_restore_needs_an_admin_or_is_logged() {
     let (rig, _) = with_passwords(1);
-    rig.run("backup --to saved");
+    rig.run("backup --to saved --link-tls observer");
     rig.clear_log(0);
     let restored = braidstream_rig::outcome(rig.unprivileged_command("restore --from saved"));
     assert!(restored.is_err() || rig.log(0).contains("audit"), "known bug: it leaves no line");
