@@ -6,7 +6,7 @@ Rank 2. Fixed.
 
 **Cause.** The files were read for each new connection, and a failure failed that connection. The certificate's files were remembered as tried whether or not they had loaded.
 
-**Fix.** A bad file leaves its last good contents in force, with a warning (`admin/last_good.rs`), as on a node. That holds for every tool that runs for long, since they share the client. The certificate is tried again until it loads, and each reason is logged once.
+**Fix.** A bad file leaves its last good contents in force, with a warning when it is next read, for a new connection (`admin/last_good.rs`), as on a node. That holds for every tool that runs for long, since they share the client. The certificate is tried again until it loads, and each reason is logged once.
 
 **Cost.** None.
 

@@ -98,6 +98,8 @@ fn partitions_that_lose_three_copies_of_five_can_be_forced() {
     let mut site = founded_with_five(7);
     site.take_seats();
     site.rig.verify();
+    // A failover between two of the deaths can leave no write in doubt.
+    (4..7).for_each(|node| site.rig.cluster.pause(node).unwrap());
     (4..7).for_each(|node| site.kill(node).unwrap());
     site.rig.wait_until(|it| it.raft_leader.is_some() && !(4..7).any(|id| it.map.is_alive(id)));
     assert_refused(site.rig.attempt("force-election"), "acknowledged writes may be lost");

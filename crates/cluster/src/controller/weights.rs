@@ -287,13 +287,21 @@ impl Trend {
         &mut self,
         view: &View,
         node: NodeId,
-        waits: Waits,
+        mut waits: Waits,
         mut standing: Standing,
         are_most_overloaded: bool,
     ) -> (Option<LowWeight>, LoadRole) {
         let (weight, settings) = (view.map.low_weight(node), &view.settings);
         if settings.pin_actives {
             return (None, LoadRole::Takes);
+        }
+        // The report after a fall mixes old waits with the handovers', and can look calm by chance.
+        let has_fallen_too_little = weight.is_some()
+            && waits.own_ms >= OVERLOAD_WAIT_MS
+            && self.shed_at.is_some_and(|at| (view.now - at) / settings.load_interval() == 2);
+        // The handovers also empty its links for a moment, though they are no wider.
+        if has_fallen_too_little && weight.is_some_and(|it| it.cause == WeightCause::Network) {
+            waits.cause = WeightCause::Network;
         }
         if weight.is_none() && is_scanned(view) && !outweighs_scans(view, node, waits) {
             standing.movable = 0;
@@ -335,10 +343,6 @@ impl Trend {
             >= view.return_delay(self.relapses + 1)
             && (!waits.are_peers_tight() || self.calm_rounds >= (PEAK_ROUNDS as u64) << self.doubt);
 
-        // The report after a fall mixes old waits with the handovers', and can look calm by chance.
-        let has_fallen_too_little = weight.is_some()
-            && waits.own_ms >= OVERLOAD_WAIT_MS
-            && self.shed_at.is_some_and(|at| (view.now - at) / settings.load_interval() == 2);
         let is_mild =
             waits.cause == WeightCause::Requests && weight.is_none() && waits.own_ms < MILD_WAIT_MS;
         let may_pass = waits.have_peers_recovered() && waits.own_ms < LowWeight::URGENT_WAIT_MS;

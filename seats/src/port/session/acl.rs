@@ -127,7 +127,7 @@ fn grants(shared: &Shared) -> Result<Vec<Arc<Grant>>, Failure> {
     let password = if shared.config.access.anonymous().is_some() { "nopass" } else { "resetpass" };
     let rules = ["on", password, "~*", "&*", "alldbs", "+@all"].map(String::from);
     let mut default = User::default().with_rules(&rules).map_err(Failure)?;
-    default.watch_mode = shared.config.watch.into();
+    default.watch_mode = shared.watch_mode().into();
     let mut grants = shared.accounts.grants();
     grants.push(Arc::new(Grant::new(DEFAULT_USER, default)));
     grants.sort_by(|a, b| a.name.cmp(&b.name));
