@@ -10,7 +10,8 @@ local function refuse(text)
   error({ err = "ERR " .. text })
 end
 
-local FIELDS = { function_name = "string", callback = "function", description = "string", flags = "table" }
+local FIELDS =
+  { function_name = "string", callback = "function", description = "string", flags = "table" }
 
 -- What is not understood may be meant to forbid writes. It is refused only at loading, so that the
 -- libraries of earlier releases still run.

@@ -239,7 +239,8 @@ end
 local server = pick(native, "call pcall")
 server.LOG_DEBUG, server.LOG_VERBOSE, server.LOG_NOTICE, server.LOG_WARNING = 0, 1, 2, 3
 server.REDIS_VERSION, server.REDIS_VERSION_NUM = "7.2.4", 0x070204
-server.REPL_NONE, server.REPL_AOF, server.REPL_REPLICA, server.REPL_SLAVE, server.REPL_ALL = 0, 1, 2, 2, 3
+server.REPL_NONE, server.REPL_AOF, server.REPL_ALL = 0, 1, 3
+server.REPL_REPLICA, server.REPL_SLAVE = 2, 2
 
 function server.sha1hex(...)
   if select("#", ...) ~= 1 then
