@@ -103,7 +103,7 @@ fn a_plain_reply_to_a_tls_handshake_is_blamed_on_the_ca_flag() {
     let provider = rustls::crypto::aws_lc_rs::default_provider().into();
     let tls = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
     let tls = tls.unwrap().with_root_certificates(roots).with_no_client_auth();
-    let admin = Admin { tls: Some(tls.into()), ..Admin::new([]) };
+    let admin = Admin { tls: LastGood::new(Some(tls.into())), ..Admin::new([]) };
     let node = node_that_replies(&[&error_reply("unknown command")]);
     let error = admin.call::<()>(&node, &Request::Ticket, SLOW_TIMEOUT).unwrap_err();
     assert!(format!("{error:#}").contains("has no TLS; leave out --ca"), "{error:#}");
