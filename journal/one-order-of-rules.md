@@ -47,11 +47,11 @@ On four crowded cores, a named user's `GET` took 457 µs at a node and the defau
 
 ## What is left
 
-- A client that gives up on an edit, and whose close never arrives, looks like one that still waits. Its edit can apply when a paused node wakes.
+- A client that gives up on an edit, and whose close never arrives, looks like one that still waits. Its edit can apply when a paused node wakes. `an_edit_whose_clients_close_is_lost_never_follows_a_later_one` shows it, and is expected to fail.
 - A majority is of the members that count in the asker's map, as for the time. A node that is cut off just as the members change still counts the old ones. It would go by old rules only if most of those had missed both that change and the edit.
-- A message is no request. A subscriber gets messages by its old rules until its own node has the edit, or has been cut off for a second.
+- A message is no request. A subscriber gets messages by its old rules until its own node has the edit, or has been cut off for a second. `a_deleted_user_gets_no_message_at_a_node_that_lacks_the_edit` shows it, and is expected to fail.
 - A gateway of 0.8.0 stamps nothing, and keeps its old ways until it is upgraded.
 
 ## Tests
 
-`tests/gateway/one_order.rs` edits a user and a library through pauses, kills and cuts of nodes and a gateway. It checks the edits, logins and calls for one order, and fails on 0.8.0. So does each test in `tests/gateway/edits.rs`.
+`tests/gateway/one_order.rs` edits a user and a library through pauses, kills and cuts of nodes and a gateway. It checks the edits, logins and calls for one order, and fails on 0.8.0. So does each test in `tests/gateway/edits.rs`, which also has the two that are expected to fail.

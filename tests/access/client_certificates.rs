@@ -125,3 +125,20 @@ fn a_gateway_shows_its_certificate_and_asks_for_its_clients() {
     let mut stranger = connect_with_ca(&gateway.address, &rig.path("ca.pem")).unwrap();
     assert!(stranger.authenticate(None, &rig.read("password")).is_err());
 }
+
+#[test]
+fn a_refusal_before_a_certificate_has_logged_in_ends_the_connection() {
+    let mut rig = secured(3).start();
+    let (ca, mut admin) = require_certificates(&mut rig);
+    issue(&rig, &ca, ("shop", "shop"), 1);
+    let assert_ends = |mut client: Client, request: &str, error: &str| {
+        assert_says(&say(&mut client, request), error);
+        assert!(client.call(&["PING"]).is_err(), "what follows {request} would run without it");
+    };
+    assert_ends(connect_as(&rig, "shop"), "MULTI", "-NOAUTH");
+    assert_eq!(say(&mut admin, "ACL SETUSER shop on certificate=on +@all ~*"), "OK");
+    [1, 2].into_iter().for_each(|node| rig.cluster.kill(node).unwrap());
+    for request in ["MULTI", "SELECT 0", "SET seat ada"] {
+        assert_ends(connect_as(&rig, "shop"), request, "-");
+    }
+}

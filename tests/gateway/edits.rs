@@ -237,3 +237,58 @@ fn a_gateway_follows_a_cluster_that_has_gone_back_to_old_folders() {
     assert_says(&gateway.wire().call("function list withcode"), "return 1 end");
     assert_eq!(gateway.wire().call("fcall version 1 seat"), "1");
 }
+
+#[test]
+fn a_node_that_gets_no_maps_takes_no_plain_write_once_its_user_must_watch() {
+    let mut rig = Setup::nodes(3).shim_and_proxies().start();
+    let (leader, behind) = leader_and_other(&mut rig);
+    let mut admin = rig.wire(leader);
+    assert_eq!(admin.call(SHOP), "OK");
+    let mut shop = as_shop(rig.wire(behind));
+    let write =
+        (0..100).map(|it| format!("set {it} ada")).find(|it| shop.call(it) == "OK").unwrap();
+
+    rig.network.trouble(Trouble::Cut, |it| it.touches(behind) && it.plane == Plane::Control);
+    assert_eq!(admin.call("acl setuser shop watch=required"), "OK");
+    shop.send(&write);
+    // The table holds the write until it has the new rules.
+    sleep(Duration::from_millis(100));
+    rig.network.heal();
+    assert_says(&shop.receive(), "-");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn an_edit_whose_clients_close_is_lost_never_follows_a_later_one() {
+    let mut rig = Rig::start(3);
+    // A node that has just woken may refuse the edit for another reason.
+    for _ in 0..10 {
+        let (leader, paused) = leader_and_other(&mut rig);
+        let (mut gone, mut admin) = (rig.wire(paused), rig.wire(leader));
+        assert_eq!(gone.call("ping"), "PONG");
+        rig.cluster.pause(paused).unwrap();
+        gone.send(SHOP);
+        assert_eq!([admin.call(SHOP), admin.call("acl deluser shop")], ["OK", "1"]);
+        rig.cluster.resume(paused).unwrap();
+        gone.receive();
+        assert!(!admin.call("acl users").contains("shop"), "known bug: the deleted user is back");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_deleted_user_gets_no_message_at_a_node_that_lacks_the_edit() {
+    // The node closes its subscribers after a second, which a slow round can take.
+    for _ in 0..10 {
+        let mut rig = Setup::nodes(3).shim_and_proxies().start();
+        let (leader, behind) = leader_and_other(&mut rig);
+        let (mut admin, mut shop) = (rig.wire(leader), rig.wire(behind));
+        assert_eq!(admin.call(SHOP), "OK");
+        until("it logs in", || shop.call("auth shop secret") == "OK");
+        until("it subscribes", || shop.call("subscribe news") == "subscribe news 1");
+        rig.network.trouble(Trouble::Cut, |it| it.touches(behind) && it.plane == Plane::Control);
+        assert_eq!(admin.call("acl deluser shop"), "1");
+        (0..3).for_each(|node| drop(rig.wire(node).0.call(&["PUBLISH", "news", "secret"])));
+        assert!(shop.0.receive().is_err(), "known bug: it goes by its node's old rules");
+    }
+}

@@ -144,6 +144,15 @@ impl User {
         self.is_on && self.takes_certificate
     }
 
+    /// Whether it lets in everybody that `old` did.
+    pub fn keeps_logins_of(&self, old: &Self) -> bool {
+        let keeps_passwords = !old.takes_any_password
+            && old.password_hashes.iter().all(|it| self.password_hashes.contains(it));
+        self.is_on
+            && (self.takes_any_password || keeps_passwords)
+            && self.takes_certificate >= old.takes_certificate
+    }
+
     pub fn flags(&self) -> Vec<String> {
         let mut flags = vec![if self.is_on { "on" } else { "off" }.to_owned()];
         flags.extend(self.takes_any_password.then(|| "nopass".into()));

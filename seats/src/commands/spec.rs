@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use crate::Database;
 use crate::commands::blocking::Blocking::{self, Move, MultiPop, Pop, Streams};
 use crate::commands::call::Handler;
 use crate::commands::handlers::{
@@ -61,6 +62,12 @@ impl Spec {
     pub fn written_keys<'a>(&self, args: Args<'a>) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         let writes_keys = self.writes && !self.names_channel();
         self.info.keys(args).ok().filter(|_| writes_keys).into_iter().flatten()
+    }
+
+    /// Outside database 0, a script that declares no key can still write any.
+    pub(crate) fn may_write_keys(&self, args: Args, database: Database) -> bool {
+        self.written_keys(args).next().is_some()
+            || self.writes && self.script.is_some() && !database.is_zero()
     }
 
     const fn random(self) -> Self {

@@ -223,7 +223,9 @@ impl Connection {
         outcome: Result<Reply, Refusal>,
         shared: &Shared,
     ) -> Reply {
-        let has_input = self.consumed + self.postponed_bytes < self.input.len();
+        // A confirmation of the rules is the port's own request, and many logins have input behind them.
+        let is_confirmation = self.postponed_bytes > 0 && outcome.is_ok();
+        let has_input = !is_confirmation && self.consumed + self.postponed_bytes < self.input.len();
         self.session.order.note_answer(request, outcome.as_ref().err().copied(), has_input);
         outcome.unwrap_or_else(|refusal| {
             // A library fetches the map after `CLUSTERDOWN` at best, and never after `UNAVAILABLE`.
@@ -734,7 +736,8 @@ impl Connection {
             let place = &mut socket.admission.place;
             match self.session.handle(request.args, place, &mut sink) {
                 Flow::Continue => {}
-                Flow::Close => self.phase = Phase::Closing,
+                Flow::CloseIfPipelined if self.needs_input => {}
+                Flow::Close | Flow::CloseIfPipelined => self.phase = Phase::Closing,
                 Flow::Postpone => {
                     (self.postponed_bytes, self.needs_input) = (request.consumed, false);
                     self.consumed -= request.consumed;

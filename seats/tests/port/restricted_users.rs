@@ -144,8 +144,7 @@ fn a_login_goes_by_the_rules_that_the_node_has_once_a_table_has_answered() {
     let node = Node::start();
     allow_keys(&node, 1, "~jobs");
     let (mut early, mut late) = (worker(&node), node.connect());
-    let refusals = (0..PARTITIONS as u16).map(|it| (it, braidstream_node::Refusal::Unavailable));
-    node.engine.refusing.lock().unwrap().extend(refusals);
+    refuse_everything(&node);
     assert!(late.call("auth worker none").contains("nothing was applied"));
     node.engine.refusing.lock().unwrap().clear();
 
@@ -214,4 +213,82 @@ fn a_script_that_may_do_more_work_may_copy_no_more() {
         let reply = client.receive();
         assert!(reply.contains("a command may copy"), "{words}: {reply}");
     }
+}
+
+fn refuse_everything(node: &Node) {
+    let refusals = (0..PARTITIONS as u16).map(|it| (it, braidstream_node::Refusal::Unavailable));
+    node.engine.refusing.lock().unwrap().extend(refusals);
+}
+
+#[test]
+fn input_behind_a_login_that_could_not_be_checked_does_not_run_as_the_old_user() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~jobs");
+    let mut client = node.connect();
+    refuse_everything(&node);
+    assert!(client.call("auth worker none").contains("nothing was applied"));
+    node.engine.refusing.lock().unwrap().clear();
+    assert!(client.call("set seat ada").starts_with("-NOAUTH"));
+    assert_eq!(client.call("auth worker none\nllen jobs"), "OK | 0");
+}
+
+#[test]
+fn input_behind_a_refused_select_or_readwrite_does_not_run() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~* -readwrite");
+    for command in ["select 1", "readwrite"] {
+        let mut client = worker(&node);
+        assert!(client.call(command).starts_with('-'), "alone, it leaves the connection open");
+        client.send(&format!("{command}\nset seat ada"));
+        assert!(client.receive().starts_with('-'));
+        assert!(client.is_at_end(), "{command}");
+    }
+    assert_eq!(node.connect().call("exists seat"), "0");
+}
+
+#[test]
+fn a_named_users_handshake_does_not_count_as_a_pipeline() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~*");
+    let [mut one_by_one, mut at_once] = [worker(&node), node.connect()];
+    let greeting = "client maint_notifications on\nclient setinfo lib-name redis-py";
+    assert!(one_by_one.call(greeting).ends_with("| OK"));
+    assert_eq!(at_once.call("auth worker none\nping"), "OK | PONG");
+    refuse_everything(&node);
+    let plain = node.connect().call("get seat");
+    assert!(!plain.starts_with("-UNAVAILABLE"), "{plain}");
+    assert_eq!(one_by_one.call("get seat"), plain);
+    assert_eq!(at_once.call("get seat"), plain);
+    assert!(node.connect().call("auth worker none\nget seat").starts_with("-UNAVAILABLE"));
+}
+
+#[test]
+fn a_denial_by_the_watch_mode_goes_by_the_rules_that_a_table_has_confirmed() {
+    for (old, request) in [("required", "set seat ada"), ("refused", "watch seat")] {
+        let node = Node::start();
+        allow_keys(&node, 1, &format!("~* watch={old}"));
+        let mut client = worker(&node);
+        node.set_paused(true);
+        let before = node.port.counters().requests;
+        client.send(request);
+        node.wait_for(|it| it.requests > before);
+        allow_keys(&node, 2, "~* watch=unguarded");
+        node.set_paused(false);
+        assert_eq!(client.receive(), "OK", "{request}");
+    }
+}
+
+#[test]
+fn a_login_at_a_node_that_is_cut_off_ends_if_its_password_turns_out_to_be_withdrawn() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~* alldbs");
+    let mut early = worker(&node);
+    node.set_cut_off_from(&[1]);
+    let mut late = worker(&node);
+    allow_keys(&node, 2, "~jobs alldbs");
+    node.set_cut_off_from(&[]);
+    assert_eq!(late.call("llen jobs"), "0");
+    allow_keys(&node, 3, "~jobs alldbs resetpass >another");
+    assert!(late.0.call(&["LLEN", "jobs"]).is_err());
+    assert_eq!(early.call("llen jobs"), "0");
 }

@@ -1,7 +1,7 @@
 //! Names the [rules](crate::rules) that admitted a program, and admits it anew by others.
 //!
 //! ```text
-//! stamp := rules(8 bytes) created(8 bytes) user
+//! stamp := rules(8 bytes) created(8 bytes) requires-watch(1 byte) user
 //! ```
 
 use std::collections::HashSet;
@@ -12,7 +12,7 @@ use braidstream_replication::codec::{put_bytes, put_varint};
 
 use super::{Command, HEADER, Opcode, STAMP, Step, Steps, split_prefix};
 use crate::Database;
-use crate::acl::Grant;
+use crate::acl::{Grant, WatchMode};
 use crate::commands::{CommandInfo, Keys, ScriptSource, Sha, encode, lookup};
 use crate::resp::{ArgsBuf, write};
 use crate::rules::{Name, TableRules};
@@ -32,6 +32,8 @@ pub(crate) struct Stamp<'a> {
     pub user: &'a [u8],
     /// Tells the user from a later one of the same name.
     pub created: u64,
+    /// Whether the port has held it to the rule `watch=required`.
+    pub requires_watch: bool,
 }
 
 impl<'a> Stamp<'a> {
@@ -40,8 +42,9 @@ impl<'a> Stamp<'a> {
     pub fn put(self, program: &mut Vec<u8>) {
         let length = program.len();
         program.push(STAMP);
-        put_varint(program, (2 * size_of::<u64>() + self.user.len()) as u64);
+        put_varint(program, (2 * size_of::<u64>() + 1 + self.user.len()) as u64);
         program.extend_from_slice([self.rules, self.created].map(u64::to_le_bytes).as_flattened());
+        program.push(self.requires_watch.into());
         program.extend_from_slice(self.user);
         program.rotate_left(length);
     }
@@ -50,10 +53,12 @@ impl<'a> Stamp<'a> {
     pub fn of(program: &'a [u8]) -> Option<Self> {
         let stamp = split_prefix(STAMP, split_prefix(HEADER, program).1).0?;
         let (rules, rest) = stamp.split_first_chunk()?;
-        let (created, user) = rest.split_first_chunk()?;
+        let (created, rest) = rest.split_first_chunk()?;
+        let (&requires_watch, user) = rest.split_first()?;
         Some(Self {
             rules: u64::from_le_bytes(*rules),
             created: u64::from_le_bytes(*created),
+            requires_watch: requires_watch != 0,
             user,
         })
     }
@@ -66,7 +71,10 @@ impl<'a> Stamp<'a> {
             None if !user.is_empty() => Err(format!("NOPERM User {user} has been deleted")),
             grant => {
                 let mut port = Readmission { grant, database, rules, scripts: HashSet::new() };
-                Step::decode(step).map_err(malformed).and_then(|it| port.step(it, step, &mut out))
+                Step::decode(step).map_err(malformed).and_then(|it| {
+                    port.check_watch_mode(&it, self.requires_watch)?;
+                    port.step(it, step, &mut out)
+                })
             }
         };
         if let Err(mut text) = outcome {
@@ -84,6 +92,10 @@ fn malformed(_: Malformed) -> String {
     "ERR internal error: the request was encoded wrongly".into()
 }
 
+fn request<'w>(info: &CommandInfo, words: impl Iterator<Item = &'w [u8]>) -> ArgsBuf {
+    ArgsBuf::from_iter([info.name.as_bytes()].into_iter().chain(words))
+}
+
 struct Readmission<'a> {
     grant: Option<Arc<Grant>>,
     database: Database,
@@ -93,6 +105,27 @@ struct Readmission<'a> {
 }
 
 impl Readmission<'_> {
+    /// Only a port can tell whether a transaction watches every key that it writes.
+    fn check_watch_mode(&self, step: &Step, was_required: bool) -> Result<(), String> {
+        let Some(grant) = &self.grant else { return Ok(()) };
+        let mode = grant.user.watch_mode;
+        let is_allowed = match step {
+            Step::Watch(_) => mode != WatchMode::Refused,
+            _ if mode != WatchMode::Required => true,
+            Step::Exec { .. } => was_required,
+            Step::Command(command) | Step::Attempt(_, command) => {
+                let count = command.key_count.to_string();
+                let head = command.script.iter().flat_map(|_| [&[], count.as_bytes()]);
+                let args = request(&command.spec.info, head.chain(command.words.iter()));
+                !command.spec.may_write_keys(args.args(), self.database)
+            }
+            _ => true,
+        };
+        is_allowed.then_some(()).ok_or_else(|| {
+            format!("ERR the user has just been given the rule watch={mode}; nothing was applied")
+        })
+    }
+
     fn step(&mut self, step: Step, encoded: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
         match step {
             Step::Command(command) if command.script.is_some() => return self.script(command, out),
@@ -165,7 +198,7 @@ impl Readmission<'_> {
         words: impl Iterator<Item = &'w [u8]>,
     ) -> Result<(), String> {
         let Some(grant) = &self.grant else { return Ok(()) };
-        let args = ArgsBuf::from_iter([info.name.as_bytes()].into_iter().chain(words));
+        let args = request(info, words);
         let checked = grant.permissions().check(info, args.args(), self.database);
         checked.map_err(|denial| format!("NOPERM {}", denial.describe(&grant.name)))
     }

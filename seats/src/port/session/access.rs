@@ -8,8 +8,8 @@ use braidstream_node::Request;
 
 use super::{Failure, Flow, Session, own};
 use crate::acl::log::{self, Context};
-use crate::acl::{Account, Denial, Grant};
-use crate::commands::{MAX_KEY_BYTES, Refusal};
+use crate::acl::{Account, Denial, Grant, WatchMode, catalog};
+use crate::commands::{CommandInfo, MAX_KEY_BYTES, Refusal, lookup};
 use crate::port::dispatch::Dispatch;
 use crate::port::shared::Shared;
 use crate::resp::Args;
@@ -24,6 +24,16 @@ pub(super) struct NamedUser {
     pub topics_grant: Arc<Grant>,
     /// Its certificate has logged it in, by rules that may have been old.
     pub is_unconfirmed: bool,
+    /// The rules that let it in, if they may have been old and no table could say.
+    pub doubtful_login: Option<Arc<Grant>>,
+}
+
+impl NamedUser {
+    /// `None` if the user has been deleted, or its password may have been withdrawn before its login.
+    fn new_grant(&self) -> Option<Arc<Grant>> {
+        let grant = self.account.grant()?;
+        self.doubtful_login.iter().all(|it| grant.user.keeps_logins_of(&it.user)).then_some(grant)
+    }
 }
 
 impl Session {
@@ -49,15 +59,16 @@ impl Session {
         {
             Refusal::KeyTooLong.to_string()
         } else if let Err(denial) = grant.permissions().check(info, args, self.database) {
-            // The right may just have been given. If no table can say, the denial stands.
-            if let Err(failure) = self.require_current_rules(&dispatch.shared)
-                && failure.is_postponed()
-            {
-                return Err(failure);
+            // No rule can allow a subcommand that we lack, and libraries try some with each login.
+            if catalog::find(info.name, args).is_some() {
+                self.confirm_denial(&dispatch.shared)?;
+                self.note_denial(info.name, denial, dispatch);
             }
-            self.note_denial(info.name, denial, dispatch);
             format!("NOPERM {}", denial.describe(&grant.name))
         } else {
+            if self.is_denied_by_watch_mode(info, args) {
+                self.confirm_denial(&dispatch.shared)?;
+            }
             return Ok(Flow::Continue);
         };
         match info.name {
@@ -71,6 +82,19 @@ impl Session {
         }
         info.check_arity(args.len())?;
         Err(Failure(text))
+    }
+
+    /// Whether its handler may refuse what another mode would allow.
+    fn is_denied_by_watch_mode(&self, info: &CommandInfo, args: Args) -> bool {
+        match self.watch_mode {
+            WatchMode::Unguarded => false,
+            WatchMode::Refused => info.name == "watch",
+            WatchMode::Required if info.name == "watch" => self.is_shared || self.is_watching,
+            WatchMode::Required => {
+                !self.is_queueing
+                    && lookup(&args[0]).is_some_and(|it| it.may_write_keys(args, self.database))
+            }
+        }
     }
 
     #[cold]
@@ -139,7 +163,7 @@ impl Session {
         let Some(user) = self.user.as_mut().filter(|user| user.grant.is_outdated()) else {
             return Flow::Continue;
         };
-        let Some(grant) = user.account.grant() else { return Flow::Close };
+        let Some(grant) = user.new_grant() else { return Flow::Close };
         let is_same = grant.permissions() == user.grant.permissions()
             && grant.user.watch_mode == self.watch_mode;
         // What is queued was checked against the old rules.
@@ -155,7 +179,7 @@ impl Session {
         let Some(user) = self.user.as_mut().filter(|user| user.topics_grant.is_outdated()) else {
             return false;
         };
-        let Some(grant) = user.account.grant() else { return true };
+        let Some(grant) = user.new_grant() else { return true };
         user.topics_grant = grant.clone();
         let mut checks = grant.permissions().name_checks();
         !self.topics().all(|(kind, name)| checks.may_subscribe(kind, name))

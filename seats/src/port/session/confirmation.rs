@@ -11,7 +11,7 @@ use super::gather::{Purpose, decode};
 use super::own::Own;
 use super::subscriptions::would_miss_messages;
 use super::{Failure, Session, login};
-use crate::acl::catalog;
+use crate::acl::{WatchMode, catalog};
 use crate::commands::{ARE_CURRENT, Route, Spec, Stamp, encode};
 use crate::port::dispatch::Sink;
 use crate::port::refusal::CUT_OFF;
@@ -41,6 +41,13 @@ pub(crate) struct Confirmation {
     admitted_by: Name,
 }
 
+impl Confirmation {
+    /// Whether this error says that the port cannot tell the current rules.
+    pub(super) fn is_failure(&self, error: &str) -> bool {
+        [self.failure.as_deref(), Some(CUT_OFF), Some(login::NO_USERS_YET)].contains(&Some(error))
+    }
+}
+
 /// Whether most members have the port's rules.
 pub(super) struct Question {
     rules: Name,
@@ -56,6 +63,12 @@ impl Failure {
     pub(super) fn is_postponed(&self) -> bool {
         self.0.is_empty()
     }
+}
+
+/// While some node runs 0.8.0, no table checks the rules, so a node that is cut off doubts its own.
+#[inline]
+pub(super) fn cannot_check_rules(shared: &Shared) -> bool {
+    !shared.rules.are_stamped() && !shared.cut_off_from().is_empty()
 }
 
 impl Session {
@@ -74,10 +87,14 @@ impl Session {
         }
     }
 
-    /// While some node runs 0.8.0, no table checks the rules, so a node that is cut off refuses them.
+    /// The right may just have been given, so a denial waits. If no table can say, it stands.
+    pub(super) fn confirm_denial(&self, shared: &Shared) -> Result<(), Failure> {
+        self.require_current_rules(shared).err().filter(Failure::is_postponed).map_or(Ok(()), Err)
+    }
+
     #[inline]
     pub(super) fn has_unchecked_rules(&self, shared: &Shared) -> bool {
-        self.user.is_some() && !shared.rules.are_stamped() && !shared.cut_off_from().is_empty()
+        self.user.is_some() && cannot_check_rules(shared)
     }
 
     /// [`Self::require_current_rules`] for a partition's command. Returns false if it has refused that.
@@ -140,7 +157,8 @@ impl Session {
             let rules = self.admitting_rules(shared);
             let (user, created) =
                 self.account().map_or((&[][..], 0), |it| (it.name.as_bytes(), it.created));
-            Stamp { rules: rules.unwrap_or(UNSURE), user, created }.put(program);
+            let requires_watch = self.watch_mode == WatchMode::Required;
+            Stamp { rules: rules.unwrap_or(UNSURE), user, created, requires_watch }.put(program);
         }
     }
 
@@ -162,7 +180,7 @@ impl Question {
         self.rules = rules.name();
         encode::reply(ARE_CURRENT, program);
         if rules.are_stamped() {
-            Stamp { rules: self.rules, user: &[], created: 0 }.put(program);
+            Stamp { rules: self.rules, user: &[], created: 0, requires_watch: false }.put(program);
         }
         let route = Route { slot: None, writes: false };
         let request = sink.request(route, (session.protocol, session.database), false);

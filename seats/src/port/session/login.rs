@@ -7,6 +7,7 @@ use braidstream_net::audit::Actor;
 
 use super::access::{DEFAULT_USER, NamedUser};
 use super::client::PHPREDIS;
+use super::confirmation::cannot_check_rules;
 use super::{Failure, Session};
 use crate::acl::{self, User, WatchMode};
 use crate::port::dispatch::Dispatch;
@@ -95,7 +96,9 @@ fn find_user(
     }
     Ok(shared.accounts.find(name).and_then(|account| {
         let grant = account.grant().filter(|grant| accepts(&grant.user))?;
-        Some(NamedUser { account, topics_grant: grant.clone(), grant, is_unconfirmed: false })
+        let doubtful_login = cannot_check_rules(shared).then(|| grant.clone());
+        let topics_grant = grant.clone();
+        Some(NamedUser { account, topics_grant, grant, is_unconfirmed: false, doubtful_login })
     }))
 }
 

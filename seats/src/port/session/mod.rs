@@ -2,6 +2,7 @@
 
 mod access;
 mod acl;
+mod after_refusal;
 mod blocking;
 mod channels;
 mod client;
@@ -72,6 +73,8 @@ const OPERATOR_COMMANDS: [&[u8]; 2] = [b"auth", b"braid"];
 pub(crate) enum Flow {
     Continue,
     Close,
+    /// Close if input has arrived behind the request, whose sender cannot know of its refusal.
+    CloseIfPipelined,
     /// The request has had no effect. Start it again after [`Session::confirm_rules`].
     Postpone,
 }
@@ -266,15 +269,13 @@ impl Session {
             sink.dispatch.counters.errors.count(&text);
             return Flow::Close;
         }
+        let flow = self.flow_after_refusal(&args[0], &text);
         if args[0].eq_ignore_ascii_case(b"keys") {
             self.fail_listing(text, sink);
-            return if sink.output.is_cut_short { Flow::Close } else { Flow::Continue };
+            return if sink.output.is_cut_short { Flow::Close } else { flow };
         }
-        // The commands behind a refused `MULTI` would run one by one, outside their transaction.
-        let splits_transaction =
-            args[0].eq_ignore_ascii_case(b"multi") && text.starts_with("NOPERM");
         sink.fail(text);
-        if splits_transaction { Flow::Close } else { Flow::Continue }
+        flow
     }
 
     fn fail_listing(&self, text: String, sink: &mut Sink) {

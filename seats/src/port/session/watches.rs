@@ -237,12 +237,7 @@ impl Session {
     /// A library that loses its connection after `MULTI` can send the remaining commands to another
     /// node, where they would run at once. So a login that needs a watch writes only by `EXEC`.
     pub(super) fn check_plain_command(&self, spec: &Spec, args: Args) -> Result<(), Failure> {
-        // Outside database 0, a script that declares no key can still write any.
-        let may_write = || {
-            spec.written_keys(args).next().is_some()
-                || spec.writes && spec.script.is_some() && !self.database.is_zero()
-        };
-        if self.watch_mode == WatchMode::Required && may_write() {
+        if self.watch_mode == WatchMode::Required && spec.may_write_keys(args, self.database) {
             return Err(self.account().map_or(PLAIN_WRITE_REFUSED, |_| NAMED_WRITE_REFUSED).into());
         }
         Ok(())

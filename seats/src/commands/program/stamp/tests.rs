@@ -43,7 +43,7 @@ fn admit(requests: &[&str], rules: &mut TableRules) -> Vec<u8> {
 
 fn readmit(program: &[u8], created: u64, rules: &mut TableRules) -> Vec<u8> {
     let mut stamped = program.to_vec();
-    Stamp { rules: 2, user: b"shop", created }.put(&mut stamped);
+    Stamp { rules: 2, user: b"shop", created, requires_watch: false }.put(&mut stamped);
     let step = super::super::split_header(&stamped).1;
     Stamp::of(&stamped).unwrap().readmit(step, Database::ZERO, rules)
 }
@@ -89,6 +89,9 @@ fn what_is_no_longer_allowed_becomes_its_error() {
         (&["eval return 1 a"], 1, "on ~b +@all", "-NOPERM"),
         (&["fcall f 1 a"], 1, "on ~* +@all -@scripting", "-NOPERM"),
         (&["fcall f 1 a"], 1, "on ~* +@all", "-ERR the function has just been replaced"),
+        (&["set a 1"], 1, "on ~* +@all watch=required", "-ERR the user has just"),
+        (&["eval return 1 a"], 1, "on ~* +@all watch=required", "-ERR the user has just"),
+        (&["get a", "del a"], 1, "on ~* +@all watch=required", "-EXECABORT"),
         (&["get a", "del a"], 1, "on ~* +@all -del", "-EXECABORT"),
     ] {
         let old = admit(requests, &mut rules("on ~* +@all", 1, &["no-writes"]));
