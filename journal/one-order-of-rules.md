@@ -50,6 +50,7 @@ On four crowded cores, a named user's `GET` took 457 µs at a node and the defau
 - A client that gives up on an edit, and whose close never arrives, looks like one that still waits. Its edit can apply when a paused node wakes. `an_edit_whose_clients_close_is_lost_never_follows_a_later_one` shows it, and is expected to fail.
 - A majority is of the members that count in the asker's map, as for the time. A node that is cut off just as the members change still counts the old ones. It would go by old rules only if most of those had missed both that change and the edit.
 - A message is no request. A subscriber gets messages by its old rules until its own node has the edit, or has been cut off for a second. `a_deleted_user_gets_no_message_at_a_node_that_lacks_the_edit` shows it, and is expected to fail.
+- A removed node can ask no table. It takes logins by its last rules until it exits, since a library that is refused its login follows no redirect. Such a client gets no data. `a_removed_node_takes_no_password_that_it_cannot_check` shows both, and is expected to fail.
 - A gateway of 0.8.0 stamps nothing, and keeps its old ways until it is upgraded.
 
 ## Tests

@@ -114,3 +114,29 @@ fn it_has_tls_on_both_sides() {
         assert!(show(&client.call(&["get", key]).unwrap()) == value);
     }
 }
+
+#[test]
+fn a_gateway_that_heard_no_node_takes_no_password_that_was_withdrawn_meanwhile() {
+    let mut rig = Setup::nodes(3).partitions(16).init("").start();
+    let (mut gateway, mut admin) = (Gateway::start(&rig), rig.wire(0));
+    admin.0.authenticate(None, rig.read("admin-password").trim()).unwrap();
+    assert_eq!(admin.call("acl setuser shop on >secret ~* +@all"), "OK");
+    let logins = ["auth shop secret".into(), format!("auth {}", rig.password().unwrap())];
+    let mut late = logins.each_ref().map(|login| {
+        assert_eq!(gateway.wire().call(login), "OK");
+        gateway.wire()
+    });
+
+    gateway.process.pause().unwrap();
+    assert_eq!(admin.call("acl setuser shop resetpass >renewed"), "OK");
+    rig.edit_configs(|it| it.password = Some("renewed".into()));
+    for node in 0..3 {
+        let mut wire = braidstream_rig::Wire(rig.connect_anonymously(node));
+        until("the node has the new password", || wire.call("auth renewed") == "OK");
+    }
+    // Its links time out meanwhile.
+    sleep(Duration::from_secs(4));
+    late.iter_mut().zip(&logins).for_each(|(wire, login)| wire.send(login));
+    gateway.process.signal(braidstream_local::Signal::CONT).unwrap();
+    late.iter_mut().for_each(|wire| assert_says(&wire.receive(), "-WRONGPASS"));
+}
