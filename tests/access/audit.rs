@@ -182,18 +182,13 @@ fn acl_log_shows_a_refused_admin_command() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn an_unknown_subcommand_is_no_denial_for_a_user_who_may_run_everything() {
     let (rig, mut admin) = with_passwords(1);
     assert_eq!(admin.call("ACL SETUSER jobs on >secret ~* +@all"), "OK");
     let mut jobs = rig.wire(0);
     assert_eq!(jobs.call("AUTH jobs secret"), "OK");
     assert_says(&jobs.call("CLIENT MAINT_NOTIFICATIONS ON"), "-");
-    assert_eq!(
-        admin.call("ACL LOG"),
-        "",
-        "known bug: each login of redis-py is logged as a denial"
-    );
+    assert_eq!(admin.call("ACL LOG"), "", "each login of redis-py sends it");
 }
 
 #[test]
