@@ -129,13 +129,15 @@ impl Pacer {
         Some(self.shortest_round_trip).filter(|&it| it != Millis::MAX)
     }
 
+    /// The [distance](Self::distance), or 0 until enough pings have measured it.
+    pub fn settled_distance(&self) -> Millis {
+        if self.pongs < PONGS_TO_JUDGE_DISTANCE { 0 } else { self.shortest_round_trip }
+    }
+
     /// What this link's windows are multiplied by. A window passes once in a round trip, so a far
     /// link needs larger ones for the same rate.
     pub fn stretch(&self) -> u64 {
-        match self.pongs < PONGS_TO_JUDGE_DISTANCE {
-            true => 1,
-            false => MAX_STRETCH.min(1 + self.shortest_round_trip / ROUND_TRIP_PER_WINDOW),
-        }
+        MAX_STRETCH.min(1 + self.settled_distance() / ROUND_TRIP_PER_WINDOW)
     }
 
     pub fn burst_bytes(&self) -> u64 {

@@ -8,11 +8,15 @@ use crate::copy::{Copy, Role};
 use crate::link::QueuedStream;
 use crate::outbound::{CatchUp, Outbound};
 use crate::wire::{LinkMessage, Offer, StreamId, Transfer};
-use crate::{LinkId, PartitionId, State};
+use crate::{LinkId, Millis, PartitionId, State};
 
-/// How many of a link's streams catch up at a time, unless commits wait for them. Most are small, and
-/// each takes several round trips.
+/// How many of a near link's streams catch up at a time, unless commits wait for them. Most are
+/// small, and each takes several round trips.
 pub(super) const MAX_OFFERED: usize = 16;
+/// So a far link has as many again for each round trip of this length...
+const ROUND_TRIP_PER_MAX_OFFERED: Millis = 5;
+/// ...up to this many times as many, since each offer goes through all the others.
+const MAX_OFFERED_STRETCH: u64 = 32;
 /// Larger ones may together take one catch-up window, and this many always fit.
 const MIN_OFFERED: u64 = 4;
 
@@ -138,8 +142,10 @@ impl<S: State> Replicator<S> {
         let streams = offered.iter().filter_map(|&queued| outbound(&self.copies, id, queued));
         // One that its consumer has stopped taking must not keep the others out.
         let moving = streams.filter(|stream| stream.window.available() > 0);
+        let distance = self.links[&id].pacer.settled_distance();
+        let stretch = MAX_OFFERED_STRETCH.min(1 + distance / ROUND_TRIP_PER_MAX_OFFERED);
         !self.is_yielding
-            && offered.len() < MAX_OFFERED
+            && offered.len() < MAX_OFFERED * stretch as usize
             && moving.map(|it| it.offered_bytes.min(window / MIN_OFFERED)).sum::<u64>() < window
     }
 

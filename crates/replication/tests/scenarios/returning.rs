@@ -257,3 +257,20 @@ fn a_death_does_not_have_every_missed_record_read_from_disk_at_once() {
     cluster.partitions().for_each(|it| assert_eq!(cluster.text(2, it), cluster.text(0, it)));
     assert_eq!(snapshots_to(&cluster, 2), 0);
 }
+
+#[test]
+fn a_far_node_catches_up_many_small_streams_at_a_time() {
+    const ROUND_TRIP: u64 = 70;
+    let mut cluster = Cluster::with_settings(1024, Settings::default());
+    kill(&mut cluster, 2, &[0, 1]);
+    cluster.partitions().for_each(|partition| _ = cluster.commit(partition, "seat=ada"));
+    cluster.restart(2);
+    for node in 0..3 {
+        let uplink = &mut cluster.node(node).uplink;
+        (uplink.delay, uplink.bytes_per_milli) = (ROUND_TRIP / 2, 125_000);
+    }
+    let began = cluster.now;
+    cluster.settle();
+    let round_trips = (cluster.now - began) / ROUND_TRIP;
+    assert!(round_trips < 40, "it took {round_trips} round trips");
+}
