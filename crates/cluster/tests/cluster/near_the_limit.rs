@@ -236,3 +236,33 @@ fn two_overloaded_survivors_shed_to_the_third() {
     }
     world.run_until(8_000, |world| busiest(world) < FULL_LOAD * 138 / 100);
 }
+
+/// Three equal nodes are filled flat out, and the checkpoints of one are late for a second.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry() {
+    let mut world = on_servers(&[120; 3], 0);
+    world.run(3_000);
+    world.delays.entry(0).or_default().checkpoints_ms = 1_000;
+    world.run(1_000);
+    world.end_sickness();
+    world.run(5_000);
+    let (most, capacity) = (busiest(&world), world.servers[&0].capacity);
+    assert!(
+        most <= capacity,
+        "known bug: the node has lost all its actives, and a peer has {most}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn moves_between_nodes_without_room_take_at_most_five_times_as_long() {
+    let [with_room, without] = [900, 90].map(|capacity| {
+        let mut world = on_servers(&[capacity; 4], 0);
+        world.run(3_000);
+        world.rebalance(Rebalance::Shuffle(60));
+        world.run_until(120_000, |world| world.map.move_counts().remaining() == 0)
+    });
+    let allowed = 5 * with_room.max(1_000);
+    assert!(without <= allowed, "known bug: they took {without} ms, against {with_room} ms");
+}
