@@ -33,7 +33,7 @@ pub struct Settings {
     pub catch_up_cooldown: Millis,
     /// How long a slow node must be well to count as recovered. `return_delay` starts then.
     pub recovery_time: Millis,
-    /// How long a stopping node is kept for partitions that still need it.
+    /// How long a stopping node is kept for partitions that still need it, after an active last left it.
     pub stop_timeout: Millis,
     /// How long a node is dead, or keeps dying before it has caught up, until it is replaced.
     pub rebuild_delay: Millis,
@@ -45,7 +45,7 @@ pub struct Settings {
     pub proposal_timeout: Millis,
     /// The most copies that one node sends, or receives, at a time.
     pub moves_per_node: usize,
-    /// The most partitions that one node hands over at a time.
+    /// The most partitions that one node hands over at a time, if its peers are near.
     pub handovers_per_node: usize,
     /// The most that a node which was slow gets back at a time.
     pub returns_per_node: usize,

@@ -7,14 +7,14 @@ use braidstream_cluster::{Map, is_majority};
 use braidstream_node::{Input, Table};
 use braidstream_replication::NodeId;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ClientPort;
 use crate::admin::NodeStatus;
 use crate::admin_server::Admin;
 use crate::link_thread::{Message, call};
 
-/// A stopping node waits this long for its actives to be handed over, which needs a Raft leader.
+/// A stopping node gives up once none of its actives has left for this long. That needs a Raft leader.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
 /// Of that, it waits this long for dead voters to be demoted.
 const DEMOTION_LIMIT: Duration = Duration::from_secs(6);
@@ -40,7 +40,7 @@ impl Signals {
         self.next().await;
         tokio::select! {
             () = hand_over(admin, port) => {}
-            () = sleep(HANDOVER_LIMIT) => tracing::warn!("the handover did not finish; stopping anyway"),
+            () = handover_stalls(admin) => tracing::warn!("the handover did not finish; stopping anyway"),
             () = self.next() => tracing::warn!("stopping at once"),
         }
         if let Some(turns) = admin.storage.turns.get() {
@@ -85,6 +85,18 @@ async fn hand_over<T: Table>(admin: &Admin<T>, port: &dyn ClientPort) {
         () = leader_is_out_of_reach(admin) => {
             tracing::info!("no handover is possible, since most Raft voters are gone");
         }
+    }
+}
+
+async fn handover_stalls<T: Table>(admin: &Admin<T>) {
+    let maps = admin.control.maps();
+    let (mut fewest, mut since) = (usize::MAX, Instant::now());
+    while since.elapsed() < HANDOVER_LIMIT {
+        let actives = maps.borrow().actives_on(admin.blank_status.id);
+        if actives < fewest {
+            (fewest, since) = (actives, Instant::now());
+        }
+        sleep(CHECK_INTERVAL).await;
     }
 }
 

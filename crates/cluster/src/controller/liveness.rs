@@ -21,6 +21,7 @@ pub(super) fn next_state(
     let tracker = view.nodes.get(&node)?;
     let settings = &view.settings;
     let in_state_for = view.now - tracker.state_since;
+    let stuck_for = tracker.fewest_actives.map_or(0, |(_, since)| view.now - since);
     let absent_for = tracker.history.absent_for(view.now);
     let wants_to_stop = tracker.vitals.as_ref().is_some_and(|vitals| vitals.stopping);
     // A heartbeat that was already on its way when the node died does not bring it back.
@@ -30,7 +31,7 @@ pub(super) fn next_state(
         Up | Stopping if is_dead(view, node, tracker) => Some(Down),
         Up if wants_to_stop => Some(Stopping),
         Stopping
-            if in_state_for >= settings.stop_timeout
+            if stuck_for >= settings.stop_timeout
                 || !(wall_clocks.needs(view, node) || is_needed(view, node)) =>
         {
             Some(Stopped)

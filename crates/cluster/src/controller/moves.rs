@@ -104,6 +104,13 @@ enum Work {
     Return,
 }
 
+/// A handover takes a batch interval and about four round trips. A far node runs more at a time, so
+/// that it ends as many in a second.
+fn handovers_at_a_time(view: &View, node: NodeId) -> usize {
+    let batches = 1 + 4 * view.distances.longest_from(node) / view.settings.batch_interval.max(1);
+    view.settings.handovers_per_node * batches as usize
+}
+
 impl<'a> Throttle<'a> {
     pub fn new(view: &'a View, pace: &'a mut Pace) -> Self {
         let Settings { moves_per_node, lag_step, .. } = view.settings;
@@ -146,7 +153,7 @@ impl<'a> Throttle<'a> {
             };
             let limit = match need.0 {
                 Work::Handover if is_relief => usize::MAX,
-                Work::Handover => self.view.settings.handovers_per_node,
+                Work::Handover => handovers_at_a_time(view, need.1),
                 Work::Return => self.returns_per_node,
                 Work::Sending | Work::Receiving => self.moves_per_node,
             };

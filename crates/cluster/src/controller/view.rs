@@ -52,6 +52,8 @@ pub(super) struct NodeTracker {
     pub connection_lost: bool,
     /// When the member's state last changed, or else when this controller started.
     pub state_since: Millis,
+    /// Since it began to stop: the fewest actives that it has had, and when it got down to those.
+    pub fewest_actives: Option<(usize, Millis)>,
     /// Until then, the node is taken to be busy catching up.
     busy_until: Millis,
     pub history: History,
@@ -215,7 +217,18 @@ impl View {
         self.force_wait.note_map(&self.map);
         self.note_readmissions(&older);
         self.note_slowness(&older);
+        self.note_progress_of_stops();
         older
+    }
+
+    fn note_progress_of_stops(&mut self) {
+        for member in self.map.members() {
+            let Some(tracker) = self.nodes.get_mut(&member.info.id) else { continue };
+            tracker.fewest_actives = (member.state == MemberState::Stopping).then(|| {
+                let latest = (self.map.actives_on(member.info.id), self.now);
+                tracker.fewest_actives.map_or(latest, |earlier| earlier.min(latest))
+            });
+        }
     }
 
     /// Notes the nodes that a change of the map has marked as slow, or as recovered.

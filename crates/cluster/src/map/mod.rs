@@ -290,6 +290,10 @@ impl Map {
         counts
     }
 
+    pub fn actives_on(&self, node: NodeId) -> usize {
+        self.partitions().filter(|(_, partition)| partition.active() == Some(node)).count()
+    }
+
     /// Whether `node` holds a partition, or is about to.
     pub fn uses(&self, node: NodeId) -> bool {
         self.partitions_using(node).next().is_some()

@@ -15,3 +15,4 @@ mod policy;
 mod racks;
 mod random;
 mod slow_nodes;
+mod stops;

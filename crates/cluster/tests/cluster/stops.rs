@@ -1,0 +1,52 @@
+//! A node that is asked to stop hands over every active first, however far away its peers are.
+
+use braidstream_cluster::{MemberState, NodeInfo, Settings};
+use braidstream_replication::Millis;
+
+use crate::model::{World, info};
+
+/// Returns how long it took until node 0 was free to exit, and how many actives it then had.
+/// Raft commits once in a `round_trip`.
+fn stop(world: &mut World, round_trip: Millis) -> (Millis, usize) {
+    let (began, mut left) = (world.now, 0);
+    world.ask_to_stop(0);
+    while world.state(0) != MemberState::Stopped {
+        assert!(world.now - began < 60_000, "it is never let go");
+        world.holds_proposals = !world.now.is_multiple_of(round_trip);
+        left = world.actives_on(0);
+        world.tick();
+    }
+    (world.now - began, left)
+}
+
+#[test]
+fn a_stop_lasts_as_long_as_actives_keep_leaving() {
+    let settings = Settings { handovers_per_node: 1, stop_timeout: 500, ..Settings::default() };
+    let mut world = World::running_with(3, 192, settings);
+    let (took, left) = stop(&mut world, 5);
+    assert!(took > 1_000 && left == 0, "{left} actives were left after {took} ms");
+}
+
+#[test]
+fn a_stop_that_gets_no_further_ends() {
+    let mut world = World::running(3, 12);
+    world.hung.extend([1, 2]);
+    let (took, _) = stop(&mut world, 5);
+    assert!((10_000..11_000).contains(&took), "it took {took} ms");
+}
+
+#[test]
+fn a_far_node_hands_over_more_at_a_time() {
+    const ROUND_TRIP: Millis = 120;
+    let members = (0..3).map(|id| NodeInfo { rack: Some(format!("region{id}")), ..info(id) });
+    let mut world = World::running_on(members.collect(), 1536, Settings::default());
+    world.write_rate = 0.0;
+    for node in 0..3 {
+        let peers = (0..3).filter(|&peer| peer != node);
+        world.delays.entry(node).or_default().distances_ms =
+            peers.map(|peer| (peer, ROUND_TRIP)).collect();
+    }
+    world.run(300);
+    let (took, left) = stop(&mut world, ROUND_TRIP);
+    assert!(took < 10 * ROUND_TRIP && left == 0, "{left} actives were left after {took} ms");
+}
