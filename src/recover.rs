@@ -40,7 +40,7 @@ pub struct Args {
 
     // It gains service without the lost nodes, at once. It is off because acknowledged writes may go.
     // Turn it on once the plan has been read: journal/recover-command.md.
-    /// Go on although members are left out, or have lost their data
+    /// Go on although members are left out, or have lost data, or another lineage's writes are lost
     #[arg(long)]
     accept_data_loss: bool,
 
@@ -78,7 +78,10 @@ pub fn run(args: Args) -> Result<()> {
         Intent::Replace(lineages.collect::<Result<_>>()?)
     };
     let plan = admin.plan_recovery(&intent, &remains)?;
-    print(&describe(&plan, &intent))?;
+    // A drill gives up nothing of its original, and its snapshots are seldom of one moment.
+    let old = if args.copy { Vec::new() } else { admin.old_folders(&plan)? };
+    let may_lose_writes = may_lose_writes(&plan, &old);
+    print(&describe(&plan, &intent, &old))?;
     if plan.with_minority > 0 && lacks_room(&admin.status()?, &plan) {
         print(
             "their second copies will probably not fit on the survivors, and the partitions \
@@ -86,9 +89,9 @@ pub fn run(args: Args) -> Result<()> {
         )?;
     }
     ensure!(
-        args.accept_data_loss || !may_lose_writes(&plan),
-        "nothing was changed. Name every member, with its data, to lose nothing. To go on without \
-         them instead, add --accept-data-loss"
+        args.accept_data_loss || !may_lose_writes,
+        "nothing was changed. Only a recovery of every member, with the latest data of the latest \
+         lineage, loses nothing. To go on as listed instead, add --accept-data-loss"
     );
     if !args.yes {
         confirm()?;
@@ -97,7 +100,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let lineage = LineageId(rand::random());
     admin.recover(&intent, &plan, lineage)?;
-    finish(&admin, &plan, lineage).map_err(|error| {
+    finish(&admin, &plan, lineage, may_lose_writes).map_err(|error| {
         let cause = format!("{error:#}").replace("nothing was changed", "no election was forced");
         anyhow!(
             "the recovery is done, and made lineage {lineage}, but not every partition serves: \
@@ -131,8 +134,11 @@ fn find_lineage(digits: &str, remains: &[Remains]) -> Result<LineageId> {
     }
 }
 
-fn may_lose_writes(plan: &RecoveryPlan) -> bool {
+/// `old` are the survivors whose folders are known to be old.
+fn may_lose_writes(plan: &RecoveryPlan, old: &[u32]) -> bool {
     !plan.given_up.is_empty()
+        || !plan.rivals.is_empty()
+        || !old.is_empty()
         || !plan.blank.is_empty()
         || plan.with_minority + plan.with_no_copy > 0
 }
@@ -145,7 +151,7 @@ fn confirm() -> Result<()> {
     Ok(())
 }
 
-fn describe(plan: &RecoveryPlan, intent: &Intent) -> String {
+fn describe(plan: &RecoveryPlan, intent: &Intent, old: &[u32]) -> String {
     let (survivors, given_up) = (name_nodes(&plan.survivors), name_nodes(&plan.given_up));
     let mut lines = Vec::new();
     if let Intent::Copy = intent {
@@ -166,6 +172,9 @@ fn describe(plan: &RecoveryPlan, intent: &Intent) -> String {
         if !others.is_empty() {
             lines.push(format!("also fenced: {}", others.join(", ")));
         }
+        for rival in &plan.rivals {
+            lines.push(format!("all that lineage {rival} has acknowledged is lost"));
+        }
         if !plan.given_up.is_empty() {
             lines.push(format!(
                 "given up for good: {given_up}. Make sure that they are off: all that they still \
@@ -182,7 +191,10 @@ fn describe(plan: &RecoveryPlan, intent: &Intent) -> String {
     if !plan.blank.is_empty() {
         lines.push(format!("with an empty data folder: {}", name_nodes(&plan.blank)));
     }
-    lines.extend(describe_partitions(plan));
+    if !old.is_empty() {
+        lines.push(format!("with a data folder that is known to be old: {}", name_nodes(old)));
+    }
+    lines.extend(describe_partitions(plan, old));
     lines.join("\n")
 }
 
@@ -196,8 +208,8 @@ fn clean_up(plan: &RecoveryPlan) -> String {
 }
 
 /// The nodes cannot open their copies until they have a leader, so those have only been counted.
-fn describe_partitions(plan: &RecoveryPlan) -> Vec<String> {
-    if !may_lose_writes(plan) {
+fn describe_partitions(plan: &RecoveryPlan, old: &[u32]) -> Vec<String> {
+    if !may_lose_writes(plan, old) {
         return vec![
             "no member is left out: every write that these data folders hold is kept".into(),
         ];
@@ -221,14 +233,14 @@ fn lacks_room(status: &ClusterStatus, plan: &RecoveryPlan) -> bool {
     !braidstream_cluster::Room::has_majorities_on(&status.map, |id| plan.survivors.contains(&id))
 }
 
-/// Returns once every partition serves. It forces elections only if the plan warned of losses.
-fn finish(admin: &Admin, plan: &RecoveryPlan, lineage: LineageId) -> Result<()> {
+/// Returns once every partition serves. It `may_force` elections if the plan warned of losses.
+fn finish(admin: &Admin, plan: &RecoveryPlan, lineage: LineageId, may_force: bool) -> Result<()> {
     let waiting = await_elections(admin, plan, lineage)?;
     if waiting.is_empty() {
         return Ok(());
     }
     let causes = Vec::from_iter(waiting.iter().map(Waiting::to_string));
-    ensure!(may_lose_writes(plan), causes.join("; "));
+    ensure!(may_force, causes.join("; "));
     let attempt = || {
         let forcing = admin.plan_force()?;
         force::print_plan(&forcing)?;

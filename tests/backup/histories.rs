@@ -187,7 +187,7 @@ fn after_following_the_losing_side(site: &Site, recoveries_of_the_loser: usize) 
     drop(loser);
     winner = drill_of(site, &mut winner);
     winner.start_all().unwrap();
-    site.recover(&winner, &[0], &format!("--replace {lost}"));
+    site.recover(&winner, &[0], &format!("--replace {lost} --accept-data-loss"));
     fill(&winner, "new");
     winner
 }

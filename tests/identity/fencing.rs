@@ -29,7 +29,9 @@ fn recover_alone(site: &mut Site, side: Range<u32>) -> String {
 
 /// The way out of a conflict: `side` goes on in place of both lineages.
 fn choose(site: &Site, side: impl Nodes, lineages: [String; 2]) {
-    site.run_line(&site.recover_line(&format!("--replace {} --yes", lineages.join(",")), side));
+    let plan =
+        site.accept_loss(&site.recover_line(&format!("--replace {}", lineages.join(",")), side));
+    assert!(plan.contains("has acknowledged is lost"), "{plan}");
 }
 
 /// Replaces `survivors` with three new nodes.

@@ -48,7 +48,7 @@ fn saved_marks(site: &Site, node: u32) -> Option<HeardMarks> {
     serde_json::from_value(saved["marks"].clone()).ok()
 }
 
-fn await_marks_of_poster(site: &Site, node: u32, count: usize) {
+pub fn await_marks_of_poster(site: &Site, node: u32, count: usize) {
     until("the node has saved how far the others have got", || {
         let marks = saved_marks(site, node).unwrap_or_default();
         marks.values().filter(|it| it.position > POSTER_BYTES as u64).count() == count

@@ -1,6 +1,7 @@
 //! The identity rules on real nodes: who may found a cluster or go on with it, and who may speak
 //! for a node.
 
+mod advice;
 mod copies;
 mod drill_folders;
 mod fencing;
@@ -20,5 +21,6 @@ mod removed_founders;
 mod restarts;
 mod runbooks;
 mod site;
+mod stale_recoveries;
 mod surroundings;
 mod upgrade;

@@ -70,7 +70,7 @@ impl Site {
     }
 
     #[track_caller]
-    fn accept_loss(&self, line: &str) -> String {
+    pub fn accept_loss(&self, line: &str) -> String {
         let plan = self.refuses(&format!("{line} --yes"), "add --accept-data-loss");
         self.run_line(&format!("{line} --yes --accept-data-loss"));
         plan

@@ -56,7 +56,7 @@ pub fn put_back(folder: &Path) {
 }
 
 /// Keeps the Raft file, so that the voters elect a leader and the copies are judged.
-fn put_back_copies(folder: &Path) {
+pub fn put_back_copies(folder: &Path) {
     let old_raft = aside(folder).join("raft");
     fs::remove_dir_all(&old_raft).unwrap();
     fs::rename(folder.join("raft"), old_raft).unwrap();
@@ -139,7 +139,7 @@ fn a_machine_whose_node_has_run_elsewhere_is_not_believed() {
 }
 
 /// Kills all, and gives `nodes` the folders that they had before the seat "late" was sold.
-fn sell_and_restore(site: &mut Site, nodes: Range<u32>, put_back: fn(&Path)) {
+pub fn sell_and_restore(site: &mut Site, nodes: Range<u32>, put_back: fn(&Path)) {
     let folders = Vec::from_iter(nodes.map(|node| site.data_dir(node)));
     site.rig.verify();
     site.kill_all().unwrap();

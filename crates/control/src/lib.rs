@@ -72,7 +72,7 @@ use crate::lifecycle::{Lifecycle, Step};
 use crate::node::Node;
 use crate::process::Process;
 pub use crate::recover::{
-    DiskEvidence, Intent, Preparation, Prepared, RecoveryError, RecoveryPlan, Remains,
+    DiskEvidence, DiskReport, Intent, Preparation, Prepared, RecoveryError, RecoveryPlan, Remains,
     plan_recovery, prepare_recovery,
 };
 pub use crate::reverts::Evidence;

@@ -73,7 +73,7 @@ fn why_fenced(lineage: &Lineage, by: Option<&Lineage>) -> String {
         Some(by) if lineage.has_replaced(by) => format!(
             "is fenced, since its lineage {own} has a node that lineage {other} had removed; its \
              data is untouched. If these nodes have the writes that you keep, switch the others \
-             off, and run `braidstream recover --replace {own},{other}` on these",
+             off, and run `braidstream recover --replace {own},{other} --accept-data-loss` on these",
             other = by.id
         ),
         Some(by) if !by.conflicts_with(lineage) => format!(
@@ -83,7 +83,7 @@ fn why_fenced(lineage: &Lineage, by: Option<&Lineage>) -> String {
         Some(Lineage { id, .. }) => format!(
             "is fenced, since its lineage {own} and lineage {id} have both replaced the same one; \
              its data is untouched. Choose the nodes of one of them, and run \
-             `braidstream recover --replace {own},{id}` on those"
+             `braidstream recover --replace {own},{id} --accept-data-loss` on those"
         ),
         None => format!("is fenced, since its cluster has gone on without it; {WAY_BACK}"),
     }

@@ -41,6 +41,11 @@ impl<S> StoredCopy<S> {
         self.gone_back = true;
     }
 
+    /// Whether it is known to lack a sync, and has not been repaired since.
+    pub fn has_gone_back(&self) -> bool {
+        self.gone_back
+    }
+
     pub(crate) fn needs_repair(&self) -> bool {
         self.damaged || self.gone_back
     }

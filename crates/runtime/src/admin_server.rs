@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::admin::{Digest, NodeStatus, Operation, Request, Response, SiteView, StandbyLag};
 use anyhow::Context;
 use braidstream_cluster::Rebalance;
-use braidstream_control::Control;
+use braidstream_control::{Control, Remains};
 use braidstream_net::Asker;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::Table;
@@ -91,13 +91,7 @@ impl<T: Table> Admin<T> {
             Request::Found { dry_run } => Response::Founded(self.control.found(dry_run).await?),
             Request::Upgrade => Response::Upgraded(self.control.upgrade().await?),
             Request::Members => Response::Members(self.control.known_members()),
-            Request::Remains => {
-                let mut remains = self.control.remains();
-                if let Some(evidence) = &mut remains.disk_evidence {
-                    evidence.log_at_start = self.storage.log_at_start.get().copied();
-                }
-                Response::Remains(Box::new(remains))
-            }
+            Request::Remains => Response::Remains(Box::new(self.remains().await)),
             Request::Seal(ticket) => self.control.seal(ticket).await.map(|()| Response::Done)?,
             Request::Vouch(ticket) => {
                 self.control.vouch(ticket).await?;
@@ -215,6 +209,23 @@ impl<T: Table> Admin<T> {
         }
     }
 
+    /// The control plane's part, with what the data path knows of the disk.
+    async fn remains(&self) -> Remains {
+        let has_old_copies = call(&self.outbox, |node, _| {
+            node.replicator().is_loaded().then(|| node.replicator().has_old_copies())
+        });
+        // There is no data path until the process has registered.
+        let (has_old_copies, at_start) =
+            (has_old_copies.await.flatten(), self.storage.at_start.get());
+        let mut remains = self.control.remains();
+        remains.has_old_copies =
+            has_old_copies.or(at_start.map(|it| it.has_old_copies)) == Some(true);
+        if let Some(evidence) = &mut remains.disk_evidence {
+            evidence.log_at_start = at_start.map(|it| it.log_end);
+        }
+        remains
+    }
+
     pub async fn status(&self, with_partitions: bool) -> NodeStatus {
         let mut status = self.blank_status.clone();
         let filled = call(&self.outbox, move |node, wiring| {
@@ -227,6 +238,9 @@ impl<T: Table> Admin<T> {
         status.waiting_reason = self.control.waiting_reason();
         let raft = self.control.raft_status();
         (status.raft_leader, status.raft_voters) = (raft.leader, raft.voters);
+        if raft.leader.is_none() {
+            status.disk_report = Some(self.remains().await.disk_report());
+        }
         status.raft_is_stalled = raft.is_stalled;
         status.incompatible_peers = raft.incompatible_peers;
         status.credentials = self.credentials.status();

@@ -37,14 +37,19 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Storage {
     pub progress: LoadProgress,
     pub monitor: OnceLock<Monitor>,
-    /// Where the log ended when it was loaded.
-    pub log_at_start: OnceLock<u64>,
+    pub at_start: OnceLock<DiskAtStart>,
     pub sync_times: Mutex<Histogram>,
     pub staged_excerpt: StagedExcerpt,
     pub turns: OnceLock<SavedTurns>,
     record: Arc<DiskRecord>,
     /// Dropping them could wait for ever on a stuck disk, so only [`Self::close`] does.
     threads: Mutex<Option<ManuallyDrop<Threads>>>,
+}
+
+/// What the data folder held when it was loaded.
+pub struct DiskAtStart {
+    pub log_end: u64,
+    pub has_old_copies: bool,
 }
 
 /// Takes the folder's lock, and checks whose it is.
@@ -66,10 +71,9 @@ pub fn spools(config: &Config) -> Spools {
 
 impl Storage {
     pub fn new(record: Arc<DiskRecord>) -> Self {
-        let (progress, monitor, log_at_start, sync_times, turns, staged_excerpt) =
-            Default::default();
+        let (progress, monitor, at_start, sync_times, turns, staged_excerpt) = Default::default();
         let threads = Mutex::default();
-        Self { progress, monitor, log_at_start, sync_times, turns, staged_excerpt, record, threads }
+        Self { progress, monitor, at_start, sync_times, turns, staged_excerpt, record, threads }
     }
 
     /// Seals the log, so that the next start cannot take damage at its end for a torn write.
@@ -143,7 +147,9 @@ impl Storage {
         }
         let (bytes, millis) = (self.progress.bytes_total(), started.elapsed().as_millis() as u64);
         tracing::info!(bytes, millis, "loaded");
-        self.log_at_start.get_or_init(|| loaded.store.synced());
+        let has_old_copies = copies.iter().any(|(copy, _)| copy.has_gone_back());
+        self.at_start
+            .get_or_init(|| DiskAtStart { log_end: loaded.store.synced(), has_old_copies });
         self.monitor.get_or_init(|| loaded.store.monitor());
         outbox.send(Message::Input(Input::Loaded(copies, loaded.store)));
 

@@ -131,6 +131,8 @@ impl Node {
             prepared: Prepared::of(&state),
             has_leader: self.route.fresh_leader().is_some(),
             disk_evidence,
+            has_old_copies: false,
+            raft: Some(state.durable_state()),
             marks,
             newest: if stored.log_id > heard.log_id { stored } else { heard },
             ticket: self.process.tickets.issue(),

@@ -21,12 +21,12 @@ use braidstream_replication::{FIRST_OBSERVER_ID, HeardMarks, NodeId};
 use openraft::{BasicNode, Membership};
 use serde::{Deserialize, Serialize};
 
-pub use self::disk_evidence::DiskEvidence;
+pub use self::disk_evidence::{DiskEvidence, DiskReport};
 pub use self::plan::{RecoveryError, RecoveryPlan, plan_recovery};
 use crate::error::RequestError;
 use crate::storage::Stored;
 use crate::tickets::Ticket;
-use crate::types::{Applied, Ballot, ERA, LogId, StoredMembership, era_of};
+use crate::types::{Applied, Ballot, DurableState, ERA, LogId, StoredMembership, era_of};
 
 /// What the new lineage is to the old one. Only the operator knows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +61,12 @@ pub struct Remains {
     /// `None` once the process has registered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk_evidence: Option<DiskEvidence>,
+    /// Some copy is known to have gone back, and has not been repaired. The host sets it.
+    #[serde(default)]
+    pub has_old_copies: bool,
+    /// Version 0.8.0 does not say.
+    #[serde(default)]
+    pub(crate) raft: Option<DurableState>,
     /// How far it last heard its peers' logs get, at least for those that have died or restarted.
     #[serde(default, skip_serializing_if = "HeardMarks::is_empty")]
     pub(crate) marks: HeardMarks,

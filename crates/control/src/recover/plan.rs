@@ -16,10 +16,13 @@ pub struct RecoveryPlan {
     pub from: LineageId,
     /// Empty for a copy.
     pub replaces: BTreeSet<LineageId>,
+    /// Those of `replaces` that may have served beside or after `from`. Their writes are lost.
+    pub rivals: BTreeSet<LineageId>,
     pub survivors: Vec<NodeId>,
+    /// The other members, and any that a peer says have joined since this map.
     pub given_up: Vec<NodeId>,
-    /// The client addresses at which a node is taken for dead: those of the given-up nodes, of
-    /// any that have joined since this map, and those from which survivors have moved.
+    /// The client addresses at which a node is taken for dead: those of the given-up nodes, and
+    /// those from which survivors have moved.
     pub left_out: BTreeMap<NodeId, String>,
     /// The survivors whose data folders are empty.
     pub blank: Vec<NodeId>,
@@ -105,7 +108,20 @@ pub fn plan_recovery(intent: &Intent, nodes: &[Remains]) -> Result<RecoveryPlan,
             replaced_lineages(named, lineage, nodes)?
         }
     };
-    Ok(RecoveryPlan { from: lineage.id, replaces, ..count_losses(map, nodes) })
+    let rivals = rivals(&replaces, lineage, nodes);
+    Ok(RecoveryPlan { from: lineage.id, replaces, rivals, ..count_losses(map, nodes) })
+}
+
+/// What `from` had replaced was given up then, and what just these nodes have prepared never began.
+fn rivals(
+    replaces: &BTreeSet<LineageId>,
+    from: &Lineage,
+    nodes: &[Remains],
+) -> BTreeSet<LineageId> {
+    let unbegun = nodes.iter().filter(|it| prepared_with_others(it, nodes).is_none());
+    let mut harmless = BTreeSet::from_iter(unbegun.flat_map(Remains::prepared_ids));
+    harmless.extend(from.replaces.iter().chain([&from.id, &from.log()]));
+    replaces - &harmless
 }
 
 fn check_nodes(nodes: &[Remains]) -> Result<(), RecoveryError> {
@@ -221,15 +237,15 @@ fn count_losses(map: &Map, nodes: &[Remains]) -> RecoveryPlan {
     };
     let heard = nodes.values().flat_map(|it| it.heard_members.values());
     let joined = heard.filter(|it| map.member(it.id).is_none() && !map.removed().contains(&it.id));
+    let everyone = || members().chain(joined.clone());
     let CopiesLeft { with_majority, with_minority, with_no_copy } = CopiesLeft::of(map, has_data);
     RecoveryPlan {
         survivors: nodes.keys().copied().collect(),
-        given_up: members()
-            .map(|it| it.id)
+        given_up: BTreeSet::from_iter(everyone().map(|it| it.id))
+            .into_iter()
             .filter(|id| !nodes.contains_key(id) && !map.was_given_up(*id))
             .collect(),
-        left_out: members()
-            .chain(joined)
+        left_out: everyone()
             .filter(is_left_out)
             .map(|it| (it.id, it.client_address.clone()))
             .collect(),

@@ -128,6 +128,11 @@ fn an_operators_word_does_not_outrank_a_boot_record_that_accuses() {
     assert!(!(0..2).any(|id| cluster.is_leading(id)), "elected with an old disk");
 }
 
+fn is_known_to_be_old(all: &[crate::Remains], index: usize) -> bool {
+    let reports = Vec::from_iter(all.iter().map(crate::Remains::disk_report));
+    reports[index].is_known_to_be_old(&reports)
+}
+
 /// Only a voter claims a run, so that cannot be what ends the accusation.
 #[test]
 fn a_non_voters_disk_is_known_to_be_old_until_it_has_registered() {
@@ -145,7 +150,7 @@ fn a_non_voters_disk_is_known_to_be_old_until_it_has_registered() {
         cluster.start(non_voter);
         let all = cluster.remains(&[non_voter]);
         cluster.kill(non_voter);
-        all[0].is_known_to_be_old(&all)
+        is_known_to_be_old(&all, 0)
     };
     assert!(starts_as_old(&mut cluster));
     assert!(starts_as_old(&mut cluster), "a restart has ended the accusation");
@@ -171,7 +176,7 @@ fn a_reboot_does_not_end_the_accusation_of_a_non_voters_disk() {
     cluster.keeps_boot_records = false;
     cluster.start(5);
     let all = cluster.remains(&[5]);
-    assert!(all[0].is_known_to_be_old(&all));
+    assert!(is_known_to_be_old(&all, 0));
 }
 
 #[test]
@@ -188,7 +193,7 @@ fn a_saved_mark_of_the_last_process_shows_an_old_disk_before_any_election() {
         [(last, 101, true), (last, 100, false), (last - 1, 101, false)]
     {
         all[0].marks.insert(1, LogMark { incarnation, position });
-        assert_eq!(all[1].is_known_to_be_old(&all), is_old, "{incarnation} at {position}");
+        assert_eq!(is_known_to_be_old(&all, 1), is_old, "{incarnation} at {position}");
     }
 }
 

@@ -67,6 +67,11 @@ impl<S: State> Replicator<S> {
         }
     }
 
+    /// Whether some copy is known to have gone back, and has not been repaired.
+    pub fn has_old_copies(&self) -> bool {
+        self.copies.iter().any(|it| it.stored.gone_back)
+    }
+
     /// Sends a mark if one is due. `position` is the length of the journal that is on the disk.
     pub fn share_log_position(&mut self, position: u64) {
         let interval = LONGEST_INTERVAL.min(INTERVAL_PER_LINK * self.links.len() as Millis);
@@ -75,7 +80,7 @@ impl<S: State> Replicator<S> {
             return;
         }
         marks.told = Some((position, batch, self.now));
-        marks.is_repaired = marks.is_repaired || !self.copies.iter().any(|it| it.stored.gone_back);
+        self.log_marks.is_repaired = self.log_marks.is_repaired || !self.has_old_copies();
         for link in Vec::from_iter(self.links.keys().copied()) {
             self.send_mark(link);
         }

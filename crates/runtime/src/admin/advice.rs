@@ -3,7 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use braidstream_cluster::{CopiesLeft, name_nodes, no_write_is_lost_unless};
+use braidstream_cluster::{CopiesLeft, Waiting, is_majority, name_nodes, no_write_is_lost_unless};
+use braidstream_control::DiskReport;
 use braidstream_replication::NodeId;
 
 use crate::admin::{ClusterStatus, NodeState, NodeStatus};
@@ -14,10 +15,8 @@ impl ClusterStatus {
     /// If the cluster waits only because restarted nodes cannot show that their disks are intact.
     pub fn advice_to_vouch(&self) -> Option<String> {
         let nodes = Vec::from_iter(match self.raft_leader {
-            Some(_) => {
-                self.waiting.iter().flat_map(|it| &it.risk.unproven_nodes).copied().collect()
-            }
-            None => self.restarted_beside_most_voters(),
+            Some(_) => self.unproven_beside_most_copies(),
+            None => self.disk_reports().map(|it| DiskReport::to_vouch_for(&it)).unwrap_or_default(),
         });
         let addresses = Vec::from_iter(nodes.iter().filter_map(|&id| self.address_of(id)));
         (!nodes.is_empty()).then(|| {
@@ -31,17 +30,29 @@ impl ClusterStatus {
         })
     }
 
-    /// The nodes that have yet to register, if some voter is missing and most are not.
-    fn restarted_beside_most_voters(&self) -> BTreeSet<NodeId> {
-        let has_data = |it: &&NodeStatus| {
-            it.state != NodeState::Down && it.lineage.is_some() && !it.fenced && !it.misplaced
+    /// No word helps a partition that has too few live copies to commit.
+    fn unproven_beside_most_copies(&self) -> BTreeSet<NodeId> {
+        let could_commit = |waiting: &&Waiting| {
+            let mut partitions = waiting.partitions.iter().filter_map(|&id| self.map.partition(id));
+            partitions.any(|it| is_majority(&it.assignment.copies, |id| self.map.is_alive(id)))
         };
-        let running = Vec::from_iter(self.nodes.iter().filter(has_data));
-        let is_running = |id: &&NodeId| running.iter().any(|it| it.id == **id);
-        let would_lead = running.iter().any(|NodeStatus { raft_voters: voters, .. }| {
-            (voters.len() / 2 + 1..voters.len()).contains(&voters.iter().filter(is_running).count())
-        });
-        running.iter().filter(|it| would_lead && it.incarnation == 0).map(|it| it.id).collect()
+        let waiting = self.waiting.iter().filter(could_commit);
+        waiting.flat_map(|it| &it.risk.unproven_nodes).copied().collect()
+    }
+
+    /// Of the nodes that run where they belong. `None` while one still follows a leader.
+    fn disk_reports(&self) -> Option<Vec<DiskReport>> {
+        let running = self.nodes.iter().filter(|it| it.state != NodeState::Down);
+        let report = |it: &NodeStatus| match it.knows_cluster_version(4) {
+            true => it.disk_report.clone(),
+            false => Some(DiskReport::unknown(
+                it.id,
+                it.lineage.clone(),
+                it.incarnation != 0,
+                &it.raft_voters,
+            )),
+        };
+        running.filter(|it| !it.needs_operator()).map(report).collect()
     }
 
     /// For a cluster that has a Raft leader. Each of [`Self::waiting`] says what is at risk.
@@ -92,7 +103,13 @@ impl ClusterStatus {
         let addresses = Vec::from_iter(addresses).join(",");
         let command = format!("`braidstream recover --replace {} --nodes {addresses}`", lineage.id);
         let ids = |nodes: &[&NodeStatus]| Vec::from_iter(nodes.iter().map(|it| it.id));
-        let has_data = |id| running.iter().any(|it| it.id == id && it.lineage.is_some());
+        let reports = Vec::from_iter(running.iter().filter_map(|it| it.disk_report.clone()));
+        // A node with an empty folder shows the lineage of the peers that it has met.
+        let has_data = |id| {
+            running.iter().any(|it| it.id == id && it.lineage.is_some())
+                && !reports.iter().any(|it| it.id == id && it.is_empty())
+        };
+        let is_any_old = reports.iter().any(|it| it.has_lost_writes(&reports));
         let left = CopiesLeft::of(&self.map, has_data);
         let risk = match missing.len() {
             0 => {
@@ -107,7 +124,7 @@ impl ClusterStatus {
                 left.with_no_copy
             ),
             // Two missing nodes may have moved copies since this map.
-            1 if left.with_majority > 0 && left.with_minority == 0 => {
+            1 if left.with_majority > 0 && left.with_minority == 0 && !is_any_old => {
                 no_write_is_lost_unless(&ids(&running))
             }
             _ => "any acknowledged write that only they have is lost".into(),

@@ -5,7 +5,7 @@ use std::fmt;
 
 use braidstream_cluster::{Lineage, LineageId, LowWeight, Map, Overload, Slowness};
 use braidstream_config::{Config, Member};
-use braidstream_control::Standing;
+use braidstream_control::{DiskReport, Standing};
 use braidstream_replication::{Epoch, Incarnation, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +80,9 @@ pub struct NodeStatus {
     /// It leads, and has had entries to commit for seconds, but has committed none.
     pub raft_is_stalled: bool,
     pub raft_voters: Vec<NodeId>,
+    /// Set while it has no Raft leader, for the advice on how to get one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_report: Option<DiskReport>,
     /// The peers whose version cannot run beside this node's.
     pub incompatible_peers: Vec<NodeId>,
     /// The wall clock minus cluster time.

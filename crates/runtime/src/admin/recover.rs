@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_cluster::{LineageId, NodeInfo};
-use braidstream_control::{Intent, RecoveryPlan, Remains, plan_recovery, prepare_recovery};
+use braidstream_control::{
+    DiskReport, Intent, RecoveryPlan, Remains, plan_recovery, prepare_recovery,
+};
 use braidstream_net::NotAdmin;
 use braidstream_replication::NodeId;
 
@@ -49,7 +51,8 @@ impl Admin {
         let started = Instant::now();
         loop {
             let all = self.remains_now()?;
-            let Some(id) = all.iter().find(|it| it.is_loading()).map(|it| it.info.id) else {
+            let Some(id) = disk_reports(&all).iter().find(|it| it.is_loading()).map(|it| it.id)
+            else {
                 return Ok(all);
             };
             ensure!(
@@ -105,9 +108,12 @@ impl Admin {
             ensure!(node.fenced_by.is_none(), "{UNCHANGED}: node {id} is fenced");
         }
         // A node that has run all along needs no word, so nobody names it, but it knows the most.
-        let all = [self.remains_of_others(&remains), remains.clone()].concat();
-        let (old, intact): (Vec<_>, Vec<_>) =
-            self.seeds.iter().zip(&remains).partition(|(_, it)| it.is_known_to_be_old(&all));
+        let all = disk_reports(&[self.remains_of_others(&remains), remains.clone()].concat());
+        let (old, intact): (Vec<_>, Vec<_>) = self
+            .seeds
+            .iter()
+            .zip(&remains)
+            .partition(|(_, it)| it.disk_report().is_known_to_be_old(&all));
         let vouch = |(seed, node): (&String, &Remains)| {
             self.call(seed, &Request::Vouch(node.ticket), SLOW_TIMEOUT).map(|()| node.info.id)
         };
@@ -133,6 +139,31 @@ impl Admin {
             self.check_are_no_clones(remains)?;
         }
         Ok(plan)
+    }
+
+    /// The seeds whose folders are known to lack something that their nodes had synced.
+    pub fn old_folders(&self, plan: &RecoveryPlan) -> Result<Vec<NodeId>> {
+        let reports = disk_reports(&self.remains_once_loaded().context(UNCHANGED)?);
+        let is_old = |(seed, named): (&String, &DiskReport)| match plan.left_out.get(&named.id) {
+            // A boot record also accuses a later folder that has run elsewhere, and now moves back.
+            Some(former) => {
+                named.was_heard_further(&reports) || self.was_copied_before_its_seal(seed, former)
+            }
+            None => named.has_lost_writes(&reports),
+        };
+        let verdicts = in_parallel(self.seeds.iter().zip(&reports), is_old);
+        let old = reports.iter().zip(verdicts).filter(|(_, is_old)| *is_old);
+        Ok(old.map(|(it, _)| it.id).collect())
+    }
+
+    /// Every later copy of a folder has its seal or fence, so one without it is from before.
+    fn was_copied_before_its_seal(&self, seed: &str, former_address: &str) -> bool {
+        let copy = self.node_status(seed, false).ok();
+        let Some(copy) = copy.filter(|it| !it.fenced && it.prepared_lineage.is_none()) else {
+            return false;
+        };
+        let original = self.node_status(former_address, false).ok();
+        original.is_some_and(|it| it.fenced && (it.id, it.lineage) == (copy.id, copy.lineage))
     }
 
     /// A clone whose config still has its original's addresses leaves nobody out, and would fence
@@ -185,4 +216,8 @@ impl Admin {
              again unless `status` shows a Raft leader",
         )
     }
+}
+
+fn disk_reports(remains: &[Remains]) -> Vec<DiskReport> {
+    remains.iter().map(Remains::disk_report).collect()
 }
