@@ -8,6 +8,8 @@ Rank 2. Fixed. [K49](k49-080-node-exits-before-clients-hear.md) was the row's ot
 
 **Fix.** The number at a time grows with the distance, so that as many end in a second. Both time limits now count from when the node's actives last fell to a new low. A stop that gets no further ends as before.
 
+We first went only by the links' best round trips. The tester's script adds its delay to links that are up, so its stop had no error but took 60 s. A stopping node now also goes by its latest round trip. Others do not, since an overload lengthens that too.
+
 Either half alone leaves the bug. More at a time still meets the limit with more partitions, or on a slower Raft log. Waiting alone would take a minute here, which is when systemd kills the node.
 
 **Cost.** At 120 ms, 800 partitions pause at a time, each for as long as before. Drains and returns get the same allowance, within the pace that a busy node has room for.

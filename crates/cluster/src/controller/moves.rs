@@ -107,7 +107,11 @@ enum Work {
 /// A handover takes a batch interval and about four round trips. A far node runs more at a time, so
 /// that it ends as many in a second.
 fn handovers_at_a_time(view: &View, node: NodeId) -> usize {
-    let batches = 1 + 4 * view.distances.longest_from(node) / view.settings.batch_interval.max(1);
+    // A link's distance is its best time ever. A stop must be quick even if the route has grown longer.
+    let stopping = view.vitals(node).filter(|it| it.stopping);
+    let latest = stopping.and_then(|it| it.delays.round_trips_ms.iter().map(|&(_, ms)| ms).min());
+    let round_trip = view.distances.longest_from(node).max(latest.unwrap_or(0));
+    let batches = 1 + 4 * round_trip / view.settings.batch_interval.max(1);
     view.settings.handovers_per_node * batches as usize
 }
 
