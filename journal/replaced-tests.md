@@ -337,3 +337,10 @@ Some expected failures became limits. We asked of each whether a refusal could a
 | Test | Change |
 |---|---|
 | `work_past_the_limit_is_refused_and_has_no_effect` | By design. It demanded that a trim of 119,999 members be refused, which was the cause of [Y39](bugs/y39-backlogs-stop-job-queues.md). That line is gone, and `the_trims_of_one_transaction_have_a_limit` demands a refusal at the new limit. |
+
+## For L6
+
+| Test | Change | Why |
+|---|---|---|
+| `choose` in `tests/identity/fencing.rs` | Stricter. `recover --replace A,B` must first refuse and name the loss, and then gets `--accept-data-loss`. | It gave up one side's writes without the flag, which was [the bug](bugs/l06-080-recover-gives-up-writes-unasked.md). |
+| `after_following_the_losing_side` in `tests/backup/histories.rs` | It gives that flag. | The same |

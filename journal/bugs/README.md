@@ -29,7 +29,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 ### Operators' tools
 
 - Running an interrupted `restore` again can take over twenty times as long as a first run. [More](new-second-restore-is-slow.md)
-- `status` can name a node with an empty disk in its advice to `vouch`, which then refuses. Leave that node out.
 - An admin command that is under way as the Raft leader stops says that its outcome is unknown. Run it again.
 - A removed node that starts with an empty disk is refused, but does not exit. Stop it. [More](new-removed-node-runs-on.md)
 - If a node of either site falls silent during the pause of `standby switch`, neither site sells for up to 13 s. [More](../checks-of-0.8.0.md#upgrades-and-the-newest-features)
@@ -43,7 +42,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 ### Several failures at once
 
 - A node that has missed a move or removal, and 16 starts of itself or of the member that had started last, is fenced and must be emptied. [More](../provenance.md#what-is-left)
-- If one node of three dies over half a second before the other two, those two must both return. The first and one other are not enough, even if `status` offers `vouch`. [More](../restarts-on-the-same-boot.md)
+- If one node of three dies over half a second before the other two, those two must both return. The first and one other are not enough. [More](../restarts-on-the-same-boot.md)
 - If one voter of three dies, and a second restarts before the first has lost its vote, all partitions wait until the first returns or an operator runs `vouch`. So they do with two of five, and a third. Losing the vote takes up to 1 s if the process of one of three died, and otherwise about 4 s. With `trust_boot_record`, this takes a reboot. [More](k52-restart-after-a-death.md)
 - If one node of three is cut off, and a second dies before the cut ends, nothing fails over until the second returns or an operator runs [`recover`](../../docs/recovery.md#losing-a-site). This takes a cut of over 3 s, or one of half a second that resets the node's connections. No data is lost. [More](new-live-voter-demoted.md)
 - With no Raft majority, writes in flight at a partition that has stopped wait 1.75 s, once. [More](../stopped-partitions.md)
@@ -90,7 +89,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - If buyers decide after their holds have left memory, the disk reads can overload a cluster for the rest of the sale. [More](../where-the-time-goes.md#with-2-gib-a-node-121f299e)
 - At the peak, on virtual servers with busy hosts, a lost zone overloads some survivors while others have room. Slots have had no write for 23 s. The nodes of a smaller rack hold more copies, yet [lead as many partitions](../uneven-servers.md#what-stands-in-the-way), and fall behind first. [More](../where-the-time-goes.md#after-the-second-speed-work)
 - `chaos sick overload` failed 1 short run of 4, since three actives were lent as the overload ended. [More](../uneven-servers.md#an-overload)
-- Between nodes with no cores to spare, moves wait for room, and have taken two minutes. [More](../room-for-faults.md)
+- Between nodes with no cores to spare, moves wait for room, and have taken two minutes. [More](k29-080-moves-without-room-are-slow.md)
+- In an overload, a healthy node can be called slow for its checkpoints, and lose all its actives. [More](k25-080-slow-verdict-takes-all-actives.md)
 - Beside 0.7.0, one hot key is about a tenth slower, and a write on an idle cluster takes 0.07 to 0.3 ms longer. Bursts of a few seconds, flat out, may be up to a fifth slower. [More](../cold-connections.md#beside-070)
 - Old deadlines on disk can delay the `expired` events of other keys by some seconds.
 - A boot record on a disk that hangs blocks the node's links. Keep it in memory.
@@ -100,7 +100,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - On crowded cores, a loaded node's healthy disk can be called slow. So was one, once, in a stall of a disk that all nodes shared. [More](../checks-of-0.7.0.md#the-testers-scripts)
 - Beside a flood of costly scripts in all partitions, other clients' writes have waited 0.44 s, and 0.66 s on too few cores. [More](../full-size-tests.md#noisy-clients-on-080)
 - A client that scans fast enough to overload its node can make actives move, which ends its `SCAN` with an error. Use `CLUSTERSCAN`.
-- With data of several times `memory_limit`, repeated restarts under heavy load can leave [a backlog that outlasts them](../separate-servers.md#through-power-cuts). Lower the load until it clears. [More](x85-backlog-outlasts-restarts.md)
+- With data of several times `memory_limit`, repeated restarts under heavy load can leave [a backlog that outlasts them](../separate-servers.md#through-power-cuts). Lower the load until it clears. [More](x85-backlog-outlasts-restarts.md) Near the limit, [one restart is enough](k26-080-restart-leaves-a-backlog.md).
 - On machines with too few cores, partitions have gone up to 8 s without an active, and answers have taken up to 3.6 s or been `AMBIGUOUS` with no fault. No answer was wrong. [More](k73-unexplained-pauses.md)
 - Under a crowd of clients, a node may keep only half of its best rate. A connection that opens amid a crowd of new ones with costly scripts can wait 1.5 s, or get `TRYAGAIN`. [More](k74-crowds.md)
 - While many connections leave large replies unread, a script that reads `TIME` and has a large reply holds up its partition until some are closed. Other requests have waited 0.6 s, and one client's rate fell 14-fold. [More](../checks-of-0.8.0.md#the-last-fixes)
@@ -131,7 +131,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - These have no expected-failure test yet:
   - Delays: lagging checkpoints, actives that keep moving, the entries that compare rates or times, and those that take crowded or too few cores.
-  - Tools and clients: gateways, the advice to vouch for an empty node, `promtool`, TLS 1.2, what `status` says of a node at its ceiling, a `rebalance` just after a declined copy, and the demo's errors under overload.
+  - Tools and clients: gateways, `promtool`, TLS 1.2, what `status` says of a node at its ceiling, a `rebalance` just after a declined copy, and the demo's errors under overload.
 - The data simulator has only small collections, forces only elections that lose nothing, and by our reading never gives a copy a stand-in.
 - Seen, but not traced: drains that took over 60 s on saturated disks beside a stalling node, and `OOM` for 4 s after a replica full of waste restarted beside a frozen one.
 - About 1 in 10,000 of the data simulator's seeds fails, and 1 in 1,000 of those with storms of freezes, mostly since its checks do not excuse every case in which [most clocks are not right](../../docs/guarantees.md#limits). None of those lost a write. [More](../clock-limits.md#earlier-seeds)
