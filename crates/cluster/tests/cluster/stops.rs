@@ -1,6 +1,6 @@
 //! A node that is asked to stop hands over every active first, however far away its peers are.
 
-use braidstream_cluster::{MemberState, NodeInfo, Settings};
+use braidstream_cluster::{Command, MemberState, NodeInfo, Settings, Step};
 use braidstream_replication::{Millis, NodeId};
 
 use crate::model::{World, info};
@@ -37,19 +37,26 @@ fn a_stop_that_gets_no_further_ends() {
 
 const ROUND_TRIP: Millis = 120;
 
-fn assert_stops_in_a_few_round_trips(set_apart: fn(&mut World, NodeId)) {
+fn assert_hands_over_all_at_once(set_apart: fn(&mut World, NodeId)) {
     let members = (0..3).map(|id| NodeInfo { rack: Some(format!("region{id}")), ..info(id) });
     let mut world = World::running_on(members.collect(), 768, Settings::default());
     world.write_rate = 0.0;
     (0..3).for_each(|node| set_apart(&mut world, node));
     world.run(300);
-    let (took, left) = stop(&mut world, ROUND_TRIP);
-    assert!(took < 10 * ROUND_TRIP && left == 0, "{left} actives were left after {took} ms");
+    let actives = world.actives_on(0);
+    assert_eq!(stop(&mut world, ROUND_TRIP).1, 0);
+    let handovers = world.applied.iter().map(|command| match command {
+        Command::Steps(steps) => {
+            steps.iter().filter(|it| matches!(it.step, Step::HandOver(Some(_)))).count()
+        }
+        _ => 0,
+    });
+    assert_eq!(handovers.max(), Some(actives));
 }
 
 #[test]
 fn a_far_node_hands_over_more_at_a_time() {
-    assert_stops_in_a_few_round_trips(|world, node| {
+    assert_hands_over_all_at_once(|world, node| {
         let peers = (0..3).filter(|&peer| peer != node);
         world.delays.entry(node).or_default().distances_ms =
             peers.map(|peer| (peer, ROUND_TRIP)).collect();
@@ -58,5 +65,5 @@ fn a_far_node_hands_over_more_at_a_time() {
 
 #[test]
 fn so_does_one_whose_links_were_short_when_they_began() {
-    assert_stops_in_a_few_round_trips(|world, node| _ = world.late_ms.insert(node, ROUND_TRIP / 2));
+    assert_hands_over_all_at_once(|world, node| _ = world.late_ms.insert(node, ROUND_TRIP / 2));
 }
