@@ -104,8 +104,8 @@ enum Work {
     Return,
 }
 
-/// A handover takes a batch interval and about four round trips. A far node runs more at a time, so
-/// that it ends as many in a second.
+/// A handover takes a batch interval and about four round trips. More run at a time from a far node, so
+/// that as many end in a second.
 fn handovers_at_a_time(view: &View, node: NodeId) -> usize {
     // A link's distance is its best time ever. A stop must be quick even if the route has grown longer.
     let stopping = view.vitals(node).filter(|it| it.stopping);
@@ -157,7 +157,7 @@ impl<'a> Throttle<'a> {
             };
             let limit = match need.0 {
                 Work::Handover if is_relief => usize::MAX,
-                Work::Handover => handovers_at_a_time(view, need.1),
+                Work::Handover => handovers_at_a_time(view, partition.active().unwrap_or(need.1)),
                 Work::Return => self.returns_per_node,
                 Work::Sending | Work::Receiving => self.moves_per_node,
             };
