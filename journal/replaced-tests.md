@@ -313,8 +313,8 @@ Some expected failures became limits. We asked of each whether a refusal could a
 
 | Test | Verdict of its author |
 |---|---|
-| `a_gateway_that_hears_no_node_honours_no_rules_that_may_be_old` | By design. It demanded refusals from a gateway whose nodes were paused, which was the cause of [Y35](bugs/y35-gateway-pause-ends-workers.md). It now demands no answer until a node speaks, and then the right one. |
-| `a_login_at_a_node_that_is_cut_off_ends_if_its_password_turns_out_to_be_withdrawn` | Stricter. Such a login is now refused, and `a_login_goes_by_the_rules_that_the_node_has_once_a_table_has_answered` demands that. |
+| `a_gateway_that_hears_no_node_honours_no_rules_that_may_be_old` | By design. It demanded refusals from a gateway whose nodes were paused, which was the cause of [Y35](bugs/y35-gateway-pause-ends-workers.md). It now demands no answer until a node speaks, and then the right one. A tester (a model) found that it withdrew no password, so `a_gateway_that_heard_no_node_takes_no_password_that_was_withdrawn_meanwhile` does. |
+| `a_login_at_a_node_that_is_cut_off_ends_if_its_password_turns_out_to_be_withdrawn` | Restored. Its author called `a_login_goes_by_the_rules_that_the_node_has_once_a_table_has_answered` stricter. A tester (a model) found that it cuts no node off, and so hid [a bug](bugs/new-withdrawn-password-stays-in-an-upgrade.md). Both now run. |
 | `a_bad_library_is_refused_and_replaces_nothing` | The error has new words. It also demands that users still have room. |
 
 ## Sizes and purge points, for 0.9.0
