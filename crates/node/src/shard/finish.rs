@@ -5,6 +5,7 @@ use std::io;
 use braidstream_replication::{PartitionId, Seqno};
 
 use super::job::{Evaluated, Finished, Outcome};
+use super::lanes::may_be_handshake;
 use super::tables::{Effect, Tables};
 use super::{Nanos, Running, Shard};
 use crate::admission::{Holdings, Wait};
@@ -168,7 +169,9 @@ impl<T: Table> Shard<T> {
         let index = self.slot_of(partition);
         self.lanes.charge(lane, time);
         if let Some(ticket) = ticket {
-            self.lanes.note_cost(ticket, time);
+            if !unanswered.is_some_and(|(request, _)| may_be_handshake(request)) {
+                self.lanes.note_cost(ticket, time);
+            }
             self.slots[index].load.count(time);
         }
         // Another thread has gone on meanwhile, and may have blocked flows for this job's sake.

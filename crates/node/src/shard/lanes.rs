@@ -4,8 +4,8 @@
 //! alike enough to take turns by count, and only the few lanes need to be shared by time.
 
 use super::Nanos;
-use crate::Ticket;
 use crate::request::ClientId;
+use crate::{Request, Ticket};
 
 /// The mean costs that end each lane.
 const QUICK: Nanos = 100_000;
@@ -23,6 +23,14 @@ const REMEMBERED_JOBS: u32 = 32;
 const UPKEEP_YIELD: Nanos = 8;
 /// ...until upkeep has had work for this long without a break.
 const UPKEEP_PATIENCE: Nanos = 200_000_000;
+/// No library sends more requests than this as it connects.
+const HANDSHAKE_REQUESTS: u32 = 16;
+
+/// A login asks a table, and is cheap. If that counted, a costly crowd would start in the quick lane.
+#[inline]
+pub(super) fn may_be_handshake(request: Request) -> bool {
+    request.is_keyless && request.ticket.sequence < HANDSHAKE_REQUESTS
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
