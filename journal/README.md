@@ -28,6 +28,12 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [everyday-commands](everyday-commands.md) | Valkey's own formats for sketches, places and payloads, and an export |
 | | [standby](standby.md) | Turns in the map and in each log decide which of two sites sells |
 | | [formats-of-0.8.0](formats-of-0.8.0.md) | What changes, runs and snapshots need for cheap upkeep, gateways and a standby |
+| | [formats-of-0.9.0](formats-of-0.9.0.md) | One new cluster version, and optional fields for the rest |
+| | [which-site-sells](which-site-sells.md) | Every step between two sites is conditional on what it read |
+| | [one-order-of-rules](one-order-of-rules.md) | Tables check that a request was admitted by the current users and functions |
+| | [session-memory](session-memory.md) | Gateways' sessions have one bound for a node, and go with no further write |
+| | [one-way-for-messages](one-way-for-messages.md) | A gateway's messages take one path, and events carry their place |
+| | [blocking-reads-at-a-gateway](blocking-reads-at-a-gateway.md) | The node decides about the list, and the gateway about its client |
 | | [older-programs](older-programs.md) | Run beside the last release only |
 | | [tail](tail.md) | A consumer is a replicator that counts for nothing |
 | Control | [elections](elections.md) | When an election may be decided |
@@ -46,6 +52,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [restarts-on-the-same-boot](restarts-on-the-same-boot.md) | A restart with no reboot is like a pause |
 | | [trusting-the-boot-record](trusting-the-boot-record.md) | Why that now takes a setting or an operator's word, and what shows a revert |
 | | [forced-leases](forced-leases.md) | A forced election outwaits the old active |
+| | [boots-beside-a-lost-clock](boots-beside-a-lost-clock.md) | What time is after most machines boot beside a frozen one |
 | | [old-machines](old-machines.md), [two-old-disks](two-old-disks.md), [heard-marks](heard-marks.md) | What no node can tell apart, and what it can |
 | | [bad-blocks](bad-blocks.md) | A bad block costs at most its own keys |
 | | [gaps-in-runs](gaps-in-runs.md) | A run opens with any number of bad sectors |
@@ -107,6 +114,8 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [checkpoints](checkpoints.md) | Deltas against whole images, and catch-up of a hot partition |
 | | [sorted-runs](sorted-runs.md) | Our own files against RocksDB and fjall, and what reading from disk will need |
 | Storage | [store-recovery](store-recovery.md) | Telling a torn log from a damaged one |
+| | [exact-sizes](exact-sizes.md) | One ledger for a table's size |
+| | [merges-for-memory](merges-for-memory.md) | Merges also start for the indexes that they free |
 | | [load-counts-as-a-sync](load-counts-as-a-sync.md) | Why a copy stayed proven after it lost a write that it had loaded |
 | | [reads-from-disk](reads-from-disk.md) | Tables over runs: eviction, repeated jobs, ranks, scans and expiry |
 | | [upkeep](upkeep.md) | Checkpoints and merges get time by their debt, and merges go by level |
@@ -117,6 +126,8 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [expiry-from-lists](expiry-from-lists.md) | Holds on disk expire with no lookups: lists of deadlines, and a second filter |
 | | [field-expiry](field-expiry.md) | The expiry of a hash's fields |
 | Clients | [client-port](client-port.md) | Batches, order and push-back |
+| | [typed-refusals](typed-refusals.md) | A refusal is a type until the port writes it |
+| | [stopping](stopping.md) | What a planned stop still starts, and when it closes |
 | | [pipeline-order](pipeline-order.md) | A refusal stops what is behind it, and a pipeline is never told to try again |
 | | [dead-node-reminders](dead-node-reminders.md) | Telling libraries about a dead node, since undone |
 | | [events](events.md) | Messages ride on replies, and the copy that staged a change tells of it |
@@ -127,6 +138,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [watch-modes](watch-modes.md) | The login says whether a transaction needs its watch |
 | | [noisy-clients](noisy-clients.md) | What costly clients do to the others, before and after the rebuilt node |
 | Operations | [status-and-verify](status-and-verify.md) | Status and verify run in the client |
+| | [flush-fence](flush-fence.md) | A flush deletes only what is older than itself |
 | | [backup](backup.md) | Store the stream, ask the nodes what is acknowledged, and restore as a client |
 | | [monitoring](monitoring.md) | Time requests by the turn, and sample keys by the second |
 | | [access](access.md) | Two passwords, certificates that name a node, reloading, and full ports |

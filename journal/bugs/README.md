@@ -1,7 +1,7 @@
 # Bugs
 
 Rank 1 loses confirmed data, sells a seat twice, misleads about lost data, or stops a node. Rank 2 is any other wrong answer, or an
-outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `9a762b6`; those named `x` were known at `b7778e03`, and those named `new` were found at other times. The testers are all models.
+outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `9a762b6`; those named `x` at `b7778e03`, and those named `y`, `l` or with `080` at `5add08da`. Those named `new` were found at other times. The testers are all models.
 
 "A limit" means that what is left of the bug breaks one of [the guarantees' assumptions](../../docs/guarantees.md#limits). "A quirk" means that it is [a library's own](../../docs/clients.md#quirks).
 
@@ -96,6 +96,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - A boot record on a disk that hangs blocks the node's links. Keep it in memory.
 - A failover under heavy load [can pass 1 s](../earlier-performance.md#through-a-rebalance-and-a-crash) on nodes with no cores to spare. [More](../warm-replicas.md)
 - Offered several times its rate, a cluster can fall to about half of it, and clients that resend can keep it slow for over 8 s afterwards. [More](../admission.md)
+- Under a million pipelined writes that are resent, a node can refuse nearly all while its tables are idle. [More](y88-port-refuses-beside-idle-tables.md)
 - If its machine becomes overloaded after `demo` has chosen its rate, the rebalance can last as long as the overload, and client errors then fail the demo. [More](new-demo-blames-loans-on-moves.md)
 - On crowded cores, a loaded node's healthy disk can be called slow. So was one, once, in a stall of a disk that all nodes shared. [More](../checks-of-0.7.0.md#the-testers-scripts)
 - Beside a flood of costly scripts in all partitions, other clients' writes have waited 0.44 s, and 0.66 s on too few cores. [More](../full-size-tests.md#noisy-clients-on-080)
@@ -119,6 +120,14 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 ### Gateways
 
 - Its `TRYAGAIN` and `AMBIGUOUS` speak of a missing majority even when only its own link is cut.
+- If three voters of seven nodes are cut from the other four, it refuses the keys that those four serve. [More](y49-gateway-in-a-split.md)
+- When the admin password that its links logged in with is withdrawn, they close, and so do its subscribers. [More](y24-gateway-keeps-old-terms.md)
+- If a node dies or a link breaks just as it pops a job of over 64 KiB, the job is lost, and its client gets `AMBIGUOUS`. [More](y38-drain-throws-away-popped-jobs.md)
+
+### Access
+
+- The audit log misses restores, names some wrong users, and drops lines while its output is blocked. `ACL LOG` misses refused admin commands. [More](y28-gaps-in-the-audit-log.md)
+- Observers can have a node keep 17 MiB each, outside its budget. [More](y07-observers-frames.md)
 
 ### Commands
 
@@ -449,6 +458,66 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A cluster stopped for a forced node that it had removed, if they met while it restarted](new-winner-restarts.md) |
 | 1 | Fixed | [A lone old node outranked the real cluster, which stopped](new-word-outranks-cluster.md) |
 | 1 | Fixed | [Wrong clocks that were outvoted one at a time spoiled a backup](new-wrong-clocks-in-turn.md) |
+| 1 | Open | [Damage in the only current log costs all later writes](k01-080-damage-costs-later-writes.md) |
+| 1 | A limit | [After a forced promotion the old site sells until a command reaches it](k08-080-old-site-sells-until-reached.md) |
+| 1 | Fixed | [A clean stop did not seal the log](l03-080-clean-stop-does-not-seal-the-log.md) |
+| 1 | Partly fixed | [`recover` gives up writes that it can see, with no `--accept-data-loss`](l06-080-recover-gives-up-writes-unasked.md) |
+| 1 | Fixed | [A certificate login's refused `MULTI` lets half a transaction apply](new-certificate-login-splits-a-transaction.md) |
+| 1 | Fixed | [After a wake for nothing, a closed client takes a later job](new-empty-wake-lets-a-closed-client-take.md) |
+| 1 | Fixed | [A flush applies in the middle of a refused pipeline](new-flush-passes-a-refused-request.md) |
+| 1 | Fixed | [A mend at the source deleted the standby's good copy](new-mend-at-the-source-empties-the-standby.md) |
+| 1 | Fixed | [A recovered standby showed a lag of 0.1 s, and sold old seats again](new-recovered-standby-hides-its-gap.md) |
+| 1 | Fixed | [A clean restart of one node loses sharded messages at the others](new-restart-loses-sharded-messages.md) |
+| 1 | Fixed | [A gateway drops confirmed sharded messages, and their subscriber stays connected](new-sharded-message-lost-at-a-gateway.md) |
+| 1 | Fixed | [A returning node read every deleted row, and kept them all](new-snapshot-keeps-deleted-rows-in-memory.md) |
+| 1 | Fixed | [After a later switchover, a replaced site could never be fenced](new-switchover-forgets-the-old-site.md) |
+| 1 | Fixed | [Two promotions at once left both sites selling](new-two-promotions-both-sell.md) |
+| 1 | Fixed | [In a rolling upgrade, a withdrawn password gets in for good](new-withdrawn-password-stays-in-an-upgrade.md) |
+| 1 | Fixed | [The replies that nodes keep for a gateway fill them](y01-gateway-replies-fill-the-nodes.md) |
+| 1 | Fixed | [Unfinished TLS handshakes take a node past its bound](y02-unfinished-handshakes.md) |
+| 1 | Fixed | [One `FUNCTION LOAD` stops Raft](y12-one-library-stops-raft.md) |
+| 1 | Fixed | [A late load or `SETUSER` undoes a later one](y13-late-edit-undoes-a-later-one.md) |
+| 1 | Fixed | [A deleted user makes itself again, or replaces the functions](y14-deleted-user-edits.md) |
+| 1 | Fixed | [A withdrawn password or user is still served](y15-old-rules-are-served.md) |
+| 1 | Fixed | [A user of database 0 reads every database](y16-bulk-reads-cross-databases.md) |
+| 1 | Fixed | [The applications' password reads every admin's hash](y17-remains-show-hashes.md) |
+| 1 | Fixed | [With no `admin_password`, the applications' password makes itself an admin](y18-password-makes-an-admin.md) |
+| 1 | Fixed | [A gateway serves the network with no password or TLS](y19-open-gateway.md) |
+| 1 | Fixed | [The user for job queues replaces the shop's functions](y20-one-database-replaces-functions.md) |
+| 1 | Fixed | [A gateway keeps the users that a recovery or old folders took away](y21-gateway-keeps-lost-users.md) |
+| 1 | Fixed | [Other nodes run the old function after its load](y22-old-function-runs.md) |
+| 1 | Fixed | [A planned stop drops replies, so clients count twice](y30-stop-drops-replies.md) |
+| 1 | Fixed | [A gateway's `BLPOP` says nil beside a full list](y31-gateway-nil-beside-a-full-list.md) |
+| 1 | Fixed | [A write passes a refusal that is only text](y32-refusals-were-text.md) |
+| 1 | Fixed | [phpredis reads a sold seat as free after a switchover](y33-phpredis-reads-standby-as-free.md) |
+| 1 | Fixed | [A watch fails though its key has not changed, and arq drops jobs](y34-watches-fail-with-no-change.md) |
+| 1 | Fixed | [A gateway's pause ends Celery's and RQ's workers](y35-gateway-pause-ends-workers.md) |
+| 1 | Fixed | [Dramatiq never recovers a dead worker's jobs](y36-scripts-lack-keys.md) |
+| 1 | Fixed | [After a stall, closed clients take jobs that were pushed later](y37-closed-client-takes-a-job.md) |
+| 1 | Fixed | [A drain throws away large popped jobs](y38-drain-throws-away-popped-jobs.md) |
+| 1 | Partly fixed | [Beside a backlog, RQ's workers quit, and BullMQ fails good jobs](y39-backlogs-stop-job-queues.md) |
+| 1 | Fixed | [A drain or a pause swaps a key's events at a gateway](y40-events-change-order-at-a-gateway.md) |
+| 1 | Fixed | [A partial cut hides events, and disconnects nobody](y41-partial-cut-hides-events.md) |
+| 1 | Fixed | [A write's reply passes its own invalidation](y42-reply-passes-its-invalidation.md) |
+| 1 | Fixed | [After a restart, keys that `mend` removed stayed in clients' caches](y43-mend-leaves-cached-values.md) |
+| 1 | Fixed | [A waiting switchover opened the standby after its source was promoted](y53-switch-opens-a-second-seller.md) |
+| 1 | Fixed | [A replaced site outranked the one that was promoted after it](y54-replaced-site-outranks.md) |
+| 1 | Fixed | [A follower reached both sites, and left both selling](y55-follower-leaves-both-selling.md) |
+| 1 | Fixed | [A gateway sold every seat again from an empty cluster](y56-gateway-starts-at-empty-site.md) |
+| 1 | Fixed | [Backups, listings and `tail` of a standby showed half a snapshot](y57-half-a-snapshot.md) |
+| 1 | Fixed | [A standby confirms changes of users and functions, and drops them](y58-standby-confirms-edits.md) |
+| 1 | Fixed | [A mended standby said that it was healthy, and then sold old seats](y59-mended-standby-says-healthy.md) |
+| 1 | Fixed | [One slow clock at the source made holds last an hour after a switchover](y60-slow-clock-lengthens-holds.md) |
+| 1 | Fixed | [Users are no longer copied once the source has gone back](y61-users-are-not-copied.md) |
+| 1 | Fixed | [The old site's subscribers stayed connected, and heard nothing](y62-subscribers-stay-at-the-old-site.md) |
+| 1 | Fixed | [The old site's backup claimed the present, and lacked every later sale](y63-old-sites-backup-claims-the-present.md) |
+| 1 | Fixed | [A finished `flush` deleted later sales](y71-late-flush-deletes-sales.md) |
+| 1 | Fixed | [A stalled `restore` brought back old functions, and a stalled `export` freed sold seats](y72-stalled-tools-undo-writes.md) |
+| 1 | Fixed | [At one length of a stream's value, `RESTORE` changed data and `export` crashed Valkey](y73-stream-of-one-length.md) |
+| 1 | Fixed | [`export` succeeded without some keys](y74-export-misses-a-failover.md) |
+| 1 | Fixed | [`import` succeeded without the functions](y75-import-without-functions.md) |
+| 1 | Fixed | [A hold ends early by a whole freeze](y80-hold-ends-early-after-a-freeze.md) |
+| 1 | Partly fixed | [Holds end seconds late after two machines boot](y81-holds-end-late-after-reboots.md) |
 | 2 | Fixed | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
 | 2 | Fixed | [A long request waits over 2 s behind hundreds of uploads](new-long-request-waits-behind-uploads.md) |
 | 2 | Fixed | [Fresh requests are refused 1.5 s after a burst](new-fresh-requests-get-a-bursts-date.md) |
@@ -547,6 +616,63 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A backup could miss a step back of all the clocks](new-unnoticed-step-back.md) |
 | 2 | Fixed | [A request that has waited can find a hold beside a write from after its end](new-waiting-request-sees-an-ended-hold.md) |
 | 2 | Fixed | [A third node that starts just as it is removed never leaves](new-withdrawn-node-cannot-leave.md) |
+| 2 | Partly fixed | [`mend` fetched a collection only whole](k02-080-mend-takes-collections-whole.md) |
+| 2 | Open | [A switchover moves an expiry by the link's delay](k07-080-switchover-moves-expiries.md) |
+| 2 | Partly fixed | [Messages on channels named like events, and sharded ones that pass](k14-080-messages-missed-in-silence.md) |
+| 2 | Fixed | [Some cached replies are never invalidated](k15-080-cached-replies-never-invalidated.md) |
+| 2 | Fixed | [A second manifest that could not be renamed stopped its node](k19-080-second-manifest-that-keeps-its-name.md) |
+| 2 | Open | [A healthy node loses all its actives](k25-080-slow-verdict-takes-all-actives.md) |
+| 2 | Open | [One restart leaves a backlog](k26-080-restart-leaves-a-backlog.md) |
+| 2 | Open | [Moves between busy nodes take twenty times as long](k29-080-moves-without-room-are-slow.md) |
+| 2 | Open | [After 64 missed elections, rollback is not exact](k48-080-sixty-four-elections.md) |
+| 2 | Fixed | [A stopping node exits before its clients have heard](k49-080-node-exits-before-clients-hear.md) |
+| 2 | Partly fixed | [A library that a node cannot recognise misses keys](l14-nameless-library-misses-keys.md) |
+| 2 | Fixed | [`restore --until` missed a time that came again while the machines were off](l15-time-came-again-while-off.md) |
+| 2 | Fixed | [A gateway's planned stop ends arq's workers](new-gateway-stop-ends-arq-workers.md) |
+| 2 | Fixed | [The end of a hash's last deadline read another field's value](new-last-deadline-reads-a-field.md) |
+| 2 | Fixed | [A costly crowd that has just logged in holds up other clients](new-logins-put-a-crowd-in-the-quick-lane.md) |
+| 2 | Fixed | [A named user's redis-py gets `UNAVAILABLE` for single commands](new-named-login-counts-as-a-pipeline.md) |
+| 2 | Fixed | [A node with a narrow uplink keeps its last active for a second too long](new-narrow-uplink-is-relieved-late.md) |
+| 2 | Fixed | [A death during another node's catch-up has every missed record read at once](new-needed-catch-ups-read-everything.md) |
+| 2 | Fixed | [A partial snapshot of ten times the memory is sent as items](new-partial-snapshot-is-misjudged.md) |
+| 2 | Fixed | [After a long pause, a gateway refuses the waiters that have timed out](new-paused-gateway-refuses-waiters.md) |
+| 2 | Fixed | [Pipelined writes to keys on disk pinned blocks without a bound](new-refused-requests-keep-their-blocks.md) |
+| 2 | Fixed | [A returning node keeps a window for each catch-up that it holds back](new-returning-node-hoards-its-links.md) |
+| 2 | Fixed | [On a full node, a write passes a refused read that was behind an `OOM`](new-write-passes-a-read-behind-oom.md) |
+| 2 | Fixed | [About 75 starts of a gateway fill an empty cluster](y03-gateway-starts-fill-the-nodes.md) |
+| 2 | Fixed | [Dead indexes and small runs filled the memory](y04-dead-indexes-fill-the-memory.md) |
+| 2 | Fixed | [Expiring fields made sizes wrong both ways](y05-expiring-fields-and-sizes.md) |
+| 2 | Fixed | [A replica hoards the changes that wait behind a `PERSIST`](y06-replica-hoards-deferred-changes.md) |
+| 2 | Fixed | [Gateways' input is outside a node's budget](y07-gateways-input-outside-the-budget.md) |
+| 2 | Open | [Observers' frames are outside a node's budget](y07-observers-frames.md) |
+| 2 | Fixed | [A gateway passes its own bound by `PUBLISH`, `KEYS` or `DBSIZE`](y08-gateway-passes-its-bound.md) |
+| 2 | Fixed | [One `SORT GET`, or one write's invalidations, doubles a node's memory bound](y09-copies-pass-the-bound.md) |
+| 2 | Fixed | [Strangers get clients closed, and idle logins push out a gateway's links](y10-strangers-push-out-clients.md) |
+| 2 | Fixed | [A gateway loads functions through its seeds, with a thread for each](y23-gateway-loads-at-its-seeds.md) |
+| 2 | Partly fixed | [A gateway goes by old passwords, or an old `watch` mode](y24-gateway-keeps-old-terms.md) |
+| 2 | Fixed | [A gateway hides a damaged file, and never takes a certificate that came early](y25-gateway-and-bad-files.md) |
+| 2 | Fixed | [Loads, or their size, keep an admin from restricting a user](y26-loads-keep-an-admin-out.md) |
+| 2 | Fixed | [Changes of a library fill a standby's Raft log](y27-libraries-fill-a-standby.md) |
+| 2 | Fixed | [A gateway's stop ends RQ's workers, and closes every subscriber](y44-gateway-stop-ends-workers-and-subscribers.md) |
+| 2 | Fixed | [A gateway's waiters spin once one is served](y45-gateway-waiters-spin.md) |
+| 2 | Fixed | [A backlog of 4 s on a gateway's link fails every read](y46-backlog-fails-every-read.md) |
+| 2 | Partly fixed | [A gateway's pipeline waits 40 s, and its `RANDOMKEY` 20 s](y47-gateway-waits-too-long.md) |
+| 2 | Fixed | [`CLUSTERSCAN` never ends at a gateway](y48-clusterscan-never-ends.md) |
+| 2 | Open | [In a split, a gateway serves nothing, though nodes do](y49-gateway-in-a-split.md) |
+| 2 | Fixed | [One transaction of `RESTORE`s stops a partition for 15 s](y50-restores-hold-a-partition.md) |
+| 2 | Fixed | [With data on disk, copying a partition again never ended](y64-copying-again-never-ends.md) |
+| 2 | Fixed | [A full standby refused the deletions that would have freed it](y65-full-standby-stays-full.md) |
+| 2 | Fixed | [A delayed order stopped the sales after `--cancel`](y66-cancelled-switch-stops-sales.md) |
+| 2 | Fixed | [A standby that died in the pause left its source stopped](y67-dead-standby-stops-source.md) |
+| 2 | Fixed | [Two followers starved each other](y68-two-followers-starve.md) |
+| 2 | Fixed | [One waiting partition stopped a restarted follower](y69-waiting-partition-stops-follower.md) |
+| 2 | Fixed | [`tail` left keys out, or showed half of one, in silence](y76-tail-leaves-keys-out.md) |
+| 2 | Fixed | [Renewing large values' expiries stops other partitions](y82-one-gate-for-expanding-changes.md) |
+| 2 | Fixed | [In a partial cut, a deposed active never redirects](y83-deposed-active-never-redirects.md) |
+| 2 | Fixed | [`wait-for-clock` passes as soon as NTPsec starts](y84-wait-for-clock-trusts-a-starting-ntpd.md) |
+| 2 | Fixed | [A clean stop between regions gives up its handover](y85-stop-between-regions-gives-up.md) |
+| 2 | Open | [An overloaded node refuses nearly everything while its tables idle](y88-port-refuses-beside-idle-tables.md) |
+| 2 | Fixed | [Paused clients get others' fresh requests refused as late](y89-fresh-requests-are-refused-as-old.md) |
 | 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Fixed | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
@@ -629,3 +755,23 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [Clients that never read get others' largest replies refused](new-unread-replies-block-large-ones.md) |
 | 3 | Fixed | [A drill's waiting `backup` kept the original's out of their folder](new-waiting-backup-holds-the-place.md) |
 | 3 | Fixed | [A follower that waited out an outage exited if the last node fell silent](new-waiting-follower-exits.md) |
+| 3 | Fixed | [A table counted 3 keys for 2](k05-080-key-counted-twice.md) |
+| 3 | Fixed | [A damaged copy that was moved away left its run on the disk](new-dropped-copy-keeps-its-bad-run.md) |
+| 3 | Fixed | [Steady large writes keep a partition's expired holds from being deleted](new-large-writes-starve-expiry.md) |
+| 3 | Fixed | [A local cluster does not start with under half a core for each node](new-local-cluster-on-few-cores.md) |
+| 3 | Fixed | [A clean stop that waits for its clients closes the other nodes' subscribers](new-long-stop-closes-subscribers.md) |
+| 3 | Fixed | [`standby lost` said nothing of lost users and libraries](new-lost-omits-users-and-functions.md) |
+| 3 | Fixed | [A node goes by a user's old `watch=` rule](new-old-watch-rule-is-served.md) |
+| 3 | Fixed | [`promote` said that nothing else sold, while a third site did](new-second-standby-promotes-beside-the-seller.md) |
+| 3 | Fixed | [The login `watch` writes with no watch, by a script that declares no key](new-watch-login-writes-by-a-keyless-script.md) |
+| 3 | Fixed | [Over 1,024 gateway threads starve a partition](y11-crowd-of-gateways.md) |
+| 3 | Open | [The audit log misses refusals, restores and admin actions](y28-gaps-in-the-audit-log.md) |
+| 3 | Fixed | [In mid-upgrade, a new rule locks a user out of the old nodes](y29-new-rule-locks-out.md) |
+| 3 | Partly fixed | [`INFO` miscounts keys and expiries](y51-info-miscounts-keys.md) |
+| 3 | Partly fixed | [Differences from Valkey that were not listed](y52-unlisted-differences.md) |
+| 3 | Fixed | [A switchover aged pending jobs by the difference between the sites' clocks](y70-switchover-ages-pending-jobs.md) |
+| 3 | Fixed | [`export` could not read a member of nearly 8 MiB](y77-export-of-a-large-member.md) |
+| 3 | Fixed | [`RESTORE` refused Valkey 9.2's dumps and Redis 8.8's streams](y78-dumps-of-newer-servers.md) |
+| 3 | Fixed | [`backup` failed for a user with `-function`, and hid why](y79-backup-hides-a-missing-right.md) |
+| 3 | Fixed | [A far node catches up only 16 streams at a time](y86-far-node-catches-up-slowly.md) |
+| 3 | Fixed | [`status` advises a `vouch` that is refused, or does nothing](y87-status-advises-a-useless-vouch.md) |
