@@ -1,13 +1,19 @@
-# A gateway's planned stop ends arq's workers
+# A gateway's planned stop ends busy workers, and loses Celery's jobs
 
-Rank 2. Fixed.
+Rank 1. Made rare. No close can be wholly safe.
 
-**Found by** the first run of `tests/clients/queue_faults.py`, which a model wrote.
+**Found by** `tests/clients/queue_faults.py`, which a model wrote. In its first run arq's worker exited. After the first fix below, 7 of 12 runs on crowded cores still failed: RQ's or arq's worker exited, or Celery lost a job that it had popped and could not record.
 
-**Cause.** A stopping port closed each connection behind the request that it had last started, also between `WATCH` and `EXEC`. redis-py cannot take a watch to a new connection, so it raises `WatchError`. arq watches each job as it takes it, and does not catch that error before `EXEC`.
+**Cause.** A stopping port closed every connection at once, so some closes crossed a request, or fell between `WATCH` and `EXEC`. redis-py looks for a close before each request, and reconnects. But if it finds one later it raises, and these workers do not catch that.
 
-**Fix.** An open transaction counts as started (rule W10). The port serves that connection until the transaction ends, or for 1 s.
+**Fix.** Rule W10, for up to 1 s of a stop:
 
-**Cost.** A stop takes up to 1 s longer if a client has left a watch open. A gateway that is killed still ends such a worker, as a Valkey server does.
+- An open transaction may end. **Wrong guess:** that this was enough. It also missed a `WATCH` whose answer had yet to come.
+- A gateway closes a connection only while its client awaits a reply, when no request can be on its way. It serves an idle one's next request.
+- The close leaves in one packet with that reply, so the library finds it before its next request. The test's first balancer passed the two on separately, and was replaced by one that does not.
 
-**Test.** `a_stop_lets_an_open_transaction_end_but_does_not_wait_long_for_it`.
+**What is left.** A connection that stays idle for that second is closed then, which can cross its next request. So can a close that a balancer passes on late. A gateway that is killed ends such workers, as a Valkey server does.
+
+**Cost.** A gateway's stop takes 1 s longer if it has an idle client, and a node's if a client has left a watch open.
+
+**Tests.** `a_stop_closes_a_connection_behind_a_reply_and_its_transaction` and `a_stop_lets_an_open_transaction_end_but_does_not_wait_long_for_it`.

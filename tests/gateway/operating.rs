@@ -59,6 +59,25 @@ fn a_stop_answers_each_write_that_it_has_started_even_through_a_failover() {
     assert_eq!(other.wire().call("get sold"), "2");
 }
 
+/// A close at any other moment can cross the client's next request, which ends some job workers.
+#[test]
+fn a_stop_closes_a_connection_behind_a_reply_and_its_transaction() {
+    let rig = Rig::start(3);
+    let mut gateway = Gateway::start(&rig);
+    let (mut worker, mut buyer, mut idler) = (gateway.wire(), gateway.wire(), gateway.wire());
+    assert_eq!([worker.call("incr sold"), buyer.call("auth watch any")], ["1", "OK"]);
+    assert_eq!(idler.call("ping"), "PONG");
+    gateway.process.signal(Signal::TERM).unwrap();
+    until("it takes no more clients", || TcpStream::connect(&gateway.address).is_err());
+    worker.send("incr sold\nincr sold");
+    assert_eq!(buyer.call("watch seat"), "OK");
+    buyer.send("multi\nset seat ada\nexec");
+    assert_eq!([(); 3].map(|()| buyer.receive()), ["OK", "QUEUED", "OK"]);
+    assert_eq!([worker.receive(), worker.receive()], ["2", "3"]);
+    assert!(worker.0.call(&["INCR", "sold"]).is_err() && idler.0.receive().is_err());
+    assert_eq!(rig.say("get sold"), "3");
+}
+
 #[test]
 fn with_an_address_it_passes_for_a_cluster_of_one_node() {
     let rig = Rig::start(3);

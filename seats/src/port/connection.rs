@@ -163,13 +163,18 @@ impl Connection {
         }
     }
 
-    /// A stop lets an open transaction end. Libraries cannot carry one over to a new connection, and
-    /// arq's worker exits if it loses its watch.
+    /// Libraries cannot carry a transaction over to a new connection, so a stop lets it end. A gateway
+    /// also waits until its client awaits a reply: a close at any other moment can cross a request,
+    /// and job workers exit at that. A node's clients have been redirected by now.
     #[inline]
-    fn follow_stop(&mut self, now: Instant) {
-        if let Some(since) = self.stopping_since
-            && (!self.session.has_transaction() || now - since >= TRANSACTION_TIME)
-        {
+    fn follow_stop(&mut self, dispatch: &Dispatch) {
+        let Some(since) = self.stopping_since else { return };
+        let has_input = self.consumed < self.input.len() || self.is_readable();
+        let has_reply_due = !self.is_idle() || !self.output.sendable().is_empty();
+        let is_waiting = self.session.has_wait() || (has_reply_due && !has_input);
+        let is_good_moment =
+            !self.session.has_transaction() && (is_waiting || !dispatch.shared.is_gateway());
+        if is_good_moment || dispatch.now - since >= PARTING_TIME {
             self.stop_serving();
         }
     }
@@ -410,7 +415,7 @@ impl Connection {
             }
             let unread = self.input.len() - self.consumed;
             self.start_request(index, dispatch);
-            self.follow_stop(dispatch.now);
+            self.follow_stop(dispatch);
             let reads_clock = count % REQUESTS_PER_CLOCK_READ == 0
                 || unread > self.input.len() - self.consumed + PLAIN_REQUEST_BYTES;
             if !self.has_share(dispatch) || (reads_clock && started.elapsed() > TURN_TIME) {
@@ -479,7 +484,7 @@ impl Connection {
     pub fn settle(&mut self, index: usize, is_stopping: bool, dispatch: &mut Dispatch) {
         if is_stopping {
             self.stopping_since.get_or_insert(dispatch.now);
-            self.follow_stop(dispatch.now);
+            self.follow_stop(dispatch);
         }
         self.end_wait_if_gone();
         let is_input_full = self.input.len() - self.consumed >= PIPELINE_BYTES;
@@ -495,6 +500,10 @@ impl Connection {
         }
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
         self.review_order();
+        if is_stopping && self.phase == Phase::Closing && self.is_idle() {
+            // A library looks for a close before each request, and must find it behind this reply.
+            self.socket.iter().for_each(Socket::cork);
+        }
         self.send(dispatch);
         let is_idle = self.is_idle();
         let Some(socket) = &mut self.socket else { return };

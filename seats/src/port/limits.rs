@@ -95,8 +95,8 @@ pub const READ_TIME: Duration = Duration::from_secs(5);
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Both of those, while the port is stopping.
 pub const STOP_INTERVAL: Duration = Duration::from_millis(50);
-/// How long a stop waits for the rest of an open transaction.
-pub const TRANSACTION_TIME: Duration = Duration::from_secs(1);
+/// How long a stop waits for a good moment to close a connection.
+pub const PARTING_TIME: Duration = Duration::from_secs(1);
 /// A stop ends after this long: more than a node takes to answer, and then [`READ_TIME`].
 pub const ANSWER_TIME: Duration = Duration::from_secs(3).saturating_add(READ_TIME);
 /// The same for a gateway, which tries a request for 10 s, and may then wait 4 s for its last answer.

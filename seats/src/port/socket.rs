@@ -37,6 +37,11 @@ impl Socket {
         wanted.set_on(&**self.stream.socket())
     }
 
+    /// Has the last bytes wait for the shutdown, so that both arrive in one packet.
+    pub fn cork(&self) {
+        _ = socket2::SockRef::from(&**self.stream.socket()).set_tcp_cork(true);
+    }
+
     /// Returns 0 if there is nothing to read, for now or for good.
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = match self.stream.read(buffer) {
