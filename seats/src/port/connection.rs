@@ -174,9 +174,35 @@ impl Connection {
         let is_waiting = self.session.has_wait() || (has_reply_due && !has_input);
         let is_good_moment =
             !self.session.has_transaction() && (is_waiting || !dispatch.shared.is_gateway());
-        if is_good_moment || dispatch.now - since >= PARTING_TIME {
+        let now = dispatch.now;
+        if (is_good_moment || now - since >= PARTING_TIME)
+            && (!self.may_be_in_pipeline(has_input, now) || now - since >= PIPELINE_TIME)
+        {
             self.stop_serving();
         }
+    }
+
+    /// A stop lets a pipeline end, since redis-py sends all of it again if any reply is missing.
+    fn may_be_in_pipeline(&self, has_input: bool, now: Instant) -> bool {
+        let is_recent = now - self.session.usage.last_request < PIPELINE_GAP;
+        !self.session.is_blocked()
+            && match self.session.order.has_pipelined() {
+                true => has_input || is_recent,
+                false => has_input && !self.is_idle(),
+            }
+    }
+
+    /// While a stop waits to see whether a pipeline has ended, it keeps back the last replies.
+    /// With those, the client would begin its next pipeline.
+    #[inline]
+    fn keeps_last_replies(&self) -> bool {
+        self.stopping_since.is_some()
+            && self.phase == Phase::Serving
+            && self.is_idle()
+            && self.consumed == self.input.len()
+            && !self.session.has_transaction()
+            && self.session.gateway_login.is_none()
+            && self.socket.as_ref().is_some_and(|it| !it.ended)
     }
 
     /// It starts nothing more, and closes behind the replies that it owes (rule W10).
@@ -409,6 +435,11 @@ impl Connection {
         if self.is_readable() && (self.needs_input || self.phase != Phase::Serving) {
             self.read(scratch, dispatch);
         }
+        // More has come, so the replies that a stop has kept back were not the last.
+        if self.stopping_since.is_some() && self.is_idle() && !self.needs_input {
+            self.review_order();
+            self.send(dispatch);
+        }
         for count in 1..=TURN_REQUESTS {
             if self.phase != Phase::Serving || self.needs_input || !self.may_start_request() {
                 break;
@@ -504,7 +535,9 @@ impl Connection {
             // A library looks for a close before each request, and must find it behind this reply.
             self.socket.iter().for_each(Socket::cork);
         }
-        self.send(dispatch);
+        if !self.keeps_last_replies() {
+            self.send(dispatch);
+        }
         let is_idle = self.is_idle();
         let Some(socket) = &mut self.socket else { return };
         if self.phase == Phase::Serving && self.needs_input && socket.ended {

@@ -176,18 +176,53 @@ fn begin_stop(node: &Node) -> thread::JoinHandle<()> {
 }
 
 #[test]
-fn a_stop_starts_none_of_the_requests_that_wait_in_the_port() {
+fn a_stop_that_has_given_up_on_a_pipeline_starts_none_of_its_rest() {
     let node = Node::start();
     let mut client = node.connect();
     node.set_paused(true);
     client.send(&"incr n\n".repeat(5_000));
     let started = node.settled().requests_in_flight;
     let stopping = begin_stop(&node);
+    // A pipeline gets 3 s.
+    thread::sleep(Duration::from_secs(4));
     node.set_paused(false);
     let replies = std::iter::from_fn(|| client.0.receive().ok()).count() as u64;
     assert!(replies == started && started < 5_000, "{replies} replies to {started} requests");
     drop(client);
     stopping.join().unwrap();
+}
+
+#[test]
+fn a_stop_answers_the_whole_of_a_pipeline_and_nothing_of_the_next() {
+    let node = Node::start();
+    let mut client = node.connect();
+    node.set_paused(true);
+    client.send(&"incr n\n".repeat(2_000));
+    assert!(node.settled().requests_in_flight < 2_000);
+    let stopping = begin_stop(&node);
+    client.send("incr n");
+    node.set_paused(false);
+    (1..=2_001).for_each(|n| assert_eq!(client.receive(), n.to_string()));
+    client.send("incr n\nincr n");
+    assert!(client.is_at_end());
+    drop(client);
+    stopping.join().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_stop_answers_the_whole_of_a_pipeline_that_comes_with_a_long_pause() {
+    let node = Node::start();
+    let mut client = node.connect();
+    client.send("incr n\nincr n");
+    node.wait_for(|counters| counters.bytes_written > 0);
+    let stopping = begin_stop(&node);
+    thread::sleep(Duration::from_secs(1));
+    client.send("incr n");
+    let replies = std::iter::from_fn(|| client.0.receive().ok()).count();
+    drop(client);
+    stopping.join().unwrap();
+    assert!(replies == 3, "known bug: only {replies} of a pipeline's 3 writes have applied");
 }
 
 #[test]
@@ -199,8 +234,9 @@ fn a_stop_lets_an_open_transaction_end_but_does_not_wait_long_for_it() {
         assert_eq!([client.receive(), client.receive()], ["OK", "OK"]);
     }
     let stopping = begin_stop(&node);
-    buyer.send("multi\nset seat ada\nexec\nget seat");
+    buyer.send("multi\nset seat ada\nexec");
     assert_eq!([(); 3].map(|()| buyer.receive()), ["OK", "QUEUED", "[OK]"]);
+    buyer.send("get seat");
     assert!(buyer.is_at_end() && idler.is_at_end());
     drop((buyer, idler));
     stopping.join().unwrap();
