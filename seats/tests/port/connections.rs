@@ -14,7 +14,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, StreamOwned};
 
-use crate::node::{Client, Node};
+use crate::node::{Client, Node, make_room_for_a_crowd};
 
 fn with_password() -> Node {
     let credentials = ClientCredentials { password: Some("sesame".into()), ..Default::default() };
@@ -347,6 +347,7 @@ fn tracking_is_refused_where_no_invalidation_would_come() {
 
 #[test]
 fn strangers_that_use_up_the_memory_are_closed_before_a_client_is() {
+    let _turn = make_room_for_a_crowd();
     let node = with_password();
     let mut client = node.connect();
     assert_eq!(client.call("auth sesame"), "OK");
@@ -356,8 +357,6 @@ fn strangers_that_use_up_the_memory_are_closed_before_a_client_is() {
     let (start, end) = request.split_at(request.len() - 10);
     client.0.send_raw(start).unwrap();
 
-    let maximum = rlimit::Resource::NOFILE.get_hard().unwrap();
-    rlimit::increase_nofile_limit(maximum).unwrap();
     let unfinished = format!("*2\r\n$4\r\nauth\r\n$16000\r\n{}", "x".repeat(15_900));
     let mut strangers = Vec::new();
     while node.port.counters().connections_evicted == 0 {

@@ -2,11 +2,11 @@
 
 use braidstream_runtime::ClientPort;
 
-use crate::node::{Client, Node, PARTITIONS};
+use crate::node::{Client, Node, PARTITIONS, make_room_for_a_crowd};
 
 #[test]
 fn thousands_of_pipelines_do_not_shut_a_buyer_out() {
-    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let _turn = make_room_for_a_crowd();
     let node = Node::start();
     let mut crowd = Vec::from_iter((0..2_000).map(|_| node.connect()));
     let mut buyer = node.connect();
@@ -48,7 +48,7 @@ fn a_connection_that_has_gone_quiet_gives_its_buffers_back() {
 
 #[test]
 fn a_crowd_that_counts_the_keys_asks_the_partitions_in_rounds() {
-    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let _turn = make_room_for_a_crowd();
     let node = Node::start();
     let mut crowd = Vec::from_iter((0..600).map(|_| node.connect()));
     (0..300).for_each(|key| assert_eq!(crowd[0].call(&format!("set {key} v")), "OK"));

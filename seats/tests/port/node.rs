@@ -81,6 +81,13 @@ pub fn keep_subscribers() -> MutexGuard<'static, ()> {
     TURN.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// Crowds take turns, since two at once can pass the process's limit on open files.
+pub fn make_room_for_a_crowd() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 pub fn config() -> Config {
     let access = Default::default();
     Config {
