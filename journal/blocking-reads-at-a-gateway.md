@@ -21,4 +21,4 @@ We also meant to let a last attempt pass earlier waiters if there is enough for 
 | An attempt expires | A timeout is no proof. |
 | Look first, and take only what the node has shown | Chosen. The element was there before the client was last seen alive. |
 
-A look that finds something leaves its line, and the gateway sends the taking attempt at once, without the port. If it kept its place for that round trip, every other worker on a full list would wait behind it.
+We first took every wake for such a showing, [which was wrong](bugs/new-empty-wake-lets-a-closed-client-take.md). A first look that finds something leaves its line, and the gateway sends the taking attempt at once, without the port. If it kept its place for that round trip, every other worker on a full list would wait behind it.

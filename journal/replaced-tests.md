@@ -354,3 +354,12 @@ Some expected failures became limits. We asked of each whether a refusal could a
 | The check of rest in `testing/sim/src/healing.rs` | A move may stay queued for a partition that waits for `mend`, which the check already allowed to stay unwell. Seed 1244 drew that. | PENDING2 |
 | The trickle in `seats/src/port/arrivals.rs` | It allows the 25 ms by which dates are shared ([Y89](bugs/y89-fresh-requests-are-refused-as-old.md)) | PENDING3 |
 | `a_valkey_as_old_as_redis_6…`, the line for `BULKFLUSH` in `tests/access/passwords.rs`, and `tests/standby/switching.rs` | A right that `import` now needs, a new argument, and a tighter refusal | PENDING4 |
+
+## Stops and `OOM`
+
+| Test | Change | Why |
+|---|---|---|
+| `a_stop_starts_none_of_the_requests_that_wait_in_the_port` | It is now `a_stop_that_has_given_up_on_a_pipeline_starts_none_of_its_rest`. The node stays paused for 4 s of the stop, and the assertion is the same. | It demanded [the cut of a pipeline](bugs/new-stop-cuts-a-pipeline.md) at the signal. |
+| `a_stop_lets_an_open_transaction_end_but_does_not_wait_long_for_it` | The `GET` that must go unanswered is sent after `EXEC`'s reply, and not in its pipeline. | The same. |
+| The simulator's check of pipelines | Stricter. `OOM` begins a new pipeline only for the check of `OOM` itself. | It did so for all refusals, which hid [a bug](bugs/new-write-passes-a-read-behind-oom.md). |
+| The simulator's `check_fullness` | Stricter. Only an `OOM` with a cause of its own excuses the writes behind it. | Each excused one excused the next. |

@@ -8,7 +8,17 @@ A planned stop must not make a library resend a write that has applied ([Y30](bu
 |---|---|
 | All that arrives, until the input is empty | 0.8.0. With 10,000 requests ahead it never is: 384 to 864 applied with no reply. |
 | All that has been read | It would cut no short pipeline in two. But 2 MiB of reads can ask for gigabytes, so the deadline would drop replies again. |
-| Nothing | Chosen. A short pipeline starts in one turn, so it is seldom cut. |
+| Nothing | Our first choice, and a wrong guess: that libraries resend only what is unanswered, and that a cut is rare. redis-py resends the whole pipeline, and [45 of 160 clients counted twice](bugs/new-stop-cuts-a-pipeline.md). |
+| The rest of the pipeline, for 3 s at most | Chosen. The limit leaves time to answer all that has started. |
+
+## Where a pipeline ends
+
+| Option | Verdict |
+|---|---|
+| Where the input is used up | redis-py writes a pipeline in pieces of 6 KB, and the port is faster than it. |
+| After a silence | A busy client is never silent: it begins the next pipeline as soon as it has its replies. |
+| After a silence, with all replies kept back | A client that never pauses would get none for 3 s, time out, and resend. |
+| After 250 ms of silence, with only the last replies kept back | Chosen. It is a guess at the end, not a proof, but the protocol gives nothing better. |
 
 ## When to close
 

@@ -13,6 +13,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. That gives up all its later writes too, and rarely the whole copy.
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
+- A planned stop cuts a pipeline that blocks, pauses for 250 ms, or needs over 3 s more. redis-py then repeats its first part, unless it is a transaction. [More](new-stop-cuts-a-pipeline.md)
 - A switchover to a standby can move a key's `PEXPIRETIME` by the link's delay: 1 to 4 ms in the tests. [More](../promise-check.md#the-repeat)
 
 ### Full and hung disks
