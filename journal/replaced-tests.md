@@ -353,7 +353,7 @@ Some expected failures became limits. We asked of each whether a refusal could a
 | `partitions_that_lose_three_copies_of_five_can_be_forced` | Its three nodes are paused before they are killed. On a crowded machine, failovers between the kills left no write in doubt, and the warning that it demands would have been false. | PENDING1 |
 | The check of rest in `testing/sim/src/healing.rs` | A move may stay queued for a partition that waits for `mend`, which the check already allowed to stay unwell. Seed 1244 drew that. | PENDING2 |
 | The trickle in `seats/src/port/arrivals.rs` | It allows the 25 ms by which dates are shared ([Y89](bugs/y89-fresh-requests-are-refused-as-old.md)) | PENDING3 |
-| `a_valkey_as_old_as_redis_6…`, the line for `BULKFLUSH` in `tests/access/passwords.rs`, and `tests/standby/switching.rs` | A right that `import` now needs, a new argument, and a tighter refusal | PENDING4 |
+| `a_valkey_as_old_as_redis_6…`, the line for `BULKFLUSH` in `tests/access/passwords.rs`, and `tests/standby/switching.rs` | A right that `import` now needs, a new argument, and a tighter refusal | As strict. No test now imports without that right |
 
 ## Stops and `OOM`
 

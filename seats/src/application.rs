@@ -219,13 +219,14 @@ impl braidstream_node::Table for Table {
     #[inline]
     fn stage(&mut self, seqno: Seqno, change: &[u8]) -> io::Result<()> {
         Table::stage(self, seqno, change);
-        self.events.note_staged(seqno);
+        self.events.note_staged(seqno, change);
         self.wait_queues.note_staged(change);
         registry::note_staged(change);
         Ok(())
     }
 
     fn begin_tenure(&mut self, history: History, last: Seqno) {
+        self.events.begin_tenure();
         self.follow_history(history, last);
     }
 

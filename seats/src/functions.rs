@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::commands::{MAX_SCRIPT_BYTES, Script};
-use crate::resp::Reply;
+use crate::resp::{ArgsBuf, Reply};
 
 const FLAGS: [&str; 5] =
     ["no-writes", "allow-oom", "allow-stale", "no-cluster", "allow-cross-slot-keys"];
@@ -70,6 +70,12 @@ impl Library {
             return Err(format!("Engine '{engine:.128}' not found"));
         }
         Ok(Self { name, code: code.into(), functions: Vec::new() })
+    }
+
+    /// The command that has [`Self::script`] list its functions. A copy may be of a library that only
+    /// an earlier release took.
+    pub fn listing_command(is_copy: bool) -> ArgsBuf {
+        ["EVAL_RO", "", "0"].into_iter().chain(is_copy.then_some("")).collect()
     }
 
     /// Given no argument, it replies with a listing. The library's lines keep their numbers.

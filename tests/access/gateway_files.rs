@@ -50,6 +50,20 @@ fn a_node_that_returns_with_an_old_password_does_not_set_back_the_gateway_s() {
     until("it still has the new one", || logs_in(gateway.wire(), "renewed"));
 }
 
+#[test]
+fn a_gateway_never_starts_with_the_password_of_one_node_that_is_out_of_date() {
+    let mut rig = Setup::nodes(3).partitions(16).init("").start();
+    let old = rig.read("password");
+    for node in 1..3 {
+        rig.cluster.edit_config(node, |it| it.password = Some("renewed".into())).unwrap();
+        until("the node has the new one", || logs_in_at(&rig, node, "renewed"));
+    }
+    for _ in 0..10 {
+        let gateway = start_gateway(&rig, "--password-file admin-password");
+        assert!(!logs_in(gateway.wire(), &old));
+    }
+}
+
 fn logs_in_at(rig: &Rig, node: u32, password: &str) -> bool {
     TcpStream::connect(rig.address(node)).is_ok()
         && logs_in(Wire(rig.connect_anonymously(node)), password)

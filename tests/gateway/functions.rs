@@ -79,6 +79,20 @@ fn a_function_that_says_no_writes_cannot_write_or_is_refused() {
 }
 
 #[test]
+fn a_library_that_only_an_earlier_release_took_can_be_restored() {
+    let (source, target) = (Rig::start(1), Rig::start(1));
+    let words = "{function_name='f', callback=function() return 7 end, desc='old'}";
+    let (code, mut client) =
+        (format!("#!lua name=one\nredis.register_function{words}"), source.wire(0));
+    client.call("FUNCTION LIST");
+    assert_eq!(load(&mut client, &["BULKREPLACE"], &code), "one");
+    let place = source.path("backup");
+    source.run(&format!("backup --to {}", place.display()));
+    target.run(&format!("restore --from {}", place.display()));
+    assert_eq!(target.say("FCALL f 1 seat"), "7");
+}
+
+#[test]
 fn a_bad_library_is_refused_and_replaces_nothing() {
     let rig = Rig::start(1);
     let (gateway, mut node) = (Gateway::start(&rig), rig.wire(0));

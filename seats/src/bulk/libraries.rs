@@ -9,7 +9,7 @@ use braidstream_runtime::admin::Admin;
 use super::{Pipeline, Run, connect_to_any, retry};
 use crate::commands::{Executor, encode, lookup};
 use crate::functions::{Library, record_name};
-use crate::resp::{ArgsBuf, OwnedReply, Protocol, Value, parse_reply};
+use crate::resp::{OwnedReply, Protocol, Value, parse_reply};
 use crate::table::{Scratch, Table};
 
 pub const LIST_LIBRARIES: [&[u8]; 3] = [b"FUNCTION", b"LIST", b"WITHCODE"];
@@ -50,7 +50,7 @@ pub fn library_name(code: &str) -> Result<String> {
     Ok(Library::new(code.as_bytes()).map_err(anyhow::Error::msg)?.name)
 }
 
-/// The names of its functions. It fails if `FUNCTION LOAD` would.
+/// The names of its functions. It fails if a load with [`BULK_REPLACE`] would.
 pub fn try_library(code: &[u8]) -> Result<Vec<String>> {
     Ok(run_library(code)?.functions.into_iter().map(|function| function.name).collect())
 }
@@ -58,8 +58,9 @@ pub fn try_library(code: &[u8]) -> Result<Vec<String>> {
 /// Runs it in this process as a node would.
 fn run_library(code: &[u8]) -> Result<Library> {
     let (mut library, mut program) = (Library::new(code).map_err(anyhow::Error::msg)?, Vec::new());
-    let (spec, words) = (lookup(b"eval_ro").expect("it is a command"), ["EVAL_RO", "", "0"]);
-    encode::command(spec, ArgsBuf::from_iter(words).args(), Some(&library.script()), &mut program)
+    let (spec, words) =
+        (lookup(b"eval_ro").expect("it is a command"), Library::listing_command(true));
+    encode::command(spec, words.args(), Some(&library.script()), &mut program)
         .expect("it has no keys");
     let (table, mut scratch, mut reply) = (Table::default(), Scratch::default(), Vec::new());
     let mut executor = Executor::default();

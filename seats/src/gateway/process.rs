@@ -22,6 +22,7 @@ use crate::Database;
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::SILENCE;
+use crate::gateway::uplinks::terms::commonest;
 use crate::gateway::uplinks::{Message, Uplinks, publisher};
 use crate::gateway::wire::{Logins, Welcome};
 use crate::port::{Config, Port};
@@ -107,7 +108,7 @@ impl Gateway {
             max_connections,
             memory_limit,
         } = options;
-        let welcome = greet_seeds(&admin)?;
+        let welcome = with_usual_terms(&admin, greet_seeds(&admin)?);
         let is_exposed = !listener.local_addr()?.ip().is_loopback();
         ensure!(!is_exposed || has_password(&welcome.logins), NO_PASSWORD);
         let config = Config {
@@ -222,13 +223,25 @@ impl Cluster {
     }
 }
 
+fn greet(admin: &Admin, addresses: &[String]) -> Vec<Result<Welcome, String>> {
+    std::thread::scope(|scope| {
+        let ask = |seed| dial(admin, seed).map(|it| it.1).map_err(|it| format!("{seed}: {it:#}"));
+        let threads = Vec::from_iter(addresses.iter().map(|it| scope.spawn(move || ask(it))));
+        Vec::from_iter(threads.into_iter().map(|it| it.join().expect("it does not panic")))
+    })
+}
+
+/// A seed may be the one node that still has an old config file.
+fn with_usual_terms(admin: &Admin, mut welcome: Welcome) -> Welcome {
+    let all = Vec::from_iter(greet(admin, &welcome.chart.live_addresses()).into_iter().flatten());
+    commonest(all.iter().map(|it| &it.logins)).inspect(|&it| welcome.logins = it.clone());
+    commonest(all.iter().map(|it| &it.watch)).inspect(|&&it| welcome.watch = it);
+    welcome
+}
+
 /// The welcome of the site that has the sales.
 fn greet_seeds(admin: &Admin) -> Result<Welcome> {
-    let answers = std::thread::scope(|scope| {
-        let ask = |seed| dial(admin, seed).map(|it| it.1).map_err(|it| format!("{seed}: {it:#}"));
-        let threads = Vec::from_iter(admin.seeds().iter().map(|it| scope.spawn(move || ask(it))));
-        Vec::from_iter(threads.into_iter().map(|it| it.join().expect("it does not panic")))
-    });
+    let answers = greet(admin, admin.seeds());
     let failures = Vec::from_iter(answers.iter().filter_map(|it| it.as_ref().err().cloned()));
     let mut welcomes = Vec::from_iter(answers.into_iter().flatten());
     match Lookout::choose(&Vec::from_iter(welcomes.iter().map(|it| it.chart.standing()))) {

@@ -185,10 +185,13 @@ pub(crate) struct StagedEvents {
     evaluated: Cell<Option<Box<OfChange>>>,
     staged: VecDeque<(Seqno, Box<OfChange>, Deadline)>,
     staged_bytes: usize,
+    /// Counts this table's own tenures. A stamp can be ahead of them, since it follows the map.
+    tenure: u64,
 }
 
 struct OfChange {
     hash: u64,
+    tenure: u64,
     events: KeyEvents,
 }
 
@@ -196,16 +199,20 @@ impl StagedEvents {
     #[inline]
     pub fn note_evaluated(&self, change: &[u8], events: Option<KeyEvents>) {
         let events = events.filter(|it| !it.is_empty() && !change.is_empty());
-        self.evaluated
-            .set(events.map(|events| Box::new(OfChange { hash: xxh3_64(change), events })));
+        let of = |events| Box::new(OfChange { hash: xxh3_64(change), tenure: self.tenure, events });
+        self.evaluated.set(events.map(of));
+    }
+
+    pub fn begin_tenure(&mut self) {
+        self.tenure += 1;
     }
 
     #[inline]
-    pub fn note_staged(&mut self, seqno: Seqno) {
+    pub fn note_staged(&mut self, seqno: Seqno, change: &[u8]) {
         while let Some((_, rolled_back, _)) = self.staged.pop_back_if(|it| it.0 >= seqno) {
             self.staged_bytes -= rolled_back.events.memory_bytes();
         }
-        if let Some(mut evaluated) = self.evaluated.take() {
+        if let Some(mut evaluated) = self.evaluated.take().filter(|it| it.hash == xxh3_64(change)) {
             let slot = evaluated.events.iter().next().map(|(_, key)| key_slot(key));
             evaluated.events.tenure = slot.and_then(Stamp::of_tenure);
             self.staged_bytes += evaluated.events.memory_bytes();
@@ -227,7 +234,7 @@ impl StagedEvents {
             {
                 self.staged_bytes -= own.events.memory_bytes();
                 if seqno != applied || own.hash != xxh3_64(change) {
-                    self.drop_rest_of(own.events.tenure);
+                    self.drop_rest_of(own.tenure);
                     continue;
                 } else if deadline.has_passed() {
                     is_too_late = true;
@@ -248,9 +255,8 @@ impl StagedEvents {
     }
 
     /// Nothing that a tenure staged behind a change that did not commit can commit.
-    fn drop_rest_of(&mut self, tenure: Option<Stamp>) {
-        let is_void = |of: &OfChange| tenure.is_some() && of.events.tenure == tenure;
-        while let Some((_, void, _)) = self.staged.pop_front_if(|it| is_void(&it.1)) {
+    fn drop_rest_of(&mut self, tenure: u64) {
+        while let Some((_, void, _)) = self.staged.pop_front_if(|it| it.1.tenure == tenure) {
             self.staged_bytes -= void.events.memory_bytes();
         }
     }
@@ -306,7 +312,7 @@ mod tests {
     fn stage(staged: &mut StagedEvents, changes: &[(Seqno, &str)]) {
         for &(seqno, key) in changes {
             evaluate(staged, key);
-            staged.note_staged(seqno);
+            staged.note_staged(seqno, key.as_bytes());
         }
     }
 
@@ -324,9 +330,20 @@ mod tests {
 
         stage(&mut staged, &[(4, "e")]);
         evaluate(&staged, "dropped");
-        staged.note_staged(5);
+        staged.note_staged(5, b"mark");
         stage(&mut staged, &[(6, "f")]);
         assert_eq!(apply(&mut staged, &[(4, "e"), (5, "mark"), (6, "f")]), b"ef");
+        assert_eq!(staged.memory_bytes(), 0);
+    }
+
+    #[test]
+    fn a_change_that_did_not_commit_voids_the_events_of_its_own_tenure_alone() {
+        let mut staged = StagedEvents::default();
+        stage(&mut staged, &[(1, "a"), (2, "b")]);
+        staged.begin_tenure();
+        stage(&mut staged, &[(3, "c"), (4, "d"), (5, "e")]);
+        assert_eq!(apply(&mut staged, &[(1, "x"), (2, "y"), (3, "c")]), b"c");
+        assert_eq!(apply(&mut staged, &[(4, "z")]), b"");
         assert_eq!(staged.memory_bytes(), 0);
     }
 
@@ -337,7 +354,7 @@ mod tests {
         assert_eq!(events.memory_bytes(), 0);
         let mut staged = StagedEvents::default();
         staged.note_evaluated(b"change", Some(events));
-        staged.note_staged(1);
+        staged.note_staged(1, b"change");
         assert!(staged.take_applied([(1, &b"change"[..])].into_iter()).unwrap().has_overflowed());
     }
 }

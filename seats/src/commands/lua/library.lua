@@ -1,9 +1,11 @@
 -- Follows a library of functions, whose text has become the function `library`. Its last argument
--- is the name of the function to call. With none, it lists them all.
+-- is the name of the function to call. With none, or an empty one, it lists them all.
 --
 -- The library runs anew for each call, so no state passes between calls.
 
 local api, name = _G.redis, table.remove(ARGV)
+local is_strict = not name
+name = name ~= "" and name
 local callbacks, listing = {}, {}
 
 local function refuse(text)
@@ -13,11 +15,11 @@ end
 local FIELDS =
   { function_name = "string", callback = "function", description = "string", flags = "table" }
 
--- What is not understood may be meant to forbid writes. It is refused only at loading, so that the
--- libraries of earlier releases still run.
+-- What is not understood may be meant to forbid writes. It is refused only with no argument, so that
+-- the libraries of earlier releases still run, and can be restored.
 local function by_field(first, ...)
   local is_named = type(first) == "table"
-  if not name and select("#", ...) ~= (is_named and 0 or 1) then
+  if is_strict and select("#", ...) ~= (is_named and 0 or 1) then
     refuse("wrong number of arguments to server.register_function")
   elseif not is_named then
     return { function_name = first, callback = ... }
@@ -25,12 +27,12 @@ local function by_field(first, ...)
   local given = {}
   for field, value in pairs(first) do
     field = tostring(field):lower()
-    if not name and (FIELDS[field] ~= type(value) or given[field]) then
+    if is_strict and (FIELDS[field] ~= type(value) or given[field]) then
       refuse("unknown argument given to server.register_function, or one of the wrong type")
     end
     given[field] = value
   end
-  for index in pairs(not name and given.flags or {}) do
+  for index in pairs(is_strict and given.flags or {}) do
     if type(index) ~= "number" or index > #given.flags then
       refuse("unknown flag given")
     end

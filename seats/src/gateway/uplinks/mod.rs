@@ -5,7 +5,7 @@ mod leases;
 pub mod publisher;
 mod sites;
 mod subscriptions;
-mod terms;
+pub mod terms;
 mod waits;
 
 use std::collections::BTreeMap;

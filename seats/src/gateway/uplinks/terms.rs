@@ -19,15 +19,21 @@ pub(super) struct Terms {
 
 impl Terms {
     pub fn apply(&self, chart: &Chart, cluster: &Cluster) {
-        commonest(&self.logins, chart).inspect(|logins| cluster.take_logins(logins));
-        commonest(&self.watch, chart).inspect(|&&mode| cluster.port().set_watch_mode(mode));
+        usual(&self.logins, chart).inspect(|logins| cluster.take_logins(logins));
+        usual(&self.watch, chart).inspect(|&&mode| cluster.port().set_watch_mode(mode));
     }
 }
 
+/// The first links may be to the only nodes that are out of date, so most must have spoken.
+fn usual<'a, T: PartialEq>(said: &'a BTreeMap<NodeId, T>, chart: &Chart) -> Option<&'a T> {
+    let values = chart.members.iter().filter_map(|(node, _)| said.get(node));
+    let live = chart.members.iter().filter(|(node, _)| chart.live.contains(node));
+    commonest(values.clone()).filter(|_| 2 * values.count() > live.count())
+}
+
 /// `None` in a tie, so that the gateway keeps what it has.
-fn commonest<'a, T: PartialEq>(said: &'a BTreeMap<NodeId, T>, chart: &Chart) -> Option<&'a T> {
-    let values = || chart.members.iter().filter_map(|(node, _)| said.get(node));
-    let count = |value: &T| values().filter(|&it| it == value).count();
-    let first = values().max_by_key(|it| count(it))?;
-    values().all(|it| it == first || count(it) < count(first)).then_some(first)
+pub fn commonest<'a, T: PartialEq>(values: impl Iterator<Item = &'a T> + Clone) -> Option<&'a T> {
+    let count = |value: &T| values.clone().filter(|&it| it == value).count();
+    let first = values.clone().max_by_key(|it| count(it))?;
+    values.clone().all(|it| it == first || count(it) < count(first)).then_some(first)
 }

@@ -15,7 +15,7 @@ use crate::commands::{MAX_SCRIPT_BYTES, encode, lookup};
 use crate::functions::{Library, is_record, record_name};
 use crate::port::dispatch::Sink;
 use crate::port::limits::NAME_BYTES;
-use crate::resp::{Args, ArgsBuf, Protocol, write};
+use crate::resp::{Args, Protocol, write};
 
 const NO_FUNCTIONS_YET: &str = "LOADING the node has not learnt the cluster's functions yet";
 const NOT_FOUND: &str = "Library not found";
@@ -75,7 +75,7 @@ pub(super) fn function(session: &mut Session, args: Args, sink: &mut Sink) -> Re
     let change = LibraryChange { request, condition, may_be_repeated: !shared.is_gateway() };
     if let Request::Load { library, .. } = &change.request {
         // Only running it shows its functions, and a table thread can bound that.
-        let words = ArgsBuf::from_iter(["EVAL_RO", "", "0"]);
+        let words = Library::listing_command(is_conditional);
         let spec = lookup(b"eval_ro").expect("it is in the table");
         let route = encode::command(
             spec,

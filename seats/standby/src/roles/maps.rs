@@ -10,7 +10,9 @@ use super::Control;
 
 /// What a step expects of a site. A follower moves it between the two roles of a standby at any time.
 fn state(site: &Site) -> impl PartialEq + use<> {
-    (site.turn, (!site.is_standby()).then_some(site.role), site.generation, site.switch)
+    // A stop for one standby is no stop for another.
+    let heir = site.peer.as_ref().filter(|_| site.role == SiteRole::Leaving).map(|it| it.lineage);
+    (site.turn, (!site.is_standby()).then_some(site.role), site.generation, site.switch, heir)
 }
 
 impl dyn Control + '_ {

@@ -120,6 +120,9 @@ fn advice(source: &SiteView, standby: &SiteView) -> &'static str {
         (SiteRole::Joining | SiteRole::Copying, _) | (_, SiteRole::Selling) => {
             "run `standby promote` at --node"
         }
+        _ if !names(from, standby) => {
+            "--source has turned to a third site, which may sell; run `status` there before any `promote`"
+        }
         _ => "neither site sells, so run `standby promote` at the one that has the latest writes",
     }
 }

@@ -219,3 +219,68 @@ fn ensure_following(source: &SiteView, standby: &SiteView) -> Result<()> {
     require!(source.site.is_selling() || is_leaving, "the cluster of --source {closure}; {next}");
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use braidstream_cluster::{Lineage, LineageId, Site, SiteChange};
+    use braidstream_seats::table::standby::Answer;
+
+    use super::*;
+    use crate::roles::Control;
+
+    impl Control for RefCell<SiteView> {
+        fn name(&self) -> String {
+            "the source".into()
+        }
+
+        fn view(&self) -> Result<SiteView> {
+            Ok(self.borrow().clone())
+        }
+
+        fn change(&self, change: SiteChange) -> Result<()> {
+            self.borrow_mut().site = change.site;
+            Ok(())
+        }
+
+        fn records(&self, _: &SiteView) -> Result<Vec<Answer>> {
+            unreachable!("a stop changes only the map")
+        }
+
+        fn has_keys(&self) -> Result<bool> {
+            unreachable!("a stop changes only the map")
+        }
+
+        fn waits_to_retry(&self, _: Instant) -> bool {
+            false
+        }
+    }
+
+    fn site(id: u64) -> SiteView {
+        let (map_version, partitions, addresses, site, users, last_forced) = Default::default();
+        let lineage = Lineage::new(LineageId(id));
+        SiteView { map_version, lineage, partitions, addresses, site, users, last_forced }
+    }
+
+    fn standby(id: u64, of: &SiteView) -> SiteView {
+        let mut view = SiteView { site: Site { peer: peer(of), ..Site::default() }, ..site(id) };
+        view.site.set_role(SiteRole::Following);
+        view
+    }
+
+    #[test]
+    fn a_stop_for_one_standby_is_not_taken_for_that_for_another() {
+        let (seen, source) = (site(1), RefCell::new(site(1)));
+        let roles = Roles { source: &source, standby: &source };
+        roles.stop_sales(&seen, &standby(2, &seen)).unwrap();
+        roles.stop_sales(&seen, &standby(2, &seen)).expect("a twin command goes on");
+        assert!(roles.stop_sales(&seen, &standby(3, &seen)).unwrap_err().is::<Overtaken>());
+    }
+
+    #[test]
+    fn a_second_standby_is_not_told_that_no_site_sells() {
+        let former_source = standby(1, &site(2));
+        assert!(advice(&former_source, &standby(3, &former_source)).contains("a third site"));
+    }
+}
