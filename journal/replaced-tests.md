@@ -351,8 +351,8 @@ Some expected failures became limits. We asked of each whether a refusal could a
 |---|---|---|
 | The test of `EXEC` on a full node | It demands a plain `OOM` | As strict |
 | `partitions_that_lose_three_copies_of_five_can_be_forced` | Its three nodes are paused before they are killed. On a crowded machine, failovers between the kills left no write in doubt, and the warning that it demands would have been false. | PENDING1 |
-| The check of rest in `testing/sim/src/healing.rs` | A move may stay queued for a partition that waits for `mend`, which the check already allowed to stay unwell. Seed 1244 drew that. | PENDING2 |
-| The trickle in `seats/src/port/arrivals.rs` | It allows the 25 ms by which dates are shared ([Y89](bugs/y89-fresh-requests-are-refused-as-old.md)) | PENDING3 |
+| The check of rest in `testing/sim/src/healing.rs` | A move may stay queued for a partition that waits for `mend`, which the check already allowed to stay unwell. Seed 1244 drew that. | Equal where no partition waits, and reasonable |
+| The trickle in `seats/src/port/arrivals.rs` | It allows the 25 ms by which dates are shared ([Y89](bugs/y89-fresh-requests-are-refused-as-old.md)) | Looser, from 10 ms to under 35. It still catches a stale date |
 | `a_valkey_as_old_as_redis_6…`, the line for `BULKFLUSH` in `tests/access/passwords.rs`, and `tests/standby/switching.rs` | A right that `import` now needs, a new argument, and a tighter refusal | As strict. No test now imports without that right |
 
 ## Stops and `OOM`
@@ -363,3 +363,6 @@ Some expected failures became limits. We asked of each whether a refusal could a
 | `a_stop_lets_an_open_transaction_end_but_does_not_wait_long_for_it` | The `GET` that must go unanswered is sent after `EXEC`'s reply, and not in its pipeline. | The same. |
 | The simulator's check of pipelines | Stricter. `OOM` begins a new pipeline only for the check of `OOM` itself. | It did so for all refusals, which hid [a bug](bugs/new-write-passes-a-read-behind-oom.md). |
 | The simulator's `check_fullness` | Stricter. Only an `OOM` with a cause of its own excuses the writes behind it. | Each excused one excused the next. |
+
+Testers, all models, also read the changes above. They found the tests of `sizes.rs`, the idle tombstones and K14 as strict, and the trims' looser by design.
+`Runs::publish` is slightly looser, since its expected purge point now comes from the code that it tests. The test of idle tombstones does not show that a real table allows the purge.

@@ -1,11 +1,13 @@
 //! A gateway follows its own files and the nodes' settings as they change, and keeps its links.
 
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use braidstream_config::{DefaultWatchMode, Passwords, Secret};
-use braidstream_rig::{Rig, Setup, Wire, assert_says, until};
+use braidstream_local::Process;
+use braidstream_rig::{Rig, Setup, Wire, assert_says, command_in, until};
 use rcgen::{CertificateParams, Issuer, KeyPair};
 use time::OffsetDateTime;
 
@@ -27,7 +29,7 @@ fn subscriber(gateway: &Gateway, password: &str) -> Wire {
 fn start_gateway(rig: &Rig, flags: &str) -> Gateway {
     let line =
         format!("gateway --listen 127.0.0.1:0 --threads 1 --node {} {flags}", rig.address(0));
-    Gateway::start_by(braidstream_rig::command_in(rig.folder.path(), &line))
+    Gateway::start_by(command_in(rig.folder.path(), &line))
 }
 
 #[test]
@@ -58,9 +60,20 @@ fn a_gateway_never_starts_with_the_password_of_one_node_that_is_out_of_date() {
         rig.cluster.edit_config(node, |it| it.password = Some("renewed".into())).unwrap();
         until("the node has the new one", || logs_in_at(&rig, node, "renewed"));
     }
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let flags = format!("--node {} --password-file admin-password", rig.address(0));
     for _ in 0..10 {
-        let gateway = start_gateway(&rig, "--password-file admin-password");
-        assert!(!logs_in(gateway.wire(), &old));
+        let command = command_in(rig.folder.path(), &format!("gateway --listen {address} {flags}"));
+        let _gateway = Process::spawn(command).unwrap();
+        // It must ask before the gateway has its links, so it waits for nothing.
+        let mut replies = std::iter::repeat_with(|| {
+            let mut stream = TcpStream::connect(&address).ok()?;
+            stream.write_all(format!("AUTH {old}\r\n").as_bytes()).ok()?;
+            BufReader::new(stream).lines().next()?.ok().filter(|it| !it.contains("LOADING"))
+        });
+        let started = Instant::now();
+        let reply = replies.find(|it| it.is_some() || started.elapsed().as_secs() > 60).flatten();
+        assert_says(&reply.expect("it starts"), "WRONGPASS");
     }
 }
 

@@ -15,8 +15,8 @@ end
 local FIELDS =
   { function_name = "string", callback = "function", description = "string", flags = "table" }
 
--- What is not understood may be meant to forbid writes. It is refused only with no argument, so that
--- the libraries of earlier releases still run, and can be restored.
+-- What is not understood may be meant to forbid writes. It is refused only with no argument, so
+-- that the libraries of earlier releases still run, and can be restored.
 local function by_field(first, ...)
   local is_named = type(first) == "table"
   if is_strict and select("#", ...) ~= (is_named and 0 or 1) then
