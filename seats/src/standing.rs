@@ -52,6 +52,14 @@ impl Standing {
         self.is_paired_with(other) && self.is_selling && self.rank() == other.rank()
     }
 
+    /// Whether `other` is a second standby of the site that this one has taken the sales from.
+    fn has_left_behind(&self, other: &Self) -> bool {
+        self.is_selling
+            && !other.is_selling
+            && self.generation > other.generation
+            && self.peers.iter().any(|peer| other.peers.contains(peer))
+    }
+
     pub fn rank(&self) -> u64 {
         2 * self.generation + u64::from(self.is_selling)
     }
@@ -70,13 +78,16 @@ impl Lookout {
     /// Which of its seeds' answers a gateway starts with. `None` if they leave that in doubt.
     pub fn choose(seen: &[Standing]) -> Option<usize> {
         let is_better = |new: &Standing, old: &Standing| {
-            new.outranks(old) || new.replaces.contains(&old.lineage)
+            new.outranks(old) || new.has_left_behind(old) || new.replaces.contains(&old.lineage)
         };
         let better = |old, new| if is_better(&seen[new], &seen[old]) { new } else { old };
         let best = (0..seen.len()).reduce(better)?;
         let own = &seen[best];
-        let gives_way =
-            |it| own.is_same_site_as(it) || (own.is_paired_with(it) && !own.ties_with(it));
+        let gives_way = |it| {
+            own.is_same_site_as(it)
+                || own.has_left_behind(it)
+                || (own.is_paired_with(it) && !own.ties_with(it))
+        };
         seen.iter().all(gives_way).then_some(best)
     }
 
@@ -98,5 +109,33 @@ impl Lookout {
             false => own.has_had_no_peer() && !other.has_had_no_peer(),
         };
         self.0.values().any(casts_doubt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn site(lineage: u64, peer: u64, generation: u64, is_selling: bool) -> Standing {
+        let (lineage, peers) = (LineageId(lineage), vec![LineageId(peer)]);
+        Standing { lineage, replaces: Vec::new(), is_selling, generation, peers }
+    }
+
+    #[test]
+    fn a_gateway_starts_beside_the_old_sources_second_standby() {
+        let sites = [site(1, 2, 1, false), site(2, 1, 1, true), site(3, 1, 0, false)];
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let chosen = Lookout::choose(&order.map(|at| sites[at].clone()));
+            assert_eq!(chosen.map(|at| order[at]), Some(1), "{order:?}");
+        }
+    }
+
+    #[test]
+    fn a_gateway_does_not_start_beside_a_third_site_that_may_have_the_sales() {
+        let (seller, promoted) = (site(2, 1, 1, true), site(3, 1, 1, true));
+        for third in [promoted, site(3, 1, 2, false), site(3, 4, 0, false)] {
+            assert_eq!(Lookout::choose(&[seller.clone(), third.clone()]), None);
+            assert_eq!(Lookout::choose(&[third, seller.clone()]), None);
+        }
     }
 }
