@@ -100,6 +100,37 @@ fn a_full_standby_takes_the_deletions_that_free_it() {
 }
 
 #[test]
+fn a_full_node_takes_the_deletions_that_free_it_though_its_source_has_grown() {
+    let limited =
+        |nodes, mib| setup(nodes).edit(move |it| it.data_limit = Some(ByteSize::mib(mib)));
+    let (source, standby) = start_both(limited(1, 64), limited(6, 8));
+    let mut command = command("follow", &source, &standby);
+    command.stderr(std::fs::File::create(standby.path("follower")).unwrap());
+    let follower = Process::spawn(command).unwrap();
+    catch_up(&standby);
+    let set = |key: String| {
+        source.ask_until_served(&["SET", &key, &"x".repeat(64 << 10)]);
+    };
+    let backlog = |job| format!("{{{}}}job{job}", source.tags[0]);
+    let mut jobs = 0;
+    while !standby.read("follower").contains("the standby is full") {
+        assert!(jobs < 400, "it never fills");
+        set(backlog(jobs));
+        jobs += 1;
+        sleep(Duration::from_millis(if jobs < 100 { 0 } else { 50 }));
+    }
+    drop(follower);
+    (0..jobs).for_each(|job| _ = source.say(&format!("DEL {}", backlog(job))));
+    // More than the backlog in all, but 6 MiB for a node with half of the partitions.
+    for tag in &source.tags {
+        (0..24).for_each(|seat| set(format!("{{{tag}}}seat{seat}")));
+    }
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+}
+
+#[test]
 fn pending_jobs_keep_their_age_whatever_the_standbys_clock_shows() {
     let mut standby = setup(1).shim().open();
     standby.turn(0, Knob::ClockSeconds, 3_600).unwrap();

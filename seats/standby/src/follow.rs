@@ -1,5 +1,6 @@
 //! `standby follow`: applies the source's committed changes until the standby takes over.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -7,7 +8,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use braidstream_admin::{ClusterStatus, SiteView};
+use braidstream_admin::{ClusterStatus, NodeStatus, SiteView};
 use braidstream_replication::{Assignment, REMEMBERED_BRANCHES};
 use braidstream_seats::gateway::Route;
 use braidstream_seats::table::standby::{Entries, Place};
@@ -199,9 +200,13 @@ impl Pair {
     /// If so it must take its source's writes, since those are all that can free it.
     fn would_shrink_a_full_standby(&self) -> Result<bool> {
         let standby = self.standby.admin.status_of_the_living(true)?;
-        Ok(standby.nodes.iter().any(|it| it.usage.is_full)
-            && bytes_of_one_copy(&self.source.admin.status_of_the_living(true)?)
-                < bytes_of_one_copy(&standby))
+        let full = Vec::from_iter(standby.nodes.iter().filter(|it| it.usage.is_full));
+        if full.is_empty() {
+            return Ok(false);
+        }
+        let source = self.source.admin.status_of_the_living(true)?;
+        Ok(bytes_of_one_copy(&source) < bytes_of_one_copy(&standby)
+            || full.iter().all(|it| bytes_at_source(it, &source) < it.usage.data_bytes as f64))
     }
 
     fn find_cursors(
@@ -330,6 +335,14 @@ fn bytes_of_one_copy(status: &ClusterStatus) -> f64 {
     let bytes: u64 = status.nodes.iter().map(|it| it.usage.data_bytes).sum();
     let copies: usize = status.nodes.iter().map(|it| it.partitions.len()).sum();
     bytes as f64 * status.partitions as f64 / copies as f64
+}
+
+/// What the source has in the partitions of a standby's node. The map's sizes lag, so whatever they
+/// do not yet account for is taken to be in these.
+fn bytes_at_source(node: &NodeStatus, source: &ClusterStatus) -> f64 {
+    let own = BTreeSet::from_iter(node.partitions.iter().map(|it| it.partition));
+    let others = source.map.partitions().filter(|(id, _)| !own.contains(id));
+    bytes_of_one_copy(source) - others.map(|(id, _)| source.map.size(id)).sum::<u64>() as f64
 }
 
 /// Waits out any outage. `None` if it was stopped.

@@ -82,7 +82,9 @@ impl<'a> Sender<'a> {
                 .and_then(|()| self.take(shares.as_mut().expect("it is in the batch"), raw));
             taken.map_err(|error| io::Error::other(failure.insert(error).to_string()))
         });
-        failure.map_or(Ok(visited?), Err)?;
+        // `visited` has only the first line of a failure, without its causes.
+        failure.map_or(Ok(()), Err)?;
+        visited?;
         reach(self, &mut shares, None)
     }
 
