@@ -104,3 +104,31 @@ fn a_backup_has_no_moment_at_which_another_site_sold() {
     attempt("switch", &second, &first).unwrap();
     until("a new span begins", || spans() > before);
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_drop_shrinks_the_backup_of_a_standby() {
+    let (source, standby) = start_both(setup(1), setup(1));
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    let backup = Process::spawn(standby.command("backup --follow --to backup")).unwrap();
+    let size = || bytes_in(&standby.path("backup"));
+    until("it has many versions of one key", || {
+        let noise = String::from_iter((0..200_000).map(|_| rand::random_range('!'..='~')));
+        source.ask_until_served(&["SET", "seat", &noise]);
+        size() > 3 << 20
+    });
+    drop(backup);
+    sleep(Duration::from_secs(2));
+    let drop = "backup --to backup --drop-older-than 1s";
+    braidstream_rig::attempt_in(standby.folder.path(), drop).unwrap();
+    assert!(size() < 1 << 20, "known bug: a drop counts from a moment, and a standby adds none");
+}
+
+/// A file that vanishes meanwhile counts as empty.
+fn bytes_in(path: &std::path::Path) -> u64 {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|it| bytes_in(&it.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |it| it.len()),
+    }
+}
