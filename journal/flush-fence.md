@@ -13,9 +13,16 @@ Once a flush has succeeded, no key is as old as its start, so any late step does
 
 **Wrong guess:** that only clients give a key a new seqno. The expiry of a field does too, so a hash of holds would have outlived the flush in silence.
 A collection's generation would tell its age, but is forgotten once it is on disk. So a step looks at the hash's first field, whose seqno no expiry changes.
-It deletes such a hash only if that is unchanged since an answer that the command has read, and otherwise asks for the step again. A killed flush cannot do that, so it undoes no later write.
 
-**Cost.** One more round trip for each partition, all at once. A key that is written during the flush now always stays, with its older elements.
-A large hash that changes in each of 1,000 round trips fails the command.
+**Second wrong guess:** that such a hash could be deleted while the command was alive. That [deleted fields that clients had just added](bugs/new-flush-deletes-a-written-hash.md).
+
+| Option | Verdict |
+|---|---|
+| Delete it if none of its rows is new | `HPERSIST`, which confirms a hold, and `HDEL` write no row. Reading every row from disk is unbounded. |
+| The seqno of the last client's write in each hash's head | Exact, but it changes every format that has a head, and each write pays. |
+| **Keep every key that has changed, and fail if only an expiry may have changed one** | Chosen. A success keeps the promise exactly, and a failure loses nothing. A new row in memory proves a client's write. |
+
+**Cost.** One more round trip for each partition, all at once. A key that is written during the flush stays, with its older elements.
+While fields of hashes keep expiring, the command may have to be run several times.
 
 **What is left.** A run that stalls before it has read every partition's seqno has deleted nothing, and is to the cluster a flush that starts when it wakes. Nothing can tell it from one that the operator has just started.

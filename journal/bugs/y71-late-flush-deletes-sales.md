@@ -11,4 +11,4 @@ The other senders on that pipeline were read again: `BULKSET`, `BULKFENCE` and `
 
 **Tests.** `a_stalled_flush_deletes_no_later_write`, and `tests/import/flush.rs`.
 
-**Cost.** `BULKFLUSH` has three more words, so 0.8.0's `flush` is refused, and the new one needs every node upgraded. A key that is written during a flush stays.
+**Cost.** `BULKFLUSH` has two more words, so 0.8.0's `flush` is refused, and the new one needs every node upgraded. A key that is written during a flush stays.

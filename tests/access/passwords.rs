@@ -84,7 +84,7 @@ fn users_of_an_old_password_are_shown_and_an_operator_can_cut_them_off() {
     });
     assert!(status(&rig).contains(note));
     assert!(say(&mut renewed, "CLIENT KILL PASSWORD withdrawn").starts_with("-NOPERM"));
-    for line in ["FLUSHALL", "FLUSHDB", "BULKFLUSH 0 0 0 0 0", "CLIENT UNBLOCK 1"] {
+    for line in ["FLUSHALL", "FLUSHDB", "BULKFLUSH 0 0 0 0", "CLIENT UNBLOCK 1"] {
         assert!(say(&mut renewed, line).starts_with("-NOPERM"));
     }
     assert_eq!(say(&mut operator, "CLIENT KILL PASSWORD withdrawn"), "1");

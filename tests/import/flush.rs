@@ -11,7 +11,9 @@ use crate::target::{behind_a_line, key_count};
 /// Returns once it knows where it starts, and its first deletions are held back.
 fn stalled_flush(rig: &Rig, line: &Line) -> Process {
     line.fail_after("BULKFLUSH", 1);
-    let flush = Process::spawn(rig.command("flush --yes")).unwrap();
+    let mut command = rig.command("flush --yes");
+    command.stderr(std::fs::File::create(rig.path("flush")).unwrap());
+    let flush = Process::spawn(command).unwrap();
     line.wait_for_failure();
     flush
 }
@@ -22,7 +24,7 @@ fn fill_hash(rig: &Rig) {
 }
 
 #[test]
-fn a_flush_deletes_a_hash_whose_field_expires_meanwhile_and_leaves_new_keys() {
+fn a_flush_fails_if_it_leaves_a_hash_whose_field_expires_meanwhile() {
     let (rig, line) = behind_a_line();
     fill_hash(&rig);
     rig.say("HPEXPIRE map 1500 FIELDS 1 seat3");
@@ -31,8 +33,31 @@ fn a_flush_deletes_a_hash_whose_field_expires_meanwhile_and_leaves_new_keys() {
     rig.say("HSET new seat held");
     rig.say("HEXPIRE new 3600 FIELDS 1 seat");
     line.mend();
-    assert!(eventually("it ends", || flush.try_wait().unwrap()).success());
-    assert_eq!([rig.say("EXISTS map"), rig.say("EXISTS new")], ["0", "1"]);
+    assert!(!eventually("it ends", || flush.try_wait().unwrap()).success());
+    assert_says(&rig.read("flush"), "it kept up to 1 of the old hashes");
+    assert_eq!([rig.say("HLEN map"), rig.say("HLEN new")], ["2", "1"]);
+    rig.run("flush --yes");
+    assert_eq!(key_count(&rig), 0);
+}
+
+/// Whether the flush succeeds, and the hash's length after it.
+fn flush_beside(write: &str) -> (bool, String) {
+    let (rig, line) = behind_a_line();
+    fill_hash(&rig);
+    rig.say("SET old x");
+    let mut flush = stalled_flush(&rig, &line);
+    rig.say(write);
+    line.mend();
+    let status = eventually("it ends", || flush.try_wait().unwrap());
+    assert_eq!(rig.say("EXISTS old"), "0");
+    (status.success(), rig.say("HLEN map"))
+}
+
+#[test]
+fn a_flush_leaves_an_old_hash_that_is_written_meanwhile() {
+    assert_eq!(flush_beside("HSET map seat4 sold"), (true, "4".into()));
+    assert_eq!(flush_beside("HPERSIST map FIELDS 1 seat3").1, "3");
+    assert_eq!(flush_beside("HDEL map seat2").1, "2");
 }
 
 #[test]
@@ -54,7 +79,7 @@ fn a_step_from_another_history_deletes_nothing() {
     let rig = Rig::start(1);
     rig.say("SET seat sold");
     let (slot, history) = (rig.wire(0).call("CLUSTER KEYSLOT seat"), history_of(&rig.status().map));
-    let step = |history| rig.wire(0).call(&format!("BULKFLUSH {slot} 0 {history} 999 999"));
+    let step = |history| rig.wire(0).call(&format!("BULKFLUSH {slot} {history} 0 999"));
     assert_says(&step(history ^ 1), "forced or recovered");
     assert_eq!(rig.say("EXISTS seat"), "1");
     step(history);
@@ -73,6 +98,12 @@ fn a_flush_misses_no_hash_on_disk_while_fields_expire() {
         assert_eq!(call(&["HSET", &key, "sold", &filler]), "1");
         call(&["EVAL", script, "1", &key]);
     }
-    rig.run("flush --yes");
+    until("a flush keeps none", || {
+        let Err(error) = rig.attempt("flush --yes") else { return true };
+        // A scan may meet a key twice.
+        let kept = error.split("it kept up to ").nth(1).and_then(|it| it.split(' ').next());
+        assert!(key_count(&rig) <= kept.expect(&error).parse().unwrap(), "{error}");
+        false
+    });
     assert_eq!(key_count(&rig), 0);
 }

@@ -9,7 +9,7 @@ use braidstream_replication::codec::{put_bytes, put_varint};
 use std::net::{IpAddr, SocketAddr};
 
 use crate::acl::Grant;
-use crate::commands::program::{Age, Command, Extent, HEADER, NO_SLOT, Opcode};
+use crate::commands::program::{Command, Extent, HEADER, NO_SLOT, Opcode};
 use crate::commands::{MAX_KEY_BYTES, Refusal, Script, Sha, Spec};
 use crate::pubsub::Kind;
 use crate::pubsub::lister::Question;
@@ -181,10 +181,10 @@ pub(crate) fn flush(extent: Extent, cursor: u64, out: &mut Vec<u8>) {
     put_varint(out, cursor);
 }
 
-/// The same in every database, for the keys of an age. The reply is that of `BULKFLUSH`.
-pub(crate) fn flush_of_age(cursor: u64, Age { start, seen }: Age, out: &mut Vec<u8>) {
+/// The same in every database, for the keys that have not changed since `start`. The reply is that of `BULKFLUSH`.
+pub(crate) fn flush_up_to(cursor: u64, start: u64, out: &mut Vec<u8>) {
     flush(Extent::Partition, cursor, out);
-    [start, seen].into_iter().for_each(|seqno| put_varint(out, seqno));
+    put_varint(out, start);
 }
 
 /// A question about the subscribers that a node knows. `words` follow the subcommand.

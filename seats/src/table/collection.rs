@@ -205,6 +205,13 @@ impl<'a> Collection<'a> {
         Some(self.in_memory(subkey).or_else(|| self.on_disk?.get(subkey))?.seqno)
     }
 
+    /// Whether a later change than `seqno` gave a row its value, as far as memory can tell.
+    pub fn has_row_in_memory_after(self, seqno: u64) -> bool {
+        let is_wanted = |rows: &Summary| rows.live > 0 && rows.newest > seqno;
+        self.trees()
+            .any(|(rows, _)| rows.walk(Direction::Forward, |_| false, is_wanted).next().is_some())
+    }
+
     pub(super) fn in_memory(self, subkey: &[u8]) -> Option<Row<'a>> {
         self.trees().find_map(|(rows, _)| rows.get(subkey))
     }

@@ -2,7 +2,7 @@
 
 use crate::acl::Permissions;
 use crate::commands::encode::ANY_PLACE;
-use crate::commands::program::{Age, Extent, FlushExtent};
+use crate::commands::program::{Extent, FlushExtent};
 use crate::resp::{Args, ArgsBuf, write};
 use crate::table::{Kind, Txn, Value};
 use crate::{Database, Event};
@@ -49,7 +49,7 @@ pub(super) fn type_name(value: Value) -> &'static str {
 /// One step of a flush. As on Valkey, it causes no keyspace events.
 pub(crate) fn flush(call: &mut Call, extent: FlushExtent, cursor: u64) -> Outcome {
     crate::stats::count_attempted_write();
-    let (mut visited, mut must_repeat) = (ArgsBuf::default(), false);
+    let (mut visited, mut doubts) = (ArgsBuf::default(), 0);
     let has_one_database = matches!(extent, FlushExtent::Every(Extent::Database));
     let next = call.txn.scan_with_hidden(cursor, |key, _| {
         if !has_one_database || Database::of(key) == call.limits.database {
@@ -57,15 +57,11 @@ pub(crate) fn flush(call: &mut Call, extent: FlushExtent, cursor: u64) -> Outcom
         }
     });
     for key in visited.args().iter() {
-        if let FlushExtent::Older(Age { start, seen }) = extent
-            && let Some((value, seqno)) = call.txn.stored(key).filter(|it| it.1 > start)
+        if let FlushExtent::UpTo(start) = extent
+            && let Some((value, _)) = call.txn.stored(key).filter(|it| it.1 > start)
         {
-            let is_old = has_field_from_before(value, start);
-            // After `seen`, the flush may have been killed, and a client may have written it.
-            must_repeat |= is_old && seqno > seen;
-            if !is_old || seqno > seen {
-                continue;
-            }
+            doubts += i64::from(may_be_unwritten_since(value, start));
+            continue;
         }
         if !call.txn.delete(key) {
             call.txn.delete_if_unfinished(key);
@@ -77,13 +73,14 @@ pub(crate) fn flush(call: &mut Call, extent: FlushExtent, cursor: u64) -> Outcom
     write::array(call.out, 3);
     write::integer(call.out, next as i64);
     write::integer(call.out, call.txn.depends_on() as i64);
-    call.reply_integer(must_repeat)
+    call.reply_integer(doubts)
 }
 
-/// A field's expiry gives its hash a new seqno, though no client has written it. It leaves the other
-/// fields' seqnos, so one of those tells such a hash from a new one.
-fn has_field_from_before(value: Value, start: u64) -> bool {
+/// A field's expiry gives its hash a new seqno, and leaves no trace that `HDEL` or `HPERSIST` would not.
+/// So such a hash stays, and the flush must say that it may have missed it.
+fn may_be_unwritten_since(value: Value, start: u64) -> bool {
     matches!(value, Value::Collection(rows) if rows.head.kind.finished() == Kind::Hash
+        && !rows.has_row_in_memory_after(start)
         && rows.first_row_seqno().is_some_and(|seqno| seqno <= start))
 }
 

@@ -64,17 +64,8 @@ pub enum Extent {
 #[derive(Clone, Copy)]
 pub(crate) enum FlushExtent {
     Every(Extent),
-    /// In every database.
-    Older(Age),
-}
-
-/// Which keys a step of `braidstream flush` may delete, by two of its partition's committed seqnos.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Age {
-    /// Where the partition stood when the flush began.
-    pub start: u64,
-    /// Where it stood at the last answer that the flush has read, so while that was alive.
-    pub seen: u64,
+    /// In every database, the keys that have not changed since this committed seqno.
+    UpTo(u64),
 }
 
 const MAX_CHEAP_BYTES: usize = 2 << 10;
@@ -232,9 +223,7 @@ impl<'a> Step<'a> {
                 let (extent, cursor) = (decode_extent(&mut reader)?, reader.varint()?);
                 let extent = match reader.is_empty() {
                     true => FlushExtent::Every(extent),
-                    false => {
-                        FlushExtent::Older(Age { start: reader.varint()?, seen: reader.varint()? })
-                    }
+                    false => FlushExtent::UpTo(reader.varint()?),
                 };
                 Self::Flush { extent, cursor }
             }

@@ -10,7 +10,7 @@ use super::gather::{Purpose, UNEXPECTED, decode, has_moved, read_of, total_keys}
 use super::scan::read_page;
 use super::server::integer;
 use super::{Failure, Session};
-use crate::commands::{Age, Extent, MAX_REPLY_BYTES, Route, encode};
+use crate::commands::{Extent, MAX_REPLY_BYTES, Route, encode};
 use crate::port::dispatch::Sink;
 use crate::port::limits::{LISTED_KEYS, NAME_BYTES};
 use crate::port::topology::partition_of;
@@ -119,9 +119,10 @@ pub(super) fn flush(session: &mut Session, args: Args, sink: &mut Sink) -> Resul
     Sweep::start(Goal::Flush(extent), session, sink)
 }
 
-/// `BULKFLUSH slot cursor history start seen` is one step of a flush of that slot's partition, for the
-/// keys of an [`Age`]. It gives the next cursor, the partition's seqno, and whether to send it again
-/// with that as `seen`. Unlike `FLUSHALL` it is redirected, so the flush can follow the partition.
+/// `BULKFLUSH slot history cursor start` is one step of a flush of that slot's partition, for the keys
+/// that have not changed since the seqno `start`. It gives the next cursor, the partition's seqno, and
+/// how many hashes it left in doubt. Unlike `FLUSHALL` it is redirected, so the flush can follow the
+/// partition.
 pub(super) fn flush_step(
     session: &mut Session,
     args: Args,
@@ -131,7 +132,7 @@ pub(super) fn flush_step(
     let slot = parse_unsigned(&args[1]).filter(|&slot| slot < SLOT_COUNT as u64);
     let slot = slot.ok_or("ERR Invalid or out of range slot")? as u16;
     let number = |at: usize| str::from_utf8(&args[at]).ok()?.parse().ok();
-    let [Some(cursor), Some(history), Some(start), Some(seen)] = [2, 3, 4, 5].map(number) else {
+    let [Some(history), Some(cursor), Some(start)] = [2, 3, 4].map(number) else {
         return Err("ERR syntax error".into());
     };
     let view = sink.dispatch.shared.view();
@@ -141,7 +142,7 @@ pub(super) fn flush_step(
     } else if cursor == 0 && start == 0 {
         session.actor().acted(&format!("BULKFLUSH of the partition of slot {slot}"));
     }
-    encode::flush_of_age(cursor, Age { start, seen }, &mut sink.dispatch.program);
+    encode::flush_up_to(cursor, start, &mut sink.dispatch.program);
     session.submit(Route { slot: Some(slot), writes: true }, sink);
     Ok(())
 }

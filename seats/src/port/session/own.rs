@@ -107,7 +107,7 @@ static OWN: &[Own] = &[
     own("keys", 2, KEYSPACE, Action::Control(keyspace::keys)),
     own("flushall", -1, FLUSH, Action::Control(keyspace::flush)),
     own("flushdb", -1, FLUSH, Action::Control(keyspace::flush)),
-    own("bulkflush", 6, FLUSH, Action::Control(keyspace::flush_step)),
+    own("bulkflush", 5, FLUSH, Action::Control(keyspace::flush_step)),
     own("pubsub", -2, ANYWHERE, Action::Control(channels::pubsub)),
     own("subscribe", -2, PUBSUB, Action::Control(subscriptions::subscribe)),
     own("psubscribe", -2, PUBSUB, Action::Control(subscriptions::subscribe)),
