@@ -366,3 +366,10 @@ Some expected failures became limits. We asked of each whether a refusal could a
 
 Testers, all models, also read the changes above. They found the tests of `sizes.rs`, the idle tombstones and K14 as strict, and the trims' looser by design.
 `Runs::publish` is slightly looser, since its expected purge point now comes from the code that it tests. The test of idle tombstones does not show that a real table allows the purge.
+
+## `flush` and hashes
+
+| Test | Change | Why |
+|---|---|---|
+| `a_flush_deletes_a_hash_whose_field_expires_meanwhile_and_leaves_new_keys` | It is now `a_flush_fails_if_it_leaves_a_hash_whose_field_expires_meanwhile`. The command must keep the hash, fail and count it, and a second run must delete it. | It demanded the guess that [deleted later writes](bugs/new-flush-deletes-a-written-hash.md). |
+| `a_flush_misses_no_hash_on_disk_while_fields_expire` | The flush is repeated until it succeeds, and then no key may be left. Each failure must count all that are left. | The same. |
