@@ -150,3 +150,42 @@ fn moves_swap_no_events_and_close_no_subscriber() {
         assert_eq!(subscriber.receive(), format!("message __keyspace@0__:{seat} {command}"));
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_that_no_gateway_has_reached_closes_those_who_missed_its_first_message() {
+    let mut rig = Setup::nodes(3).shim_and_proxies().edit(|it| it.pin_actives = true).open();
+    let direct = rig.config(2).client_listen().to_string();
+    // The gateway reaches only node 0.
+    let proxies =
+        [1, 2].map(|it| Proxy::start(rig.config(it).client_listen().to_string()).unwrap());
+    rig.edit_configs(|config| {
+        config.listen.client = Some(config.client_listen());
+        for (member, proxy) in config.members[1..].iter_mut().zip(&proxies) {
+            member.client = proxy.address().into();
+        }
+    });
+    rig.start_all();
+    let channel = name_at(&rig, 2);
+    let [mut plain, mut sharded] = ["subscribe", "ssubscribe"].map(|command| {
+        let mut wire = Wire(braidstream_rig::connect(&direct));
+        assert_says(&wire.call(&format!("{command} {channel}")), command);
+        wire
+    });
+    proxies.iter().for_each(|it| it.trouble(Side::Dialer, Trouble::Cut));
+    let gateway = Gateway::start_by(rig.command_to(0, "gateway --listen 127.0.0.1:0 --threads 1"));
+    let mut publisher = gateway.wire();
+    let is_at_node_0 = |&it: &u64| rig.active_of(Database::new(it).unwrap().key_of(b"")) == 0;
+    publisher.call(&format!("select {}", (1..16).find(is_at_node_0).unwrap()));
+    until("it has its link", || publisher.call("set seat ada") == "OK");
+
+    rig.network.trouble(Trouble::Cut, |path| path.plane == Plane::Control && path.from == 0);
+    // It is confirmed unless the machine stalls, and node 2 can tell in neither case.
+    publisher.call(&format!("spublish {channel} sold"));
+    drop(gateway);
+    rig.cluster.kill(0).unwrap();
+    // This shows that node 2 has noticed the crash.
+    assert!(was_closed(&plain.0.receive()));
+    let reply = sharded.0.call(&["ping"]).map(|it| show(&it));
+    assert!(!reply.is_ok_and(|it| it == "pong "), "known bug: it has no message, and stays open");
+}

@@ -91,3 +91,23 @@ fn a_gateway_does_not_choose_between_unrelated_clusters() {
     empty.start_all();
     assert_eq!(gateway.wire().call("SET seat bob NX GET"), "ada");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_gateway_that_reaches_only_an_empty_site_sells_nothing_there() {
+    let (mut lost, mut seller) = start_both(setup(1), setup(1));
+    lost.say("SET seat ada");
+    let follower = follow(&lost, &seller);
+    catch_up(&seller);
+    drop(follower);
+    lost.cluster.kill(0).unwrap();
+    seller.attempt("standby promote --accept-data-loss").unwrap();
+    assert_eq!(seller.say("GET seat"), "ada");
+
+    std::fs::remove_dir_all(lost.cluster.data_dir(0)).unwrap();
+    lost.cluster.issue_token().unwrap();
+    lost.start_all();
+    seller.cluster.kill(0).unwrap();
+    let sale = gateway_of(&lost, &seller).wire().call("SET seat bob NX");
+    assert_ne!(sale, "OK", "known bug: the empty site sold the seat again");
+}

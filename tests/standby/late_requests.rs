@@ -1,7 +1,7 @@
 //! A follower's requests, made by hand so that they arrive at the worst moments (rules B2 and B3).
 
 use braidstream_replication::State;
-use braidstream_rig::{Rig, until};
+use braidstream_rig::{Rig, Setup, until};
 use braidstream_seats::table::standby::{
     Answer, Conversion, Entries, Place, Put, Request, Verdict, decode, encode,
 };
@@ -13,7 +13,11 @@ const PROMOTE: &str = "standby promote --accept-data-loss";
 
 /// A standby of one partition, whose source and follower are gone.
 pub fn orphan() -> (Rig, Put) {
-    let (source, standby) = start_both(setup(1).partitions(1), setup(1).partitions(1));
+    orphan_of(setup(1))
+}
+
+pub fn orphan_of(standby: Setup) -> (Rig, Put) {
+    let (source, standby) = start_both(setup(1).partitions(1), standby.partitions(1));
     source.say("SET seat ada");
     let follower = follow(&source, &standby);
     catch_up(&standby);

@@ -12,6 +12,7 @@ mod following;
 mod gateway;
 mod gateways;
 mod late_requests;
+mod mending;
 mod promoting;
 mod seeded;
 mod sites;

@@ -4,10 +4,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use braidstream_local::Process;
-use braidstream_rig::{assert_refused, assert_says, eventually, stdout_of, until};
+use braidstream_rig::{
+    assert_refused, assert_says, attempt_in, eventually, outcome, stdout_of, until,
+};
 use serde_json::Value;
 
 use crate::contents::{assert_equal, contents};
+use crate::mending::{damage, give_up};
 use crate::sites::{
     attempt, catch_up, command, exit_of, follow, setup, short_of_memory, stale, start_both,
 };
@@ -262,21 +265,8 @@ fn a_follower_stops_and_asks_before_it_copies_a_loss() {
     sell_seats(&source, "sold", 15_000);
     let mut follower = follow(&source, &standby);
     catch_up(&standby);
-    source.cluster.kill(0).unwrap();
-    for file in std::fs::read_dir(source.cluster.data_dir(0)).unwrap().map(Result::unwrap) {
-        if file.file_name().to_string_lossy().starts_with("checkpoint") {
-            let mut bytes = std::fs::read(file.path()).unwrap();
-            memchr::memmem::find(&bytes, sale.as_bytes())
-                .into_iter()
-                .for_each(|at| bytes[at] = b'!');
-            std::fs::write(file.path(), bytes).unwrap();
-        }
-    }
-    source.cluster.start(0).unwrap();
-    until("it meets the bad block", || {
-        source.ask(0, &["GET", "seat"]);
-        source.attempt("mend --accept-data-loss").is_ok_and(|it| it.contains("were given up"))
-    });
+    damage(&mut source, &sale);
+    give_up(&source);
     assert!(!exit_of(&mut follower).success());
     assert_refused(attempt("follow", &source, &standby), "`mend` has given up keys");
     assert_eq!(stale(&standby, "GET seat"), sale);
@@ -284,4 +274,41 @@ fn a_follower_stops_and_asks_before_it_copies_a_loss() {
     let _follower =
         Process::spawn(command("follow --accept-data-loss", &source, &standby)).unwrap();
     until("it goes on", || stale(&standby, "EXISTS seat") == "0");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_recovered_site_that_was_promoted_last_is_not_outranked() {
+    let (mut first, mut second) = start_both(setup(1), setup(3));
+    let follower = follow(&first, &second);
+    catch_up(&second);
+    drop(follower);
+    let version = second.status().map.version();
+    until("node 2 has that map", || second.node_status(2).map_version >= version);
+    second.verify();
+    // It misses both promotions.
+    second.cluster.kill(2).unwrap();
+    second.wait_until(|it| !it.map.is_alive(2) && it.without_active == 0);
+    first.cluster.kill(0).unwrap();
+    second.attempt(PROMOTE).unwrap();
+    first.start_all();
+    attempt("lost", &second, &first).unwrap();
+    first.attempt(PROMOTE).unwrap();
+
+    let lineage = second.cluster.admin().site().unwrap().lineage.id;
+    first.cluster.kill(0).unwrap();
+    second.cluster.kill_all().unwrap();
+    second.cluster.start(2).unwrap();
+    let (node, folder) = (second.address(2), second.folder.path());
+    let line = format!("recover --replace {lineage} --nodes {node} --accept-data-loss --yes");
+    eventually("the recovery", || attempt_in(folder, &line).ok());
+    assert_says(&outcome(second.command_to(2, PROMOTE)).unwrap(), "not fenced");
+    until("it sells", || second.wire(2).call("SET seat ada") == "OK");
+
+    first.start_all();
+    _ = attempt("lost", &second, &first);
+    first.disconnect();
+    let sale = first.say("SET seat bob NX");
+    let is_outranked = sale == "OK" && second.wire(2).call("GET seat").contains("replaced by");
+    assert!(!is_outranked, "known bug: it was fenced, and the other site sold the seat again");
 }

@@ -1,0 +1,110 @@
+//! What follows from `mend --accept-data-loss`, and who hears of it.
+
+use std::fs::{self, File};
+
+use braidstream_cluster::{SiteChange, SiteRole};
+use braidstream_local::{Process, Signal};
+use braidstream_rig::{Rig, eventually, show, until};
+use braidstream_seats::table::standby::{Put, Request, Verdict, encode};
+
+use crate::late_requests::{orphan_of, put};
+use crate::sites::{exit_of, short_of_memory};
+use crate::traffic::sell_seats;
+
+/// Restarts the only node, with a bad block wherever its checkpoints have `value`.
+pub fn damage(rig: &mut Rig, value: &str) {
+    rig.cluster.kill(0).unwrap();
+    for file in fs::read_dir(rig.cluster.data_dir(0)).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("checkpoint") {
+            let mut bytes = fs::read(file.path()).unwrap();
+            memchr::memmem::find(&bytes, value.as_bytes())
+                .into_iter()
+                .for_each(|at| bytes[at] = b'!');
+            fs::write(file.path(), bytes).unwrap();
+        }
+    }
+    rig.cluster.start(0).unwrap();
+}
+
+/// Gives up the block that a read of `seat` meets.
+pub fn give_up(rig: &Rig) {
+    until("it meets the bad block", || {
+        rig.ask(0, &["GET", "seat"]);
+        rig.attempt("mend --accept-data-loss").is_ok_and(|it| it.contains("were given up"))
+    });
+}
+
+/// Runs `read` before and after a sale is given up. The second time, it must warn.
+fn assert_warns_of_a_loss(read: impl Fn(&Rig) -> String) {
+    let mut rig = short_of_memory(1).partitions(1).start();
+    until("it counts losses", || rig.status().map.cluster_version() >= 4);
+    let sale = "<ada>".repeat(200);
+    rig.say(&format!("SET seat {sale}"));
+    sell_seats(&rig, "sold", 15_000);
+    read(&rig);
+    damage(&mut rig, &sale);
+    give_up(&rig);
+    rig.disconnect();
+    until("the sale is gone", || rig.try_say("EXISTS seat").is_some_and(|it| it == "0"));
+    let said = read(&rig);
+    assert!(said.contains("`mend`"), "known bug: it took the loss, and said only {said:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn tail_warns_of_keys_that_mend_gave_up() {
+    assert_warns_of_a_loss(|rig| {
+        let mut command = rig.command("tail --position position");
+        command.stdout(File::create(rig.path("lines")).unwrap());
+        command.stderr(File::create(rig.path("said")).unwrap());
+        let mut tail = Process::spawn(command).unwrap();
+        until("it has a snapshot", || rig.read("lines").contains("snapshot_end"));
+        tail.signal(Signal::TERM).unwrap();
+        assert!(exit_of(&mut tail).success());
+        rig.read("said")
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_backup_warns_of_keys_that_mend_gave_up() {
+    assert_warns_of_a_loss(|rig| {
+        let output = rig.command("backup --to backup").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_partition_that_is_mended_while_it_unpacks_does_not_sell_half_a_parcel() {
+    const PARTS: u32 = 240;
+    let (mut standby, base) = orphan_of(short_of_memory(1));
+    let value = |part| format!("<{part:03}>").repeat(20_000);
+    for part in 0..=PARTS {
+        let request = Put { part, is_last: part == PARTS, ..base };
+        let verdict = put(&standby, request, 0, &[(&format!("{{a}}{part}"), &value(part))]);
+        assert_eq!(verdict, if request.is_last { Verdict::Early } else { Verdict::Done });
+    }
+    // As if the last part had come just after `promote` found the partition whole.
+    let mut site = standby.status().site;
+    site.set_role(SiteRole::Selling);
+    site.revision += 1;
+    standby.cluster.admin().change_site(SiteChange { site, users: None }).unwrap();
+    let step = encode(&Request::Step { entries: 8 });
+    let unpack = |rig: &Rig| show(&rig.call(&[b"BULKFOLLOW", &b"0"[..], &step]));
+    until("it unpacks the first part", || !unpack(&standby).starts_with('-'));
+
+    // It is too far from the end to be in memory, where the partition would unpack it by itself.
+    damage(&mut standby, &value(60)[..100]);
+    standby.disconnect();
+    until("it answers", || standby.try_say("PING").is_some());
+    until("it meets the bad block", || unpack(&standby).contains("has failed"));
+    give_up(&standby);
+    let ends = eventually("it answers", || {
+        standby.disconnect();
+        let reply = standby.try_say(&format!("EXISTS {{a}}0 {{a}}{PARTS}"));
+        reply.filter(|it| !it.starts_with('-'))
+    });
+    assert_ne!(ends, "1", "known bug: it sells with the parcel's first key, and without its last");
+}
