@@ -174,6 +174,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [checks-of-0.7.0](checks-of-0.7.0.md) | The last checks before 0.7.0, and those that failed |
 | | [long-tests-of-0.8.0](long-tests-of-0.8.0.md) | The simulators' searches, recovery times, 48 nodes and the mutations |
 | | [checks-of-0.8.0](checks-of-0.8.0.md) | What testers tried against the fixes of 0.8.0, and what they found |
+| | [checks-of-0.9.0](checks-of-0.9.0.md) | What testers tried against the fixes of 0.9.0, and what is unchecked |
 | | [seeded-checks](seeded-checks.md) | Seeded checks of requests, folds and space |
 | | [earlier-scale](earlier-scale.md), [earlier-figures](earlier-figures.md), [earlier-targets](earlier-targets.md) | The figures and missed targets of earlier releases |
 | | [earlier-performance](earlier-performance.md) | Every run of 0.6.0 beside 0.5.0 and Valkey, and of the tools |

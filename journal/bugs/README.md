@@ -14,6 +14,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. That gives up all its later writes too, and rarely the whole copy.
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
 - A planned stop cuts a pipeline that blocks, pauses for 250 ms, or needs over 3 s more. redis-py then repeats its first part, unless it is a transaction. [More](new-stop-cuts-a-pipeline.md)
+- At a gateway, a waiter that closes just after it was woken can take a later job with it, if `LPOP` took the first. [More](new-empty-wake-lets-a-closed-client-take.md)
+- A late change of users can undo a later one if its client's close is lost. Subscribers and removed nodes can go by old rules for a while. [More](../one-order-of-rules.md#what-is-left)
 - A switchover to a standby can move a key's `PEXPIRETIME` by the link's delay: 1 to 4 ms in the tests. [More](../promise-check.md#the-repeat)
 
 ### Full and hung disks
@@ -520,6 +522,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [`import` succeeded without the functions](y75-import-without-functions.md) |
 | 1 | Fixed | [A hold ends early by a whole freeze](y80-hold-ends-early-after-a-freeze.md) |
 | 1 | Partly fixed | [Holds end seconds late after two machines boot](y81-holds-end-late-after-reboots.md) |
+| 1 | Fixed | [A replica's restart hides keyspace events](new-replica-restart-hides-events.md) |
+| 1 | Fixed | [A planned stop cuts a pipeline, and redis-py repeats its first part](new-stop-cuts-a-pipeline.md) |
+| 1 | Fixed | [Two switchovers to different standbys leave two sites selling](new-two-switchovers-leave-two-sellers.md) |
 | 2 | Fixed | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
 | 2 | Fixed | [A long request waits over 2 s behind hundreds of uploads](new-long-request-waits-behind-uploads.md) |
 | 2 | Fixed | [Fresh requests are refused 1.5 s after a burst](new-fresh-requests-get-a-bursts-date.md) |
@@ -675,6 +680,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A clean stop between regions gives up its handover](y85-stop-between-regions-gives-up.md) |
 | 2 | Open | [An overloaded node refuses nearly everything while its tables idle](y88-port-refuses-beside-idle-tables.md) |
 | 2 | Fixed | [Paused clients get others' fresh requests refused as late](y89-fresh-requests-are-refused-as-old.md) |
+| 2 | Fixed | [A backup with a library that only 0.8.0 took can never be restored](new-old-library-never-restores.md) |
+| 2 | Fixed | [A starting gateway takes one node's old password](new-starting-gateway-takes-an-old-password.md) |
 | 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Fixed | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |

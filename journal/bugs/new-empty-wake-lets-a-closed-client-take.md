@@ -12,4 +12,4 @@ Rank 1, fixed. A tester, a model, found it in the fix of [Y37](y37-closed-client
 
 **Cost.** One more round trip, if a wake for nothing is followed by an element. The gateways' protocol 5 has one more frame, which gateways of 0.8.0 are not sent.
 
-**What is left.** A client that closes after it was woken for an element can take one. If a plain `LPOP` has taken that element meanwhile, it can be a later one.
+**What is left.** A client that closes after it was woken for an element can take one. If a plain `LPOP` has taken that element meanwhile, it can be a later one. `a_wake_for_a_job_that_another_has_popped_lets_no_attempt_take_a_later_one` is expected to fail.

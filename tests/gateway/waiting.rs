@@ -129,6 +129,30 @@ fn a_wake_for_nothing_lets_no_attempt_take_what_is_pushed_later() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_wake_for_a_job_that_another_has_popped_lets_no_attempt_take_a_later_one() {
+    let mut rig = Rig::start(1);
+    let [mut stalling, other] = [(); 2].map(|()| Gateway::start(&rig));
+    let (mut waiter, mut producer) = (stalling.wire(), other.wire());
+    assert_eq!(producer.call("del jobs"), "0");
+    waiter.send("blpop jobs 0");
+    until_blocked(&mut stalling.wire(), 1);
+    sleep(Duration::from_millis(200));
+    stalling.process.pause().unwrap();
+    assert_eq!(producer.call("rpush jobs a"), "1");
+    sleep(Duration::from_millis(200));
+    assert_eq!([producer.call("lpop jobs"), producer.call("rpush jobs b")], ["a", "1"]);
+    rig.cluster.pause(0).unwrap();
+    stalling.process.signal(Signal::CONT).unwrap();
+    sleep(Duration::from_millis(800));
+    // To the node this looks the same as a client that closed before the second push.
+    waiter.0.stream().shutdown(Shutdown::Write).unwrap();
+    rig.cluster.resume(0).unwrap();
+    waiter.receive();
+    assert_eq!(producer.call("llen jobs"), "1", "known bug: the first wake still lets it take");
+}
+
+#[test]
 fn a_waiter_whose_timeout_passes_in_a_long_pause_of_its_gateway_gets_nil() {
     let rig = Rig::start(1);
     let mut gateway = Gateway::start(&rig);

@@ -1,0 +1,44 @@
+# The checks of 0.9.0
+
+Every tester was a model that had written none of the code, and ran real processes on a shared machine, mostly on four cores.
+
+## Testers
+
+| Part | Finds | Also held |
+|---|---|---|
+| A record of clients' requests; limits; operators' tools. These three began on 0.8.0. | 18 | |
+| Fixes of the port, stops and gateways' sessions | 4, two of them made or worsened by the fixes | A rolling upgrade under load |
+| Fixes of users and rights | 4, three of them new | 76 random faults on 3 and 7 nodes gave no old password, right or function |
+| Fixes of standbys and tools | 6, four of them new | Standbys and backups begun by 0.8.0 |
+| Fixes of events, watches and gateways' files | 2, one of them new | None of 11,000 watches of changed keys passed |
+| Fixes of storage, replication and clocks | None | Three upgrades with data on disk, eight rounds of `mend`, and 9,416 timed reads |
+LASTROWS
+Each find has a report in [bugs/](bugs/README.md). **About one fix in ten brought a new bug**, and CI found two more. Most were where a fix replaced an old check by a new rule that holds only in the common case: one standby, one cluster version, one tenure. So the newest code deserves the next testers.
+
+## The simulator
+
+Seeds 6000000 to 6019999 of the data simulator ran when about half of the fixes had landed. Two failed, and neither lost a write. Both pass on later code, where they may be other runs, so neither is traced.
+
+| Seed | Failure |
+|---|---|
+| 6003815 | A read got `OOM` with no cause |
+| 6010260 | A minority of the clocks moved the lag by 363 ms |
+
+Seed 5001396 of an earlier search ended with a bad block that was not replaced.
+
+## Leads
+
+- A checker twice saw `DBSIZE` too high after faults. An instrumented run showed the checker comparing a count with a much later listing. The other case is unexplained.
+- On four cores, a hot partition on disk gave `TRYAGAIN slow requests` where 0.8.0 did not. A controlled test showed no difference. One restore test got the same on a machine with six times its load.
+- Counting a hash after 60,000 fields have expired takes twice as long as on 0.8.0.
+- Beside a replica of 32 MiB and large renewals, one kill stopped a bystander for 6 to 7 s, on 0.8.0 too.
+- A gateway warns of a damaged CA file only when it next connects.
+- `a_crowd_of_new_costly_connections_does_not_delay_a_newcomer` fails about one run in five on a crowded machine, on 0.8.0 too.
+- `mend` in the middle of an upgrade records no loss for standbys. Other libraries of 0.8.0 may pass the new limits at a restore.
+
+## Not checked
+
+- No tester has triggered the withheld credit of Y6, or tried Y9, Y11, Y33, Y43, Y50, Y83, K19 or L3.
+- The script of Y11 failed on four crowded cores, and that of Y4's small runs passed only at a lower rate. Neither has been run on a quiet machine.
+- Some scripts of 0.8.0 now fail in their set-up, since their users lack `alldbs`. One for Y76 still fails, since it ignores `unfinished`.
+- Most new mutations, the long run of `chaos`, the full-size tests, and any run on separate machines.
