@@ -526,6 +526,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A replica's restart hides keyspace events](new-replica-restart-hides-events.md) |
 | 1 | Fixed | [A planned stop cuts a pipeline, and redis-py repeats its first part](new-stop-cuts-a-pipeline.md) |
 | 1 | Fixed | [Two switchovers to different standbys leave two sites selling](new-two-switchovers-leave-two-sellers.md) |
+| 1 | Fixed | [`flush` deleted a hash that was written after it began](new-flush-deletes-a-written-hash.md) |
 | 2 | Fixed | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
 | 2 | Fixed | [A long request waits over 2 s behind hundreds of uploads](new-long-request-waits-behind-uploads.md) |
 | 2 | Fixed | [Fresh requests are refused 1.5 s after a burst](new-fresh-requests-get-a-bursts-date.md) |
@@ -683,6 +684,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [Paused clients get others' fresh requests refused as late](y89-fresh-requests-are-refused-as-old.md) |
 | 2 | Fixed | [A backup with a library that only 0.8.0 took can never be restored](new-old-library-never-restores.md) |
 | 2 | Fixed | [A starting gateway takes one node's old password](new-starting-gateway-takes-an-old-password.md) |
+| 2 | Fixed | [After a switchover, no gateway started that also listed a second standby](new-gateway-beside-a-second-standby.md) |
+| 2 | Fixed | [A standby with some full nodes refused the deletions that would have freed them](new-uneven-standby-stays-full.md) |
 | 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Fixed | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
@@ -785,3 +788,4 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [`backup` failed for a user with `-function`, and hid why](y79-backup-hides-a-missing-right.md) |
 | 3 | Fixed | [A far node catches up only 16 streams at a time](y86-far-node-catches-up-slowly.md) |
 | 3 | Fixed | [`status` advises a `vouch` that is refused, or does nothing](y87-status-advises-a-useless-vouch.md) |
+| 3 | Open | [The backup at a standby grows without bound](new-standbys-backup-grows.md) |

@@ -208,7 +208,10 @@ pub(super) fn count_keys(
     let extent =
         if args[0].eq_ignore_ascii_case(b"dbsize") { Extent::Database } else { Extent::Partition };
     let view = sink.dispatch.shared.view();
-    session.check_coverage(&view, &sink.dispatch.shared)?;
+    // The tools that send `BULKCOUNT` compare the map before and after, whatever their login.
+    if extent == Extent::Database || !view.has_map() {
+        session.check_coverage(&view, &sink.dispatch.shared)?;
+    }
     KeyCount { extent, left: session.partitions_in(extent, &view), total: 0 }.ask(session, sink);
     Ok(())
 }
