@@ -13,10 +13,12 @@ Rank 1. Fixed. It came from the fix of [Y15](y15-old-rules-are-served.md), and w
 | Any command, since a certificate's login could not be checked | The connection closes. |
 | `MULTI`, `SELECT` or `WATCH`, while the certificate's user does not exist yet | It closes. |
 | `AUTH` or `HELLO`, since the password could not be checked | It is logged out, so nothing runs as the old user. With a certificate, a subscription or tracking, it closes. |
-| `SELECT` or `READWRITE`, for any other reason | It closes if input has arrived behind that command. |
+| `SELECT` or `READWRITE`, for the user's rights | It closes if input has arrived behind that command. |
 
-**What stays as on Valkey.** After a wrong password the old login stays. After a malformed `MULTI`, or a wrong `SELECT` with no input behind it yet, the connection goes on as it was. Input that arrives later cannot be told from that of a client that has read the error.
+**What stays as on Valkey.** After a wrong password the old login stays. After a malformed `MULTI`, a `SELECT` of a wrong number, or a denied one with no input behind it yet, the connection goes on as it was. Input that arrives later cannot be told from that of a client that has read the error.
 
 **Cost.** Those clients must connect or log in again.
 
-**Tests.** `a_refusal_before_a_certificate_has_logged_in_ends_the_connection` in `tests/access/client_certificates.rs`, and the two named `input_behind_…` in `seats/tests/port/restricted_users.rs`. `every_command_survives_any_short_list_of_arguments` now waits for the reply to `SELECT` and `READWRITE` before it sends `RESET`.
+**Tests.** `a_refusal_before_a_certificate_has_logged_in_ends_the_connection` in `tests/access/client_certificates.rs`, and the two named `input_behind_…` in `seats/tests/port/restricted_users.rs`.
+
+**Wrong guess.** At first any refused `SELECT` closed. Two tests of odd arguments failed, and were right: a wrong number is an ordinary error on Valkey and on 0.8.0.

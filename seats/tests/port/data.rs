@@ -72,12 +72,8 @@ fn every_command_survives_any_short_list_of_arguments() {
             continue;
         }
         for (word, count) in words.iter().flat_map(|word| (0..5).map(move |count| (word, count))) {
-            let request = format!("{name}{}", format!(" {word}").repeat(count));
-            let mut replies = match name {
-                // A refusal of these ends a pipeline.
-                "select" | "readwrite" => [client.call(&request), client.call("reset")].join(" | "),
-                _ => client.call(&format!("{request}\nreset")),
-            };
+            let mut replies =
+                client.call(&format!("{name}{}\nreset", format!(" {word}").repeat(count)));
             // These confirm each of their words.
             if name.ends_with("subscribe") {
                 (1..count).for_each(|_| replies += &format!(" | {}", client.receive()));

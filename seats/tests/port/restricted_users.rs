@@ -235,7 +235,7 @@ fn input_behind_a_login_that_could_not_be_checked_does_not_run_as_the_old_user()
 #[test]
 fn input_behind_a_refused_select_or_readwrite_does_not_run() {
     let node = Node::start();
-    allow_keys(&node, 1, "~* -readwrite");
+    allow_keys(&node, 1, "~* -readwrite -select");
     for command in ["select 1", "readwrite"] {
         let mut client = worker(&node);
         assert!(client.call(command).starts_with('-'), "alone, it leaves the connection open");

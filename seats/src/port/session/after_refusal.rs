@@ -28,7 +28,9 @@ impl Session {
         if lacks_rules && is_any(&["auth", "hello"]) {
             return self.log_out();
         }
-        if is_any(&["select", "readwrite"]) { Flow::CloseIfPipelined } else { Flow::Continue }
+        // A wrong argument is refused every time, as on Valkey, so a new connection would fare no better.
+        let is_denied = is_any(&["select", "readwrite"]) && !error.starts_with("ERR");
+        if is_denied { Flow::CloseIfPipelined } else { Flow::Continue }
     }
 
     fn awaits_certificate_login(&self) -> bool {
