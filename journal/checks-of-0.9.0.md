@@ -12,7 +12,9 @@ Every tester was a model that had written none of the code, and ran real process
 | Fixes of standbys and tools | 6, four of them new | Standbys and backups begun by 0.8.0 |
 | Fixes of events, watches and gateways' files | 2, one of them new | None of 11,000 watches of changed keys passed |
 | Fixes of storage, replication and clocks | None | Three upgrades with data on disk, eight rounds of `mend`, and 9,416 timed reads |
-LASTROWS
+| The fixes of four of those finds | 3, of which two are fixed and one is a limit | 85 random rounds of switchovers among three sites, and 66 faults under subscribers |
+LASTROW
+
 Each find has a report in [bugs/](bugs/README.md). **About one fix in ten brought a new bug**, and CI found two more. Most were where a fix replaced an old check by a new rule that holds only in the common case: one standby, one cluster version, one tenure. So the newest code deserves the next testers.
 
 ## The simulator

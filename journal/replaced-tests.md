@@ -373,3 +373,4 @@ Testers, all models, also read the changes above. They found the tests of `sizes
 |---|---|---|
 | `a_flush_deletes_a_hash_whose_field_expires_meanwhile_and_leaves_new_keys` | It is now `a_flush_fails_if_it_leaves_a_hash_whose_field_expires_meanwhile`. The command must keep the hash, fail and count it, and a second run must delete it. | It demanded the guess that [deleted later writes](bugs/new-flush-deletes-a-written-hash.md). |
 | `a_flush_misses_no_hash_on_disk_while_fields_expire` | The flush is repeated until it succeeds, and then no key may be left. Each failure must count all that are left. | The same. |
+A tester found the two older tests of a stop wrong, since they demanded that a pipeline be cut. The new `a_stop_lets_an_open_transaction_end…` is slightly looser: it would not notice a close that comes a second late.

@@ -8,6 +8,8 @@ Rank 2. Fixed before any release had it.
 
 **Fix.** The tools' loads list a library by the rules that it runs by.
 
+**Wrong guess.** That ignoring unknown fields was enough. A second tester showed that 0.8.0 also ignored `Flags`, whatever it held.
+
 **Cost.** None.
 
 **Test.** `a_library_that_only_an_earlier_release_took_can_be_restored`, in `tests/gateway/functions.rs`.

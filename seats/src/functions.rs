@@ -86,7 +86,7 @@ impl Library {
         Script::unchecked(format!("{start}\n{lines}\nend\n{end}").as_bytes())
     }
 
-    pub fn take_listing(&mut self, listing: &Reply) -> Result<(), String> {
+    pub fn take_listing(&mut self, listing: &Reply, is_copy: bool) -> Result<(), String> {
         let text = |it: &Reply| it.as_str().map(String::from);
         let mut bytes = 0;
         for function in listing.as_array().unwrap_or_default() {
@@ -99,7 +99,9 @@ impl Library {
                 return Err(CommandError::UsersTooLarge.to_string());
             }
             let known = |flag| text(flag).filter(|it| FLAGS.contains(&&**it));
-            let flags = flags.as_array().and_then(|all| all.iter().map(known).collect());
+            let flags = flags.as_array().and_then(|all| {
+                all.iter().map(known).filter(|it| it.is_some() || !is_copy).collect()
+            });
             self.functions.push(Function {
                 name: checked_name(name.as_str().unwrap_or_default(), "Function")?,
                 description: text(description),

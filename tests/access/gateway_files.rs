@@ -53,7 +53,7 @@ fn a_node_that_returns_with_an_old_password_does_not_set_back_the_gateway_s() {
 }
 
 #[test]
-fn a_gateway_never_starts_with_the_password_of_one_node_that_is_out_of_date() {
+fn a_gateway_never_starts_with_the_password_of_a_minority_that_is_out_of_date() {
     let mut rig = Setup::nodes(3).partitions(16).init("").start();
     let old = rig.read("password");
     for node in 1..3 {

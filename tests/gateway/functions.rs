@@ -81,7 +81,7 @@ fn a_function_that_says_no_writes_cannot_write_or_is_refused() {
 #[test]
 fn a_library_that_only_an_earlier_release_took_can_be_restored() {
     let (source, target) = (Rig::start(1), Rig::start(1));
-    let words = "{function_name='f', callback=function() return 7 end, desc='old'}";
+    let words = "{function_name='f', callback=function() return 7 end, desc='old', Flags='none', FLAGS={'x'}}";
     let (code, mut client) =
         (format!("#!lua name=one\nredis.register_function{words}"), source.wire(0));
     client.call("FUNCTION LIST");

@@ -69,7 +69,7 @@ fn run_library(code: &[u8]) -> Result<Library> {
     executor.execute(&program, &mut table.begin(0, &mut scratch), Protocol::Resp2, &mut reply);
     match parse_reply(&reply)?.context("its reply is cut short")?.0 {
         Value::Error(text) => bail!("{}", String::from_utf8_lossy(text)),
-        listing => library.take_listing(&listing).map_err(anyhow::Error::msg)?,
+        listing => library.take_listing(&listing, true).map_err(anyhow::Error::msg)?,
     }
     Ok(library)
 }

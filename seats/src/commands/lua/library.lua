@@ -30,7 +30,10 @@ local function by_field(first, ...)
     if is_strict and (FIELDS[field] ~= type(value) or given[field]) then
       refuse("unknown argument given to server.register_function, or one of the wrong type")
     end
-    given[field] = value
+    -- Earlier releases ignored a field in another case, whatever it held.
+    if FIELDS[field] == type(value) then
+      given[field] = rawget(first, field) or value
+    end
   end
   for index in pairs(is_strict and given.flags or {}) do
     if type(index) ~= "number" or index > #given.flags then

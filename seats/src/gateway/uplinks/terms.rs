@@ -24,11 +24,12 @@ impl Terms {
     }
 }
 
-/// The first links may be to the only nodes that are out of date, so most must have spoken.
+/// The first links may be to the only nodes that are out of date, so most live members must agree.
 fn usual<'a, T: PartialEq>(said: &'a BTreeMap<NodeId, T>, chart: &Chart) -> Option<&'a T> {
     let values = chart.members.iter().filter_map(|(node, _)| said.get(node));
     let live = chart.members.iter().filter(|(node, _)| chart.live.contains(node));
-    commonest(values.clone()).filter(|_| 2 * values.count() > live.count())
+    commonest(values.clone())
+        .filter(|&first| 2 * values.filter(|&it| it == first).count() > live.count())
 }
 
 /// `None` in a tie, so that the gateway keeps what it has.

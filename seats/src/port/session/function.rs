@@ -95,7 +95,9 @@ impl LibraryChange {
     /// Takes the reply of the library's trial run.
     pub fn go_on(mut self, listing: &[u8], session: &mut Session, sink: &mut Sink) {
         let Request::Load { library, .. } = &mut self.request else { return };
-        match decode(listing).and_then(|it| library.take_listing(&it).map_err(error)) {
+        match decode(listing)
+            .and_then(|it| library.take_listing(&it, self.condition.is_some()).map_err(error))
+        {
             Ok(()) => session.edit(self, sink),
             Err(Failure(text)) => sink.fail(text),
         }
