@@ -13,9 +13,9 @@ Every tester was a model that had written none of the code, and ran real process
 | Fixes of events, watches and gateways' files | 2, one of them new | None of 11,000 watches of changed keys passed |
 | Fixes of storage, replication and clocks | None | Three upgrades with data on disk, eight rounds of `mend`, and 9,416 timed reads |
 | The fixes of four of those finds | 3, of which two are fixed and one is a limit | 85 random rounds of switchovers among three sites, and 66 faults under subscribers |
-LASTROW
+| Fixes of `recover`, far stops and logins | 1, new | 142,000 jobs under kills, pauses and drains, and nine moves |
 
-Each find has a report in [bugs/](bugs/README.md). **About one fix in ten brought a new bug**, and CI found two more. Most were where a fix replaced an old check by a new rule that holds only in the common case: one standby, one cluster version, one tenure. So the newest code deserves the next testers.
+Each find has a report in [bugs/](bugs/README.md). **About one fix in ten brought a new bug**, and CI found three more. Most were where a fix replaced an old check by a new rule that holds only in the common case: one standby, one cluster version, one tenure. So the newest code deserves the next testers.
 
 ## The simulator
 
@@ -40,6 +40,7 @@ Seed 5001396 of an earlier search ended with a bad block that was not replaced.
 
 ## Not checked
 
+- No tester has tried the last fixes of a stop under pipelines, of `flush` beside hashes, of a full uneven standby, or of the last finds. A connection's first pipeline may still be cut, and replies that a stop holds for 250 ms may make impatient clients resend.
 - No tester has triggered the withheld credit of Y6, or tried Y9, Y11, Y33, Y43, Y50, Y83, K19 or L3.
 - The script of Y11 failed on four crowded cores, and that of Y4's small runs passed only at a lower rate. Neither has been run on a quiet machine.
 - Some scripts of 0.8.0 now fail in their set-up, since their users lack `alldbs`. One for Y76 still fails, since it ignores `unfinished`.

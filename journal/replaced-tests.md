@@ -350,7 +350,7 @@ Some expected failures became limits. We asked of each whether a refusal could a
 | Test | Change | Second model's verdict |
 |---|---|---|
 | The test of `EXEC` on a full node | It demands a plain `OOM` | As strict |
-| `partitions_that_lose_three_copies_of_five_can_be_forced` | Its three nodes are paused before they are killed. On a crowded machine, failovers between the kills left no write in doubt, and the warning that it demands would have been false. | PENDING1 |
+| `partitions_that_lose_three_copies_of_five_can_be_forced` | Its three nodes are paused before they are killed. On a crowded machine, failovers between the kills left no write in doubt, and the warning that it demands would have been false. | As strict. The old set-up raced |
 | The check of rest in `testing/sim/src/healing.rs` | A move may stay queued for a partition that waits for `mend`, which the check already allowed to stay unwell. Seed 1244 drew that. | Equal where no partition waits, and reasonable |
 | The trickle in `seats/src/port/arrivals.rs` | It allows the 25 ms by which dates are shared ([Y89](bugs/y89-fresh-requests-are-refused-as-old.md)) | Looser, from 10 ms to under 35. It still catches a stale date |
 | `a_valkey_as_old_as_redis_6…`, the line for `BULKFLUSH` in `tests/access/passwords.rs`, and `tests/standby/switching.rs` | A right that `import` now needs, a new argument, and a tighter refusal | As strict. No test now imports without that right |
@@ -374,3 +374,5 @@ Testers, all models, also read the changes above. They found the tests of `sizes
 | `a_flush_deletes_a_hash_whose_field_expires_meanwhile_and_leaves_new_keys` | It is now `a_flush_fails_if_it_leaves_a_hash_whose_field_expires_meanwhile`. The command must keep the hash, fail and count it, and a second run must delete it. | It demanded the guess that [deleted later writes](bugs/new-flush-deletes-a-written-hash.md). |
 | `a_flush_misses_no_hash_on_disk_while_fields_expire` | The flush is repeated until it succeeds, and then no key may be left. Each failure must count all that are left. | The same. |
 A tester found the two older tests of a stop wrong, since they demanded that a pipeline be cut. The new `a_stop_lets_an_open_transaction_end…` is slightly looser: it would not notice a close that comes a second late.
+The tests for L6 are stricter, or relied on the bug. The simulator's check of `OOM` excuses writes behind a justified one, as the new rule does. The two rewritten tests of `flush` have had no second reader.
+**The balancer of `queue_faults.py` is looser.** The first passed a reply and its close on separately, as a real one may, and [workers can exit behind that](bugs/new-gateway-stop-ends-arq-workers.md). No test covers it now.

@@ -128,6 +128,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Gateways
 
+- Behind a balancer that passes a close on late, its stop can still end a job worker, and Celery then loses the job that it had popped. It has no test. [More](new-gateway-stop-ends-arq-workers.md)
 - Its `TRYAGAIN` and `AMBIGUOUS` speak of a missing majority even when only its own link is cut.
 - If three voters of seven nodes are cut from the other four, it refuses the keys that those four serve. [More](y49-gateway-in-a-split.md)
 - When the admin password that its links logged in with is withdrawn, they close, and so do its subscribers. [More](y24-gateway-keeps-old-terms.md)

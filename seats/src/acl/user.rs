@@ -30,6 +30,16 @@ pub enum WatchMode {
     Unguarded,
 }
 
+impl WatchMode {
+    /// The one key that may be watched even in the mode `Refused`, if these are that.
+    ///
+    /// Celery keeps the jobs that it has taken in a hash whose name ends so. It first watches that as a
+    /// worker stops, to put them back, and a refusal would strand them. A lost watch only repeats a job.
+    pub fn taken_jobs<'a>(mut keys: impl Iterator<Item = &'a [u8]>) -> Option<&'a [u8]> {
+        keys.next().filter(|key| key.ends_with(b"unacked") && keys.next().is_none())
+    }
+}
+
 impl From<DefaultWatchMode> for WatchMode {
     fn from(mode: DefaultWatchMode) -> Self {
         match mode {

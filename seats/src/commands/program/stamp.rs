@@ -110,7 +110,9 @@ impl Readmission<'_> {
         let Some(grant) = &self.grant else { return Ok(()) };
         let mode = grant.user.watch_mode;
         let is_allowed = match step {
-            Step::Watch(_) => mode != WatchMode::Refused,
+            Step::Watch(keys) => {
+                mode != WatchMode::Refused || WatchMode::taken_jobs(keys.iter()).is_some()
+            }
             _ if mode != WatchMode::Required => true,
             Step::Exec { .. } => was_required,
             Step::Command(command) | Step::Attempt(_, command) => {

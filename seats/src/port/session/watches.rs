@@ -32,9 +32,6 @@ const MOVED_SINCE_WATCH: &str =
     "ERR keys have moved since WATCH; start again, after UNWATCH if this repeats";
 /// These send `UNWATCH` to any node, since it names no key.
 const UNWATCH_ANYWHERE: [&str; 2] = ["ioredis", "node-redis"];
-/// Celery keeps the jobs that it has taken in a hash whose name ends so. It first watches that as a
-/// worker stops, to put them back, and a refusal would strand them. A lost watch only repeats a job.
-const TAKEN_JOBS: &[u8] = b"unacked";
 /// About what a set spends on a key, beside its bytes.
 const KEY_OVERHEAD_BYTES: usize = 48;
 
@@ -51,7 +48,7 @@ pub(super) struct Watches {
     unwatched_write: Option<String>,
     /// A `MOVED` would take the `EXEC` to a node that does not know that its `WATCH` was refused.
     hides_moved: bool,
-    /// The [`TAKEN_JOBS`] that the mode `Refused` has let it watch, until it queues an `HDEL` of them.
+    /// The [taken jobs](WatchMode::taken_jobs) that the mode `Refused` has let it watch, until it queues an `HDEL` of them.
     /// Any other program fails at its first `EXEC`, and so cannot come to rely on such a watch.
     taken_jobs: Option<Box<[u8]>>,
     /// Whether a queued command writes one of `keys`.
@@ -150,15 +147,13 @@ impl Session {
 
     pub(super) fn begin_watch<'a>(
         &mut self,
-        mut keys: impl Iterator<Item = &'a [u8]>,
+        keys: impl Iterator<Item = &'a [u8]>,
         view: &View,
     ) -> Result<(), Failure> {
         match self.watch_mode {
-            WatchMode::Refused => match (keys.next(), keys.next()) {
-                (Some(key), None) if key.ends_with(TAKEN_JOBS) => {
-                    self.watches.taken_jobs = Some(key.into());
-                }
-                _ => {
+            WatchMode::Refused => match WatchMode::taken_jobs(keys) {
+                Some(key) => self.watches.taken_jobs = Some(key.into()),
+                None => {
                     self.watches.note_refusal();
                     return Err(self.watch_refusal().into());
                 }

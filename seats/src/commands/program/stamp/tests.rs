@@ -100,3 +100,14 @@ fn what_is_no_longer_allowed_becomes_its_error() {
         assert!(reply.starts_with(error.as_bytes()), "{}", reply.escape_ascii());
     }
 }
+
+#[test]
+fn celery_may_still_watch_its_taken_jobs_where_watches_are_refused() {
+    let is_admitted = |key| {
+        let mut old = Vec::new();
+        encode::watch(ArgsBuf::from_iter(["watch", key]).args(), &mut old).unwrap();
+        let new = readmit(&old, 1, &mut rules("on ~* +@all", 2, &[]));
+        matches!(Step::decode(&new), Ok(Step::Watch(_)))
+    };
+    assert_eq!(["unacked", "seat"].map(is_admitted), [true, false]);
+}
