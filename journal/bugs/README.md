@@ -801,3 +801,4 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [A far node catches up only 16 streams at a time](y86-far-node-catches-up-slowly.md) |
 | 3 | Fixed | [`status` advises a `vouch` that is refused, or does nothing](y87-status-advises-a-useless-vouch.md) |
 | 3 | Open | [The backup at a standby grows without bound](new-standbys-backup-grows.md) |
+| 3 | Fixed | [An edit of any user refuses Celery's watch](new-edit-refuses-celerys-watch.md) |
