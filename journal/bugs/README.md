@@ -645,7 +645,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A stopping node exits before its clients have heard](k49-080-node-exits-before-clients-hear.md) |
 | 2 | Partly fixed | [A library that a node cannot recognise misses keys](l14-nameless-library-misses-keys.md) |
 | 2 | Fixed | [`restore --until` missed a time that came again while the machines were off](l15-time-came-again-while-off.md) |
-| 2 | Fixed | [A gateway's planned stop ends arq's workers](new-gateway-stop-ends-arq-workers.md) |
+| 1 | Partly fixed | [A gateway's planned stop ends busy workers, and loses Celery's jobs](new-gateway-stop-ends-arq-workers.md) |
 | 2 | Fixed | [The end of a hash's last deadline read another field's value](new-last-deadline-reads-a-field.md) |
 | 2 | Fixed | [A costly crowd that has just logged in holds up other clients](new-logins-put-a-crowd-in-the-quick-lane.md) |
 | 2 | Fixed | [A named user's redis-py gets `UNAVAILABLE` for single commands](new-named-login-counts-as-a-pipeline.md) |
