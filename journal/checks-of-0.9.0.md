@@ -17,6 +17,12 @@ Every tester was a model that had written none of the code, and ran real process
 
 Each find has a report in [bugs/](bugs/README.md). **About one fix in ten brought a new bug**, and CI found three more. Most were where a fix replaced an old check by a new rule that holds only in the common case: one standby, one cluster version, one tenure. So the newest code deserves the next testers.
 
+## The first scripts, on the last code
+
+The 80 scripts of the rank 1 bugs of 0.8.0, and of Y4 and Y11, ran again on `bd7e181b`, ten at a time. 78 passed. That of [Y4's small runs](bugs/y04-dead-indexes-fill-the-memory.md) still fails, in two runs of two. That of a late function load fails in its set-up.
+
+On a quiet machine the demo's figures were like 0.8.0's, in one run each: a p99 of 21 ms at 620,000 writes/s, and a restart that was in step after 2 s. In CI that took 11 s, and beside other work 119 s, with errors.
+
 ## The simulator
 
 Seeds 6000000 to 6019999 of the data simulator ran when about half of the fixes had landed. Two failed, and neither lost a write. Both pass on later code, where they may be other runs, so neither is traced.
@@ -42,6 +48,5 @@ Seed 5001396 of an earlier search ended with a bad block that was not replaced.
 
 - No tester has tried the last fixes of a stop under pipelines, of `flush` beside hashes, of a full uneven standby, or of the last finds. A connection's first pipeline may still be cut, and replies that a stop holds for 250 ms may make impatient clients resend.
 - No tester has triggered the withheld credit of Y6, or tried Y9, Y11, Y33, Y43, Y50, Y83, K19 or L3.
-- The script of Y11 failed on four crowded cores, and that of Y4's small runs passed only at a lower rate. Neither has been run on a quiet machine.
 - Some scripts of 0.8.0 now fail in their set-up, since their users lack `alldbs`. One for Y76 still fails, since it ignores `unfinished`.
 - Most new mutations, the long run of `chaos`, the full-size tests, and any run on separate machines.

@@ -1,6 +1,6 @@
 # Y4 and K63: dead indexes and small runs filled the memory
 
-Rank 2. Fixed. Found by three testers, all models. K63 was a known issue.
+Rank 2. Partly fixed. Found by three testers, all models. K63 was a known issue.
 
 **How it showed.** After holds had expired, or keys had been flushed, a node with no keys answered `OOM`, also after a restart. Its indexes took up to 141% of `memory_limit`. With 4,096 partitions and 128 MiB, 80,000 small runs took 105 MiB, and the rate fell to 0.4.
 
@@ -8,7 +8,9 @@ Rank 2. Fixed. Found by three testers, all models. K63 was a known issue.
 
 **Fix.** [Merges are planned for memory too](../merges-for-memory.md), and that counts in their debt. A table tells them its purge point directly. A quiet node writes its last deletions.
 
-**What is left.** K63's other half: a lone node whose log is full serves no reads until its round ends. See [the full log](k70-log-outruns-rounds.md).
+**What is left.** Small runs are only fewer. At the tester's own rate, with 4,096 partitions and 128 MiB, indexes took 81 and 89 MiB in two runs, where half of the limit is promised. The sale ran at 0.3 to 0.4 of its rate with 256 partitions. It passes at 8,000 writes/s. That part has no expected-failure test yet.
+
+So is K63's other half: a lone node whose log is full serves no reads until its round ends. See [the full log](k70-log-outruns-rounds.md).
 
 **Cost.** More merges where memory is small beside the number of partitions, and one round and some merges after each load.
 
