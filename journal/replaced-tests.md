@@ -376,3 +376,10 @@ Testers, all models, also read the changes above. They found the tests of `sizes
 A tester found the two older tests of a stop wrong, since they demanded that a pipeline be cut. The new `a_stop_lets_an_open_transaction_end…` is slightly looser: it would not notice a close that comes a second late.
 The tests for L6 are stricter, or relied on the bug. The simulator's check of `OOM` excuses writes behind a justified one, as the new rule does. The two rewritten tests of `flush` have had no second reader.
 **The balancer of `queue_faults.py` is looser.** The first passed a reply and its close on separately, as a real one may, and [workers can exit behind that](bugs/new-gateway-stop-ends-arq-workers.md). No test covers it now.
+
+## The old disk of `kill-all-old-disk`
+
+`a_cluster_that_was_killed_serves_without_one_node_but_not_from_an_old_disk` failed in one run of CI in four. It waited for advice to `vouch`, and `status` advised `recover`.
+The other nodes did not count the old disk as heard, so its Raft file was known to be blank. Two voters of four are no majority, so no `vouch` could have helped. That rule is unchanged since 0.8.0.
+
+By reading, it happens if Raft logs an entry in the 600 ms between the copy and the kill. We did not reproduce it. In the play that vouches, the folder now keeps its current Raft files, as it did in effect whenever the test passed. Its copies still go back, and every demand is the same. The play that trusts boot records is unchanged.

@@ -51,6 +51,12 @@ impl Nemesis {
             if is_trusted { self.sleep_between(200, 1000) } else { self.sleep(600) }?;
         }
         self.lab.cluster.kill_all()?;
+        if goes_back && !is_trusted {
+            // If Raft has logged anything since the copy, that voter knows that it has forgotten.
+            // The two others of four are then no majority, and rightly take no operator's word.
+            fs::remove_dir_all(old.join("raft"))?;
+            fs::rename(data.join("raft"), old.join("raft"))?;
+        }
         if goes_back {
             fs::remove_dir_all(&data)?;
             fs::rename(old, data)?;
