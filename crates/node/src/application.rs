@@ -359,6 +359,8 @@ pub enum Eviction {
     WithoutDeadlines,
     /// Those that have not been used lately.
     Unused,
+    /// Also what a table keeps to spare reads of the keys that it has evicted, the oldest first.
+    Hints,
     All,
 }
 

@@ -7,6 +7,7 @@ use braidstream_replication::Seqno;
 use triomphe::Arc;
 
 use crate::table::Row;
+use crate::table::fingerprints::Fingerprints;
 use crate::table::hasher::{Key, OwnedKey};
 use crate::table::item::Item;
 use crate::table::large::{Body, Large, Rows};
@@ -67,6 +68,7 @@ pub struct Items {
     pub purged: Seqno,
     pub residency: Residency,
     pub recency: Recency,
+    pub fingerprints: Fingerprints,
     /// What has changed since the last image, and what that image has if it is not yet on disk.
     unimaged_bytes: usize,
     imaged_bytes: usize,
@@ -100,6 +102,7 @@ impl Items {
             purged: 0,
             residency,
             recency: Recency::default(),
+            fingerprints: Fingerprints::default(),
             unimaged_bytes: 0,
             imaged_bytes: 0,
             spares_tombstones: false,
@@ -235,6 +238,7 @@ impl Items {
     #[inline]
     fn forget(&mut self, slot: &Slot) {
         if let Some(item) = slot.item() {
+            self.fingerprints.remove(slot.hash());
             let tally = self.tally_of(slot);
             tally.count -= 1;
             tally.bytes -= weight(item);
@@ -376,7 +380,8 @@ impl Items {
             return false;
         }
         let page = &mut self.pages[index];
-        let old = page.select(|slot| slot.may_be_purged(purged)).filter_map(Slot::item);
+        let old = page.select(|slot| slot.may_be_purged(purged));
+        let old = old.inspect(|it| self.fingerprints.prefetch(it.hash())).filter_map(Slot::item);
         if old.inspect(|item| item.prefetch()).count() > 0 {
             page.remove(|slot| slot.is_purged(purged)).iter().for_each(|slot| self.forget(slot));
         }
@@ -385,22 +390,23 @@ impl Items {
 
     /// Drops the page's spare items. Of a collection that is needed, it drops the rows that are on disk.
     ///
-    /// `is_spare` must go by the slot alone, so that the other items are not read.
+    /// `is_spare` must go by the slot alone, so that the other items are not read. Returns the slots.
     pub fn evict_from(
         &mut self,
         page: usize,
         is_spare: impl Fn(&Recency, &Slot) -> bool,
         mut is_needed: impl FnMut(&Slot) -> bool,
-    ) {
+    ) -> Vec<Slot> {
         let (mut has_spare, mut collections) = (false, Vec::new());
         self.pages[page].select(|slot| is_spare(&self.recency, slot)).for_each(|slot| {
             let item = slot.item().expect("a full slot");
             item.prefetch();
+            self.fingerprints.prefetch(slot.hash());
             has_spare = true;
             collections.extend(item.rows().and_then(|_| slot.key()).map(OwnedKey::from));
         });
         if !has_spare {
-            return;
+            return Vec::new();
         }
         for key in collections {
             let (imaged, written) = (self.residency.imaged, self.residency.written());
@@ -408,7 +414,8 @@ impl Items {
         }
         let evicted =
             self.pages[page].remove(|slot| is_spare(&self.recency, slot) && !is_needed(slot));
-        evicted.into_iter().for_each(|slot| self.forget(&slot));
+        evicted.iter().for_each(|slot| self.forget(slot));
+        evicted
     }
 
     /// Leaves out the page's purged tombstones.

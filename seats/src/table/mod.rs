@@ -31,6 +31,7 @@ mod eviction;
 mod expiry;
 mod field_expiry;
 mod fields;
+mod fingerprints;
 mod free;
 mod hash;
 mod hasher;
@@ -50,6 +51,7 @@ mod pending;
 mod prefetch;
 #[allow(unsafe_code)]
 mod raw;
+mod recalled;
 mod recency;
 mod residency;
 mod row;

@@ -55,12 +55,14 @@ impl<'a> Prefetcher<'a> {
     pub fn load(&mut self) {
         self.lookups.iter().for_each(|(page, _)| prefetch(*page));
         touch(self.keys.iter().map(|(table, key)| table.pending.touch(key.hash)));
+        self.keys.iter().for_each(|(table, key)| table.items.fingerprints.prefetch(key.hash));
         touch(self.lookups.iter().map(|(page, _)| page.newest));
         let (mut keys, mut items) = (self.keys.iter(), ArrayVec::<_, MAX_KEYS>::new());
         locate_items(&self.lookups, |_, item| {
             let (table, key) = keys.next().expect("each lookup has one");
             items.extend(item);
-            cold(table).filter(|_| item.is_none()).inspect(|it| it.prefetch_filters(key.bytes));
+            let is_unknown = item.is_none() && !table.items.fingerprints.has(key.hash);
+            cold(table).filter(|_| is_unknown).inspect(|it| it.prefetch_filters(key.bytes));
         });
         // A request may compare the value.
         items.iter().for_each(|item| item.load());

@@ -5,6 +5,7 @@ use hashbrown::HashTable;
 use crate::table::change::{ChangeBuffer, EFFECT_OVERHEAD_BYTES, Encoder};
 use crate::table::draft::{Content, Draft, MAX_KEPT_BYTES, refill};
 use crate::table::hasher::{Key, spread};
+use crate::table::recalled::Recalled;
 use crate::table::size::growth;
 use crate::table::{Entry, UnixMillis};
 
@@ -24,6 +25,7 @@ pub struct Scratch {
     /// An upper bound of the change's size.
     pub(crate) bytes: usize,
     pub(super) change: ChangeBuffer,
+    pub(super) recalled: Recalled,
     /// For each new [`Draft`].
     pub(super) records_lengths: bool,
 }
@@ -64,6 +66,7 @@ impl Scratch {
         self.len = 0;
         self.index.clear();
         self.change.clear();
+        self.recalled.clear();
         self.bytes = 0;
     }
 
@@ -139,7 +142,8 @@ impl Scratch {
         writes.iter_mut().for_each(|write| write.draft.seal());
         let mut encoder = Encoder::new(&mut self.change, time, writes_notes);
         for write in writes.iter() {
-            let old = before(write.key()).map(|entry| entry.value);
+            let old = self.recalled.get(write.key()).or_else(|| before(write.key()));
+            let old = old.map(|entry| entry.value);
             let new = write.draft.value(|| old);
             let growth = growth(&write.key, old, new).or_else(|| write.draft.growth_in_place());
             encoder.value_bytes += new.map_or(0, |value| value.bytes().len());

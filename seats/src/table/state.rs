@@ -192,6 +192,7 @@ impl Table {
     pub fn memory_bytes(&self) -> usize {
         self.items.live.bytes
             + self.items.tombstones.bytes
+            + self.items.fingerprints.memory_bytes()
             + self.index_bytes()
             + self.session_bytes()
     }

@@ -174,6 +174,24 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         self.touch(self.key(key))
     }
 
+    /// Says that the key is about to be compared with this value. If it has that, reading it may then
+    /// need no block.
+    #[inline]
+    pub fn expect(&mut self, key: &[u8], value: &[u8]) {
+        let fingerprints = &self.base.table.items.fingerprints;
+        fingerprints.note_wanted();
+        if fingerprints.is_empty() {
+            return;
+        }
+        let key = self.key(key);
+        if self.base.item(key).is_none()
+            && let Some(deadline) = fingerprints.deadline_of(key, value, self.time.passed())
+            && !self.is_overdue(Some(deadline))
+        {
+            self.scratch.recalled.add(key, value, deadline);
+        }
+    }
+
     /// Reads several keys, to be used side by side.
     pub fn get_all<'k>(&mut self, keys: impl Iterator<Item = &'k [u8]>) -> Vec<Option<Entry<'_>>> {
         let found = Vec::from_iter(keys.map(|key| self.get(key).map(|_| key)));
@@ -523,6 +541,9 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
                 self.expire(key);
             }
             return self.lookups.note(self.scratch.writes()[at].entry(|| base.entry(key)));
+        }
+        if self.scratch.recalled.get(key).is_some() {
+            return self.lookups.note(self.scratch.recalled.get(key));
         }
         let record = base.record(key)?;
         self.depends_on = self.depends_on.max(record.seqno);

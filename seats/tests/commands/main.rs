@@ -5,6 +5,7 @@ mod bulk;
 mod collections;
 mod commands;
 mod field_expiry;
+mod fingerprints;
 mod limits;
 mod on_disk;
 mod programs;

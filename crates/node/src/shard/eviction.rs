@@ -6,16 +6,17 @@ use braidstream_replication::Millis;
 
 use super::job::Work;
 use super::{NANOS_PER_MILLI, Nanos, Shard};
-use crate::Eviction::{self, All, Unused, WithoutDeadlines};
+use crate::Eviction::{self, All, Hints, Unused, WithoutDeadlines};
 use crate::Table;
 
 /// What actives and what replicas evict. Every table finishes a stage before any begins the next. So
-/// sold seats go first, then replicas' holds, then actives' holds, and last the keys in use.
-const STAGES: [[Eviction; 2]; 5] = [
+/// sold seats go first, then replicas' holds, then actives' holds, then hints, and last the keys in use.
+const STAGES: [[Eviction; 2]; 6] = [
     [WithoutDeadlines, WithoutDeadlines],
     [WithoutDeadlines, Unused],
     [Unused, Unused],
-    [Unused, All],
+    [Hints, Hints],
+    [Hints, All],
     [All, All],
 ];
 /// The first stage that takes from actives what they will miss.

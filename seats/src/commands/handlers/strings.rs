@@ -64,6 +64,9 @@ fn set_one(call: &mut Call, key: &[u8], value: &[u8], options: SetOptions, name:
     let (mut expires_at, mut allowed) = (stated, true);
     // A plain SET does not look at the old value.
     if options.get || options.condition != Condition::Always || options.lifetime == Lifetime::Keep {
+        if let Condition::Equals(expected) = options.condition {
+            call.txn.expect(key, expected);
+        }
         let old = call.txn.get(key);
         allowed = holds(options.condition, old)?;
         if options.get {
@@ -174,6 +177,7 @@ pub fn getex(call: &mut Call, args: Args) -> Outcome {
 }
 
 pub fn delifeq(call: &mut Call, args: Args) -> Outcome {
+    call.txn.expect(&args[0], &args[1]);
     let is_equal = holds(Condition::Equals(&args[1]), call.txn.get(&args[0]))?;
     let deleted = is_equal && delete(call.txn, &args[0]);
     call.reply_integer(deleted)

@@ -2,7 +2,7 @@
 
 use super::waiting::{Host, shard};
 use super::*;
-use crate::Eviction::{All, Unused, WithoutDeadlines};
+use crate::Eviction::{All, Hints, Unused, WithoutDeadlines};
 use crate::messages::{Admission, Gate, Order, Pressure};
 use crate::shard::NANOS_PER_MILLI;
 use crate::shard::eviction::REVISIT_INTERVAL;
@@ -39,7 +39,7 @@ fn an_active_keeps_its_holds_until_replicas_have_none() {
     assert_eq!(evictions_up_to(WithoutDeadlines, orders, 0), cheap);
     assert_eq!(
         evictions_up_to(All, Vec::new(), 0),
-        [(ACTIVE, Unused), (REPLICA, All), (ACTIVE, All)]
+        [(ACTIVE, Unused), (REPLICA, Hints), (ACTIVE, Hints), (REPLICA, All), (ACTIVE, All)]
     );
     let new_runs = vec![(REPLICA, Order::Work(Task::TakeStack(Stack::default())), 0..0)];
     let again = [WithoutDeadlines, Unused].map(|eviction| (REPLICA, eviction));
@@ -72,5 +72,5 @@ fn eviction_rests_between_its_steps_until_memory_is_short() {
     assert_eq!(steps_from(0, 9, vec![load(ACTIVE), load(REPLICA)]), (1, 10));
     assert_eq!(steps_from(9, 9, Vec::new()), (0, 10));
     assert_eq!(steps_from(10, 9, Vec::new()), (1, 20));
-    assert_eq!(steps_from(11, 0, Vec::new()).0, 4);
+    assert_eq!(steps_from(11, 0, Vec::new()).0, 6);
 }
