@@ -1,0 +1,47 @@
+# Holds that are decided with no read
+
+## The problem
+
+With holds of 5 to 10 minutes, whose buyers take 12 to 120 s, the sale collapsed after about a minute. Most decisions found their hold on disk, and read a block: 0.4 blocks a write once the sale was two minutes old.
+
+**The live holds do not fit.** At 350,000 writes/s a node's actives take 100,000 seats a second, at 226 bytes each. After 150 s they hold 10 million, or 2.3 GB, beside a limit of 2 GiB.
+The plan was to keep holds longest, at the cost of sold seats and replicas. [Eviction](eviction.md) already does that, so we first worked out what any order of eviction could give.
+
+| Option, by arithmetic | Decisions that need a read | Why not |
+|---|---|---|
+| The youngest holds stay, in 1.1 GB | 65% | A buyer is no likelier to decide soon than late. |
+| A random share stays for 120 s, and the others go at once | 45% | It is the best order there is, and must know when buyers decide. |
+| Replicas keep theirs too, to be warm | Over 85% | |
+| Runs have blocks of fingerprints, which the block cache keeps | About 1%, after a failover too | All three copies hash every hold, in each merge again, and runs grow by 9%. With the search of filters and an index it comes to about 1.8 µs a write, and a new format. Not built. |
+| A run has fingerprints in memory, made by reading it | About 1% | Each merge makes them anew, and dead holds stay until then. Not built. |
+| **The active keeps a fingerprint of each hold that it evicts** | About 1% while it stays the active | Kept. About 0.6 µs a write, and no format changes. |
+
+## The design
+
+`SET IFEQ` and `DELIFEQ` bring the value that they expect. So memory need only prove that the key has that value, and know its deadline.
+A fingerprint has 20 bytes: the key's place in the table, the low bits of its deadline, its age, and 88 bits of SipHash-1-3 over the key, value and deadline. The hash's key is a secret of the process. With empty slots that is about 28 bytes, for 226.
+
+- **Only a match is believed.** Anything else reads the runs, as before. So losing one costs a read, and only a collision could give a wrong answer. That takes a wrong value and a chance of 1 in 2⁸⁸. A bad block passes its checksum with 1 in 2³².
+- **It counts only while memory lacks the key**, and goes whenever an item with its hash is replaced or leaves memory. That is one line, where the table counts an item out, and rule D7. An expiry's tombstone frees it in the same way.
+- **A table takes them only if a request has compared a value in the last minute.** So a replica takes none, nor does a cache that is only read. An active that has handed over keeps its own for that minute.
+- **They go oldest first**, after the actives' holds and before the keys in use.
+- They lie in ordered hash tables, in which a search for an absent key ends early although 2/3 to 7/8 of the slots are full. A request prefetches its key's slot, and if there is one, it prefetches no run's filter.
+
+## Measured
+
+A quarter of the sale ran once with each build, without LTO, on a crowded machine:
+`scripts/sale --cores 4 --partitions 512 --memory-limit '512 MiB' --sold-seats 2500000 --rest 2 --rate 87500 --hold-seconds 300..600 --faults none --duration 130`.
+
+| | Before | After |
+|---|---|---|
+| Blocks a write, at 60 s and at 100 s | 0.18, 0.36 | 0.008, 0.006 |
+| `read` threads, µs a write | 6.2 | 0.7 |
+| Lost seconds | 69 | 11 |
+| The rate held until | 50 s | 100 s |
+
+No answer was wrong. Each node had one core, which was full from the start, and that is what lost the last 30 s.
+
+## Limits
+
+- A new active has none. For as long as buyers take, it reads a block for each decision.
+- A script that confirms by `GET`, an extension by `PEXPIRE`, and a rival's `NX` still read an evicted hold. So do values of over 1 KiB.
