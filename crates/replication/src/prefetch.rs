@@ -2,13 +2,14 @@
 
 const LINE_BYTES: usize = 64;
 
-/// Starts to load the cache line of `target`.
+/// Starts to load the cache line of `target`, into the second level of the cache. The first level can
+/// wait for only a few lines at once, and drops the other hints (`journal/table-cpu.md`).
 #[inline]
 pub fn prefetch<T>(target: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is a hint that accepts any address, and every x86-64 has SSE.
     unsafe {
-        std::arch::x86_64::_mm_prefetch(target.cast(), std::arch::x86_64::_MM_HINT_T0);
+        std::arch::x86_64::_mm_prefetch(target.cast(), std::arch::x86_64::_MM_HINT_T1);
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = target;
