@@ -71,6 +71,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [clock-spread](clock-spread.md) | Why a move of the median is not a step |
 | | [clock-leads](clock-leads.md) | The map remembers where each wall clock was |
 | | [cluster-time-rules](cluster-time-rules.md) | The exact rules, and where the 100 ms go |
+| | [shared-rounds](shared-rounds.md) | Packets of a large cluster, and two collectors that ask the time for all |
 | | [clock-limits](clock-limits.md) | The seeds in which the lag rose, the proofs of what is left, and the wait for NTP |
 | | [freezes-add-up](freezes-add-up.md) | Why many freezes on slow links leave cluster time behind |
 | | [repeated-times](repeated-times.md) | Why the map cannot tell a backup that a time came twice, and what a backup does when the nodes have forgotten |

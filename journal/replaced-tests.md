@@ -383,3 +383,8 @@ The tests for L6 are stricter, or relied on the bug. The simulator's check of `O
 The other nodes did not count the old disk as heard, so its Raft file was known to be blank. Two voters of four are no majority, so no `vouch` could have helped. That rule is unchanged since 0.8.0.
 
 By reading, it happens if Raft logs an entry in the 600 ms between the copy and the kill. We did not reproduce it. In the play that vouches, the folder now keeps its current Raft files, as it did in effect whenever the test passed. Its copies still go back, and every demand is the same. The play that trusts boot records is unchanged.
+
+## The simulator's check of rule T2
+
+It demanded a frame from most members since a request was sent. With [collectors](shared-rounds.md), a member also counts if its frame reached a collector since then, and that passed on its answer afterwards.
+The simulator takes those times from its own network. Seeds that share no rounds are judged exactly as before.

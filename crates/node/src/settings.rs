@@ -23,6 +23,9 @@ pub struct Settings {
     /// How much faster or slower than its oscillator a steady clock may run to keep up with the wall
     /// clocks, in parts per million. Any faster change of theirs is a step, or a slew.
     pub clock_correction_ppm: u32,
+    /// Once this many peers keep asking the time, a round that would take this many packets goes
+    /// through collectors (rule T5).
+    pub shares_rounds_from: usize,
     /// How often the node reports its vitals.
     pub vitals_interval: Millis,
     /// How long groups of changes wait for others that go to the same shard. No reply waits for it.
@@ -67,6 +70,7 @@ impl Default for Settings {
             unresponsive_after: 800,
             gone_after: 500,
             clock_correction_ppm: 100,
+            shares_rounds_from: 8,
             vitals_interval: 100,
             apply_delay: 2,
             expiry_interval: 1_000,

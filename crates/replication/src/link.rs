@@ -5,14 +5,16 @@ use std::collections::VecDeque;
 use crate::credit::{ReceiveWindow, SendWindow};
 use crate::pacer::{Mark, Pacer};
 use crate::wire::{
-    Fragmented, Hello, LinkMessage, Reassembly, StreamId, TimeAnswer, TimeGuess, TimeMessage,
-    TimeQuestion,
+    CollectedAnswer, Fragmented, Hello, LinkMessage, Reassembly, StreamId, TimeAnswer, TimeGuess,
+    TimeMessage, TimeQuestion,
 };
 use crate::{FIRST_OBSERVER_ID, Fullness, Incarnation, Millis, NodeId, PartitionId, Settings};
 
 /// Control messages that may wait for a peer that asks but does not read.
 pub(crate) const MAX_CONTROL_BYTES: usize = 16 << 20;
 
+/// More than a majority of any cluster. It bounds what a host that keeps no time is left with.
+const MAX_COLLECTED_TIMES: usize = 1 << 10;
 /// Smaller fragments would be mostly headers.
 const MIN_FRAGMENT_BYTES: usize = 1 << 10;
 /// While both wait, live bulk is sent this many bytes for each byte of a snapshot.
@@ -88,8 +90,10 @@ pub(crate) struct Link {
     /// These have yet to leave.
     pub time_question: Option<TimeQuestion>,
     pub time_answer: Option<TimeAnswer>,
-    /// The peer's last question and its last answer, until the host takes them.
-    pub heard_times: [Option<TimeMessage>; 4],
+    /// The peer's last message of each kind, and the answers that it has passed on, until the host
+    /// takes them.
+    pub heard_times: [Option<TimeMessage>; 5],
+    pub collected_times: VecDeque<CollectedAnswer>,
     pub next_time_guess: Option<TimeGuess>,
     /// The last round of questions that the peer was asked on this link, and the last that it answered.
     pub time_asked: u64,
@@ -151,7 +155,8 @@ impl Link {
             peer_map_version: None,
             time_question: None,
             time_answer: None,
-            heard_times: [None; 4],
+            heard_times: [None; 5],
+            collected_times: VecDeque::new(),
             next_time_guess: None,
             time_asked: 0,
             time_answered: 0,
@@ -191,6 +196,35 @@ impl Link {
             self.time_owed_since = now;
         }
         (self.time_question, self.time_asked) = (Some(question), question.round);
+    }
+
+    pub fn hear_time(&mut self, mut message: TimeMessage, now: Millis) {
+        let kind = match &mut message {
+            TimeMessage::Question(_) => 0,
+            TimeMessage::Answer(answer) => {
+                answer.guess = self.next_time_guess.take();
+                if answer.question.round <= self.time_asked {
+                    self.time_answered = self.time_answered.max(answer.question.round);
+                    self.time_owed_since = now;
+                }
+                1
+            }
+            TimeMessage::Bound(_) => 2,
+            TimeMessage::Passed(_) => 3,
+            TimeMessage::Collect(_) => 4,
+            TimeMessage::Collected(answer) => {
+                if self.collected_times.len() == MAX_COLLECTED_TIMES {
+                    self.collected_times.pop_front();
+                }
+                return self.collected_times.push_back(*answer);
+            }
+        };
+        self.heard_times[kind] = Some(message);
+    }
+
+    /// How long the peer has owed an answer about the time.
+    pub fn time_owed_for(&self, now: Millis) -> Millis {
+        if self.time_answered < self.time_asked { now - self.time_owed_since } else { 0 }
     }
 
     /// Counts a data message. No one stream is to blame if the link has no credit for it.

@@ -2,8 +2,8 @@
 
 use braidstream_peer::{frame, parts};
 use braidstream_replication::wire::{
-    BadFrame, Data, Direction, EndReason, Fragment, Hello, Lane, LinkMessage, LogMark,
-    MAX_FRAME_BYTES, Offer, Open, Record, TimeAnswer, TimeBound, TimeGuess, TimeMessage,
+    BadFrame, CollectedAnswer, Data, Direction, EndReason, Fragment, Hello, Lane, LinkMessage,
+    LogMark, MAX_FRAME_BYTES, Offer, Open, Record, TimeAnswer, TimeBound, TimeGuess, TimeMessage,
     TimeQuestion, ToConsumer, ToProducer, Transfer, put_data, split_frame,
 };
 use braidstream_replication::{Branch, Fullness, History, HistoryId, LinkError, Snapshot, State};
@@ -139,6 +139,11 @@ fn the_example_frames_are_what_the_codec_writes() {
         frame(|out| {
             LinkMessage::Heard(LogMark { incarnation: 7, position: 300 }).put(out);
             LinkMessage::Synced(LogMark { incarnation: 9, position: 1_000_000 }).put(out);
+        }),
+        frame(|out| LinkMessage::Time(TimeMessage::Collect(question)).put(out)),
+        frame(|out| {
+            let answer = CollectedAnswer { member: 2, map_version: 42, answer };
+            LinkMessage::Time(TimeMessage::Collected(answer)).put(out);
         }),
     ];
     assert_eq!(documented, written);

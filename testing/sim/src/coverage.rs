@@ -23,6 +23,7 @@ pub enum Reached {
     HoldsEndedOnTime,
     UnvouchedChanges,
     LagsRaised,
+    CollectedAnswers,
     Elections,
     ElectionsOfFiveCopies,
     ElectionsAmongTenNodesOrMore,

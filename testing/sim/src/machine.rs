@@ -144,6 +144,8 @@ pub struct Wiring {
     pub newest_greeting: Vec<ConnectionId>,
     /// For each peer, when its latest frame arrived.
     pub heard_at: Vec<Millis>,
+    /// The same, or when one arrived at a collector that has passed on that peer's answer since.
+    pub word_at: Vec<Millis>,
     /// The members that count by the node's map, and since when.
     pub counted: (Vec<NodeId>, Millis),
     /// For each partition, since when the node must have known that it lacks a majority.

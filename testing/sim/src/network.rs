@@ -58,6 +58,8 @@ struct Frame {
     arrives_at: Millis,
     bytes: Vec<u8>,
     contents: Contents,
+    /// The members whose answers it passes on, and when its sender had last had word of each.
+    words: Vec<(NodeId, Millis)>,
 }
 
 impl Network {
@@ -179,6 +181,9 @@ impl<const DURABLE: bool> World<DURABLE> {
         let was_full = pipe.bytes >= socket_bytes;
         pipe.bytes -= frame.bytes.len();
         wiring.heard_at[peer.node as usize] = now;
+        for &(member, at) in frame.words.iter().chain(&[(peer.node, now)]) {
+            wiring.word_at[member as usize] = at.max(wiring.word_at[member as usize]);
+        }
         let clock = &self.machines[connection.processes[end.side].node as usize].clock;
         connection.watch.note_delivery(end.side, &frame.contents, clock.monotonic(now), replicator);
         let is_alive = |link_status: &braidstream_replication::LinkStatus| link_status.link == link;
@@ -214,14 +219,14 @@ impl<const DURABLE: bool> World<DURABLE> {
             while self.network.connection(end).pipes[end.side].bytes < self.shape.socket_bytes
                 && replicator.poll_transmit(link, &mut bytes)
             {
-                self.send(end, std::mem::take(&mut bytes))
+                self.send(end, std::mem::take(&mut bytes), &wiring.word_at)
                     .with_context(|| format!("connection {}", end.connection))?;
             }
         }
         Ok(())
     }
 
-    fn send(&mut self, end: End, mut bytes: Vec<u8>) -> Result<()> {
+    fn send(&mut self, end: End, mut bytes: Vec<u8>, word_at: &[Millis]) -> Result<()> {
         self.add_to_fingerprint(&bytes);
         let connection = self.network.connections.get_mut(&end.connection).expect("it is open");
         let [from, to] = [end.side, 1 - end.side].map(|side| connection.processes[side].node);
@@ -261,7 +266,8 @@ impl<const DURABLE: bool> World<DURABLE> {
             let (made_at, arrives_at) = (self.now, sent_at + queued_for + travels_for);
             let pipe = &mut self.network.connection(end).pipes[end.side];
             pipe.bytes += bytes.len();
-            pipe.frames.push_back(Frame { made_at, arrives_at, bytes, contents });
+            let words = contents.collected.iter().map(|&it| (it, word_at[it as usize])).collect();
+            pipe.frames.push_back(Frame { made_at, arrives_at, bytes, contents, words });
             self.wake(to, arrives_at);
         }
         Ok(())

@@ -258,7 +258,11 @@ impl Shape {
             copies,
             rates,
             memory_limits,
-            node: draw_node_settings(dice, pace, is_mild, is_filling),
+            node: braidstream_node::Settings {
+                // No cluster here is large and busy enough to share its rounds by itself.
+                shares_rounds_from: if seed % 3 == 1 { 0 } else { usize::MAX },
+                ..draw_node_settings(dice, pace, is_mild, is_filling)
+            },
             controller: draw_controller_settings(dice, pace, sickness),
             has_gateway: seed % 5 == 4 && !is_mild && !has_memory_limits && !only_freezes,
             forgets_sessions: seed / 5 % 2 == 1,

@@ -113,7 +113,7 @@ impl<const DURABLE: bool> World<DURABLE> {
         let sent_at = self.history.operation(request.ticket).sent_at;
         let (members, since) = &wiring.counted;
         let node = wiring.identity.node;
-        let is_heard = |&&it: &&NodeId| it == node || wiring.heard_at[it as usize] >= sent_at;
+        let is_heard = |&&it: &&NodeId| it == node || wiring.word_at[it as usize] >= sent_at;
         let is_backed = 2 * members.iter().filter(is_heard).count() > members.len();
         ensure!(
             is_backed || request.allows_stale || sent_at <= *since,
@@ -175,6 +175,7 @@ impl<const DURABLE: bool> World<DURABLE> {
             dial_at: vec![0; self.machines.len()],
             newest_greeting: vec![0; self.machines.len()],
             heard_at: vec![self.now; self.machines.len()],
+            word_at: vec![self.now; self.machines.len()],
             counted: Default::default(),
             stuck_since: vec![None; partitions],
             heartbeat_at: 0,

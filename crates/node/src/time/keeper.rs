@@ -3,6 +3,7 @@
 mod absence;
 mod asking;
 mod catch_up;
+mod collecting;
 mod reboots;
 mod relay;
 mod reset;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 
 pub use self::absence::Absence;
 use self::catch_up::CatchUp;
+use self::collecting::Collecting;
 use self::relay::Relay;
 pub use self::reset::ResetRefusal;
 pub use self::status::ClockStatus;
@@ -89,6 +91,7 @@ pub(crate) struct Timekeeper {
     /// How long most members took to answer the last round that they have.
     round_trip: Time,
     catch_up: CatchUp,
+    collecting: Collecting,
     relay: Relay,
     turns: Turns,
     /// What each shard awaits of any round, and of one to all members.
@@ -147,6 +150,7 @@ impl Timekeeper {
             reviewed_at: clocks.monotonic,
             round_trip: 0,
             catch_up: CatchUp::default(),
+            collecting: Collecting::new(settings),
             relay: Relay::default(),
             turns: Turns::default(),
             shards: vec![Default::default(); settings.shards],
@@ -186,6 +190,7 @@ impl Timekeeper {
         self.possible_survivors =
             reboots::possible_survivors(map).filter(|&id| id != self.node).collect();
         self.schedule.peers = self.peers.len();
+        self.collecting.handle_map(map);
         self.readings.omits_own = !map.counts(self.node);
         self.readings.latest.retain(|peer, _| self.peers.contains(peer));
         self.review();
@@ -231,7 +236,7 @@ impl Timekeeper {
             self.review();
         }
         while let Some((peer, message)) = replicator.poll_time_message() {
-            has_news |= !matches!(message, TimeMessage::Question(_));
+            has_news |= !matches!(message, TimeMessage::Question(_) | TimeMessage::Collect(_));
             match message {
                 TimeMessage::Question(question) => {
                     let [steady, wall] =
@@ -242,22 +247,38 @@ impl Timekeeper {
                     let answer = TimeAnswer { question, steady, wall, lag, guess };
                     replicator.answer_time(peer, answer);
                     self.judge_asker(peer, question);
+                    self.collecting.note_question(peer, now);
                 }
+                TimeMessage::Collect(question) => {
+                    self.take_question_to_collect(peer, replicator.link_to(peer), question);
+                    self.collecting.note_question(peer, now);
+                }
+                TimeMessage::Collected(answer) => self.take_collected(peer, answer, replicator),
                 TimeMessage::Bound(bound) => self.take_upper(peer, bound),
                 TimeMessage::Passed(bound) => self.take_passed(peer, bound),
                 TimeMessage::Answer(answer) if answer.question.round > self.round => {}
                 TimeMessage::Answer(answer) => {
                     self.answered_by.insert(peer, answer.question.round);
-                    if self.peers.contains(&peer) {
-                        let reading = Reading::new(answer, replicator.peer_map_version(peer), now);
-                        self.readings.latest.insert(peer, self.judged(peer, reading));
-                    }
+                    self.take_reading(
+                        peer,
+                        Reading::new(answer, replicator.peer_map_version(peer), now),
+                    );
                 }
             }
         }
         if has_news {
             self.review();
-            self.relay_bounds(|peer, bound| replicator.bound_time(peer, bound));
+            self.relay_bounds(|peer, bound| replicator.send_time_message(peer, bound));
+            self.pass_on_answers(replicator);
+        }
+    }
+
+    /// A collector's answer to a later round may have overtaken it.
+    fn take_reading(&mut self, peer: NodeId, reading: Reading) {
+        match self.readings.latest.get_mut(&peer) {
+            Some(known) if known.round > reading.round => known.round_trip = reading.round_trip,
+            _ if !self.peers.contains(&peer) => {}
+            _ => _ = self.readings.latest.insert(peer, self.judged(peer, reading)),
         }
     }
 
@@ -326,7 +347,18 @@ impl Timekeeper {
         let (round, lag, is_guess) = (self.round, self.estimate.lag, self.is_guess);
         let (margins, asked_at, answered_at) = (self.margins(), monotonic, monotonic);
         let map_version = Some(*self.same_users.end());
-        Reading { round, steady, wall, lag, is_guess, margins, map_version, asked_at, answered_at }
+        Reading {
+            round,
+            steady,
+            wall,
+            lag,
+            is_guess,
+            margins,
+            map_version,
+            asked_at,
+            answered_at,
+            round_trip: 0,
+        }
     }
 
     /// It compares the times in the answers as they are. By clocks' offsets, a leap could hide a freeze.

@@ -28,6 +28,8 @@ pub(super) struct Reading {
     /// By this node's monotonic clock.
     pub asked_at: Time,
     pub answered_at: Time,
+    /// Of its last answer that no collector passed on.
+    pub round_trip: Time,
 }
 
 impl Reading {
@@ -38,7 +40,19 @@ impl Reading {
         let lag = answer.lag.clamp(-(MAX_TIME as Time), MAX_TIME as Time);
         let (round, is_guess) = (answer.question.round, answer.guess.is_some());
         let margins = answer.guess.and_then(|it| it.margins).map(|it| it.map(bounded));
-        Self { round, steady, wall, lag, is_guess, margins, map_version, asked_at, answered_at }
+        let round_trip = answered_at - asked_at;
+        Self {
+            round,
+            steady,
+            wall,
+            lag,
+            is_guess,
+            margins,
+            map_version,
+            asked_at,
+            answered_at,
+            round_trip,
+        }
     }
 
     /// The cluster time that both of its clocks show to have come.

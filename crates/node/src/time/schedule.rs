@@ -13,6 +13,8 @@ const PAUSE_PER_MEMBER: Time = 25;
 /// When something does, rounds to all are this far apart for every 8 peers, for a like reason.
 const GAP_PER_EIGHT_PEERS: Time = 2;
 const MAX_GAP: Time = 15;
+/// A collector is asked all the time, so it rests for a part of that gap even if it has its answers.
+const SHARED_ROUNDS_PER_GAP: Time = 4;
 /// Requests that come while a round is under way share the next. That waits for the answers no
 /// longer than this or that gap, so a far cluster has many rounds under way.
 const BATCHING_DELAY: Time = 2;
@@ -31,10 +33,12 @@ pub(crate) struct Wanted {
 pub(super) struct Schedule {
     pub peers: usize,
     is_wanted: bool,
+    is_wanted_for_peers: bool,
     is_wanted_of_all: bool,
     /// The last round and when it was asked, and the same of those that went to all.
     last: (Round, Time),
     last_to_all: (Round, Time),
+    is_last_cheap: bool,
     answered: Round,
     /// The unanswered rounds since the last that went to all, with when each is late.
     deadlines: VecDeque<(Round, Time)>,
@@ -50,23 +54,38 @@ impl Schedule {
         self.is_wanted_of_all |= wanted.round_to_all > self.last_to_all.0;
     }
 
+    /// This node is their collector.
+    pub fn want_for_peers(&mut self) {
+        self.is_wanted_for_peers = true;
+    }
+
     pub fn want_all(&mut self) {
         self.is_wanted_of_all = true;
     }
 
     /// The round that is wanted must go to all, even if it has to wait for that.
     pub fn widen(&mut self) {
-        (self.is_wanted, self.is_wanted_of_all) = (false, true);
+        (self.is_wanted, self.is_wanted_for_peers, self.is_wanted_of_all) = (false, false, true);
     }
 
     pub fn note_asked_few(&mut self, round: Round, now: Time, timeout: Time) {
-        (self.last, self.is_wanted) = ((round, now), false);
+        self.note_asked(round, now);
         self.deadlines.push_back((round, now + timeout));
     }
 
+    pub fn note_asked_collectors(&mut self, round: Round, now: Time, timeout: Time) {
+        self.note_asked_few(round, now, timeout);
+        self.is_last_cheap = true;
+    }
+
+    fn note_asked(&mut self, round: Round, now: Time) {
+        (self.last, self.is_last_cheap) = ((round, now), false);
+        (self.is_wanted, self.is_wanted_for_peers) = (false, false);
+    }
+
     pub fn note_asked_all(&mut self, round: Round, now: Time) {
-        (self.last, self.last_to_all) = ((round, now), (round, now));
-        (self.is_wanted, self.is_wanted_of_all) = (false, false);
+        self.note_asked(round, now);
+        (self.last_to_all, self.is_wanted_of_all) = ((round, now), false);
         self.deadlines.clear();
     }
 
@@ -77,8 +96,14 @@ impl Schedule {
 
     pub fn due_to_few(&self) -> Time {
         match self.last {
-            _ if !self.is_wanted => Time::MAX,
+            _ if !self.is_wanted && !self.is_wanted_for_peers => Time::MAX,
+            (round, asked_at) if round > self.answered && self.is_last_cheap => {
+                asked_at + BATCHING_DELAY
+            }
             (round, asked_at) if round > self.answered => asked_at + self.gap().max(BATCHING_DELAY),
+            (_, asked_at) if self.is_wanted_for_peers => {
+                asked_at + self.gap() / SHARED_ROUNDS_PER_GAP
+            }
             (_, asked_at) => asked_at,
         }
     }

@@ -2,7 +2,7 @@
 
 use super::Replicator;
 use crate::wire::{LinkMessage, TimeAnswer, TimeMessage, TimeQuestion};
-use crate::{FIRST_OBSERVER_ID, Millis, NodeId, State};
+use crate::{FIRST_OBSERVER_ID, LinkId, Millis, NodeId, State};
 
 impl<S: State> Replicator<S> {
     /// Asks all linked nodes. A question that has yet to leave is replaced.
@@ -16,7 +16,7 @@ impl<S: State> Replicator<S> {
 
     /// Asks one peer for its clocks.
     pub fn ask_time_of(&mut self, peer: NodeId, question: TimeQuestion) {
-        if let Some(link) = self.peers.get(&peer).and_then(|peer| peer.link) {
+        if let Some(link) = self.link_to(peer) {
             let now = self.now;
             self.link(link).ask_time(question, now);
         }
@@ -25,23 +25,37 @@ impl<S: State> Replicator<S> {
     /// Each linked peer, how long it has owed an answer, and whether a frame is leaving for it.
     pub fn time_sources(&self) -> impl Iterator<Item = (NodeId, Millis, bool)> {
         self.links.iter().filter_map(|(&id, link)| {
-            let owes = link.time_answered < link.time_asked;
-            let owed_for = if owes { self.now - link.time_owed_since } else { 0 };
-            Some((link.peer_node()?, owed_for, self.wants_transmit(id)))
+            Some((link.peer_node()?, link.time_owed_for(self.now), self.wants_transmit(id)))
         })
+    }
+
+    /// A question is answered only on the link that it came on. Another may be to a new process,
+    /// which counts its rounds anew.
+    pub fn link_to(&self, peer: NodeId) -> Option<LinkId> {
+        self.peers.get(&peer)?.link
+    }
+
+    /// The shortest round trip to a linked peer, and how long it has owed an answer.
+    pub fn time_delays(&self, peer: NodeId) -> Option<(Millis, Millis)> {
+        let link = self.links.get(&self.link_to(peer)?)?;
+        Some((link.pacer.distance()?, link.time_owed_for(self.now)))
     }
 
     /// An answer that has yet to leave is replaced too.
     pub fn answer_time(&mut self, peer: NodeId, answer: TimeAnswer) {
-        if let Some(link) = self.peers.get(&peer).and_then(|peer| peer.link) {
+        if let Some(link) = self.link_to(peer) {
             self.link(link).time_answer = Some(answer);
         }
     }
 
-    /// Tells a peer whose clock is off where most members' are.
-    pub fn bound_time(&mut self, peer: NodeId, bound: TimeMessage) {
-        if let Some(link) = self.peers.get(&peer).and_then(|peer| peer.link) {
-            LinkMessage::Time(bound).put(&mut self.link(link).control);
+    /// Sends any other message about the time, unless the peer lacks the map that is required. That
+    /// may have changed since it asked (rule T4).
+    pub fn send_time_message(&mut self, peer: NodeId, message: TimeMessage) {
+        let required = self.required_map_version;
+        if let Some(link) = self.link_to(peer)
+            && self.link(link).peer_map_version.unwrap_or(0) >= required
+        {
+            LinkMessage::Time(message).put(&mut self.link(link).control);
         }
     }
 
@@ -50,7 +64,10 @@ impl<S: State> Replicator<S> {
         let required = self.required_map_version;
         self.links.values_mut().find_map(|link| {
             (link.is_observer() || link.peer_map_version.unwrap_or(0) >= required).then_some(())?;
-            let message = link.heard_times.iter_mut().find_map(Option::take)?;
+            let message = link.heard_times.iter_mut().find_map(Option::take).or_else(|| {
+                let mut collected = std::iter::from_fn(|| link.collected_times.pop_front());
+                collected.find(|it| it.map_version >= required).map(TimeMessage::Collected)
+            })?;
             Some((link.peer_node()?, message))
         })
     }

@@ -38,6 +38,8 @@ pub(super) const FRAGMENT: u8 = 0x34;
 const TIME_PASSED: u8 = 0x40;
 const QUEUES_OFFERS: u8 = 0x43;
 const TAKE: u8 = 0x44;
+const TIME_COLLECT: u8 = 0x48;
+const TIME_COLLECTED: u8 = 0x49;
 
 /// Who a part is for. The high bits of its kind say so, even if the kind is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,6 +189,19 @@ pub enum TimeMessage {
     Bound(TimeBound),
     /// Most members had reached this time, by both of their clocks. Earlier releases skip it.
     Passed(TimeBound),
+    /// Asks the peer to ask most members, and to pass on their answers.
+    Collect(TimeQuestion),
+    Collected(CollectedAnswer),
+}
+
+/// An answer that a peer passes on. The member's clocks were read after that peer had the question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CollectedAnswer {
+    pub member: NodeId,
+    /// What the member had announced by then.
+    pub map_version: u64,
+    /// It is no guess.
+    pub answer: TimeAnswer,
 }
 
 /// Asks a node for its clocks. Only the asker makes sense of the fields.
@@ -224,6 +239,22 @@ pub struct TimeBound {
 impl TimeBound {
     fn read(reader: &mut Reader) -> Result<Self, Malformed> {
         Ok(Self { question: TimeQuestion::read(reader)?, time: reader.varint()? })
+    }
+}
+
+impl TimeAnswer {
+    fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            question: TimeQuestion::read(reader)?,
+            steady: reader.varint()?,
+            wall: reader.varint()?,
+            lag: reader.varint()? as i64,
+            guess: None,
+        })
+    }
+
+    fn numbers(&self) -> [u64; 5] {
+        [self.question.round, self.question.asked_at, self.steady, self.wall, self.lag as u64]
     }
 }
 
@@ -278,12 +309,14 @@ impl LinkMessage {
             Self::Time(TimeMessage::Question(TimeQuestion { round, asked_at })) => {
                 put(TIME_QUESTION, &[round, asked_at], &[]);
             }
-            Self::Time(TimeMessage::Answer(TimeAnswer { question, steady, wall, lag, .. })) => {
-                put(
-                    TIME_ANSWER,
-                    &[question.round, question.asked_at, steady, wall, lag as u64],
-                    &[],
-                );
+            Self::Time(TimeMessage::Answer(answer)) => put(TIME_ANSWER, &answer.numbers(), &[]),
+            Self::Time(TimeMessage::Collect(TimeQuestion { round, asked_at })) => {
+                put(TIME_COLLECT, &[round, asked_at], &[]);
+            }
+            Self::Time(TimeMessage::Collected(CollectedAnswer { member, map_version, answer })) => {
+                let mut numbers = [member.into(), map_version, 0, 0, 0, 0, 0];
+                numbers[2..].copy_from_slice(&answer.numbers());
+                put(TIME_COLLECTED, &numbers, &[]);
             }
             Self::TimeGuess(TimeGuess { margins }) => {
                 put(TIME_GUESS, margins.as_slice().as_flattened(), &[])
@@ -342,12 +375,12 @@ impl LinkMessage {
                 _ => Fullness::Full,
             }),
             TIME_QUESTION => Self::Time(TimeMessage::Question(TimeQuestion::read(&mut reader)?)),
-            TIME_ANSWER => Self::Time(TimeMessage::Answer(TimeAnswer {
-                question: TimeQuestion::read(&mut reader)?,
-                steady: reader.varint()?,
-                wall: reader.varint()?,
-                lag: reader.varint()? as i64,
-                guess: None,
+            TIME_ANSWER => Self::Time(TimeMessage::Answer(TimeAnswer::read(&mut reader)?)),
+            TIME_COLLECT => Self::Time(TimeMessage::Collect(TimeQuestion::read(&mut reader)?)),
+            TIME_COLLECTED => Self::Time(TimeMessage::Collected(CollectedAnswer {
+                member: reader.narrow()?,
+                map_version: reader.varint()?,
+                answer: TimeAnswer::read(&mut reader)?,
             })),
             TIME_GUESS if reader.is_empty() => Self::TimeGuess(TimeGuess { margins: None }),
             TIME_GUESS => {

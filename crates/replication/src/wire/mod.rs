@@ -14,9 +14,9 @@ pub use frame::{
     BadFrame, FRAME_HEADER_BYTES, MAX_FRAME_BYTES, Part, begin_frame, finish_frame, split_frame,
 };
 pub use message::{
-    Data, Direction, Hello, LinkMessage, LogMark, Offer, Open, Resume, SnapshotName, TimeAnswer,
-    TimeBound, TimeGuess, TimeMessage, TimeQuestion, ToConsumer, ToProducer, Transfer,
-    WIRE_VERSION, put_data,
+    CollectedAnswer, Data, Direction, Hello, LinkMessage, LogMark, Offer, Open, Resume,
+    SnapshotName, TimeAnswer, TimeBound, TimeGuess, TimeMessage, TimeQuestion, ToConsumer,
+    ToProducer, Transfer, WIRE_VERSION, put_data,
 };
 
 pub use crate::record::Record;

@@ -49,6 +49,8 @@ pub struct Contents {
     pub is_hello: bool,
     pub asks_for_rebuild: bool,
     pub tells_time: bool,
+    /// The members whose answers it passes on.
+    pub collected: Vec<NodeId>,
     opens: Vec<StreamId>,
     data_bytes: u64,
     pongs: usize,
@@ -178,6 +180,10 @@ impl LinkWatch {
             Some(LinkMessage::Ping(_)) => self.round_trips[side].note_ping(now),
             Some(LinkMessage::Pong(_)) => contents.pongs += 1,
             Some(LinkMessage::Time(TimeMessage::Answer(_))) => contents.tells_time = true,
+            Some(LinkMessage::Time(TimeMessage::Collected(answer))) => {
+                coverage.count(Reached::CollectedAnswers);
+                contents.collected.push(answer.member);
+            }
             Some(LinkMessage::Credit(limit)) => {
                 (flow.limit, flow.freed) = (flow.limit.max(limit), limit - flow.window);
                 ensure!(flow.freed <= flow.delivered, "a link got unspent credit back (S6)");

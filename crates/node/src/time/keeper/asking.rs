@@ -1,6 +1,6 @@
 //! Begins the rounds that are due, and chooses whom to ask.
 
-use braidstream_replication::wire::TimeQuestion;
+use braidstream_replication::wire::{TimeMessage, TimeQuestion};
 use braidstream_replication::{Millis, NodeId, Replicator, State};
 use smallvec::SmallVec;
 
@@ -19,7 +19,7 @@ const TIMEOUT_MARGIN: Time = 10;
 pub(super) struct Candidate {
     round_trip: Time,
     confirms_no_read: bool,
-    needs_a_packet: bool,
+    pub needs_a_packet: bool,
     /// Each node begins with the ids after its own, which spreads the work.
     distance_in_ids: NodeId,
     pub peer: NodeId,
@@ -38,13 +38,7 @@ impl Timekeeper {
                 self.wanted_for.iter().any(|&it| replicator.assignment(it).copies.contains(&peer))
             };
             if let Some(chosen) = self.choose(replicator.time_sources(), has_copy) {
-                let question = self.begin_round(read_clocks);
-                let peers =
-                    chosen.iter().map(|it| it.peer).chain(std::mem::take(&mut self.wanted_of));
-                peers.for_each(|peer| replicator.ask_time_of(peer, question));
-                let longest = chosen.iter().map(|it| it.round_trip).max().unwrap_or(0);
-                let timeout = 2 * longest + TIMEOUT_MARGIN;
-                return self.schedule.note_asked_few(self.round, self.asked_at, timeout);
+                return self.ask_few(&chosen, replicator, read_clocks);
             }
             self.schedule.widen();
         }
@@ -57,6 +51,34 @@ impl Timekeeper {
             if self.reviewed_at + self.schedule.routine_pause() <= now || self.majority() == 1 {
                 self.review();
             }
+        }
+    }
+
+    fn ask_few<S: State>(
+        &mut self,
+        chosen: &[Candidate],
+        replicator: &mut Replicator<S>,
+        read_clocks: impl FnOnce() -> Clocks,
+    ) {
+        let longest = chosen.iter().map(|it| it.round_trip).max().unwrap_or(0);
+        let timeout = 2 * longest + TIMEOUT_MARGIN;
+        let collectors = self.choose_collectors(chosen, |peer, max_distance| {
+            replicator.time_delays(peer).is_some_and(|(distance, owed_for)| {
+                distance <= max_distance && owed_for as Time <= timeout
+            })
+        });
+        let question = self.begin_round(read_clocks);
+        for peer in std::mem::take(&mut self.wanted_of) {
+            replicator.ask_time_of(peer, question);
+        }
+        if let Some(collectors) = collectors {
+            for peer in collectors {
+                replicator.send_time_message(peer, TimeMessage::Collect(question));
+            }
+            self.schedule.note_asked_collectors(self.round, self.asked_at, 2 * timeout);
+        } else {
+            chosen.iter().for_each(|it| replicator.ask_time_of(it.peer, question));
+            self.schedule.note_asked_few(self.round, self.asked_at, timeout);
         }
     }
 
@@ -84,7 +106,7 @@ impl Timekeeper {
         (is_own_right && self.estimate.gap <= TOLERANCE).then_some(())?;
         let candidate = |(peer, owed_for, is_sending): (NodeId, Millis, bool)| {
             let reading = self.readings.latest.get(&peer).filter(|it| self.agrees_with(it))?;
-            let round_trip = (reading.answered_at - reading.asked_at).max(owed_for as Time);
+            let round_trip = reading.round_trip.max(owed_for as Time);
             Some(Candidate {
                 round_trip: round_trip - round_trip % ROUND_TRIP_STEP,
                 confirms_no_read: !has_copy(peer),
@@ -102,7 +124,7 @@ impl Timekeeper {
     }
 
     /// Whether both clocks of an answer may have been near this node's steady clock.
-    fn agrees_with(&self, reading: &Reading) -> bool {
+    pub(super) fn agrees_with(&self, reading: &Reading) -> bool {
         let (offset, tolerance) = (self.estimate.own_offset, TOLERANCE as Time);
         let near = reading.asked_at + offset - tolerance..=reading.answered_at + offset + tolerance;
         near.contains(&reading.steady) && near.contains(&(reading.wall - self.estimate.lag))

@@ -1,5 +1,6 @@
 mod absences;
 mod agreed_guesses;
+mod collecting;
 mod corrections;
 mod far_survivors;
 mod freezes;
