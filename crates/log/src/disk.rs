@@ -5,6 +5,8 @@ use std::{fmt, io};
 
 use rustix::io::Errno;
 
+use crate::DirectFile;
+
 /// A file of the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FileName {
@@ -93,7 +95,7 @@ pub struct ReadDelay {
 pub(crate) const UNLIMITED_BYTES: u64 = 1 << 50;
 
 /// An open file. Offsets, lengths and buffer addresses are multiples of the block size.
-pub trait File: Send {
+pub trait File: Send + Sync {
     fn length(&self) -> io::Result<u64>;
 
     /// Fills the buffer, or as much of it as the file has left. Returns how much.
@@ -106,6 +108,11 @@ pub trait File: Send {
     fn truncate(&self, length: u64) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
+
+    /// The real file, if its own bytes are all that a reader would get.
+    fn as_direct(&self) -> Option<&DirectFile> {
+        None
+    }
 }
 
 /// How Linux reports stored bytes that it cannot return.

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 
+use crate::kept_files::KeptFiles;
 use crate::layer::Layer;
 use crate::parity::{self, Patched};
 use crate::run::cache::Cache;
@@ -23,6 +24,7 @@ pub(crate) struct Files {
     pub disk: Arc<dyn Disk>,
     pub options: Options,
     pub cache: Cache,
+    pub kept: KeptFiles,
     /// How many blocks lookups have read from the disk.
     pub block_reads: AtomicU64,
     /// See [`Stack::ask_for_round`](crate::run::Stack::ask_for_round).
@@ -48,6 +50,7 @@ impl Files {
             disk,
             options,
             cache: Cache::new(options.segment_bytes),
+            kept: KeptFiles::new(),
             block_reads,
             has_unwritten_guesses: false.into(),
             has_new_requests: false.into(),
@@ -108,7 +111,11 @@ impl Files {
     pub fn unpin(&self, number: u64) {
         let mut pins = self.pins.lock();
         let left = pins.remove(&number).expect("it was pinned") - 1;
-        pins.extend((left > 0).then_some((number, left)));
+        match left {
+            // The file may get another name and contents as soon as the lock is released.
+            0 => self.kept.close(number),
+            _ => _ = pins.insert(number, left),
+        }
     }
 
     pub fn is_pinned(&self, number: u64) -> bool {
@@ -130,22 +137,46 @@ impl Files {
         let Some((offset, sector)) = parity::restore(&*file, layer, &self.options)? else {
             return Ok(false);
         };
-        Ok(self.restored.lock().entry(layer.file).or_default().insert(offset, sector).is_none())
+        let known = self.restored.lock().entry(layer.file).or_default().insert(offset, sector);
+        self.kept.close(layer.file);
+        Ok(known.is_none())
     }
 
     /// Reads any part of a file, and returns where in `buffer` it starts. The file is open only
-    /// meanwhile, so there are never more open files than reading threads.
+    /// meanwhile.
     pub fn read(&self, number: u64, part: Range<u64>, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        self.read_by(part, buffer, |buffer, offset| self.open(number)?.read_at(buffer, offset))
+    }
+
+    /// The same for a pinned file, which then stays open unless the read fails.
+    pub fn read_kept(
+        &self,
+        number: u64,
+        part: Range<u64>,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<usize> {
+        self.read_by(part, buffer, |buffer, offset| {
+            let kept = match self.kept.get(number) {
+                Some(kept) => kept,
+                None => self.kept.keep(number, self.open(number)?),
+            };
+            kept.file.read_at(buffer, offset).inspect_err(|_| self.kept.close(number))
+        })
+    }
+
+    fn read_by(
+        &self,
+        part: Range<u64>,
+        buffer: &mut Vec<u8>,
+        read_at: impl Fn(&mut [u8], u64) -> io::Result<usize>,
+    ) -> io::Result<usize> {
         let block_bytes = self.options.block_bytes;
         let skipped = part.start as usize % block_bytes;
         let needed = skipped + (part.end - part.start) as usize;
         let length = needed.next_multiple_of(block_bytes);
         buffer.resize(length + block_bytes, 0);
         let start = buffer.as_ptr().addr().wrapping_neg() % block_bytes;
-        let mut read = || {
-            let file = self.open(number)?;
-            file.read_at(&mut buffer[start..][..length], part.start - skipped as u64)
-        };
+        let mut read = || read_at(&mut buffer[start..][..length], part.start - skipped as u64);
         // An error may pass, and a second try is far cheaper than a new copy.
         let filled =
             read().or_else(|error| if is_media_error(&error) { read() } else { Err(error) })?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, TryLockError};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::disk::UNLIMITED_BYTES;
 use crate::inventory::{Entry, FileStamp, Inventory};
 use crate::pending_reads::PendingReads;
-use crate::{Disk, Error, File, FileName, ReadDelay, Watch, is_media_error};
+use crate::{DirectFile, Disk, Error, File, FileName, ReadDelay, Watch, is_media_error};
 
 /// Covers every file of the store. Raise it when any of their layouts changes.
 const FORMAT: u32 = 7;
@@ -69,8 +69,6 @@ pub struct Folder {
     /// These have each traded names with the manifest of their time, so in the order of their numbers.
     traded: Mutex<BTreeSet<FileName>>,
 }
-
-struct DirectFile(fs::File, Arc<PendingReads>);
 
 /// A file whose inode is damaged. It is not empty, and each read fails as the opening did.
 struct Unopenable(Errno);
@@ -198,7 +196,7 @@ impl Folder {
         })?;
         match fcntl_setfl(&file, OFlags::DIRECT) {
             // A file system without direct I/O says INVAL. Syncs make it just as durable.
-            Ok(()) | Err(Errno::INVAL) => Ok(DirectFile(file, Arc::clone(&self.reads))),
+            Ok(()) | Err(Errno::INVAL) => Ok(DirectFile::new(file, &self.reads)),
             Err(error) => Err(error.into()),
         }
     }
@@ -210,7 +208,7 @@ impl Folder {
         }
         let file = self
             .open_direct(name, fs::File::options().write(true).create(create).truncate(create))?;
-        let entry = self.inventory.add(path, &file.0.metadata()?);
+        let entry = self.inventory.add(path, &file.file.metadata()?);
         Ok(Box::new(WrittenFile { file, entry }))
     }
 }
@@ -311,40 +309,6 @@ impl Disk for Folder {
     }
 }
 
-impl File for DirectFile {
-    fn length(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
-    }
-
-    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let available = self.length()?.saturating_sub(offset).min(buffer.len() as u64) as usize;
-        let mut filled = 0;
-        // Not `read_exact_at`: a direct read must ask for whole blocks, even past the end.
-        while filled < available {
-            match self
-                .1
-                .transfer(|| self.0.read_at(&mut buffer[filled..], offset + filled as u64))?
-            {
-                0 => break,
-                count => filled += count,
-            }
-        }
-        Ok(filled)
-    }
-
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
-    }
-
-    fn truncate(&self, length: u64) -> io::Result<()> {
-        self.0.set_len(length)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
-    }
-}
-
 impl File for Unopenable {
     fn length(&self) -> io::Result<u64> {
         Ok(1)
@@ -401,7 +365,7 @@ impl File for WrittenFile {
 
 impl WrittenFile {
     fn modified(&self) -> io::Result<Option<SystemTime>> {
-        Ok(FileStamp::of(&self.file.0.metadata()?).modified)
+        Ok(FileStamp::of(&self.file.file.metadata()?).modified)
     }
 
     /// If another program has written, the old time stays for the next check to find.

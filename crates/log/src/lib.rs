@@ -9,9 +9,11 @@
 //!
 //! A node hands the last two to [`Threads`]. A simulator steps them itself, over the `FakeDisk` of the `testing` feature.
 
+mod aio;
 mod catalog;
 mod checkpoint;
 mod compression;
+mod direct_file;
 mod disk;
 mod duplicate;
 mod error;
@@ -25,6 +27,7 @@ mod image_file;
 mod intake;
 mod inventory;
 pub mod kept_core;
+mod kept_files;
 mod layer;
 mod load;
 mod log;
@@ -49,6 +52,7 @@ mod upkeep;
 mod zeros;
 
 pub use checkpoint::Checkpointer;
+pub use direct_file::DirectFile;
 pub use disk::{Disk, File, FileName, ReadDelay, is_media_error};
 pub use error::Error;
 pub use fake::FakeDisk;

@@ -1,5 +1,6 @@
 //! Knows how long reads take. A disk may be slow to read, or hang, and still sync.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct PendingReads {
-    /// When each began, in order. There is at most one for each thread.
+    /// When each began, in order. There are few, since those that begin together count as one.
     pending: Mutex<Vec<Instant>>,
     latest: Mutex<Latest>,
 }
@@ -23,23 +24,32 @@ struct Latest {
     ended_at: Option<Instant>,
 }
 
-impl PendingReads {
-    pub fn during<T>(&self, read: impl FnOnce() -> T) -> T {
-        let mut pending = self.pending.lock();
-        let began = Instant::now();
-        pending.push(began);
-        drop(pending);
-        let result = read();
-        let mut pending = self.pending.lock();
-        let index = pending.partition_point(|&other| other < began);
+/// Counts as an unfinished read until it is dropped.
+pub(crate) struct PendingRead(Arc<PendingReads>, Instant);
+
+impl Drop for PendingRead {
+    fn drop(&mut self) {
+        let mut pending = self.0.pending.lock();
+        let index = pending.partition_point(|&other| other < self.1);
         pending.remove(index);
-        result
+    }
+}
+
+impl PendingReads {
+    pub fn begin(self: &Arc<Self>) -> PendingRead {
+        let mut pending = self.pending.lock();
+        PendingRead(Arc::clone(self), *pending.push_mut(Instant::now()))
+    }
+
+    pub fn during<T>(self: &Arc<Self>, read: impl FnOnce() -> T) -> T {
+        let _pending = self.begin();
+        read()
     }
 
     /// For a read of data. Unlike an open, which is mostly cached, it shows the disk's speed.
-    pub fn transfer<T>(&self, read: impl FnOnce() -> T) -> T {
-        let began = Instant::now();
-        let result = self.during(read);
+    pub fn transfer<T>(self: &Arc<Self>, read: impl FnOnce() -> T) -> T {
+        let &PendingRead(_, began) = &self.begin();
+        let result = read();
         let ended = Instant::now();
         self.latest.lock().note(began, ended);
         result

@@ -1,7 +1,7 @@
 //! Stands in for a node's loading, log and checkpoint threads, and taps what the log writes.
 
-use std::cell::Cell;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use anyhow::{Result, ensure};
@@ -351,9 +351,9 @@ impl Disk for TappedDisk {
 struct TappedSegment {
     file: Box<dyn File>,
     tap: Sender<Tap>,
-    is_dirty: Cell<bool>,
+    is_dirty: AtomicBool,
     /// After a failed sync, a kernel may drop the data and let the next sync succeed.
-    is_spoilt: Cell<bool>,
+    is_spoilt: AtomicBool,
 }
 
 /// The payload of the log frame that `bytes` start with. See docs/storage.md.
@@ -378,7 +378,7 @@ impl File for TappedSegment {
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_at(bytes, offset)?;
-        self.is_dirty.set(true);
+        self.is_dirty.store(true, Relaxed);
         self.tap.send(Tap::Written(frame_payload(bytes))).map_err(io::Error::other)
     }
 
@@ -387,8 +387,8 @@ impl File for TappedSegment {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync().inspect_err(|_| self.is_spoilt.set(true))?;
-        if self.is_dirty.take() && !self.is_spoilt.get() {
+        self.file.sync().inspect_err(|_| self.is_spoilt.store(true, Relaxed))?;
+        if self.is_dirty.swap(false, Relaxed) && !self.is_spoilt.load(Relaxed) {
             self.tap.send(Tap::Synced).map_err(io::Error::other)?;
         }
         Ok(())

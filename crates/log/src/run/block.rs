@@ -34,6 +34,16 @@ struct Decoded {
 /// A start and a length.
 type Span = (u32, u32);
 
+impl Decoded {
+    #[inline]
+    fn new(entry: &Entry, [key, subkey, value]: [Span; 3], net_rows: i32) -> Self {
+        let &Entry { seqno, deadline, kind, existed, .. } = entry;
+        let (is_row, has_deadline) = (entry.subkey.is_some(), deadline.is_some());
+        let deadline = deadline.unwrap_or(0);
+        Self { key, subkey, value, seqno, deadline, net_rows, kind, is_row, has_deadline, existed }
+    }
+}
+
 impl DataBlock {
     /// It takes no more memory than it needs. Counting first costs far less than growing and shrinking.
     pub(super) fn new(block: &[u8]) -> Result<Self, Malformed> {
@@ -68,26 +78,30 @@ impl DataBlock {
             bytes.extend_from_slice(name);
             ((bytes.len() - name.len()) as u32, name.len() as u32)
         };
-        encoded.try_for_each(|Entry { key, subkey, seqno, deadline, kind, value, existed }| {
+        encoded.try_for_each(|entry @ Entry { key, subkey, kind, value, existed, .. }| {
             let same_key = entries.last().filter(|_| subkey.is_some()).map(|last| last.key);
             let value_at = value.first().and_then(|first| encoded.0.element_offset(first));
             let added =
                 if subkey.is_some() { i32::from(kind != 0) - i32::from(existed) } else { 0 };
-            entries.push(Decoded {
-                net_rows: entries.last().map_or(0, |last| last.net_rows) + added,
-                key: same_key.unwrap_or_else(|| put(key)),
-                subkey: put(subkey.unwrap_or_default()),
-                value: (value_at.unwrap_or(0) as u32, value.len() as u32),
-                seqno,
-                deadline: deadline.unwrap_or(0),
-                kind,
-                is_row: subkey.is_some(),
-                has_deadline: deadline.is_some(),
-                existed,
-            });
+            let (key, subkey) =
+                (same_key.unwrap_or_else(|| put(key)), put(subkey.unwrap_or_default()));
+            let value = (value_at.unwrap_or(0) as u32, value.len() as u32);
+            let net_rows = entries.last().map_or(0, |last| last.net_rows) + added;
+            entries.push(Decoded::new(&entry, [key, subkey, value], net_rows));
             Ok(())
         })?;
         if entries.is_empty() { Err(Malformed) } else { Ok(()) }
+    }
+
+    /// Appends a copy of a key's own entry. [`Self::search`] works only if they come in order.
+    pub(super) fn push_key(&mut self, entry: Entry) {
+        let (start, [key, value]) = (self.bytes.len() as u32, [entry.key, entry.value]);
+        self.bytes.reserve(key.len() + value.len());
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value);
+        let (key, value) =
+            ((start, key.len() as u32), (start + key.len() as u32, value.len() as u32));
+        self.entries.push(Decoded::new(&entry, [key, (0, 0), value], 0));
     }
 
     /// Frees its first entry's value, which then reads as empty, and all other entries.

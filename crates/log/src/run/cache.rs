@@ -1,7 +1,8 @@
 //! A cache of the data blocks that were read lately.
 
-use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
@@ -12,14 +13,18 @@ use super::{BadBlock, DataBlock};
 const SHARDS: usize = 16;
 /// It sets how many evicted blocks are remembered, so that one that comes back is kept for longer.
 const EXPECTED_BLOCKS: usize = 32 << 10;
+/// About so many blocks that [lookups](super::Lookup) have read and not cached are remembered.
+const PASSED_BLOCKS: usize = 4 << 10;
 
 /// A file's number, which is never reused, and an offset.
-type BlockAddress = (u64, u64);
-type Hasher = BuildHasherDefault<DefaultHasher>;
+pub(super) type BlockAddress = (u64, u64);
+type Hasher = foldhash::quality::FixedState;
 
 pub(crate) struct Cache {
     blocks: quick_cache::sync::Cache<BlockAddress, Arc<DataBlock>, Policy, Hasher, Policy>,
     capacity: Mutex<u64>,
+    /// Some bits of each one's hash.
+    passed: Box<[AtomicU16]>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,7 +52,8 @@ impl Cache {
         let options = options.build().expect("the options are complete");
         let blocks =
             quick_cache::sync::Cache::with_options(options, Policy, Hasher::default(), Policy);
-        Self { blocks, capacity: bytes.into() }
+        let passed = (0..PASSED_BLOCKS).map(|_| AtomicU16::new(0)).collect();
+        Self { blocks, capacity: bytes.into(), passed }
     }
 
     pub fn get(&self, place: BlockAddress) -> Option<Arc<DataBlock>> {
@@ -61,6 +67,17 @@ impl Cache {
         read: impl FnOnce() -> Result<Arc<DataBlock>, BadBlock>,
     ) -> Result<Arc<DataBlock>, BadBlock> {
         self.blocks.get_or_insert_with(&place, read)
+    }
+
+    pub fn insert(&self, place: BlockAddress, block: Arc<DataBlock>) {
+        self.blocks.insert(place, block);
+    }
+
+    /// Notes a read of a block, and returns whether there was another lately, which makes it worth caching.
+    pub fn is_read_again(&self, place: BlockAddress) -> bool {
+        let hash = Hasher::default().hash_one(place);
+        let bits = (hash >> 48) as u16;
+        self.passed[hash as usize % PASSED_BLOCKS].swap(bits, Relaxed) == bits
     }
 
     pub fn set_capacity(&self, bytes: u64) {

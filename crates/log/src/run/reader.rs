@@ -321,7 +321,9 @@ impl Run {
         let (files, data_block) = (&self.files, (block < self.block_count()).then_some(block));
         files.cache.get_or_read((file, part.start), || {
             files.block_reads.fetch_add(1, Relaxed);
-            read_block(files, file, part, &mut buffer)
+            files
+                .read_kept(file, part.clone(), &mut buffer)
+                .and_then(|at| check_block(&buffer[at..], file, part))
                 .and_then(|block| DataBlock::new(block).map(Arc::new).map_err(invalid))
                 .inspect_err(|_| self.failed_lookups.lock().extend(data_block))
                 .map_err(|error| self.fail(error))
@@ -366,7 +368,7 @@ impl Run {
     }
 
     /// The part of the file that a block takes.
-    fn part(&self, block: usize) -> Range<u64> {
+    pub(super) fn part(&self, block: usize) -> Range<u64> {
         let listed = block.checked_sub(self.block_count()).zip(self.directory.as_ref());
         let Range { start, end } = match listed {
             Some((number, directory)) => directory.blocks[number].1.clone(),
@@ -412,7 +414,7 @@ pub(super) fn read_block<'b>(
 }
 
 /// The block in the record that `bytes` start with, which was read from this part of this file.
-fn check_block(bytes: &[u8], file: u64, part: Range<u64>) -> io::Result<&[u8]> {
+pub(super) fn check_block(bytes: &[u8], file: u64, part: Range<u64>) -> io::Result<&[u8]> {
     let record = &bytes[..(part.end - part.start) as usize];
     match is_intact_run_block(record, (file, part.start)) {
         true => Ok(&record[RUN_BLOCK_OVERHEAD_BYTES..]),
