@@ -119,6 +119,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [exact-sizes](exact-sizes.md) | One ledger for a table's size |
 | | [merges-for-memory](merges-for-memory.md) | Merges also start for the indexes that they free |
 | | [load-counts-as-a-sync](load-counts-as-a-sync.md) | Why a copy stayed proven after it lost a write that it had loaded |
+| | [lookups](lookups.md) | Keys on disk are read as their requests arrive, with no thread |
 | | [reads-from-disk](reads-from-disk.md) | Tables over runs: eviction, repeated jobs, ranks, scans and expiry |
 | | [upkeep](upkeep.md) | Checkpoints and merges get time by their debt, and merges go by level |
 | | [even-rounds](even-rounds.md) | A round frees the log as it goes and never waits for the brake, and replay goes in groups |

@@ -177,4 +177,4 @@ The machine was busy, the builds had no link-time optimisation, and the figures 
 
 The last may gain a tenth, but makes a read wait for a time slice on a busy core, and one run did not settle that.
 
-**What stands in the way** is a thread for each read. One thread that hands the kernel a batch of reads would spare the switches. It needs another `Disk` interface, and the fault injection of `chaos` catches only `pread`. It was not built.
+**What stands in the way** is a thread for each read. One thread that hands the kernel a batch of reads would spare the switches. It needs another `Disk` interface, and the fault injection of `chaos` catches only `pread`. It was [built later](lookups.md).

@@ -315,6 +315,13 @@ impl braidstream_node::Table for Table {
         decode_chunk(chunk, drop).is_ok()
     }
 
+    fn look_ahead<'a>(
+        requests: impl Iterator<Item = (usize, &'a Self, braidstream_node::Request, &'a [u8])>,
+        wanted: &mut braidstream_node::Wanted,
+    ) {
+        crate::look_ahead::look_ahead(requests, wanted);
+    }
+
     fn prefetch<'a>(work: impl Iterator<Item = (&'a Self, Upcoming<'a>)>) {
         let mut prefetcher = Prefetcher::default();
         for (table, upcoming) in work {

@@ -10,6 +10,7 @@ mod cpu_timer;
 mod database;
 mod functions;
 pub mod gateway;
+mod look_ahead;
 pub mod port;
 mod pubsub;
 pub mod rdb;

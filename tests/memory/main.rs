@@ -13,6 +13,7 @@ mod hung_reads;
 mod kills;
 mod limits;
 mod loaded_values;
+mod lookups;
 mod model;
 mod moves;
 mod on_disk;

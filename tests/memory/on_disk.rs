@@ -14,7 +14,7 @@ use crate::writer::{Request, send_each, spread_key};
 pub const LIMIT: u64 = 8 * MIB;
 const PARTITIONS: u32 = 16;
 const VALUE_BYTES: usize = 1_000;
-const SEATS: u64 = 5 * LIMIT / VALUE_BYTES as u64;
+pub const SEATS: u64 = 5 * LIMIT / VALUE_BYTES as u64;
 
 fn start(nodes: u32) -> Rig {
     let mut rig = limited_on_disk(nodes, PARTITIONS, LIMIT).open();
@@ -35,7 +35,7 @@ fn write_each(rig: &Rig, count: u64, request: impl Fn(u64) -> Request + Sync) {
     }
 }
 
-fn sell(rig: &Rig, kind: &str) {
+pub fn sell(rig: &Rig, kind: &str) {
     write_each(rig, SEATS, |seat| Request::set(&spread_key(rig, kind, seat), &buyer(seat)));
 }
 

@@ -8,7 +8,7 @@ use braidstream_log::run::{Entry, Outgoing, Stack};
 use braidstream_replication::{History, MAX_CHANGE_BYTES, PartitionId, Seqno, Snapshot};
 
 use crate::Refusal;
-use crate::{ClusterVersion, Moment, Reads, Request, UnixMillis};
+use crate::{ClusterVersion, Moment, Reads, Request, UnixMillis, Wanted};
 
 pub trait Application: Send + Sync + 'static {
     type Table: Table;
@@ -143,6 +143,14 @@ pub trait Table: Sized + Send + 'static {
     /// lacks any, the result of `evaluate` or `expire` is dropped, and the call repeated (rule D4).
     fn reads(&mut self) -> Option<&mut Reads> {
         None
+    }
+
+    /// Names the keys on disk that these requests are likely to read, each with its request's number.
+    /// It must be as quick as a cheap request. Their entries may then be [found](Reads::found).
+    fn look_ahead<'a>(
+        _requests: impl Iterator<Item = (usize, &'a Self, Request, &'a [u8])>,
+        _wanted: &mut Wanted,
+    ) {
     }
 
     /// Asks [`reads`](Self::reads) for the blocks that `apply` will need for this change.

@@ -21,6 +21,7 @@ mod frozen;
 mod gates;
 mod isolation;
 mod load_meter;
+mod lookups;
 mod memory;
 mod messages;
 mod meter;
@@ -50,6 +51,7 @@ pub use application::{
 };
 pub use chains::{Chain, Chains};
 pub use cluster_version::ClusterVersion;
+pub use lookups::{Lookup, Wanted};
 pub use memory::resident_ceiling;
 pub use messages::{Results, Tasks, Usage};
 pub use node::{Counters, Host, Input, Node};

@@ -85,6 +85,7 @@ pub(crate) struct Queued {
     pub batch: Arc<RequestBatch>,
     pub index: usize,
     pub earlier_time: Option<Box<EarlierTime>>,
+    pub found: Option<Arc<crate::lookups::Found>>,
 }
 
 /// The time that a request's last attempt was told, if that was put off.
@@ -99,7 +100,12 @@ pub(crate) struct EarlierTime {
 impl Queued {
     #[inline]
     pub fn new(batch: Arc<RequestBatch>, index: usize) -> Self {
-        Self { batch, index, earlier_time: None }
+        Self { batch, index, earlier_time: None, found: None }
+    }
+
+    #[inline]
+    pub fn awaits_lookup(&self) -> bool {
+        self.found.as_ref().is_some_and(|it| it.is_under_way())
     }
 
     #[inline]

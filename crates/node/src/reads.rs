@@ -10,7 +10,7 @@ use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use braidstream_log::run::{DataBlock, Run};
+use braidstream_log::run::{DataBlock, Entry, Run};
 use braidstream_replication::PartitionId;
 use elsa::FrozenMap;
 use foldhash::HashMap;
@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use crate::disk_queue::SpooledQueue;
 use crate::frozen::Frozen;
+use crate::lookups::Found;
 use crate::panics::contain;
 use crate::{Settings, Spools};
 
@@ -31,11 +32,13 @@ const LIMIT_PER_PINNED_BYTE: u64 = 16;
 /// One job may have only half of that fraction. So it meets its own limit, which is final, before a few
 /// small jobs can make it meet the shared one.
 const LIMIT_PER_BYTE_OF_ONE_JOB: u64 = 2 * LIMIT_PER_PINNED_BYTE;
+/// Lookups stop at this fraction of all that, so that they have no job refused.
+const PINNED_PER_LOOKED_UP_BYTE: u64 = 4;
 
 /// A run's id, and a block's index in it.
 type BlockId = (u64, usize);
 
-/// How a table gets the blocks of its runs.
+/// How a table gets the blocks of its runs. It must take a new one whenever those change.
 #[derive(Default)]
 pub struct Reads {
     /// The blocks that the table has borrowed.
@@ -45,9 +48,37 @@ pub struct Reads {
     /// If not, as while a node loads, a block that is not in memory is read at once.
     defers: bool,
     has_failed: Cell<bool>,
+    id: Id,
+    /// What the request that is being evaluated has looked up.
+    found: Option<Arc<Found>>,
+}
+
+struct Id(u64);
+
+impl Default for Id {
+    fn default() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Self(NEXT.fetch_add(1, Relaxed))
+    }
 }
 
 impl Reads {
+    /// No other in this process has it.
+    pub(crate) fn id(&self) -> u64 {
+        self.id.0
+    }
+
+    /// The key's newest entry in the runs, if the request has [looked it up](crate::lookups).
+    #[inline]
+    pub fn found(&self, key: &[u8]) -> Option<Entry<'_>> {
+        self.found.as_ref()?.entry(key)
+    }
+
+    /// Until [`Self::release`].
+    pub(crate) fn lend(&mut self, found: &Arc<Found>) {
+        self.found = (found.reads == self.id()).then(|| Arc::clone(found));
+    }
+
     /// If it gives `None`, go on as if the block were empty: the work's result will be dropped.
     pub fn block(&self, run: &Arc<Run>, index: usize) -> Option<&DataBlock> {
         let id = (run.id(), index);
@@ -101,6 +132,7 @@ impl Reads {
     /// Lets go of the blocks that were lent out.
     #[inline]
     pub fn release(&mut self) {
+        self.found = None;
         let blocks = self.blocks.as_mut();
         if !blocks.is_empty() {
             blocks.clear();
@@ -144,6 +176,24 @@ impl PinBudget {
         let [limit, limit_of_one_job] = [LIMIT_PER_PINNED_BYTE, LIMIT_PER_BYTE_OF_ONE_JOB]
             .map(|divisor| PINNED_BYTES + settings.memory_limit_bytes / divisor);
         Self { limit, limit_of_one_job, pinned: Arc::default() }
+    }
+
+    pub(crate) fn has_room_for_lookups(&self) -> bool {
+        self.pinned.load(Relaxed) < self.limit / PINNED_PER_LOOKED_UP_BYTE
+    }
+
+    pub(crate) fn charge(&self, bytes: usize) -> Charge {
+        self.pinned.fetch_add(bytes as u64, Relaxed);
+        Charge(Arc::clone(&self.pinned), bytes as u64)
+    }
+}
+
+/// Some bytes of a [`PinBudget`], until it is dropped.
+pub(crate) struct Charge(Arc<AtomicU64>, u64);
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
     }
 }
 

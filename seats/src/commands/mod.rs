@@ -30,7 +30,8 @@ pub use info::{CommandInfo, Keys};
 pub(crate) use lua::DEFAULT_SCRIPT_TIME;
 pub(crate) use program::{ARE_CURRENT, Stamp, renumber_attempt, waiter_of};
 pub use program::{
-    Extent, for_each_key, for_each_read_key, is_cheap, split_header, suits_a_standby,
+    Extent, for_each_key, for_each_key_and_use, for_each_read_key, is_cheap, split_header,
+    suits_a_standby,
 };
 pub use refusal::Refusal;
 pub use script::{MAX_SCRIPT_BYTES, Script, Sha};

@@ -1,6 +1,7 @@
 //! Changes and snapshots on a [cold](super::residency) table, whose memory may lack the keys that they
 //! replace. They say what becomes of the [total](super::ledger), so a key is read only to be edited.
 
+use braidstream_node::Wanted;
 use braidstream_replication::Seqno;
 use triomphe::Arc;
 
@@ -96,6 +97,24 @@ impl Table {
         match self.items.get(key) {
             Some(item) => item.record_over(|| None, Some(disk)).value(),
             None => disk.record(key.bytes)?.value(),
+        }
+    }
+
+    /// Has the key looked up for this request, if only the runs can have it. For one whose value
+    /// `is_expected`, a fingerprint is likely to do.
+    #[inline]
+    pub fn look_ahead_for(
+        &self,
+        request: usize,
+        (key, is_expected): (&[u8], bool),
+        wanted: &mut Wanted,
+    ) {
+        let (key, Some(disk)) = (self.hasher.key(key), self.items.residency.cold()) else { return };
+        if !(is_expected && self.items.fingerprints.has(key.hash))
+            && self.items.get(key).is_none()
+            && self.pending.get(key).is_none()
+        {
+            disk.look_ahead(request, key.bytes, wanted);
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, AtomicPtr, Ordering};
 
 use crate::knobs::{Knob, SLEW_DURATION_FACTOR};
-use crate::{knob, original};
+use crate::{knob, original, queued_reads};
 
 const REALTIME: c_int = 0;
 const MONOTONIC: c_int = 1;
@@ -127,6 +127,10 @@ unsafe extern "C" fn syscall(
     fifth: usize,
     sixth: usize,
 ) -> c_long {
+    // SAFETY: these are the caller's arguments.
+    if unsafe { queued_reads::intercept(number, operation, third) } {
+        return 0;
+    }
     let deadline;
     if number == SYS_FUTEX && operation & FUTEX_COMMAND == FUTEX_WAIT_BITSET && !timeout.is_null() {
         let clock = if operation & FUTEX_CLOCK_REALTIME == 0 { MONOTONIC } else { REALTIME };

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod knobs;
+mod queued_reads;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::fs::File;

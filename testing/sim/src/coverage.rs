@@ -71,6 +71,7 @@ pub enum Reached {
     DeltasLoaded,
     BatchesOfRequests,
     ReadsFromDisk,
+    Lookups,
     Merges,
     ChunksOfRuns,
     RunsReceived,

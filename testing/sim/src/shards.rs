@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::{Context, Result, ensure};
 use braidstream_node::{
-    Answer, Budgets, Clocks, ClusterClock, Job, Nanos, Next, Read, Replies, Request, Results,
-    Settings, Shard, ShardHost, ShardInput, Workspace,
+    Answer, Budgets, Clocks, ClusterClock, Job, Lookup, Nanos, Next, Read, Replies, Request,
+    Results, Settings, Shard, ShardHost, ShardInput, Workspace,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
@@ -45,7 +45,12 @@ struct Queues<const DURABLE: bool> {
     inputs: [VecDeque<(Millis, ShardInput<WatchedTable<DURABLE>>)>; 2],
     results: VecDeque<(Millis, Results)>,
     /// Several threads do these, so they end in any order.
-    reads: Vec<(Millis, Read)>,
+    reads: Vec<(Millis, Reading)>,
+}
+
+enum Reading {
+    Read(Read),
+    Lookup(Box<Lookup>),
 }
 
 impl<const DURABLE: bool> ShardThreads<DURABLE> {
@@ -92,7 +97,17 @@ impl<const DURABLE: bool> ShardHost<WatchedTable<DURABLE>> for Surroundings<'_, 
     fn poll_input(&mut self) -> Option<ShardInput<WatchedTable<DURABLE>>> {
         let (now, first) = (self.world.now, self.world.dice.index(2));
         if let Some(index) = self.queues.reads.iter().position(|(at, _)| *at <= now) {
-            return Some(ShardInput::ReadDone(self.queues.reads.remove(index).1.run()));
+            return Some(match self.queues.reads.remove(index).1 {
+                Reading::Read(read) => ShardInput::ReadDone(read.run()),
+                Reading::Lookup(mut lookup) => {
+                    // A host may give up on one.
+                    if self.world.dice.percent(90) {
+                        Lookup::as_mut(&mut lookup).run();
+                        self.world.coverage.count(Reached::Lookups);
+                    }
+                    ShardInput::LookedUp(vec![*lookup])
+                }
+            });
         }
         let arrived = [first, 1 - first]
             .into_iter()
@@ -114,12 +129,15 @@ impl<const DURABLE: bool> ShardHost<WatchedTable<DURABLE>> for Surroundings<'_, 
 
     fn start_read(&mut self, read: Read) {
         self.world.coverage.count(Reached::ReadsFromDisk);
-        let delay = self.world.dice.spread(&[0, 1, self.world.shape.sync_delay]);
-        self.queues.reads.push((self.world.now + delay, read));
+        self.queues.reads.push((self.world.draw_end_of_read(), Reading::Read(read)));
     }
 }
 
 impl<const DURABLE: bool> World<DURABLE> {
+    fn draw_end_of_read(&mut self) -> Millis {
+        self.now + self.dice.spread(&[0, 1, self.shape.sync_delay])
+    }
+
     fn draw_queue_arrival(&mut self) -> Millis {
         self.now + self.dice.spread(&[0, self.shape.queue_delay])
     }
@@ -185,6 +203,11 @@ impl<const DURABLE: bool> World<DURABLE> {
                 Some(Next::Job(job)) => job,
                 Some(Next::Batch) => {
                     self.run_batch(node, threads, running)?;
+                    continue;
+                }
+                Some(Next::Lookups(lookups)) => {
+                    let begin = |it| (self.draw_end_of_read(), Reading::Lookup(Box::new(it)));
+                    threads.queues.reads.extend(lookups.into_iter().map(begin));
                     continue;
                 }
                 None => {

@@ -320,6 +320,15 @@ impl<const DURABLE: bool> Table for WatchedTable<DURABLE> {
         Ok(())
     }
 
+    fn look_ahead<'a>(
+        requests: impl Iterator<Item = (usize, &'a Self, braidstream_node::Request, &'a [u8])>,
+        wanted: &mut braidstream_node::Wanted,
+    ) {
+        let requests =
+            requests.map(|(number, it, request, body)| (number, &it.seats, request, body));
+        SeatTable::look_ahead(requests, wanted);
+    }
+
     fn prefetch<'a>(work: impl Iterator<Item = (&'a Self, Upcoming<'a>)>) {
         SeatTable::prefetch(work.map(|(table, upcoming)| (&table.seats, upcoming)));
     }

@@ -104,13 +104,14 @@ impl<T: Table> Shard<T> {
     /// The flow's first request, if it is cheap and nothing stands in its way.
     #[inline(always)]
     fn first_plain_request(&self, id: FlowId) -> Option<Request> {
-        let Queued { batch, index, .. } = self.flows[id].requests.front()?;
+        let first @ Queued { batch, index, .. } = self.flows[id].requests.front()?;
         let (request, body) = batch.get(*index);
         let slot = &self.slots[self.slot_of(request.partition)];
         let verdict = slot.judge(request, self.pressure, &self.settings, self.millis());
         let is_plain = verdict == Verdict::Run { is_stale_read: false }
             && self.millis() < batch.arrived_at + self.settings.hold_limit
             && !request.allows_stale
+            && !first.awaits_lookup()
             && slot.round_for(batch) <= self.time.answered()
             && slot.kept_times.is_empty()
             && !self.flows.is_behind_others(id, request.partition)

@@ -25,7 +25,10 @@ impl<T: Table> Shard<T> {
         self.reads.extend(reads.into_iter().map(|read| Read { is_background, ..read }));
         let slot = &mut self.slots[index];
         match work {
-            Work::Request { queued, .. } => self.put_off(queued, Wait::Blocks).pins = Some(pins),
+            Work::Request { queued, .. } => {
+                self.lookups.note_lack();
+                self.put_off(queued, Wait::Blocks).pins = Some(pins);
+            }
             Work::Task(task) => {
                 slot.put_back(task);
                 slot.task_pins = Some(pins);

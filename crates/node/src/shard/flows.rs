@@ -85,7 +85,7 @@ impl Flows {
             let mut alone = RequestBatch::default();
             (alone.arrived_at, alone.round) = (queued.batch.arrived_at, queued.batch.round);
             alone.push(request, body);
-            queued = Queued::new(Arc::new(alone), 0);
+            queued = Queued { batch: Arc::new(alone), index: 0, ..queued };
         }
         let (client, vacant) = (request.ticket.client(), self.vacant());
         // It would only be moved there, and no earlier one is on its way.

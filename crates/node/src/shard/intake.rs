@@ -37,6 +37,7 @@ impl<T: Table> Shard<T> {
                     self.take_tasks(tasks);
                 }
                 ShardInput::ReadDone(done) => self.finish_read(done),
+                ShardInput::LookedUp(lookups) => self.finish_lookups(lookups),
             }
         }
         if items > 0 || self.millis() > self.time.read_at {
@@ -57,9 +58,11 @@ impl<T: Table> Shard<T> {
         batch
             .iter()
             .for_each(|(it, _)| self.slots[self.slot_of(it.partition)].prefetch_for_request());
+        let mut lookups = self.look_ahead(&batch).into_iter().peekable();
         let batch = Arc::new(batch);
         for index in 0..batch.len() {
-            let queued = Queued::new(Arc::clone(&batch), index);
+            let found = lookups.next_if(|(place, _)| *place == index).map(|(_, found)| found);
+            let queued = Queued { found, ..Queued::new(Arc::clone(&batch), index) };
             let request = queued.request();
             if !batch.repeats_tickets {
                 self.lanes.note_arrival(request.ticket);

@@ -342,7 +342,7 @@ type Done<'w, T> = io::Result<(Outcome<T>, &'w [u8])>;
 #[inline(always)]
 fn evaluate<'w, T: Table>(
     tables: &mut Tables<T>,
-    queued: Queued,
+    mut queued: Queued,
     (time, is_stale_read, is_latest, conditions): Circumstances,
     workspace: &'w mut Workspace<T>,
     postpone: impl FnOnce(Work<T>, Box<Lack>) -> Done<'w, T>,
@@ -363,6 +363,9 @@ fn evaluate<'w, T: Table>(
     let (now, is_memory_full, declined) =
         (time.passed(), conditions.is_memory_full, &Cell::default());
     let call = Call { request, body, now, time, is_stale_read, is_memory_full, declined };
+    // It now asks for those blocks itself.
+    queued.found.take_if(|it| !it.has_ended());
+    queued.found.iter().for_each(|found| tables.lend(found));
     let (evaluated, lack) = tables.attempt(true, |tables| {
         contain(|| {
             let change = tables.current.evaluate(call, application, reply)?;

@@ -19,6 +19,7 @@ mod job;
 mod kept_times;
 mod lanes;
 mod load;
+mod lookups;
 mod schedule;
 mod slot;
 mod tables;
@@ -37,15 +38,15 @@ pub use self::load::Load;
 pub use self::schedule::Next;
 use self::{
     batch::Batch, compaction::Compaction, eviction::Evictions, expiry::Expiry, flows::Flows,
-    schedule::Turn, slot::Slot, time::ShardTime, upkeep::Upkeep,
+    lookups::Lookups, schedule::Turn, slot::Slot, time::ShardTime, upkeep::Upkeep,
 };
 use crate::admission::{CommitTime, ForgottenAt, Holdings};
 use crate::chains::Breaks;
 use crate::messages::{Pressure, Report};
 use crate::redirects::Targets;
 use crate::{
-    Clocks, ClusterClock, PinBudget, Read, ReadDone, Replies, ReplyMemory, Request, RequestBatch,
-    Results, Settings, Table, Tasks, Ticket, Usage, WriteBudget,
+    Clocks, ClusterClock, Lookup, PinBudget, Read, ReadDone, Replies, ReplyMemory, Request,
+    RequestBatch, Results, Settings, Table, Tasks, Ticket, Usage, WriteBudget,
 };
 
 /// A reading of the node's monotonic clock, which [`Millis`] are read from too.
@@ -93,6 +94,8 @@ pub enum ShardInput<T: Table> {
     Requests(RequestBatch),
     Tasks(Tasks<T>),
     ReadDone(ReadDone),
+    /// Those of [`Next::Lookups`], in any order and groups.
+    LookedUp(Vec<Lookup>),
 }
 
 /// What a node's shards share. Clones are the same budgets.
@@ -151,6 +154,7 @@ pub struct Shard<T: Table> {
     flushed_at: Nanos,
     replies: Replies,
     reads: Vec<Read>,
+    lookups: Lookups,
     usage: Usage,
     reported_memory_bytes: u64,
     weight_done: u64,
@@ -213,6 +217,7 @@ impl<T: Table> Shard<T> {
             flushed_at: 0,
             replies: Replies::default(),
             reads: Vec::new(),
+            lookups: Lookups::default(),
             usage: Usage::default(),
             reported_memory_bytes: 0,
             weight_done: 0,

@@ -11,7 +11,7 @@ use super::{NANOS_PER_MILLI, Nanos, Running, Shard, ShardHost};
 use crate::admission::{Verdict, Wait};
 use crate::messages::Task;
 use crate::panics::contain;
-use crate::{Pins, Request, Table, Upcoming};
+use crate::{Lookup, Pins, Request, Table, Upcoming};
 
 /// Quick requests are chosen this many at a time, so that their cache misses can overlap...
 pub(super) const QUICK_REQUESTS: usize = 32;
@@ -39,6 +39,9 @@ pub enum Next<T: Table> {
     Job(Job<T>),
     /// Call [`Shard::run_batch`] at once. It is short, so no other thread need stand by.
     Batch,
+    /// Begin them without waiting for the disk, and hand each back as an [input](super::ShardInput::LookedUp)
+    /// once it has ended. The host may give up on any.
+    Lookups(Vec<Lookup>),
 }
 
 /// A request with no key is run as a stale read, but may ask for the time.
@@ -55,11 +58,11 @@ impl<T: Table> Shard<T> {
         self.next(now, host, true)
     }
 
-    /// Like [`Self::next_work`], but makes a job even of cheap work.
+    /// Like [`Self::next_work`], but makes a job even of cheap work, and begins no lookups.
     pub fn next_job(&mut self, now: Nanos, host: &mut impl ShardHost<T>) -> Option<Job<T>> {
         self.next(now, host, false).map(|next| match next {
             Next::Job(job) => job,
-            Next::Batch => unreachable!("none was asked for"),
+            Next::Batch | Next::Lookups(_) => unreachable!("none was asked for"),
         })
     }
 
@@ -108,7 +111,8 @@ impl<T: Table> Shard<T> {
     #[inline(never)]
     fn begin_round(&mut self, host: &mut impl ShardHost<T>, batches: bool) -> Option<Next<T>> {
         self.take_inputs(host);
-        let next = self.choose(batches);
+        let lookups = if batches { self.next_lookups() } else { None };
+        let next = lookups.map(Next::Lookups).or_else(|| self.choose(batches));
         let is_quick = self.turns.front().is_none_or(|turn| turn.lane.is_quick());
         let has_more = !self.turns.is_empty()
             || self.flows.has_ready(Lane::Quick)
@@ -213,6 +217,7 @@ impl<T: Table> Shard<T> {
             }
             if let Verdict::Run { is_stale_read } = verdict
                 && !self.flows.is_behind_others(id, partition)
+                && !self.flows[id].requests[0].awaits_lookup()
                 && self.has_what_it_awaits(id)
                 && (is_stale_read || !self.is_past_kept_time(partition, id))
             {

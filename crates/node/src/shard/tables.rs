@@ -2,12 +2,14 @@
 //! tasks on them run here.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use braidstream_replication::prefetch::{prefetch_before, prefetch_slice};
 use braidstream_replication::{Changes, Seqno};
 
 use crate::arrival::Arrival;
 use crate::frozen::FrozenList;
+use crate::lookups::Found;
 use crate::messages::{Generation, Purpose, TableCondition, Task, Tenure, weight};
 use crate::panics::{Panicked, contain};
 use crate::reads::{Lack, What};
@@ -184,6 +186,11 @@ impl<T: Table> Tables<T> {
     #[inline(always)]
     fn reads(&mut self) -> Option<&mut Reads> {
         if self.has_failed { None } else { self.current.reads() }
+    }
+
+    /// Until [`Self::end_reads`].
+    pub fn lend(&mut self, found: &Arc<Found>) {
+        self.reads().into_iter().for_each(|reads| reads.lend(found));
     }
 
     /// The blocks that this task would have to wait for, if any.

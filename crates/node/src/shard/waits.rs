@@ -109,7 +109,8 @@ impl<T: Table> Shard<T> {
         let first = requests.front()?;
         let is_unanswered =
             first.batch.round > self.time.answered() && !first.request().allows_stale;
-        awaits.or(is_unanswered.then_some(Wait::Majority))
+        let lookup = first.awaits_lookup().then_some(Wait::Blocks);
+        awaits.or(is_unanswered.then_some(Wait::Majority)).or(lookup)
     }
 
     /// What a short write needs of the budget, if it would find no room.

@@ -1,7 +1,7 @@
 //! Wakes the worker that has a stage.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering, fence};
 
 use rustix::event::{EventfdFlags, eventfd};
@@ -49,6 +49,11 @@ impl Bells {
     pub fn hand_over(&self, stage: StageId, worker: WorkerId) {
         self.owners[stage].store(worker, Ordering::Release);
         self.ring(stage);
+    }
+
+    /// For the kernel to ring.
+    pub fn descriptor_of(&self, stage: StageId) -> BorrowedFd<'_> {
+        self.bells[self.owner_of(stage)].descriptor.as_fd()
     }
 
     /// Call it once the stage's worker could see the news.

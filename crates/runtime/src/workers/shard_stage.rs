@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use braidstream_log::run::LookupQueue;
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::panics::contain;
 use braidstream_node::{
-    Clocks, Input, Load, Nanos, Next, Read, Replies, Results, Shard, ShardHost, ShardInput, Table,
-    Workspace,
+    Clocks, Input, Load, Lookup, Nanos, Next, Read, Replies, Results, Shard, ShardHost, ShardInput,
+    Table, Workspace,
 };
 use braidstream_replication::{Millis, PartitionId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::StageId;
 use super::bell::Bells;
@@ -29,18 +30,43 @@ const MAX_TURNS: usize = 32;
 /// What waits for a shard. It needs no bound: the port and the node bound what they send.
 pub struct ShardQueue<T: Table> {
     inputs: Mutex<VecDeque<ShardInput<T>>>,
+    /// Locked for long only by a thread that the disk holds up.
+    lookups: Mutex<LookupQueue<Lookup>>,
     bells: Arc<Bells>,
     stage: StageId,
 }
 
 impl<T: Table> ShardQueue<T> {
     pub(super) fn new(bells: Arc<Bells>, stage: StageId) -> Arc<Self> {
-        Arc::new(Self { inputs: Mutex::default(), bells, stage })
+        Arc::new(Self { inputs: Mutex::default(), lookups: Mutex::default(), bells, stage })
     }
 
     pub fn send(&self, input: ShardInput<T>) {
         self.inputs.lock().push_back(input);
         self.bells.ring(self.stage);
+    }
+
+    fn start_lookups(&self, lookups: Vec<Lookup>) {
+        match self.lookups.try_lock() {
+            Some(mut queue) => queue.start(lookups, self.bells.descriptor_of(self.stage)),
+            None => self.send(ShardInput::LookedUp(lookups)),
+        }
+    }
+
+    fn poll(&self) -> Option<ShardInput<T>> {
+        let input = self.inputs.lock().pop_front();
+        input.or_else(|| self.poll_lookups())
+    }
+
+    fn poll_lookups(&self) -> Option<ShardInput<T>> {
+        let ended = self.lookups.try_lock()?.collect();
+        (!ended.is_empty()).then_some(ShardInput::LookedUp(ended))
+    }
+
+    fn has_input(&self) -> bool {
+        let (ended, mut inputs) = (self.poll_lookups(), self.inputs.lock());
+        inputs.extend(ended);
+        !inputs.is_empty()
     }
 }
 
@@ -54,7 +80,7 @@ pub struct Surroundings<T: Table> {
 
 impl<T: Table> ShardHost<T> for &Surroundings<T> {
     fn poll_input(&mut self) -> Option<ShardInput<T>> {
-        self.queue.inputs.lock().pop_front()
+        self.queue.poll()
     }
 
     fn clocks(&mut self) -> Clocks {
@@ -104,7 +130,7 @@ impl<T: Table> ShardStage<T> {
         if self.turns.load(Relaxed) >= MAX_TURNS {
             return Millis::MAX;
         }
-        let has_input = !self.surroundings.queue.inputs.lock().is_empty();
+        let has_input = self.surroundings.queue.has_input();
         let deadline = if has_input { 0 } else { self.deadline.load(Relaxed) };
         deadline.max(self.help.helped_until().div_ceil(1_000_000))
     }
@@ -129,13 +155,24 @@ impl<T: Table> ShardStage<T> {
         while now < end
             && let Some(next) = shard.next_work(now, &mut host)
         {
-            let Next::Job(job) = next else {
+            let job = match next {
+                Next::Job(job) => job,
                 // A batch is short, and keeps the shard locked.
-                timer.end_jobs();
-                shard.run_batch(workspace, |_, _| {});
-                now = timing.nanos();
-                shard.finish_batch(now, timer.read_cpu(now));
-                continue;
+                Next::Batch => {
+                    timer.end_jobs();
+                    shard.run_batch(workspace, |_, _| {});
+                    now = timing.nanos();
+                    shard.finish_batch(now, timer.read_cpu(now));
+                    continue;
+                }
+                // If the kernel does wait for the disk, another thread takes over as from a slow job.
+                Next::Lookups(lookups) => {
+                    timer.begin_job(now);
+                    MutexGuard::unlocked(&mut shard, || host.queue.start_lookups(lookups));
+                    now = timing.nanos();
+                    timer.read_cpu(now);
+                    continue;
+                }
             };
             timer.begin_job(now);
             drop(shard);

@@ -396,10 +396,28 @@ pub fn for_each_read_key<'a>(program: &'a [u8], mut visit: impl FnMut(&'a [u8]))
 /// Visits the keys that a program's commands name, for prefetching.
 #[inline]
 pub fn for_each_key<'a>(program: &'a [u8], mut visit: impl FnMut(&'a [u8]) -> ControlFlow<()>) {
+    for_each_command(program, |command| command.keys().try_for_each(&mut visit));
+}
+
+/// The same, and tells whether the command brings the value that it [expects](crate::table::Txn::expect).
+#[inline]
+pub fn for_each_key_and_use<'a>(
+    program: &'a [u8],
+    mut visit: impl FnMut(&'a [u8], bool) -> ControlFlow<()>,
+) {
+    for_each_command(program, |command| {
+        let is_expected = match command.spec.info.name {
+            "set" => command.words.iter().skip(2).any(|it| it.eq_ignore_ascii_case(b"ifeq")),
+            name => name == "delifeq",
+        };
+        command.keys().try_for_each(|key| visit(key, is_expected))
+    });
+}
+
+#[inline]
+fn for_each_command<'a>(program: &'a [u8], mut visit: impl FnMut(Command<'a>) -> ControlFlow<()>) {
     let mut visit_step = |step: Result<Step<'a>, Malformed>| match step {
-        Ok(Step::Command(command) | Step::Attempt(_, command)) => {
-            command.keys().try_for_each(&mut visit)
-        }
+        Ok(Step::Command(command) | Step::Attempt(_, command)) => visit(command),
         _ => ControlFlow::Continue(()),
     };
     let _ = match Step::decode(program) {

@@ -12,7 +12,7 @@ mod snapshot;
 use std::sync::Arc;
 
 use braidstream_log::run::{Entry, Filter, Footer, Run, Stack, key_hash, row_hash};
-use braidstream_node::Reads;
+use braidstream_node::{Reads, Wanted};
 use braidstream_replication::Seqno;
 use braidstream_replication::prefetch::prefetch_before;
 use smallvec::SmallVec;
@@ -98,12 +98,19 @@ impl Disk {
     /// The key as the runs have it, which may be a tombstone.
     #[inline(never)]
     pub fn record(&self, key: &[u8]) -> Option<Record<'_>> {
-        let (_, entry) = self.versions(key, None).next()?;
+        let entry = self.reads.found(key).or_else(|| Some(self.versions(key, None).next()?.1))?;
         let mut record = RawRecord::from(entry).record();
         if let Some(Value::Collection(rows)) = record.entry.as_mut().map(|it| &mut it.value) {
             *rows = rows.over(self.rows(entry.key));
         }
         Some(record)
+    }
+
+    /// Has the block read in which [`Self::record`] would look first.
+    pub fn look_ahead(&self, request: usize, key: &[u8], wanted: &mut Wanted) {
+        if let Some((_, run, block)) = self.places(key, None).next() {
+            wanted.add(request, &self.reads, (run, block), key);
+        }
     }
 
     pub fn is_live(&self, key: &[u8]) -> bool {

@@ -5,13 +5,14 @@ mod evicting;
 mod given_up;
 mod images;
 mod kept_times;
+mod lookups;
 mod redirects;
 mod waiting;
 
 use braidstream_log::run::{Entry, Footer, RunWriter, Stack};
 
 use super::*;
-use crate::{Reads, RequestBatch, TableSnapshot, Ticket};
+use crate::{Reads, RequestBatch, TableSnapshot, Ticket, Wanted};
 
 /// A request whose reply needs a reservation.
 const LARGE_REPLY: &[u8] = b"large reply";
@@ -19,6 +20,8 @@ const LARGE_WRITE: &[u8] = b"large write";
 const SMALL_WRITE: &[u8] = b"small write";
 /// A request that asks whether a hold has ended whose last millisecond is 995.
 const ENDING_HOLD: &[u8] = b"ending hold";
+/// A request that reads this key, which is on disk.
+const KEY: &[u8] = b"k";
 
 /// Replies with the time, and needs one block from the disk for an empty request.
 struct ColdClock {
@@ -47,6 +50,9 @@ impl Table for ColdClock {
         reply.extend(call.time.unix_time().to_le_bytes());
         match call.body {
             [] => _ = self.reads.block(&self.stack.runs()[0], 0),
+            KEY if self.reads.found(KEY).is_none() => {
+                _ = self.reads.block(&self.stack.runs()[0], 0)
+            }
             LARGE_REPLY => reply.resize(1 << 20, 0),
             LARGE_WRITE => return Ok(&[0; 1 << 20]),
             SMALL_WRITE => return Ok(b"change"),
@@ -58,6 +64,15 @@ impl Table for ColdClock {
 
     fn reads(&mut self) -> Option<&mut Reads> {
         Some(&mut self.reads)
+    }
+
+    fn look_ahead<'a>(
+        requests: impl Iterator<Item = (usize, &'a Self, Request, &'a [u8])>,
+        wanted: &mut Wanted,
+    ) {
+        for (number, table, ..) in requests.filter(|&(.., body)| body == KEY) {
+            wanted.add(number, &table.reads, (&table.stack.runs()[0], 0), KEY);
+        }
     }
 
     fn is_valid_change(_: &[u8]) -> bool {
@@ -94,7 +109,7 @@ impl Table for ColdClock {
 fn stack_with_one_block() -> Stack {
     let mut run = RunWriter::new(Footer { seqno: 1, ..Footer::default() });
     let (subkey, deadline, value, existed) = Default::default();
-    run.push(&Entry { key: b"k", seqno: 1, kind: 1, subkey, deadline, value, existed });
+    run.push(&Entry { key: KEY, seqno: 1, kind: 1, subkey, deadline, value, existed });
     run.finish();
     Stack::default().with_run(std::iter::from_fn(|| run.take_block()).collect())
 }
