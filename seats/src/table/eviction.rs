@@ -11,11 +11,21 @@ use crate::table::{Entry, Table, UnixMillis, Value};
 const PAGES_PER_STEP: usize = 8;
 
 /// Goes round a table's pages, and stops once it has seen them all since anything became evictable.
+/// Each pass reads the items that it may evict, which is most of its cost.
 #[derive(Clone, Copy, Default)]
 pub struct EvictionHand {
     page: usize,
-    pub pages_seen: usize,
-    eviction: Option<Eviction>,
+    /// What the pass that is under way evicts, and how many pages it has seen.
+    pass: Option<(Eviction, usize)>,
+    /// Nothing of this kind is left.
+    exhausted: Option<Eviction>,
+}
+
+impl EvictionHand {
+    /// More may have become evictable.
+    pub fn restart(&mut self) {
+        (self.pass, self.exhausted) = (None, None);
+    }
 }
 
 impl Table {
@@ -24,7 +34,7 @@ impl Table {
     pub fn age_uses(&mut self, now: UnixMillis) {
         self.items.fingerprints.advance(now);
         if self.items.recency.advance(now) {
-            self.hand.pages_seen = 0;
+            self.hand.restart();
         }
     }
 
@@ -42,28 +52,39 @@ impl Table {
         {
             fingerprints.clear();
         }
-        // Hints leave the same keys in memory, so those need no second pass.
-        let sheds = eviction == Eviction::Hints;
-        let eviction = if sheds { Eviction::Unused } else { eviction };
-        if self.hand.eviction.replace(eviction) < Some(eviction) {
-            self.hand.pages_seen = 0;
+        match eviction {
+            Eviction::Hints => self.evict_items(Eviction::Unused) || self.items.fingerprints.shed(),
+            _ => self.evict_items(eviction),
         }
+    }
+
+    fn evict_items(&mut self, eviction: Eviction) -> bool {
+        if self.hand.exhausted >= Some(eviction) {
+            return false;
+        }
+        let seen = self.hand.pass.filter(|&(it, _)| it >= eviction).map_or(0, |(_, seen)| seen);
         let pages = self.items.pages.len();
-        for _ in 0..pages.saturating_sub(self.hand.pages_seen).min(PAGES_PER_STEP) {
+        let steps = pages.saturating_sub(seen).min(PAGES_PER_STEP);
+        for _ in 0..steps {
             self.hand.page = (self.hand.page + 1) % pages;
-            self.hand.pages_seen += 1;
             self.items.pages[(self.hand.page + 1) % pages].prefetch_slots();
             self.evict_from(self.hand.page, eviction);
         }
-        self.hand.pages_seen < pages || (sheds && self.items.fingerprints.shed())
+        self.hand.pass = (seen + steps < pages).then_some((eviction, seen + steps));
+        if self.hand.pass.is_none() {
+            self.hand.exhausted = Some(eviction);
+        }
+        self.hand.pass.is_some()
     }
 
     fn evict_from(&mut self, page: usize, eviction: Eviction) {
-        let Self { items, pending, search, .. } = self;
+        let Self { items, pending, search, hand, .. } = self;
         let written = items.residency.written();
-        let is_spare = |recency: &Recency, slot: &Slot| match eviction {
-            Eviction::WithoutDeadlines if slot.due() != NEVER => false,
-            Eviction::All => true,
+        let is_first_pass = hand.exhausted.is_none();
+        let is_spare = |recency: &Recency, slot: &Slot| match (eviction, slot.due() != NEVER) {
+            (Eviction::All, _) => true,
+            (Eviction::WithoutDeadlines, true) => false,
+            (_, false) if !is_first_pass => false,
             _ => slot.is_tombstone() || !recency.is_used(slot.hash()),
         };
         let evicted = items.evict_from(page, is_spare, |slot| {

@@ -397,18 +397,14 @@ impl Items {
         is_spare: impl Fn(&Recency, &Slot) -> bool,
         mut is_needed: impl FnMut(&Slot) -> bool,
     ) -> Vec<Slot> {
-        let (mut has_spare, mut collections) = (false, Vec::new());
-        self.pages[page].select(|slot| is_spare(&self.recency, slot)).for_each(|slot| {
-            let item = slot.item().expect("a full slot");
-            item.prefetch();
-            self.fingerprints.prefetch(slot.hash());
-            has_spare = true;
-            collections.extend(item.rows().and_then(|_| slot.key()).map(OwnedKey::from));
-        });
-        if !has_spare {
+        let spare = self.pages[page].prefetched(|slot| is_spare(&self.recency, slot));
+        if spare.is_empty() {
             return Vec::new();
         }
-        for key in collections {
+        spare.iter().for_each(|slot| self.fingerprints.prefetch(slot.hash()));
+        let collections =
+            spare.iter().filter_map(|slot| slot.item()?.rows().and_then(|_| slot.key()));
+        for key in Vec::from_iter(collections.map(OwnedKey::from)) {
             let (imaged, written) = (self.residency.imaged, self.residency.written());
             self.edit_rows(key.as_key(), |rows| rows.shed(imaged, written));
         }

@@ -113,6 +113,16 @@ impl Page {
             .chain(deferred.iter().filter(move |slot| wanted(slot)))
     }
 
+    /// The same, with their items on the way to the cache. Those are asked for in a loop of their own,
+    /// since the misses overlap only between two wrongly predicted branches.
+    #[inline]
+    pub fn prefetched(&self, wanted: impl Fn(&Slot) -> bool + Copy) -> Vec<&Slot> {
+        let mut slots = Vec::with_capacity(self.len + self.deferred().len());
+        self.select(wanted).for_each(|slot| slots.push(slot));
+        slots.iter().filter_map(|slot| slot.item()).for_each(Item::prefetch);
+        slots
+    }
+
     /// The full slots.
     pub fn slots(&self) -> impl Iterator<Item = &Slot> {
         self.select(|_| true)

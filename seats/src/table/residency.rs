@@ -186,7 +186,7 @@ impl Table {
         let residency = &mut self.items.residency;
         // A merge makes nothing evictable.
         if footer.seqno != residency.written() {
-            self.hand.pages_seen = 0;
+            self.hand.restart();
         }
         if residency.is_cold {
             residency.ledger.review(&stack);

@@ -134,7 +134,7 @@ impl Table {
         assert!(!self.pending.is_loading, "a panic in staging may have harmed what is committed");
         self.pending = Pending::default();
         // Staging may have loaded keys, and has kept others from being evicted.
-        self.hand.pages_seen = 0;
+        self.hand.restart();
     }
 
     /// Gives up the tombstones up to a seqno: a snapshot since an earlier one is a full image.
