@@ -24,6 +24,7 @@ mod change;
 mod cold;
 mod collection;
 mod construction;
+mod copies;
 mod digest;
 mod disk;
 mod draft;
