@@ -52,7 +52,9 @@ impl Filter {
         put_varint(out, descriptor.seed);
         put_varint(out, descriptor.segment_length.into());
         put_varint(out, descriptor.segment_count_length.into());
-        out.extend(fingerprints.iter().flat_map(|fingerprint| fingerprint.to_le_bytes()));
+        out.extend_from_slice(
+            Vec::from_iter(fingerprints.iter().map(|it| it.to_le_bytes())).as_flattened(),
+        );
     }
 
     /// Appends what it was read from.
@@ -83,6 +85,18 @@ impl Filter {
             Some(sum ^ u16::from_le_bytes(*self.fingerprints.get(slot as usize)?))
         });
         stored.is_none_or(|stored| stored == fingerprint)
+    }
+
+    /// Moves the hashes that it admits to the end, and returns how many others there are. It does not
+    /// branch on what it loads, so those misses overlap.
+    pub(super) fn sift(&self, hashes: &mut [u64]) -> usize {
+        let mut others = 0;
+        for at in 0..hashes.len() {
+            let is_admitted = self.admits(hashes[at]);
+            hashes.swap(at, others);
+            others += usize::from(!is_admitted);
+        }
+        others
     }
 
     /// Starts to load what [`Self::admits`] will read.

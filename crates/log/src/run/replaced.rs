@@ -57,9 +57,12 @@ impl Replaced {
     /// A gap may hold any key. Keys that replace nothing only make the second filter larger.
     fn ask_filters(&mut self) {
         for (run, section) in &self.below {
-            let (filter, has_gaps) = (run.index.filter(*section), run.index.has_gaps());
-            let may_have = |hash: &mut u64| has_gaps || filter.is_some_and(|it| it.admits(*hash));
-            self.found.extend(self.batch.extract_if(.., may_have).map(second_hash));
+            let absent = match run.index.filter(*section) {
+                _ if run.index.has_gaps() => 0,
+                Some(filter) => filter.sift(&mut self.batch),
+                None => continue,
+            };
+            self.found.extend(self.batch.drain(absent..).map(second_hash));
         }
         self.batch.clear();
     }
