@@ -40,6 +40,8 @@ const IMAGES_PER_EXTRA: usize = 64;
 const RUN_FILES_PER_FILE: u64 = 4;
 /// ...or this many while memory is short.
 const SHORT_FILES_PER_FILE: u64 = 16;
+/// But each file costs a whole manifest, so none is cut short below this fraction of the memory limit.
+const MEMORY_PER_SHORT_FILE: u64 = 32;
 /// While memory or the disk is full the log hardly grows, so waits are counted in steps: this many
 /// for a busy copy...
 const MAX_STALLS_WHEN_FULL: u32 = 3;
@@ -179,9 +181,7 @@ impl Rounds {
         let may_publish = !(self.trial.is_running() && self.outgrows(shared, space));
         let frees_memory =
             may_publish && shared.is_memory_short.load(Relaxed) && !self.unpublished.is_empty();
-        let shortening = if frees_memory { SHORT_FILES_PER_FILE } else { self.files_per_file() };
-        let file_is_full =
-            self.writer.end().offset >= (space.file_bytes(&self.options) / shortening).max(1);
+        let file_is_full = self.writer.end().offset >= self.file_bytes(shared, space, frees_memory);
         if self.current.is_none() {
             if outstanding == 0 || (file_is_full && may_publish) {
                 return self.publish(shared);
@@ -198,6 +198,13 @@ impl Rounds {
             }
         }
         self.encode_some(shared)
+    }
+
+    fn file_bytes(&self, shared: &Shared, space: Space, frees_memory: bool) -> u64 {
+        let whole = space.file_bytes(&self.options);
+        let (usual, limit) = (whole / self.files_per_file(), shared.memory_limit.load(Relaxed));
+        let least = if limit < u64::MAX { limit / MEMORY_PER_SHORT_FILE } else { 0 };
+        if frees_memory { least.clamp(whole / SHORT_FILES_PER_FILE, usual) } else { usual }.max(1)
     }
 
     fn files_per_file(&self) -> u64 {
