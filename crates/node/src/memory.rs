@@ -25,11 +25,14 @@ const LATE_RELEASE_AFTER: Millis = 3_000;
 const BUSY_BYTES: u64 = 16 * MIB;
 const BUSY_SPAN: Millis = 3_000;
 
-/// In sixteenths of the limit: from where tables evict what is cheap to lose, and anything else while
-/// that takes half of the limit. Next a checkpoint is hurried, and last, snapshots wait to begin.
+/// In sixteenths of the limit: from where tables evict what is cheap to lose, and from where anything
+/// else. Next a checkpoint is hurried, and last, snapshots wait to begin.
 const EVICT_AT: u64 = 8;
 const EVICT_ALL_AT: u64 = 10;
 const CHECKPOINT_AT: u64 = 11;
+/// A checkpoint waits until here if less than so much is unwritten. Short rounds leave many small runs.
+const LATE_CHECKPOINT_AT: u64 = 12;
+const LEAST_ROUND: u64 = 3;
 const HOLD_SNAPSHOTS_AT: u64 = 13;
 /// Eviction rests for one step's time for each such fraction of the limit that is left below the last.
 const ROOM_PER_REST: u64 = 64;
@@ -286,12 +289,16 @@ impl Memory {
     pub fn eviction(&self, usage: Usage) -> Option<Eviction> {
         // A checkpoint soon frees what is unwritten, so that alone pushes out no key that will be missed.
         let written = self.held(usage).saturating_sub(usage.unwritten_bytes);
-        let has_excess = written >= self.limit / 16 * EVICT_AT && !usage.has_cheap_evictions;
-        let is_short = has_excess && self.has_reached(EVICT_ALL_AT, usage);
-        if is_short || (self.can_evict && (self.is_stuck_crowded || self.is_at_ceiling())) {
-            return Some(Eviction::All);
+        let is_short = self.has_reached(EVICT_ALL_AT, usage) && !usage.has_cheap_evictions;
+        let has_written = |sixteenths| is_short && written >= self.limit / 16 * sixteenths;
+        let is_stuck = self.can_evict && (self.is_stuck_crowded || self.is_at_ceiling());
+        if is_stuck || has_written(EVICT_ALL_AT) {
+            Some(Eviction::All)
+        } else if has_written(EVICT_AT) {
+            Some(Eviction::Unused)
+        } else {
+            self.has_reached(EVICT_AT, usage).then_some(Eviction::WithoutDeadlines)
         }
-        self.has_reached(EVICT_AT, usage).then_some(Eviction::WithoutDeadlines)
     }
 
     /// See [`Pressure::eviction_rest`](crate::messages::Pressure::eviction_rest). A round makes much
@@ -303,8 +310,12 @@ impl Memory {
     }
 
     pub fn wants_checkpoint(&self, usage: Usage, store: &Stats) -> bool {
-        // What the last round has written may yet make room.
-        let mark = if usage.has_cheap_evictions { HOLD_SNAPSHOTS_AT } else { CHECKPOINT_AT };
+        let mark = match usage.unwritten_bytes {
+            // What the last round has written may yet make room.
+            _ if usage.has_cheap_evictions => HOLD_SNAPSHOTS_AT,
+            unwritten if unwritten < self.limit / 16 * LEAST_ROUND => LATE_CHECKPOINT_AT,
+            _ => CHECKPOINT_AT,
+        };
         self.has_reached(mark, usage) || usage.unwritten_bytes > store.round_bytes
     }
 
@@ -413,7 +424,9 @@ mod tests {
                 Usage { unwritten_bytes: unwritten * GIB, has_cheap_evictions, ..data(held * GIB) };
             memory.eviction(usage) == Some(Eviction::All)
         };
-        assert!(evicts_all(10, 2, false));
+        assert!(evicts_all(12, 2, false) && !evicts_all(12, 3, false));
+        let usage = Usage { unwritten_bytes: 2 * GIB, ..data(10 * GIB) };
+        assert_eq!(memory.eviction(usage), Some(Eviction::Unused));
         assert!(!evicts_all(9, 0, false) && !evicts_all(16, 9, false) && !evicts_all(14, 0, true));
     }
 
@@ -424,8 +437,12 @@ mod tests {
         let evicting = |held| Usage { has_cheap_evictions: true, ..data(held * GIB) };
         assert_eq!([8, 11, 12, 13].map(|held| memory.eviction_rest(evicting(held))), [20, 8, 4, 0]);
         let wants_checkpoint = |usage| memory.wants_checkpoint(usage, &store);
-        assert!(wants_checkpoint(data(11 * GIB)) && wants_checkpoint(evicting(13)));
-        assert!(!wants_checkpoint(evicting(12)));
+        assert!(wants_checkpoint(data(12 * GIB)) && wants_checkpoint(evicting(13)));
+        assert!(!wants_checkpoint(evicting(12)) && !wants_checkpoint(data(11 * GIB)));
+        let store = Stats { round_bytes: 4 * GIB, ..store };
+        assert!(
+            memory.wants_checkpoint(Usage { unwritten_bytes: 3 * GIB, ..data(11 * GIB) }, &store)
+        );
     }
 
     #[test]
