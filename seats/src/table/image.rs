@@ -3,7 +3,6 @@
 use braidstream_log::run::{Block, Entries, Entry, Footer, Outgoing, Run, RunWriter, Stack};
 use braidstream_replication::{Malformed, Seqno, Snapshot};
 
-use crate::table::copies::Copies;
 use crate::table::hasher::KeyHasher;
 use crate::table::item::{Item, RawRecord};
 use crate::table::items::Items;
@@ -24,7 +23,6 @@ pub struct TableImage {
     unsorted: Option<FrozenPages>,
     /// What is left to write, last first.
     items: Vec<(u64, Item)>,
-    copies: Copies,
     /// The next item's first unwritten row, if it is a collection that has been begun.
     next_row: Option<Vec<u8>>,
     writer: RunWriter,
@@ -48,7 +46,6 @@ impl TableImage {
             restarts_collections: residency.imaged > Some(since),
             unsorted: Some(snapshot),
             items: Vec::new(),
-            copies: Copies::default(),
             next_row: None,
             writer: RunWriter::new(footer),
             is_finished: false,
@@ -58,11 +55,6 @@ impl TableImage {
     /// See [`RunWriter::lay_over`].
     pub(crate) fn lay_over(&mut self, runs: &[std::sync::Arc<Run>]) {
         self.writer.lay_over(runs);
-    }
-
-    /// Only a few images of a checkpoint are read out at a time, so those can afford [`Copies`].
-    pub(crate) fn allow_copies(&mut self, bytes: usize) {
-        self.copies = Copies::with_room(bytes);
     }
 
     pub fn set_state(&mut self, state: &[u8]) {
@@ -87,12 +79,6 @@ impl TableImage {
     /// Writes the next item, or as many of its rows as complete a block.
     #[inline]
     fn write_some(&mut self) {
-        if let Some(copy) = self.copies.last()
-            && self.items.last().is_none_or(|(_, item)| copy.key < item.key())
-        {
-            self.writer.push(&entry_of(copy));
-            return self.copies.pop();
-        }
         let Some((_, item)) = self.items.last() else {
             self.is_finished = true;
             return self.writer.finish();
@@ -127,8 +113,7 @@ impl Snapshot for TableImage {
 
     fn next_chunk(&mut self, out: &mut Vec<u8>) -> bool {
         if let Some(snapshot) = self.unsorted.take() {
-            self.items = sorted_backwards(snapshot, |item| !self.copies.add(item));
-            self.copies.sort_backwards();
+            self.items = sorted_backwards(snapshot);
         }
         while !self.writer.has_block() && !self.is_finished {
             self.write_some();
@@ -178,12 +163,9 @@ fn write_rows(
 }
 
 /// The numbers are the sort's own.
-pub(super) fn sorted_backwards(
-    pages: FrozenPages,
-    mut is_wanted: impl FnMut(&Item) -> bool,
-) -> Vec<(u64, Item)> {
+pub(super) fn sorted_backwards(pages: FrozenPages) -> Vec<(u64, Item)> {
     let mut items = Vec::new();
-    pages.for_each_item(|item| items.extend(is_wanted(item).then(|| (0, item.clone()))));
+    pages.for_each_item(|item| items.push((0, item.clone())));
     sort_backwards(&mut items, |item, depth| digit(&item.key()[depth..]), Item::prefetch);
     items
 }

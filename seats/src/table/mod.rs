@@ -24,7 +24,6 @@ mod change;
 mod cold;
 mod collection;
 mod construction;
-mod copies;
 mod digest;
 mod disk;
 mod draft;

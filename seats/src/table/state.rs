@@ -157,7 +157,6 @@ impl Table {
     pub fn sorted_run(&mut self, seed: u64) -> TableImage {
         let mut image = TableImage::new(&self.items, seed);
         image.lay_over(self.items.residency.runs());
-        image.allow_copies(self.items.unwritten_bytes());
         image.set_state(&self.state());
         self.items.note_size_at_image();
         self.items.count_as_imaged();

@@ -67,7 +67,7 @@ impl MergedSnapshot {
     /// Visits pieces for as long as `visit` returns true. Returns whether any are left.
     pub fn read(&mut self, mut visit: impl FnMut(Piece) -> bool) -> Result<bool, BadBlock> {
         if let Some(pages) = self.unsorted.take() {
-            self.items = sorted_backwards(pages, |_| true);
+            self.items = sorted_backwards(pages);
         }
         let mut has_room = true;
         loop {
