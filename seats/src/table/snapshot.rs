@@ -177,9 +177,11 @@ impl FrozenPages {
 
     /// Visits the items and tombstones that its chunks would have, in no order.
     pub fn for_each_item(self, mut visit: impl FnMut(&Item)) {
-        for page in self.pages {
-            page.prefetch_items();
-            let wanted = page.slots().filter(|slot| is_wanted(slot, self.since, self.purged));
+        let mut pages = self.pages;
+        while let Some(page) = pages.next() {
+            pages.as_slice().first().inspect(|next| next.prefetch_slots());
+            let slots = page.prefetched(|_| true).into_iter();
+            let wanted = slots.filter(|slot| is_wanted(slot, self.since, self.purged));
             wanted.filter_map(Slot::item).for_each(&mut visit);
         }
     }

@@ -10,6 +10,7 @@ use std::mem::take;
 use std::ops::Range;
 
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
+use braidstream_replication::prefetch::prefetch;
 use braidstream_replication::{Malformed, Seqno};
 
 use super::data::Encoder;
@@ -94,6 +95,9 @@ impl DeadlineWriter {
         let (mut rest, mut encoder, mut lines) = (&listed[..], Encoder::default(), Vec::new());
         while let Some(first) = rest.first() {
             encoder.start(&[]);
+            // The keys lie in their own order, and have left the cache.
+            let keys = rest.iter().take(MAX_LISTED_PER_BLOCK);
+            keys.for_each(|it| prefetch(&raw const bytes[it.at as usize]));
             let (mut count, mut loaded_bytes) = (0, 0);
             for &Listed { deadline, seqno, at, kind } in rest.iter().take(MAX_LISTED_PER_BLOCK) {
                 if encoder.bytes.len() >= BLOCK_BYTES || loaded_bytes >= LOADED_BLOCK_BYTES {
