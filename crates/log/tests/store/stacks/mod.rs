@@ -370,3 +370,33 @@ fn a_run_that_is_not_whole_and_in_order_gets_no_receipt_and_leaves_no_file() {
     assert!(!send(&all, |_| true, 299).0, "it is newer than its snapshot");
     assert!(send(&all, |_| true, 300).0);
 }
+
+/// Each round writes a run for each partition that has changed, however little.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn the_same_keys_in_many_partitions_take_neither_much_more_memory_nor_upkeep() {
+    let sell = |partitions: u16, memory_limit| {
+        let tiny = Options::tiny(PARTITIONS, 1);
+        let sizes = Options { checkpoint_file_bytes: 1 << 20, log_floor_bytes: 1 << 20, ..tiny };
+        let mut model = Model::with(Options { segment_bytes: 64 << 10, ..sizes });
+        model.open.store.set_memory_limit(memory_limit);
+        model.open.store.set_memory_short(true);
+        let mut index_bytes = 0;
+        for key in 0..4_000 {
+            // Three keys of four are in one partition.
+            let partition = if key % 4 == 0 { key / 4 % partitions } else { 0 };
+            model.append(partition.into(), Change { key, row: None, deletes: false });
+            if key % 100 == 99 {
+                model.settle();
+                index_bytes = index_bytes.max(model.stats().index_bytes);
+            }
+        }
+        (index_bytes, model.stats().checkpoint_written_bytes)
+    };
+    let limit = sell(1, 1 << 30).0 * 5 / 2;
+    let [(_, few_written), (index_bytes, written)] = [1, 16].map(|it| sell(it, limit));
+    assert!(
+        index_bytes <= limit / 2 && written <= 2 * few_written,
+        "known bug: {index_bytes} bytes of indexes in {limit}, and {written} written for {few_written}"
+    );
+}
