@@ -88,6 +88,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [sizes](sizes.md) | A change says how much the data grows, so no copy reads a key for its size |
 | | [eviction](eviction.md) | Sold seats and replicas' items leave memory before holds and keys in use |
 | | [fingerprints](fingerprints.md) | Evicted holds are confirmed and released with no read |
+| | [upkeep-cpu](upkeep-cpu.md) | Eviction reads each item once, and what did not make rounds cheaper |
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
 | | [room-for-faults](room-for-faults.md) | What a kill, a return, a drain and moves cost beyond their CPU, and how weights came to settle |
 | | [uneven-servers](uneven-servers.md) | Why a server with stolen cores kept its actives, and why the brake passed for a slow disk |
