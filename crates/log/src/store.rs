@@ -158,7 +158,7 @@ pub(crate) struct State {
     pub slack: BTreeMap<u64, u64>,
     /// The first segment that the manifest needs.
     pub first_segment: u64,
-    /// Where each later one starts, if the log has moved on to it in this run.
+    /// Where later ones start. A round can free the log up to any of them.
     pub segment_starts: Vec<Mark>,
     /// Segments before the first, kept for reuse.
     pub free_segments: Vec<u64>,

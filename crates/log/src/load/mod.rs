@@ -168,7 +168,7 @@ pub fn load_with<R: Restore, D: Disk>(
         files: Some(Arc::clone(files)),
         arrived: Vec::new(),
     };
-    let (mut source, rebuilt, Extent { end, used_bytes }) = loop {
+    let (mut source, rebuilt, Extent { end, used_bytes, segment_starts }) = loop {
         let mut source = Source::survey(&disk, &options, progress)?;
         let open = &|partition| open(&source.files, partition);
         let (rebuilt, extent) = workers::rebuild_all(&source, threads, open)?;
@@ -220,7 +220,7 @@ pub fn load_with<R: Restore, D: Disk>(
     }
     let shared = Arc::new(Shared::new(
         Arc::clone(&files),
-        State { closed_segments: used_bytes, arrived, needs_fallbacks, ..state },
+        State { closed_segments: used_bytes, segment_starts, arrived, needs_fallbacks, ..state },
         last_entry,
     ));
     Ok(Loaded {

@@ -92,6 +92,8 @@ pub(super) struct Extent {
     pub end: Position,
     /// By segment.
     pub used_bytes: BTreeMap<u64, u64>,
+    /// Where each segment starts, unless it is the first, is empty or is damaged.
+    pub segment_starts: Vec<Mark>,
 }
 
 struct LogReader<'a, V> {
@@ -99,6 +101,7 @@ struct LogReader<'a, V> {
     visit: V,
     cursor: Cursor,
     used_bytes: BTreeMap<u64, u64>,
+    segment_starts: Vec<Mark>,
     /// Whether the device could not read something that might hold the next frame.
     tail_is_unreadable: bool,
 }
@@ -108,8 +111,9 @@ pub(super) fn read_log(source: &Source, visit: impl FnMut(Stretch<&[u8]>)) -> io
     let transfer_bytes = TRANSFERS_PER_READ * source.options.transfer_bytes;
     let mut scanner = Scanner::new(&Options { transfer_bytes, ..*source.options });
     let cursor = Cursor { reached: source.manifest.log_start };
+    let (used_bytes, segment_starts, tail_is_unreadable) = Default::default();
     let mut reader =
-        LogReader { source, visit, cursor, used_bytes: BTreeMap::new(), tail_is_unreadable: false };
+        LogReader { source, visit, cursor, used_bytes, segment_starts, tail_is_unreadable };
     for run in 0..source.manifest.runs.len() {
         reader.read_run(&mut scanner, run)?;
     }
@@ -131,9 +135,16 @@ impl<V: FnMut(Stretch<&[u8]>)> LogReader<'_, V> {
             if end.position == Position::MAX {
                 file.sync()?;
             }
+            let (position, mut has_gap) = (cursor.reached.position, false);
             let used =
-                cursor.read_segment(scanner, &*file, manifest, (run, segment), &mut self.visit)?;
+                cursor.read_segment(scanner, &*file, manifest, (run, segment), |stretch| {
+                    has_gap |= matches!(stretch, Stretch::Gap(..));
+                    (self.visit)(stretch);
+                })?;
             if used > 0 {
+                if segment > manifest.log_start.segment && !has_gap {
+                    self.segment_starts.push(Mark { segment, position });
+                }
                 self.used_bytes.insert(segment, used);
                 self.tail_is_unreadable = false;
             }
@@ -158,6 +169,7 @@ impl<V: FnMut(Stretch<&[u8]>)> LogReader<'_, V> {
             // Nothing says how much was lost, so the gap reaches past every image.
             self.cursor.skip_to(synced.max(self.cursor.reached.position) + 1, &mut self.visit);
         }
-        Ok(Extent { end: self.cursor.reached.position, used_bytes: self.used_bytes })
+        let Self { cursor, used_bytes, segment_starts, .. } = self;
+        Ok(Extent { end: cursor.reached.position, used_bytes, segment_starts })
     }
 }

@@ -319,3 +319,33 @@ fn the_log_is_freed_as_a_round_proceeds() {
     }
     assert!(freed_early >= 10, "only {freed_early} files freed any of the log");
 }
+
+#[test]
+fn the_log_from_before_a_restart_is_freed_as_a_round_proceeds_too() {
+    let mut freed_early = 0;
+    for restart_at in 20..40 {
+        let mut model = Model::new(restart_at);
+        model.gives_deltas = false;
+        for value in 0..restart_at {
+            for partition in 0..PARTITIONS {
+                model.append(&[(partition, entry(kind::CHANGE, value, 100))]);
+                model.commit().unwrap();
+            }
+            model.supply();
+            while model.open.checkpointer.step().unwrap() {}
+        }
+        model.reload(model.synced);
+        let loaded_bytes = model.stats().log_bytes;
+        while model.open.checkpointer.step().unwrap() {}
+        while model.supply() {
+            while model.open.checkpointer.step().unwrap() {}
+            let stats = model.stats();
+            if stats.checkpoints_done == 0 && stats.log_bytes < loaded_bytes {
+                freed_early += 1;
+                let loaded = load_tiny(&model.disk.fork(), restart_at, 1).unwrap();
+                assert_eq!((&loaded.copies[..], loaded.damage), (&model.latest()[..], vec![]));
+            }
+        }
+    }
+    assert!(freed_early >= 10, "only {freed_early} files freed any of the log");
+}
