@@ -2,16 +2,12 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use braidstream_cluster::Map;
-use braidstream_replication::{Epoch, NodeId};
-use parking_lot::Mutex;
+use braidstream_cluster::{Map, Partition};
 
 use super::registry;
 
 #[derive(Default)]
 pub struct Custody {
-    /// For each partition, in the last map.
-    tenures: Mutex<Vec<(Epoch, Option<NodeId>)>>,
     is_cut_off: AtomicBool,
     /// It shows a second before a cut does, and so at about the time of an election.
     lacks_majority: AtomicBool,
@@ -20,17 +16,16 @@ pub struct Custody {
 }
 
 impl Custody {
-    pub fn follow(&self, map: &Map) {
-        let tenures = map.partitions().map(|(_, it)| (it.assignment.epoch, it.active()));
-        let tenures = Vec::from_iter(tenures);
-        set_doubt(&self.has_stopped_selling, tenures.is_empty() || !map.site().is_selling());
-        let mut known = self.tenures.lock();
-        for ((partition, old), new) in (0..).zip(&*known).zip(&tenures) {
+    pub fn follow(&self, map: &Map, older: &Map) {
+        set_doubt(&self.has_stopped_selling, !map.is_bootstrapped() || !map.site().is_selling());
+        let tenure = |it: &Partition| (it.assignment.epoch, it.active());
+        for (partition, entry) in map.changed_since(older) {
+            let Some(old) = older.partition(partition).map(tenure) else { continue };
+            let new = tenure(entry);
             if old != new {
                 registry::invalidate_partition(partition);
             }
         }
-        *known = tenures;
     }
 
     pub fn set_cut_off(&self, is_cut_off: bool) {

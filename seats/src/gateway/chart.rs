@@ -86,8 +86,10 @@ impl Front {
     /// To the gateway's port, the cluster is one node that serves every partition and never moves.
     pub fn topology(&self, address: Option<&Address>) -> Topology {
         let (host, port) = address.map(|it| (it.host.clone(), it.port)).unwrap_or_default();
-        let placement =
-            |&copies: &u8| Placement { active: Some(0), replicas: (1..copies.into()).collect() };
+        let placement = |&copies: &u8| Placement {
+            active: Some(0),
+            replicas: (1..copies.into()).take(braidstream_replication::MAX_COPIES).collect(),
+        };
         Topology {
             cluster_version: self.cluster_version,
             members: vec![Member { id: 0, host, port, alive: true }],

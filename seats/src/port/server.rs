@@ -49,6 +49,8 @@ pub struct Config {
 pub struct Port {
     shared: Arc<Shared>,
     running: Mutex<(Option<Door>, Vec<JoinHandle<()>>)>,
+    /// The map of a node's present topology.
+    published: Mutex<Map>,
 }
 
 impl Port {
@@ -101,7 +103,8 @@ impl Port {
         let loops = (0..config.threads).map(|_| Poller::new()).collect::<io::Result<Vec<_>>>()?;
         let shares = loops.iter().map(|(outbox, _)| ThreadShare::new(outbox.clone())).collect();
         let shared = Arc::new(Shared::new(config, gateway, shares, role)?);
-        let port = Self { shared: shared.clone(), running: Mutex::default() };
+        let (running, published) = Default::default();
+        let port = Self { shared: shared.clone(), running, published };
         for (index, (_, poller)) in loops.into_iter().enumerate() {
             let worker = Worker::new(index, shared.clone(), poller);
             let gateway = shared.gateway.clone();
@@ -161,14 +164,16 @@ impl ClientPort for Port {
     }
 
     fn publish(&self, map: &Map) {
-        self.shared.custody.follow(map);
-        stamps::follow_tenures(map, self.shared.config.node);
+        let (mut older, node) = (lock(&self.published), self.shared.config.node);
+        self.shared.custody.follow(map, &older);
+        stamps::follow_tenures(map, &older, node);
         let words = |it| format!("STANDBY this cluster {it}, and serves only READONLY STALE reads");
         self.shared.set_closure(map.site().closure().map(words));
         if !map.site().is_selling() {
             drop_subscribers(Audience::All, "this site does not sell");
         }
-        self.set_topology(Topology::of(map, self.shared.config.node));
+        self.set_topology(self.shared.view().topology.following(map, &older, node));
+        older.clone_from(map);
         self.tell_relay(relay::Message::Map(Box::new(map.clone())));
     }
 

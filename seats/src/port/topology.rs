@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use braidstream_cluster::{Map, Partition, Users};
+use braidstream_replication::NodeList;
 
 use crate::resp::SLOT_COUNT;
 
@@ -60,11 +61,22 @@ pub struct Placement {
     /// `None` during an election. Clients then go on seeing the last active.
     pub active: Option<u32>,
     /// The other copies, learners left out. During an election, all the copies, last active first.
-    pub replicas: Vec<u32>,
+    pub replicas: NodeList,
+}
+
+impl Placement {
+    fn of(partition: &Partition) -> Self {
+        let (active, mut replicas) = (partition.active(), partition.assignment.copies.clone());
+        replicas.retain(|&mut node| Some(node) != active);
+        replicas.sort_by_key(|&node| Some(node) != partition.last_active);
+        Self { active, replicas }
+    }
 }
 
 impl Topology {
-    pub fn of(map: &Map, myself: u32) -> Self {
+    /// The topology of `map`, if this is that of `older`. A handover waits for this three times, so it
+    /// reads only the partitions that have changed.
+    pub fn following(&self, map: &Map, older: &Map, myself: u32) -> Self {
         let members = map.members().filter_map(|member| {
             let (host, port) = member.info.client_address.rsplit_once(':')?;
             Some(Member {
@@ -74,20 +86,17 @@ impl Topology {
                 alive: member.state.is_alive(),
             })
         });
-        let placements = map.partitions().map(|(_, partition)| {
-            let active = partition.active();
-            let mut replicas = partition.assignment.copies.to_vec();
-            replicas.retain(|&node| Some(node) != active);
-            replicas.sort_by_key(|&node| Some(node) != partition.last_active);
-            Placement { active, replicas }
-        });
-        let (members, placements) = (members.collect(), placements.collect());
+        let mut placements = self.placements.clone();
+        placements.resize(map.partition_count(), Placement::default());
+        for (id, partition) in map.changed_since(older) {
+            placements[usize::from(id)] = Placement::of(partition);
+        }
         let prefers_racks = !map.policy().preferred_racks.is_empty();
         Self {
             myself,
             version: map.version(),
             cluster_version: map.cluster_version(),
-            members,
+            members: members.collect(),
             placements,
             prefers_racks,
             may_have_moved: may_have_moved(map),

@@ -42,14 +42,15 @@ impl Stamp {
 }
 
 /// Call it before the node acts on the map.
-pub fn follow_tenures(map: &Map, me: NodeId) {
+pub fn follow_tenures(map: &Map, older: &Map, me: NodeId) {
     let Some(lineage) = map.lineage() else { return };
+    let older = if older.lineage() == Some(lineage) { older } else { &Map::default() };
     let mut tenures = TENURES.write();
-    tenures.resize(map.partitions().count(), Stamp::default());
-    for (tenure, (id, partition)) in tenures.iter_mut().zip(map.partitions()) {
+    tenures.resize(map.partition_count(), Stamp::default());
+    for (id, partition) in map.changed_since(older) {
         if partition.active() == Some(me) {
             let source = (lineage.id.0 ^ u64::from(id)) | OF_PARTITION;
-            *tenure = Stamp { source, way: partition.assignment.epoch };
+            tenures[usize::from(id)] = Stamp { source, way: partition.assignment.epoch };
         }
     }
 }

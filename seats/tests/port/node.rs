@@ -230,8 +230,10 @@ impl Engine {
 /// Node 0's view of three nodes, with these actives and the other two nodes as replicas.
 pub fn topology(actives: &[u32]) -> Topology {
     let member = |id| Member { id, host: "127.0.0.1".into(), port: 7000 + id as u16, alive: true };
-    let placement =
-        |&id| Placement { active: Some(id), replicas: vec![(id + 1) % 3, (id + 2) % 3] };
+    let placement = |&id| Placement {
+        active: Some(id),
+        replicas: [(id + 1) % 3, (id + 2) % 3].into_iter().collect(),
+    };
     Topology {
         version: 7,
         members: (0..3).map(member).collect(),

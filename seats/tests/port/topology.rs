@@ -31,7 +31,7 @@ fn partitions_tile_the_slots_whatever_their_number() {
 fn only_cluster_copies_lists_replicas_and_adjacent_ranges_merge() {
     let node = Node::start();
     let mut map = topology(&[0, 0, 1, 0]);
-    map.placements[1].replicas = vec![2];
+    map.placements[1].replicas = [2].into_iter().collect();
     node.port.set_topology(map);
     assert_eq!(listing(&node, "cluster slots"), "[[0 8191 n0] [8192 12287 n1] [12288 16383 n0]]");
     assert_eq!(
@@ -54,7 +54,8 @@ fn an_election_leaves_no_slot_uncovered() {
     let mut map = topology(&[0, 1]);
     node.port.set_topology(map.clone());
     map.members[1].alive = false;
-    (map.placements[1].active, map.placements[1].replicas) = (None, vec![2, 0, 1]);
+    (map.placements[1].active, map.placements[1].replicas) =
+        (None, [2, 0, 1].into_iter().collect());
     for _ in 0..2 {
         node.port.set_topology(map.clone());
         assert_eq!(listing(&node, "cluster slots"), "[[0 8191 n0] [8192 16383 n1]]");
