@@ -8,9 +8,8 @@ use braidstream_runtime::admin::Admin;
 
 use crate::target::Target;
 use crate::terminal::print;
-use crate::waiting::Progress;
+use crate::waiting::{Progress, pause_after};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The command gives up watching when no active has moved for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -89,6 +88,6 @@ fn watch(
             return Ok(entries);
         }
         progress.explain(&status, || vec![format!("{left} actives have yet to move")]);
-        std::thread::sleep(POLL_INTERVAL);
+        pause_after(&status);
     }
 }

@@ -15,7 +15,7 @@ use braidstream_runtime::admin::{Admin, ClusterStatus};
 use crate::redundancy::{describe_preference, describe_tolerance, parse_copies, warn_of_risks};
 use crate::target::Target;
 use crate::terminal::print;
-use crate::waiting::Progress;
+use crate::waiting::{Progress, pause_after};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a new node that a script has only just started may take to answer.
@@ -241,7 +241,7 @@ fn watch(
         }
         check_standstill(&status, active_at.elapsed())?;
         progress.explain(&status, || awaited(&status.map));
-        std::thread::sleep(POLL_INTERVAL);
+        pause_after(&status);
     }
 }
 

@@ -13,8 +13,7 @@ use crate::hottest::{KEY_COLUMNS, PARTITION_COLUMNS, key_rows, partition_rows};
 use crate::redundancy::{describe_preference, describe_tolerance};
 use crate::target::Target;
 use crate::terminal::{bytes, print};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+use crate::waiting::{POLL_INTERVAL, pause_after};
 
 pub const NODE_COLUMNS: [&str; 14] = [
     "node", "address", "state", "raft", "actives", "load", "weight", "replicas", "links",
@@ -53,7 +52,7 @@ pub fn run(args: Args) -> Result<()> {
         if is_healthy || started.elapsed() >= args.wait_healthy.unwrap_or_default() {
             break status?;
         }
-        std::thread::sleep(POLL_INTERVAL);
+        status.map_or_else(|_| std::thread::sleep(POLL_INTERVAL), |it| pause_after(&it));
     };
     print(&if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status) })?;
     if let Some(patience) = args.wait_healthy {

@@ -13,8 +13,17 @@ use crate::terminal::{progress_bar, warn};
 const EXPLANATION_DELAY: Duration = Duration::from_secs(2);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PAUSE_PER_PARTITION: Duration = Duration::from_micros(125);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// Several elections, and the start of a voter.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Waits until it is time for the next status. Each costs every node a look at all its partitions, and
+/// one node the whole map, while they are busy with the change that the command waits for.
+pub fn pause_after(status: &ClusterStatus) {
+    let partitions = status.map.partition_count() as u32;
+    sleep((PAUSE_PER_PARTITION * partitions).clamp(POLL_INTERVAL, LONGEST_PAUSE));
+}
 
 /// Fails unless the cluster has a Raft leader. Just after a loss, the leader has yet to declare the
 /// deaths, or to find that it has no majority, so this waits for either.

@@ -35,6 +35,19 @@ const SOLE_FOUNDER: &str = "a cluster of one node cannot grow: with its disk res
 /// A request's JSON, who sent it, and where its answer goes.
 pub type Command = (Vec<u8>, Asker, AdminAnswer);
 
+type MapSender = std::sync::mpsc::Sender<(Response, AdminAnswer)>;
+
+/// Encoding a map takes many milliseconds, and commands ask for it just while partitions change hands.
+/// So it holds up neither Raft's threads nor the requests.
+pub fn start_map_encoder() -> std::io::Result<MapSender> {
+    let (sender, maps): (MapSender, _) = std::sync::mpsc::channel();
+    std::thread::Builder::new().name("map-encoder".into()).spawn(move || {
+        braidstream_log::Priority::Background.apply();
+        maps.iter().for_each(|(map, reply)| reply.send(Ok(map.to_json())));
+    })?;
+    Ok(sender)
+}
+
 pub struct Admin<T: Table> {
     /// What the config says about the node.
     pub blank_status: NodeStatus,
@@ -49,12 +62,15 @@ pub struct Admin<T: Table> {
 }
 
 impl<T: Table> Admin<T> {
-    pub async fn serve(self: Arc<Self>, mut commands: mpsc::Receiver<Command>) {
+    pub async fn serve(self: Arc<Self>, mut commands: mpsc::Receiver<Command>, maps: MapSender) {
         while let Some((json, asker, reply)) = commands.recv().await {
-            let this = Arc::clone(&self);
+            let (this, maps) = (Arc::clone(&self), maps.clone());
             tokio::spawn(async move {
-                let response = this.answer(&json, &asker).await;
-                reply.send(response.map(|it| it.to_json()).map_err(|error| format!("{error:#}")));
+                match this.answer(&json, &asker).await {
+                    Ok(map @ Response::Map(_)) => _ = maps.send((map, reply)),
+                    Ok(response) => reply.send(Ok(response.to_json())),
+                    Err(error) => reply.send(Err(format!("{error:#}"))),
+                }
             });
         }
     }

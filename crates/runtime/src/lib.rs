@@ -197,7 +197,7 @@ async fn serve<A: Application, P: ClientPort>(
         outbox.clone(),
     ));
     memory::watch_resident(outbox.clone(), budgets.writes, config.memory_limit())?;
-    tokio::spawn(Arc::clone(&admin).serve(commands));
+    tokio::spawn(Arc::clone(&admin).serve(commands, admin_server::start_map_encoder()?));
     let http = config.listen.http.map(braidstream_net::listen).transpose()?;
     let http = http.map(|listener| tasks.spawn(serve_status(listener, Arc::clone(&admin))));
     let links = outbox.clone();

@@ -3,7 +3,7 @@
 use crate::admin::{LinkStatus, NodeState, NodeStatus, PartitionStatus, Role};
 use braidstream_cluster::Phase;
 use braidstream_replication::wire::EndReason;
-use braidstream_replication::{FIRST_OBSERVER_ID, PartitionId};
+use braidstream_replication::{CopyStatus, FIRST_OBSERVER_ID, PartitionId};
 
 use braidstream_node::{Node, Table};
 
@@ -39,12 +39,14 @@ pub fn fill_status<T: Table>(
     fill_counters(node, wiring, status);
     for (partition, entry) in node.map().partitions() {
         status.stopped_partitions += usize::from(entry.phase() == Phase::Stopped);
-        let Some(copy) = partition_status(node, partition) else { continue };
-        status.without_room += u32::from(replicator.copy_status(partition).lacks_room);
-        status.diverged += u32::from(replicator.copy_status(partition).has_diverged);
-        status
-            .failed_copies
-            .extend(replicator.copy_status(partition).state_failed.then_some(partition));
+        if !replicator.assignment(partition).is_held_by(status.id) {
+            continue;
+        }
+        let own = replicator.copy_status(partition);
+        let copy = partition_status(node, partition, &own);
+        status.without_room += u32::from(own.lacks_room);
+        status.diverged += u32::from(own.has_diverged);
+        status.failed_copies.extend(own.state_failed.then_some(partition));
         match copy.role {
             Role::Active => {
                 status.actives += 1;
@@ -53,7 +55,6 @@ pub fn fill_status<T: Table>(
             Role::Replica => {
                 status.replicas += 1;
                 status.unproven += u32::from(!copy.in_step);
-                let own = replicator.copy_status(partition);
                 // A failed copy is readmitted only once rebuilt, and there may be no good one left.
                 let awaits_readmission = !entry.assignment.counts(status.id) && !own.state_failed;
                 status.behind += u32::from(own.is_catching_up || awaits_readmission);
@@ -64,15 +65,15 @@ pub fn fill_status<T: Table>(
     }
 }
 
-fn partition_status<T: Table>(node: &Node<T>, partition: PartitionId) -> Option<PartitionStatus> {
+fn partition_status<T: Table>(
+    node: &Node<T>,
+    partition: PartitionId,
+    copy: &CopyStatus,
+) -> PartitionStatus {
     let assignment = node.replicator().assignment(partition);
-    if !assignment.is_held_by(node.identity().node) {
-        return None;
-    }
-    let copy = node.replicator().copy_status(partition);
     // A copy is proven before it hears that what it has synced is committed.
     let has_caught_up = copy.position.proven && node.replicator().is_readable(partition);
-    let (role, in_step) = match copy.progress {
+    let (role, in_step) = match &copy.progress {
         Some(progress) => {
             let is_in_step = |node| progress.in_step.contains(node) && assignment.counts(*node);
             (Role::Active, progress.established && assignment.copies.iter().all(is_in_step))
@@ -81,7 +82,7 @@ fn partition_status<T: Table>(node: &Node<T>, partition: PartitionId) -> Option<
         None => (Role::Learner, has_caught_up),
     };
     let branch = node.replicator().history(partition).0.last().map(|branch| branch.id);
-    Some(PartitionStatus {
+    PartitionStatus {
         partition,
         role,
         epoch: assignment.epoch,
@@ -90,7 +91,7 @@ fn partition_status<T: Table>(node: &Node<T>, partition: PartitionId) -> Option<
         lag_ms: copy.lag,
         in_step,
         catch_up_bytes_received: copy.catch_up_bytes_received,
-    })
+    }
 }
 
 fn fill_links<T: Table>(node: &Node<T>, status: &mut NodeStatus) {
