@@ -146,7 +146,11 @@ impl Leader {
             let next_poll = next_poll.min(self.now() + node.settings.heartbeat_interval);
             tokio::select! {
                 () = self.has_input.notified() => {}
-                _ = feed.changed() => feed.mark_changed(),
+                _ = feed.changed() => {
+                    feed.mark_changed();
+                    // Elections wait for the map to reach the nodes, this one too.
+                    tokio::task::yield_now().await;
+                }
                 () = sleep_until(self.since + Duration::from_millis(next_poll)) => {}
             }
         }
