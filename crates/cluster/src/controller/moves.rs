@@ -157,7 +157,10 @@ impl<'a> Throttle<'a> {
             };
             let limit = match need.0 {
                 Work::Handover if is_relief => usize::MAX,
-                Work::Handover => handovers_at_a_time(view, partition.active().unwrap_or(need.1)),
+                Work::Handover => {
+                    let giver = partition.active().unwrap_or(need.1);
+                    handovers_at_a_time(view, giver) * self.pace.handover_batches(view)
+                }
                 Work::Return => self.returns_per_node,
                 Work::Sending | Work::Receiving => self.moves_per_node,
             };
@@ -168,7 +171,9 @@ impl<'a> Throttle<'a> {
             if let Step::HandOver(Some(to)) = *step {
                 self.pace.note_handover(id, to);
             } else {
-                self.work_for(partition, step).for_each(|it| self.pace.note_move(view, it.1));
+                // The map has sizes only to within a hundredth of a disk.
+                let bytes = partition.active().and_then(|it| view.size(id, it)).unwrap_or(u64::MAX);
+                self.work_for(partition, step).for_each(|it| self.pace.note_move(it.1, bytes));
             }
         }
         fits

@@ -4,6 +4,7 @@
 //! its requests late. The work never stops altogether, so it ends even in an overload.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
@@ -21,8 +22,13 @@ const PART_WITHOUT_ROOM: Load = 100;
 const BUSY_MOVES_PER_NODE: usize = 4;
 /// Each change of the map costs every node some CPU, so busy ones get fewer and larger changes.
 const BUSY_BATCH_INTERVALS: u64 = 4;
-/// A node with no room starts a move once in this many rounds.
-const ROUNDS_PER_MOVE_WITHOUT_ROOM: u64 = 2;
+/// Each batch of handovers holds up the pipelines behind them, so a round's go together. This many
+/// times as many may run at a time.
+const BUSY_HANDOVER_BATCHES: usize = 8;
+/// In a round, a node with no room begins to send and receive copies of this many bytes.
+const COPY_BYTES_WITHOUT_ROOM: u64 = 4 << 20;
+/// A small copy costs its changes of the map too. A large one is paced as it is sent.
+const COUNTED_COPY_BYTES: RangeInclusive<u64> = 256 << 10..=2 * COPY_BYTES_WITHOUT_ROOM;
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -31,7 +37,8 @@ pub(super) struct Pace {
     loads: Vec<Load>,
     /// The load of the actives that each node has been handed in this round.
     taken: BTreeMap<NodeId, Load>,
-    last_move: BTreeMap<NodeId, Millis>,
+    /// The bytes of the copies that each node has begun, less each round's allowance since.
+    copied: BTreeMap<NodeId, u64>,
 }
 
 impl Pace {
@@ -41,7 +48,10 @@ impl Pace {
         self.mean_load = Some(mean).filter(|&it| it >= view.settings.busy_load);
         self.loads = loads;
         self.taken.clear();
-        self.last_move.retain(|node, _| view.nodes.contains_key(node));
+        self.copied.retain(|_, bytes| {
+            *bytes = bytes.saturating_sub(COPY_BYTES_WITHOUT_ROOM);
+            *bytes > 0
+        });
     }
 
     /// Each partition's load, unless they are light.
@@ -51,9 +61,16 @@ impl Pace {
 
     /// For how many batch intervals steps are gathered into one change of the map.
     pub fn intervals_per_batch(&self, view: &View) -> u64 {
-        let is_any_stopping = view.map.members().any(|it| it.state == MemberState::Stopping);
-        let is_paced = self.mean_load.is_some() && !is_any_stopping;
-        if is_paced { BUSY_BATCH_INTERVALS } else { 1 }
+        if self.is_gathering(view) { BUSY_BATCH_INTERVALS } else { 1 }
+    }
+
+    /// How many times the usual number of handovers one change of the map may have.
+    pub fn handover_batches(&self, view: &View) -> usize {
+        if self.is_gathering(view) { BUSY_HANDOVER_BATCHES } else { 1 }
+    }
+
+    fn is_gathering(&self, view: &View) -> bool {
+        self.mean_load.is_some() && view.map.members().all(|it| it.state != MemberState::Stopping)
     }
 
     /// The last partition of a round may pass the limit, so that one of any load gets its turn.
@@ -72,14 +89,16 @@ impl Pace {
 
     /// Whether the node may begin to send, or to receive, a copy beside those that are `running`.
     pub fn may_copy(&self, view: &View, node: NodeId, running: usize) -> bool {
-        let pause = ROUNDS_PER_MOVE_WITHOUT_ROOM * view.settings.load_interval();
-        let is_due = self.last_move.get(&node).is_none_or(|at| view.now - at >= pause);
+        let is_due = self.copied.get(&node).is_none_or(|&bytes| bytes < COPY_BYTES_WITHOUT_ROOM);
         self.mean_load.is_none()
             || (running < BUSY_MOVES_PER_NODE && (has_room(view, node) || is_due))
     }
 
-    pub fn note_move(&mut self, view: &View, node: NodeId) {
-        self.last_move.insert(node, view.now);
+    pub fn note_move(&mut self, node: NodeId, bytes: u64) {
+        let (least, most) = COUNTED_COPY_BYTES.into_inner();
+        let copied = self.copied.entry(node).or_default();
+        // What it began while it had room must not stop it for long once it has none.
+        *copied = (*copied).min(COPY_BYTES_WITHOUT_ROOM) + bytes.clamp(least, most);
     }
 }
 

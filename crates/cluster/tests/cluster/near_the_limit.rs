@@ -1,6 +1,8 @@
 //! What faults and slow machines cost a cluster that has little room to spare (rules H6 and H7).
 
-use braidstream_cluster::{Command, Delays, FULL_LOAD, FULL_WEIGHT, Load, Rebalance, Step};
+use braidstream_cluster::{
+    Command, Delays, FULL_LOAD, FULL_WEIGHT, Load, PartitionStep, Rebalance, Step,
+};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -179,6 +181,25 @@ fn a_node_gets_its_actives_back_in_steps_and_hardly_any_while_its_checkpoints_ar
 }
 
 #[test]
+fn a_busy_node_gets_each_step_of_its_actives_in_one_pause() {
+    let mut world = World::running(3, 3_072);
+    world.loads = (0..3_072).map(|id| (id, FULL_LOAD / 1_024)).collect();
+    world.write_rate = 0.0;
+    world.run(2_000);
+    world.kill(1);
+    world.run(1_000);
+    world.start(1);
+    world.applied.clear();
+    world.run_until(10_000, |world| world.actives_on(1) == 1_024);
+    let pauses = world.applied.iter().filter(|command| {
+        let is_handover = |it: &PartitionStep| matches!(it.step, Step::HandOver(Some(_)));
+        matches!(command, Command::Steps(steps) if steps.iter().any(is_handover))
+    });
+    let pauses = pauses.count();
+    assert!((8..=10).contains(&pauses), "{pauses} pauses");
+}
+
+#[test]
 fn a_node_whose_checkpoints_are_behind_still_relieves_overloaded_peers() {
     let mut world = on_servers(&[115; 4], 0);
     world.run(3_000);
@@ -211,9 +232,11 @@ fn a_node_that_stops_hands_over_at_once_however_busy_its_peers_are() {
 }
 
 #[test]
-fn moves_go_slowly_between_nodes_whose_requests_wait_and_still_end() {
+fn large_moves_go_slowly_between_nodes_whose_requests_wait_and_still_end() {
     let time_to_move = |capacity| {
         let mut world = on_servers(&[capacity; 4], 0);
+        // Copies of 4 MiB.
+        world.weights = world.loads.keys().map(|&id| (id, 4_200)).collect();
         world.run(3_000);
         world.rebalance(Rebalance::Shuffle(40));
         world.run_until(60_000, |world| world.map.move_counts().remaining() == 0)
@@ -255,8 +278,7 @@ fn a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn moves_between_nodes_without_room_take_at_most_five_times_as_long() {
+fn small_moves_between_nodes_without_room_take_at_most_five_times_as_long() {
     let [with_room, without] = [900, 90].map(|capacity| {
         let mut world = on_servers(&[capacity; 4], 0);
         world.run(3_000);
@@ -264,5 +286,5 @@ fn moves_between_nodes_without_room_take_at_most_five_times_as_long() {
         world.run_until(120_000, |world| world.map.move_counts().remaining() == 0)
     });
     let allowed = 5 * with_room.max(1_000);
-    assert!(without <= allowed, "known bug: they took {without} ms, against {with_room} ms");
+    assert!(without <= allowed, "they took {without} ms, against {with_room} ms");
 }
