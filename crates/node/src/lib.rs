@@ -74,6 +74,3 @@ pub use time::{
 
 /// Milliseconds since the Unix epoch, by cluster time.
 pub type UnixMillis = u64;
-
-pub static KNOBS: [std::sync::atomic::AtomicU64; 16] = [const { std::sync::atomic::AtomicU64::new(0) }; 16];
-pub fn knob(i: usize) -> u64 { KNOBS[i].load(std::sync::atomic::Ordering::Relaxed) }

@@ -60,12 +60,6 @@ pub fn distance_to_most(distances_ms: &[(NodeId, Millis)]) -> Duration {
 
 impl Timing {
     pub fn new() -> Self {
-        std::thread::spawn(|| loop {
-            for (i, it) in std::fs::read_to_string("/dev/shm/links/knobs").unwrap_or_default().split_whitespace().enumerate() {
-                braidstream_node::KNOBS[i].store(it.parse().unwrap(), Relaxed);
-            }
-            std::thread::sleep(Duration::from_millis(100));
-        });
         Self {
             started: Instant::now(),
             send_period_nanos: AtomicU64::new(0),
@@ -103,13 +97,13 @@ impl Timing {
     /// wait at a time, a pause would only slow the clients that await them. At a low rate it saves little.
     pub fn set_reply_rate(&self, per_milli: u64, wait: Duration) {
         let waiting = per_milli * wait.as_micros() as u64 / 1_000;
-        let period = (waiting.saturating_sub(FEW_REPLIES) * braidstream_node::knob(6))
-            .min(per_milli * braidstream_node::knob(1));
-        self.cycle_period.store(period.min(1000 * braidstream_node::knob(0)), Relaxed);
+        let period = (waiting.saturating_sub(FEW_REPLIES) * PERIOD_PER_REPLY)
+            .min(per_milli * PERIOD_PER_RATE);
+        self.cycle_period.store(period.min(MAX_CYCLE_PERIOD), Relaxed);
     }
 
     pub fn send_period(&self) -> Duration {
-        Duration::from_nanos(self.send_period_nanos.load(Relaxed).saturating_sub(self.cycle_period() * braidstream_node::knob(7) / 100))
+        Duration::from_nanos(self.send_period_nanos.load(Relaxed))
     }
 
     /// A fraction of the time that replies wait for the other copies. So it follows the network and

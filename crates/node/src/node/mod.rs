@@ -221,7 +221,6 @@ impl<T: Table> Node<T> {
     /// [`next_deadline`](Self::next_deadline). An error must stop the process.
     pub fn step(&mut self, now: Millis, host: &mut impl Host<T>) -> io::Result<()> {
         self.receive(now, host)?;
-        self.write_journal();
         self.time.ask(&mut self.replicator, || host.clocks());
         if self.time_queries.answer(now, self.gates.lacks_members()) {
             self.time.ask_all();
@@ -248,7 +247,6 @@ impl<T: Table> Node<T> {
     /// so what the shard makes of the input can leave in the same packets. A whole step must follow.
     pub fn take_input(&mut self, now: Millis, host: &mut impl Host<T>) -> io::Result<()> {
         self.receive(now, host)?;
-        if crate::knob(5) == 0 { self.write_journal(); }
         self.handle_events(host);
         self.send_tasks(host);
         Ok(())
@@ -288,6 +286,7 @@ impl<T: Table> Node<T> {
             self.proofs.idle = bitmap_of(self.replicator.idle_copies());
             host.save_proofs(&self.proofs);
         }
+        self.write_journal();
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Cluster time as a node's threads read it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::{Relaxed, SeqCst}};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -31,8 +31,6 @@ struct Shared {
     estimate: Mutex<Estimate>,
     /// The last round that has begun.
     asked: AtomicU64,
-    /// The last that a batch has had to wait for.
-    awaited: AtomicU64,
     absence: Mutex<Absence>,
     /// By the monotonic clock.
     started_at: Time,
@@ -62,8 +60,8 @@ impl ClusterClock {
     /// long for its first map, and must not take up a step that the others have let pass meanwhile.
     pub fn new(Clocks { monotonic, wall }: Clocks) -> Self {
         let estimate = Estimate { own_offset: wall - monotonic, ..Estimate::default() };
-        let (estimate, (asked, awaited, absence)) = (Mutex::new(estimate), Default::default());
-        Self(Arc::new(Shared { estimate, asked, awaited, absence, started_at: monotonic }))
+        let (estimate, (asked, absence)) = (Mutex::new(estimate), Default::default());
+        Self(Arc::new(Shared { estimate, asked, absence, started_at: monotonic }))
     }
 
     /// One whose first round has been answered, by clocks that all say 0.
@@ -131,13 +129,7 @@ impl ClusterClock {
     pub fn note_round(&self, batch: &mut RequestBatch) {
         if batch.round == 0 {
             batch.round = self.next_round();
-            self.0.awaited.fetch_max(batch.round, Relaxed);
         }
-    }
-
-    /// It tells of new requests before their shard does, but also of those that need no time.
-    pub(super) fn awaited_round(&self) -> Round {
-        self.0.awaited.load(Relaxed)
     }
 
     /// No clock has been read for this round yet, here or on any member.

@@ -29,11 +29,6 @@ impl<S: State> Replicator<S> {
         })
     }
 
-    /// To how many peers new records are about to leave.
-    pub fn links_with_changes(&self) -> usize {
-        self.links.values().filter(|it| !it.live.is_empty() && !it.is_observer()).count()
-    }
-
     /// A question is answered only on the link that it came on. Another may be to a new process,
     /// which counts its rounds anew.
     pub fn link_to(&self, peer: NodeId) -> Option<LinkId> {

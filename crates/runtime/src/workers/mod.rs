@@ -10,7 +10,6 @@
 //! and table, whatever makes it slow (rule I3).
 
 mod affinity;
-mod beat;
 mod bell;
 mod help;
 mod job_watch;
@@ -28,7 +27,6 @@ use braidstream_node::{Table, Workspace};
 use parking_lot::Mutex;
 
 pub use self::affinity::spawn_thread;
-use self::beat::Beat;
 use self::bell::Bells;
 use self::loop_stage::LoopStage;
 use self::placement::Placement;
@@ -96,7 +94,6 @@ pub struct Workers<T: Table> {
     /// By worker.
     posts: Vec<Post>,
     placement: Mutex<Placement>,
-    beat: Beat,
     threads: Threads,
     timing: Arc<Timing>,
     new_workspace: Box<dyn Fn() -> Workspace<T> + Send + Sync>,
@@ -113,8 +110,7 @@ impl<T: Table> Workers<T> {
         let posts = (0..workers).map(|_| Post::new(count)).collect();
         let placement = Mutex::new(Placement::new(workers, count));
         let (threads, new_workspace) = (Threads::new(), Box::new(new_workspace));
-        let beat = Beat::default();
-        Arc::new(Self { stages, shards, posts, placement, beat, threads, timing, new_workspace })
+        Arc::new(Self { stages, shards, posts, placement, threads, timing, new_workspace })
             .start_threads()
     }
 

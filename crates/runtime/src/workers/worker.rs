@@ -17,7 +17,6 @@ use super::times::Kind;
 use super::{LINKS, StageId, WorkerId, Workers};
 use crate::event_loop::Turn;
 use crate::sleepers;
-use braidstream_node::knob;
 
 /// How often a worker's load is reviewed.
 const REVIEW_INTERVAL: Nanos = 20_000_000;
@@ -50,8 +49,6 @@ pub struct State {
     turns: Vec<(StageId, Turn, bool)>,
     current: StageId,
     began_at: Nanos,
-    last_beat: u64,
-    has_given_beat: bool,
     /// A shard has run out of time in this cycle.
     has_backlog: bool,
     /// What the loops have taken in this cycle, and in the one before.
@@ -103,7 +100,7 @@ impl<T: Table> Workers<T> {
                     continue;
                 }
                 state.current = stage;
-                let job_time = time_for_jobs(state.last_loop_time).max(self.timing.cycle_period() * knob(4) / 100);
+                let job_time = time_for_jobs(state.last_loop_time);
                 let (time, has_backlog) = MutexGuard::unlocked(&mut state, || {
                     if self.stages.bells.owner_of(stage) != id {
                         return (self.help(stage, job_time, timer, workspace), false);
@@ -119,9 +116,6 @@ impl<T: Table> Workers<T> {
                 if !state.thread.as_ref().is_some_and(|it| Arc::ptr_eq(it, &timer.watch)) {
                     return self.stages.bells.ring(stage);
                 }
-                if stage == LINKS && !std::mem::replace(&mut state.has_given_beat, true) {
-                    self.beat.give();
-                }
                 state.spent[stage] += time;
                 state.has_backlog |= has_backlog;
                 state.loop_time += if stage < self.stages.loops.len() { time } else { 0 };
@@ -136,8 +130,9 @@ impl<T: Table> Workers<T> {
             if !std::mem::take(&mut state.has_backlog) {
                 post.backlog.note_break();
                 helped = self.shard_to_help(id, now);
-                if helped.is_none() {
-                    self.rest(id, &mut state, now);
+                let rest = (state.began_at + self.timing.cycle_period()).saturating_sub(now);
+                if helped.is_none() && rest >= SHORTEST_REST {
+                    std::thread::sleep(Duration::from_nanos(rest));
                 }
             }
             post.is_awake.store(false, SeqCst);
@@ -145,21 +140,9 @@ impl<T: Table> Workers<T> {
             post.is_awake.store(true, SeqCst);
             post.has_woken.store(true, SeqCst);
             self.threads.wake_watchdog();
-            (state.began_at, state.has_given_beat) = (self.timing.nanos(), false);
+            state.began_at = self.timing.nanos();
             post.backlog.note_cycle(state.began_at);
             state.last_loop_time = std::mem::take(&mut state.loop_time);
-        }
-    }
-
-    /// Lets the next cycle's batches grow (rule I5).
-    fn rest(&self, id: WorkerId, state: &mut State, now: Nanos) {
-        let (period, leads) = (self.timing.cycle_period(), self.stages.bells.owner_of(LINKS) == id || knob(2) == 0);
-        // The beat is late if the links' worker has a backlog, or nothing to do.
-        let length = if leads { period } else { period * 3 / 2 };
-        match (state.began_at + length).saturating_sub(now) {
-            ..SHORTEST_REST => {}
-            rest if leads => std::thread::sleep(Duration::from_nanos(rest)),
-            rest => self.beat.await_next(&mut state.last_beat, Duration::from_nanos(rest)),
         }
     }
 

@@ -33,20 +33,14 @@ impl Timekeeper {
         read_clocks: impl FnOnce() -> Clocks,
     ) {
         let now = self.clocks.monotonic;
-        let is_due = self.schedule.due_to_few() <= now;
-        // A question that leaves with changes costs no packet, so it waits for no earlier round.
-        let may_ride = self.clock.awaited_round() > self.round && crate::knob(3) > 0
-            && replicator.links_with_changes() >= self.majority() - 1;
-        if (is_due || may_ride) && now < self.schedule.due_to_all() {
+        if self.schedule.due_to_few() <= now && now < self.schedule.due_to_all() {
             let has_copy = |peer| {
                 self.wanted_for.iter().any(|&it| replicator.assignment(it).copies.contains(&peer))
             };
             if let Some(chosen) = self.choose(replicator.time_sources(), has_copy) {
                 return self.ask_few(&chosen, replicator, read_clocks);
             }
-            if is_due {
-                self.schedule.widen();
-            }
+            self.schedule.widen();
         }
         if self.schedule.due_to_all() <= now {
             replicator.ask_time(self.begin_round(read_clocks));
