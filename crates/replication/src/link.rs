@@ -54,6 +54,8 @@ pub(crate) struct Link {
     /// Streams that owe a commit notice, to be sent at `notices_due`.
     pub notices: Vec<QueuedStream>,
     pub notices_due: Millis,
+    /// The peer has yet to be sent the last mark of this node's log.
+    pub owes_mark: bool,
 
     pub pacer: Pacer,
     /// By how much live bulk is ahead of its share of the bursts.
@@ -94,6 +96,8 @@ pub(crate) struct Link {
     /// takes them.
     pub heard_times: [Option<TimeMessage>; 5],
     pub collected_times: VecDeque<CollectedAnswer>,
+    /// It spares every turn a look at all of those.
+    pub has_heard_times: bool,
     pub next_time_guess: Option<TimeGuess>,
     /// The last round of questions that the peer was asked on this link, and the last that it answered.
     pub time_asked: u64,
@@ -133,6 +137,7 @@ impl Link {
             catching_up: VecDeque::new(),
             notices: Vec::new(),
             notices_due: 0,
+            owes_mark: false,
             pacer: Pacer::new(settings),
             bulk_lead: 0,
             peer_takes_fragments: false,
@@ -157,6 +162,7 @@ impl Link {
             time_answer: None,
             heard_times: [None; 5],
             collected_times: VecDeque::new(),
+            has_heard_times: false,
             next_time_guess: None,
             time_asked: 0,
             time_answered: 0,
@@ -199,6 +205,7 @@ impl Link {
     }
 
     pub fn hear_time(&mut self, mut message: TimeMessage, now: Millis) {
+        self.has_heard_times = true;
         let kind = match &mut message {
             TimeMessage::Question(_) => 0,
             TimeMessage::Answer(answer) => {
@@ -279,6 +286,14 @@ impl Link {
     pub fn has_credit_for_bulk(&self) -> bool {
         let eighths = u64::from(!self.catching_up.is_empty()) + u64::from(!self.is_observer());
         self.send.available() > eighths * (self.peer_window / 8)
+    }
+
+    /// Whether messages or small writes are about to leave.
+    pub fn has_urgent_frame(&self) -> bool {
+        !self.control.is_empty()
+            || self.time_question.is_some()
+            || self.time_answer.is_some()
+            || (!self.live.is_empty() && self.has_credit_for_live())
     }
 
     pub fn has_bulk_to_send(&self) -> bool {

@@ -11,8 +11,8 @@ use crate::entry::Entry;
 use crate::wire::{EndReason, LinkMessage, LogMark};
 use crate::{Event, FIRST_OBSERVER_ID, Incarnation, LinkId, Millis, NodeId, State};
 
-/// The least time between two marks, for each link that they go to. A disk that goes back by less can
-/// pass unnoticed.
+/// The time between two marks, for each link that they go to. A disk that goes back by less can pass
+/// unnoticed.
 const INTERVAL_PER_LINK: Millis = 5;
 const LONGEST_INTERVAL: Millis = 100;
 
@@ -74,21 +74,44 @@ impl<S: State> Replicator<S> {
 
     /// Sends a mark if one is due. `position` is the length of the journal that is on the disk.
     pub fn share_log_position(&mut self, position: u64) {
-        let interval = LONGEST_INTERVAL.min(INTERVAL_PER_LINK * self.links.len() as Millis);
-        let (marks, batch) = (&mut self.log_marks, self.journal.last_synced);
-        if marks.told.is_some_and(|(_, told, at)| told == batch || self.now < at + interval) {
+        let (pause, batch) = (self.pause_between_marks(), self.journal.last_synced);
+        let told = self.log_marks.told;
+        let (is_new, age) =
+            told.map_or((true, Millis::MAX), |(_, told, at)| (told != batch, self.now - at));
+        if age < pause || !(is_new || self.links.values().any(|it| it.owes_mark)) {
             return;
         }
-        marks.told = Some((position, batch, self.now));
+        self.log_marks.told = Some((position, batch, self.now));
         self.log_marks.is_repaired = self.log_marks.is_repaired || !self.has_old_copies();
-        for link in Vec::from_iter(self.links.keys().copied()) {
-            self.send_mark(link);
+        let is_due = is_new && age >= self.mark_interval();
+        for id in Vec::from_iter(self.links.keys().copied()) {
+            if is_due || self.link(id).owes_mark {
+                self.send_mark(id);
+            } else {
+                self.link(id).owes_mark = is_new;
+            }
         }
+    }
+
+    fn mark_interval(&self) -> Millis {
+        LONGEST_INTERVAL.min(INTERVAL_PER_LINK * self.links.len() as Millis)
+    }
+
+    /// With many links, marks are made twice in an interval, and every other one waits for a frame that
+    /// leaves anyway. So a link with a little traffic needs no packet for them.
+    fn pause_between_marks(&self) -> Millis {
+        self.mark_interval() / if self.has_many_links() { 2 } else { 1 }
+    }
+
+    /// When the marks that wait must leave by themselves.
+    pub(super) fn marks_due(&self) -> Millis {
+        self.log_marks.told.map_or(Millis::MAX, |(.., at)| at + self.pause_between_marks())
     }
 
     /// A folder that has gone back gets no mark, since the right one may yet be put in its place.
     /// So the peer must first have had its say, which comes before its first map version.
     pub(super) fn send_mark(&mut self, id: LinkId) {
+        self.link(id).owes_mark = false;
         let LogMarks { told: Some((position, ..)), is_repaired: true, .. } = self.log_marks else {
             return;
         };

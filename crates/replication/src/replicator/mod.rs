@@ -80,6 +80,8 @@ pub struct Replicator<S: State> {
     aging: retention::Aging,
     /// Numbers this node's connections, and so its attempts too.
     last_link: u64,
+    /// Where the last message about the time was taken from.
+    last_time_link: LinkId,
     last_stream: StreamId,
     /// When to open a stream again.
     reopens: BTreeSet<(Millis, PartitionId)>,
@@ -150,6 +152,7 @@ impl<S: State> Replicator<S> {
             observers_seen_at: now,
             aging: Default::default(),
             last_link: 0,
+            last_time_link: LinkId(0),
             last_stream: 0,
             reopens: BTreeSet::new(),
             queues_offers: false,

@@ -1,6 +1,7 @@
 //! Carries the nodes' questions and answers about their clocks. The host makes sense of them.
 
 use super::Replicator;
+use crate::link::Link;
 use crate::wire::{LinkMessage, TimeAnswer, TimeMessage, TimeQuestion};
 use crate::{FIRST_OBSERVER_ID, LinkId, Millis, NodeId, State};
 
@@ -62,13 +63,21 @@ impl<S: State> Replicator<S> {
     /// The last message of a kind that came on some link. A host that keeps no time may ignore them.
     pub fn poll_time_message(&mut self) -> Option<(NodeId, TimeMessage)> {
         let required = self.required_map_version;
-        self.links.values_mut().find_map(|link| {
+        let take = |(&id, link): (&LinkId, &mut Link)| {
+            link.has_heard_times.then_some(())?;
             (link.is_observer() || link.peer_map_version.unwrap_or(0) >= required).then_some(())?;
             let message = link.heard_times.iter_mut().find_map(Option::take).or_else(|| {
                 let mut collected = std::iter::from_fn(|| link.collected_times.pop_front());
                 collected.find(|it| it.map_version >= required).map(TimeMessage::Collected)
-            })?;
-            Some((link.peer_node()?, message))
-        })
+            });
+            link.has_heard_times = message.is_some();
+            Some((id, link.peer_node()?, message?))
+        };
+        // A search from the start for each message would cost the square of the cluster.
+        let from = std::mem::replace(&mut self.last_time_link, LinkId(0));
+        let (id, peer, message) = (self.links.range_mut(from..).find_map(take))
+            .or_else(|| self.links.range_mut(..from).find_map(take))?;
+        self.last_time_link = id;
+        Some((peer, message))
     }
 }

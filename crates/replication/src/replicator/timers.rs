@@ -1,14 +1,18 @@
 //! What happens because time passes. No stream has a timer of its own.
 
 use super::Replicator;
-use crate::copy::Role;
+use crate::copy::{Copy, Role};
+use crate::link::Link;
 use crate::outbound::Outbound;
 use crate::wire::EndReason;
-use crate::{Event, Fullness, LinkError, Millis, PartitionId, State};
+use crate::{Event, Fullness, LinkError, LinkId, Millis, PartitionId, State};
 
 /// Reading out a snapshot is the host's longest piece of work, so a turn does little of it.
 pub(super) const SNAPSHOT_STEPS_PER_TURN: u32 = 8;
 const SWEEP_INTERVAL: Millis = 100;
+/// A link with more is busy, and its streams' next records will make most of their notices needless.
+const FEW_NOTICES: usize = 4;
+const MANY_LINKS: usize = 8;
 
 impl<S: State> Replicator<S> {
     /// Starts a turn.
@@ -39,21 +43,36 @@ impl<S: State> Replicator<S> {
         if self.snapshot_steps_left == 0 || self.journal.has_open_batch() {
             return self.now;
         }
-        let owing_notices = self.links.values().filter(|link| !link.notices.is_empty());
+        let marks_due = self.marks_due();
+        let owed = self.links.values().map(|link| {
+            let notices_due = if link.notices.is_empty() { Millis::MAX } else { link.notices_due };
+            if link.owes_mark { notices_due.min(marks_due) } else { notices_due }
+        });
         let queued = self.reopens.first().into_iter().chain(self.gathering.front()).map(|it| it.0);
-        owing_notices.map(|link| link.notices_due).chain(queued).fold(self.sweep_due, Millis::min)
+        owed.chain(queued).fold(self.sweep_due, Millis::min)
     }
 
     fn wake_due_notices(&mut self) {
         for (&id, link) in self.links.iter_mut().filter(|(_, link)| link.notices_due <= self.now) {
-            while let Some((partition, stream_id)) = link.notices.pop() {
-                if let Role::Active(active) = &mut self.copies[usize::from(partition)].role
-                    && let Some(stream) = active.stream(id, stream_id)
-                {
-                    stream.is_notice_queued = false;
-                    stream.wake(partition, link);
-                }
-            }
+            wake_notices(&mut self.copies, id, link);
+        }
+    }
+
+    /// The packets that each link needs by itself then add up to more than a light load's own.
+    pub(super) fn has_many_links(&self) -> bool {
+        self.links.len() >= MANY_LINKS
+    }
+
+    /// Adds what would soon need a packet of its own to a frame that is leaving anyway.
+    pub(super) fn take_along_what_is_soon_due(&mut self, id: LinkId) {
+        let soon = self.has_many_links().then(|| self.now + self.settings.notice_delay * 3 / 4);
+        let link = self.links.get_mut(&id).expect("it is being served");
+        let is_soon = Some(link.notices_due) <= soon;
+        if is_soon && link.notices.len() <= FEW_NOTICES && !link.is_observer() {
+            wake_notices(&mut self.copies, id, link);
+        }
+        if link.owes_mark {
+            self.send_mark(id);
         }
     }
 
@@ -147,5 +166,16 @@ impl<S: State> Replicator<S> {
             self.outrun.push(partition);
         }
         self.retire((!stalled.is_empty()).then_some(stalled));
+    }
+}
+
+fn wake_notices<S: State>(copies: &mut [Copy<S>], id: LinkId, link: &mut Link) {
+    while let Some((partition, stream_id)) = link.notices.pop() {
+        if let Role::Active(active) = &mut copies[usize::from(partition)].role
+            && let Some(stream) = active.stream(id, stream_id)
+        {
+            stream.is_notice_queued = false;
+            stream.wake(partition, link);
+        }
     }
 }

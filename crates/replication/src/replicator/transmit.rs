@@ -34,6 +34,10 @@ impl<S: State> Replicator<S> {
         if !std::mem::replace(&mut link.is_hello_sent, true) {
             LinkMessage::Hello(link.own_hello).put(out);
         } else if link.peer.is_some() {
+            if link.has_urgent_frame() {
+                self.take_along_what_is_soon_due(id);
+            }
+            let link = self.link(id);
             out.append(&mut link.control);
             if let Some(guess) = link.time_answer.and_then(|it| it.guess) {
                 LinkMessage::TimeGuess(guess).put(out);
@@ -70,10 +74,7 @@ impl<S: State> Replicator<S> {
     pub fn wants_transmit(&self, id: LinkId) -> bool {
         self.links.get(&id).is_some_and(|link| {
             !link.is_hello_sent
-                || !link.control.is_empty()
-                || link.time_question.is_some()
-                || link.time_answer.is_some()
-                || (!link.live.is_empty() && link.has_credit_for_live())
+                || link.has_urgent_frame()
                 || (link.has_bulk_to_send() && (link.pacer.room() > 0 || link.pacer.may_start()))
                 || link.pacer.due_end().is_some()
                 || !link.catching_up.is_empty()

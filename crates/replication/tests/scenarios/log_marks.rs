@@ -2,7 +2,7 @@
 
 use braidstream_replication::wire::{LinkMessage, LogMark};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, small_settings};
 
 const LOADED: u64 = 100;
 
@@ -141,5 +141,34 @@ fn an_operators_word_proves_only_copies_that_look_whole() {
         assert!(cluster.node(1).replicator.vouch());
         cluster.run(100);
         assert_eq!(cluster.answer(1, 0).unwrap().proven, !has_gone_back);
+    }
+}
+
+/// With eight links, a mark is due every 40 ms.
+#[test]
+fn a_mark_waits_for_other_messages_but_never_past_its_interval() {
+    for pause in [3, 21, 39, 90] {
+        let mut cluster = Cluster::new(1);
+        (5..9).for_each(|node| cluster.add_node(node));
+        (0..3).for_each(|node| cluster.node(node).replicator.announce_map_version(1, |_| 0));
+        cluster.raise_epoch(0);
+        cluster.run(50);
+        let (mut synced_at, mut frames) = (Vec::new(), 0);
+        for now in 0..400 {
+            // Node 0 syncs promises, which no peer is sent, and then falls idle.
+            if now % pause == 0 && now < 300 {
+                cluster.raise_epoch(0);
+                cluster.node(0).write_journal();
+                synced_at.push(now);
+            }
+            cluster.node(0).replicator.share_log_position(synced_at.len() as u64);
+            cluster.turn();
+            frames += cluster.wire(0, 1).in_flight.len();
+            let heard = cluster.on(1).heard_marks().get(&0).map_or(0, |it| it.position);
+            let oldest_untold = synced_at.get(heard as usize);
+            assert!(oldest_untold.is_none_or(|at| now - at <= 40), "{now} with {pause}");
+        }
+        let pings = 400 / small_settings().heartbeat_interval as usize + 1;
+        assert!(frames <= 300 / 40 + 2 + 2 * pings, "{frames} with {pause}");
     }
 }
