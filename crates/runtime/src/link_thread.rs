@@ -25,7 +25,7 @@ use crate::event_log::EventLog;
 use crate::event_loop::EventLoop;
 use crate::gauges::RecentDelays;
 use crate::port::{ClientPort, deliver};
-use crate::timing::{Timing, distance_to_most, read_clocks};
+use crate::timing::{Patience, Timing, distance_to_most, read_clocks, wall_millis};
 use crate::workers::{ShardQueue, Stages};
 
 type Work<T> = Box<dyn FnOnce(&mut Node<T>, &Wiring<T>) + Send>;
@@ -62,6 +62,7 @@ pub struct Wiring<T: Table> {
     port: Arc<dyn ClientPort>,
     control: Control,
     timing: Arc<Timing>,
+    patience: Patience,
     /// The round trip within which most members are.
     distance: Duration,
     /// `None` until the node has registered.
@@ -94,6 +95,7 @@ impl<T: Table> Wiring<T> {
             port,
             control,
             timing,
+            patience: Patience::default(),
             distance: Duration::ZERO,
             clock_store: None,
             record,
@@ -128,7 +130,9 @@ impl<T: Table> Wiring<T> {
         }
         stepped?;
         self.timing.set_confirmation_time(node.confirmation_time(), self.distance);
-        self.timing.set_reply_rate(node.replies_per_milli(), node.confirmation_time());
+        self.patience.review(wall_millis(), || (self.timing.nanos(), node.counters()));
+        let (replies, patient) = (node.replies_per_milli(), self.patience.patient_writes());
+        self.timing.set_reply_rate(replies, node.confirmation_time(), patient);
         self.event_log.summarise(now);
         self.event_log.watch_clock(now, || node.clock_status(read_clocks()).problem);
         if node.cut_off_from().ne(self.cut_off_from.iter().copied()) {

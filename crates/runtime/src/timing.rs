@@ -1,11 +1,15 @@
 //! The node's monotonic clock, how long its workers and sockets gather batches, and how long a scan lasts.
 
+mod patience;
+
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use braidstream_node::{Clocks, KernelClocks, Nanos};
+use braidstream_node::{Clocks, KernelClocks, Nanos, UnixMillis};
 use braidstream_replication::{Millis, NodeId};
 use nix::time::ClockId;
+
+pub use self::patience::Patience;
 
 fn read(clock: ClockId) -> i64 {
     let time = clock.now().expect("Linux has this clock");
@@ -17,6 +21,10 @@ pub fn boot_time() -> i64 {
     // A delay between the two readings can only lower one.
     let readings = [(); 3].map(|()| read(ClockId::CLOCK_REALTIME) - read(ClockId::CLOCK_BOOTTIME));
     readings.into_iter().fold(i64::MIN, i64::max) / 1_000_000
+}
+
+pub fn wall_millis() -> UnixMillis {
+    read(ClockId::CLOCK_REALTIME).max(0) as u64 / 1_000_000
 }
 
 pub fn read_clocks() -> Clocks {
@@ -40,8 +48,13 @@ const PERIOD_PER_REPLY: Nanos = 6_000;
 const FEW_REPLIES: u64 = 24;
 /// ...and for each thousand replies a second, whichever is less...
 const PERIOD_PER_RATE: Nanos = 5_000;
-/// ...up to this. A write meets about ten periods, so a longer one costs more of the p99 than it saves CPU.
+/// ...up to this, since a longer one would slow the clients that await their replies.
 const MAX_CYCLE_PERIOD: Nanos = 400_000;
+/// If they are [patient](Patience), it grows by this for each thousand writes a second past a few...
+const PATIENT_PERIOD_PER_RATE: Nanos = 20_000;
+const FEW_WRITES: u64 = 20;
+/// ...up to this. A write meets about eight periods, so a longer one costs more of the p99 than it saves CPU.
+const MAX_PATIENT_PERIOD: Nanos = 800_000;
 const SENDS_PER_CONFIRMATION: u32 = 8;
 /// Past this, a longer period saves little more.
 const MAX_SEND_PERIOD: Duration = Duration::from_millis(2);
@@ -95,15 +108,19 @@ impl Timing {
 
     /// Takes the recent replies of a millisecond, and how long they waited for the other copies. If few
     /// wait at a time, a pause would only slow the clients that await them. At a low rate it saves little.
-    pub fn set_reply_rate(&self, per_milli: u64, wait: Duration) {
+    pub fn set_reply_rate(&self, per_milli: u64, wait: Duration, patient_writes: u64) {
         let waiting = per_milli * wait.as_micros() as u64 / 1_000;
         let period = (waiting.saturating_sub(FEW_REPLIES) * PERIOD_PER_REPLY)
             .min(per_milli * PERIOD_PER_RATE);
-        self.cycle_period.store(period.min(MAX_CYCLE_PERIOD), Relaxed);
+        let writes = patient_writes.min(per_milli).saturating_sub(FEW_WRITES);
+        let patient = (writes * PATIENT_PERIOD_PER_RATE).min(MAX_PATIENT_PERIOD);
+        self.cycle_period.store(period.min(MAX_CYCLE_PERIOD).max(patient), Relaxed);
     }
 
+    /// A send that is held back leaves with the next cycle, which comes half a period later on average.
     pub fn send_period(&self) -> Duration {
-        Duration::from_nanos(self.send_period_nanos.load(Relaxed))
+        let period = self.send_period_nanos.load(Relaxed);
+        Duration::from_nanos(period.saturating_sub(self.cycle_period() / 2))
     }
 
     /// A fraction of the time that replies wait for the other copies. So it follows the network and
@@ -132,10 +149,20 @@ mod tests {
         let timing = Timing::new();
         let loads = [(30, 400), (60, 700), (90, 1_500), (10, 50_000), (0, 0)];
         let periods = loads.map(|(per_milli, wait_micros)| {
-            timing.set_reply_rate(per_milli, Duration::from_micros(wait_micros));
+            timing.set_reply_rate(per_milli, Duration::from_micros(wait_micros), 0);
             timing.cycle_period() / 1_000
         });
         assert_eq!(periods, [0, 108, 400, 50, 0]);
+    }
+
+    #[test]
+    fn patient_clients_get_longer_cycles_until_they_fall_quiet() {
+        let timing = Timing::new();
+        let periods = [100, 50, 5].map(|per_milli| {
+            timing.set_reply_rate(per_milli, Duration::from_micros(300), 100);
+            timing.cycle_period() / 1_000
+        });
+        assert_eq!(periods, [800, 600, 0]);
     }
 
     #[test]

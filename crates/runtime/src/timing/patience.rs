@@ -1,0 +1,137 @@
+//! Finds out whether the clients send less when their replies come later (`journal/patient-clients.md`).
+//!
+//! Buyers arrive whether or not others have been answered, so longer cycles save CPU and lose no rate.
+//! A program that keeps some hundred requests open would slow down instead. At one pace the two look
+//! alike, so the node tries the other pace for a moment, and compares the rates.
+
+use braidstream_node::{Counters, Nanos, UnixMillis};
+
+use super::FEW_WRITES;
+
+/// Trials go by the wall clock, so that all nodes make them together. One node alone would hardly slow
+/// a program that spreads its requests over the cluster.
+const TRIAL_INTERVAL: UnixMillis = 3_000;
+/// When each part of it ends. The replies need a moment to follow a change of pace.
+const USUAL_UNTIL: UnixMillis = 200;
+const SETTLING_UNTIL: UnixMillis = 210;
+const TRIAL_UNTIL: UnixMillis = 260;
+/// The slower pace must keep this much of the rate.
+const KEPT_RATE: f64 = 0.95;
+/// Trials move a score up or down within this, so that one hiccup changes nothing.
+const MAX_SCORE: u8 = 3;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    Usual,
+    Settling,
+    Trial,
+    #[default]
+    Rest,
+}
+
+#[derive(Default)]
+pub struct Patience {
+    phase: Phase,
+    /// When that began, and the counters then.
+    began: (Nanos, Counters),
+    /// The replies of a millisecond before this trial.
+    usual_rate: Option<f64>,
+    writes_per_milli: u64,
+    score: u8,
+}
+
+impl Patience {
+    /// Call it in every step.
+    pub fn review(&mut self, wall: UnixMillis, read: impl FnOnce() -> (Nanos, Counters)) {
+        let phase = match wall % TRIAL_INTERVAL {
+            ..USUAL_UNTIL => Phase::Usual,
+            USUAL_UNTIL..SETTLING_UNTIL => Phase::Settling,
+            SETTLING_UNTIL..TRIAL_UNTIL => Phase::Trial,
+            TRIAL_UNTIL.. => Phase::Rest,
+        };
+        if phase == self.phase {
+            return;
+        }
+        let (now, after) = read();
+        let (since, before) = std::mem::replace(&mut self.began, (now, after));
+        let per_milli = |count: u64| count as f64 * 1e6 / (now - since).max(1) as f64;
+        let writes = after.writes - before.writes;
+        let rate = per_milli(writes + after.reads.saturating_sub(before.reads));
+        match (std::mem::replace(&mut self.phase, phase), phase) {
+            (Phase::Usual, Phase::Settling) => {
+                (self.usual_rate, self.writes_per_milli) = (Some(rate), per_milli(writes) as u64);
+            }
+            (Phase::Settling, Phase::Trial) => {}
+            (Phase::Trial, Phase::Rest) => self.judge(rate),
+            _ => self.usual_rate = None,
+        }
+    }
+
+    /// The recent writes of a millisecond, if longer cycles are in order now. Else 0.
+    pub fn patient_writes(&self) -> u64 {
+        let is_trial = self.usual_rate.is_some();
+        if self.are_patient() != is_trial { self.writes_per_milli } else { 0 }
+    }
+
+    fn are_patient(&self) -> bool {
+        self.score > MAX_SCORE / 2
+    }
+
+    fn judge(&mut self, tried: f64) {
+        let Some(usual) = self.usual_rate.take() else { return };
+        let (slower, quicker) = if self.are_patient() { (usual, tried) } else { (tried, usual) };
+        self.score = match slower >= KEPT_RATE * quicker {
+            // Both paces were the same.
+            _ if self.writes_per_milli <= FEW_WRITES => 0,
+            true => MAX_SCORE.min(self.score + 1),
+            false => self.score.saturating_sub(1),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs for this long, with the writes that a millisecond brings at the quicker pace and at the
+    /// slower. Returns the share of the time that had the slower one, in percent.
+    fn run(node: &mut (Patience, u64, u64), seconds: u64, rates: [u64; 2]) -> u64 {
+        let (patience, now, writes) = node;
+        let mut slower = 0;
+        for _ in 0..1_000 * seconds {
+            let is_slower = patience.patient_writes() > FEW_WRITES;
+            slower += u64::from(is_slower);
+            (*now, *writes) = (*now + 1, *writes + rates[usize::from(is_slower)]);
+            let counters = Counters { writes: *writes, ..Counters::default() };
+            patience.review(*now, || (*now * 1_000_000, counters));
+        }
+        slower / (10 * seconds)
+    }
+
+    #[test]
+    fn cycles_are_longer_only_while_that_costs_no_rate() {
+        let mut node = Default::default();
+        run(&mut node, 6, [80, 79]);
+        assert_eq!(run(&mut node, 30, [80, 79]), 98);
+        run(&mut node, 6, [80, 60]);
+        assert_eq!(run(&mut node, 30, [80, 60]), 2);
+    }
+
+    #[test]
+    fn one_odd_trial_changes_nothing() {
+        for (usual, odd) in [([80, 80], [80, 40]), ([80, 40], [80, 80])] {
+            let mut node = Default::default();
+            run(&mut node, 12, usual);
+            let before = run(&mut node, 3, usual);
+            run(&mut node, 3, odd);
+            assert_eq!(run(&mut node, 3, usual), before);
+        }
+    }
+
+    #[test]
+    fn a_quiet_time_says_nothing_of_the_next_load() {
+        let mut node = Default::default();
+        assert_eq!(run(&mut node, 30, [5, 5]), 0);
+        assert_eq!(run(&mut node, 6, [80, 60]), 2);
+    }
+}
