@@ -65,6 +65,8 @@ pub struct Wiring<T: Table> {
     patience: Patience,
     /// The round trip within which most members are.
     distance: Duration,
+    /// How many peers it hears.
+    links: u32,
     /// `None` until the node has registered.
     clock_store: Option<ClockStore>,
     pub record: Arc<DiskRecord>,
@@ -97,6 +99,7 @@ impl<T: Table> Wiring<T> {
             timing,
             patience: Patience::default(),
             distance: Duration::ZERO,
+            links: 0,
             clock_store: None,
             record,
             inputs,
@@ -129,7 +132,7 @@ impl<T: Table> Wiring<T> {
             self.control.stop_as_reverted();
         }
         stepped?;
-        self.timing.set_confirmation_time(node.confirmation_time(), self.distance);
+        self.timing.set_confirmation_time(node.confirmation_time(), self.distance, self.links);
         self.patience.review(wall_millis(), || (self.timing.nanos(), node.counters()));
         let (replies, patient) = (node.replies_per_milli(), self.patience.patient_writes());
         self.timing.set_reply_rate(replies, node.confirmation_time(), patient);
@@ -293,6 +296,7 @@ impl<T: Table> Host<T> for Wiring<T> {
         }
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.distance = distance_to_most(&vitals.delays.distances_ms);
+        self.links = vitals.links_up.len() as u32;
         // The vitals say which marks the answers take into account, so those go first.
         self.send_reports();
         self.control.set_vitals(vitals);

@@ -56,8 +56,10 @@ const FEW_WRITES: u64 = 20;
 /// ...up to this. A write meets about eight periods, so a longer one costs more of the p99 than it saves CPU.
 const MAX_PATIENT_PERIOD: Nanos = 800_000;
 const SENDS_PER_CONFIRMATION: u32 = 8;
-/// Past this, a longer period saves little more.
+/// Past this, a longer period saves little more...
 const MAX_SEND_PERIOD: Duration = Duration::from_millis(2);
+/// ...unless a node has over this many links, since it sends a packet on each in a period.
+const FEW_LINKS: u32 = 16;
 /// Distance past this is between regions. It says nothing of the load, and every send that is held
 /// back for it would add to a wait that is long already.
 const MAX_COUNTED_DISTANCE: Duration = Duration::from_millis(2);
@@ -125,9 +127,10 @@ impl Timing {
 
     /// A fraction of the time that replies wait for the other copies. So it follows the network and
     /// the load, and never delays a client that waits for each reply.
-    pub fn set_confirmation_time(&self, time: Duration, distance: Duration) {
+    pub fn set_confirmation_time(&self, time: Duration, distance: Duration, links: u32) {
         let time = time.min(time.saturating_sub(distance) + MAX_COUNTED_DISTANCE);
-        let period = (time / SENDS_PER_CONFIRMATION).min(MAX_SEND_PERIOD);
+        let longest = MAX_SEND_PERIOD * links.max(FEW_LINKS) / FEW_LINKS;
+        let period = (time / SENDS_PER_CONFIRMATION).min(longest);
         self.send_period_nanos.store(period.as_nanos() as u64, Relaxed);
     }
 }
@@ -172,10 +175,21 @@ mod tests {
             timing.set_confirmation_time(
                 Duration::from_millis(wait_ms),
                 distance_to_most(&distances),
+                2,
             );
             timing.send_period().as_micros()
         };
         assert_eq!([period_micros(12, [0, 55]), period_micros(12, [2, 2])], [1_500; 2]);
         assert_eq!([period_micros(12, [12, 55]), period_micros(18, [55, 12])], [250, 1_000]);
+    }
+
+    #[test]
+    fn many_links_send_less_often_only_while_replies_are_late() {
+        let periods = [(8, 48), (80, 48), (80, 8)].map(|(wait_ms, links)| {
+            let timing = Timing::new();
+            timing.set_confirmation_time(Duration::from_millis(wait_ms), Duration::ZERO, links);
+            timing.send_period().as_millis()
+        });
+        assert_eq!(periods, [1, 6, 2]);
     }
 }
