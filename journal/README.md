@@ -83,6 +83,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [one-pace](one-pace.md) | The roofline, and a pace for nodes that are short of cores, since deleted |
 | | [one-loop](one-loop.md) | One thread for a node with one core, and what makes the tail |
 | | [workers](workers.md) | One loop that spreads its stages over more cores as the load grows |
+| | [patient-clients](patient-clients.md) | Longer cycles once a trial shows that they cost no rate, and what twice the cores give |
 | | [backlogs](backlogs.md) | A worker helps one that is behind, and a large node keeps a core for its links |
 | | [slowest-requests](slowest-requests.md) | Upkeep yields to requests, workers keep to their cores, and why cycles are spaced no further |
 | | [sizes](sizes.md) | A change says how much the data grows, so no copy reads a key for its size |

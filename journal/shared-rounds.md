@@ -48,3 +48,11 @@ Those clocks were read between the question and the answer's arrival, which is a
 
 A read or a refusal that went through collectors is confirmed by a ping (rule W6), since no copy has answered on its link. That is one more round trip.
 The simulator shares rounds in a third of its seeds, at any size. Its check that most members were heard since a request was sent now follows their word through the collector.
+
+## The other packets
+
+- **Marks and commit notices go along with other frames.** A mark is made twice in its interval, and every other one waits for a frame. None is later than before. Up to four notices leave early if a frame does.
+  That cut a node's packets for them from 337 to 118 a second among 24 nodes, and from 521 to 337 among 48, where most links were idle.
+- **Pings were left alone.** Each needs a pong at once, so sending one early with a frame saves half a packet.
+- **Late replies lengthen the send period further on a large cluster.** It is an eighth of the replies' wait, and stopped at 2 ms, which is 23,500 packets a second on 47 links. It now stops at 2 ms for each 16 links.
+  That changes nothing until replies wait 16 ms. It rests on [an earlier run on 48 servers](pacing.md), and was not measured again.
