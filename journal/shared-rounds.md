@@ -53,6 +53,9 @@ The simulator shares rounds in a third of its seeds, at any size. Its check that
 
 - **Marks and commit notices go along with other frames.** A mark is made twice in its interval, and every other one waits for a frame. None is later than before. Up to four notices leave early if a frame does.
   That cut a node's packets for them from 337 to 118 a second among 24 nodes, and from 521 to 337 among 48, where most links were idle.
+  It applies from eight links on. At first it did at any size, and two scenarios of three simulated nodes failed: a narrow downlink kept one active, and a node short of CPU lost its weight after 3.4 s and refused 63 writes.
+  We infer that those verdicts depend on the seed's timing, which the new frames had shifted. That was not traced, and small clusters have no packets to spare this way.
+- **A large cluster reviews its readings once for a round,** and not for each step's answers, unless one is odd or follows a round to all. Reviews were 11% of the profile of 48 nodes.
 - **Pings were left alone.** Each needs a pong at once, so sending one early with a frame saves half a packet.
 - **Late replies lengthen the send period further on a large cluster.** It is an eighth of the replies' wait, and stopped at 2 ms, which is 23,500 packets a second on 47 links. It now stops at 2 ms for each 16 links.
   That changes nothing until replies wait 16 ms. It rests on [an earlier run on 48 servers](pacing.md), and was not measured again.

@@ -75,6 +75,8 @@ pub(crate) struct Timekeeper {
     /// Those of them that may have kept running while this machine was off.
     possible_survivors: Vec<NodeId>,
     readings: Readings,
+    /// Some have come that matter only if they complete a round.
+    has_routine_answers: bool,
     /// The last round that each peer has answered, whether or not its clock counts.
     answered_by: HashMap<NodeId, Round>,
     /// The last round of questions, and when it was asked.
@@ -140,6 +142,7 @@ impl Timekeeper {
             peers: Vec::new(),
             possible_survivors: Vec::new(),
             readings: Readings::default(),
+            has_routine_answers: false,
             answered_by: HashMap::default(),
             round: 0,
             asked_at: clocks.monotonic,
@@ -236,7 +239,7 @@ impl Timekeeper {
             self.review();
         }
         while let Some((peer, message)) = replicator.poll_time_message() {
-            has_news |= !matches!(message, TimeMessage::Question(_) | TimeMessage::Collect(_));
+            has_news |= matches!(message, TimeMessage::Bound(_) | TimeMessage::Passed(_));
             match message {
                 TimeMessage::Question(question) => {
                     let [steady, wall] =
@@ -253,33 +256,57 @@ impl Timekeeper {
                     self.take_question_to_collect(peer, replicator.link_to(peer), question);
                     self.collecting.note_question(peer, now);
                 }
-                TimeMessage::Collected(answer) => self.take_collected(peer, answer, replicator),
+                TimeMessage::Collected(answer) => {
+                    has_news |= self.take_collected(peer, answer, replicator);
+                }
                 TimeMessage::Bound(bound) => self.take_upper(peer, bound),
                 TimeMessage::Passed(bound) => self.take_passed(peer, bound),
-                TimeMessage::Answer(answer) if answer.question.round > self.round => {}
+                TimeMessage::Answer(answer) if answer.question.round > self.round => {
+                    has_news = true
+                }
                 TimeMessage::Answer(answer) => {
                     self.answered_by.insert(peer, answer.question.round);
-                    self.take_reading(
+                    has_news |= self.take_reading(
                         peer,
                         Reading::new(answer, replicator.peer_map_version(peer), now),
                     );
                 }
             }
         }
-        if has_news {
+        if has_news || self.has_answered_a_round() {
             self.review();
             self.relay_bounds(|peer, bound| replicator.send_time_message(peer, bound));
             self.pass_on_answers(replicator);
         }
     }
 
-    /// A collector's answer to a later round may have overtaken it.
-    fn take_reading(&mut self, peer: NodeId, reading: Reading) {
+    /// Returns whether it calls for a review, even if it completes no round. A large cluster's answers
+    /// come in many steps, and a review goes through them all. A doubt brings a round to all members.
+    fn take_reading(&mut self, peer: NodeId, reading: Reading) -> bool {
+        let is_plain = |it: &Reading| {
+            it.round >= self.schedule.last_round_to_all() && !it.is_guess && self.agrees_with(it)
+        };
+        let is_routine = self.collecting.is_large(self.peers.len())
+            && self.readings.latest.get(&peer).is_some_and(|known| {
+                is_plain(known)
+                    && is_plain(&reading)
+                    && (known.lag, known.map_version) == (reading.lag, reading.map_version)
+            });
+        // A collector's answer to a later round may have overtaken it.
         match self.readings.latest.get_mut(&peer) {
             Some(known) if known.round > reading.round => known.round_trip = reading.round_trip,
             _ if !self.peers.contains(&peer) => {}
             _ => _ = self.readings.latest.insert(peer, self.judged(peer, reading)),
         }
+        self.has_routine_answers |= is_routine;
+        !is_routine
+    }
+
+    fn has_answered_a_round(&mut self) -> bool {
+        let answered = self.estimate.answered();
+        std::mem::take(&mut self.has_routine_answers)
+            && self.readings.those(|it| it.round > answered).values((), |_| ()).count()
+                >= self.majority()
     }
 
     /// The part of a request's wait that was for the members, and not for its turn.

@@ -94,6 +94,10 @@ impl Schedule {
         while self.deadlines.pop_front_if(|it| it.0 <= round).is_some() {}
     }
 
+    pub fn last_round_to_all(&self) -> Round {
+        self.last_to_all.0
+    }
+
     pub fn due_to_few(&self) -> Time {
         match self.last {
             _ if !self.is_wanted && !self.is_wanted_for_peers => Time::MAX,

@@ -70,6 +70,10 @@ impl Collecting {
         }
     }
 
+    pub fn is_large(&self, peers: usize) -> bool {
+        peers >= self.threshold
+    }
+
     /// Whether a peer waits for a round that has yet to begin.
     pub fn wants_round_after(&self, round: Round) -> bool {
         self.questions.last_key_value().is_some_and(|(&(wanted, _), _)| wanted > round)
@@ -143,12 +147,13 @@ impl Timekeeper {
         }
     }
 
+    /// Returns what [`Self::take_reading`] does.
     pub(super) fn take_collected<S: State>(
         &mut self,
         collector: NodeId,
         CollectedAnswer { member, map_version, answer }: CollectedAnswer,
         replicator: &Replicator<S>,
-    ) {
+    ) -> bool {
         // A collector's own map may be newer than what it has announced, but has the same users.
         let version = if member == collector {
             replicator.peer_map_version(member)
@@ -157,12 +162,10 @@ impl Timekeeper {
         };
         let mut reading = Reading::new(answer, version, self.clocks.monotonic);
         match self.readings.latest.get(&member) {
-            Some(known) if known.round >= reading.round => return,
+            Some(known) if known.round >= reading.round => return false,
             Some(known) => reading.round_trip = known.round_trip,
             None => {}
         }
-        if reading.round <= self.round {
-            self.take_reading(member, reading);
-        }
+        reading.round <= self.round && self.take_reading(member, reading)
     }
 }
