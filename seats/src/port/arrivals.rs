@@ -4,13 +4,18 @@
 //! Nobody can tell how long input has waited in its sender's socket, so it is not left there. The port
 //! reads [`PIPELINE_BYTES`] ahead, and a request has the date of its read. Time spent behind more than
 //! that, in requests and replies, does not count: a long pipeline that flows is not waiting.
+//!
+//! Nor does a wait for the connection's turn make a request older than [`COUNTED_TURN_WAIT`], while
+//! the node serves that connection. A refusal takes CPU too, so a node that refused all that it was too
+//! busy to start would soon do nothing else (rule P3).
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
+use braidstream_node::Refusal;
 use braidstream_replication::prefetch::prefetch;
 
-use crate::port::limits::{NEGLIGIBLE_WAIT, PIPELINE_BYTES};
+use crate::port::limits::{COUNTED_TURN_WAIT, NEGLIGIBLE_WAIT, PIPELINE_BYTES, PORT_PATIENCE, SILENCE};
 
 /// The time is noted whenever this much more has moved.
 const STEP_BYTES: usize = PIPELINE_BYTES / 16;
@@ -25,6 +30,12 @@ pub(crate) struct Arrivals {
     moved_bytes: usize,
     /// The time of the step before those. No request counts as older.
     floor: Option<Instant>,
+    /// Since when the connection has waited only for its turn, with no refusal or long silence.
+    ready_since: Option<Instant>,
+    /// Its last turn or answer.
+    served_at: Option<Instant>,
+    /// While the node's last answer is that it is overloaded, the port refuses what came before this.
+    late_before: Option<Instant>,
 }
 
 impl Arrivals {
@@ -88,6 +99,38 @@ impl Arrivals {
         unread.for_each(|(end, _)| *end = self.read_bytes);
     }
 
+    #[inline]
+    pub fn note_ready(&mut self, wants_turn: bool, now: Instant) {
+        self.ready_since = wants_turn.then(|| self.ready_since.unwrap_or(now));
+    }
+
+    /// Takes the wait for this turn off the requests that it has made late.
+    #[inline]
+    pub fn note_turn(&mut self, now: Instant) {
+        self.served_at = Some(now);
+        let Some(since) = self.ready_since.take() else { return };
+        let Some(oldest) = now.checked_sub(COUNTED_TURN_WAIT) else { return };
+        for (_, date) in self.runs.iter_mut().take_while(|(_, date)| *date < oldest) {
+            *date = oldest.min(*date + (now - since));
+        }
+    }
+
+    #[inline]
+    pub fn note_answer(&mut self, refusal: Option<Refusal>, now: Instant) {
+        let before = self.served_at.replace(now);
+        self.ready_since.take_if(|_| refusal.is_some() || before.is_some_and(|it| now - it > SILENCE));
+        self.late_before = match refusal {
+            Some(Refusal::Overloaded) => now.checked_sub(PORT_PATIENCE),
+            _ => None,
+        };
+    }
+
+    /// Whether the port refuses a request of this date by itself.
+    #[inline]
+    pub fn is_late(&self, date: Option<Instant>) -> bool {
+        date.is_some() && date < self.late_before
+    }
+
     /// The date of the request that has this much read input behind it.
     #[inline]
     pub fn date(&mut self, bytes_behind: usize) -> Option<Instant> {
@@ -138,6 +181,24 @@ mod tests {
         arrivals.note_read(1_000, true, true, start);
         arrivals.note_read(20, true, true, later);
         assert_eq!(arrivals.date(0), Some(later));
+    }
+
+    #[test]
+    fn only_a_wait_for_a_turn_with_no_refusal_in_it_stops_counting() {
+        let start = Instant::now();
+        let at = |millis| start + Duration::from_millis(millis);
+        let age_at_3_s = |ready_at, refusal| {
+            let mut arrivals = Arrivals::default();
+            arrivals.note_read(10, true, true, start);
+            arrivals.note_ready(true, at(ready_at));
+            arrivals.note_answer(refusal, at(1_500));
+            arrivals.note_ready(true, at(1_500));
+            arrivals.note_turn(at(3_000));
+            (at(3_000) - arrivals.date(0).unwrap()).as_millis()
+        };
+        assert_eq!(age_at_3_s(0, None), PORT_PATIENCE.as_millis());
+        assert_eq!(age_at_3_s(1_400, None), 1_400);
+        assert_eq!(age_at_3_s(0, Some(Refusal::Unavailable)), 1_500);
     }
 
     #[test]

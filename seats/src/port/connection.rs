@@ -77,8 +77,6 @@ pub(crate) struct Connection {
     shortages: Option<u64>,
     /// How many requests it may have at the node.
     window: usize,
-    /// The node has refused one of them for waiting too long, and all since have waited in the port.
-    is_overloaded: bool,
     /// How many bytes it may have outstanding, while the port is short of memory.
     ration: Option<usize>,
     arrivals: Arrivals,
@@ -106,7 +104,6 @@ impl Connection {
             reply_estimate: FIRST_REPLY_ESTIMATE,
             shortages: None,
             window: CONNECTION_REQUESTS,
-            is_overloaded: false,
             ration: None,
             arrivals: Arrivals::default(),
             last_send: LastSend::default(),
@@ -219,8 +216,10 @@ impl Connection {
         &mut self,
         request: Request,
         outcome: Result<Reply, Refusal>,
-        shared: &Shared,
+        dispatch: &Dispatch,
     ) -> Reply {
+        let shared = &*dispatch.shared;
+        self.arrivals.note_answer(outcome.as_ref().err().copied(), dispatch.now);
         self.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
         let Some(outcome) = self.session.unless_withdrawn(request.ticket.sequence, outcome) else {
             self.stop_serving();
@@ -274,7 +273,6 @@ impl Connection {
     /// Requests that only wait to be refused would take the places of other connections' requests.
     /// So each one whose turn did not come narrows the window, and any other widens it.
     fn adapt_window(&mut self, was_crowded_out: bool) {
-        self.is_overloaded |= was_crowded_out;
         let window = match was_crowded_out {
             true => self.window.min(self.output.awaited_requests()).saturating_sub(1),
             false => self.window + 1,
@@ -393,9 +391,9 @@ impl Connection {
         }
     }
 
-    /// Whether it has read more than it has started.
+    /// Whether more has come than it has started.
     pub fn has_backlog(&self) -> bool {
-        !self.needs_input
+        !self.needs_input || self.is_readable()
     }
 
     /// Whether its thread lets it have one more request open.
@@ -432,6 +430,7 @@ impl Connection {
         scratch: &mut [u8],
         dispatch: &mut Dispatch,
     ) {
+        self.arrivals.note_turn(dispatch.now);
         if self.is_readable() && (self.needs_input || self.phase != Phase::Serving) {
             self.read(scratch, dispatch);
         }
@@ -525,7 +524,9 @@ impl Connection {
         if self.consumed == self.input.len() && !self.is_readable() {
             self.session.note_input_drained();
         }
-        let can_start_more = self.wants_turn() && self.has_share(dispatch);
+        let wants_turn = self.wants_turn();
+        self.arrivals.note_ready(wants_turn, dispatch.now);
+        let can_start_more = wants_turn && self.has_share(dispatch);
         for (sequence, reply) in self.session.release_pipelined(can_start_more) {
             self.pass_on(index, sequence, reply, dispatch);
         }
@@ -766,12 +767,11 @@ impl Connection {
                 dispatch.counters.requests += 1;
                 self.session.usage.requests += 1;
             }
-            dispatch.set_arrival(self.arrivals.date(self.input.len() - self.consumed));
+            let date = self.arrivals.date(self.input.len() - self.consumed);
+            dispatch.set_arrival(date);
             self.session.confirmation.request_end = position + request.consumed as u64;
             self.session.usage.last_request = dispatch.now;
-            self.is_overloaded &= dispatch.wait().is_some();
-            self.session.order.is_late =
-                self.is_overloaded && dispatch.wait() >= Some(PORT_PATIENCE);
+            self.session.order.is_late = self.arrivals.is_late(date);
             let earlier_refusals = dispatch.refused.len();
             let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
             self.session.look_ahead(request.args, &self.input[self.consumed..]);

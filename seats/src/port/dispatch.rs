@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crate::commands::Route;
 use crate::resp::{Protocol, write};
@@ -111,12 +111,6 @@ impl Dispatch {
             self.send_batches();
             self.arrival = arrival;
         }
-    }
-
-    /// How long the request that is being started has waited in the port, unless that is negligible.
-    #[inline]
-    pub fn wait(&self) -> Option<Duration> {
-        self.arrival.map(|it| self.now - it)
     }
 
     /// When the request that is being started arrived.

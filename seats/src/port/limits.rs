@@ -25,9 +25,14 @@ pub const CONNECTION_FLIGHT_BYTES: usize = 32 << 20;
 pub const CONNECTION_UNSENT_BYTES: usize = 64 << 20;
 /// The fewest that it may have at the node, after many have been refused there for waiting too long.
 pub const MIN_WINDOW: usize = 16;
-/// From then until it has caught up, the port itself refuses its requests that have waited this long.
+/// With each such refusal, the port itself refuses the connection's requests that have waited this long.
 /// That is cheaper, and those that do go on have a third of their time left.
 pub const PORT_PATIENCE: Duration = Duration::from_secs(1);
+/// A wait for its connection's turn makes a request no older than this. The node needs the rest of its
+/// time, since it has a full queue...
+pub const COUNTED_TURN_WAIT: Duration = Duration::from_millis(250);
+/// ...unless it has answered that connection nothing for this long. Then it is stalled, and not busy.
+pub const SILENCE: Duration = Duration::from_millis(500);
 /// What a reply is taken to weigh until a connection has had some.
 pub const FIRST_REPLY_ESTIMATE: usize = 128 << 10;
 /// How long a connection that is closing, or past [`CONNECTION_UNSENT_BYTES`], may read nothing.

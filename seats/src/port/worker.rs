@@ -292,7 +292,7 @@ impl Worker {
                 tracing::error!(?request, "the node answered a request that nobody sent");
                 continue;
             };
-            let reply = entry.connection.take_outcome(request, outcome, &self.dispatch.shared);
+            let reply = entry.connection.take_outcome(request, outcome, &self.dispatch);
             self.handle_reply(request.ticket, reply);
         }
     }

@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use braidstream_node::Refusal;
+use braidstream_runtime::ClientPort;
 use braidstream_seats::port::Config;
 
 use crate::node::{Client, Node};
@@ -73,47 +74,69 @@ fn requests_that_were_held_back_are_dated_from_when_they_came() {
 const BACKLOG_REQUESTS: usize = 20_000;
 const WINDOW: usize = 4096;
 
-/// The node has refused one request for its wait, and then answers at once. The client's window of
-/// increments is answered, and the rest of its backlog has waited a second in the port.
-fn with_a_late_backlog() -> (Node, Client) {
+/// The node has just refused so many of the client's window for their wait, and served the rest of it.
+/// The increments behind that window have waited a second in the port.
+fn with_a_late_backlog(refused: usize) -> (Node, Client) {
     let node = Node::start();
     let mut client = node.connect();
     // Small replies open its window to the full, so it is known how many go to the node.
-    let (opening, backlog) =
-        (["get refused"; 100].join("\n"), ["incr n"; BACKLOG_REQUESTS].join("\n"));
+    let opening = ["get refused"; 100].join("\n");
+    let first = vec!["get refused"; refused].join("\n");
+    let backlog = vec!["incr n"; WINDOW - refused + BACKLOG_REQUESTS].join("\n");
     client.call(&opening);
     let partition = node.engine.last_request.lock().unwrap().unwrap().partition;
     node.engine.refusing.lock().unwrap().push((partition, Refusal::Overloaded));
     node.set_paused(true);
-    // In a batch of its own, so that it is answered first.
-    client.send("get refused");
-    node.wait_for(|it| it.requests == 101);
+    // In batches of their own, so that they are answered first.
+    client.send(&first);
+    node.wait_for(|it| it.requests == 100 + refused as u64);
     client.send(&backlog);
-    let sent = format!("{opening}\nget refused\n{backlog}\n").len() as u64;
+    let sent = format!("{opening}\n{first}\n{backlog}\n").len() as u64;
     node.wait_for(|it| it.bytes_read == sent && it.requests_in_flight == WINDOW as u64);
     thread::sleep(Duration::from_secs(1));
     assert_eq!(node.connect().call("ping"), "PONG", "the port has read its clock since");
     node.set_paused(false);
-    assert!(client.receive().contains("UNAVAILABLE"));
-    (1..WINDOW).for_each(|n| assert_eq!(client.receive(), n.to_string()));
+    (0..refused).for_each(|_| assert!(client.receive().contains("UNAVAILABLE")));
+    (1..=WINDOW - refused).for_each(|n| assert_eq!(client.receive(), n.to_string()));
     (node, client)
 }
 
 /// Passed on a few at a time, they would keep all that is behind them late too.
 #[test]
 fn after_an_overdue_request_the_port_refuses_a_late_backlog_by_itself() {
-    let (_node, mut client) = with_a_late_backlog();
-    (WINDOW..=BACKLOG_REQUESTS).for_each(|_| assert!(client.receive().contains("UNAVAILABLE")));
-    assert_eq!(client.call("incr n"), WINDOW.to_string());
+    let (_node, mut client) = with_a_late_backlog(WINDOW);
+    (0..BACKLOG_REQUESTS).for_each(|_| assert!(client.receive().contains("UNAVAILABLE")));
+    assert_eq!(client.call("incr n"), "1");
 }
 
-/// If clients resend, the next backlog is as late, and the node then takes nothing at all.
+/// If clients resend, the next backlog is as late, and the node would take nothing at all.
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_node_whose_tables_are_idle_takes_some_of_a_late_backlog() {
-    let (_node, mut client) = with_a_late_backlog();
-    let is_served = (WINDOW..=BACKLOG_REQUESTS).any(|_| !client.receive().starts_with('-'));
-    assert!(is_served, "known bug: the port refuses it all");
+fn a_node_whose_tables_are_idle_takes_a_late_backlog() {
+    let (_node, mut client) = with_a_late_backlog(1);
+    (WINDOW..WINDOW + BACKLOG_REQUESTS).for_each(|n| assert_eq!(client.receive(), n.to_string()));
+}
+
+#[test]
+fn a_wait_behind_other_connections_leaves_a_request_time_to_run() {
+    const REQUESTS: usize = 2_000;
+    let node = Node::start();
+    let mut clients = Vec::from_iter((0..9).map(|_| node.connect()));
+    for client in &mut clients {
+        client.call(&["get k"; 100].join("\n"));
+    }
+    let mut last = clients.pop().unwrap();
+    *node.engine.withheld.lock().unwrap() = Some(Vec::new());
+    clients.iter().for_each(|client| flood(client, "get k", WINDOW));
+    node.wait_for(|it| it.requests_in_flight == 8 * WINDOW as u64);
+    last.send(&["incr n"; REQUESTS].join("\n"));
+    assert!(node.settled().requests_in_flight < (8 * WINDOW + REQUESTS) as u64);
+    thread::sleep(Duration::from_secs(1));
+    let oldest = Instant::now() - Duration::from_millis(1_100);
+    assert_eq!(node.connect().call("ping"), "PONG", "the port has read its clock since");
+    let answers = node.engine.withheld.lock().unwrap().take().unwrap();
+    node.port.deliver(0, answers);
+    (1..=REQUESTS).for_each(|n| assert_eq!(last.receive(), n.to_string()));
+    assert!(*node.engine.last_arrival.lock().unwrap() > Some(oldest));
 }
 
 /// Sockets do not hold this much, and what waits in the sender's cannot be dated.
