@@ -16,6 +16,7 @@ pub(super) struct Line {
     absence: Millis,
     places: BTreeMap<ClientId, Place>,
     order: BTreeSet<(Millis, ClientId)>,
+    wanted_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -29,11 +30,16 @@ impl Line {
     /// A write may be refused after a sixth of `hold_limit`. One that has gone must leave sooner.
     pub fn new(hold_limit: Millis) -> Self {
         let (places, order) = Default::default();
-        Self { absence: ABSENCE.min(hold_limit / 7), places, order }
+        Self { absence: ABSENCE.min(hold_limit / 7), places, order, wanted_bytes: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
         self.order.is_empty()
+    }
+
+    /// What it takes to give each of them room for one change.
+    pub fn wanted_bytes(&self) -> u64 {
+        self.wanted_bytes
     }
 
     pub fn is_turn_of(&mut self, client: ClientId, now: Millis) -> bool {
@@ -48,8 +54,10 @@ impl Line {
 
     pub fn note_refused(&mut self, client: ClientId, bytes: u64, now: Millis) {
         let since = self.places.get(&client).map_or(now, |place| place.since);
-        if self.places.insert(client, Place { since, asked_at: now, bytes }).is_none() {
-            self.order.insert((since, client));
+        self.wanted_bytes += bytes;
+        match self.places.insert(client, Place { since, asked_at: now, bytes }) {
+            Some(earlier) => self.wanted_bytes -= earlier.bytes,
+            None => _ = self.order.insert((since, client)),
         }
     }
 
@@ -63,5 +71,6 @@ impl Line {
     fn remove(&mut self, client: ClientId) {
         let place = self.places.remove(&client).expect("it is in the line");
         self.order.remove(&(place.since, client));
+        self.wanted_bytes -= place.bytes;
     }
 }

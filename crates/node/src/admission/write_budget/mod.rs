@@ -223,7 +223,10 @@ impl WriteBudget {
         // A change of any size must pass some time, but not right behind another like it.
         let used = self.0.unapplied.load(Relaxed);
         let is_turn = conditions.has_had_turn || line.is_turn_of(client, now);
-        if is_turn && used + bytes.min(limit / 4).max(1) <= limit {
+        // Others may have what the line does not need. Or each would join it again with its next
+        // change, and it would never end, however much room there was.
+        let ahead = if is_turn { 0 } else { line.wanted_bytes() };
+        if used + ahead + bytes.min(limit / 4).max(1) <= limit {
             return Some(Part::Main);
         }
         let held = reserve.by_client.get(&client).copied().unwrap_or(0);
@@ -543,6 +546,20 @@ mod tests {
             assert!(!budget.has_room(next, MIB, at(101)), "it is not its turn yet");
             assert!(budget.has_room(next, MIB, at(100 + hold_limit / 6)), "{hold_limit}");
         }
+    }
+
+    #[test]
+    fn a_line_keeps_only_the_room_that_it_waits_for() {
+        const HOLD: u64 = 700;
+        let budget = WriteBudget::new(&Settings::default());
+        let at = |now| Conditions { now, ..USUAL };
+        let taken = Vec::from_iter((0..200).map(|client| take_all(&budget, client, HOLD, USUAL)));
+        drop(taken);
+        // None of the 200 has asked again yet.
+        let passing = take_all(&budget, 200, HOLD, at(100));
+        assert!(passing.len() as u64 * HOLD > MIB - 200 * HOLD, "only {} passed", passing.len());
+        let served = (0..200).map(|client| budget.admit((0, client), HOLD, at(101)));
+        assert!(Vec::from_iter(served).iter().flatten().filter(|it| !it.is_share()).count() == 200);
     }
 
     #[test]
