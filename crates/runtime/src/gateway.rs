@@ -1,6 +1,7 @@
 //! Passes a client port's requests to the shards, and its admin requests to their server.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use braidstream_control::Control;
@@ -42,6 +43,10 @@ impl<T: Table> Gateway for NodeGateway<T> {
             self.clock.note_round(&mut batch);
             self.shards[shard].send(ShardInput::Requests(batch));
         }
+    }
+
+    fn has_enough_requests(&self) -> bool {
+        2 * self.shards.iter().filter(|it| it.has_enough.load(Relaxed)).count() >= self.shards.len()
     }
 
     fn ask_admin(&self, json: &[u8], asker: Asker, answer: AdminAnswer) {

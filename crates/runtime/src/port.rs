@@ -86,6 +86,10 @@ pub trait Gateway: Send + Sync + 'static {
     fn ask_time(&self, reply: TimeReply) {
         reply(Ok(self.unix_time()));
     }
+    /// Whether the shards have so much to do that deep pipelines had better wait in the port.
+    fn has_enough_requests(&self) -> bool {
+        false
+    }
     /// The period for a [`Holdback`](braidstream_net::Holdback).
     fn send_period(&self) -> Duration;
     /// Runs a port thread's loop until it ends, so this one call waits. A node has its workers take

@@ -184,21 +184,23 @@ mod tests {
     }
 
     #[test]
-    fn only_a_wait_for_a_turn_with_no_refusal_in_it_stops_counting() {
+    fn only_a_wait_for_a_turn_with_no_refusal_or_stall_in_it_stops_counting() {
         let start = Instant::now();
         let at = |millis| start + Duration::from_millis(millis);
-        let age_at_3_s = |ready_at, refusal| {
+        let age_at_3_s = |ready_at, silence: u64, refusal| {
             let mut arrivals = Arrivals::default();
             arrivals.note_read(10, true, true, start);
             arrivals.note_ready(true, at(ready_at));
+            arrivals.note_answer(None, at(1_500 - silence));
             arrivals.note_answer(refusal, at(1_500));
             arrivals.note_ready(true, at(1_500));
             arrivals.note_turn(at(3_000));
             (at(3_000) - arrivals.date(0).unwrap()).as_millis()
         };
-        assert_eq!(age_at_3_s(0, None), PORT_PATIENCE.as_millis());
-        assert_eq!(age_at_3_s(1_400, None), 1_400);
-        assert_eq!(age_at_3_s(0, Some(Refusal::Unavailable)), 1_500);
+        assert_eq!(age_at_3_s(0, 100, None), COUNTED_TURN_WAIT.as_millis());
+        assert_eq!(age_at_3_s(1_400, 100, None), 1_400);
+        assert_eq!(age_at_3_s(0, 1_000, None), 1_500);
+        assert_eq!(age_at_3_s(0, 100, Some(Refusal::Unavailable)), 1_500);
     }
 
     #[test]

@@ -10,6 +10,10 @@ pub const TURN_REQUESTS: usize = 256;
 pub const TURN_TIME: Duration = Duration::from_millis(1);
 /// How long a round goes on giving turns to connections that are behind.
 pub const BACKLOG_TIME: Duration = Duration::from_micros(500);
+/// They get none while the shards have enough to do, which is checked this often...
+pub const REST_CHECK_INTERVAL: Duration = Duration::from_millis(1);
+/// ...but for no longer than this, since other connections may keep the shards so for good.
+pub const LONGEST_REST: Duration = Duration::from_millis(40);
 /// A batch leaves at this size, so that the node works while the port reads on.
 pub const BATCH_REQUESTS: usize = 1024;
 

@@ -126,6 +126,8 @@ pub(crate) struct Worker {
     long_requests: LongRequests,
     /// After a long turn, the other connections get as much time, until this.
     next_long_turn: Instant,
+    /// While the shards have enough to do, no backlog gets a turn before this.
+    backlogs_rest_until: Option<Instant>,
     /// Started before this round's turns, and again after each long one.
     cpu: CpuTimer,
     /// Connections to settle at the end of this round. That makes one write of all their replies.
@@ -151,8 +153,10 @@ impl EventLoop for Worker {
     }
 
     fn deadlines(&mut self) -> (Instant, Option<Instant>) {
-        let has_work =
-            !self.ready.is_empty() || (!self.starved.is_empty() && self.dispatch.has_room());
+        let has_backlogs = !self.ready.backlogged.is_empty()
+            || (!self.starved.is_empty() && self.dispatch.has_room());
+        let is_resting = has_backlogs && self.backlogs_rest_until.is_some();
+        let has_work = !self.ready.caught_up.is_empty() || (has_backlogs && !is_resting);
         let deadline = match (has_work, self.overspent.is_empty()) {
             (true, _) => self.dispatch.now,
             (false, true) if self.stalled.is_empty() => self.next_sweep,
@@ -163,7 +167,8 @@ impl EventLoop for Worker {
         let long_turn = self.long_requests.next_turn(has_plenty, self.dispatch.now);
         let throttle_check =
             self.throttled.first().map(|_| self.dispatch.now + THROTTLE_CHECK_INTERVAL);
-        let deadline = [long_turn, throttle_check, self.dispatch.next_timeout()]
+        let rest_check = is_resting.then(|| self.dispatch.now + REST_CHECK_INTERVAL);
+        let deadline = [long_turn, throttle_check, rest_check, self.dispatch.next_timeout()]
             .into_iter()
             .flatten()
             .fold(deadline, Ord::min);
@@ -211,6 +216,7 @@ impl Worker {
             overspent: BinaryHeap::new(),
             long_requests: LongRequests::default(),
             next_long_turn: Instant::now(),
+            backlogs_rest_until: None,
             cpu: CpuTimer::start(),
             touched: Vec::new(),
             stalled: BTreeSet::new(),
@@ -345,7 +351,8 @@ impl Worker {
             return;
         }
         self.cpu = CpuTimer::start();
-        let until = Instant::now() + BACKLOG_TIME;
+        let backlog_time = self.backlog_time();
+        let until = Instant::now() + backlog_time;
         while self.dispatch.has_room()
             && Instant::now() < until
             && let Some((_, index)) = self.starved.pop_first()
@@ -361,7 +368,7 @@ impl Worker {
             let Some(index) = self.ready.caught_up.pop_front_if(|_| may_go_on) else { break };
             self.offer_turn(index);
         }
-        let until = Instant::now() + BACKLOG_TIME;
+        let until = Instant::now() + backlog_time;
         while !self.is_overdrawn()
             && Instant::now() < until
             && let Some(index) = self.ready.backlogged.pop_front()
@@ -375,6 +382,18 @@ impl Worker {
         {
             self.offer_turn(index);
         }
+    }
+
+    /// What backlogs get of this round. A request that the shards have no time for waits best as input:
+    /// there it costs nothing, and is not given up with all that is behind it (rule P3).
+    fn backlog_time(&mut self) -> Duration {
+        let now = self.dispatch.now;
+        let has_backlogs = !(self.ready.backlogged.is_empty() && self.starved.is_empty());
+        let until = self.backlogs_rest_until.unwrap_or(now + LONGEST_REST);
+        let rests =
+            has_backlogs && now < until && self.dispatch.shared.gateway.has_enough_requests();
+        self.backlogs_rest_until = rests.then_some(until);
+        if rests { Duration::ZERO } else { BACKLOG_TIME }
     }
 
     fn offer_turn(&mut self, index: usize) {

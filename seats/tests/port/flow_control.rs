@@ -130,8 +130,13 @@ fn a_wait_behind_other_connections_leaves_a_request_time_to_run() {
     node.wait_for(|it| it.requests_in_flight == 8 * WINDOW as u64);
     last.send(&["incr n"; REQUESTS].join("\n"));
     assert!(node.settled().requests_in_flight < (8 * WINDOW + REQUESTS) as u64);
-    thread::sleep(Duration::from_secs(1));
-    let oldest = Instant::now() - Duration::from_millis(1_100);
+    // The node is busy, and not stalled: now and then it answers one of that connection's.
+    for _ in 0..50 {
+        let answer = node.engine.withheld.lock().unwrap().as_mut().unwrap().pop();
+        node.port.deliver(0, Vec::from_iter(answer));
+        thread::sleep(Duration::from_millis(30));
+    }
+    let oldest = Instant::now() - Duration::from_secs(1);
     assert_eq!(node.connect().call("ping"), "PONG", "the port has read its clock since");
     let answers = node.engine.withheld.lock().unwrap().take().unwrap();
     node.port.deliver(0, answers);

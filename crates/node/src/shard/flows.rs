@@ -77,6 +77,18 @@ impl Flows {
         !self.rings[lane as usize].slots.is_empty()
     }
 
+    /// How many requests wait for nothing but their turn in the lane. It counts no further than `most`.
+    pub fn ready_requests(&self, lane: Lane, most: usize) -> usize {
+        let ring = &self.rings[lane as usize];
+        let (mut ids, mut sum) = (ring.slots.iter().flat_map(|&slot| &ring.flows[slot]), 0);
+        while sum < most
+            && let Some(&id) = ids.next()
+        {
+            sum += self.flows[id].requests.len();
+        }
+        sum
+    }
+
     /// Adds a request that has just arrived.
     #[inline]
     pub fn add(&mut self, mut queued: Queued, lane: impl FnOnce() -> Lane) {

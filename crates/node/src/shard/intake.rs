@@ -8,6 +8,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId, Seqno};
 
 use super::flows::Flow;
 use super::job::TaskWithBytes;
+use super::lanes::Lane;
 use super::slot::Slot;
 use super::tables::Tables;
 use super::{NANOS_PER_MILLI, Shard, ShardHost, ShardInput};
@@ -18,9 +19,17 @@ use crate::{RequestBatch, Table, Tasks};
 
 /// No further input is taken past this many requests and tasks, until some jobs have run.
 const MAX_ITEMS: usize = 2048;
+/// So many pipelined requests keep a shard busy until its port has sent more.
+const ENOUGH_REQUESTS: usize = 4096;
 const PREFETCHED_ORDERS: usize = 16;
 
 impl<T: Table> Shard<T> {
+    /// Whether more of deep pipelines' requests would only wait for its CPU. Those that wait for
+    /// anything else do not count, and nor do costly ones, so they hold up no other client.
+    pub fn has_enough_requests(&self) -> bool {
+        self.flows.ready_requests(Lane::Pipelined, ENOUGH_REQUESTS) >= ENOUGH_REQUESTS
+    }
+
     pub(super) fn take_inputs(&mut self, host: &mut impl ShardHost<T>) {
         let mut items = 0;
         while items < MAX_ITEMS

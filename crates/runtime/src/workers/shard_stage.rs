@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use braidstream_log::run::LookupQueue;
@@ -34,11 +34,14 @@ pub struct ShardQueue<T: Table> {
     lookups: Mutex<LookupQueue<Lookup>>,
     bells: Arc<Bells>,
     stage: StageId,
+    /// What [`Shard::has_enough_requests`] said after its last turn.
+    pub has_enough: AtomicBool,
 }
 
 impl<T: Table> ShardQueue<T> {
     pub(super) fn new(bells: Arc<Bells>, stage: StageId) -> Arc<Self> {
-        Arc::new(Self { inputs: Mutex::default(), lookups: Mutex::default(), bells, stage })
+        let (inputs, lookups, has_enough) = Default::default();
+        Arc::new(Self { inputs, lookups, bells, stage, has_enough })
     }
 
     pub fn send(&self, input: ShardInput<T>) {
@@ -193,6 +196,7 @@ impl<T: Table> ShardStage<T> {
         }
         timer.end_jobs();
         self.deadline.store(if now < end { shard.next_deadline() } else { 0 }, Relaxed);
+        host.queue.has_enough.store(shard.has_enough_requests(), Relaxed);
         shard.flush(&mut host);
         self.turns.fetch_sub(1, Relaxed);
         now >= end
