@@ -7,7 +7,8 @@
 //!
 //! Nor does a wait for the connection's turn make a request older than [`COUNTED_TURN_WAIT`], while
 //! the node serves that connection. A refusal takes CPU too, so a node that refused all that it was too
-//! busy to start would soon do nothing else (rule P3).
+//! busy to start would soon do nothing else (rule P3). The port refuses such a request only in time that
+//! the shards do not need it for.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -15,7 +16,7 @@ use std::time::Instant;
 use braidstream_node::Refusal;
 use braidstream_replication::prefetch::prefetch;
 
-use crate::port::limits::{COUNTED_TURN_WAIT, NEGLIGIBLE_WAIT, PIPELINE_BYTES, PORT_PATIENCE, SILENCE};
+use crate::port::limits::*;
 
 /// The time is noted whenever this much more has moved.
 const STEP_BYTES: usize = PIPELINE_BYTES / 16;
@@ -23,8 +24,8 @@ const STEP_BYTES: usize = PIPELINE_BYTES / 16;
 #[derive(Default)]
 pub(crate) struct Arrivals {
     read_bytes: u64,
-    /// Where each run of the input ends, and when it came. The last may still be in the socket.
-    runs: VecDeque<(u64, Instant)>,
+    /// The last may still be in the socket.
+    runs: VecDeque<Run>,
     /// The times of the steps within the last [`PIPELINE_BYTES`], and the bytes since the latest.
     steps: VecDeque<Instant>,
     moved_bytes: usize,
@@ -38,6 +39,14 @@ pub(crate) struct Arrivals {
     late_before: Option<Instant>,
 }
 
+/// Input that came at once.
+struct Run {
+    end: u64,
+    came_at: Instant,
+    /// That, or later by the waits that do not count.
+    date: Instant,
+}
+
 impl Arrivals {
     #[inline]
     pub fn prefetch(&self) {
@@ -46,7 +55,7 @@ impl Arrivals {
 
     /// `is_first` says that no whole request waits before these bytes.
     pub fn note_read(&mut self, bytes: usize, is_first: bool, is_drained: bool, now: Instant) {
-        while self.runs.pop_front_if(|(end, _)| is_first && *end <= self.read_bytes).is_some() {}
+        while self.runs.pop_front_if(|run| is_first && run.end <= self.read_bytes).is_some() {}
         self.read_bytes += bytes as u64;
         if is_drained {
             self.note_caught_up();
@@ -57,9 +66,9 @@ impl Arrivals {
     #[inline]
     fn note_arrived(&mut self, position: u64, now: Instant) {
         match self.runs.back_mut() {
-            Some((end, _)) if *end >= position => {}
-            Some((end, began)) if now - *began < NEGLIGIBLE_WAIT => *end = position,
-            _ => self.runs.push_back((position, now)),
+            Some(run) if run.end >= position => {}
+            Some(run) if now - run.came_at < NEGLIGIBLE_WAIT => run.end = position,
+            _ => self.runs.push_back(Run { end: position, came_at: now, date: now }),
         }
     }
 
@@ -95,8 +104,8 @@ impl Arrivals {
     /// The socket is empty. With TLS, it had more bytes than came of them.
     #[inline]
     pub fn note_caught_up(&mut self) {
-        let unread = self.runs.iter_mut().rev().take_while(|(end, _)| *end > self.read_bytes);
-        unread.for_each(|(end, _)| *end = self.read_bytes);
+        let unread = self.runs.iter_mut().rev().take_while(|run| run.end > self.read_bytes);
+        unread.for_each(|run| run.end = self.read_bytes);
     }
 
     #[inline]
@@ -110,8 +119,8 @@ impl Arrivals {
         self.served_at = Some(now);
         let Some(since) = self.ready_since.take() else { return };
         let Some(oldest) = now.checked_sub(COUNTED_TURN_WAIT) else { return };
-        for (_, date) in self.runs.iter_mut().take_while(|(_, date)| *date < oldest) {
-            *date = oldest.min(*date + (now - since));
+        for run in self.runs.iter_mut().take_while(|run| run.date < oldest) {
+            run.date = oldest.min(run.date + (now - since));
         }
     }
 
@@ -135,8 +144,14 @@ impl Arrivals {
     #[inline]
     pub fn date(&mut self, bytes_behind: usize) -> Option<Instant> {
         let position = self.read_bytes - bytes_behind as u64;
-        while self.runs.pop_front_if(|(end, _)| *end < position).is_some() {}
-        self.runs.front().map(|&(_, date)| date).max(self.floor)
+        while self.runs.pop_front_if(|run| run.end < position).is_some() {}
+        self.runs.front().map(|run| run.date).max(self.floor)
+    }
+
+    /// Whether the input up to this position has been here for [`OVERDUE`], with all its waits.
+    pub fn is_overdue(&self, position: u64, now: Instant) -> bool {
+        let run = self.runs.iter().find(|run| run.end >= position);
+        run.and_then(|run| Some(run.came_at).max(self.floor)).is_some_and(|it| now - it >= OVERDUE)
     }
 }
 

@@ -396,6 +396,16 @@ impl Connection {
         !self.needs_input || self.is_readable()
     }
 
+    /// Whether its next request has waited for so long that a busy node refuses it.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.arrivals.is_overdue(self.position() + 1, now)
+    }
+
+    /// How much of all its input has been acted on.
+    fn position(&self) -> u64 {
+        self.arrivals.read_bytes() - (self.input.len() - self.consumed) as u64
+    }
+
     /// Whether its thread lets it have one more request open.
     pub fn has_share(&self, dispatch: &Dispatch) -> bool {
         dispatch.has_room()
@@ -448,7 +458,11 @@ impl Connection {
             self.follow_stop(dispatch);
             let reads_clock = count % REQUESTS_PER_CLOCK_READ == 0
                 || unread > self.input.len() - self.consumed + PLAIN_REQUEST_BYTES;
-            if !self.has_share(dispatch) || (reads_clock && started.elapsed() > TURN_TIME) {
+            let may_go_on = match dispatch.is_shedding {
+                true => self.is_overdue(dispatch.now),
+                false => self.has_share(dispatch),
+            };
+            if !may_go_on || (reads_clock && started.elapsed() > TURN_TIME) {
                 break;
             }
         }
@@ -744,6 +758,7 @@ impl Connection {
     fn start_request(&mut self, index: usize, dispatch: &mut Dispatch) {
         let trusted = self.session.is_authenticated();
         self.parser.set_max_request_bytes(if trusted { usize::MAX } else { UNAUTHENTICATED_BYTES });
+        let position = self.position();
         let request = match self.parser.parse(&self.input[self.consumed..]) {
             Ok(Some(request)) => request,
             Ok(None) => return self.needs_input = true,
@@ -754,7 +769,6 @@ impl Connection {
                 return self.phase = Phase::Closing;
             }
         };
-        let position = self.arrivals.read_bytes() - (self.input.len() - self.consumed) as u64;
         self.session.order.note_request(position, self.output.open_requests() > 0);
         let is_long = request.consumed >= LONG_REQUEST_BYTES;
         self.consumed += request.consumed;
@@ -769,9 +783,10 @@ impl Connection {
             }
             let date = self.arrivals.date(self.input.len() - self.consumed);
             dispatch.set_arrival(date);
-            self.session.confirmation.request_end = position + request.consumed as u64;
+            let end = position + request.consumed as u64;
+            self.session.confirmation.request_end = end;
             self.session.usage.last_request = dispatch.now;
-            self.session.order.is_late = self.arrivals.is_late(date);
+            self.session.order.is_late = self.arrivals.is_late(date) || (dispatch.is_shedding && self.arrivals.is_overdue(end, dispatch.now));
             let earlier_refusals = dispatch.refused.len();
             let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
             self.session.look_ahead(request.args, &self.input[self.consumed..]);

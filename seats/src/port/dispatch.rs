@@ -37,6 +37,8 @@ pub(crate) struct Dispatch {
     pub timeouts: BTreeMap<(Instant, u64), Arc<Waiter>>,
     /// What the port has refused by itself, and no connection has taken yet.
     pub refused: Vec<Answer>,
+    /// This turn is only for refusing what is overdue.
+    pub is_shedding: bool,
     thread: usize,
     pub holdback: Holdback,
     /// One for each shard.
@@ -60,6 +62,7 @@ impl Dispatch {
             program: Vec::new(),
             timeouts: BTreeMap::new(),
             refused: Vec::new(),
+            is_shedding: false,
             thread,
             holdback: Holdback::default(),
             batched: 0,

@@ -10,9 +10,11 @@ pub const TURN_REQUESTS: usize = 256;
 pub const TURN_TIME: Duration = Duration::from_millis(1);
 /// How long a round goes on giving turns to connections that are behind.
 pub const BACKLOG_TIME: Duration = Duration::from_micros(500);
-/// They get none while the shards have enough to do, which is checked this often...
+/// While the node has enough to do, those turns only refuse requests that have waited this long.
+pub const OVERDUE: Duration = Duration::from_millis(1_500);
+/// Backlogs then rest. The node is asked again this often...
 pub const REST_CHECK_INTERVAL: Duration = Duration::from_millis(1);
-/// ...but for no longer than this, since other connections may keep the shards so for good.
+/// ...and they get a round after this, since other connections may keep it busy for good.
 pub const LONGEST_REST: Duration = Duration::from_millis(40);
 /// A batch leaves at this size, so that the node works while the port reads on.
 pub const BATCH_REQUESTS: usize = 1024;

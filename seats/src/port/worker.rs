@@ -375,6 +375,9 @@ impl Worker {
         {
             self.offer_turn(index);
         }
+        if self.backlogs_rest_until.is_some() || !self.dispatch.has_room() {
+            self.shed(until + BACKLOG_TIME - backlog_time);
+        }
         // Many of these turns are quick after all.
         let until = Instant::now() + TURN_TIME;
         while (self.next_long_turn..until).contains(&Instant::now())
@@ -394,6 +397,20 @@ impl Worker {
             has_backlogs && now < until && self.dispatch.shared.gateway.has_enough_requests();
         self.backlogs_rest_until = rests.then_some(until);
         if rests { Duration::ZERO } else { BACKLOG_TIME }
+    }
+
+    /// Refuses what is overdue at the head of the line. A gateway lets requests wait for longer.
+    fn shed(&mut self, until: Instant) {
+        self.dispatch.is_shedding = true;
+        while !self.dispatch.shared.is_gateway() && !self.is_overdrawn() && Instant::now() < until {
+            let is_overdue = |it: usize| self.entries[it].connection.is_overdue(self.dispatch.now);
+            let starved = self.starved.first_entry().filter(|it| is_overdue(*it.get()));
+            let next = (starved.map(|it| it.remove()))
+                .or_else(|| self.ready.backlogged.pop_front_if(|it| is_overdue(*it)));
+            let Some(index) = next else { break };
+            self.give_turn(index);
+        }
+        self.dispatch.is_shedding = false;
     }
 
     fn offer_turn(&mut self, index: usize) {
