@@ -119,7 +119,8 @@ impl Arrivals {
         self.served_at = Some(now);
         let Some(since) = self.ready_since.take() else { return };
         let Some(oldest) = now.checked_sub(COUNTED_TURN_WAIT) else { return };
-        for run in self.runs.iter_mut().take_while(|run| run.date < oldest) {
+        let old = self.runs.iter_mut().take_while(|run| run.date < oldest);
+        for run in old.filter(|run| Some(run.date) >= self.late_before) {
             run.date = oldest.min(run.date + (now - since));
         }
     }
@@ -127,7 +128,8 @@ impl Arrivals {
     #[inline]
     pub fn note_answer(&mut self, refusal: Option<Refusal>, now: Instant) {
         let before = self.served_at.replace(now);
-        self.ready_since.take_if(|_| refusal.is_some() || before.is_some_and(|it| now - it > SILENCE));
+        self.ready_since
+            .take_if(|_| refusal.is_some() || before.is_some_and(|it| now - it > SILENCE));
         self.late_before = match refusal {
             Some(Refusal::Overloaded) => now.checked_sub(PORT_PATIENCE),
             _ => None,

@@ -786,7 +786,8 @@ impl Connection {
             let end = position + request.consumed as u64;
             self.session.confirmation.request_end = end;
             self.session.usage.last_request = dispatch.now;
-            self.session.order.is_late = self.arrivals.is_late(date) || (dispatch.is_shedding && self.arrivals.is_overdue(end, dispatch.now));
+            self.session.order.is_late = self.arrivals.is_late(date)
+                || (dispatch.is_shedding && self.arrivals.is_overdue(end, dispatch.now));
             let earlier_refusals = dispatch.refused.len();
             let mut sink = Sink { dispatch, output: &mut self.output, connection: index };
             self.session.look_ahead(request.args, &self.input[self.consumed..]);

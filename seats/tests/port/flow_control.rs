@@ -5,7 +5,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use braidstream_node::Refusal;
-use braidstream_runtime::ClientPort;
 use braidstream_seats::port::Config;
 
 use crate::node::{Client, Node};
@@ -117,31 +116,35 @@ fn a_node_whose_tables_are_idle_takes_a_late_backlog() {
 }
 
 #[test]
-fn a_wait_behind_other_connections_leaves_a_request_time_to_run() {
-    const REQUESTS: usize = 2_000;
+fn a_busy_node_gets_a_backlog_slowly_with_time_to_run_it_and_the_overdue_rest_is_refused() {
+    let node = Node::start();
+    let (mut client, backlog) = (node.connect(), ["incr n"; BACKLOG_REQUESTS].join("\n"));
+    *node.engine.has_enough_requests.lock().unwrap() = true;
+    client.send(&backlog);
+    node.wait_for(|it| it.bytes_read > backlog.len() as u64);
+    let read_at = Instant::now();
+    assert_eq!(node.connect().call("incr other"), "1");
+    let replies = Vec::from_iter((0..BACKLOG_REQUESTS).map(|_| client.receive()));
+    let served = replies.iter().zip(1..).take_while(|(it, n)| **it == n.to_string()).count();
+    assert!((512..BACKLOG_REQUESTS).contains(&served), "{served} were served");
+    assert!(replies[served..].iter().all(|it| it.contains("UNAVAILABLE")));
+    assert!(*node.engine.last_arrival.lock().unwrap() > Some(read_at + Duration::from_millis(100)));
+}
+
+#[test]
+fn a_backlog_is_refused_in_time_while_others_requests_fill_the_node() {
     let node = Node::start();
     let mut clients = Vec::from_iter((0..9).map(|_| node.connect()));
     for client in &mut clients {
         client.call(&["get k"; 100].join("\n"));
     }
-    let mut last = clients.pop().unwrap();
-    *node.engine.withheld.lock().unwrap() = Some(Vec::new());
+    let last = clients.pop().unwrap();
+    node.set_paused(true);
     clients.iter().for_each(|client| flood(client, "get k", WINDOW));
     node.wait_for(|it| it.requests_in_flight == 8 * WINDOW as u64);
-    last.send(&["incr n"; REQUESTS].join("\n"));
-    assert!(node.settled().requests_in_flight < (8 * WINDOW + REQUESTS) as u64);
-    // The node is busy, and not stalled: now and then it answers one of that connection's.
-    for _ in 0..50 {
-        let answer = node.engine.withheld.lock().unwrap().as_mut().unwrap().pop();
-        node.port.deliver(0, Vec::from_iter(answer));
-        thread::sleep(Duration::from_millis(30));
-    }
-    let oldest = Instant::now() - Duration::from_secs(1);
-    assert_eq!(node.connect().call("ping"), "PONG", "the port has read its clock since");
-    let answers = node.engine.withheld.lock().unwrap().take().unwrap();
-    node.port.deliver(0, answers);
-    (1..=REQUESTS).for_each(|n| assert_eq!(last.receive(), n.to_string()));
-    assert!(*node.engine.last_arrival.lock().unwrap() > Some(oldest));
+    flood(&last, "incr n", 2_000);
+    node.wait_for(|it| it.requests == 900 + 8 * WINDOW as u64 + 2_000);
+    assert!(node.settled().requests_in_flight < 8 * WINDOW as u64 + 500);
 }
 
 /// Sockets do not hold this much, and what waits in the sender's cannot be dated.

@@ -30,6 +30,7 @@ pub struct Engine {
     /// Requests to this partition get no answer.
     pub ignored: Mutex<Option<u16>>,
     pub is_scanned: Mutex<bool>,
+    pub has_enough_requests: Mutex<bool>,
     /// The next batch is run only after the one that follows it.
     pub swaps_next: Mutex<bool>,
     /// While it is set, answers collect here, as if their commits were slow.
@@ -58,6 +59,10 @@ impl Gateway for Queues {
 
     fn note_scan(&self) {
         *self.engine.is_scanned.lock().unwrap() = true;
+    }
+
+    fn has_enough_requests(&self) -> bool {
+        *self.engine.has_enough_requests.lock().unwrap()
     }
 
     /// Finer than a node's, so that a test can tell what came first.

@@ -551,15 +551,19 @@ mod tests {
     #[test]
     fn a_line_keeps_only_the_room_that_it_waits_for() {
         const HOLD: u64 = 700;
-        let budget = WriteBudget::new(&Settings::default());
+        let (budget, mut told) = (WriteBudget::new(&Settings::default()), Holdings::default());
         let at = |now| Conditions { now, ..USUAL };
-        let taken = Vec::from_iter((0..200).map(|client| take_all(&budget, client, HOLD, USUAL)));
-        drop(taken);
+        let has_main_part = |client, now| {
+            let permit = budget.admit((0, client), HOLD, at(now));
+            permit.filter(|it| !it.is_share())
+        };
+        budget.update(&mut told, Holdings { unapplied: MIB, ..<_>::default() }, 0);
+        let _reserve = Vec::from_iter((0..200).map(|it| take_all(&budget, it, HOLD, USUAL)));
+        budget.update(&mut told, Holdings::default(), 0);
         // None of the 200 has asked again yet.
-        let passing = take_all(&budget, 200, HOLD, at(100));
-        assert!(passing.len() as u64 * HOLD > MIB - 200 * HOLD, "only {} passed", passing.len());
-        let served = (0..200).map(|client| budget.admit((0, client), HOLD, at(101)));
-        assert!(Vec::from_iter(served).iter().flatten().filter(|it| !it.is_share()).count() == 200);
+        let passing = Vec::from_iter((0..2_000).map_while(|_| has_main_part(200, 100)));
+        assert_eq!(passing.len() as u64, MIB / HOLD - 200);
+        assert_eq!(Vec::from_iter((0..200).map_while(|it| has_main_part(it, 101))).len(), 200);
     }
 
     #[test]
