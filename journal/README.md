@@ -104,6 +104,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [one-machine](one-machine.md) | Checkpoints that never pause, the number of shards, and a disk that eight nodes share |
 | | [scheduler](scheduler.md) | Lanes by a connection's mean cost, and what crowds did to the old and the new order |
 | | [batches](batches.md) | Cheap requests and changes run with no job each |
+| | [overload](overload.md) | Backlogs wait in the port, which refuses them only in time that the shards can spare |
 | | [admission](admission.md) | One list of reasons to wait, and four ways in which overload fed itself |
 | | [threads](threads.md), [pacing](pacing.md) | What that replaced: lent tables, and pauses between turns |
 | | [slow-requests](slow-requests.md) | Interrupts, page faults and handbacks: where the tail came from |

@@ -1,5 +1,7 @@
 # Admission, and why overload fed itself
 
+[A later design](overload.md) replaced the first change below.
+
 **The problem.** Offered three times its rate, a cluster kept a fifth of it. On eight servers, four nodes refused 99% of their requests for minutes, while their shards were 5% busy.
 Nothing said why: thirteen reasons to wait lay in four places, and all but a few ended in the same error.
 

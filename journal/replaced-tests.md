@@ -388,3 +388,8 @@ By reading, it happens if Raft logs an entry in the 600 ms between the copy and 
 
 It demanded a frame from most members since a request was sent. With [collectors](shared-rounds.md), a member also counts if its frame reached a collector since then, and that passed on its answer afterwards.
 The simulator takes those times from its own network. Seeds that share no rounds are judged exactly as before.
+
+## The port's late backlog
+
+`after_an_overdue_request_the_port_refuses_a_late_backlog_by_itself` demanded [Y88](bugs/y88-port-refuses-beside-idle-tables.md): after one refusal and 4,095 served requests, the port had to refuse a whole backlog beside an idle node.
+The expected failure beside it demanded the opposite of the same set-up. Now the node refuses the whole window in the first, with the same assertions, and the second demands that all of the backlog is served.

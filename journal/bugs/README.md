@@ -106,7 +106,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - Offered several times its rate, a cluster can fall to about half of it, and clients that resend can keep it slow for over 8 s afterwards. [More](../admission.md)
 - Flat out, with no fault, two on-sales of three had `TRYAGAIN`, and one lost connections. 0.8.0 had neither. It is not traced, and has no test. [More](../cost-of-the-fixes-after-0.8.0.md)
 - With 4,096 partitions and a `memory_limit` of 128 MiB, small runs' indexes can take two thirds of it under load, and the rate falls to a third. [More](y04-dead-indexes-fill-the-memory.md)
-- Under a million pipelined writes that are resent, a node can refuse nearly all while its tables are idle. [More](y88-port-refuses-beside-idle-tables.md)
 - If its machine becomes overloaded after `demo` has chosen its rate, the rebalance can last as long as the overload, and client errors then fail the demo. [More](new-demo-blames-loans-on-moves.md)
 - On crowded cores, a loaded node's healthy disk can be called slow. So was one, once, in a stall of a disk that all nodes shared. [More](../checks-of-0.7.0.md#the-testers-scripts)
 - Beside a flood of costly scripts in all partitions, other clients' writes have waited 0.44 s, and 0.66 s on too few cores. [More](../full-size-tests.md#noisy-clients-on-080)
@@ -689,7 +688,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [In a partial cut, a deposed active never redirects](y83-deposed-active-never-redirects.md) |
 | 2 | Fixed | [`wait-for-clock` passes as soon as NTPsec starts](y84-wait-for-clock-trusts-a-starting-ntpd.md) |
 | 2 | Fixed | [A clean stop between regions gives up its handover](y85-stop-between-regions-gives-up.md) |
-| 2 | Open | [An overloaded node refuses nearly everything while its tables idle](y88-port-refuses-beside-idle-tables.md) |
+| 2 | Fixed | [An overloaded node refuses nearly everything while its tables idle](y88-port-refuses-beside-idle-tables.md) |
 | 2 | Fixed | [Paused clients get others' fresh requests refused as late](y89-fresh-requests-are-refused-as-old.md) |
 | 2 | Fixed | [A backup with a library that only 0.8.0 took can never be restored](new-old-library-never-restores.md) |
 | 2 | Fixed | [A starting gateway takes one node's old password](new-starting-gateway-takes-an-old-password.md) |

@@ -1,0 +1,54 @@
+# Overload: the queue belongs in the port
+
+**The problem.** Under a backlog that clients resend, a node [refused nearly everything](bugs/y88-port-refuses-beside-idle-tables.md). [The earlier work](admission.md) had kept the 2 s of an answer at any price, and that price was the rate.
+
+**The limit.** With N requests waiting at a node that serves R a second, an answer within 1.5 s takes N/1.5 − R refusals a second. One costs 1.5 to 2.5 µs, and a write 10 to 18. So a core that refuses a backlog of 800,000 in time has nothing left. A node must choose, and it now chooses the rate.
+
+## Three loops
+
+| Loop | How it showed | Change |
+|---|---|---|
+| Refusing took so long that all behind was late too | 386,000 refusals a second, and 14,000 writes | A wait for a turn counts for 250 ms at most, while the node answers that connection. |
+| [The write budget's line never ended](bugs/k28-080-the-budgets-line-never-ends.md) | 7,000 writes/s, with a fifth of the budget in use | The line keeps only the room that it waits for. |
+| The shards held 40,000 requests, a second's work. Each that they refused took its chain along. | 5,000 refusals a second there, and 25,000 in all. Turns were short, since each waited for room. | Backlogs rest in the port while half of the shards have 4,096 cheap, pipelined requests ready. |
+
+Only while backlogs rest, or the thread has its 32,768 at the node, does the port refuse what has waited 1.5 s. It spends at most 0.5 ms of a round on that, which is a tenth of a shared core.
+So answers stay within 2 s as far as the cores allow, and no refusal takes time that idle shards need.
+
+## Each step
+
+Three nodes of one core, and the on-sale with holds of 300 to 600 s. A million requests are in flight on 200 connections a node, and are resent when refused. Each row is one run of 18 to 24 s, on a crowded machine.
+With 32,768 in flight, that machine took 150,000 to 182,000 writes/s, so differences of a fifth mean nothing. The refusals do.
+
+| Build | Thousand writes/s | In the second half | Refusals a second, at the worst node's shards |
+|---|---|---|---|
+| Before | 123 | 88 | 12,000 |
+| A wait for a turn counts for 1 s | 129 | 105 | 17,000 |
+| For 250 ms ("Let no wait for a turn make a request late") | **95** | 78 | 8,000 |
+| "Let writes pass the budget's line where room is left" | 125 | 131 | 8,000 |
+| "Keep backlogs in the port while the shards have enough" | 148, and 171 | 136, and 138 | 1,600, and 0 |
+| "Refuse what is overdue only while the node has enough to do" | 168 | 152 | 3 |
+
+The fifth row refuses nothing at the port, and so answers after 6 to 10 s. Clients with a timeout would then get nothing from all that work. The last costs about 5% of a core more, and ran right before the 171.
+
+With plain `SET`s, the tester's script gave 1.03 of the rate with 32,768 in flight. It had given 0.18 to 0.80.
+
+## Wrong guesses
+
+- **That the port was the whole story.** With plain `SET`s the first change was enough. The on-sale got worse with it, since more requests reached the budget's line.
+- That the budget's pace had sunk because commits were slow. Printing its state showed room to spare.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| A window from the measured rate, or from each connection's latency | A slow disk looks like a queue, and the window would close. Only the shards know what waits for CPU. |
+| Stop a request's clock while the port is behind, and nothing else | All reach their deadline together, and the shards idle while the port refuses them. |
+| Count every request that a shard holds | A stuck partition or a crowd of slow scripts would then hold up every loader. |
+
+## What is left
+
+- One core refuses about 30,000 requests a second. With more than about 100,000 waiting at it, answers take over 2 s.
+- Connections share equally. One that wants more than its share waits with those who overload the node, for seconds if they are hundreds.
+- Requests that wait for blocks are not counted as enough, so the shards can still hold 32,768 of those for each port thread.
+- A gateway's own port never rests, since it cannot see the nodes' shards.
