@@ -43,5 +43,5 @@ No answer was wrong. The sales read back 1% of their keys and the short runs 5%,
 
 - **Within the noise:** every median lies in 0.8.0's range, but two. The flat-out p99 is lower, and mostly reads through the gateway are 4% slower. The two versions' ranges overlap in both. 0.8.0's own flat-out rate spans 12%, so a cost of a few percent would not show.
 - **Direct reads may be slower.** Their median fell by 9%, but 0.8.0's own runs span 28%, and runs of 4 s settle nothing. The port now does more for each request, for stops and for the users' rules. That is a guess from the diff, with no profile.
-- **The errors are not traced.** No fault was injected. The worse run had the busiest host, and fell to 101,000 writes/s for 6 s. Three runs cannot tell a regression from chance. Look first at the changes to the dates of unread input (`12cb5e5f`), to a chain's refusals (`62d8bb9b`), and to what waits at a replica (`e2b215aa`).
+- **The errors were [traced later](bugs/new-flat-out-sale-has-errors.md).** No fault was injected. The worse run had the busiest host, and fell to 101,000 writes/s for 6 s. Three runs cannot tell a regression from chance. Look first at the changes to the dates of unread input (`12cb5e5f`), to a chain's refusals (`62d8bb9b`), and to what waits at a replica (`e2b215aa`).
 - **The rate at a p99 of 20 ms was not found.** For 60 s, it lies above 280,000 for both versions. These sales end before the slowest buyers decide, at 120 s, so they read few blocks: 0.025 a write at 280,000, and 0.09 to 0.10 flat out. A longer sale holds less.

@@ -33,6 +33,25 @@ The fifth row refuses nothing at the port, and so answers after 6 to 10 s. Clien
 
 With plain `SET`s, the tester's script gave 1.03 of the rate with 32,768 in flight. It had given 0.18 to 0.80.
 
+## The benchmark
+
+```sh
+scripts/sale BINARY --nodes 3 --cores 3 --partitions 1024 --memory-limit '2 GiB' --sold-seats 0 --rest 1 \
+    --rate 4000 --hold-seconds 300..600 --faults none --duration 47 --overload triple    # or resent
+```
+
+The machine was crowded, and the best rate before an overload was up to 1.5 times that after it. The share is of their mean. The light client is the sale itself. No answer was wrong.
+
+| Overload | Before, % of the best rate | After | The light client's longest gap in a slot, s | Its p99 is within 20 ms after, s |
+|---|---|---|---|---|
+| Three times the rate | 60 | 89, 94, 82 | 0.2, 0.2, 0.2 | 1, 2, 2 |
+| A million resent requests | 75 | 93, 85, **72** | 0.8, 1.1, 1.7 | 1, 2, 1 |
+| Three times, with holds of 5 to 10 s, which expire mostly in the overload | 57 | **76** | 0.2 | 1 |
+| The same with a "light" client of 20,000 writes/s, which is over its share | | **60** | **6.7** | 2 |
+| Three times, with 256 MiB and holds of 20 to 30 s | | **60** | **4.2** | 1 |
+
+These builds lacked that day's changes to reads, holds and the balancer.
+
 ## Wrong guesses
 
 - **That the port was the whole story.** With plain `SET`s the first change was enough. The on-sale got worse with it, since more requests reached the budget's line.
@@ -50,5 +69,7 @@ With plain `SET`s, the tester's script gave 1.03 of the rate with 32,768 in flig
 
 - One core refuses about 30,000 requests a second. With more than about 100,000 waiting at it, answers take over 2 s.
 - Connections share equally. One that wants more than its share waits with those who overload the node, for seconds if they are hundreds.
-- Requests that wait for blocks are not counted as enough, so the shards can still hold 32,768 of those for each port thread.
+- Requests that wait for blocks, memory or the write budget are not counted as enough, so the shards can still hold 32,768 of those for each port thread. That is the likely cause of the last row: most of its refusals were of writes that would have committed late.
+- A connection counts as a backlog whenever its turn leaves input, even a few commands behind a `WATCH`. By reading, it then waits among the deep pipelines.
+- Batches and jobs still check a request's conditions in two places, `first_plain_request` and `take_turn`.
 - A gateway's own port never rests, since it cannot see the nodes' shards.

@@ -103,8 +103,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - Old deadlines on disk can delay the `expired` events of other keys by some seconds.
 - A boot record on a disk that hangs blocks the node's links. Keep it in memory.
 - A failover under heavy load [can pass 1 s](../earlier-performance.md#through-a-rebalance-and-a-crash) on nodes with no cores to spare. [More](../warm-replicas.md)
-- Offered several times its rate, a cluster can fall to about half of it, and clients that resend can keep it slow for over 8 s afterwards. [More](../admission.md)
-- Flat out, with no fault, two on-sales of three had `TRYAGAIN`, and one lost connections. 0.8.0 had neither. It is not traced, and has no test. [More](../cost-of-the-fixes-after-0.8.0.md)
+- Offered three times its rate while short of memory, a cluster kept 60% of it, and a light client's slot had no write for 4 s. [More](../overload.md#what-is-left)
+- Flat out, with no fault, two on-sales of three had `TRYAGAIN`, and one lost connections. Checkpoints fall behind, and a slow verdict follows. It has no test. [More](new-flat-out-sale-has-errors.md)
 - With 4,096 partitions and a `memory_limit` of 128 MiB, small runs' indexes can take two thirds of it under load, and the rate falls to a third. [More](y04-dead-indexes-fill-the-memory.md)
 - If its machine becomes overloaded after `demo` has chosen its rate, the rebalance can last as long as the overload, and client errors then fail the demo. [More](new-demo-blames-loans-on-moves.md)
 - On crowded cores, a loaded node's healthy disk can be called slow. So was one, once, in a stall of a disk that all nodes shared. [More](../checks-of-0.7.0.md#the-testers-scripts)
