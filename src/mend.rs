@@ -136,8 +136,10 @@ fn mend(
         "start any node that has another copy, and run this again. To give up the keys of those \
          blocks instead, add --accept-data-loss"
     );
-    if now.site.has_standby {
+    if now.map.knows_sites() {
         braidstream_standby::announce_loss(admin.clone())?;
+    }
+    if now.site.has_standby {
         print("  its standby may have those keys, so `standby follow` will stop and ask")?;
     }
     // The copy that is least behind lacks the fewest changes.

@@ -1,9 +1,19 @@
 //! Which of two sites has the sales. The `standby` commands and the gateway go by the same rules
 //! (B4 and B6).
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use braidstream_cluster::{Lineage, LineageId, Site};
+
+/// A promotion that cannot fence the other site goes to the next multiple of this generation. So it
+/// outranks whatever was under way there, and ties with one that the other site has made alike.
+pub const BLIND_STEP: u64 = 100;
+
+/// Whether a promotion that could not reach the other site has led to this generation.
+pub fn is_blind(generation: u64) -> bool {
+    generation > 0 && generation.is_multiple_of(BLIND_STEP)
+}
 
 /// What a cluster's map says of its place in a pair. See [`Site`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,12 +54,28 @@ impl Standing {
 
     /// Whether the sales are here, and not at `other`.
     pub fn outranks(&self, other: &Self) -> bool {
-        self.is_paired_with(other) && self.is_selling && self.rank() > other.rank()
+        self.is_paired_with(other)
+            && self.is_selling
+            && self.rank() > other.rank()
+            && !other.may_have_forgotten(self)
     }
 
     /// Whether each was promoted out of the other's reach. Nothing says which was last.
     pub fn ties_with(&self, other: &Self) -> bool {
-        self.is_paired_with(other) && self.is_selling && self.rank() == other.rank()
+        self.is_paired_with(other)
+            && (self.is_selling && other.is_selling)
+            && match self.generation.cmp(&other.generation) {
+                Ordering::Less => self.may_have_forgotten(other),
+                Ordering::Equal => true,
+                Ordering::Greater => other.may_have_forgotten(self),
+            }
+    }
+
+    /// Whether it may have been promoted after `other`, whatever their generations: a recovery can
+    /// take a map back, and the two have not met since its last.
+    fn may_have_forgotten(&self, other: &Self) -> bool {
+        let has_met = self.replaces.is_empty() || other.peers.contains(&self.lineage);
+        self.is_selling && is_blind(self.generation) && !has_met
     }
 
     /// Whether `other` is a second standby of the site that this one has taken the sales from.
@@ -65,7 +91,7 @@ impl Standing {
     }
 
     /// As a cluster that was just deployed to become a standby.
-    fn has_had_no_peer(&self) -> bool {
+    pub(crate) fn has_had_no_peer(&self) -> bool {
         self.peers.is_empty() && self.generation == 0
     }
 }

@@ -15,6 +15,15 @@ fn gateway_of(first: &Rig, second: &Rig) -> Gateway {
     Gateway::start_by(command(&format!("gateway --listen 127.0.0.1:0 --threads 2 --node {nodes}")))
 }
 
+#[track_caller]
+fn assert_waits(first: &Rig, second: &Rig, reason: &str) {
+    let nodes = [first.address(0), second.address(0)].join(",");
+    let mut start = command(&format!("gateway --listen 127.0.0.1:0 --node {nodes}"));
+    start.stderr(std::fs::File::create(first.path("gateway")).unwrap());
+    let _waiting = Process::spawn(start).unwrap();
+    until("it refuses to start", || first.read("gateway").contains(reason));
+}
+
 #[test]
 fn a_gateways_clients_see_no_error_in_a_switchover() {
     let (mut source, mut standby) = start_both(setup(3), setup(1));
@@ -79,12 +88,7 @@ fn a_gateway_leaves_a_source_that_was_replaced_but_not_fenced() {
 fn a_gateway_does_not_choose_between_unrelated_clusters() {
     let (source, mut empty) = start_both(setup(1), setup(1));
     source.say("SET seat ada");
-    let nodes = [empty.address(0), source.address(0)].join(",");
-    let mut start = command(&format!("gateway --listen 127.0.0.1:0 --node {nodes}"));
-    start.stderr(std::fs::File::create(source.path("gateway")).unwrap());
-    let waiting = Process::spawn(start).unwrap();
-    until("it refuses to start", || source.read("gateway").contains("names two clusters"));
-    drop(waiting);
+    assert_waits(&empty, &source, "names two clusters");
 
     empty.cluster.kill(0).unwrap();
     let gateway = gateway_of(&empty, &source);
@@ -93,7 +97,6 @@ fn a_gateway_does_not_choose_between_unrelated_clusters() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_gateway_that_reaches_only_an_empty_site_sells_nothing_there() {
     let (mut lost, mut seller) = start_both(setup(1), setup(1));
     lost.say("SET seat ada");
@@ -108,6 +111,10 @@ fn a_gateway_that_reaches_only_an_empty_site_sells_nothing_there() {
     lost.cluster.issue_token().unwrap();
     lost.start_all();
     seller.cluster.kill(0).unwrap();
-    let sale = gateway_of(&lost, &seller).wire().call("SET seat bob NX");
-    assert_ne!(sale, "OK", "known bug: the empty site sold the seat again");
+    assert_waits(&lost, &seller, "the cluster that answers is empty");
+
+    // A store that is in use may have a dead node's old address among its seeds.
+    lost.disconnect();
+    lost.say("SET shop open");
+    assert_eq!(gateway_of(&lost, &seller).wire().call("GET shop"), "open");
 }

@@ -47,18 +47,21 @@ fn assert_warns_of_a_loss(read: impl Fn(&Rig) -> String) {
     rig.disconnect();
     until("the sale is gone", || rig.try_say("EXISTS seat").is_some_and(|it| it == "0"));
     let said = read(&rig);
-    assert!(said.contains("`mend`"), "known bug: it took the loss, and said only {said:?}");
+    assert!(said.contains("`mend`"), "it took the loss, and said only {said:?}");
+    assert!(!read(&rig).contains("`mend`"), "it warns of the same loss again");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn tail_warns_of_keys_that_mend_gave_up() {
     assert_warns_of_a_loss(|rig| {
         let mut command = rig.command("tail --position position");
         command.stdout(File::create(rig.path("lines")).unwrap());
         command.stderr(File::create(rig.path("said")).unwrap());
         let mut tail = Process::spawn(command).unwrap();
-        until("it has a snapshot", || rig.read("lines").contains("snapshot_end"));
+        rig.say("INCR runs");
+        let run = format!("run{}", rig.say("GET runs"));
+        rig.say(&format!("SET {run} begun"));
+        until("it has caught up", || rig.read("lines").contains(&run));
         tail.signal(Signal::TERM).unwrap();
         assert!(exit_of(&mut tail).success());
         rig.read("said")
@@ -66,7 +69,6 @@ fn tail_warns_of_keys_that_mend_gave_up() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_backup_warns_of_keys_that_mend_gave_up() {
     assert_warns_of_a_loss(|rig| {
         let output = rig.command("backup --to backup").output().unwrap();

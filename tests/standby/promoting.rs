@@ -277,7 +277,6 @@ fn a_follower_stops_and_asks_before_it_copies_a_loss() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_recovered_site_that_was_promoted_last_is_not_outranked() {
     let (mut first, mut second) = start_both(setup(1), setup(3));
     let follower = follow(&first, &second);
@@ -306,9 +305,10 @@ fn a_recovered_site_that_was_promoted_last_is_not_outranked() {
     until("it sells", || second.wire(2).call("SET seat ada") == "OK");
 
     first.start_all();
-    _ = attempt("lost", &second, &first);
+    assert_refused(attempt("lost", &second, &first), "run `standby promote` at the one to keep");
+    assert_eq!(second.wire(2).call("GET seat"), "ada");
+    outcome(second.command_to(2, PROMOTE)).unwrap();
     first.disconnect();
-    let sale = first.say("SET seat bob NX");
-    let is_outranked = sale == "OK" && second.wire(2).call("GET seat").contains("replaced by");
-    assert!(!is_outranked, "known bug: it was fenced, and the other site sold the seat again");
+    assert_says(&first.say("SET seat bob NX"), "has been replaced by");
+    assert_eq!(second.wire(2).call("GET seat"), "ada");
 }

@@ -19,6 +19,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::Database;
+use crate::bulk::count_keys;
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::SILENCE;
@@ -243,15 +244,36 @@ fn with_usual_terms(admin: &Admin, mut welcome: Welcome) -> Welcome {
 fn greet_seeds(admin: &Admin) -> Result<Welcome> {
     let answers = greet(admin, admin.seeds());
     let failures = Vec::from_iter(answers.iter().filter_map(|it| it.as_ref().err().cloned()));
+    let silent = Vec::from_iter(
+        admin.seeds().iter().zip(&answers).filter(|it| it.1.is_err()).map(|it| it.0),
+    );
     let mut welcomes = Vec::from_iter(answers.into_iter().flatten());
     match Lookout::choose(&Vec::from_iter(welcomes.iter().map(|it| it.chart.standing()))) {
-        Some(chosen) => Ok(welcomes.swap_remove(chosen)),
+        Some(chosen) => {
+            ensure_is_in_use(admin, &welcomes[chosen].chart, &silent)?;
+            Ok(welcomes.swap_remove(chosen))
+        }
         None if welcomes.is_empty() => Err(anyhow!(failures.join("; "))),
         None => Err(anyhow!(
             "--node names two clusters that both sell, or of which neither is the other's standby; \
              run `standby follow` between them, or name only one"
         )),
     }
+}
+
+/// An empty cluster may have been deployed to become a standby. Any silent seed that is not its own
+/// may then be the site that sells.
+fn ensure_is_in_use(admin: &Admin, chart: &Chart, silent: &[&String]) -> Result<()> {
+    let stranger = silent.iter().find(|&&seed| chart.members.iter().all(|it| it.1 != *seed));
+    let Some(stranger) = stranger.filter(|_| chart.standing().has_had_no_peer()) else {
+        return Ok(());
+    };
+    ensure!(
+        count_keys(admin)? > 0,
+        "the cluster that answers is empty, and {stranger} may be a site that sells; start that, \
+         or leave it out of --node"
+    );
+    Ok(())
 }
 
 fn has_password(logins: &Logins) -> bool {

@@ -95,9 +95,9 @@ impl Consumer {
             Err(RecvTimeoutError::Timeout) => return Ok(None),
             Err(RecvTimeoutError::Disconnected) => bail!("the consumer has already failed"),
         };
-        let Delivery { mut batch, places, histories, lineage } = delivery;
+        let Delivery { mut batch, places, histories, lineage, losses } = delivery;
         // No sooner, or a cluster that is refused for its history would leave its lineage here.
-        self.position.set_lineage(lineage);
+        self.position.set_format(lineage, losses);
         let (mut places, mut histories) = (places.into_iter(), BTreeMap::from_iter(histories));
         batch.pieces.retain(|(partition, pieces)| {
             let place = places.next().expect("each has one");

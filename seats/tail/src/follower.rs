@@ -36,6 +36,8 @@ const TROUBLE_LIMIT: Millis = 5_000;
 const FORGOTTEN: &str =
     "starting again, since a recovery or over 64 elections hide whether changes were lost";
 
+const MENDED: &str = "`mend` has given up keys, which a full snapshot drops; what was read before may have their last copy";
+
 /// The queue needs no bound: each sender paces itself, and the follower never blocks.
 pub enum Message {
     Status { status: Box<ClusterStatus>, is_fresh: bool },
@@ -55,6 +57,7 @@ pub struct Delivery {
     /// Of the partitions that it takes to another branch.
     pub histories: Vec<(PartitionId, History)>,
     pub lineage: Option<LineageId>,
+    pub losses: u64,
 }
 
 /// The nodes have an older map than the follower. Either they are out of date, or the cluster has
@@ -268,7 +271,11 @@ impl Follower {
         // Requests that share an `Admin` can overtake each other, so an older map alone says nothing.
         if is_fresh || status.map.version() > self.map.version() {
             ensure!(can_follow(&status.map, &self.map), MapWentBack);
-            self.origin.set_lineage(lineage);
+            let has_delivered = self.places.iter().any(|it| it.branch().is_some());
+            if has_delivered && status.site.losses > self.origin.losses() {
+                tracing::warn!("{MENDED}");
+            }
+            self.origin.set_format(lineage, status.site.losses);
             self.follow_map(status.map);
         }
         Ok(())
@@ -346,8 +353,9 @@ impl Follower {
         self.delivery_due = self.now + BATCH_INTERVAL;
         let mut batch = Batch::new(Vec::new(), self.clock_lag.1);
         batch.reading = self.reading.clone();
-        let lineage = self.origin.lineage();
-        let mut delivery = Delivery { batch, places: Vec::new(), histories: Vec::new(), lineage };
+        let (lineage, losses) = (self.origin.lineage(), self.origin.losses());
+        let mut delivery =
+            Delivery { batch, places: Vec::new(), histories: Vec::new(), lineage, losses };
         for partition in (0..self.identity.partitions).map(|index| index as PartitionId) {
             let pieces = self.replicator.state(partition).take();
             let commit = self.replicator.commit(partition);

@@ -40,6 +40,11 @@ enum Format {
     V2 {
         lineage: LineageId,
     },
+    /// With the map's count of `mend`'s losses, once that is above 0.
+    V3 {
+        lineage: LineageId,
+        losses: u64,
+    },
 }
 
 /// A commit point, then the epoch, tag and seqno of its branch. Every later active has that branch,
@@ -89,7 +94,7 @@ impl Position {
         let place = |(seqno, it): (Seqno, Branch)| Place(seqno, it.id.epoch, it.id.tag, it.first);
         let partitions = records.into_iter().map(|it| it.map(place).unwrap_or_default()).collect();
         let mut position = Self { partitions, ..Self::start_of(status)? };
-        position.set_lineage(status.map.lineage().map(|it| it.id));
+        position.set_format(status.map.lineage().map(|it| it.id), status.site.losses);
         Ok(position)
     }
 
@@ -104,12 +109,25 @@ impl Position {
     pub(crate) fn lineage(&self) -> Option<LineageId> {
         match self.format {
             Format::V1 => None,
-            Format::V2 { lineage } => Some(lineage),
+            Format::V2 { lineage } | Format::V3 { lineage, .. } => Some(lineage),
         }
     }
 
     pub(crate) fn set_lineage(&mut self, lineage: Option<LineageId>) {
-        self.format = lineage.map_or(Format::V1, |lineage| Format::V2 { lineage });
+        self.set_format(lineage, self.losses());
+    }
+
+    /// How many of `mend`'s losses its reader has been warned of.
+    pub(crate) fn losses(&self) -> u64 {
+        if let Format::V3 { losses, .. } = self.format { losses } else { 0 }
+    }
+
+    pub(crate) fn set_format(&mut self, lineage: Option<LineageId>, losses: u64) {
+        self.format = match (lineage, losses) {
+            (None, _) => Format::V1,
+            (Some(lineage), 0) => Format::V2 { lineage },
+            (Some(lineage), _) => Format::V3 { lineage, losses },
+        };
     }
 
     pub(crate) fn cluster(&self) -> ClusterId {

@@ -3,15 +3,12 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use braidstream_admin::SiteView;
 use braidstream_cluster::{Site, SiteRole};
+use braidstream_seats::standing::{BLIND_STEP, is_blind};
 
 use super::fence::give_way;
 use super::maps::Overtaken;
 use super::{Control, Roles, names, outranks, standing};
 use crate::{Refused, require};
-
-/// A promotion that cannot fence the other site goes to the next multiple of this generation. So it
-/// outranks whatever was under way there, and ties with one that the other site has made alike.
-const BLIND_STEP: u64 = 100;
 
 const NOT_WHOLE: &str = "this standby is not a whole copy, so it would sell seats again that were \
     sold long ago; run `standby promote` at the other site, or restore a backup if that is lost";
@@ -46,7 +43,10 @@ pub fn promote<C: Control>(
         rival.as_ref().map(|it| &it.1.site).filter(|it| !it.is_selling() && !names(it, &view));
     let third =
         third.map(|it| anyhow!("it has given way to {}, which may be selling", it.peer_name()));
-    if !view.site.is_selling() || rival.as_ref().is_some_and(|it| !outranks(&view, &it.1)) {
+    // A site that sells may have been replaced unawares, or have been recovered from before that.
+    let is_ahead =
+        rival.as_ref().map_or(is_blind(view.site.generation), |it| outranks(&view, &it.1));
+    if !view.site.is_selling() || !is_ahead {
         let mut fenced = None;
         if let Some((old, found)) = rival {
             // Should this command end early, neither site is then a blind step ahead of the other.
@@ -115,7 +115,7 @@ pub fn forget(cluster: &dyn Control) -> Result<bool> {
     Ok(had_standby)
 }
 
-/// Makes the cluster's followers stop and ask, before `mend` gives up keys that their standbys may have.
+/// Before `mend` gives up keys that others may have: followers then stop and ask, and `tail` and backups warn.
 pub fn announce_loss(cluster: &dyn Control) -> Result<()> {
     cluster.update(|change, own| {
         change.site.losses += 1;

@@ -165,8 +165,7 @@ impl World {
     /// Whether the operator's last word was that this site should sell, and not the other.
     pub fn was_promoted_last(&self, site: usize) -> bool {
         let (own, other) = (&self.clusters[site], &self.clusters[1 - site]);
-        // A map that has gone back has forgotten what it knew of the other.
-        own.promoted_at > Some(other.opened_at) && !self.has_recovered
+        own.promoted_at > Some(other.opened_at)
     }
 
     /// The newest, or one that a lagging node still has. Also says whether it is the newest.
@@ -257,7 +256,8 @@ impl World {
             cluster.record.turn = cluster.record.turn.min(map.site().turn);
         }
         let Site { role, generation, .. } = map.site().clone();
-        cluster.maps = vec![map];
+        // It may have forgotten its own promotion.
+        (cluster.maps, cluster.promoted_at) = (vec![map], None);
         self.has_recovered = true;
         self.disturb(format!("{} is recovered as {role:?}, generation {generation}", NAMES[site]));
     }
