@@ -92,8 +92,8 @@ def main() -> None:
     with ExitStack() as stack:
         nodes = Nodes(parser.parse_args().binary, port, stack)
         balancer, *ports = range(port + RELAY_PORTS, port + RELAY_PORTS + 3)
-        command = [sys.executable, HERE / "balancer.py", balancer, *ports]
-        stack.enter_context(process(list(map(str, command))))
+        route = ":".join(map(str, [balancer, *ports]))
+        stack.enter_context(process([sys.executable, str(HERE / "relay.py"), route]))
         first, second = (start_gateway(nodes, it) for it in ports)
         queues = Queues(add_jobs_user(port, balancer), nodes.folder, stack)
 

@@ -1,4 +1,7 @@
-"""Passes TCP connections on, for each FROM:TO pair of ports that is named. SIGSTOP cuts them."""
+"""Passes TCP connections on, for each FROM:TO pair of ports that is named. SIGSTOP cuts them.
+
+Given FROM:TO:TO, it acts as a balancer, and takes the first port that accepts.
+"""
 
 import asyncio
 import sys
@@ -17,16 +20,18 @@ async def pump(reader: StreamReader, writer: StreamWriter) -> None:
     writer.close()
 
 
-async def relay(port: int, reader: StreamReader, writer: StreamWriter) -> None:
-    with suppress(OSError):
-        far_reader, far_writer = await asyncio.open_connection(HOST, port)
-        await asyncio.gather(pump(reader, far_writer), pump(far_reader, writer))
+async def relay(ports: list[int], reader: StreamReader, writer: StreamWriter) -> None:
+    for port in ports:
+        with suppress(OSError):
+            far_reader, far_writer = await asyncio.open_connection(HOST, port)
+            await asyncio.gather(pump(reader, far_writer), pump(far_reader, writer))
+            break
     writer.close()
 
 
 async def main() -> None:
     for pair in sys.argv[1:]:
-        near, far = map(int, pair.split(":"))
+        near, *far = map(int, pair.split(":"))
         await asyncio.start_server(partial(relay, far), HOST, near)
     await asyncio.Event().wait()
 

@@ -79,6 +79,27 @@ fn a_stop_closes_a_connection_behind_a_reply_and_its_transaction() {
 }
 
 #[test]
+fn a_stop_gives_redis_py_notice_with_its_last_reply() {
+    let rig = Rig::start(1);
+    let mut gateway = Gateway::start(&rig);
+    let (mut worker, mut waiter) = (gateway.wire(), gateway.wire());
+    for client in [&mut worker, &mut waiter] {
+        assert_eq!(client.call("client setinfo lib-name redis-py"), "OK");
+    }
+    assert_eq!(worker.call("incr sold"), "1");
+    waiter.send("blpop jobs 0");
+    until("it waits", || worker.call("info clients").contains("blocked_clients:1"));
+    gateway.process.signal(Signal::TERM).unwrap();
+    until("it takes no more clients", || TcpStream::connect(&gateway.address).is_err());
+    // Its library would send the next request at once, unless it found the notice.
+    let (mut replies, mut sold) = (std::iter::repeat_with(|| worker.call("incr sold")), 1);
+    let notice = replies.find(|it| it.parse().map(|it| sold = it).is_err()).unwrap();
+    assert_says(&notice, "LOADING the gateway is stopping");
+    assert_eq!(rig.say("get sold"), sold.to_string());
+    assert!(worker.0.receive().is_err() && waiter.0.receive().is_err());
+}
+
+#[test]
 fn with_an_address_it_passes_for_a_cluster_of_one_node() {
     let rig = Rig::start(3);
     let line = "gateway --listen 127.0.0.1:0 --cluster-address seats.example:6400";

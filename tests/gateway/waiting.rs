@@ -129,8 +129,13 @@ fn a_wake_for_nothing_lets_no_attempt_take_what_is_pushed_later() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_wake_for_a_job_that_another_has_popped_lets_no_attempt_take_a_later_one() {
+    assert_later_job_stays(["lpop jobs", "rpush jobs b"], ["a", "1"]);
+    assert_later_job_stays(["rpush jobs b", "lpop jobs"], ["2", "a"]);
+}
+
+/// The two commands come between a waiter's wake and its attempt.
+fn assert_later_job_stays(commands: [&str; 2], replies: [&str; 2]) {
     let mut rig = Rig::start(1);
     let [mut stalling, other] = [(); 2].map(|()| Gateway::start(&rig));
     let (mut waiter, mut producer) = (stalling.wire(), other.wire());
@@ -141,7 +146,7 @@ fn a_wake_for_a_job_that_another_has_popped_lets_no_attempt_take_a_later_one() {
     stalling.process.pause().unwrap();
     assert_eq!(producer.call("rpush jobs a"), "1");
     sleep(Duration::from_millis(200));
-    assert_eq!([producer.call("lpop jobs"), producer.call("rpush jobs b")], ["a", "1"]);
+    assert_eq!(commands.map(|it| producer.call(it)), replies);
     rig.cluster.pause(0).unwrap();
     stalling.process.signal(Signal::CONT).unwrap();
     sleep(Duration::from_millis(800));
@@ -149,7 +154,7 @@ fn a_wake_for_a_job_that_another_has_popped_lets_no_attempt_take_a_later_one() {
     waiter.0.stream().shutdown(Shutdown::Write).unwrap();
     rig.cluster.resume(0).unwrap();
     waiter.receive();
-    assert_eq!(producer.call("llen jobs"), "1", "known bug: the first wake still lets it take");
+    assert_eq!(producer.call("llen jobs"), "1", "the first wake still lets it take");
 }
 
 #[test]

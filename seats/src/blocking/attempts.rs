@@ -30,6 +30,8 @@ pub struct Attempts {
     skips_line: bool,
     /// See [`Terms::only_looks`].
     pub(super) only_looks: bool,
+    /// Its gateway has asked for that before, so it takes only what it has been shown.
+    pub(super) has_looked: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,6 +99,7 @@ impl Attempts {
             has_supply: false,
             skips_line: false,
             only_looks: false,
+            has_looked: false,
         }
     }
 

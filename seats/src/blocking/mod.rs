@@ -8,6 +8,7 @@
 mod attempts;
 mod lines;
 mod queues;
+mod stock;
 #[cfg(test)]
 mod tests;
 mod waiter;

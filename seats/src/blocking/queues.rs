@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Need, SharedLines, Waiter, Want};
+use super::{Need, READY, STILL_WAITING, SharedLines, Waiter, Want};
 use crate::table::Txn;
 use crate::table::stream::Id;
 
@@ -36,12 +36,24 @@ impl WaitQueues {
         contested.any(|need| is_behind(need) && need.supply(txn) > 0)
     }
 
+    /// Whether there is something to take, which the waiter's gateway must first be shown.
+    pub fn has_news(waiter: &Waiter, needs: &[Need], txn: &mut Txn) -> bool {
+        if !waiter.has_looked() {
+            return false;
+        }
+        let supplied = Vec::from_iter(needs.iter().filter(|it| it.takes() && it.supply(txn) > 0));
+        !supplied.is_empty() && waiter.lines.lock().only_looks(waiter.number, &supplied)
+    }
+
     /// Ends the evaluation of an attempt.
-    pub fn note_attempt(&self, waiter: &Waiter, needs: Arc<[Need]>, waits: bool, txn: &mut Txn) {
+    pub fn note_attempt(&self, waiter: &Waiter, needs: Arc<[Need]>, reply: &[u8], txn: &mut Txn) {
         let Some(supplies) = supplies(&needs, txn) else { return };
         let mut lines = self.lines.get_or_init(|| waiter.lines.clone()).lock();
         lines.note_evaluated(waiter.number, &needs);
-        if waits {
+        if reply == READY {
+            needs.iter().zip(&supplies).for_each(|(need, &it)| lines.show(need, waiter.number, it));
+        }
+        if reply.first() == Some(&STILL_WAITING) {
             needs.iter().zip(supplies).for_each(|(need, supply)| lines.wake(need, supply));
         } else {
             let departure = Departure { number: waiter.number, needs, supplies, change_hash: None };
@@ -54,7 +66,10 @@ impl WaitQueues {
     #[inline]
     pub fn note_writes(&self, txn: &mut Txn) {
         if let Some(lines) = self.lines.get() {
-            wake_for_writes(lines, txn);
+            let departure = self.departure.take();
+            let own = departure.as_ref().filter(|it| it.change_hash.is_none());
+            wake_for_writes(lines, own.map_or(&[], |it| &it.needs), txn);
+            self.departure.set(departure);
         }
     }
 
@@ -82,13 +97,19 @@ impl WaitQueues {
     fn depart(&self, Departure { number, needs, supplies, .. }: &Departure) {
         let Some(mut lines) = self.lines.get().map(|lines| lines.lock()) else { return };
         lines.note_leaving(*number);
-        needs.iter().zip(supplies).for_each(|(need, supply)| lines.wake(need, *supply));
+        for (need, &supply) in needs.iter().zip(supplies) {
+            lines.restock(need, supply);
+            lines.wake(need, supply);
+        }
     }
 
     /// A group ends with its stream, which its consumers must be told.
     pub fn note_expired(&self, key: &[u8]) {
         if let Some(mut lines) = self.lines.get().map(|lines| lines.lock()) {
-            lines.needs_for(key, Id::default()).iter().for_each(|need| lines.prompt(need, 1));
+            for need in lines.needs_for(key, Id::default()) {
+                lines.restock(&need, 0);
+                lines.prompt(&need, 1);
+            }
         }
     }
 
@@ -106,8 +127,9 @@ impl Drop for WaitQueues {
     }
 }
 
+/// A waiter's pop from `departing` counts only once it is staged, or a repeat would find its stock gone.
 #[inline(never)]
-fn wake_for_writes(lines: &SharedLines, txn: &mut Txn) {
+fn wake_for_writes(lines: &SharedLines, departing: &[Need], txn: &mut Txn) {
     let keys = Vec::from_iter(txn.written_keys().filter_map(|key| lines.lock().awaited(key)));
     let mut needs = Vec::new();
     for key in keys {
@@ -115,6 +137,10 @@ fn wake_for_writes(lines: &SharedLines, txn: &mut Txn) {
         needs.extend(lines.lock().needs_for(&key, last_id));
     }
     for (need, supply) in needs.iter().zip(supplies(&needs, txn).unwrap_or_default()) {
+        if departing.contains(need) {
+            continue;
+        }
+        lines.lock().restock(need, supply);
         lines.lock().wake(need, supply);
         // A group that has been made anew lacks the consumers that wait. Each joins it by its attempt.
         if txn.has_created_group && matches!(need.want, Want::Undelivered(_)) {

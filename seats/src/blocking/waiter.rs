@@ -68,14 +68,16 @@ impl Waiter {
     pub fn set_terms(&self, Terms { is_last, only_looks }: Terms) {
         if let Some(attempts) = self.lines.lock().attempts(self.number) {
             attempts.only_looks = only_looks;
+            attempts.has_looked |= only_looks;
             if is_last {
                 attempts.purpose = Purpose::TakeOrGiveUp;
             }
         }
     }
 
-    pub fn only_looks(&self) -> bool {
-        self.lines.lock().attempts(self.number).is_some_and(|it| it.only_looks)
+    /// Whether its gateway lets it take only what it has been shown.
+    pub(super) fn has_looked(&self) -> bool {
+        self.lines.lock().attempts(self.number).is_some_and(|it| it.has_looked)
     }
 
     /// The port has been told that the attempt goes on waiting.

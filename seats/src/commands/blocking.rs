@@ -91,15 +91,14 @@ pub(super) fn attempt(call: &mut Call, number: u64, command: &Command, words: Ar
     };
     let needs = Need::distinct(named.clone());
     let outcome = serve(call, &waiter, &needs, |call| call.run(command.spec, stored));
-    let waits = matches!(outcome, Ok(false));
-    if waits {
+    if matches!(outcome, Ok(false)) {
         call.out.truncate(call.reply_start);
         call.out.push(STILL_WAITING);
         if let Some(words) = reads::with_fixed_ids(words, &named) {
             encode::next_attempt(number, command, words.args(), call.out);
         }
     }
-    call.txn.wait_queues().note_attempt(&waiter, needs, waits, call.txn);
+    call.txn.wait_queues().note_attempt(&waiter, needs, &call.out[call.reply_start..], call.txn);
     outcome.map(drop)
 }
 
@@ -111,9 +110,7 @@ fn serve(
     run: impl FnOnce(&mut Call) -> Outcome,
 ) -> Outcome<bool> {
     let has_rival = WaitQueues::has_rival(waiter, needs, call.txn);
-    let is_ready = !has_rival
-        && waiter.only_looks()
-        && needs.iter().any(|need| need.takes() && need.supply(call.txn) > 0);
+    let is_ready = !has_rival && WaitQueues::has_news(waiter, needs, call.txn);
     let mut has_supply = || needs.iter().any(|need| need.supply(call.txn) > 0);
     match waiter.purpose() {
         Purpose::Cancel(how) => {

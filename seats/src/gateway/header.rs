@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use braidstream_replication::Malformed;
+use braidstream_replication::{MAX_CHANGE_BYTES, Malformed};
 use braidstream_replication::codec::{Reader, put_varint};
 
 use crate::commands::{MAX_REPLY_BYTES, encode};
@@ -112,7 +112,8 @@ impl Header {
 
     /// Adds its record to the change, once its program has run.
     pub fn log(self, sessions: &Sessions, reply: &[u8], time: UnixMillis, txn: &mut Txn) {
-        if let Some(record) = self.record(sessions, (reply, txn.has_effects()), time) {
+        let change_bytes = txn.has_effects().then(|| txn.change_bytes());
+        if let Some(record) = self.record(sessions, (reply, change_bytes), time) {
             RECORD.with_borrow_mut(|bytes| {
                 bytes.clear();
                 record.write(bytes);
@@ -124,7 +125,7 @@ impl Header {
     fn record<'a>(
         self,
         sessions: &Sessions,
-        (reply, has_effects): (&'a [u8], bool),
+        (reply, change_bytes): (&'a [u8], Option<usize>),
         time: UnixMillis,
     ) -> Option<Record<'a>> {
         let Self { gateway, number, floor, fence, role } = self;
@@ -132,10 +133,14 @@ impl Header {
             Role::Fence => Event::Fence { previous: fence, time },
             Role::Request { is_repeatable: true, .. } => return None,
             Role::Request { is_awaited, .. } => {
-                let has_room = |session: &Session| session.has_room(reply, floor);
+                let has_room = |session: &Session| {
+                    let fits = |bytes| bytes + reply.len() <= MAX_CHANGE_BYTES;
+                    session.has_room(reply, floor)
+                        || change_bytes.is_some_and(fits) && session.has_room_for_long(reply, floor)
+                };
                 let kept = sessions.get(gateway).is_some_and(has_room).then_some(reply);
                 // Without this record its successors are refused, until the gateway has the reply.
-                if !(has_effects || (is_awaited && kept.is_some())) {
+                if !(change_bytes.is_some() || (is_awaited && kept.is_some())) {
                     return None;
                 }
                 Event::Request(kept)

@@ -45,6 +45,9 @@ const SHORT_REQUEST_BYTES: usize = 192;
 /// For a blocked client that has ended its input.
 const CLOSING: &[u8] = b"-TRYAGAIN the connection is closing; nothing was applied\r\n";
 
+/// redis-py takes this code for a lost connection.
+const STOPPING: &[u8] = b"-LOADING the gateway is stopping; nothing more was applied\r\n";
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Serving,
@@ -60,6 +63,8 @@ pub(crate) struct Connection {
     phase: Phase,
     /// When it learned that its port is stopping.
     stopping_since: Option<Instant>,
+    /// It needs no [`STOPPING`], or has had that.
+    has_notice: bool,
     input: Vec<u8>,
     /// How much of `input` has been acted on.
     consumed: usize,
@@ -93,6 +98,7 @@ impl Connection {
             socket: Some(Socket::new(stream, admission)),
             phase: Phase::Serving,
             stopping_since: None,
+            has_notice: false,
             input: Vec::new(),
             consumed: 0,
             postponed_bytes: 0,
@@ -223,6 +229,7 @@ impl Connection {
         self.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
         let Some(outcome) = self.session.unless_withdrawn(request.ticket.sequence, outcome) else {
             self.stop_serving();
+            self.has_notice = true;
             // Job workers take an error for the end, and a closed connection for a reason to reconnect.
             return if self.stopping_since.is_some() {
                 Reply::default()
@@ -549,6 +556,14 @@ impl Connection {
         if is_stopping && self.phase == Phase::Closing && self.is_idle() {
             // A library looks for a close before each request, and must find it behind this reply.
             self.socket.iter().for_each(Socket::cork);
+            // A balancer may pass the close on late. redis-py also reconnects if it finds unread bytes.
+            if !std::mem::replace(&mut self.has_notice, true)
+                && dispatch.shared.is_gateway()
+                && self.session.is_redis_py()
+                && !self.session.is_subscriber()
+            {
+                self.output.push(STOPPING);
+            }
         }
         if !self.keeps_last_replies() {
             self.send(dispatch);

@@ -6,7 +6,8 @@
 //!
 //! Any copy may forget a session at any time, but only whole. It may also drop any reply's bytes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use braidstream_replication::Malformed;
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
@@ -14,10 +15,12 @@ use smallvec::SmallVec;
 
 use crate::table::UnixMillis;
 
-/// The longest reply that is remembered.
-pub const MAX_KEPT_REPLY_BYTES: usize = 64 << 10;
-/// What one session's replies may take.
+/// The longest reply that is part of the table's state...
+const MAX_KEPT_REPLY_BYTES: usize = 64 << 10;
+/// ...and what one session's may take.
 const SESSION_REPLY_BYTES: usize = 1 << 20;
+/// The same for its *long* ones, which a copy keeps only in memory. One may hold a popped job.
+const SESSION_LONG_BYTES: usize = 15 << 20;
 /// Past this, the sessions that were used longest ago lose their replies, but not their numbers.
 const TABLE_REPLY_BYTES: usize = 2 << 20;
 /// Past this they are forgotten. With the bound above, the table's state then fits in one chunk.
@@ -118,6 +121,7 @@ struct Totals {
     /// How many requests there is room for.
     capacity: usize,
     reply_bytes: usize,
+    long_bytes: usize,
 }
 
 impl Totals {
@@ -125,12 +129,14 @@ impl Totals {
         self.requests += session.requests.len();
         self.capacity += session.requests.capacity();
         self.reply_bytes += session.reply_bytes;
+        self.long_bytes += session.long_bytes;
     }
 
     fn remove(&mut self, session: &Session) {
         self.requests -= session.requests.len();
         self.capacity -= session.requests.capacity();
         self.reply_bytes -= session.reply_bytes;
+        self.long_bytes -= session.long_bytes;
     }
 
     fn of(list: &[Session]) -> Self {
@@ -172,12 +178,16 @@ pub struct Session {
     /// By number.
     requests: VecDeque<Remembered>,
     reply_bytes: usize,
+    /// They are shared, since an active clones its sessions to stage a change.
+    long_replies: BTreeMap<Number, Arc<[u8]>>,
+    long_bytes: usize,
 }
 
 impl Session {
     fn new(gateway: GatewayId, fence: Number) -> Self {
         let (last_record, unused_for, requests, reply_bytes) = Default::default();
-        Self { gateway, fence, known_since: fence, last_record, unused_for, requests, reply_bytes }
+        let (known_since, (long_replies, long_bytes)) = (fence, Default::default());
+        Self { gateway, fence, known_since, last_record, unused_for, requests, reply_bytes, long_replies, long_bytes }
     }
 
     /// Whether it has every request that was logged behind this fence, down to the floor.
@@ -190,17 +200,32 @@ impl Session {
     }
 
     pub fn requests(&self) -> impl ExactSizeIterator<Item = (Number, Option<&[u8]>)> {
+        let long = |number| self.long_replies.get(&number).map(|it| &**it);
+        self.stored_requests().map(move |(number, reply)| (number, reply.or_else(|| long(number))))
+    }
+
+    /// Without the long replies.
+    fn stored_requests(&self) -> impl ExactSizeIterator<Item = (Number, Option<&[u8]>)> {
         self.requests.iter().map(|(number, reply)| (*number, reply.as_deref()))
     }
 
     /// Whether it may keep this reply, once it has dropped those below `floor`.
     pub fn has_room(&self, reply: &[u8], floor: Number) -> bool {
-        let dropped = self.requests().take_while(|it| it.0 < floor).map(|it| length(it.1));
-        reply.len() <= MAX_KEPT_REPLY_BYTES
-            && self.reply_bytes - dropped.sum::<usize>() + reply.len() <= SESSION_REPLY_BYTES
+        let dropped = self.stored_requests().take_while(|it| it.0 < floor).map(|it| length(it.1));
+        let excess = (self.reply_bytes + reply.len()).saturating_sub(SESSION_REPLY_BYTES);
+        reply.len() <= MAX_KEPT_REPLY_BYTES && (excess == 0 || excess <= dropped.sum())
+    }
+
+    /// The same for one that has no room there.
+    pub fn has_room_for_long(&self, reply: &[u8], floor: Number) -> bool {
+        let dropped: usize = self.long_replies.range(..floor).map(|it| it.1.len()).sum();
+        self.long_bytes - dropped + reply.len() <= SESSION_LONG_BYTES
     }
 
     fn raise_floor(&mut self, floor: Number) {
+        while let Some(first) = self.long_replies.first_entry().filter(|it| *it.key() < floor) {
+            self.long_bytes -= first.remove().len();
+        }
         while let Some((_, reply)) = self.requests.pop_front_if(|it| it.0 < floor) {
             self.reply_bytes -= length(reply.as_deref());
         }
@@ -217,7 +242,9 @@ impl Session {
         self.reply_bytes += length(reply);
     }
 
+    /// The long ones go in any case.
     fn drop_replies_over(&mut self, longest: usize) {
+        (self.long_replies, self.long_bytes) = Default::default();
         for (_, reply) in &mut self.requests {
             self.reply_bytes -= length(reply.take_if(|it| it.len() > longest).as_deref());
         }
@@ -225,6 +252,13 @@ impl Session {
 
     fn apply(&mut self, Record { gateway, number, floor, event }: Record) {
         match event {
+            Event::Request(Some(reply)) if !self.has_room(reply, floor) => {
+                if self.has_room_for_long(reply, floor) {
+                    self.long_replies.insert(number, reply.into());
+                    self.long_bytes += reply.len();
+                }
+                self.remember(number, None);
+            }
             Event::Request(reply) => self.remember(number, reply),
             // An active that had forgotten the session has let an old fence in.
             Event::Fence { .. } if number <= self.fence => {}
@@ -289,7 +323,7 @@ impl Sessions {
             });
         }
         if self.totals.reply_bytes > TABLE_REPLY_BYTES {
-            self.drop_replies_down_to(TABLE_REPLY_BYTES);
+            self.drop_replies_until(|it| it.reply_bytes <= TABLE_REPLY_BYTES, &[SHORT_REPLY_BYTES, 0]);
         }
     }
 
@@ -297,7 +331,7 @@ impl Sessions {
     pub(super) fn age(&mut self, (of_sessions, of_replies): (Visits, Visits)) {
         self.list.retain_mut(|session| {
             session.unused_for += 1;
-            if session.unused_for > of_replies && session.reply_bytes > 0 {
+            if session.unused_for > of_replies && session.reply_bytes + session.long_bytes > 0 {
                 session.drop_replies_over(0);
             }
             session.unused_for <= of_sessions
@@ -334,13 +368,18 @@ impl Sessions {
     }
 
     /// Long replies go first.
-    #[cold]
     pub(super) fn drop_replies_down_to(&mut self, bytes: usize) {
+        let steps = [MAX_KEPT_REPLY_BYTES, SHORT_REPLY_BYTES, 0];
+        self.drop_replies_until(|it| it.reply_bytes + it.long_bytes <= bytes, &steps);
+    }
+
+    #[cold]
+    fn drop_replies_until(&mut self, fits: impl Fn(Totals) -> bool, steps: &[usize]) {
         let places = self.by_last_use();
-        for longest in [SHORT_REPLY_BYTES, 0] {
+        for &longest in steps {
             for &at in &places {
                 let session = &mut self.list[at];
-                if self.totals.reply_bytes > bytes && session.reply_bytes > 0 {
+                if !fits(self.totals) && session.reply_bytes + session.long_bytes > 0 {
                     self.totals.remove(session);
                     session.drop_replies_over(longest);
                     self.totals.add(session);
@@ -357,7 +396,7 @@ impl Sessions {
 
     #[inline]
     pub(super) fn reply_bytes(&self) -> usize {
-        self.totals.reply_bytes
+        self.totals.reply_bytes + self.totals.long_bytes
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -365,7 +404,7 @@ impl Sessions {
             out.extend_from_slice(&session.gateway.to_le_bytes());
             // To 0.8.0, the last says that it has just been used.
             [session.fence, session.known_since, 0].into_iter().for_each(|it| put_varint(out, it));
-            write_requests(session.requests(), out);
+            write_requests(session.stored_requests(), out);
         }
     }
 

@@ -17,7 +17,7 @@ fn a_waiter_that_was_given_up_during_its_attempt_holds_up_no_other() {
         want: Want::Element(Kind::List),
     }]);
     let mut txn = world.table.begin(1, &mut world.workspace.1);
-    world.table.wait_queues.note_attempt(&given_up.waiter, needs, true, &mut txn);
+    world.table.wait_queues.note_attempt(&given_up.waiter, needs, &[STILL_WAITING], &mut txn);
     drop(txn);
     drop(given_up);
 

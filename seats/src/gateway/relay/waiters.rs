@@ -9,7 +9,7 @@ use braidstream_node::Refusal;
 use foldhash::HashMap;
 
 use super::Message;
-use crate::blocking::{Attempts, STILL_WAITING, Terms, Waiter};
+use crate::blocking::{Attempts, READY, STILL_WAITING, Terms, Waiter};
 use crate::commands::{renumber_attempt, waiter_of};
 use crate::gateway::CallId;
 use crate::gateway::wire::Wake;
@@ -51,6 +51,8 @@ impl Waiters {
         let Some((waiter, _)) = self.0.get(&number).filter(|it| it.1 == id) else { return false };
         match reply {
             Ok([STILL_WAITING, ..]) => waiter.keep_waiting(&[]),
+            // Its next attempt may take only what this one has seen.
+            Ok(READY) => {}
             _ => {
                 waiter.end(!reply.is_ok_and(|it| !it.starts_with(b"-")));
                 self.leave(number);

@@ -8,7 +8,7 @@ use super::*;
 use crate::commands::{encode, lookup};
 use crate::gateway::header::Verdict;
 use crate::resp::ArgsBuf;
-use crate::table::Table;
+use crate::table::{MAX_VALUE_BYTES, Table};
 
 const GATEWAY: GatewayId = 7;
 
@@ -286,6 +286,22 @@ fn a_reply_that_is_too_long_to_keep_is_read_again_or_else_ambiguous() {
 }
 
 #[test]
+fn a_long_job_that_was_popped_as_its_link_broke_is_recovered() {
+    for bytes in [100_000, MAX_VALUE_BYTES] {
+        let (mut world, jobs) = (World::new(), ["a", "b"].map(|it| it.repeat(bytes)));
+        jobs.iter().for_each(|job| _ = world.call(&format!("rpush jobs {job}")));
+        world.call("lpop jobs");
+        world.submit(&["lpop jobs"]);
+        let pop = world.calls.remove(0);
+        world.run(&pop).unwrap();
+        world.router.handle_link_down(0);
+        world.router.handle_link_up(0);
+        world.step();
+        assert!(world.finish() == [jobs[1].clone()]);
+    }
+}
+
+#[test]
 fn a_long_reply_that_is_still_on_its_way_after_a_move_is_awaited() {
     let job = "j".repeat(100_000);
     for is_link_lost in [false, true] {
@@ -296,6 +312,8 @@ fn a_long_reply_that_is_still_on_its_way_after_a_move_is_awaited() {
         world.submit(&["lpop jobs", "incr a"]);
         let pop = world.calls.remove(0);
         let reply = world.run(&pop);
+        // The next active has let the reply go.
+        (0..30).for_each(|_| _ = world.table.age_sessions());
         world.calls.clear();
         world.router.handle_link_up(1);
         world.router.set_route(0, Route { active: Some(1), history: 0 });

@@ -292,6 +292,11 @@ impl Session {
         !self.identity.library.is_empty()
     }
 
+    /// Or its fork. A framework adds its own name to the library's.
+    pub fn is_redis_py(&self) -> bool {
+        ["redis-py", "valkey-py"].iter().any(|name| self.identity.library.starts_with(name))
+    }
+
     fn is_phpredis(&self) -> bool {
         self.identity.library == client::PHPREDIS
     }
