@@ -374,8 +374,9 @@ Testers, all models, also read the changes above. They found the tests of `sizes
 | `a_flush_deletes_a_hash_whose_field_expires_meanwhile_and_leaves_new_keys` | It is now `a_flush_fails_if_it_leaves_a_hash_whose_field_expires_meanwhile`. The command must keep the hash, fail and count it, and a second run must delete it. | It demanded the guess that [deleted later writes](bugs/new-flush-deletes-a-written-hash.md). |
 | `a_flush_misses_no_hash_on_disk_while_fields_expire` | The flush is repeated until it succeeds, and then no key may be left. Each failure must count all that are left. | The same. |
 A tester found the two older tests of a stop wrong, since they demanded that a pipeline be cut. The new `a_stop_lets_an_open_transaction_end…` is slightly looser: it would not notice a close that comes a second late.
-The tests for L6 are stricter, or relied on the bug. The simulator's check of `OOM` excuses writes behind a justified one, as the new rule does. The two rewritten tests of `flush` have had no second reader.
-**The balancer of `queue_faults.py` is looser.** The first passed a reply and its close on separately, as a real one may, and [workers can exit behind that](bugs/new-gateway-stop-ends-arq-workers.md). No test covers it now.
+The tests for L6 are stricter, or relied on the bug. The simulator's check of `OOM` excuses writes behind a justified one, as the new rule does.
+A second model has read the two rewritten tests of `flush`. The first is as strict: it pins the exit code, the count and both hashes, though the promise that it checks is weaker. **The second is looser.** Its last run may come after all fields have expired, and a run before that can miss as many hashes as it has counted twice.
+The balancer of `queue_faults.py` was looser for a while. It is the first one again, which passes a reply and its close on separately, and [the gateway was fixed](bugs/new-gateway-stop-ends-arq-workers.md).
 
 ## The old disk of `kill-all-old-disk`
 
@@ -393,3 +394,11 @@ The simulator takes those times from its own network. Seeds that share no rounds
 
 `after_an_overdue_request_the_port_refuses_a_late_backlog_by_itself` demanded [Y88](bugs/y88-port-refuses-beside-idle-tables.md): after one refusal and 4,095 served requests, the port had to refuse a whole backlog beside an idle node.
 The expected failure beside it demanded the opposite of the same set-up. Now the node refuses the whole window in the first, with the same assertions, and the second demands that all of the backlog is served.
+
+## The last losses
+
+| Test | Change | Why |
+|---|---|---|
+| `a_long_reply_that_is_still_on_its_way_after_a_move_is_awaited`, and `a_reply_that_is_too_long_to_keep…`, which is now `a_long_reply_that_is_not_kept…` | The table ages the reply away first. The demands are the same. | A copy now keeps long replies. |
+| `a_young_watch_of_an_absent_key_stands_while_memory_is_short`, an expected failure | It is now `a_watch_that_a_shortage_has_left_in_doubt_is_refused_and_not_failed`, and demands an error. | [The fix](bugs/new-watch-fails-when-memory-is-short.md) refuses. |
+| The expected failures of `tests/standby` for gateways, recoveries and `mend` | Each demands the fix's outcome, and no longer only the bug's absence. `tail`'s waits for a new key, since a second run gets no snapshot. | They pass now. |

@@ -53,6 +53,5 @@ The commit "Simulate two sites under a careless operator" has it with the rules 
 
 ## What is left
 
-- A recovered map has forgotten the promotions that it knew of. If that site is then promoted blindly, the other can outrank it.
-- `promote` at a site that already sells changes nothing unless it reaches the other.
+- A blind `promote` at a site that already sells by a blind promotion changes nothing, so that the command can be run again.
 - The simulator has two sites. Three are tested only on real nodes.

@@ -13,12 +13,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. That gives up all its later writes too, and rarely the whole copy.
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
-- With two sites, a seat can be sold twice: if [a gateway reaches only an empty site](new-gateway-reaches-only-an-empty-site.md), if [a recovered site is promoted blindly](new-recovered-site-is-outranked.md), or if [a promoted partition is mended while it unpacks](new-mend-while-a-promoted-site-unpacks.md).
-- `tail` and backups give no warning of keys that `mend` has given up. [More](new-tail-and-backups-take-a-mend.md)
+- A standby's partition that is mended after its promotion, while it still unpacks, can sell a seat twice. [More](new-mend-while-a-promoted-site-unpacks.md)
 - A sharded subscriber can miss a gateway's first messages in silence, if that dies together with a node. [More](new-first-sharded-message-dies-unnoticed.md)
-- While memory or disk is short, a watch of an absent key can fail with no change. [More](new-watch-fails-when-memory-is-short.md)
 - A planned stop cuts a pipeline that blocks, pauses for 250 ms, or needs over 3 s more. redis-py then repeats its first part, unless it is a transaction. [More](new-stop-cuts-a-pipeline.md)
-- At a gateway, a waiter that closes just after it was woken can take a later job with it, if `LPOP` took the first. [More](new-empty-wake-lets-a-closed-client-take.md)
 - A late change of users can undo a later one if its client's close is lost. Subscribers and removed nodes can go by old rules for a while. [More](../one-order-of-rules.md#what-is-left)
 - A switchover to a standby can move a key's `PEXPIRETIME` by the link's delay: 1 to 4 ms in the tests. [More](../promise-check.md#the-repeat)
 
@@ -128,11 +125,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Gateways
 
-- Behind a balancer that passes a close on late, its stop can still end a job worker, and Celery then loses the job that it had popped. It has no test. [More](new-gateway-stop-ends-arq-workers.md)
 - Its `TRYAGAIN` and `AMBIGUOUS` speak of a missing majority even when only its own link is cut.
 - If three voters of seven nodes are cut from the other four, it refuses the keys that those four serve. [More](y49-gateway-in-a-split.md)
 - When the admin password that its links logged in with is withdrawn, they close, and so do its subscribers. [More](y24-gateway-keeps-old-terms.md)
-- If a node dies or a link breaks just as it pops a job of over 64 KiB, the job is lost, and its client gets `AMBIGUOUS`. [More](y38-drain-throws-away-popped-jobs.md)
 
 ### Access
 
@@ -532,9 +527,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A planned stop cuts a pipeline, and redis-py repeats its first part](new-stop-cuts-a-pipeline.md) |
 | 1 | Fixed | [Two switchovers to different standbys leave two sites selling](new-two-switchovers-leave-two-sellers.md) |
 | 1 | Fixed | [`flush` deleted a hash that was written after it began](new-flush-deletes-a-written-hash.md) |
-| 1 | Open | [A gateway that reaches only an empty site sells there](new-gateway-reaches-only-an-empty-site.md) |
+| 1 | Fixed | [A gateway that reaches only an empty site sells there](new-gateway-reaches-only-an-empty-site.md) |
 | 1 | Open | [A partition that is mended while it unpacks sells half a snapshot](new-mend-while-a-promoted-site-unpacks.md) |
-| 1 | Open | [A recovered site that was promoted last is outranked](new-recovered-site-is-outranked.md) |
+| 1 | Fixed | [A recovered site that was promoted last is outranked](new-recovered-site-is-outranked.md) |
 | 2 | Fixed | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
 | 2 | Fixed | [A long request waits over 2 s behind hundreds of uploads](new-long-request-waits-behind-uploads.md) |
 | 2 | Fixed | [Fresh requests are refused 1.5 s after a burst](new-fresh-requests-get-a-bursts-date.md) |
@@ -696,8 +691,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A standby with some full nodes refused the deletions that would have freed them](new-uneven-standby-stays-full.md) |
 | 2 | Open | [A gateway's first sharded message is lost, and its subscriber stays open](new-first-sharded-message-dies-unnoticed.md) |
 | 2 | Fixed | [After a failover, `import` and `restore` cannot count the keys](new-import-cannot-count-after-a-move.md) |
-| 2 | Open | [`tail` and backups take a lossy `mend` with no warning](new-tail-and-backups-take-a-mend.md) |
-| 2 | Open | [A watch of an absent key fails with no change while memory or disk is short](new-watch-fails-when-memory-is-short.md) |
+| 2 | Fixed | [`tail` and backups take a lossy `mend` with no warning](new-tail-and-backups-take-a-mend.md) |
+| 2 | Fixed | [A watch of an absent key fails with no change while memory or disk is short](new-watch-fails-when-memory-is-short.md) |
 | 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Fixed | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |

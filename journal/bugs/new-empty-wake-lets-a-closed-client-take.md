@@ -12,4 +12,8 @@ Rank 1, fixed. A tester, a model, found it in the fix of [Y37](y37-closed-client
 
 **Cost.** One more round trip, if a wake for nothing is followed by an element. The gateways' protocol 5 has one more frame, which gateways of 0.8.0 are not sent.
 
-**What is left.** A client that closes after it was woken for an element can take one. If a plain `LPOP` has taken that element meanwhile, it can be a later one. `a_wake_for_a_job_that_another_has_popped_lets_no_attempt_take_a_later_one` is expected to fail.
+**The remainder, also fixed.** If a plain `LPOP` took the element that a waiter was woken for, its attempt could take a later one. A line now counts the falls of its supply, and a waiter takes only while some of what it was shown is left. Otherwise it looks again, which costs a round trip. A first look that finds something counts as a showing too. `a_wake_for_a_job_that_another_has_popped_lets_no_attempt_take_a_later_one` has the pop and the push in both orders.
+
+Ending the permission at every push would starve waiters on a busy queue. Ending it only at an empty list misses a push that comes before the pop.
+
+**What is left.** A client that closes while a job that it was shown is still there takes one job, as on Valkey. The count goes by lengths, so that need not be the same job: a list may be used as a stack, or one transaction may pop and push.

@@ -1,6 +1,6 @@
 # A gateway that reaches only an empty site sells there
 
-Rank 1. Open.
+Rank 1. Fixed.
 
 A lost site is deployed anew at its old addresses. A gateway that lists both sites starts before `standby follow`, while the site that sells does not answer. It sells every seat again, until it sees the other site.
 
@@ -8,6 +8,8 @@ A lost site is deployed anew at its old addresses. A gateway that lists both sit
 
 **Cause.** A gateway keeps nothing between starts, and an empty cluster looks like a new store.
 
-**Not tried.** It could wait for every listed address before it takes a cluster that has never had a peer. It cannot tell another site's address from a dead node's old one, so that would keep some gateways of a single site from starting.
+**Fix.** A gateway waits to start if the cluster that answers has never had a peer, holds no key, and lacks a member at some seed that is silent. Waiting for every seed would have stopped the gateways of a single site that still list a removed node. Only an empty cluster can become a standby, so one with keys is a store in use.
 
-**Test.** `a_gateway_that_reaches_only_an_empty_site_sells_nothing_there` is expected to fail.
+**Test.** `a_gateway_that_reaches_only_an_empty_site_sells_nothing_there`, which was expected to fail before.
+
+**Cost.** The first gateway of a new store waits while a seed is down that the map knows by another name. It says which. An empty site still sells to clients that are given only its addresses.

@@ -12,4 +12,8 @@ Rank 1, fixed. A tester, a model, found it.
 
 **Cost.** If the old active hangs, `AMBIGUOUS` comes when its link ends, after 3 s.
 
-**What is left.** A node's death, or a broken link, can still lose such a reply. The client is told `AMBIGUOUS`.
+**The remainder, also fixed.** A node's death, or a broken link, still lost such a reply. A write now logs its long reply too, up to 15 MiB for each gateway thread and partition. Copies keep it in memory, within the same bound for the node, and leave it out of their state, which must fit in one chunk. `a_long_job_that_was_popped_as_its_link_broke_is_recovered` pops 100 kB and 8 MB.
+
+Through a gateway, a pop of over 64 KiB now writes the job to the log once more. The other way was to show the gateway the reply first, and pop only if it is still the same. That logs nothing, but ten workers would each fetch the same job, and a random reply would never match.
+
+**What is left.** A copy that has since restarted, taken a snapshot or run out of room may lack the reply. The client is then told `AMBIGUOUS`.

@@ -105,7 +105,15 @@ impl Executor {
     fn transaction(&mut self, call: &mut Call, mut watches: Reader, steps: Steps) -> Outcome {
         while !watches.is_empty() {
             let (key, version, stamp) = (watches.bytes()?, watches.varint()?, watches.varint()?);
-            if !call.txn.is_unchanged(key, Watch { version, stamp }) {
+            let watch = Watch { version, stamp };
+            if !call.txn.is_unchanged(key, watch) {
+                // A nil would say that another client has written the key.
+                if call.txn.cannot_check(key, watch) {
+                    return Err(Failure::text(
+                        "EXECABORT the node is too short of memory or disk to check a watch of an \
+                         absent key; nothing was applied, so start again from WATCH",
+                    ));
+                }
                 write::null_array(call.out, call.protocol);
                 return Ok(());
             }

@@ -94,7 +94,7 @@ impl<'a> Base<'a> {
     }
 
     #[inline(always)]
-    fn record(self, key: Key) -> Option<Record<'a>> {
+    pub(super) fn record(self, key: Key) -> Option<Record<'a>> {
         let items = &self.table.items;
         let Some(item) = self.item(key) else { return items.residency.cold()?.record(key.bytes) };
         let record = item.record_over(|| items.get(key), items.residency.cold());

@@ -103,6 +103,13 @@ impl Txn<'_, '_> {
         })
     }
 
+    /// Whether a shortage has purged the young tombstones that would show if this absent key has changed.
+    pub fn cannot_check(&mut self, key: &[u8], watch: Watch) -> bool {
+        let (items, hashed) = (&self.base.table.items, self.key(key));
+        (items.youth.after()..items.purged).contains(&watch.version)
+            && self.base.record(hashed).is_none()
+    }
+
     fn exists(&self, key: &[u8]) -> bool {
         self.peek(self.key(key)).is_some()
     }

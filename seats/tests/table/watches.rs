@@ -218,19 +218,3 @@ fn a_watch_that_ends_a_hold_stands_just_after_an_election() {
     active.commit(|txn| watch = Some(txn.watch(b"seat")));
     assert!(active.table.begin(NOW, &mut active.scratch).is_unchanged(b"seat", watch.unwrap()));
 }
-
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_young_watch_of_an_absent_key_stands_while_memory_is_short() {
-    let mut active = Active::default();
-    active.table.keep_young_tombstones();
-    active.commit(|txn| txn.set(b"other", b"", None).unwrap());
-    let watch = active.table.begin(NOW, &mut active.scratch).watch(b"seat");
-    let holds = |it: &mut Active| it.table.begin(NOW, &mut it.scratch).is_unchanged(b"seat", watch);
-    active.commit(|txn| assert!(txn.delete(b"other")));
-    active.table.age_tombstones();
-    assert!(holds(&mut active));
-    // A node that is short of memory or disk does this for the changes of a second ago.
-    while active.table.purge_tombstones(active.seqno) {}
-    assert!(holds(&mut active), "known bug: another key's deletion failed the watch");
-}

@@ -8,7 +8,7 @@ use super::*;
 use crate::commands::{encode, lookup};
 use crate::gateway::header::Verdict;
 use crate::resp::ArgsBuf;
-use crate::table::{MAX_VALUE_BYTES, Table};
+use crate::table::Table;
 
 const GATEWAY: GatewayId = 7;
 
@@ -115,6 +115,10 @@ impl World {
         self.router.handle_link_up(0);
         self.step();
         calls
+    }
+
+    fn forget_replies(&mut self) {
+        (0..30).for_each(|_| _ = self.table.age_sessions());
     }
 
     fn forget_sessions(&mut self) {
@@ -270,7 +274,7 @@ fn after_a_forced_election_a_write_in_doubt_is_ambiguous() {
 }
 
 #[test]
-fn a_reply_that_is_too_long_to_keep_is_read_again_or_else_ambiguous() {
+fn a_long_reply_that_is_not_kept_is_read_again_or_else_ambiguous() {
     let (mut world, poster) = (World::new(), "p".repeat(100_000));
     world.call(&format!("set a {poster}"));
     // From now on it has room for such replies.
@@ -282,21 +286,18 @@ fn a_reply_that_is_too_long_to_keep_is_read_again_or_else_ambiguous() {
     world.call("get a");
     world.submit(&["getdel a"]);
     world.break_link(1);
-    assert_eq!(world.finish(), ["Ambiguous"]);
+    world.forget_replies();
+    assert!(world.finish() == ["Ambiguous"]);
 }
 
 #[test]
 fn a_long_job_that_was_popped_as_its_link_broke_is_recovered() {
-    for bytes in [100_000, MAX_VALUE_BYTES] {
+    for bytes in [100_000, 8_000_000] {
         let (mut world, jobs) = (World::new(), ["a", "b"].map(|it| it.repeat(bytes)));
         jobs.iter().for_each(|job| _ = world.call(&format!("rpush jobs {job}")));
         world.call("lpop jobs");
         world.submit(&["lpop jobs"]);
-        let pop = world.calls.remove(0);
-        world.run(&pop).unwrap();
-        world.router.handle_link_down(0);
-        world.router.handle_link_up(0);
-        world.step();
+        world.break_link(1);
         assert!(world.finish() == [jobs[1].clone()]);
     }
 }
@@ -312,8 +313,7 @@ fn a_long_reply_that_is_still_on_its_way_after_a_move_is_awaited() {
         world.submit(&["lpop jobs", "incr a"]);
         let pop = world.calls.remove(0);
         let reply = world.run(&pop);
-        // The next active has let the reply go.
-        (0..30).for_each(|_| _ = world.table.age_sessions());
+        world.forget_replies();
         world.calls.clear();
         world.router.handle_link_up(1);
         world.router.set_route(0, Route { active: Some(1), history: 0 });
