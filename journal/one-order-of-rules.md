@@ -53,6 +53,22 @@ On four crowded cores, a named user's `GET` took 457 µs at a node and the defau
 - A removed node can ask no table. It takes logins by its last rules until it exits, since a library that is refused its login follows no redirect. Such a client gets no data. `a_removed_node_takes_no_password_that_it_cannot_check` shows both, and is expected to fail.
 - A gateway of 0.8.0 stamps nothing, and keeps its old ways until it is upgraded.
 
+### Why the first three stay
+
+**The lost close has no fix.** Take two runs. In one, a client sends an edit, gives up, and sends a later one through another node, while the first is delayed. In the other, a second operator sends that first edit just after the later one was confirmed. The nodes get the same bytes at the same times. The edit must be refused in one run and applied in the other, and the protocol has no field for what its sender had seen.
+The nearest rule refuses an edit if the users have changed since its connection's last reply. Every pool of two connections would then get errors in plain use, and a new connection has no last reply. It is the same with any write whose client gives up.
+
+**A removed node has no right answer.** It hears of no edit, so it gives one reply in a run where the password was withdrawn and in one where it was not. It could close the connection instead, but a library then raises an error, which a planned removal must not cause. The login gives nothing but redirects.
+
+**Subscribers could be fixed, and nothing was built.**
+
+| Option, weighed on paper | What stands in its way |
+|---|---|
+| A subscriber confirms the rules before each batch of messages | A request for each subscriber and batch. A connection asks one question at a time, so one that also blocks would hear nothing. |
+| The courier confirms them once for each round | The most promising. It needs a way to ask a table with no connection, and a second queue so that other subscribers do not wait. |
+| Messages name the rules that they were published under | Four kinds of sender and two formats change, and an expiry's event has no round that could vouch for it. |
+| An edit waits for every member | It then fails while any is away, or trusts a timeout. |
+
 ## Tests
 
 `tests/gateway/one_order.rs` edits a user and a library through pauses, kills and cuts of nodes and a gateway. It checks the edits, logins and calls for one order, and fails on 0.8.0. So does each test in `tests/gateway/edits.rs`, which also has the two that are expected to fail.

@@ -40,5 +40,5 @@ The closing stays, for gateways of 0.8.0. A gateway forgets the epochs when it h
 
 ## What is left
 
-- A node that no gateway has ever reached misses the loss if a gateway's first messages die with that gateway and its carrier at once.
+- A node that no gateway has ever reached misses the loss if its peer's [word of a gateway](bugs/new-first-sharded-message-dies-unnoticed.md) dies with the first messages.
 - A subscriber that connects to every node must order their events itself.

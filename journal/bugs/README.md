@@ -13,9 +13,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. That gives up all its later writes too, and rarely the whole copy.
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
-- A standby's partition that is mended after its promotion, while it still unpacks, can sell a seat twice. [More](new-mend-while-a-promoted-site-unpacks.md)
-- A sharded subscriber can miss a gateway's first messages in silence, if that dies together with a node. [More](new-first-sharded-message-dies-unnoticed.md)
-- A planned stop cuts a pipeline that blocks, pauses for 250 ms, or needs over 3 s more. redis-py then repeats its first part, unless it is a transaction. [More](new-stop-cuts-a-pipeline.md)
+- A sharded subscriber can miss a gateway's first messages in silence, if that dies together with a node that was cut off just before their link. [More](new-first-sharded-message-dies-unnoticed.md)
+- A planned stop cuts a pipeline whose sender pauses for 250 ms. redis-py then repeats its first part, unless it is a transaction. [More](new-stop-cuts-a-pipeline.md)
 - A late change of users can undo a later one if its client's close is lost. Subscribers and removed nodes can go by old rules for a while. [More](../one-order-of-rules.md#what-is-left)
 - A switchover to a standby can move a key's `PEXPIRETIME` by the link's delay: 1 to 4 ms in the tests. [More](../promise-check.md#the-repeat)
 
@@ -689,7 +688,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A starting gateway takes one node's old password](new-starting-gateway-takes-an-old-password.md) |
 | 2 | Fixed | [After a switchover, no gateway started that also listed a second standby](new-gateway-beside-a-second-standby.md) |
 | 2 | Fixed | [A standby with some full nodes refused the deletions that would have freed them](new-uneven-standby-stays-full.md) |
-| 2 | Open | [A gateway's first sharded message is lost, and its subscriber stays open](new-first-sharded-message-dies-unnoticed.md) |
+| 2 | Partly fixed | [A gateway's first sharded message is lost, and its subscriber stays open](new-first-sharded-message-dies-unnoticed.md) |
 | 2 | Fixed | [After a failover, `import` and `restore` cannot count the keys](new-import-cannot-count-after-a-move.md) |
 | 2 | Fixed | [`tail` and backups take a lossy `mend` with no warning](new-tail-and-backups-take-a-mend.md) |
 | 2 | Fixed | [A watch of an absent key fails with no change while memory or disk is short](new-watch-fails-when-memory-is-short.md) |

@@ -1,6 +1,6 @@
 # A planned stop cuts a pipeline, and redis-py repeats its first part
 
-Rank 1, fixed but for very slow pipelines. A tester, a model, found it in the fix of [Y30](y30-stop-drops-replies.md).
+Rank 1, fixed but for pipelines that pause. A tester, a model, found it in the fix of [Y30](y30-stop-drops-replies.md).
 
 **How it showed.** Stock redis-py clients sent pipelines of 1,000 `INCR`s through a gateway's stop. 45 of 160 had up to 984 applied twice, and saw no error. In 0.8.0, 2 of 96 did.
 
@@ -12,4 +12,6 @@ Rank 1, fixed but for very slow pipelines. A tester, a model, found it in the fi
 
 **Cost.** In a stop, such a client's last replies come 250 ms late. One that never pauses is served for 3 s more. The stop's deadlines are the same.
 
-**What is left.** The protocol does not mark a pipeline's end, and a stop cannot wait for ever. A pipeline is still cut if its sender pauses for 250 ms, if it is not all started after 3 s, or at a command that blocks. `a_stop_answers_the_whole_of_a_pipeline_that_comes_with_a_long_pause` is expected to fail.
+**Pipelines that are slow or block.** These were still cut. redis-py now gets `UNAVAILABLE` for each request that the stop will not start, and for a blocking command behind others. It then has every reply, so it raises the error and repeats nothing. `a_stop_leaves_redis_py_no_reason_to_repeat_a_pipeline_that_is_slow_or_blocks` shows both. Libraries that resend only what is unanswered are better off with the close.
+
+**What is left.** A pipeline whose sender pauses for 250 ms looks just like one that has ended, and whose sender awaits its last replies. To wait longer only moves the case, and delays every pipelining client. To refuse whatever comes later would fail the clients that keep one connection, which now reconnect unharmed. `a_stop_answers_the_whole_of_a_pipeline_that_comes_with_a_long_pause` is expected to fail.

@@ -152,7 +152,6 @@ fn moves_swap_no_events_and_close_no_subscriber() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_node_that_no_gateway_has_reached_closes_those_who_missed_its_first_message() {
     let mut rig = Setup::nodes(3).shim_and_proxies().edit(|it| it.pin_actives = true).open();
     let direct = rig.config(2).client_listen().to_string();
@@ -166,6 +165,7 @@ fn a_node_that_no_gateway_has_reached_closes_those_who_missed_its_first_message(
         }
     });
     rig.start_all();
+    until("all can read of gateways", || rig.node_status(0).map_version >= rig.status().map_version && rig.status().map.cluster_version() >= 4);
     let channel = name_at(&rig, 2);
     let [mut plain, mut sharded] = ["subscribe", "ssubscribe"].map(|command| {
         let mut wire = Wire(braidstream_rig::connect(&direct));
@@ -187,5 +187,5 @@ fn a_node_that_no_gateway_has_reached_closes_those_who_missed_its_first_message(
     // This shows that node 2 has noticed the crash.
     assert!(was_closed(&plain.0.receive()));
     let reply = sharded.0.call(&["ping"]).map(|it| show(&it));
-    assert!(!reply.is_ok_and(|it| it == "pong "), "known bug: it has no message, and stays open");
+    assert!(!reply.is_ok_and(|it| it == "pong "), "it has no message, and stays open");
 }

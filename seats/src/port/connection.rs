@@ -48,6 +48,9 @@ const CLOSING: &[u8] = b"-TRYAGAIN the connection is closing; nothing was applie
 /// redis-py takes this code for a lost connection.
 const STOPPING: &[u8] = b"-LOADING the gateway is stopping; nothing more was applied\r\n";
 
+/// For the rest of a pipeline that a stop has given up on. No library resends at this code.
+const CUT_SHORT: &[u8] = b"-UNAVAILABLE the server is stopping; this was not applied\r\n";
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Serving,
@@ -65,6 +68,8 @@ pub(crate) struct Connection {
     stopping_since: Option<Instant>,
     /// It needs no [`STOPPING`], or has had that.
     has_notice: bool,
+    /// The rest of its pipeline gets [`CUT_SHORT`].
+    is_cut_short: bool,
     input: Vec<u8>,
     /// How much of `input` has been acted on.
     consumed: usize,
@@ -99,6 +104,7 @@ impl Connection {
             phase: Phase::Serving,
             stopping_since: None,
             has_notice: false,
+            is_cut_short: false,
             input: Vec::new(),
             consumed: 0,
             postponed_bytes: 0,
@@ -178,9 +184,18 @@ impl Connection {
         let is_good_moment =
             !self.session.has_transaction() && (is_waiting || !dispatch.shared.is_gateway());
         let now = dispatch.now;
-        if (is_good_moment || now - since >= PARTING_TIME)
-            && (!self.may_be_in_pipeline(has_input, now) || now - since >= PIPELINE_TIME)
+        let is_in_pipeline = self.may_be_in_pipeline(has_input, now);
+        if !is_good_moment && now - since < PARTING_TIME
+            || is_in_pipeline && now - since < PIPELINE_TIME
         {
+            return;
+        }
+        // If any reply were missing, redis-py would repeat the requests that have applied.
+        let is_cut = is_in_pipeline || self.session.has_wait() && self.session.order.is_behind_others();
+        if is_cut && self.session.is_redis_py() && !self.session.has_transaction() {
+            self.is_cut_short = true;
+            self.session.cancel_wait();
+        } else {
             self.stop_serving();
         }
     }
@@ -228,6 +243,9 @@ impl Connection {
         self.arrivals.note_answer(outcome.as_ref().err().copied(), dispatch.now);
         self.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
         let Some(outcome) = self.session.unless_withdrawn(request.ticket.sequence, outcome) else {
+            if self.is_cut_short {
+                return CUT_SHORT.to_vec().into();
+            }
             self.stop_serving();
             self.has_notice = true;
             // Job workers take an error for the end, and a closed connection for a reason to reconnect.
@@ -788,7 +806,10 @@ impl Connection {
         let is_long = request.consumed >= LONG_REQUEST_BYTES;
         self.consumed += request.consumed;
         self.needs_input = self.consumed == self.input.len();
-        if !request.args.is_empty()
+        if self.is_cut_short && !request.args.is_empty() {
+            self.session.usage.last_request = dispatch.now;
+            self.output.push(CUT_SHORT);
+        } else if !request.args.is_empty()
             && let Some(socket) = &mut self.socket
         {
             if std::mem::take(&mut self.postponed_bytes) == 0 {

@@ -9,6 +9,8 @@ pub(crate) struct Order {
     position: u64,
     /// It has sent a request before it had the reply to the one before.
     has_pipelined: bool,
+    /// Its latest request was such a one.
+    is_behind_others: bool,
     /// A write may have applied since it last had all its replies.
     has_written: bool,
     is_sent_away: bool,
@@ -28,12 +30,13 @@ impl Order {
     pub fn new(connection: u64) -> Self {
         let (position, has_pipelined, has_written, is_sent_away, is_late) = Default::default();
         let chains = Chains::new(connection);
-        Self { chains, position, has_pipelined, has_written, is_sent_away, is_late }
+        let is_behind_others = false;
+        Self { chains, position, has_pipelined, is_behind_others, has_written, is_sent_away, is_late }
     }
 
     #[inline]
     pub fn note_request(&mut self, position: u64, follows_unanswered: bool) {
-        self.position = position;
+        (self.position, self.is_behind_others) = (position, follows_unanswered);
         self.has_pipelined |= follows_unanswered;
     }
 
@@ -65,6 +68,10 @@ impl Order {
 
     pub fn has_pipelined(&self) -> bool {
         self.has_pipelined
+    }
+
+    pub fn is_behind_others(&self) -> bool {
+        self.is_behind_others
     }
 
     /// It ends once all that has arrived is answered.

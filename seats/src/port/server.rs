@@ -18,7 +18,7 @@ use crate::Database;
 use crate::commands::summarise;
 use crate::gateway::relay::{self, Relay};
 use crate::gateway::uplinks;
-use crate::port::shared::{LOST_MESSAGES, Role, Shared, ThreadShare, lock};
+use crate::port::shared::{HAS_GATEWAY, LOST_MESSAGES, Role, Shared, ThreadShare, lock};
 use crate::port::worker::{Message, Worker};
 use crate::port::{Counters, Topology, acceptor};
 use crate::pubsub::courier::{self, Audience, drop_subscribers};
@@ -226,7 +226,7 @@ impl ClientPort for Port {
         if messages == LOST_MESSAGES {
             let audience = Audience::Broadcasts { with_sharded: true };
             return drop_subscribers(audience, "another node lost messages");
-        } else if messages::read(messages).next().is_some_and(|it| it.stamp.is_some()) {
+        } else if messages == HAS_GATEWAY || messages::read(messages).next().is_some_and(|it| it.stamp.is_some()) {
             self.shared.note_gateway();
         }
         courier::send_heard(messages);

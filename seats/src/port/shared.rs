@@ -33,6 +33,8 @@ use crate::rules::PortRules;
 
 /// A broadcast with no messages says that its sender has lost some.
 pub(crate) const LOST_MESSAGES: &[u8] = &[];
+/// This one, which has none either, says that its sender may carry a gateway's sharded messages.
+pub(crate) const HAS_GATEWAY: &[u8] = &[0];
 
 /// Whose port it is.
 pub(crate) enum Role {

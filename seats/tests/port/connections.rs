@@ -193,6 +193,30 @@ fn a_stop_that_has_given_up_on_a_pipeline_starts_none_of_its_rest() {
 }
 
 #[test]
+fn a_stop_leaves_redis_py_no_reason_to_repeat_a_pipeline_that_is_slow_or_blocks() {
+    let node = Node::start();
+    let [mut slow, mut blocked] = [(); 2].map(|()| node.connect());
+    for client in [&mut slow, &mut blocked] {
+        assert_eq!(client.call("client setinfo lib-name redis-py"), "OK");
+    }
+    blocked.send("incr m\nblpop jobs 0\nincr m");
+    node.wait_for(|counters| counters.blocked == 1);
+    node.set_paused(true);
+    slow.send(&"incr n\n".repeat(5_000));
+    let started = node.settled().requests_in_flight as usize;
+    let stopping = begin_stop(&node);
+    // A pipeline gets 3 s.
+    thread::sleep(Duration::from_secs(4));
+    node.set_paused(false);
+    for (mut client, applied, sent) in [(blocked, 1, 3), (slow, started, 5_000)] {
+        (1..=applied).for_each(|n| assert_eq!(client.receive(), n.to_string()));
+        (applied..sent).for_each(|_| assert!(client.receive().starts_with("-UNAVAILABLE")));
+        assert!(applied < sent && client.is_at_end());
+    }
+    stopping.join().unwrap();
+}
+
+#[test]
 fn a_stop_answers_the_whole_of_a_pipeline_and_nothing_of_the_next() {
     let node = Node::start();
     let mut client = node.connect();

@@ -30,11 +30,13 @@ use crate::gateway::CallId;
 use crate::gateway::chart::Chart;
 use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES};
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
-use crate::port::{ANSWER_TIME, Admission, LOST_MESSAGES, STALL_TIMEOUT, Shared};
+use crate::port::{ANSWER_TIME, Admission, HAS_GATEWAY, LOST_MESSAGES, STALL_TIMEOUT, Shared};
 use crate::pubsub::courier::{self, Receipt};
 use crate::pubsub::{messages, untold};
 use crate::resp::write;
 use crate::table::FIRST_VERSION_WITH_NOTES;
+
+const FIRST_VERSION_WITH_ANNOUNCEMENTS: u32 = 4;
 
 /// A link is not read while it has this many requests open...
 const LINK_REQUESTS: usize = 64 << 10;
@@ -313,6 +315,7 @@ impl Relay {
         };
         tracing::info!(%address, "a gateway has connected");
         self.shared.note_gateway();
+        self.announce_gateway();
         let welcome = Welcome {
             node: self.shared.config.node,
             commands: COMMANDS.iter().map(|spec| spec.info.name.into()).collect(),
@@ -349,7 +352,18 @@ impl Relay {
         links.for_each(|(link, _)| link.output.extend_from_slice(&frame));
     }
 
+    /// A peer that no gateway reaches must know of them before this node can die with their messages.
+    fn announce_gateway(&self) {
+        if self.map.cluster_version() >= FIRST_VERSION_WITH_ANNOUNCEMENTS {
+            self.shared.gateway.broadcast(HAS_GATEWAY.into());
+        }
+    }
+
     fn take_map(&mut self, map: Map) {
+        let starts = |map: &Map| map.members().map(|it| it.incarnation).max();
+        if !self.peers.is_empty() && starts(&map) != starts(&self.map) {
+            self.announce_gateway();
+        }
         self.map = map;
         let chart = if self.peers.is_empty() { None } else { Chart::of(&self.map) };
         if let Some(chart) = chart.filter(|it| self.chart.as_ref() != Some(it)) {
