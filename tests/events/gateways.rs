@@ -165,7 +165,10 @@ fn a_node_that_no_gateway_has_reached_closes_those_who_missed_its_first_message(
         }
     });
     rig.start_all();
-    until("all can read of gateways", || rig.node_status(0).map_version >= rig.status().map_version && rig.status().map.cluster_version() >= 4);
+    until("all can read of gateways", || {
+        rig.node_status(0).map_version >= rig.status().map_version
+            && rig.status().map.cluster_version() >= 4
+    });
     let channel = name_at(&rig, 2);
     let [mut plain, mut sharded] = ["subscribe", "ssubscribe"].map(|command| {
         let mut wire = Wire(braidstream_rig::connect(&direct));

@@ -148,7 +148,8 @@ impl Lines {
     /// Whether this attempt must take nothing from `needs`, which all have some supply.
     pub(super) fn only_looks(&mut self, number: u64, needs: &[&Need]) -> bool {
         let is_left = |need: &&Need| {
-            let line = self.by_key.get(&need.key).and_then(|it| it.0.get(it.find(&need.want).ok()?));
+            let line =
+                self.by_key.get(&need.key).and_then(|it| it.0.get(it.find(&need.want).ok()?));
             line.and_then(|it| it.stock.as_ref()).is_some_and(|it| it.has_any_for(number))
         };
         let Some((attempts, _)) = self.waiters.get_mut(&number) else { return false };
@@ -216,7 +217,12 @@ impl Lines {
     }
 
     /// Goes through a line's first waiters, for as long as `goes_on` says.
-    fn visit(&mut self, need: &Need, most: usize, mut goes_on: impl FnMut(u64, &mut Attempts) -> bool) {
+    fn visit(
+        &mut self,
+        need: &Need,
+        most: usize,
+        mut goes_on: impl FnMut(u64, &mut Attempts) -> bool,
+    ) {
         let line = self.by_key.get(&need.key).and_then(|lines| lines.get(&need.want));
         let mut first = line.into_iter().flatten().take(most.min(WAKE_WINDOW));
         first.all(|number| {

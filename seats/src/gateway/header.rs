@@ -2,8 +2,8 @@
 
 use std::cell::RefCell;
 
-use braidstream_replication::{MAX_CHANGE_BYTES, Malformed};
 use braidstream_replication::codec::{Reader, put_varint};
+use braidstream_replication::{MAX_CHANGE_BYTES, Malformed};
 
 use crate::commands::{MAX_REPLY_BYTES, encode};
 use crate::table::sessions::{

@@ -191,7 +191,8 @@ impl Connection {
             return;
         }
         // If any reply were missing, redis-py would repeat the requests that have applied.
-        let is_cut = is_in_pipeline || self.session.has_wait() && self.session.order.is_behind_others();
+        let is_cut =
+            is_in_pipeline || self.session.has_wait() && self.session.order.is_behind_others();
         if is_cut && self.session.is_redis_py() && !self.session.has_transaction() {
             self.is_cut_short = true;
             self.session.cancel_wait();

@@ -31,7 +31,15 @@ impl Order {
         let (position, has_pipelined, has_written, is_sent_away, is_late) = Default::default();
         let chains = Chains::new(connection);
         let is_behind_others = false;
-        Self { chains, position, has_pipelined, is_behind_others, has_written, is_sent_away, is_late }
+        Self {
+            chains,
+            position,
+            has_pipelined,
+            is_behind_others,
+            has_written,
+            is_sent_away,
+            is_late,
+        }
     }
 
     #[inline]

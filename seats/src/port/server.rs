@@ -226,7 +226,9 @@ impl ClientPort for Port {
         if messages == LOST_MESSAGES {
             let audience = Audience::Broadcasts { with_sharded: true };
             return drop_subscribers(audience, "another node lost messages");
-        } else if messages == HAS_GATEWAY || messages::read(messages).next().is_some_and(|it| it.stamp.is_some()) {
+        } else if messages == HAS_GATEWAY
+            || messages::read(messages).next().is_some_and(|it| it.stamp.is_some())
+        {
             self.shared.note_gateway();
         }
         courier::send_heard(messages);
@@ -241,8 +243,9 @@ impl ClientPort for Port {
     /// Waits at most 8 s at a node.
     fn stop(&self) {
         let (door, threads) = std::mem::take(&mut *self.running.lock().expect("a panic aborts"));
-        drop(door);
+        // First, so that whoever finds the door shut also finds its connections stopping.
         self.shared.threads.iter().for_each(|thread| thread.outbox.send(Message::Stop));
+        drop(door);
         self.tell_relay(relay::Message::Stop);
         for thread in threads {
             if thread.join().is_err() {

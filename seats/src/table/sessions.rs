@@ -187,7 +187,17 @@ impl Session {
     fn new(gateway: GatewayId, fence: Number) -> Self {
         let (last_record, unused_for, requests, reply_bytes) = Default::default();
         let (known_since, (long_replies, long_bytes)) = (fence, Default::default());
-        Self { gateway, fence, known_since, last_record, unused_for, requests, reply_bytes, long_replies, long_bytes }
+        Self {
+            gateway,
+            fence,
+            known_since,
+            last_record,
+            unused_for,
+            requests,
+            reply_bytes,
+            long_replies,
+            long_bytes,
+        }
     }
 
     /// Whether it has every request that was logged behind this fence, down to the floor.
@@ -323,7 +333,10 @@ impl Sessions {
             });
         }
         if self.totals.reply_bytes > TABLE_REPLY_BYTES {
-            self.drop_replies_until(|it| it.reply_bytes <= TABLE_REPLY_BYTES, &[SHORT_REPLY_BYTES, 0]);
+            self.drop_replies_until(
+                |it| it.reply_bytes <= TABLE_REPLY_BYTES,
+                &[SHORT_REPLY_BYTES, 0],
+            );
         }
     }
 
