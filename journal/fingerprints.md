@@ -14,7 +14,7 @@ The plan was to keep holds longest, at the cost of sold seats and replicas. [Evi
 | Replicas keep theirs too, to be warm | Over 85% | |
 | Runs have blocks of fingerprints, which the block cache keeps | About 1%, after a failover too | All three copies hash every hold, in each merge again, and runs grow by 9%. With the search of filters and an index it comes to about 1.8 µs a write, and a new format. Not built. |
 | A run has fingerprints in memory, made by reading it | About 1% | Each merge makes them anew, and dead holds stay until then. Not built. |
-| **A table keeps a fingerprint of each hold that it evicts** | About 1%, until its node restarts | Kept. About 0.6 µs a write on the active, and no format changes. |
+| **The active keeps a fingerprint of each hold that it evicts** | About 1% while it stays the active | Kept. About 0.6 µs a write, and no format changes. |
 
 ## The design
 
@@ -23,8 +23,8 @@ A fingerprint has 20 bytes: the key's place in the table, the low bits of its de
 
 - **Only a match is believed.** Anything else reads the runs, as before. So losing one costs a read, and only a collision could give a wrong answer. That takes a wrong value and a chance of 1 in 2⁸⁸. A bad block passes its checksum with 1 in 2³².
 - **It counts only while memory lacks the key**, and goes whenever an item with its hash is replaced or leaves memory. That is one line, where the table counts an item out, and rule D7. An expiry's tombstone frees it in the same way.
-- **Every copy takes them, while over 100 requests a second compare evicted keys anywhere on its node.** That lasts for up to five minutes afterwards. So a sale whose holds fit pays nothing, and nor does a cache with a few locks in it.
-- **They go oldest first.** Replicas' go after the actives' holds, from when written keys and indexes take half of the limit. Actives' go from 5/8, before the keys in use.
+- **A table takes them only if a request has compared a value in the last minute.** So a replica takes none, nor does a cache that is only read. An active that has handed over keeps its own for that minute.
+- **They go oldest first**, after the actives' holds and before the keys in use.
 - They lie in ordered hash tables, in which a search for an absent key ends early although 2/3 to 7/8 of the slots are full. A request prefetches its key's slot, and if there is one, it prefetches no run's filter.
 
 ## Measured

@@ -24,8 +24,8 @@ use crate::rules::TableRules;
 use crate::stats;
 use crate::table::standby::{self, Gate};
 use crate::table::{
-    Demand, Effect, HeldBlocks, Prefetcher, Scratch, SessionMemory, Table, TableSnapshot,
-    decode_change, decode_chunk, digest_mark, finish_freeing,
+    Effect, HeldBlocks, Prefetcher, Scratch, SessionMemory, Table, TableSnapshot, decode_change,
+    decode_chunk, digest_mark, finish_freeing,
 };
 
 /// Keys that one job may expire.
@@ -39,13 +39,11 @@ const SHORT_CHANGE_BYTES: usize = 256;
 #[derive(Default)]
 pub struct Seats {
     session_memory: Arc<SessionMemory>,
-    demand: Demand,
 }
 
 impl Seats {
     pub fn new(memory_limit: u64, partitions: usize) -> Self {
-        let session_memory = SessionMemory::new(memory_limit, partitions).into();
-        Self { session_memory, demand: Demand::default() }
+        Self { session_memory: SessionMemory::new(memory_limit, partitions).into() }
     }
 }
 
@@ -85,7 +83,6 @@ impl Application for Seats {
     fn open(&self, partition: PartitionId) -> io::Result<Table> {
         let mut table = Table::default().taking_over(partition);
         table.keep_sessions_in(self.session_memory.clone());
-        table.items.fingerprints.demand = self.demand.clone();
         Ok(table)
     }
 }

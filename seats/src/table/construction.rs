@@ -6,7 +6,6 @@ use braidstream_node::ClusterVersion;
 use braidstream_replication::PartitionId;
 
 use crate::table::expiry::Search;
-use crate::table::fingerprints::Demand;
 use crate::table::hasher::KeyHasher;
 use crate::table::items::Items;
 use crate::table::metadata::Metadata;
@@ -21,7 +20,6 @@ struct Identity {
     cluster_version: ClusterVersion,
     session_charge: Charge,
     youth: Youth,
-    demand: Demand,
 }
 
 /// What a table has committed. These parts describe each other, so they are only taken together.
@@ -47,8 +45,8 @@ impl Contents {
 /// An empty table of partition 0.
 impl Default for Table {
     fn default() -> Self {
-        let (cluster_version, session_charge, youth, demand) = Default::default();
-        let identity = Identity { partition: 0, cluster_version, session_charge, youth, demand };
+        let (cluster_version, session_charge, youth) = Default::default();
+        let identity = Identity { partition: 0, cluster_version, session_charge, youth };
         Self::new(identity, Contents::empty(Residency::default()))
     }
 }
@@ -56,9 +54,9 @@ impl Default for Table {
 impl Table {
     /// It has staged nothing, and nobody waits on it.
     fn new(identity: Identity, contents: Contents) -> Self {
-        let Identity { partition, cluster_version, session_charge, youth, demand } = identity;
+        let Identity { partition, cluster_version, session_charge, youth } = identity;
         let Contents { hasher, mut items, metadata, search } = contents;
-        (items.youth, items.fingerprints.demand) = (youth, demand);
+        items.youth = youth;
         let (pending, mark, events, wait_queues, hand, ancestry) = Default::default();
         Self {
             partition,
@@ -83,7 +81,6 @@ impl Table {
             cluster_version: self.cluster_version.clone(),
             session_charge: self.session_charge.sibling(),
             youth: self.items.youth.of_replacement(),
-            demand: self.items.fingerprints.demand.clone(),
         }
     }
 

@@ -9,8 +9,7 @@
 
 use std::cell::Cell;
 use std::hash::{BuildHasher, Hasher, RandomState};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use siphasher::sip128::{Hasher128, SipHasher13};
 
@@ -20,10 +19,8 @@ use crate::table::raw::prefetch;
 
 /// Hashing a longer value would slow eviction down.
 pub const MAX_FINGERPRINTED_BYTES: usize = 1 << 10;
-/// Each comparison with an evicted key adds this much to the time for which fingerprints are wanted...
-const MS_PER_MISS: UnixMillis = 10;
-/// ...which counts from the first of these on, and ends at the second. So it takes 100 a second.
-const WANTED_FOR_MS: [UnixMillis; 2] = [1_000, 300_000];
+/// A table takes fingerprints only if a request has compared a value within this time.
+const WANTED_FOR_MS: UnixMillis = 60_000;
 /// Ages are counted in these. One that has wrapped round only stays for longer.
 const PERIOD_MS: UnixMillis = 8_000;
 /// Each part grows by itself, so that no step moves much. The bits that choose a page choose it too.
@@ -76,32 +73,14 @@ fn split(hash: u32) -> (usize, u32) {
     (hash as usize % PARTS, hash >> PART_BITS << (32 - HASH_BITS + PART_BITS))
 }
 
-/// Whether requests have lately compared evicted keys. All of a node's tables share it, so a replica,
-/// which sees no request, is ready to take over.
-#[derive(Clone, Default)]
-pub struct Demand {
-    ends_at: Arc<AtomicU64>,
-}
-
-impl Demand {
-    fn add(&self, misses: u32, now: UnixMillis) {
-        let (added, [_, longest]) = (MS_PER_MISS * UnixMillis::from(misses), WANTED_FOR_MS);
-        self.ends_at.update(Relaxed, Relaxed, |it| (it.max(now) + added).min(now + longest));
-    }
-
-    fn lasts_at(&self, now: UnixMillis) -> bool {
-        self.ends_at.load(Relaxed) > now + WANTED_FOR_MS[0]
-    }
-}
-
 #[derive(Default)]
 pub struct Fingerprints {
     /// `None` while there are none.
     parts: Option<Box<[Part; PARTS]>>,
     bytes: usize,
-    pub demand: Demand,
-    /// They have yet to be added to that.
-    misses: Cell<u32>,
+    /// A request has compared a value since `now`.
+    was_wanted: Cell<bool>,
+    wanted_until: UnixMillis,
     now: UnixMillis,
     next_to_shed: usize,
 }
@@ -120,21 +99,26 @@ impl Fingerprints {
     }
 
     #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_none()
+    }
+
+    #[inline]
     pub fn advance(&mut self, now: UnixMillis) {
         self.now = now;
-        if let misses @ 1.. = self.misses.take() {
-            self.demand.add(misses, now);
+        if self.was_wanted.take() {
+            self.wanted_until = now + WANTED_FOR_MS;
         }
     }
 
-    /// A request compares a key that memory lacks.
     #[inline]
-    pub fn note_miss(&self) {
-        self.misses.update(|count| count.saturating_add(1));
+    pub fn note_wanted(&self) {
+        self.was_wanted.set(true);
     }
 
+    /// A replica's never are, and nor are those of a cache that is only read.
     pub fn are_wanted(&self) -> bool {
-        self.demand.lasts_at(self.now)
+        self.was_wanted.get() || self.now < self.wanted_until
     }
 
     #[inline]

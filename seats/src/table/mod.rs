@@ -81,7 +81,6 @@ pub use collection::{Collection, CollectionMut, Head, Kind, RowEdits, take_compa
 pub use expiry::Expired;
 pub(crate) use fields::put_field;
 pub use fields::{FieldEdits, Fields, packed_size};
-pub(crate) use fingerprints::Demand;
 pub use hash::Hash;
 pub use hasher::set_hash_seed;
 pub use image::{TableImage, is_valid_entry};

@@ -178,12 +178,14 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     /// need no block.
     #[inline]
     pub fn expect(&mut self, key: &[u8], value: &[u8]) {
-        let (key, fingerprints) = (self.key(key), &self.base.table.items.fingerprints);
-        if !self.base.table.is_cold() || self.base.item(key).is_some() {
+        let fingerprints = &self.base.table.items.fingerprints;
+        fingerprints.note_wanted();
+        if fingerprints.is_empty() {
             return;
         }
-        fingerprints.note_miss();
-        if let Some(deadline) = fingerprints.deadline_of(key, value, self.time.passed())
+        let key = self.key(key);
+        if self.base.item(key).is_none()
+            && let Some(deadline) = fingerprints.deadline_of(key, value, self.time.passed())
             && !self.is_overdue(Some(deadline))
         {
             self.scratch.recalled.add(key, value, deadline);

@@ -10,13 +10,11 @@ use crate::Eviction::{self, All, Hints, Unused, WithoutDeadlines};
 use crate::Table;
 
 /// What actives and what replicas evict. Every table finishes a stage before any begins the next. So
-/// sold seats go first, then replicas' holds, then actives' holds, then hints in the same order, and
-/// last the keys in use.
-const STAGES: [[Eviction; 2]; 7] = [
+/// sold seats go first, then replicas' holds, then actives' holds, then hints, and last the keys in use.
+const STAGES: [[Eviction; 2]; 6] = [
     [WithoutDeadlines, WithoutDeadlines],
     [WithoutDeadlines, Unused],
     [Unused, Unused],
-    [Unused, Hints],
     [Hints, Hints],
     [Hints, All],
     [All, All],
