@@ -67,7 +67,7 @@ pub use priority::Priority;
 pub use store::{IsStart, Monitor, Offer, Stats, Store, Wanted};
 pub use sync_mark::SyncMark;
 pub use threads::{Event, Threads};
-pub use upkeep::{Debt, Debts, Pacer};
+pub use upkeep::{Debt, Debts, Pacer, Yielding};
 
 /// How many bytes of batches were ever appended before some point in the log.
 type Position = u64;

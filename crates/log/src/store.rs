@@ -16,7 +16,7 @@ use crate::intake::{Arrived, Inlet, Transfer};
 use crate::manifest::Mark;
 use crate::run::Stack;
 use crate::space::{Backlog, Space, Supply};
-use crate::{Debt, Debts, Position};
+use crate::{Debt, Debts, Position, Yielding};
 
 /// Each frozen image pins copy-on-write memory, so only this many wait to be written, unless the
 /// round [hurries](State::extra_images).
@@ -101,7 +101,7 @@ pub struct Stats {
     /// What [`Store::set_memory_debt`] was last told.
     pub memory_debt: Debt,
     /// What [`Store::set_yielding`] was last told.
-    pub is_yielding: bool,
+    pub yielding: Yielding,
     /// How near the waste in the checkpoint files is to making writes wait.
     pub waste_debt: Debt,
     /// How urgently merges are needed, for the memory of runs and of dead entries.
@@ -402,10 +402,8 @@ impl Store {
         self.shared.state.lock().stats.memory_debt = debt;
     }
 
-    /// While this is set, rounds and merges all but stop, unless they are far behind. It is for a
-    /// passing backlog of requests, since their work is only put off.
-    pub fn set_yielding(&self, is_yielding: bool) {
-        self.shared.state.lock().stats.is_yielding = is_yielding;
+    pub fn set_yielding(&self, yielding: Yielding) {
+        self.shared.state.lock().stats.yielding = yielding;
     }
 
     /// What all the runs that are arriving have in memory, waiting to be written. The host must bound it.

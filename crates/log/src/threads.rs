@@ -14,9 +14,7 @@ use crate::read_ahead::ReadAhead;
 use crate::scrubber::Scrubber;
 use crate::store::{Shared, State};
 use crate::upkeep::{Brake, LogBounds};
-use crate::{
-    Checkpointer, Damage, Debt, Debts, Error, Intake, Log, Pacer, Stats, SyncMark, kept_core,
-};
+use crate::{Checkpointer, Damage, Debt, Error, Intake, Log, Pacer, Stats, SyncMark, kept_core};
 
 /// Each waits for the disk about half the time, and several peers send at once.
 const INTAKE_THREADS: usize = 4;
@@ -214,14 +212,15 @@ fn is_log_full(state: &State, shared: &Shared) -> bool {
 
 /// Rests a thread of upkeep between its steps, where it holds no lock.
 struct Rests {
-    debt: fn(Debts) -> Debt,
+    /// Its debt, and whether it gives way to requests.
+    debt: fn(&Stats) -> (Debt, bool),
     pacer: Pacer,
     /// The count of commits and lookups, and when it was last seen to rise.
     requests: (u64, Instant),
 }
 
 impl Rests {
-    fn new(debt: fn(Debts) -> Debt) -> Self {
+    fn new(debt: fn(&Stats) -> (Debt, bool)) -> Self {
         let now = Instant::now();
         Self { debt, pacer: Pacer::new(now), requests: (0, now) }
     }
@@ -233,10 +232,10 @@ impl Rests {
             self.requests = (requests, now);
         }
         let is_quiet = now - self.requests.1 >= QUIET_AFTER;
-        let share = match (self.debt)(stats.debts) {
+        let share = match (self.debt)(&stats) {
             _ if is_quiet => 1.0,
-            debt if stats.is_yielding => debt.yielding_share(),
-            debt => debt.share(),
+            (debt, true) => debt.yielding_share(),
+            (debt, false) => debt.share(),
         };
         thread::sleep(self.pacer.rest_after(began, now, share));
         kept_core::avoid();
@@ -246,7 +245,7 @@ impl Rests {
 fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(), Error> {
     Priority::Background.apply();
     let shared = Arc::clone(&checkpointer.shared);
-    let mut rests = Rests::new(|debts| debts.checkpoints);
+    let mut rests = Rests::new(|it| (it.debts.checkpoints, it.yielding.rounds));
     let mut image_wait = FIRST_IMAGE_WAIT;
     let mut looked_at = Instant::now();
     while !shared.has_failed() {
@@ -300,7 +299,8 @@ fn run_encoder(shared: &Shared) -> Result<(), Error> {
 
 fn run_merger(mut merger: Merger, notify: &Notify) -> Result<(), Error> {
     Priority::Background.apply();
-    let (shared, mut rests) = (Arc::clone(&merger.shared), Rests::new(|debts| debts.merges));
+    let (shared, mut rests) =
+        (Arc::clone(&merger.shared), Rests::new(|it| (it.debts.merges, it.yielding.merges)));
     let mut merges_done = 0;
     while !shared.has_failed() && !shared.state.lock().stopping {
         let (version, began) = (shared.state.lock().catalog_version, Instant::now());

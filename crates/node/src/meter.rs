@@ -15,8 +15,10 @@ const MAX_COUNTED_WAIT: Millis = 20;
 const EXCUSED_CONNECTIONS: usize = 2;
 /// Requests are queued if most wait this much longer than the way to the peers takes.
 const QUEUED_AFTER: Millis = 8;
-/// A queue that lasts longer is an overload, which deeper stacks of runs would only make worse.
+/// Rounds and catch-ups give way for only so long, since memory and the log fill meanwhile.
 const MAX_YIELD: Millis = 4_000;
+/// Merges can sit out a whole fault. After that, deeper stacks would cost requests more than it saves.
+const MAX_YIELD_OF_MERGES: Millis = 45_000;
 /// Partitions and connections share this many flags each. A clash only loses a sample.
 const FLAGS: usize = 4096;
 
@@ -131,6 +133,11 @@ impl Meter {
         self.queued_since.is_some_and(|since| now < since + MAX_YIELD)
     }
 
+    /// Call it after [`Self::wants_yield`].
+    pub fn wants_merges_to_yield(&self, now: Millis) -> bool {
+        self.queued_since.is_some_and(|since| now < since + MAX_YIELD_OF_MERGES)
+    }
+
     fn note_oldest_unsynced(&mut self, now: Millis) {
         let age = self.unsynced.front().map_or(0, |(_, issued_at)| now - issued_at);
         self.worst.disk_ms = self.worst.disk_ms.max(age);
@@ -243,6 +250,7 @@ mod tests {
             meter.wants_yield(&delays, now)
         });
         assert_eq!(yields, [false, true, true, false, false, true]);
+        assert!(meter.wants_merges_to_yield(49_299) && !meter.wants_merges_to_yield(49_300));
     }
 
     #[test]

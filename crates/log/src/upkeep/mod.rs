@@ -87,6 +87,14 @@ impl Debt {
     }
 }
 
+/// Which work all but stops, unless it is far behind. That is for a passing backlog of requests, since
+/// the work is only put off.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Yielding {
+    pub rounds: bool,
+    pub merges: bool,
+}
+
 /// The debts of a store's two threads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Debts {

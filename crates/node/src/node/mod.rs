@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use braidstream_cluster::{Map, MemberState, Phase, Vitals};
-use braidstream_log::{Offer, Store, Wanted};
+use braidstream_log::{Offer, Store, Wanted, Yielding};
 use braidstream_replication::journal::Entry;
 use braidstream_replication::wire::LogMark;
 use braidstream_replication::{
@@ -533,7 +533,9 @@ impl<T: Table> Node<T> {
         self.store.iter().for_each(|store| self.meter.note_reading(store.read_delay()));
         let mut delays = self.meter.take(&links, requests, now);
         let is_yielding = self.meter.wants_yield(&delays, now);
-        self.store.iter().for_each(|it| it.set_yielding(is_yielding));
+        let yielding =
+            Yielding { rounds: is_yielding, merges: self.meter.wants_merges_to_yield(now) };
+        self.store.iter().for_each(|it| it.set_yielding(yielding));
         self.replicator.set_yielding(is_yielding);
         let stats = self.store.as_ref().map(|store| store.stats()).unwrap_or_default();
         let memory_wait = self.memory.checkpoint_wait(now);
