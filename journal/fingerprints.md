@@ -24,7 +24,7 @@ A fingerprint has 20 bytes: the key's place in the table, the low bits of its de
 - **Only a match is believed.** Anything else reads the runs, as before. So losing one costs a read, and only a collision could give a wrong answer. That takes a wrong value and a chance of 1 in 2⁸⁸. A bad block passes its checksum with 1 in 2³².
 - **It counts only while memory lacks the key**, and goes whenever an item with its hash is replaced or leaves memory. That is one line, where the table counts an item out, and rule D7. An expiry's tombstone frees it in the same way.
 - **A table takes them only if a request has compared a value in the last minute.** So a replica takes none, nor does a cache that is only read. An active that has handed over keeps its own for that minute.
-- **They go oldest first**, after the actives' holds and before the keys in use.
+- **They go oldest first**, once written keys and indexes take 5/8 of the limit, and before the keys in use. At half of the limit, a long sale's indexes had pushed them out.
 - They lie in ordered hash tables, in which a search for an absent key ends early although 2/3 to 7/8 of the slots are full. A request prefetches its key's slot, and if there is one, it prefetches no run's filter.
 
 ## Measured
@@ -41,7 +41,22 @@ A quarter of the sale ran once with each build, without LTO, on a crowded machin
 
 No answer was wrong. Each node had one core, which was full from the start, and that is what lost the last 30 s.
 
+## Replicas' fingerprints: dropped
+
+"Give replicas fingerprints too" had every copy take them while over 100 requests a second compared evicted keys on its node, so that a sale whose holds fit would pay nothing.
+It ran beside the build without it, once, at 60,000 writes/s with 352 MiB. Both had [lookups](lookups.md).
+
+| | Only actives | All copies |
+|---|---|---|
+| Blocks a write before the kill, in it, after the return, and in the drain | 0.01, 0.13, 0.14, 0.29 | 0.05, 0.12, 0.19, 0.27 |
+| Table stage, µs a write | 23 | 27 |
+| Lost seconds | 0.07 | 0.41 |
+
+Its signal came too late for the holds of the first 25 s, and that could be mended. What it added in a fault fell by 40%. But replicas pay about 0.6 µs a write all the time, to save 1 µs in a fault, and they need twice the actives' memory.
+And the node that suffers most is the one that has restarted, which has none either way.
+
 ## Limits
 
+- One `DELIFEQ` a minute in a partition, as for a lock, makes it keep fingerprints of a cache's evicted keys too. They then take the place of some whole ones.
 - A new active has none. For as long as buyers take, it reads a block for each decision.
 - A script that confirms by `GET`, an extension by `PEXPIRE`, and a rival's `NX` still read an evicted hold. So do values of over 1 KiB.

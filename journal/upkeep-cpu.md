@@ -38,3 +38,16 @@ The time only moved into `memmove`, since the buffer is as cold as the items. Th
 ## What stands in the way
 
 An entry costs a round about 0.5 µs on a quiet machine, and no part has over a quarter of that: the kernel's new pages, fetching the item, sorting, encoding, the filters, and the list of deadlines. A merge is as flat, at about two thirds of that.
+
+## Merges give way for longer
+
+Upkeep gave way to a queue of requests for 4 s. A merge costs a write about ten times what one more run does, so merges now do for 45 s, which is about six runs.
+Two clusters with nodes of one core took 80,000 writes/s through a kill, a return and a drain, side by side, once.
+
+| | 4 s | 45 s |
+|---|---|---|
+| The overloaded node in the drain: its merges' share of the core | 10% | 2% |
+| Its writes/s | 16,300 | 20,300 |
+| Lost seconds in the kill, the return and the drain | 1.5, 0.8, 10 | 0.1, 0.5, 12 |
+
+Both were overloaded by the drain, so **the gain in lost seconds is not shown.**
