@@ -12,8 +12,8 @@ use braidstream_net::Poller;
 use braidstream_net::links::{Connection, Sockets};
 use braidstream_net::mailbox::Outbox;
 use braidstream_node::{
-    Clocks, ClusterClock, Host, Input, Node, Proofs, RemoteTable, Replies, SavedClock, Settings,
-    ShardInput, Table, Tasks,
+    Clocks, ClusterClock, Counters, Host, Input, Node, Proofs, RemoteTable, Replies, SavedClock,
+    Settings, ShardInput, Table, Tasks,
 };
 use braidstream_replication::{
     Event, HeardMarks, Identity, NodeId, PartitionId, Replicator, Report,
@@ -25,7 +25,7 @@ use crate::event_log::EventLog;
 use crate::event_loop::EventLoop;
 use crate::gauges::RecentDelays;
 use crate::port::{ClientPort, deliver};
-use crate::timing::{Patience, Timing, distance_to_most, read_clocks, wall_millis};
+use crate::timing::{Patience, Timing, Totals, distance_to_most, read_clocks, wall_millis};
 use crate::workers::{ShardQueue, Stages};
 
 type Work<T> = Box<dyn FnOnce(&mut Node<T>, &Wiring<T>) + Send>;
@@ -133,7 +133,11 @@ impl<T: Table> Wiring<T> {
         }
         stepped?;
         self.timing.set_confirmation_time(node.confirmation_time(), self.distance, self.links);
-        self.patience.review(wall_millis(), || (self.timing.nanos(), node.counters()));
+        self.patience.review(wall_millis(), || {
+            let Counters { writes, reads, .. } = node.counters();
+            let copied = node.replicator().counters().live_records_received;
+            Totals { at: self.timing.nanos(), writes, reads, copied }
+        });
         let (replies, patient) = (node.replies_per_milli(), self.patience.patient_writes());
         self.timing.set_reply_rate(replies, node.confirmation_time(), patient);
         self.event_log.summarise(now);

@@ -9,7 +9,7 @@ use braidstream_node::{Clocks, KernelClocks, Nanos, UnixMillis};
 use braidstream_replication::{Millis, NodeId};
 use nix::time::ClockId;
 
-pub use self::patience::Patience;
+pub use self::patience::{Patience, Totals};
 
 fn read(clock: ClockId) -> i64 {
     let time = clock.now().expect("Linux has this clock");
@@ -114,7 +114,7 @@ impl Timing {
         let waiting = per_milli * wait.as_micros() as u64 / 1_000;
         let period = (waiting.saturating_sub(FEW_REPLIES) * PERIOD_PER_REPLY)
             .min(per_milli * PERIOD_PER_RATE);
-        let writes = patient_writes.min(per_milli).saturating_sub(FEW_WRITES);
+        let writes = patient_writes.saturating_sub(FEW_WRITES);
         let patient = (writes * PATIENT_PERIOD_PER_RATE).min(MAX_PATIENT_PERIOD);
         self.cycle_period.store(period.min(MAX_CYCLE_PERIOD).max(patient), Relaxed);
     }
@@ -159,10 +159,10 @@ mod tests {
     }
 
     #[test]
-    fn patient_clients_get_longer_cycles_until_they_fall_quiet() {
+    fn patient_clients_get_longer_cycles_at_high_rates() {
         let timing = Timing::new();
         let periods = [100, 50, 5].map(|per_milli| {
-            timing.set_reply_rate(per_milli, Duration::from_micros(300), 100);
+            timing.set_reply_rate(per_milli, Duration::from_micros(300), per_milli);
             timing.cycle_period() / 1_000
         });
         assert_eq!(periods, [800, 600, 0]);

@@ -242,7 +242,8 @@ impl<S: State> Replicator<S> {
     #[inline(always)]
     fn take_data(&mut self, part: Part, log_end: Seqno, wire_bytes: u64) -> Result<(), EndReason> {
         let partition = part.partition;
-        let is_catch_up = self.copy(partition).stored.log.last() < log_end || !part.has_changes();
+        let last = self.copy(partition).stored.log.last();
+        let is_catch_up = last < log_end || !part.has_changes();
         let has_news = match part.has_changes() {
             true => self.take_changes(part)?,
             false => self.take_snapshot_part(part).map(|()| true)?,
@@ -253,6 +254,8 @@ impl<S: State> Replicator<S> {
         if is_catch_up {
             self.copies[usize::from(partition)].catch_up_bytes += wire_bytes;
             self.counters.catch_up_bytes_received += wire_bytes;
+        } else {
+            self.counters.live_records_received += self.copy(partition).stored.log.last() - last;
         }
         self.note_received(partition, has_news);
         self.apply_or_gather(partition);

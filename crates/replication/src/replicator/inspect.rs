@@ -27,6 +27,8 @@ pub struct Counters {
     pub wire_bytes_sent: u64,
     /// The encoded records of the actives here, without any framing.
     pub record_bytes_logged: u64,
+    /// Those that came from other actives, outside of a catch-up.
+    pub live_records_received: u64,
     /// Abort records logged here.
     pub aborts: u64,
 }

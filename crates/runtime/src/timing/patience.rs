@@ -4,7 +4,7 @@
 //! A program that keeps some hundred requests open would slow down instead. At one pace the two look
 //! alike, so the node tries the other pace for a moment, and compares the rates.
 
-use braidstream_node::{Counters, Nanos, UnixMillis};
+use braidstream_node::{Nanos, UnixMillis};
 
 use super::FEW_WRITES;
 
@@ -19,6 +19,8 @@ const TRIAL_UNTIL: UnixMillis = 260;
 const KEPT_RATE: f64 = 0.95;
 /// Trials move a score up or down within this, so that one hiccup changes nothing.
 const MAX_SCORE: u8 = 3;
+const RATE_INTERVAL: UnixMillis = 100;
+const USUAL_REPLICAS: u64 = 2;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Phase {
@@ -29,20 +31,47 @@ enum Phase {
     Rest,
 }
 
+/// What a node has done since it started.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub at: Nanos,
+    pub writes: u64,
+    pub reads: u64,
+    /// The changes that it has taken as a replica.
+    pub copied: u64,
+}
+
+impl Totals {
+    /// Moves on to `later`. Returns all that a millisecond has had since, and its writes. A node with
+    /// few actives or none counts those of a node that copies as many changes.
+    fn advance(&mut self, later: Self) -> (f64, u64) {
+        let before = std::mem::replace(self, later);
+        let per_milli = |count: u64| count as f64 * 1e6 / (later.at - before.at).max(1) as f64;
+        let (writes, copied) = (later.writes - before.writes, later.copied - before.copied);
+        let all = writes + copied + later.reads.saturating_sub(before.reads);
+        (per_milli(all), per_milli(writes.max(copied / USUAL_REPLICAS)) as u64)
+    }
+}
+
 #[derive(Default)]
 pub struct Patience {
     phase: Phase,
-    /// When that began, and the counters then.
-    began: (Nanos, Counters),
-    /// The replies of a millisecond before this trial.
+    when_phase_began: Totals,
+    /// The rate before this trial.
     usual_rate: Option<f64>,
-    writes_per_milli: u64,
     score: u8,
+    /// It is measured once in each [`RATE_INTERVAL`], which this numbers.
+    writes_per_milli: u64,
+    last_measured: (u64, Totals),
 }
 
 impl Patience {
     /// Call it in every step.
-    pub fn review(&mut self, wall: UnixMillis, read: impl FnOnce() -> (Nanos, Counters)) {
+    pub fn review(&mut self, wall: UnixMillis, read: impl Fn() -> Totals) {
+        let (interval, totals) = &mut self.last_measured;
+        if std::mem::replace(interval, wall / RATE_INTERVAL) != *interval {
+            self.writes_per_milli = totals.advance(read()).1;
+        }
         let phase = match wall % TRIAL_INTERVAL {
             ..USUAL_UNTIL => Phase::Usual,
             USUAL_UNTIL..SETTLING_UNTIL => Phase::Settling,
@@ -52,15 +81,9 @@ impl Patience {
         if phase == self.phase {
             return;
         }
-        let (now, after) = read();
-        let (since, before) = std::mem::replace(&mut self.began, (now, after));
-        let per_milli = |count: u64| count as f64 * 1e6 / (now - since).max(1) as f64;
-        let writes = after.writes - before.writes;
-        let rate = per_milli(writes + after.reads.saturating_sub(before.reads));
+        let (rate, _) = self.when_phase_began.advance(read());
         match (std::mem::replace(&mut self.phase, phase), phase) {
-            (Phase::Usual, Phase::Settling) => {
-                (self.usual_rate, self.writes_per_milli) = (Some(rate), per_milli(writes) as u64);
-            }
+            (Phase::Usual, Phase::Settling) => self.usual_rate = Some(rate),
             (Phase::Settling, Phase::Trial) => {}
             (Phase::Trial, Phase::Rest) => self.judge(rate),
             _ => self.usual_rate = None,
@@ -102,8 +125,8 @@ mod tests {
             let is_slower = patience.patient_writes() > FEW_WRITES;
             slower += u64::from(is_slower);
             (*now, *writes) = (*now + 1, *writes + rates[usize::from(is_slower)]);
-            let counters = Counters { writes: *writes, ..Counters::default() };
-            patience.review(*now, || (*now * 1_000_000, counters));
+            let totals = Totals { at: *now * 1_000_000, writes: *writes, ..Totals::default() };
+            patience.review(*now, || totals);
         }
         slower / (10 * seconds)
     }
@@ -126,6 +149,23 @@ mod tests {
             run(&mut node, 3, odd);
             assert_eq!(run(&mut node, 3, usual), before);
         }
+    }
+
+    #[test]
+    fn a_node_without_actives_goes_by_what_it_copies_until_that_stops() {
+        let mut patience = Patience::default();
+        let mut writes_after = |times: std::ops::Range<u64>| {
+            for now in times {
+                let copied = 120 * now.min(8_000);
+                patience.review(now, || Totals {
+                    at: now * 1_000_000,
+                    copied,
+                    ..Totals::default()
+                });
+            }
+            patience.patient_writes()
+        };
+        assert_eq!([writes_after(0..8_000), writes_after(8_000..8_101)], [60, 0]);
     }
 
     #[test]
