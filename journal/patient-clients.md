@@ -50,6 +50,9 @@ Otherwise the old rule stands alone. All nodes try at once, by the wall clock, s
 
 With 384 open, the start took 228,500 writes/s and this 229,100, in single runs.
 
+**Replicas count too.** A drained or returning node answers no client, so it had no pace at all, and took a turn and a sync for nearly every packet. Half of the changes that a node copies now count as its writes, if that is more.
+One of five nodes was drained at 200,000 writes/s. It took 6,700 to 9,100 turns a second and 64 to 76% of a core before, and 2,300 and 42 to 61% after. These are single runs, and other changes to the tables lay between them.
+
 **The costs.** An open load of over 20,000 writes/s a node has a median that is 2 to 3 ms higher. Clients that wait are slowed for 2% of the time, and for up to 6 s after such a load has ended in theirs.
 
 ## Twice the cores
