@@ -96,7 +96,7 @@ Take two runs that differ only in one write: in the first, a seat was released a
 
 What is left is the same in both runs, and the older run names a buyer who is right in only one. A further copy of the index or the entries moves the case to further sectors.
 
-The third is no limit. Keys that were written whole after the damage could be kept, though the copy would then hold a state that never was. It stays a known bug.
+The third is no limit. Keys that were written whole after the damage [are now kept](bugs/k01-080-damage-costs-later-writes.md), though the copy then holds a state that never was.
 
 ## Tests
 

@@ -11,9 +11,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Losses and wrong answers
 
-- If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. That gives up all its later writes too, and rarely the whole copy.
+- If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. That gives up its later edits of hashes and collections too, and rarely the whole copy. [More](k01-080-damage-costs-later-writes.md)
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
-- A standby's partition that is mended after its promotion, while it still unpacks, can sell a seat twice. [More](new-mend-while-a-promoted-site-unpacks.md)
 - A sharded subscriber can miss a gateway's first messages in silence, if that dies together with a node that was cut off just before their link. [More](new-first-sharded-message-dies-unnoticed.md)
 - A planned stop cuts a pipeline whose sender pauses for 250 ms. redis-py then repeats its first part, unless it is a transaction. [More](new-stop-cuts-a-pipeline.md)
 - A late change of users can undo a later one if its client's close is lost. Subscribers and removed nodes can go by old rules for a while. [More](../one-order-of-rules.md#what-is-left)
@@ -463,7 +462,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A cluster stopped for a forced node that it had removed, if they met while it restarted](new-winner-restarts.md) |
 | 1 | Fixed | [A lone old node outranked the real cluster, which stopped](new-word-outranks-cluster.md) |
 | 1 | Fixed | [Wrong clocks that were outvoted one at a time spoiled a backup](new-wrong-clocks-in-turn.md) |
-| 1 | Open | [Damage in the only current log costs all later writes](k01-080-damage-costs-later-writes.md) |
+| 1 | Partly fixed | [Damage in the only current log costs all later writes](k01-080-damage-costs-later-writes.md) |
 | 1 | A limit | [After a forced promotion the old site sells until a command reaches it](k08-080-old-site-sells-until-reached.md) |
 | 1 | Fixed | [A clean stop did not seal the log](l03-080-clean-stop-does-not-seal-the-log.md) |
 | 1 | Partly fixed | [`recover` gives up writes that it can see, with no `--accept-data-loss`](l06-080-recover-gives-up-writes-unasked.md) |
@@ -528,7 +527,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [Two switchovers to different standbys leave two sites selling](new-two-switchovers-leave-two-sellers.md) |
 | 1 | Fixed | [`flush` deleted a hash that was written after it began](new-flush-deletes-a-written-hash.md) |
 | 1 | Fixed | [A gateway that reaches only an empty site sells there](new-gateway-reaches-only-an-empty-site.md) |
-| 1 | Open | [A partition that is mended while it unpacks sells half a snapshot](new-mend-while-a-promoted-site-unpacks.md) |
+| 1 | Fixed | [A partition that is mended while it unpacks sells half a snapshot](new-mend-while-a-promoted-site-unpacks.md) |
 | 1 | Fixed | [A recovered site that was promoted last is outranked](new-recovered-site-is-outranked.md) |
 | 2 | Fixed | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
 | 2 | Fixed | [A long request waits over 2 s behind hundreds of uploads](new-long-request-waits-behind-uploads.md) |

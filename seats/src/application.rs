@@ -227,11 +227,17 @@ impl braidstream_node::Table for Table {
 
     fn begin_tenure(&mut self, history: History, last: Seqno) {
         self.events.begin_tenure();
+        self.begin_salvage(&history, last);
         self.follow_history(history, last);
+    }
+
+    fn salvage(&mut self, last: Seqno, change: &[u8]) {
+        Table::salvage(self, last, change);
     }
 
     fn discard_staged(&mut self) {
         self.wait_queues.wake_all();
+        self.pause_salvage();
         self.discard_pending();
     }
 
@@ -275,6 +281,10 @@ impl braidstream_node::Table for Table {
 
     fn as_runs(&self) -> Option<(Stack, braidstream_log::run::Outgoing)> {
         Some(Table::as_runs(self))
+    }
+
+    fn state_for_mending(&self) -> Option<Vec<u8>> {
+        Table::state_for_mending(self)
     }
 
     fn is_valid_entry(entry: braidstream_log::run::Entry) -> bool {
@@ -340,7 +350,9 @@ impl braidstream_node::Table for Table {
         now: UnixMillis,
         (_, scratch, _): &'w mut Self::Workspace,
     ) -> Expired<'w> {
-        if self.gate(false) != Gate::Open {
+        if self.is_salvaging() {
+            return Expired { change: self.salvage_step(now, scratch), keys: 0, more: true };
+        } else if self.gate(false) != Gate::Open {
             let change = self.own_step(now, scratch);
             return Expired { change, keys: 0, more: !change.is_empty() };
         }
@@ -369,6 +381,7 @@ impl braidstream_node::Table for Table {
     #[inline]
     fn age(&mut self) -> bool {
         self.age_tombstones();
+        self.age_salvage();
         self.age_sessions()
     }
 

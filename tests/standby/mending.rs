@@ -4,10 +4,10 @@ use std::fs::{self, File};
 
 use braidstream_cluster::{SiteChange, SiteRole};
 use braidstream_local::{Process, Signal};
-use braidstream_rig::{Rig, eventually, show, until};
+use braidstream_rig::{Rig, show, until};
 use braidstream_seats::table::standby::{Put, Request, Verdict, encode};
 
-use crate::late_requests::{orphan_of, put};
+use crate::late_requests::{ask, orphan_of, put};
 use crate::sites::{exit_of, short_of_memory};
 use crate::traffic::sell_seats;
 
@@ -77,24 +77,33 @@ fn a_backup_warns_of_keys_that_mend_gave_up() {
     });
 }
 
+const PARTS: u32 = 240;
+
+fn value(part: u32) -> String {
+    format!("<{part:03}>").repeat(20_000)
+}
+
+fn unpack(rig: &Rig) -> String {
+    show(&rig.call(&[b"BULKFOLLOW", &b"0"[..], &encode(&Request::Step { entries: 8 })]))
+}
+
+fn set_role(rig: &Rig, role: SiteRole) {
+    let mut site = rig.status().site;
+    site.set_role(role);
+    site.revision += 1;
+    rig.cluster.admin().change_site(SiteChange { site, users: None }).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_partition_that_is_mended_while_it_unpacks_does_not_sell_half_a_parcel() {
-    const PARTS: u32 = 240;
     let (mut standby, base) = orphan_of(short_of_memory(1));
-    let value = |part| format!("<{part:03}>").repeat(20_000);
     for part in 0..=PARTS {
         let request = Put { part, is_last: part == PARTS, ..base };
         let verdict = put(&standby, request, 0, &[(&format!("{{a}}{part}"), &value(part))]);
         assert_eq!(verdict, if request.is_last { Verdict::Early } else { Verdict::Done });
     }
     // As if the last part had come just after `promote` found the partition whole.
-    let mut site = standby.status().site;
-    site.set_role(SiteRole::Selling);
-    site.revision += 1;
-    standby.cluster.admin().change_site(SiteChange { site, users: None }).unwrap();
-    let step = encode(&Request::Step { entries: 8 });
-    let unpack = |rig: &Rig| show(&rig.call(&[b"BULKFOLLOW", &b"0"[..], &step]));
+    set_role(&standby, SiteRole::Selling);
     until("it unpacks the first part", || !unpack(&standby).starts_with('-'));
 
     // It is too far from the end to be in memory, where the partition would unpack it by itself.
@@ -103,10 +112,21 @@ fn a_partition_that_is_mended_while_it_unpacks_does_not_sell_half_a_parcel() {
     until("it answers", || standby.try_say("PING").is_some());
     until("it meets the bad block", || unpack(&standby).contains("has failed"));
     give_up(&standby);
-    let ends = eventually("it answers", || {
-        standby.disconnect();
-        let reply = standby.try_say(&format!("EXISTS {{a}}0 {{a}}{PARTS}"));
-        reply.filter(|it| !it.starts_with('-'))
-    });
-    assert_ne!(ends, "1", "known bug: it sells with the parcel's first key, and without its last");
+    for _ in 0..2 {
+        until("it says why it is closed", || {
+            standby.disconnect();
+            standby.try_say("PING").is_some() && unpack(&standby).contains("`mend` has given up")
+        });
+        let ends = standby.say(&format!("EXISTS {{a}}0 {{a}}{PARTS}"));
+        assert!(ends.starts_with('-'), "it sells with {ends} of the parcel's first and last keys");
+        standby.cluster.kill(0).unwrap();
+        standby.cluster.start(0).unwrap();
+    }
+
+    until("it leads", || standby.attempt("status --wait-healthy 10").is_ok());
+    standby.disconnect();
+    set_role(&standby, SiteRole::Fenced);
+    until("it is ready to be copied again", || !unpack(&standby).starts_with('-'));
+    let record = ask(&standby, Request::Step { entries: 1 }, &[]).record;
+    assert!(record.is_ready(base.turn + 2) && !record.is_whole(true), "{record:?}");
 }

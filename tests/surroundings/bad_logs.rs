@@ -152,6 +152,67 @@ fn damage_to_the_last_write_before_a_clean_stop_is_noticed() {
     assert!(restart(&mut rig), "the write is lost in silence");
 }
 
+/// Kills the only node with the last writes, and spoils the frame of its log that has `text`.
+fn spoil_frame_with(rig: &mut Rig, text: &str) {
+    rig.cluster.kill(NODE).unwrap();
+    let file = segment(rig);
+    let mut bytes = fs::read(&file).unwrap();
+    let at = memchr::memmem::find(&bytes, text.as_bytes()).unwrap();
+    bytes[at] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn a_gap_in_the_only_log_costs_none_of_the_keys_that_were_written_whole_after_it() {
+    for restarts in [0, 2] {
+        let mut rig = running(1);
+        let before =
+            ["SET {s}early ada", "SET {s}freed ada", "RPUSH {s}queue a", "SET {s}gap Q7xZ"];
+        let after =
+            ["DEL {s}freed", "SET {s}held bo PX 900000", "PERSIST {s}held", "HSET {s}cart seat 1"];
+        before.iter().chain(&after).for_each(|it| drop(rig.say(it)));
+        let script = "redis.call('SET', KEYS[1], 1) redis.call('RPUSH', KEYS[2], 'b')";
+        rig.ask_until_served(&["EVAL", script, "2", "{s}half", "{s}queue"]);
+        let script = "for i = 1, 3000 do redis.call('SET', KEYS[1] .. i, i) end";
+        rig.ask_until_served(&["EVAL", script, "1", "{s}"]);
+        fill(&rig);
+        spoil_frame_with(&mut rig, "Q7xZ");
+        assert!(restart(&mut rig));
+        for _ in 0..restarts {
+            await_operator(&rig);
+            restart(&mut rig);
+        }
+        accept_loss(&rig);
+        for _ in 0..2 {
+            rig.disconnect();
+            assert_filled(&rig);
+            rig.ask_until_served(&["GET", "{s}early"]);
+            let reads =
+                ["GET {s}early", "EXISTS {s}gap {s}freed {s}half", "GET {s}held", "PTTL {s}held"];
+            assert_eq!(reads.map(|it| rig.say(it)), ["ada", "0", "bo", "-1"]);
+            let reads = ["HGET {s}cart seat", "LLEN {s}queue", "MGET {s}1 {s}1500 {s}3000"];
+            assert_eq!(reads.map(|it| rig.say(it)), ["1", "1", "1 1500 3000"]);
+            assert!(!restart(&mut rig));
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_its_peers_repair_writes_nothing_of_what_followed_its_gap() {
+    let mut rig = running(3);
+    ["SET {s}gap Q7xZ", "SET {s}seat ada"].iter().for_each(|it| drop(rig.say(it)));
+    fill(&rig);
+    rig.verify();
+    spoil_frame_with(&mut rig, "Q7xZ");
+    rig.disconnect();
+    rig.ask_until_served(&["SET", "{s}seat", "bo"]);
+    assert!(restart(&mut rig));
+    start_and_wait(&mut rig);
+    assert_filled(&rig);
+    assert_eq!(rig.say("MGET {s}gap {s}seat"), "Q7xZ bo");
+    rig.verify();
+}
+
 /// Starts the node, whose bad inode now also refuses to be renamed.
 fn loads_though_the_name_is_kept(rig: &mut Rig) -> bool {
     rig.clear_log(NODE);

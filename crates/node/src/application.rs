@@ -87,6 +87,10 @@ pub trait Table: Sized + Send + 'static {
     /// a forced election or recovery, so nothing that was committed in those that it has is lost.
     fn begin_tenure(&mut self, _history: History, _last: Seqno) {}
 
+    /// While the node loads, shows it a change that was committed after a gap in the log, which now
+    /// ends at `last`. It may make the change anew, if a forced election goes on from there (rule D8).
+    fn salvage(&mut self, _last: Seqno, _change: &[u8]) {}
+
     /// Ends each tenure, even if nothing is staged.
     fn discard_staged(&mut self);
 
@@ -131,6 +135,11 @@ pub trait Table: Sized + Send + 'static {
     /// Its runs, and all of the table as one run. A large whole snapshot for another copy is sent as
     /// that, and goes straight to that copy's disk.
     fn as_runs(&self) -> Option<(Stack, Outgoing)> {
+        None
+    }
+
+    /// The part of its [state](Stack::read_state) that still holds if some keys are lost (rule D5).
+    fn state_for_mending(&self) -> Option<Vec<u8>> {
         None
     }
 

@@ -6,7 +6,7 @@ use braidstream_log::Restore;
 use braidstream_log::run::Stack;
 use braidstream_replication::journal::{Replay, Standing};
 use braidstream_replication::{
-    Changes, Malformed, PartitionId, Seqno, Snapshot, State, StoredCopy,
+    Changes, Malformed, PartitionId, Salvage, Seqno, Snapshot, State, StoredCopy,
 };
 
 use crate::arrival::Arrival;
@@ -14,11 +14,11 @@ use crate::panics::{Panicked, contain};
 use crate::{Application, Reads, Spools, Table};
 
 /// One copy, for [`braidstream_log::load_with`].
-pub struct Restored<T: Table>(StoredCopy<Restoring<T>>);
+pub struct Restored<T: Table>(StoredCopy<Restoring<T>>, Salvage);
 
 impl<T: Table> Default for Restored<T> {
     fn default() -> Self {
-        Self(StoredCopy::default())
+        Self(StoredCopy::default(), Salvage::default())
     }
 }
 
@@ -32,12 +32,13 @@ impl<T: Table> Restored<T> {
         let kept = table.as_ref().map_or(0, T::opened_at);
         let restoring =
             Restoring { table, kept, spools: Some(spools.clone()), ..Restoring::default() };
-        Self(StoredCopy::<Restoring<T>>::default().map_state(|_| restoring))
+        Self(StoredCopy::<Restoring<T>>::default().map_state(|_| restoring), Salvage::default())
     }
 
     /// A table whose copy the journal has lost is left as it is, under a stand-in. Call it on the thread that loads.
     pub fn finish(mut self) -> io::Result<(StoredCopy<()>, T)> {
         self.0.apply_gathered();
+        std::mem::take(&mut self.1).finish().for_each(|change| salvage(&mut self.0, &change));
         if !self.matches_journal() {
             self.stand_in();
         }
@@ -80,6 +81,10 @@ impl<T: Table> Replay for Restored<T> {
         if T::IS_DURABLE { self.0.replay(entry) } else { self.0.replay_in_groups(entry) }
     }
 
+    fn salvage(&mut self, entry: Option<&[u8]>) {
+        self.1.read(entry, |change| salvage(&mut self.0, change));
+    }
+
     fn mark_damaged(&mut self) {
         self.0.mark_damaged();
     }
@@ -100,6 +105,15 @@ impl<T: Table> Replay for Restored<T> {
     fn is_consistent(&self) -> bool {
         self.matches_journal()
             || self.standing() == Some(Standing { end: (0, 0), is_damaged: true })
+    }
+}
+
+fn salvage<T: Table>(copy: &mut StoredCopy<Restoring<T>>, change: &[u8]) {
+    if let Some(Standing { end: (_, last), .. }) = copy.standing().filter(|_| !copy.is_stand_in()) {
+        copy.state_mut().change(|table| {
+            table.salvage(last, change);
+            Ok(())
+        });
     }
 }
 

@@ -61,7 +61,11 @@ impl RunPolicy {
 impl Mend {
     pub fn snapshot(self, table: &impl Table, is_tainted: bool) -> Option<Box<dyn TableSnapshot>> {
         let (stack, whole) = table.as_runs()?;
-        let outgoing = whole.mended((&stack, self.holes), self.excerpt, self.seqno, !is_tainted)?;
+        let mut outgoing =
+            whole.mended((&stack, self.holes), self.excerpt, self.seqno, !is_tainted)?;
+        if let Some(state) = table.state_for_mending() {
+            outgoing = outgoing.with_state(state);
+        }
         Some(Box::new(RunSnapshot { outgoing, chunk_bytes: self.policy.chunk_bytes }))
     }
 }

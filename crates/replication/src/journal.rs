@@ -39,6 +39,10 @@ pub trait Replay: Default + Send + 'static {
     /// Takes the copy's next entry: first those of its [`Image`]s, then those journaled after.
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed>;
 
+    /// Shows it, in order, the entries that it cannot replay because earlier ones are lost. `None`
+    /// stands for a further gap. It must stay the copy that it was before the first.
+    fn salvage(&mut self, _entry: Option<&[u8]>) {}
+
     /// Notes that entries after the ones replayed so far were lost.
     fn mark_damaged(&mut self);
 

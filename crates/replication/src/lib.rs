@@ -35,6 +35,7 @@ pub mod prefetch;
 mod record;
 mod replicator;
 mod restore;
+mod salvage;
 mod sending;
 mod settings;
 mod state;
@@ -56,6 +57,7 @@ pub use replicator::{
     ReadTicket, Replicator, dials,
 };
 pub use restore::{CopyImage, StoredCopy};
+pub use salvage::Salvage;
 pub use settings::{Identity, Settings};
 pub use state::{
     MAX_CHANGE_BYTES, MAX_NOTE_BYTES, MAX_RECORD_BYTES, SNAPSHOT_CHUNK_BYTES, Snapshot, State,

@@ -57,7 +57,7 @@ impl Table {
         let Identity { partition, cluster_version, session_charge, youth } = identity;
         let Contents { hasher, mut items, metadata, search } = contents;
         items.youth = youth;
-        let (pending, mark, events, wait_queues, hand, ancestry) = Default::default();
+        let (salvaged, pending, mark, events, wait_queues, hand, ancestry) = Default::default();
         Self {
             partition,
             cluster_version,
@@ -72,6 +72,7 @@ impl Table {
             events,
             wait_queues,
             hand,
+            salvaged,
         }
     }
 
@@ -122,17 +123,19 @@ impl Table {
             return *self = self.replacement();
         }
         // If the read fails the stack is damaged, and so the copy fails.
-        let state = stack.read_state().ok().flatten().and_then(|it| Metadata::decode(&it).ok());
+        let state =
+            stack.read_state().ok().flatten().and_then(|it| Metadata::decode_stored(&it).ok());
+        let (metadata, size) = state.unwrap_or_default();
         let has_lost_state =
-            state.is_none() && !stack.runs()[0].has_old_layout() && !stack.is_damaged();
-        let (metadata, size) = state.unzip();
+            size.is_none() && !stack.runs()[0].has_old_layout() && !stack.is_damaged();
         let items = Items::in_runs(&stack, size);
-        *self = Self::new(self.identity(), Contents::new(items, metadata.unwrap_or_default()));
+        *self = Self::new(self.identity(), Contents::new(items, metadata));
         self.charge_sessions();
         // It does not know yet whether a copy is away and needs its tombstones.
         self.lie_on(stack);
         if has_lost_state {
             self.count_keys_of_databases();
+            self.note_stray_parcel();
         }
     }
 }

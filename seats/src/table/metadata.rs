@@ -77,7 +77,20 @@ impl Metadata {
         out
     }
 
+    /// A state with nothing else, for a copy that is being mended.
+    pub(super) fn encode_site(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        put_field(&mut out, SITE, &standby::encode(&self.site));
+        out
+    }
+
     pub(super) fn decode(state: &[u8]) -> Result<(Self, RecordedSize), Malformed> {
+        let (metadata, size) = Self::decode_stored(state)?;
+        Ok((metadata, size.ok_or(Malformed)?))
+    }
+
+    /// A mended copy's state has no size.
+    pub(super) fn decode_stored(state: &[u8]) -> Result<(Self, Option<RecordedSize>), Malformed> {
         let (mut metadata, mut size, mut fields) = (Self::default(), None, Reader(state));
         while !fields.is_empty() {
             let (kind, mut field) = (fields.byte()?, Reader(fields.bytes()?));
@@ -91,7 +104,7 @@ impl Metadata {
             }
             field.finish()?;
         }
-        Ok((metadata, size.ok_or(Malformed)?))
+        Ok((metadata, size))
     }
 }
 

@@ -55,6 +55,7 @@ mod recalled;
 mod recency;
 mod residency;
 mod row;
+mod salvage;
 mod scan;
 mod scratch;
 mod session_memory;

@@ -15,6 +15,7 @@ use crate::table::items::Items;
 use crate::table::metadata::Metadata;
 use crate::table::outcome::{Outcome, builds_on_old_value};
 use crate::table::pending::Pending;
+use crate::table::salvage::Salvaged;
 use crate::table::session_memory::Charge;
 use crate::table::sessions::Sessions;
 use crate::table::size::Growth;
@@ -44,6 +45,8 @@ pub struct Table {
     pub(super) hand: EvictionHand,
     pub(super) ancestry: Ancestry,
     pub(super) cluster_version: ClusterVersion,
+    /// Only after damage to the log.
+    pub(super) salvaged: Option<Box<Salvaged>>,
 }
 
 /// The state at which a [`digest_mark`](crate::table::digest_mark) was applied.

@@ -57,6 +57,8 @@ pub(super) struct Recorder {
     partition: PartitionId,
     batch_bytes: usize,
     pub batches: VecDeque<Vec<u8>>,
+    /// What has followed a gap.
+    pub salvaged: Vec<Option<Vec<u8>>>,
     is_start: Option<IsStart>,
     starts: usize,
     /// It records nothing until it has met this many starts. `None` while it only counts them.
@@ -86,6 +88,10 @@ impl Replay for Recorder {
         }
         put_entry(self.batches.back_mut().expect("there is a batch"), self.partition, entry);
         Ok(())
+    }
+
+    fn salvage(&mut self, entry: Option<&[u8]>) {
+        self.salvaged.extend(self.is_recording().then(|| entry.map(Vec::from)));
     }
 
     fn mark_damaged(&mut self) {

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use braidstream_replication::PartitionId;
-use braidstream_replication::journal::{Replay, Standing};
+use braidstream_replication::journal::{Replay, Standing, entries};
 
 use super::carry::Recorder;
 use super::rebuild::Rebuild;
@@ -76,7 +76,7 @@ impl Source<'_> {
     /// at `end`. Returns whether there were any, so that loading must start again.
     pub(super) fn fall_back<R: Replay>(
         &mut self,
-        rebuilt: &[Rebuild<R>],
+        rebuilt: &mut [Rebuild<R>],
         end: Position,
     ) -> io::Result<bool> {
         let mut waiting = BTreeMap::<Generation, BTreeSet<usize>>::new();
@@ -87,18 +87,20 @@ impl Source<'_> {
         }
         waiting.retain(|generation, _| self.manifests.contains(&generation.manifest()));
         for (generation, partitions) in waiting {
-            if self.take_slots(generation, &partitions, end)? {
+            if self.take_slots(generation, &partitions, rebuilt, end)? {
                 return self.manifest.publish(self.disk, self.options).map(|()| true);
             }
         }
         Ok(false)
     }
 
-    /// Each slot gets its old layers, and one more with its entries from the old log.
-    fn take_slots(
+    /// Each slot gets its old layers, and one more with its entries from the old log. A copy that
+    /// still cannot have them is shown what it could salvage.
+    fn take_slots<R: Replay>(
         &mut self,
         generation: Generation,
         partitions: &BTreeSet<usize>,
+        rebuilt: &mut [Rebuild<R>],
         end: Position,
     ) -> io::Result<bool> {
         let Some(manifest) = Manifest::read(generation.manifest(), self.disk, self.options)? else {
@@ -123,11 +125,22 @@ impl Source<'_> {
         for (index, (mut rebuild, slot)) in recorded.into_iter().zip(old.manifest.slots).enumerate()
         {
             let has_files = slot.layers.iter().all(|it| self.checkpoints.contains_key(&it.file));
-            if !partitions.contains(&index)
-                || rebuild.cause().is_some()
-                || !has_files
-                || !self.can_read_upper_layers(index as PartitionId, &slot)?
-            {
+            if !partitions.contains(&index) || !has_files {
+                continue;
+            }
+            let has_layers = self.can_read_upper_layers(index as PartitionId, &slot)?;
+            let has_gap = rebuild.cause().is_some();
+            if has_gap || !has_layers {
+                let (Recorder { batches, salvaged, .. }, copy) =
+                    (rebuild.copy, &mut rebuilt[index].copy);
+                // Behind a bad layer, the whole log follows the gap.
+                for batch in batches.iter().filter(|_| !has_layers) {
+                    entries(batch).flatten().for_each(|(_, entry)| copy.salvage(Some(entry)));
+                }
+                if has_gap {
+                    copy.salvage(None);
+                }
+                salvaged.iter().for_each(|entry| copy.salvage(entry.as_deref()));
                 continue;
             }
             rebuild.stop_at(old_log.end);

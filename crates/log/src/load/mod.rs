@@ -171,10 +171,10 @@ pub fn load_with<R: Restore, D: Disk>(
     let (mut source, rebuilt, Extent { end, used_bytes, segment_starts }) = loop {
         let mut source = Source::survey(&disk, &options, progress)?;
         let open = &|partition| open(&source.files, partition);
-        let (rebuilt, extent) = workers::rebuild_all(&source, threads, open)?;
+        let (mut rebuilt, extent) = workers::rebuild_all(&source, threads, open)?;
         // An error that says nothing about the data must not be recorded as damage.
         source.files.take_damage()?;
-        if !source.fall_back(&rebuilt, extent.end)? {
+        if !source.fall_back(&mut rebuilt, extent.end)? {
             break (source, rebuilt, extent);
         }
     };

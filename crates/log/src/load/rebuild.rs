@@ -144,7 +144,7 @@ impl<R: Replay> Rebuild<R> {
     /// Offers an entry of the log that ends at `end`.
     pub fn entry(&mut self, entry: &[u8], end: Position) {
         if !matches!(self.health, Health::Intact) {
-            return;
+            return self.salvage(Some(entry), end);
         }
         self.reach(end - 1);
         if end > self.resume {
@@ -163,6 +163,16 @@ impl<R: Replay> Rebuild<R> {
             if gap.end > self.resume {
                 self.health = Health::Prefix(cause, gap.start.max(self.resume));
             }
+        } else {
+            self.salvage(None, gap.end);
+        }
+    }
+
+    /// It stops at a stretch that an earlier load has given up, since that must not come back.
+    fn salvage(&mut self, entry: Option<&[u8]>, end: Position) {
+        let is_before_loss = self.lost_ahead.last().is_none_or(|lost| end <= lost.start);
+        if matches!(self.health, Health::Prefix(..)) && end > self.resume && is_before_loss {
+            self.copy.salvage(entry);
         }
     }
 

@@ -42,6 +42,10 @@ impl<R: Restore> Replay for WithReceipts<R> {
         self.copy.open_stack(stack)
     }
 
+    fn salvage(&mut self, entry: Option<&[u8]>) {
+        self.copy.salvage(entry);
+    }
+
     fn mark_damaged(&mut self) {
         self.copy.mark_damaged();
     }

@@ -282,6 +282,10 @@ impl<'a> Entry<'a> {
     }
 }
 
+pub(in crate::table) fn apply_effect(effect: Effect, txn: &mut Txn) {
+    Entry::Effect { effect, is_new: false }.apply(txn);
+}
+
 pub(super) fn bury(txn: &mut Txn, key: &[u8]) {
-    Entry::Effect { effect: Effect::Delete { key }, is_new: false }.apply(txn);
+    apply_effect(Effect::Delete { key }, txn);
 }

@@ -12,6 +12,7 @@ use braidstream_replication::codec::{Reader, put_bytes};
 use braidstream_replication::{Branch, Malformed, Seqno};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::entries::apply_effect;
 pub use self::entries::{Conversion, Entries};
 pub use self::parcel::KEY as PARCEL_KEY;
 use crate::commands::{split_header, suits_a_standby};
@@ -22,6 +23,9 @@ use crate::table::{Note, Scratch, Table, Txn, UnixMillis};
 pub(crate) const REQUEST: u8 = u8::MAX - 1;
 /// The most entries that a step applies when nobody has asked for it. Each may read a large value.
 const ENTRIES_OF_OWN_STEP: u32 = 8;
+
+const PARCEL_IS_LOST: &str = "ERR `mend` has given up part of a snapshot that this partition was applying; \
+    promote the other site and follow it, or restore a backup";
 
 /// How far a standby has got in its source's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +159,7 @@ impl Table {
         let record = if is_stale_read { &self.metadata.site } else { self.site_record() };
         match self.cluster_version.turn().max(record.turn) {
             turn if turn % 2 == 1 => Gate::Closed,
+            _ if self.is_salvaging() => Gate::Torn,
             turn if turn == record.turn => Gate::Open,
             _ if record.is_torn() => Gate::Torn,
             _ if is_stale_read => Gate::Open,
@@ -186,14 +191,37 @@ impl Table {
         log(Record { turn, since: txn.base.newest(), place, parcel: None }, txn)
     }
 
+    /// A standby that is mended is copied again. A site that sells must finish its parcel instead.
+    pub(crate) fn state_for_mending(&self) -> Option<Vec<u8>> {
+        let is_selling = self.turn().is_multiple_of(2);
+        (is_selling && self.metadata.site.is_torn()).then(|| self.metadata.encode_site())
+    }
+
+    /// After the state was lost. A parcel with no record may be half applied. It waits for the disk.
+    pub(super) fn note_stray_parcel(&mut self) {
+        let keys = self.items.residency.cold().map(|disk| disk.live_keys_from(PARCEL_KEY).0);
+        if keys.is_some_and(|keys| keys.iter().any(|key| **key == *PARCEL_KEY)) {
+            self.metadata.site.parcel.get_or_insert_with(parcel::Parcel::lost);
+        }
+        self.items.residency.release_blocks();
+    }
+
     /// What the partition owes by itself, if anything.
     fn step(&self, entries: u32, txn: &mut Txn) -> Result<Option<Record>, Malformed> {
         let record = *self.site_record();
-        Ok(if record.is_torn() {
-            Some(log(parcel::unpack(record, entries, txn)?, txn))
-        } else {
-            (record.turn < self.cluster_version.turn()).then(|| self.begin_turn(txn))
-        })
+        if !record.is_torn() {
+            return Ok((record.turn < self.cluster_version.turn()).then(|| self.begin_turn(txn)));
+        }
+        let next = match parcel::unpack(record, entries, txn)? {
+            Some(next) => next,
+            None if self.turn().is_multiple_of(2) => return Ok(None),
+            // With no place, it is copied again.
+            None => {
+                parcel::discard(txn);
+                Record { place: None, parcel: None, ..record }
+            }
+        };
+        Ok(Some(log(next, txn)))
     }
 
     /// Takes the place of the search for overdue keys, unless the gate is open.
@@ -241,7 +269,13 @@ impl Table {
                 write::integer(reply, time as i64);
                 return Ok(());
             }
-            Request::Step { entries } => (self.step(entries, txn)?.unwrap_or(old), Verdict::Done),
+            Request::Step { entries } => match self.step(entries, txn)? {
+                None if old.is_torn() => {
+                    write::error(reply, PARCEL_IS_LOST);
+                    return Ok(());
+                }
+                record => (record.unwrap_or(old), Verdict::Done),
+            },
             Request::Put(put) | Request::PutBeyondLimit(put)
                 if !old.is_ready(put.turn.max(self.cluster_version.turn())) =>
             {

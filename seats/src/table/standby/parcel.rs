@@ -1,7 +1,7 @@
 //! What is too large for one change is first stored whole, as a *parcel* in a hidden key, and then
 //! applied from there. So a partition can always reach a state that its source had, with no follower.
 
-use braidstream_replication::{Malformed, Seqno};
+use braidstream_replication::{Branch, HistoryId, Malformed, Seqno};
 use serde::{Deserialize, Serialize};
 
 use super::entries::{Entry, bury};
@@ -27,6 +27,15 @@ pub struct Parcel {
     next: (u32, u32),
     /// Of the scan that empties the partition.
     cursor: u64,
+}
+
+impl Parcel {
+    /// Stands for one of which nothing is known. No other is sealed with no parts.
+    pub fn lost() -> Self {
+        let branch = Branch { id: HistoryId { epoch: 0, tag: 0 }, first: 0 };
+        let (id, known, parts, next, cursor) = Default::default();
+        Self { id, to: Place { seqno: 0, branch }, known, parts, is_sealed: true, next, cursor }
+    }
 }
 
 pub fn discard(txn: &mut Txn) {
@@ -113,19 +122,22 @@ fn store(part: u32, entries: &[u8], txn: &mut Txn) -> Result<(), Malformed> {
     Ok(())
 }
 
-fn load(part: u32, txn: &Txn) -> Vec<u8> {
-    let Some(Value::Collection(rows)) = txn.base.value(txn.key(KEY)) else { return Vec::new() };
-    Vec::from_iter((0..=u8::MAX).map_while(|row| rows.get(&subkey(part, row.into())))).concat()
+fn load(part: u32, txn: &Txn) -> Option<Vec<u8>> {
+    let Some(Value::Collection(rows)) = txn.base.value(txn.key(KEY)) else { return None };
+    Some(
+        Vec::from_iter((0..=u8::MAX).map_while(|row| rows.get(&subkey(part, row.into())))).concat(),
+    )
 }
 
-/// Applies up to `limit` entries of a sealed parcel.
-pub fn unpack(record: Record, limit: u32, txn: &mut Txn) -> Result<Record, Malformed> {
+/// Applies up to `limit` entries of a sealed parcel. Gives `None` if `mend` has given that up.
+pub fn unpack(record: Record, limit: u32, txn: &mut Txn) -> Result<Option<Record>, Malformed> {
     let mut parcel = record.parcel.expect("it is sealed");
     let (part, offset) = parcel.next;
     let bytes = load(part, txn);
     if txn.lacks_blocks() {
-        return Ok(record);
+        return Ok(Some(record));
     }
+    let Some(bytes) = bytes.filter(|_| parcel.parts > 0) else { return Ok(None) };
     let mut rest = bytes.get(offset as usize..).ok_or(Malformed)?;
     for _ in 0..limit {
         let mut after = rest;
@@ -147,10 +159,10 @@ pub fn unpack(record: Record, limit: u32, txn: &mut Txn) -> Result<Record, Malfo
         left => (part, (bytes.len() - left) as u32),
     };
     if parcel.next.0 < parcel.parts {
-        return Ok(Record { parcel: Some(parcel), ..record });
+        return Ok(Some(Record { parcel: Some(parcel), ..record }));
     }
     discard(txn);
-    Ok(Record { place: Some(parcel.to), parcel: None, ..record })
+    Ok(Some(Record { place: Some(parcel.to), parcel: None, ..record }))
 }
 
 /// One step of emptying the partition. Returns the next cursor.
