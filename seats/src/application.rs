@@ -24,8 +24,8 @@ use crate::rules::TableRules;
 use crate::stats;
 use crate::table::standby::{self, Gate};
 use crate::table::{
-    Effect, HeldBlocks, Prefetcher, Scratch, SessionMemory, Table, TableSnapshot, decode_change,
-    decode_chunk, digest_mark, finish_freeing,
+    Effect, HeldBlocks, Prefetcher, Scratch, SessionMemory, Table, TableSnapshot, Warmer,
+    decode_change, decode_chunk, digest_mark, finish_freeing,
 };
 
 /// Keys that one job may expire.
@@ -39,11 +39,13 @@ const SHORT_CHANGE_BYTES: usize = 256;
 #[derive(Default)]
 pub struct Seats {
     session_memory: Arc<SessionMemory>,
+    warmer: Option<Arc<Warmer>>,
 }
 
 impl Seats {
     pub fn new(memory_limit: u64, partitions: usize) -> Self {
-        Self { session_memory: SessionMemory::new(memory_limit, partitions).into() }
+        let session_memory = SessionMemory::new(memory_limit, partitions).into();
+        Self { session_memory, warmer: Some(Warmer::new(memory_limit).into()) }
     }
 }
 
@@ -83,6 +85,7 @@ impl Application for Seats {
     fn open(&self, partition: PartitionId) -> io::Result<Table> {
         let mut table = Table::default().taking_over(partition);
         table.keep_sessions_in(self.session_memory.clone());
+        table.warming.warmer = self.warmer.clone();
         Ok(table)
     }
 }
@@ -382,7 +385,7 @@ impl braidstream_node::Table for Table {
     fn age(&mut self) -> bool {
         self.age_tombstones();
         self.age_salvage();
-        self.age_sessions()
+        self.warm() | self.age_sessions()
     }
 
     fn digest_mark(token: u64) -> Option<Vec<u8>> {

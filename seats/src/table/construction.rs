@@ -11,6 +11,7 @@ use crate::table::items::Items;
 use crate::table::metadata::Metadata;
 use crate::table::residency::Residency;
 use crate::table::session_memory::Charge;
+use crate::table::warming::Warming;
 use crate::table::watch::Youth;
 use crate::table::{FIRST_VERSION_WITH_NOTES, Table};
 
@@ -20,6 +21,7 @@ struct Identity {
     cluster_version: ClusterVersion,
     session_charge: Charge,
     youth: Youth,
+    warming: Warming,
 }
 
 /// What a table has committed. These parts describe each other, so they are only taken together.
@@ -45,8 +47,8 @@ impl Contents {
 /// An empty table of partition 0.
 impl Default for Table {
     fn default() -> Self {
-        let (cluster_version, session_charge, youth) = Default::default();
-        let identity = Identity { partition: 0, cluster_version, session_charge, youth };
+        let (cluster_version, session_charge, youth, warming) = Default::default();
+        let identity = Identity { partition: 0, cluster_version, session_charge, youth, warming };
         Self::new(identity, Contents::empty(Residency::default()))
     }
 }
@@ -54,7 +56,7 @@ impl Default for Table {
 impl Table {
     /// It has staged nothing, and nobody waits on it.
     fn new(identity: Identity, contents: Contents) -> Self {
-        let Identity { partition, cluster_version, session_charge, youth } = identity;
+        let Identity { partition, cluster_version, session_charge, youth, warming } = identity;
         let Contents { hasher, mut items, metadata, search } = contents;
         items.youth = youth;
         let (salvaged, pending, mark, events, wait_queues, hand, ancestry) = Default::default();
@@ -73,6 +75,7 @@ impl Table {
             wait_queues,
             hand,
             salvaged,
+            warming,
         }
     }
 
@@ -82,6 +85,7 @@ impl Table {
             cluster_version: self.cluster_version.clone(),
             session_charge: self.session_charge.sibling(),
             youth: self.items.youth.of_replacement(),
+            warming: Warming::by(self.warming.warmer.clone()),
         }
     }
 

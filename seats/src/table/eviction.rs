@@ -2,10 +2,10 @@
 
 use braidstream_node::Eviction;
 
-use crate::table::fingerprints::MAX_FINGERPRINTED_BYTES;
+use crate::table::fingerprints::fingerprinted;
 use crate::table::recency::Recency;
 use crate::table::slot::{NEVER, Slot};
-use crate::table::{Entry, Table, UnixMillis, Value};
+use crate::table::{Table, UnixMillis};
 
 /// How many pages one step of an eviction goes through.
 const PAGES_PER_STEP: usize = 8;
@@ -102,10 +102,7 @@ impl Table {
         let holds = evicted.iter().filter(|slot| slot.due() != NEVER);
         holds.clone().filter_map(Slot::item).for_each(|item| item.load());
         for (key, item) in holds.filter_map(|slot| slot.key().zip(slot.item())) {
-            if let Some(Entry { value: Value::String(value), expires_at: Some(deadline) }) =
-                item.record().entry
-                && value.len() <= MAX_FINGERPRINTED_BYTES
-            {
+            if let Some((value, deadline)) = fingerprinted(item.record()) {
                 items.fingerprints.add(key, value, deadline);
             }
         }

@@ -13,12 +13,12 @@ use std::sync::LazyLock;
 
 use siphasher::sip128::{Hasher128, SipHasher13};
 
-use crate::table::UnixMillis;
 use crate::table::hasher::{HASH_BITS, Key};
 use crate::table::raw::prefetch;
+use crate::table::{Entry, Record, UnixMillis, Value};
 
 /// Hashing a longer value would slow eviction down.
-pub const MAX_FINGERPRINTED_BYTES: usize = 1 << 10;
+const MAX_FINGERPRINTED_BYTES: usize = 1 << 10;
 /// A table takes fingerprints only if a request has compared a value within this time.
 const WANTED_FOR_MS: UnixMillis = 60_000;
 /// Ages are counted in these. One that has wrapped round only stays for longer.
@@ -29,6 +29,9 @@ const PARTS: usize = 1 << PART_BITS;
 const PARTS_PER_STEP: usize = 8;
 /// A step of shedding takes this fraction off a part's range of ages.
 const AGE_PER_SHEDDING: u8 = 8;
+
+/// A table stops expecting more once it has forgotten so many items meanwhile.
+const MAX_FORGOTTEN: usize = 1 << 20;
 
 /// Clients cannot know it, so a wrong value matches with a chance of one in 2^88.
 static SECRET: LazyLock<SipHasher13> = LazyLock::new(|| {
@@ -67,6 +70,13 @@ fn digest(key: &[u8], value: &[u8], deadline: UnixMillis) -> Digest {
     *hasher.finish128().as_bytes().first_chunk().expect("it is longer")
 }
 
+/// The value and deadline of a key that can have a fingerprint.
+#[inline]
+pub fn fingerprinted(record: Record<'_>) -> Option<(&[u8], UnixMillis)> {
+    let Entry { value: Value::String(value), expires_at } = record.entry? else { return None };
+    (value.len() <= MAX_FINGERPRINTED_BYTES).then_some((value, expires_at?))
+}
+
 /// A hash's part, and its order there.
 #[inline]
 fn split(hash: u32) -> (usize, u32) {
@@ -83,6 +93,11 @@ pub struct Fingerprints {
     wanted_until: UnixMillis,
     now: UnixMillis,
     next_to_shed: usize,
+    /// Comparisons with keys that memory knew nothing of.
+    misses: Cell<u32>,
+    /// While more are being [taken from the runs](super::warming): the hashes whose versions there may
+    /// be out of date.
+    forgotten: Option<Vec<u32>>,
 }
 
 /// A fork has none, since copying them would take long.
@@ -98,9 +113,31 @@ impl Fingerprints {
         self.bytes
     }
 
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.parts.is_none()
+    pub fn now(&self) -> UnixMillis {
+        self.now
+    }
+
+    pub fn take_misses(&mut self) -> u32 {
+        self.misses.take()
+    }
+
+    /// Others will be taken of the runs as they are now.
+    pub fn expect_more(&mut self) {
+        self.forgotten = Some(Vec::new());
+    }
+
+    pub fn is_expecting_more(&self) -> bool {
+        self.forgotten.is_some()
+    }
+
+    /// Its own are newer than those, and so take their places.
+    pub fn add_expected(&mut self, mut taken: Self) {
+        let Some(forgotten) = self.forgotten.take() else { return };
+        forgotten.into_iter().for_each(|hash| taken.remove(hash));
+        for (number, part) in self.parts.iter().flat_map(|parts| parts.iter().enumerate()) {
+            part.slots.iter().filter(|it| !it.is_empty()).for_each(|&it| taken.insert(number, it));
+        }
+        (self.parts, self.bytes) = (taken.parts, taken.bytes);
     }
 
     #[inline]
@@ -145,7 +182,13 @@ impl Fingerprints {
     /// The deadline of a key that memory lacks, if it is known to have this value.
     #[inline]
     pub fn deadline_of(&self, key: Key, value: &[u8], now: UnixMillis) -> Option<UnixMillis> {
-        let found = self.get(key.hash).filter(|_| value.len() <= MAX_FINGERPRINTED_BYTES)?;
+        if value.len() > MAX_FINGERPRINTED_BYTES {
+            return None;
+        }
+        let Some(found) = self.get(key.hash) else {
+            self.misses.update(|count| count.saturating_add(1));
+            return None;
+        };
         let deadline = now.wrapping_add(found.deadline.wrapping_sub(now as u32).into());
         (digest(key.bytes, value, deadline) == found.digest).then_some(deadline)
     }
@@ -155,11 +198,15 @@ impl Fingerprints {
     pub fn add(&mut self, key: Key, value: &[u8], deadline: UnixMillis) {
         let ((part, order), period) = (split(key.hash), self.period());
         let digest = digest(key.bytes, value, deadline);
+        self.insert(part, Fingerprint { order, deadline: deadline as u32, period, digest });
+    }
+
+    #[inline]
+    fn insert(&mut self, part: usize, new: Fingerprint) {
         if self.parts.is_none() {
             self.parts = Some(Box::new(std::array::from_fn(|_| Part::default())));
             self.bytes = size_of::<[Part; PARTS]>();
         }
-        let new = Fingerprint { order, deadline: deadline as u32, period, digest };
         self.edit(part, |part| part.insert(new));
     }
 
@@ -167,6 +214,10 @@ impl Fingerprints {
     pub fn remove(&mut self, hash: u32) {
         let (part, order) = split(hash);
         self.edit(part, |part| part.remove(order));
+        if let Some(forgotten) = &mut self.forgotten {
+            forgotten.push(hash);
+            self.forgotten.take_if(|it| it.len() >= MAX_FORGOTTEN);
+        }
     }
 
     /// Drops a few of the oldest. Returns whether any are left.
@@ -180,7 +231,7 @@ impl Fingerprints {
     }
 
     pub fn clear(&mut self) {
-        (self.parts, self.bytes) = (None, 0);
+        (self.parts, self.bytes, self.forgotten) = (None, 0, None);
     }
 
     fn period(&self) -> u8 {
@@ -194,7 +245,7 @@ impl Fingerprints {
         edit(&mut parts[part]);
         self.bytes = self.bytes - before + parts[part].memory_bytes();
         if self.bytes == size_of::<[Part; PARTS]>() {
-            self.clear();
+            (self.parts, self.bytes) = (None, 0);
         }
     }
 }

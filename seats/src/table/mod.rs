@@ -71,6 +71,7 @@ pub mod standby;
 mod state;
 mod tree;
 mod txn;
+mod warming;
 mod watch;
 mod writer;
 
@@ -101,6 +102,7 @@ pub(crate) use slabs::finish_freeing;
 pub use snapshot::{ChunkHeader, ChunkItem, TableSnapshot, decode_chunk};
 pub use state::{Mark, Table};
 pub use txn::{Part, Txn, WriteError};
+pub(crate) use warming::Warmer;
 pub use watch::Watch;
 
 /// The longest key.

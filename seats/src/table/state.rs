@@ -20,6 +20,7 @@ use crate::table::session_memory::Charge;
 use crate::table::sessions::Sessions;
 use crate::table::size::Growth;
 use crate::table::snapshot::{Chunk, read_chunk};
+use crate::table::warming::Warming;
 use crate::table::watch::Ancestry;
 use crate::table::writer::Writer;
 use crate::table::{
@@ -43,6 +44,7 @@ pub struct Table {
     pub(crate) wait_queues: WaitQueues,
     pub(super) search: Search,
     pub(super) hand: EvictionHand,
+    pub(crate) warming: Warming,
     pub(super) ancestry: Ancestry,
     pub(super) cluster_version: ClusterVersion,
     /// Only after damage to the log.

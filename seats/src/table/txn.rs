@@ -180,7 +180,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     pub fn expect(&mut self, key: &[u8], value: &[u8]) {
         let fingerprints = &self.base.table.items.fingerprints;
         fingerprints.note_wanted();
-        if fingerprints.is_empty() {
+        if !self.base.table.is_cold() {
             return;
         }
         let key = self.key(key);

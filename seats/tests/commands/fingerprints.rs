@@ -1,7 +1,8 @@
 //! Holds that have left memory are confirmed and released with no read, and never wrongly.
 
 use braidstream_log::run::Stack;
-use braidstream_node::{Eviction, Table as _};
+use braidstream_node::{Application, Eviction, Table as _};
+use braidstream_seats::Seats;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -57,6 +58,36 @@ fn fingerprints_go_before_the_keys_in_use() {
     assert_eq!(session.disk_reads, 0);
     session.expect("DELIFEQ seat ada => 1");
     assert_eq!(session.disk_reads, 1);
+}
+
+#[test]
+fn a_new_active_takes_fingerprints_from_its_runs_but_none_that_are_out_of_date() {
+    let (mut session, mut stack) = (Session::default(), Stack::default());
+    session.table = Seats::new(1 << 30, 1).open(0).unwrap();
+    for first in [0, 3_000] {
+        (first..5_000).for_each(|it| _ = session.say(&format!("SET {it} {first:0150} PX 600000")));
+        checkpoint(&mut session, &mut stack);
+    }
+    session.table.reopen(stack.clone());
+    let [old, new] = [0, 3_000].map(|it| format!("{it:0150}"));
+    (0..20).for_each(|seat| session.expect(&format!("DELIFEQ {seat} {old} => 1")));
+    assert!(session.disk_reads > 0 && !session.table.warm());
+
+    // These leave memory again before the table takes what was read.
+    session.expect("SET 20 sold => OK\nSET 21 bob PX 9000 => OK");
+    checkpoint(&mut session, &mut stack);
+    evict(&mut session, Eviction::Unused);
+    while !session.table.warm() {
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    session.disk_reads = 0;
+    session.expect("DELIFEQ 21 bob => 1");
+    (22..3_000).for_each(|seat| session.expect(&format!("DELIFEQ {seat} {old} => 1")));
+    (3_001..5_000).for_each(|seat| session.expect(&format!("DELIFEQ {seat} {new} => 1")));
+    assert!(session.disk_reads < 4, "{}", session.disk_reads);
+    for seat in [0, 20, 3_000] {
+        session.expect(&format!("DELIFEQ {seat} {old} => 0"));
+    }
 }
 
 #[test]
