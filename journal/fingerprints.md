@@ -13,7 +13,7 @@ The plan was to keep holds longest, at the cost of sold seats and replicas. [Evi
 | A random share stays for 120 s, and the others go at once | 45% | It is the best order there is, and must know when buyers decide. |
 | Replicas keep theirs too, to be warm | Over 85% | |
 | Runs have blocks of fingerprints, which the block cache keeps | About 1%, after a failover too | All three copies hash every hold, in each merge again, and runs grow by 9%. With the search of filters and an index it comes to about 1.8 µs a write, and a new format. Not built. |
-| A run has fingerprints in memory, made by reading it | About 1% | Each merge makes them anew, and dead holds stay until then. Not built. |
+| A run has fingerprints in memory, made by reading it | About 1% | Each merge makes them anew, and dead holds stay until then. Not built, but [a new active](#a-new-active-takes-them-from-its-runs) does much the same once. |
 | **The active keeps a fingerprint of each hold that it evicts** | About 1% while it stays the active | Kept. About 0.6 µs a write, and no format changes. |
 
 ## The design
@@ -55,8 +55,29 @@ It ran beside the build without it, once, at 60,000 writes/s with 352 MiB. Both 
 Its signal came too late for the holds of the first 25 s, and that could be mended. What it added in a fault fell by 40%. But replicas pay about 0.6 µs a write all the time, to save 1 µs in a fault, and they need twice the actives' memory.
 And the node that suffers most is the one that has restarted, which has none either way.
 
+## A new active takes them from its runs
+
+With lookups a block still costs about 8 µs in memory, and 15 to 40 on a disk. A node that had returned read half a block a write for two minutes, and was the first to be overloaded by the next drain.
+Each decision reads 4 KiB for two entries. Reading the same runs through once gives all their holds' fingerprints.
+
+- **A table asks when its comparisons miss.** Each miss of the last second pays for 128 KiB of its newest runs, which is about what a minute of such misses costs. It asks again only for twice as much, until a minute passes with no comparison.
+- **One thread reads for the node**, for a quarter of the time and behind requests. It merges the runs, so it sees only newest versions. It leaves out runs with gaps, since reading one would fail the copy.
+- **Meanwhile the table notes the hash of each item that it forgets**, and removes those from the result. So rule D7 holds though a key changes, is written and is evicted before the result comes.
+
+Two clusters with nodes of one core took 74,000 writes/s side by side, once, with a kill at 60 s, the return at 70 s and a drain at 100 s.
+
+| | Without | With |
+|---|---|---|
+| Blocks a write, 5 to 10 s after the kill | 0.095 | 0.010 |
+| 15 to 30 s after the return | 0.11 | 0.009 |
+| 10 to 20 s after the drain | 0.27 | 0.010 |
+| The thread's CPU for a returned node, s | | 1.3 |
+| Lost seconds in the kill, the return and the drain | 0.44, 0.14, 12.8 | 0.05, 0.00, 2.2 |
+
+We had expected it to pay back only after 10 to 20 s, and nearly did not build it. The returned node's workers went from 0.67 of a core to 0.59.
+
 ## Limits
 
 - One `DELIFEQ` a minute in a partition, as for a lock, makes it keep fingerprints of a cache's evicted keys too. They then take the place of some whole ones.
-- A new active has none. For as long as buyers take, it reads a block for each decision.
+- A new active still reads a block for each decision during its first 5 to 15 s. Taking the thread's result holds up its shard for as long as it takes to add the table's own, which was not timed.
 - A script that confirms by `GET`, an extension by `PEXPIRE`, and a rival's `NX` still read an evicted hold. So do values of over 1 KiB.
