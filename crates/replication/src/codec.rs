@@ -21,6 +21,16 @@ pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     out.truncate(end);
 }
 
+/// What [`put_varint`] appends, with zeroes after it. `None` if that is over 8 bytes.
+#[inline(always)]
+pub fn varint_word(value: u64) -> Option<[u8; 8]> {
+    let unused_bits = 64usize.checked_sub(8 * varint_len(value))?;
+    let fours = value & 0x0fff_ffff | value >> 28 << 32;
+    let pairs = fours & 0x0000_3fff_0000_3fff | (fours & 0x0fff_c000_0fff_c000) << 2;
+    let digits = pairs & 0x007f_007f_007f_007f | (pairs & 0x3f80_3f80_3f80_3f80) << 1;
+    Some((digits | 0x0080_8080_8080_8080 >> unused_bits).to_le_bytes())
+}
+
 /// How many bytes [`put_varint`] appends.
 #[inline]
 pub fn varint_len(value: u64) -> usize {
@@ -84,6 +94,21 @@ impl<'a> Reader<'a> {
         Err(Malformed)
     }
 
+    /// The same, but quicker for a number of several bytes, such as a time.
+    #[inline(always)]
+    pub fn long_varint(&mut self) -> Result<u64, Malformed> {
+        let word = self.0.first_chunk().map_or(u64::MAX, |it| u64::from_le_bytes(*it));
+        let ends = !word & 0x8080_8080_8080_8080;
+        if ends == 0 {
+            return self.varint();
+        }
+        self.0 = &self.0[ends.trailing_zeros() as usize / 8 + 1..];
+        let digits = word & (ends ^ (ends - 1));
+        let pairs = digits & 0x007f_007f_007f_007f | (digits & 0x7f00_7f00_7f00_7f00) >> 1;
+        let fours = pairs & 0x0000_3fff_0000_3fff | (pairs & 0x3fff_0000_3fff_0000) >> 2;
+        Ok(fours & 0x0fff_ffff | fours >> 32 << 28)
+    }
+
     /// A varint that must fit a narrower type.
     #[inline]
     pub fn narrow<T: TryFrom<u64>>(&mut self) -> Result<T, Malformed> {
@@ -113,5 +138,30 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn finish(self) -> Result<(), Malformed> {
         if self.is_empty() { Ok(()) } else { Err(Malformed) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_way_to_write_and_read_a_varint_agrees() {
+        let patterns = [u64::MAX, 1 << 63, 0x9e37_79b9_7f4a_7c15, 0];
+        for value in patterns.into_iter().flat_map(|it| (0..64).map(move |shift| it >> shift)) {
+            let mut bytes = Vec::new();
+            put_varint(&mut bytes, value);
+            let word = varint_word(value);
+            assert_eq!(
+                word.as_ref().map(|it| &it[..bytes.len()]),
+                (value < 1 << 56).then_some(&bytes[..])
+            );
+            assert_eq!(Reader(&bytes[..bytes.len() - 1]).long_varint(), Err(Malformed));
+            for rest in [&[][..], &[0; 9], &[0xff; 9]] {
+                let all = [&bytes[..], rest].concat();
+                let mut reader = Reader(&all);
+                assert_eq!((reader.long_varint(), reader.0), (Ok(value), rest));
+            }
+        }
     }
 }

@@ -144,7 +144,11 @@ impl<'a> Record<'a> {
         };
         let expires_at = entry.and_then(|entry| entry.expires_at);
         let raw = RawRecord { kind: kind_of(self.value()), key, seqno, expires_at, value };
-        SharedBytes::new(raw.byte_len(), |out| raw.write(out))
+        SharedBytes::new(
+            raw.byte_len(),
+            #[inline(always)]
+            |out| raw.write(out),
+        )
     }
 }
 
@@ -223,8 +227,8 @@ impl<'a> RawRecord<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
         let (tag, key) = read_tag_and_key(&mut reader)?;
-        let seqno = reader.varint()?;
-        let expires_at = (tag & HAS_EXPIRY != 0).then(|| reader.varint()).transpose()?;
+        let seqno = reader.long_varint()?;
+        let expires_at = if tag & HAS_EXPIRY != 0 { Some(reader.long_varint()?) } else { None };
         Ok(Self { kind: tag & KIND_MASK, key, seqno, expires_at, value: reader.rest() })
     }
 
@@ -278,12 +282,14 @@ impl<'a> RawRecord<'a> {
         self.long_key_len().inspect(|&len| out.put_varint(len));
         out.put(self.key);
         out.put_varint(self.seqno);
-        self.expires_at.inspect(|&time| out.put_varint(time));
+        if let Some(time) = self.expires_at {
+            out.put_varint(time);
+        }
         out.put(self.value);
     }
 }
 
-#[inline]
+#[inline(always)]
 fn read_tag_and_key<'a>(reader: &mut Reader<'a>) -> Result<(u8, &'a [u8]), Malformed> {
     let tag = reader.byte()?;
     let key = match usize::from(tag >> KEY_LEN_SHIFT) {
@@ -374,7 +380,7 @@ impl Item {
 
     /// Its [size as data](super::size) if it is live, and about what a run that follows this seqno
     /// would have of it.
-    #[inline]
+    #[inline(always)]
     pub fn sizes(&self, seqno: Option<Seqno>) -> (usize, usize) {
         let (head, large) = (RawRecord::of(self.head()), self.as_large());
         let unimaged_bytes = match self.rows() {

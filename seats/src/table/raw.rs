@@ -68,6 +68,16 @@ impl Unwritten<'_> {
     pub fn push(&mut self, bytes: &[u8]) {
         self.0.split_off_mut(..bytes.len()).expect("room").write_copy_of_slice(bytes);
     }
+
+    /// Pushes the first `len` bytes. If there is room, it is quicker to write them all.
+    #[inline(always)]
+    pub fn push_start_of(&mut self, word: [u8; 8], len: usize) {
+        let Some(room) = self.0.get_mut(..word.len()) else {
+            return word[..len].iter().for_each(|&byte| self.push(&[byte]));
+        };
+        room.write_copy_of_slice(&word);
+        self.0 = &mut std::mem::take(&mut self.0)[len.min(word.len())..];
+    }
 }
 
 impl SharedBytes {
