@@ -142,7 +142,7 @@ impl Scratch {
         writes.iter_mut().for_each(|write| write.draft.seal());
         let mut encoder = Encoder::new(&mut self.change, time, writes_notes);
         for write in writes.iter() {
-            let old = self.recalled.get(write.key()).or_else(|| before(write.key()));
+            let old = self.recalled.get(write.key()).unwrap_or_else(|| before(write.key()));
             let old = old.map(|entry| entry.value);
             let new = write.draft.value(|| old);
             let growth = growth(&write.key, old, new).or_else(|| write.draft.growth_in_place());

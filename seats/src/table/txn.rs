@@ -327,7 +327,7 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
     #[inline]
     pub fn expire_before_overwrite(&mut self, key: &[u8]) {
         let key = self.key(key);
-        let deadline = self.base.entry(key).and_then(|entry| entry.expires_at);
+        let deadline = self.look_up(key).and_then(|record| record.entry?.expires_at);
         let is_overdue = match self.scratch.position(key) {
             Some(at) => self.scratch.writes()[at].expires_at == Some(LONG_AGO),
             None => deadline.is_some_and(|last| last < self.time.passed()),
@@ -522,6 +522,16 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
         expires_at.is_some_and(|last| self.time.starts_after(last))
     }
 
+    /// The key before this transaction. If the runs lack it, encoding the change need not ask them again.
+    #[inline(always)]
+    fn look_up(&mut self, key: Key) -> Option<Record<'table>> {
+        let record = self.base.record(key);
+        if record.is_none() && self.base.table.is_cold() {
+            self.scratch.recalled.add_absent(key);
+        }
+        record
+    }
+
     /// Reads a key, and on the active deletes it if it is overdue.
     #[inline(always)]
     pub(super) fn touch(&mut self, key: Key) -> Option<Entry<'_>> {
@@ -543,9 +553,9 @@ impl<'table, 'scratch> Txn<'table, 'scratch> {
             return self.lookups.note(self.scratch.writes()[at].entry(|| base.entry(key)));
         }
         if self.scratch.recalled.get(key).is_some() {
-            return self.lookups.note(self.scratch.recalled.get(key));
+            return self.lookups.note(self.scratch.recalled.get(key).flatten());
         }
-        let record = base.record(key)?;
+        let record = self.look_up(key)?;
         self.depends_on = self.depends_on.max(record.seqno);
         if base.is_stale() {
             return self.lookups.note(record.entry);
