@@ -311,7 +311,7 @@ fn put_header(out: &mut Vec<u8>, time: UnixMillis) {
 /// Returns the key's bits of the tag.
 #[inline]
 fn put_key(out: &mut Vec<u8>, key: &[u8], previous: &[u8]) -> u8 {
-    let shared = previous.iter().zip(key).take_while(|(old, new)| old == new).count();
+    let shared = common_prefix(previous, key);
     if shared < 2 || key.len().max(previous.len()) > MAX_SHARING_KEY_BYTES {
         put_bytes(out, key);
         return 0;
@@ -319,6 +319,15 @@ fn put_key(out: &mut Vec<u8>, key: &[u8], previous: &[u8]) -> u8 {
     out.push(shared as u8);
     put_bytes(out, &key[shared..]);
     SHARED_PREFIX
+}
+
+#[inline]
+fn common_prefix(old: &[u8], new: &[u8]) -> usize {
+    fn count<T: PartialEq>(old: &[T], new: &[T]) -> usize {
+        old.iter().zip(new).take_while(|(old, new)| old == new).count()
+    }
+    let start = 8 * count(old.as_chunks::<8>().0, new.as_chunks().0);
+    start + count(&old[start..], &new[start..])
 }
 
 /// The notes of a valid change, but for those about sizes.
@@ -375,9 +384,9 @@ pub fn is_unvouched(change: &[u8]) -> bool {
 
 #[inline]
 fn time_field(change: &[u8]) -> Option<UnixMillis> {
-    let mut header = [0; 8];
-    header[8 - TIME_BYTES..].copy_from_slice(change.get(..TIME_BYTES)?);
-    let header = u64::from_be_bytes(header);
+    let (high, rest) = change.split_first_chunk()?;
+    let (high, low) = (u16::from_be_bytes(*high), u32::from_be_bytes(*rest.first_chunk()?));
+    let header = u64::from(high) << 32 | u64::from(low);
     (header >> TIME_BITS >= VERSION_1).then_some(header & MAX_TIME)
 }
 

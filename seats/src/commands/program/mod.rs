@@ -266,7 +266,10 @@ impl<'a> Command<'a> {
         // The position in the request of the word that comes next.
         let mut next = if self.script.is_some() { position(0) } else { 1 };
         (0..count).map(position).map_while(move |position| {
-            words.nth(position - std::mem::replace(&mut next, position + 1))
+            for _ in std::mem::replace(&mut next, position + 1)..position {
+                words.next()?;
+            }
+            words.next()
         })
     }
 }
@@ -323,7 +326,8 @@ impl<'a> Words<'a> {
     /// Stops at a malformed word.
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = &'a [u8]> {
-        self.with_ends().map_while(Result::ok).map(|(word, _)| word)
+        let mut reader = Reader(self.0);
+        std::iter::from_fn(move || reader.bytes().ok())
     }
 
     /// Fills `spans` with the words' positions, so that they can be read in any order.
@@ -333,19 +337,12 @@ impl<'a> Words<'a> {
         'a: 's,
     {
         spans.clear();
-        for found in self.with_ends() {
-            let (word, end) = found?;
-            spans.push((end - word.len()..end).into());
+        let mut reader = Reader(self.0);
+        while !reader.is_empty() {
+            let (length, end) = (reader.bytes()?.len(), self.0.len() - reader.0.len());
+            spans.push((end - length..end).into());
         }
         Ok(Args::new(self.0, spans))
-    }
-
-    #[inline]
-    fn with_ends(self) -> impl Iterator<Item = Result<(&'a [u8], usize), Malformed>> {
-        let mut reader = Reader(self.0);
-        std::iter::from_fn(move || {
-            (!reader.is_empty()).then(|| Ok((reader.bytes()?, self.0.len() - reader.0.len())))
-        })
     }
 }
 
