@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use braidstream_log::run::{Outgoing, Stack};
+use braidstream_replication::prefetch::prefetch_at;
 use braidstream_replication::{Fullness, History, Millis, NodeId, PartitionId, Seqno};
 
 use crate::disk_queue::SpooledQueue;
@@ -280,9 +281,17 @@ pub struct Results {
 
 impl Results {
     /// Empty results to follow these.
-    pub(crate) fn of_like_size(&self) -> Self {
-        let (reports, changes) = (of_like_size(&self.reports), of_like_size(&self.changes));
-        Self { reports, changes, ..Self::default() }
+    /// Leaves empty ones with about as much room. A buffer that was not used stays.
+    pub(crate) fn take(&mut self) -> Self {
+        fn successor<T>(last: &mut Vec<T>) -> Vec<T> {
+            let next = if last.is_empty() { std::mem::take(last) } else { of_like_size(last) };
+            if next.capacity() > 0 {
+                prefetch_at(next.as_ptr().cast::<[u8; 1 << 10]>());
+            }
+            next
+        }
+        let (reports, changes) = (successor(&mut self.reports), successor(&mut self.changes));
+        std::mem::replace(self, Self { reports, changes, ..Self::default() })
     }
 }
 

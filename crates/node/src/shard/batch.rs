@@ -206,6 +206,7 @@ impl<T: Table> Shard<T> {
             && let Some(records) = self.slots[index].cheap_changes()
         {
             prefetch_slice(records);
+            self.expiry.prefetch(index);
             bytes += self.slots[index].joinable_bytes();
             self.batch.slots.push(index);
             self.upkeep.with_tasks.pop_front();

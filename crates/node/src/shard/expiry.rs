@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use braidstream_replication::prefetch::prefetch_all;
 use braidstream_replication::{Millis, Seqno};
 
 use crate::Settings;
@@ -87,6 +88,12 @@ impl Expiry {
     pub fn note_staged(&mut self, slot: usize, seqno: Seqno, keys: u64) {
         self.staged[slot].push_back((seqno, keys));
         self.staged_keys += keys;
+    }
+
+    /// Starts to load what [`Self::note_ended`] reads.
+    #[inline]
+    pub fn prefetch(&self, slot: usize) {
+        prefetch_all(&self.staged[slot]);
     }
 
     /// The slot's changes up to `last` have been applied or given up.

@@ -282,8 +282,7 @@ impl<T: Table> Shard<T> {
             self.report_stuck();
             self.report_costs();
         }
-        let next = self.results.of_like_size();
-        let results = std::mem::replace(&mut self.results, next);
+        let results = self.results.take();
         (self.weight_reported, self.reported_memory_bytes) =
             (self.weight_done, self.usage.memory_bytes);
         let (compacted, has_cheap_evictions) =

@@ -22,7 +22,7 @@ const COPIES_WHILE_OPEN: u64 = 4;
 /// A job of this many bytes of changes is still short, and pins few blocks.
 const MAX_JOINED_BYTES: usize = 16 << 10;
 
-/// What a request touches comes first, in three cache lines.
+/// What a request touches comes first.
 #[repr(C, align(64))]
 pub(super) struct Slot<T: Table> {
     /// `None` until it is loaded, and while a job has it.
@@ -129,7 +129,7 @@ impl<T: Table> Slot<T> {
 
     #[inline]
     pub fn prefetch_for_request(&self) {
-        prefetch_before(self, &self.cost);
+        prefetch_before(self, &self.tasks);
     }
 
     /// The records of its next task, if that applies changes and a batch can take it.

@@ -208,7 +208,7 @@ impl<T: Table> Shard<T> {
         }
         let mut has_refused = false;
         for id in self.flows.ids() {
-            let waiting = self.flows[id].requests.len();
+            let waiting @ 1.. = self.flows[id].requests.len() else { continue };
             self.judge_first(id);
             has_refused |= self.flows[id].requests.len() < waiting;
         }
