@@ -391,7 +391,7 @@ fn time_field(change: &[u8]) -> Option<UnixMillis> {
 }
 
 #[inline]
-fn is_version_2(change: &[u8]) -> bool {
+pub(super) fn is_version_2(change: &[u8]) -> bool {
     change.first().is_some_and(|&first| u64::from(first >> 6) == VERSION_2)
 }
 
@@ -405,12 +405,37 @@ pub fn decode_change_with_priors(
 }
 
 /// Also returns the change's [growth](SizeNotes::growth), if it has that note.
-#[inline]
+#[inline(always)]
 pub(super) fn decode_change_with_growth(
     change: &[u8],
     visit: impl FnMut(Effect, Prior),
 ) -> Result<Option<i64>, Malformed> {
     decode(change, Some(&mut ArrayVec::new()), visit)
+}
+
+/// Whether a valid change only sets strings and deletes keys, and says which of them existed. This takes
+/// a quarter of the time that decoding it does.
+#[inline]
+pub(super) fn is_plain(change: &[u8]) -> bool {
+    let skim = || {
+        let mut reader = Reader(split_notes(change).ok()?.1);
+        while let Ok(tag) = reader.byte() {
+            let has_body = match tag & KIND_MASK {
+                CREATE_STRING | PUT_STRING => tag & SAME_BODY == 0,
+                DELETE => false,
+                _ => return None,
+            };
+            reader.take(usize::from(tag & SHARED_PREFIX != 0)).and_then(|_| reader.bytes()).ok()?;
+            if matches!(tag & EXPIRY_MASK, NEW_EXPIRY | LATER_EXPIRY) {
+                reader.long_varint().ok()?;
+            }
+            if has_body {
+                reader.bytes().ok()?;
+            }
+        }
+        Some(())
+    };
+    is_version_2(change) && skim().is_some()
 }
 
 /// Whether the change decodes.
@@ -598,6 +623,29 @@ mod tests {
         for bad in [&new[..TIME_BYTES], &new[TIME_BYTES..], b"\x03\x01k\x83\x01l", &as_version_1] {
             assert_eq!(describe(bad), Err(Malformed), "{bad:?}");
         }
+    }
+
+    #[test]
+    fn a_change_is_plain_only_if_none_of_its_effects_builds_on_a_value() {
+        let mut table = Table::with_notes();
+        type Write = fn(&mut Txn, &[u8]);
+        let steps: [(Write, bool); 6] = [
+            (|txn, key| txn.set(key, &[SET_EXPIRY; 200], Some(NOW + 30_000)).unwrap(), true),
+            (|txn, key| txn.set(key, key, None).unwrap(), true),
+            (|txn, key| txn.set(key, b"", Some(NOW + key.len() as u64)).unwrap(), true),
+            (|txn, key| assert!(txn.delete(key)), true),
+            (|txn, key| assert!(txn.set_expiry(key, Some(NOW + 1))), false),
+            (|txn, key| assert!(txn.set_expiry(key, None)), false),
+        ];
+        let keys: [&[u8]; 3] = [b"seat:1", b"seat:22", &[b's'; 300]];
+        table.apply(1, &change(&table, NOW, |txn| keys.iter().for_each(|it| steps[0].0(txn, it))));
+        for choice in 0..steps.len().pow(3) {
+            let chosen = [0, 1, 2].map(|at| steps[choice / steps.len().pow(at) % steps.len()]);
+            let write =
+                |txn: &mut Txn| chosen.iter().zip(keys).for_each(|(it, key)| it.0(txn, key));
+            assert_eq!(is_plain(&change(&table, NOW, write)), chosen.iter().all(|it| it.1));
+        }
+        assert!(!is_plain(b"\x01\x01k\x01v"), "version 0 does not say whether a key existed");
     }
 
     #[test]

@@ -5,7 +5,7 @@ use braidstream_node::Wanted;
 use braidstream_replication::Seqno;
 use triomphe::Arc;
 
-use crate::table::change::Prior;
+use crate::table::change::{Prior, is_plain, is_version_2};
 use crate::table::hasher::Key;
 use crate::table::item::Item;
 use crate::table::items::Items;
@@ -16,7 +16,7 @@ use crate::table::slot::Slot;
 use crate::table::snapshot::{Chunk, read_chunk};
 use crate::table::state::apply_change;
 use crate::table::writer::Writer;
-use crate::table::{ChunkItem, Effect, Table, Value, decode_change_with_priors};
+use crate::table::{ChunkItem, Effect, Table, Value, decode_change, decode_change_with_priors};
 
 /// Whether an effect cannot be applied and counted without its key. Changes before version 2 do not say
 /// whether that existed.
@@ -55,18 +55,16 @@ impl Table {
         let Self { hasher, items, pending, mark, .. } = self;
         let mut writer = Writer::new(items);
         for (seqno, change) in changes {
-            let Outline { keys, bytes, needs_old_values } = Outline::of(change);
-            if keys.is_none() || (needs_old_values && !pending.is_ready(seqno)) {
+            // It can be counted only by what it does to its keys in memory.
+            if !is_version_2(change) {
                 let items = writer.flush();
-                _ = decode_change_with_priors(change, |effect, prior| {
-                    let key = effect.key().filter(|_| needs_old_key(effect, prior));
-                    key.inspect(|key| items.load(hasher.key(key)));
+                _ = decode_change(change, |effect| {
+                    effect.key().inspect(|key| items.load(hasher.key(key)));
                 });
-                // A value that is loaded is in memory twice until its block is released.
-                items.residency.release_blocks();
             }
             let before = writer.items().in_memory();
-            apply_change((seqno, change), hasher, pending, mark, &mut writer);
+            let Outline { keys, bytes, needs_old_values } =
+                apply_change((seqno, change), hasher, pending, mark, &mut writer);
             let growth = match keys {
                 Some(keys) => Growth { keys, bytes: bytes.unwrap_or(0) },
                 None => Growth::from(writer.flush().in_memory()) - before.into(),
@@ -75,6 +73,10 @@ impl Table {
             residency.ledger.add(growth);
             if keys.and(bytes).is_none() {
                 residency.note_guess(seqno);
+            }
+            // A value that is loaded is in memory twice until its block is released.
+            if needs_old_values || keys.is_none() {
+                residency.release_blocks();
             }
         }
         let items = writer.flush();
@@ -121,7 +123,7 @@ impl Table {
     /// Asks for the blocks that applying this change takes.
     pub fn read_for_change(&self, change: &[u8]) {
         // Changes commit in order, so it is staged, and staging has loaded what it builds on.
-        if self.pending.memory_bytes() > 0 && self.writes_notes() {
+        if (self.pending.memory_bytes() > 0 && self.writes_notes()) || is_plain(change) {
             return;
         }
         _ = decode_change_with_priors(change, |effect, prior| {

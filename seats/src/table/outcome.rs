@@ -78,7 +78,11 @@ impl Outcome<'_> {
                 if matches!(effect, Effect::EditRows { edits, .. } if !edits.is_new()) {
                     writer.items().note_use(self.key);
                 }
-                self.commit(effect, pending, writer.flush())
+                let items = writer.flush();
+                if builds_on_old_value(effect) {
+                    items.load(self.key);
+                }
+                self.commit(effect, pending, items)
             }
         }
     }

@@ -17,6 +17,7 @@ use crate::table::large::Body;
 use crate::table::outcome::MAX_COPIED_STRING_BYTES;
 use crate::table::raw::prefetch;
 use crate::table::sessions::Sessions;
+use crate::table::size::{Growth, Outline};
 use crate::table::slot::Slot;
 
 /// An overlay that a burst grew beyond this gives its memory back once it is empty.
@@ -35,7 +36,9 @@ struct Staged {
     /// The next in its chain.
     older: Position,
     /// What the slot's item took when it came.
-    item_bytes: usize,
+    item_bytes: u32,
+    /// The keys and bytes that its change adds, if it is the last effect of one that says so.
+    growth: Option<[i32; 2]>,
 }
 
 fn is_long_string(item: &Item) -> bool {
@@ -141,7 +144,7 @@ impl Pending {
         let item = take(&mut self.queue[index].slot).into_item();
         // A new expiry would share a long string, so that counts until its own change is retired.
         if !item.as_ref().is_some_and(is_long_string) {
-            self.item_bytes -= take(&mut self.queue[index].item_bytes);
+            self.item_bytes -= take(&mut self.queue[index].item_bytes) as usize;
         }
         item
     }
@@ -153,12 +156,21 @@ impl Pending {
             self.grow_index();
         }
         let older = self.link(slot.hash(), self.queue.len());
-        let item_bytes = slot.item().map_or(0, unshared_bytes);
-        self.item_bytes += item_bytes;
+        let item_bytes = slot.item().map_or(0, unshared_bytes).try_into().unwrap_or(u32::MAX);
+        self.item_bytes += item_bytes as usize;
         // Copied from the stack, it would wait for the item's bytes to reach the cache.
         let staged = self.queue.push_back_mut(Staged::default());
         (staged.seqno, staged.slot, staged.older) = (seqno, slot, older);
         staged.item_bytes = item_bytes;
+    }
+
+    /// Call it once all of a change's effects are pushed.
+    #[inline]
+    pub fn note_outline(&mut self, seqno: Seqno, Outline { keys, bytes, .. }: Outline) {
+        let narrow = |number: Option<i64>| i32::try_from(number?).ok();
+        if let Some(last) = self.queue.back_mut().filter(|it| it.seqno == seqno) {
+            last.growth = narrow(keys).zip(narrow(bytes)).map(Into::into);
+        }
     }
 
     /// Starts the hash's chain at this index, and returns its old start.
@@ -178,12 +190,15 @@ impl Pending {
         }
     }
 
-    /// Whether the oldest change has this seqno, and all its slots can be committed as they are.
+    /// What the oldest change adds, if it has this seqno and all its slots can be committed as they are.
     #[inline]
-    pub fn is_ready(&self, seqno: Seqno) -> bool {
-        let mut effects = self.queue.iter().take_while(|staged| staged.seqno == seqno).peekable();
-        effects.peek().is_some()
-            && effects.all(|staged| staged.slot.item().is_some_and(|it| it.as_large().is_none()))
+    pub fn growth_if_ready(&self, seqno: Seqno) -> Option<Growth> {
+        let mut growth = None;
+        for staged in self.queue.iter().take_while(|staged| staged.seqno == seqno) {
+            staged.slot.item().filter(|it| it.as_large().is_none())?;
+            growth = staged.growth;
+        }
+        growth.map(|[keys, bytes]| Growth { keys: keys.into(), bytes: bytes.into() })
     }
 
     /// Removes the oldest effect if it has this seqno. Its slot is empty if it was superseded.
@@ -195,7 +210,7 @@ impl Pending {
         );
         let staged = self.queue.pop_front_if(|staged| staged.seqno == seqno)?;
         self.retired += 1;
-        self.item_bytes -= staged.item_bytes;
+        self.item_bytes -= staged.item_bytes as usize;
         if self.queue.is_empty() && self.queue.capacity() > MAX_IDLE_CAPACITY {
             self.shrink();
         }

@@ -64,10 +64,13 @@ pub struct Outline {
 }
 
 impl Outline {
-    #[inline]
-    pub fn of(change: &[u8]) -> Self {
-        let (mut outline, mut keys, mut created_bytes) = (Self::default(), Some(0), Some(0));
+    /// Visits the effects of a valid change on the way. Of any other, every copy takes the same valid start.
+    #[inline(always)]
+    pub fn visiting(change: &[u8], mut visit: impl FnMut(Effect)) -> Self {
+        let (mut sum, mut needs_old_values) = (Growth::default(), false);
+        let (mut knows_keys, mut only_creates) = (true, true);
         let noted = decode_change_with_growth(change, |effect, prior| {
+            visit(effect);
             let (key, value_bytes) = match effect {
                 Effect::DigestMark { .. } => return,
                 Effect::Put { key, entry } => (key, entry.value.size()),
@@ -76,15 +79,21 @@ impl Outline {
                 | Effect::SetExpiry { key, .. }
                 | Effect::EditFields { key, .. } => (key, Some(0)),
             };
-            let exists = !matches!(effect, Effect::Delete { .. });
-            let size = value_bytes.map(|bytes| key_size(key, bytes));
-            keys = keys.zip(prior.existed).map(|(sum, it)| sum + i64::from(exists) - i64::from(it));
-            created_bytes = (created_bytes.zip(size))
-                .filter(|_| prior.existed == Some(false))
-                .map(|(sum, size)| sum + if exists { size as i64 } else { 0 });
-            outline.needs_old_values |= builds_on_old_value(effect);
+            let exists = i64::from(!matches!(effect, Effect::Delete { .. }));
+            sum.keys += exists - i64::from(prior.existed == Some(true));
+            sum.bytes += exists * key_size(key, value_bytes.unwrap_or(0)) as i64;
+            knows_keys &= prior.existed.is_some();
+            only_creates &= prior.existed == Some(false) && value_bytes.is_some();
+            needs_old_values |= builds_on_old_value(effect);
         });
-        let bytes = noted.ok().and_then(|noted| noted.or(created_bytes));
-        Self { keys, bytes, ..outline }
+        let bytes = noted.ok().and_then(|noted| noted.or(only_creates.then_some(sum.bytes)));
+        Self { keys: knows_keys.then_some(sum.keys), bytes, needs_old_values }
+    }
+}
+
+impl From<Growth> for Outline {
+    #[inline]
+    fn from(Growth { keys, bytes }: Growth) -> Self {
+        Self { keys: Some(keys), bytes: Some(bytes), needs_old_values: false }
     }
 }

@@ -18,14 +18,14 @@ use crate::table::pending::Pending;
 use crate::table::salvage::Salvaged;
 use crate::table::session_memory::Charge;
 use crate::table::sessions::Sessions;
-use crate::table::size::Growth;
+use crate::table::size::{Growth, Outline};
 use crate::table::snapshot::{Chunk, read_chunk};
 use crate::table::warming::Warming;
 use crate::table::watch::Ancestry;
 use crate::table::writer::Writer;
 use crate::table::{
-    ChunkItem, Effect, FIRST_VERSION_WITH_NOTES, Note, Scratch, TableSnapshot, Txn, decode_change,
-    notes, put_without_notes,
+    ChunkItem, Effect, FIRST_VERSION_WITH_NOTES, Note, Scratch, TableSnapshot, Txn, notes,
+    put_without_notes,
 };
 
 /// Pages that one call of [`Table::purge_tombstones`] sweeps.
@@ -96,7 +96,7 @@ impl Table {
                 self.wait_queues.wake_all();
             }
         }
-        for_each_effect(change, |effect| {
+        let outline = Outline::visiting(change, |effect| {
             let Some(key) = effect.key() else { return };
             if builds_on_old_value(effect) && self.pending.get(self.hasher.key(key)).is_none() {
                 self.pending.is_loading = true;
@@ -108,6 +108,7 @@ impl Table {
             let slot = outcome.staged(effect, self.pending.supersede(key), &self.items);
             self.pending.push(seqno, slot);
         });
+        self.pending.note_outline(seqno, outline);
     }
 
     /// Applies committed changes, whose cache misses then overlap. Any that were staged must come
@@ -125,7 +126,7 @@ impl Table {
         }
         let Self { hasher, items, pending, mark, .. } = self;
         let mut writer = Writer::new(items);
-        changes.for_each(|change| apply_change(change, hasher, pending, mark, &mut writer));
+        changes.for_each(|change| _ = apply_change(change, hasher, pending, mark, &mut writer));
     }
 
     /// As the staged changes leave them.
@@ -288,7 +289,7 @@ impl State for Table {
     }
 }
 
-/// Memory must have each value that the change builds on, unless it is staged.
+/// A staged change is not decoded again, and any other only once.
 #[inline(always)]
 pub(super) fn apply_change(
     (seqno, change): (Seqno, &[u8]),
@@ -296,15 +297,15 @@ pub(super) fn apply_change(
     pending: &mut Pending,
     mark: &mut Option<Box<Mark>>,
     writer: &mut Writer,
-) {
+) -> Outline {
     writer.reach(seqno);
-    if pending.is_ready(seqno) {
+    if let Some(growth) = pending.growth_if_ready(seqno) {
         while let Some(slot) = pending.retire(seqno) {
             writer.push(seqno, slot);
         }
-        return;
+        return growth.into();
     }
-    for_each_effect(change, |effect| {
+    Outline::visiting(change, |effect| {
         if let Effect::DigestMark { token } = effect {
             let snapshot = TableSnapshot::new(writer.flush(), 0);
             *mark = Some(Box::new(Mark { token, seqno, snapshot }));
@@ -313,12 +314,5 @@ pub(super) fn apply_change(
         let outcome = Outcome { key: hasher.key(key), seqno };
         let slot = outcome.committed(effect, pending, writer);
         writer.push(seqno, slot);
-    });
-}
-
-/// Visits the effects of a change that has passed [`State::is_valid_change`]. Of any other, every
-/// copy takes the same valid start.
-#[inline]
-pub(crate) fn for_each_effect(change: &[u8], visit: impl FnMut(Effect)) {
-    let (Ok(()) | Err(Malformed)) = decode_change(change, visit);
+    })
 }

@@ -24,7 +24,7 @@ impl<'a> Writer<'a> {
         Self { items, batch: ArrayVec::new() }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, seqno: Seqno, slot: Slot) {
         // Of a run of changes to one key, only the last need be stored.
         if self.batch.last().is_some_and(|(_, last)| last.has_key_of(&slot)) {
@@ -55,26 +55,29 @@ impl<'a> Writer<'a> {
     }
 
     /// The items, with every slot stored.
+    #[inline(never)]
     pub fn flush(&mut self) -> &mut Items {
-        let places = self.locate();
-        for ((seqno, slot), place) in self.batch.drain(..).zip(places) {
-            self.items.put(seqno, slot, place);
+        if !self.batch.is_empty() {
+            let mut places = [ProbePosition::default(); BATCH_SLOTS];
+            self.locate(&mut places);
+            for ((seqno, slot), &place) in self.batch.drain(..).zip(&places) {
+                self.items.put(seqno, slot, place);
+            }
         }
         self.items.rearrange();
         self.items
     }
 
     #[inline(always)]
-    fn locate(&self) -> ArrayVec<ProbePosition, BATCH_SLOTS> {
-        let (mut lookups, mut places) = (ArrayVec::<_, BATCH_SLOTS>::new(), ArrayVec::new());
+    fn locate(&self, places: &mut [ProbePosition]) {
+        let (mut lookups, mut places) = (ArrayVec::<_, BATCH_SLOTS>::new(), places.iter_mut());
         for (_, slot) in &self.batch {
             lookups.push((self.items.page(slot.hash()), slot.hash()));
             // One that was staged has left the cache since.
             slot.item().inspect(|item| item.prefetch());
         }
-        locate_items(&lookups, |place, _| places.push(place));
+        locate_items(&lookups, |place, _| *places.next().expect("each slot has one") = place);
         lookups.iter().for_each(|(page, _)| page.prefetch_owners_if_shared());
-        places
     }
 }
 
