@@ -2,6 +2,8 @@
 //!
 //! The table grows by splitting one page at a time, in a fixed order, and shrinks by undoing that.
 
+use std::hint::select_unpredictable;
+
 use braidstream_log::run::Run;
 use braidstream_replication::Seqno;
 use triomphe::Arc;
@@ -144,7 +146,10 @@ impl Items {
 
     #[inline]
     fn page_index(&self, hash: u32) -> usize {
-        (hash & self.page_mask(hash)) as usize
+        let mask = usize::MAX >> (self.pages.len() | 1).leading_zeros();
+        let index = hash as usize & mask;
+        // The page that would have it may not be split off yet.
+        select_unpredictable(index < self.pages.len(), index, index & mask >> 1)
     }
 
     #[inline]
