@@ -108,6 +108,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [admission](admission.md) | One list of reasons to wait, and four ways in which overload fed itself |
 | | [threads](threads.md), [pacing](pacing.md) | What that replaced: lent tables, and pauses between turns |
 | | [slow-requests](slow-requests.md) | Interrupts, page faults and handbacks: where the tail came from |
+| | [table-cpu](table-cpu.md) | Hints into the second level of the cache, keeping huge pages, and decoding a change once |
 | | [table-misses](table-misses.md) | Slabs for small items, prefetched filters, and paced eviction |
 | | [cold-connections](cold-connections.md) | The port prefetches connections; one hot key; every workload beside 0.7.0 |
 | | [tables](tables.md) | Shared items in copy-on-write pages, and the allocator |
