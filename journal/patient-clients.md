@@ -22,7 +22,7 @@ Three nodes of three cores took 240,000 writes/s. Each row is the median of five
 | | And one beat | 19.1 | 0.8 | 6.8 / 11.1 |
 | | The same, with two batches | 19.1 | 0.8 | 6.1 / 9.8 |
 
-With two cores a node and 150,000 writes/s, cycles of 0.4, 1 and 2 ms cost 26.6, 20.9 and 20.9 µs, at medians of 5, 9 and 15 ms.
+With two cores a node and 150,000 writes/s, cycles of 0.4, 1 and 2 ms cost 26.6, 20.9 and 20.9 µs, at medians of 5, 9 and 15 ms. The longer two had one journal batch in a cycle, and the longest the other ideas too.
 
 The other three ideas were to cut the eight cycles that a write meets. "Try one beat, riding rounds and longer cycles" has them, and none was kept.
 
@@ -48,12 +48,24 @@ Otherwise the old rule stands alone. All nodes try at once, by the wall clock, s
 | From then on, with cycles of 0.36 ms | 2,000 to 5,000 | 26 to 33 | 3.5 to 4 |
 | Flat out, with 128 requests open at a node | 11,000 to 17,000 throughout | 35 to 46 | |
 
-With 384 open, the start took 228,500 writes/s and this 229,100, in single runs.
+That build's cycles grew more slowly, and would now be 0.6 ms there. With 384 open, the start took 228,500 writes/s and this 229,100, in single runs.
 
 **Replicas count too.** A drained or returning node answers no client, so it had no pace at all, and took a turn and a sync for nearly every packet. Half of the changes that a node copies now count as its writes, if that is more.
 One of five nodes was drained at 200,000 writes/s. It took 6,700 to 9,100 turns a second and 64 to 76% of a core before, and 2,300 and 42 to 61% after. These are single runs, and other changes to the tables lay between them.
 
 **The costs.** An open load of over 20,000 writes/s a node has a median that is 2 to 3 ms higher. Clients that wait are slowed for 2% of the time, and for up to 6 s after such a load has ended in theirs.
+
+## What stands in the way
+
+The aim was to halve the links, the port and the log. Longer cycles take off a fifth to a third. This profile has call graphs, of the trial build at 240,000 writes/s with cycles of 0.8 ms, and 19 µs a write.
+
+| Share of all the nodes' CPU, % | In all | In the kernel | The largest parts |
+|---|---|---|---|
+| Links | 23 | 4 | Sending 2.1, waking the log 1.4; reading frames 3.2, checking their changes 1.6 |
+| Port | 14 | 4 | Sending 3.2; no function of its own has over 1.2 |
+| Log | 5 | 4 | Writing to files in memory 2.7 |
+
+So all their system calls are an eighth of a write, and the rest is flat. A send costs about 11 µs here, with the receiver's TCP and its wake-up.
 
 ## Twice the cores
 

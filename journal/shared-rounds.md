@@ -48,6 +48,9 @@ Those clocks were read between the question and the answer's arrival, which is a
 
 A read or a refusal that went through collectors is confirmed by a ping (rule W6), since no copy has answered on its link. That is one more round trip.
 The simulator shares rounds in a third of its seeds, at any size. Its check that most members were heard since a request was sent now follows their word through the collector.
+It passed 3,000 seeds about clocks, 240 of large clusters and 90 of freezes. Each of rule T5's four mutations fails its test. One did not at first: a round that began a millisecond too early still read its clocks after the request.
+
+Twenty real nodes took 4,000 writes/s while one was killed, and again while one was frozen. No answer was wrong. In the second after the freeze, the other nodes' writes had a p99 of 10.4 ms, as before it.
 
 ## The other packets
 

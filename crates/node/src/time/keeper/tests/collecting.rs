@@ -247,3 +247,14 @@ fn answers_are_not_passed_on_across_a_forced_election_that_either_end_has_missed
     cluster.members[1].replicator.announce_map_version(forced, |_| forced);
     assert!(!is_passed_on(cluster));
 }
+
+#[test]
+fn a_round_from_before_the_question_is_not_passed_on() {
+    let mut cluster = with_a_question_at_node_1();
+    let Member { keeper, replicator, .. } = &mut cluster.members[1];
+    assert!(keeper.estimate.answered() > 0);
+    keeper.pass_on_answers(replicator);
+    cluster.run(5, &[]);
+    let asker = &cluster.members[0].keeper;
+    assert!(asker.estimate.answered() < asker.round);
+}
