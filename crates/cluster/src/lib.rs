@@ -27,7 +27,7 @@ mod time_base;
 mod tolerance;
 mod voters;
 
-pub use balance::{LoadRole, Loads, NodeLoad, PartitionLoad};
+pub use balance::{Loads, PartitionLoad, Shedding};
 pub use command::{Command, CommandError, PartitionStep};
 pub use controller::{
     Controller, ForcePlan, Health, PossibleLoss, Risk, WaitReason, Waiting, name_nodes,
@@ -36,7 +36,7 @@ pub use controller::{
 pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use lineage::{Lineage, LineageId};
 pub use load::{
-    FULL_LOAD, FULL_WEIGHT, Load, LoadReport, LowWeight, VITALS_PER_LOAD_REPORT, WeightCause,
+    Cores, FULL_LOAD, FULL_WEIGHT, Load, LoadReport, LowWeight, VITALS_PER_LOAD_REPORT, WeightCause,
 };
 pub use map::{
     CLUSTER_VERSION, MAX_PARTITIONS, MAX_USERS_BYTES, Map, MoveCounts, OLDEST_PEER_VERSION, Peer,

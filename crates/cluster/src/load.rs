@@ -33,6 +33,18 @@ pub struct LoadReport {
     /// How far its checkpoints are behind. From 100 they never rest, and soon slow its writers.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub debt_percent: u8,
+    /// Version 0.8.0 neither says nor reads it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cores: Option<Cores>,
+}
+
+/// A node's cores, each of which counts as [`FULL_LOAD`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cores {
+    pub all: Load,
+    /// What neither the node, another program nor the host has used. If one stage of the node's
+    /// work was busier than that, this is as small a part as the stage had left.
+    pub idle: Load,
 }
 
 fn is_zero(number: &u8) -> bool {

@@ -71,12 +71,17 @@ impl Delays {
         }
     }
 
+    /// The first of the node's own delays that is long.
+    pub(crate) fn longest_own(&self) -> Option<(SlowCause, Millis)> {
+        let mut own = SlowCause::ALL.into_iter().filter_map(|it| Some((it, self.own(it)?)));
+        own.find(|&(_, ms)| ms >= LONG_DELAY_MS)
+    }
+
     pub(crate) fn overload(&self) -> Option<Overload> {
-        let own = SlowCause::ALL.into_iter().filter_map(|cause| Some((cause, self.own(cause)?)));
         let is_heavy = self.requests >= HEAVY_LOAD_REQUESTS;
         let limit = if is_heavy { STANDING_QUEUE_MS } else { LONG_QUEUE_MS };
         let queue = (self.queue_ms >= limit).then_some((SlowCause::Tables, self.queue_ms));
-        let (cause, delay_ms) = own.filter(|&(_, ms)| ms >= LONG_DELAY_MS).chain(queue).next()?;
+        let (cause, delay_ms) = self.longest_own().or(queue)?;
         Some(Overload { cause, delay_ms })
     }
 }

@@ -88,8 +88,9 @@ impl LoadMeter {
             queued_for: usual.map(|same| same[0]).collect(),
             lags_ms: links.iter().map(|link| (link.peer, link.live_lag)).collect(),
             wait_ms: lower_median(std::mem::take(&mut self.samples)),
-            // Only the client port knows, so the host fills it in.
+            // Only the host knows these two, and fills them in.
             is_scanned: false,
+            cores: None,
             debt_percent,
         };
         (self.load, self.wait_ms) = (self.load.midpoint(report.total()), report.wait_ms);

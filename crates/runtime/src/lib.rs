@@ -18,6 +18,7 @@ mod gateway;
 mod gauges;
 mod heard_marks;
 mod holes;
+mod idle_meter;
 mod link_admission;
 mod link_thread;
 pub mod logging;
@@ -65,6 +66,7 @@ use crate::dialer::Dialer;
 pub use crate::event_loop::{AnyLoop, EventLoop, Turn};
 use crate::gateway::NodeGateway;
 use crate::gauges::Gauges;
+use crate::idle_meter::IdleMeter;
 use crate::link_thread::{Message, Wiring};
 pub use crate::port::{AdminAnswer, ClientPort, Gateway, PortContext, SLOW_REQUEST};
 pub use crate::process::{NodeArgs, exit_code, handle_panics, make_room_for_connections};
@@ -182,7 +184,8 @@ async fn serve<A: Application, P: ClientPort>(
     });
 
     let mut tasks = Tasks::new();
-    let wiring = Wiring::new(poller, shards, port.clone(), control.clone(), timing, record);
+    let idle = IdleMeter::new(cores(), stages.clone(), timing.clone());
+    let wiring = Wiring::new(poller, shards, port.clone(), control.clone(), timing, record, idle);
     clock.set_absence(storage::absence::load(&config.data_dir));
     tokio::spawn(storage::absence::keep_saved(config.data_dir.clone(), clock.clone()));
     let (sender, result) = tokio::sync::oneshot::channel();

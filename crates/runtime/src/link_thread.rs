@@ -24,6 +24,7 @@ use crate::clock_store::ClockStore;
 use crate::event_log::EventLog;
 use crate::event_loop::EventLoop;
 use crate::gauges::RecentDelays;
+use crate::idle_meter::IdleMeter;
 use crate::port::{ClientPort, deliver};
 use crate::timing::{Patience, Timing, Totals, distance_to_most, read_clocks, wall_millis};
 use crate::workers::{ShardQueue, Stages};
@@ -63,6 +64,7 @@ pub struct Wiring<T: Table> {
     control: Control,
     timing: Arc<Timing>,
     patience: Patience,
+    idle: IdleMeter,
     /// The round trip within which most members are.
     distance: Duration,
     /// How many peers it hears.
@@ -86,6 +88,7 @@ impl<T: Table> Wiring<T> {
         control: Control,
         timing: Arc<Timing>,
         record: Arc<DiskRecord>,
+        idle: IdleMeter,
     ) -> Self {
         let (sockets, event_log, inputs, connections, reports) = Default::default();
         Self {
@@ -98,6 +101,7 @@ impl<T: Table> Wiring<T> {
             control,
             timing,
             patience: Patience::default(),
+            idle,
             distance: Duration::ZERO,
             links: 0,
             clock_store: None,
@@ -297,6 +301,7 @@ impl<T: Table> Host<T> for Wiring<T> {
     fn set_vitals(&mut self, mut vitals: Vitals) {
         if let Some(load) = &mut vitals.load {
             load.is_scanned = self.timing.is_scanned(Instant::now());
+            load.cores = Some(self.idle.measure());
         }
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.distance = distance_to_most(&vitals.delays.distances_ms);

@@ -1,7 +1,7 @@
 //! Stands in for a node's link thread: it steps the production node, and checks it on the way.
 
 use anyhow::{Context, Result, bail, ensure};
-use braidstream_cluster::{Reporter, Vitals};
+use braidstream_cluster::{Cores, FULL_LOAD, Reporter, Vitals};
 use braidstream_node::{
     Answer, Clocks, Host, Input, Node, Proofs, Replies, Request, ShardInput, Tasks, shard_of,
 };
@@ -102,7 +102,12 @@ impl<const DURABLE: bool> Host<WatchedTable<DURABLE>> for Turn<'_, DURABLE> {
         self.check(|it| it.world.handle_happening(it.process, it.wiring, replicator, event));
     }
 
-    fn set_vitals(&mut self, vitals: Vitals) {
+    /// A simulated machine has one core, which only its own actives use.
+    fn set_vitals(&mut self, mut vitals: Vitals) {
+        if let Some(load) = &mut vitals.load {
+            let idle = FULL_LOAD.saturating_sub(load.total());
+            load.cores = Some(Cores { all: FULL_LOAD, idle });
+        }
         self.wiring.reporter.set_vitals(vitals);
     }
 }

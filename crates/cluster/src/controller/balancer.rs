@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::{Epoch, Millis, NodeId, NodeList, PartitionId};
 
 use super::pace::Pace;
+use super::room::{Sample, Scale};
 use super::view::View;
-use super::weights::{Trend, Waits, is_scanned};
+use super::weights::{Standing, Trend};
 use crate::partition::nodes_where;
 use crate::{
-    Command, FULL_LOAD, FULL_WEIGHT, Load, LoadReport, LoadRole, Loads, Map, NodeLoad, Partition,
-    PartitionLoad, PartitionStep, Step,
+    Command, FULL_LOAD, Load, LoadReport, Loads, Map, Partition, PartitionLoad, PartitionStep, Step,
 };
 
 /// No partition can have this much. The cap keeps sums of a peer's figures from overflowing.
@@ -20,7 +20,10 @@ const MAX_LOAD: Load = 1000 * FULL_LOAD;
 pub(super) struct Balancer {
     /// Each partition's smoothed load, and its epoch when its active last reported.
     loads: Vec<(Load, Epoch)>,
+    /// For the nodes that may have actives.
     trends: BTreeMap<NodeId, Trend>,
+    /// The nodes whose load their peers had no room for in the last round.
+    indispensable: BTreeSet<NodeId>,
     next_round: Millis,
 }
 
@@ -45,13 +48,11 @@ impl Balancer {
         }
         self.next_round = view.now + view.settings.load_interval();
         self.loads.resize(view.map.partition_count(), (0, 0));
-        self.trends.retain(|node, _| view.nodes.contains_key(node));
         pace.begin_round(view, self.loads.iter().map(|&(load, _)| load).collect());
 
-        let mut loads = self.gather(view);
-        let mut commands = self.review_weights(view, &mut loads);
+        let (mut commands, moves) = self.review(view, &self.gather(view));
         let mut actives = BTreeMap::from_iter(ended_loans(view));
-        actives.extend(loads.balance());
+        actives.extend(moves);
         let steps = Vec::from_iter(actives.into_iter().filter_map(|(id, active)| {
             let partition = view.map.partition(id)?;
             let step = Step::Lend(Some(active).filter(|&it| it != partition.home));
@@ -61,9 +62,13 @@ impl Balancer {
         commands
     }
 
+    pub fn indispensable(&self) -> &BTreeSet<NodeId> {
+        &self.indispensable
+    }
+
     fn gather(&self, view: &View) -> Loads {
-        let nodes = sharing_nodes(view);
-        let stable = Vec::from_iter(nodes.keys().copied().filter(|&node| view.is_stable(node)));
+        let tiers = sharing_nodes(view);
+        let stable = Vec::from_iter(tiers.keys().copied().filter(|&node| view.is_stable(node)));
         let partitions = view.map.partitions().map(|(id, partition)| {
             let in_step = view.progress(id, partition).map_or(&[][..], |it| &it.in_step);
             let ready = nodes_where(&partition.assignment.copies, |copy| {
@@ -80,58 +85,84 @@ impl Balancer {
                 candidates: quick_successors(view, partition, &ready).unwrap_or_default(),
             }
         });
-        let tight = self.trends.values().filter(|it| it.is_tight()).count();
-        Loads {
-            partitions: partitions.collect(),
-            nodes,
-            light_load: view.settings.busy_load / 2,
-            returns_wait: is_scanned(view),
-            are_tight: self.trends.values().any(|it| it.has_been_uneven(view))
-                || 2 * tight > self.trends.len(),
-        }
+        Loads { partitions: partitions.collect(), tiers }
     }
 
-    /// Gives each node in `loads` its new weight and its role.
-    fn review_weights(&mut self, view: &View, loads: &mut Loads) -> Vec<Command> {
-        let is_overloaded =
-            |&&node: &&NodeId| self.trends.entry(node).or_default().note_overload(view, node);
-        let overloaded = loads.nodes.keys().filter(is_overloaded).count();
-        // Moves would then add to the load, so only a node that is much slower is relieved (H4).
-        let are_most_overloaded = 2 * overloaded > loads.nodes.len() + 1;
-        loads.returns_wait |= are_most_overloaded;
-        // A new leader would take the partitions of a node that it has yet to hear for idle.
-        if loads.nodes.keys().any(|node| view.nodes[node].load.is_none()) {
-            return Vec::new();
-        }
-        let serving = view.map.partitions().filter_map(|(_, it)| it.active()).collect();
-        let recent = self.trends.iter().map(|(&node, it)| (node, it.recent())).collect();
-        let mut commands = Vec::new();
-        for (node, standing) in loads.standings() {
-            let waits = Waits::measure(view, node, &serving, &recent, are_most_overloaded);
-            let Some(waits) = waits else { continue };
-            let trend = self.trends.entry(node).or_default();
-            let (low, role) = trend.review(view, node, waits, standing, are_most_overloaded);
-            if low != view.map.low_weight(node) {
-                commands.push(Command::SetWeight { node, low });
+    /// Returns the changes of weight, and the actives that should move.
+    fn review(&mut self, view: &View, loads: &Loads) -> (Vec<Command>, Vec<(PartitionId, NodeId)>) {
+        self.trends.retain(|node, _| view.nodes.contains_key(node));
+        let mut nodes = Vec::new();
+        for &node in loads.tiers.keys() {
+            if let Some(sample) = Sample::of(view, node) {
+                self.trends.entry(node).or_default().samples.add(sample);
+                nodes.push(node);
             }
-            let weight = low.map_or(FULL_WEIGHT, |it| it.percent);
-            loads.nodes.entry(node).and_modify(|it| *it = NodeLoad { weight, role, ..*it });
         }
-        commands
+        let samples = || nodes.iter().map(|&node| (node, &self.trends[&node].samples));
+        let scale = Scale::new(loads.mean(), samples().map(|it| it.1));
+        let standings = Vec::from_iter(nodes.iter().map(|&node| Standing {
+            view,
+            scale: &scale,
+            node,
+            trend: &self.trends[&node],
+            peers: samples().filter(|it| it.0 != node).collect(),
+            load: loads.on(node),
+            movable: loads.movable_on(node),
+        }));
+        self.indispensable =
+            standings.iter().filter(|it| !it.could_be_spared()).map(|it| it.node).collect();
+        // A new leader would take the partitions of a node that it has yet to hear for idle.
+        if loads.tiers.keys().any(|node| view.nodes[node].load.is_none()) {
+            return Default::default();
+        }
+
+        let is_scanned = view.nodes.keys().any(|&it| view.load(it).is_some_and(|it| it.is_scanned));
+        let (mut sheddings, mut returns, mut weights) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for standing in &standings {
+            let may_shed = !view.settings.pin_actives && (!is_scanned || outweighs_scans(standing));
+            if let Some((shedding, low)) = standing.shedding().filter(|_| may_shed) {
+                sheddings.push(shedding);
+                weights.insert(standing.node, low);
+            } else if let Some((low, limit)) = standing.recovery() {
+                // Nothing presses for the actives of a node of full weight, so they end no scan.
+                returns.extend((!is_scanned || low.is_some()).then_some((standing.node, limit)));
+                weights.insert(standing.node, low);
+            }
+        }
+        let moves = loads.balance(&sheddings, &returns);
+
+        let waits = Vec::from_iter(standings.iter().map(|it| (it.node, it.waited_ms())));
+        for (node, waited_ms) in waits {
+            self.trends.entry(node).or_default().set_waited(waited_ms);
+        }
+        for node in sheddings.iter().map(|it| it.from) {
+            if moves.iter().any(|&(id, _)| loads.partitions[usize::from(id)].active == node) {
+                self.trends.entry(node).or_default().note_shedding(view);
+            } else {
+                weights.remove(&node);
+            }
+        }
+        let changed = weights.into_iter().filter(|&(node, low)| low != view.map.low_weight(node));
+        (changed.map(|(node, low)| Command::SetWeight { node, low }).collect(), moves)
     }
 }
 
+/// Whether relief is worth the failure of a scan, which any move ends. A scanner's own pipelines
+/// wait too, but they make their node the busiest, and only in the few partitions that it has reached.
+fn outweighs_scans(&Standing { view, node, load, scale, .. }: &Standing) -> bool {
+    let in_use = view.load(node).map_or(0, |it| it.partitions.len());
+    load < scale.mean || 2 * in_use > view.map.actives_on(node)
+}
+
 /// A node that is still catching up has no share, or the others would all seem to have too much.
-fn sharing_nodes(view: &View) -> BTreeMap<NodeId, NodeLoad> {
+fn sharing_nodes(view: &View) -> BTreeMap<NodeId, usize> {
     let serving = BTreeSet::from_iter(view.map.partitions().filter_map(|(_, it)| it.active()));
     let fit = view.nodes.keys().copied().filter(|&it| {
         view.takes_actives(it)
             && view.is_loaded(it)
             && (view.is_stable(it) || serving.contains(&it))
     });
-    let role = LoadRole::Keeps;
-    let entry = |node| NodeLoad { weight: view.map.weight(node), tier: view.map.tier(node), role };
-    fit.map(|node| (node, entry(node))).collect()
+    fit.map(|node| (node, view.map.tier(node))).collect()
 }
 
 /// A handover pauses the partition until its successor has caught up. On a full network one replica

@@ -17,6 +17,7 @@ mod outliers;
 mod pace;
 mod reconciler;
 mod risk;
+mod room;
 mod sizes;
 mod view;
 mod votes;
@@ -221,7 +222,7 @@ impl Controller {
         }
         let mut commands = Vec::from_iter(self.wall_clocks.poll(&self.view));
         commands.extend(self.decide_members());
-        commands.extend(self.outliers.poll(&self.view));
+        commands.extend(self.outliers.poll(&self.view, self.balancer.indispensable()));
         if self.view.now >= self.next_sizes {
             self.next_sizes = self.view.now + self.view.settings.proposal_timeout;
             commands.extend(sizes::record_sizes(&self.view));

@@ -8,12 +8,14 @@ use std::ops::RangeInclusive;
 
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
+use super::room::wait_of;
 use super::view::View;
-use super::weights::{OVERLOAD_WAIT_MS, wait_of};
 use crate::{Load, MemberState};
 
 /// A node whose requests wait this long has no room.
 const SHORT_OF_ROOM_MS: Millis = 20;
+/// One whose requests wait this long is overloaded.
+const OVERLOAD_WAIT_MS: Millis = 100;
 /// In a round, a node takes actives with this part of a mean node's load...
 const PART_WITH_ROOM: Load = 8;
 /// ...or with this part, if it has no room and the giver is no worse off.

@@ -1,8 +1,7 @@
 //! Where actives go when load is uneven or a node is weak, and when they come back (rule H6).
 
 use braidstream_cluster::{
-    Command, FULL_LOAD, FULL_WEIGHT, Load, LoadRole, Loads, NodeLoad, PartitionLoad, Rebalance,
-    WeightCause,
+    Command, FULL_LOAD, FULL_WEIGHT, Load, Loads, PartitionLoad, Rebalance, Shedding, WeightCause,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use rand::{RngExt, SeedableRng};
@@ -383,35 +382,37 @@ fn a_mild_wait_moves_actives_only_if_it_outlasts_a_checkpoint() {
     world.run_until(4_000, |world| world.wait_on(WEAK) < 10);
 }
 
-/// 8 nodes and 4,096 partitions with Zipf-like loads. Node 0 sheds, and has `weight`.
-fn full_size(seed: u64, weight: u8, tier_of: fn(NodeId) -> usize) -> Loads {
+/// 8 nodes and 4,096 partitions with Zipf-like loads.
+fn full_size(seed: u64, tier_of: fn(NodeId) -> usize) -> Loads {
     let (map, mut rng) =
         (new_map((0..8).map(info).collect(), 4096), ChaCha8Rng::seed_from_u64(seed));
-    let node = |id| match id {
-        WEAK => NodeLoad { weight, tier: tier_of(id), role: LoadRole::Sheds },
-        _ => NodeLoad { weight: FULL_WEIGHT, tier: tier_of(id), role: LoadRole::Takes },
-    };
     let partitions = map.partitions().map(|(_, it)| PartitionLoad {
         load: FULL_LOAD / rng.random_range(50..4096),
         home: it.home,
         active: it.home,
         candidates: it.assignment.copies.clone(),
     });
-    let nodes = (0..8).map(|id| (id, node(id))).collect();
-    Loads {
-        nodes,
-        partitions: partitions.collect(),
-        light_load: 0,
-        returns_wait: false,
-        are_tight: false,
-    }
+    Loads { tiers: (0..8).map(|id| (id, tier_of(id))).collect(), partitions: partitions.collect() }
+}
+
+/// Node 0 sheds what it has beyond `weight`, and all the others have room.
+fn shed(loads: &Loads, weight: u8) -> Vec<(PartitionId, NodeId)> {
+    let total = loads.partitions.iter().map(|it| it.load as f64).sum::<f64>();
+    let sharing = loads.tiers.values().filter(|&&it| it == 0).count();
+    let shedding = Shedding {
+        from: WEAK,
+        keeps: total / sharing as f64 * f64::from(weight) / 100.0,
+        is_weak: weight < FULL_WEIGHT,
+        takers: (1..8).map(|node| (node, total)).collect(),
+    };
+    loads.balance(&[shedding], &[])
 }
 
 #[test]
 fn half_of_a_nodes_load_leaves_in_a_few_ranges_of_slots() {
     for seed in 0..5 {
-        let mut loads = full_size(seed, 45, |_| 0);
-        for (id, to) in loads.balance() {
+        let mut loads = full_size(seed, |_| 0);
+        for (id, to) in shed(&loads, 45) {
             loads.partitions[usize::from(id)].active = to;
         }
         let on = |node| loads.partitions.iter().filter(move |it| it.active == node);
@@ -419,16 +420,16 @@ fn half_of_a_nodes_load_leaves_in_a_few_ranges_of_slots() {
         assert!(totals[0] * 15 < totals.iter().sum(), "{totals:?}");
         let ranges = loads.partitions.chunk_by(|a, b| a.active == b.active).count();
         assert!(ranges <= 24, "{ranges} ranges");
-        assert_eq!(loads.balance(), []);
+        assert_eq!(shed(&loads, 45), []);
     }
 }
 
 #[test]
 fn a_busy_node_sheds_its_heavy_partitions_and_few_others() {
     for seed in 0..5 {
-        let mut loads = full_size(seed, FULL_WEIGHT, |_| 0);
+        let mut loads = full_size(seed, |_| 0);
         loads.partitions.iter_mut().step_by(50).take(10).for_each(|it| it.load = FULL_LOAD / 8);
-        let moved = loads.balance().len();
+        let moved = shed(&loads, FULL_WEIGHT).len();
         assert!((7..50).contains(&moved), "{moved} of 512 moved");
     }
 }
@@ -436,9 +437,9 @@ fn a_busy_node_sheds_its_heavy_partitions_and_few_others() {
 #[test]
 fn only_a_node_that_cannot_keep_up_sheds_to_a_rack_that_is_not_preferred() {
     let takers = |weight, tier_of| {
-        let mut loads = full_size(0, weight, tier_of);
+        let mut loads = full_size(0, tier_of);
         loads.partitions.iter_mut().filter(|it| it.home != WEAK).for_each(|it| it.load = 0);
-        std::collections::BTreeSet::from_iter(loads.balance().into_iter().map(|(_, to)| to))
+        std::collections::BTreeSet::from_iter(shed(&loads, weight).into_iter().map(|(_, to)| to))
     };
     assert_eq!(takers(FULL_WEIGHT, |node| usize::from(node > 2)), [1, 2].into());
     assert_eq!(takers(FULL_WEIGHT, |node| usize::from(node > 0)), [].into());

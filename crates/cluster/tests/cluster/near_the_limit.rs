@@ -1,13 +1,14 @@
 //! What faults and slow machines cost a cluster that has little room to spare (rules H6 and H7).
 
 use braidstream_cluster::{
-    Command, Delays, FULL_LOAD, FULL_WEIGHT, Load, PartitionStep, Rebalance, Step,
+    Command, Delays, FULL_LOAD, FULL_WEIGHT, Load, NodeInfo, PartitionStep, Rebalance, Settings,
+    Step,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::model::{Server, World};
+use crate::model::{Server, World, info};
 
 const PARTITIONS_PER_NODE: usize = 64;
 
@@ -15,7 +16,19 @@ const PARTITIONS_PER_NODE: usize = 64;
 /// than the rest.
 fn on_servers(capacities: &[Load], seed: u64) -> World {
     let nodes = capacities.len();
-    let mut world = World::running(nodes as NodeId, (nodes * PARTITIONS_PER_NODE) as u32);
+    loaded(World::running(nodes as NodeId, (nodes * PARTITIONS_PER_NODE) as u32), capacities, seed)
+}
+
+/// The nodes are dealt to three racks in turn.
+fn on_racks(capacities: &[Load], seed: u64) -> World {
+    let racks = (0..).zip(["a", "b", "c"].into_iter().cycle().take(capacities.len()));
+    let nodes = racks.map(|(id, rack)| NodeInfo { rack: Some(rack.into()), ..info(id) }).collect();
+    let partitions = (capacities.len() * PARTITIONS_PER_NODE) as u32;
+    loaded(World::running_on(nodes, partitions, Settings::default()), capacities, seed)
+}
+
+fn loaded(mut world: World, capacities: &[Load], seed: u64) -> World {
+    let nodes = capacities.len();
     (world.write_rate, world.rng) = (0.0, ChaCha8Rng::seed_from_u64(seed));
     let ids = 0..world.map.partition_count() as PartitionId;
     let parts = Vec::from_iter(ids.clone().map(|_| 10_000 / world.rng.random_range(10..200)));

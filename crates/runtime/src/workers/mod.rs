@@ -55,7 +55,7 @@ impl Stages {
         let loops = Vec::from_iter((0..=ports).map(|_| LoopStage::default()));
         let stages = loops.len() + shards;
         let bells = Arc::new(Bells::new(cores.min(stages), stages)?);
-        Ok(Arc::new(Self { loops, bells, times: StageTimes::default() }))
+        Ok(Arc::new(Self { loops, bells, times: StageTimes::new(stages) }))
     }
 
     pub fn shard_queue<T: Table>(&self, shard: usize) -> Arc<ShardQueue<T>> {

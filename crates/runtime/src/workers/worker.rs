@@ -301,7 +301,7 @@ impl<T: Table> Workers<T> {
             }
         };
         let time = self.timing.nanos() - began;
-        self.stages.times.add(kind, time);
+        self.stages.times.add(stage, kind, time);
         (time, has_backlog)
     }
 }

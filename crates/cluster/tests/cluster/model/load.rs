@@ -1,6 +1,6 @@
 //! What nodes report of their load. Requests wait as in one queue with random arrivals.
 
-use braidstream_cluster::{Load, LoadReport, VITALS_PER_LOAD_REPORT, WeightCause};
+use braidstream_cluster::{Cores, FULL_LOAD, Load, LoadReport, VITALS_PER_LOAD_REPORT, WeightCause};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use super::World;
@@ -41,6 +41,17 @@ impl World {
         })
     }
 
+    fn cores_of(&self, node: NodeId) -> Cores {
+        if let Some(server) = self.servers.get(&node) {
+            return server.cores();
+        }
+        let all = match self.capacities.get(&node) {
+            Some(&(capacity, WeightCause::Requests)) => capacity,
+            _ => 8 * FULL_LOAD,
+        };
+        Cores { all, idle: all.saturating_sub(self.load_on(node)) }
+    }
+
     pub(super) fn load_report(&self, node: NodeId, peers: &[NodeId]) -> Option<LoadReport> {
         let interval = self.settings.heartbeat_interval * VITALS_PER_LOAD_REPORT as Millis;
         self.now.is_multiple_of(interval).then(|| {
@@ -55,6 +66,7 @@ impl World {
                 lags_ms: peers.iter().map(|&peer| (peer, self.lag_ms)).collect(),
                 wait_ms: self.wait_on(node),
                 debt_percent: server.map_or(0, |it| it.debt_percent),
+                cores: Some(self.cores_of(node)),
                 is_scanned: self.scanned == Some(node),
                 queued_for: if is_network_full { peers.to_vec() } else { Vec::new() },
             }

@@ -1,7 +1,7 @@
 //! A machine under buyers who never slow down. What it cannot serve queues up, its speed varies, and
 //! each checkpoint takes a part of its cores for a while.
 
-use braidstream_cluster::Load;
+use braidstream_cluster::{Cores, Load};
 use braidstream_replication::Millis;
 use rand::{Rng, RngExt};
 
@@ -21,6 +21,8 @@ pub struct Server {
     pub debt_percent: u8,
     /// What its host and its network add to every request, whatever the load.
     pub host_wait_ms: Millis,
+    /// Its cores are busy at any load, as they are with small batches.
+    pub is_never_idle: bool,
     /// The load that waited too long, times the seconds for which it did.
     pub late: f64,
     first_checkpoint: Millis,
@@ -52,6 +54,12 @@ impl Server {
     pub fn wait_ms(&self) -> Millis {
         (IDLE_WAIT_MS / (1.0 - self.utilisation.min(0.9)) + self.backlog_ms) as Millis
             + self.host_wait_ms
+    }
+
+    pub(super) fn cores(&self) -> Cores {
+        let is_busy = self.is_never_idle || self.backlog_ms > 0.0;
+        let idle = if is_busy { 0.0 } else { (1.0 - self.utilisation).max(0.0) };
+        Cores { all: self.capacity, idle: (idle * self.capacity as f64) as Load }
     }
 
     /// A node reports only the load that it has served.
