@@ -402,3 +402,15 @@ The expected failure beside it demanded the opposite of the same set-up. Now the
 | `a_long_reply_that_is_still_on_its_way_after_a_move_is_awaited`, and `a_reply_that_is_too_long_to_keep…`, which is now `a_long_reply_that_is_not_kept…` | The table ages the reply away first. The demands are the same. | A copy now keeps long replies. |
 | `a_young_watch_of_an_absent_key_stands_while_memory_is_short`, an expected failure | It is now `a_watch_that_a_shortage_has_left_in_doubt_is_refused_and_not_failed`, and demands an error. | [The fix](bugs/new-watch-fails-when-memory-is-short.md) refuses. |
 | The expected failures of `tests/standby` for gateways, recoveries and `mend` | Each demands the fix's outcome, and no longer only the bug's absence. `tail`'s waits for a new key, since a second run gets no snapshot. | They pass now. |
+
+## The balancer's rules
+
+[The balancer now goes by measured room](balance-by-room.md). These tests of the controller's model demanded rules that were deleted on purpose. The model's nodes now report idle time, which is ample unless a test gives them a capacity. No simulator's scenario and no test of real nodes was changed.
+
+| Test | What was wrong with it | Now |
+|---|---|---|
+| `in_an_overload_only_a_node_that_carries_less_and_stays_far_behind_is_relieved` | Its peers only claimed a queue, and had all their room. It demanded that the busiest node keep its backlog beside them, which is K25. | `in_an_overload_a_node_that_stays_far_behind_sheds_only_once_a_peer_has_room`: for 36 s nothing moves, however far behind, and then only to the one peer with room. |
+| `in_an_overload_a_node_whose_changes_queue_sheds_no_more_than_one_that_lacks_cpu` | The same peers. Its node had idle cores and full links, so it was narrow. | `a_node_whose_changes_queue_for_lack_of_cpu_sheds_no_more_than_its_peers_can_carry`, with the same bound |
+| `equal_machines_on_busy_hosts_keep_their_actives_though_the_busiest_have_queues` | It demanded over 10 late seconds and no move, where peers had idle time. | `equal_machines_on_busy_hosts_keep_their_actives_if_none_has_room`, and `the_busiest_of_equal_machines_on_busy_hosts_shed_to_those_with_idle_time`. **Looser** for capacities of 90 to 130%, where actives now move. At 110% that gains nothing. |
+| `hot_partitions_on_two_nodes_are_spread_and_come_home_when_they_cool` | It demanded moves with room to spare. | The nodes have a capacity. The demands are the same. |
+| `scans_that_never_end_do_not_keep_load_uneven`, which was expected to fail | The same | The same. The old balancer would pass it too: the difference went with the rule that a scan held back. |

@@ -1,6 +1,6 @@
 # One weight for each node
 
-[Node health](#load-and-weight) says what was built. This entry says why.
+[Node health](#load-and-weight) says what was built. This entry says why. [Balance by room](balance-by-room.md) has since replaced most of these rules.
 
 ## The problem
 

@@ -83,8 +83,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Slow networks and weak nodes
 
-- A few of a weak node's actives move back and forth, ever more rarely. Only a model has shown that, and no long run. A node that can carry none gets one back about every 45 s, and loses it again. [More](../weights.md)
-- A program that runs `SCAN` at least every 10 s [keeps load uneven](../weights.md#while-a-client-scans) until requests wait. `status` does not say so. `CLUSTERSCAN` delays nothing.
+- A node that can carry no active gets one back about every 45 s, and loses it again. [More](k60-080-actives-move-back-and-forth.md)
 - A loader that fills a shared uplink can get `AMBIGUOUS` with no fault. In simulation that happened in 1 run of 24 at 80 Mbit/s, and in nearly every run at 24 Mbit/s. [More](../weights.md#what-repeated-runs-corrected)
 - In simulation, a node that can receive only slowly can stop a partition for 1.9 s. [More](../simulator-faults-and-hardware.md#what-the-scenarios-show)
 
@@ -94,7 +93,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - At the peak, on virtual servers with busy hosts, a lost zone overloads some survivors while others have room. Slots have had no write for 23 s. The nodes of a smaller rack hold more copies, yet [lead as many partitions](../uneven-servers.md#what-stands-in-the-way), and fall behind first. [More](../where-the-time-goes.md#after-the-second-speed-work)
 - `chaos sick overload` failed 1 short run of 4, since three actives were lent as the overload ended. [More](../uneven-servers.md#an-overload)
 - Between nodes with no cores to spare, moves wait for room, and have taken two minutes. [More](k29-080-moves-without-room-are-slow.md)
-- In an overload, a healthy node can be called slow for its checkpoints, and lose all its actives. [More](k25-080-slow-verdict-takes-all-actives.md)
 - Beside 0.7.0, one hot key is about a tenth slower, and a write on an idle cluster takes 0.07 to 0.3 ms longer. Bursts of a few seconds, flat out, may be up to a fifth slower. [More](../cold-connections.md#beside-070)
 - Old deadlines on disk can delay the `expired` events of other keys by some seconds.
 - A boot record on a disk that hangs blocks the node's links. Keep it in memory.
@@ -105,7 +103,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - If its machine becomes overloaded after `demo` has chosen its rate, the rebalance can last as long as the overload, and client errors then fail the demo. [More](new-demo-blames-loans-on-moves.md)
 - On crowded cores, a loaded node's healthy disk can be called slow. So was one, once, in a stall of a disk that all nodes shared. [More](../checks-of-0.7.0.md#the-testers-scripts)
 - Beside a flood of costly scripts in all partitions, other clients' writes have waited 0.44 s, and 0.66 s on too few cores. [More](../full-size-tests.md#noisy-clients-on-080)
-- A client that scans fast enough to overload its node can make actives move, which ends its `SCAN` with an error. Use `CLUSTERSCAN`.
 - With data of several times `memory_limit`, repeated restarts under heavy load can leave [a backlog that outlasts them](../separate-servers.md#through-power-cuts). Lower the load until it clears. [More](x85-backlog-outlasts-restarts.md) Near the limit, [one restart is enough](k26-080-restart-leaves-a-backlog.md).
 - On machines with too few cores, partitions have gone up to 8 s without an active, and answers have taken up to 3.6 s or been `AMBIGUOUS` with no fault. No answer was wrong. [More](k73-unexplained-pauses.md)
 - Under a crowd of clients, a node may keep only half of its best rate. A connection that opens amid a crowd of new ones with costly scripts can wait 1.5 s, or get `TRYAGAIN`. [More](k74-crowds.md)
@@ -632,7 +629,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [Messages on channels named like events, and sharded ones that pass](k14-080-messages-missed-in-silence.md) |
 | 2 | Fixed | [Some cached replies are never invalidated](k15-080-cached-replies-never-invalidated.md) |
 | 2 | Fixed | [A second manifest that could not be renamed stopped its node](k19-080-second-manifest-that-keeps-its-name.md) |
-| 2 | Open | [A healthy node loses all its actives](k25-080-slow-verdict-takes-all-actives.md) |
+| 2 | Fixed | [A healthy node loses all its actives](k25-080-slow-verdict-takes-all-actives.md) |
 | 2 | Open | [One restart leaves a backlog](k26-080-restart-leaves-a-backlog.md) |
 | 2 | Open | [Moves between busy nodes take twenty times as long](k29-080-moves-without-room-are-slow.md) |
 | 2 | Open | [After 64 missed elections, rollback is not exact](k48-080-sixty-four-elections.md) |

@@ -9,7 +9,7 @@ use crate::Load;
 /// Loads within this factor count as equal, so that noise moves nothing.
 const LEAST_GAIN: f64 = 1.05;
 /// A home that has no room for all its actives gets some back only while it has under this part of
-/// its limit.
+/// its share.
 const SOME_RETURN_BELOW: f64 = 0.85;
 /// One more range in clients' slot maps is as unwelcome as this many handovers.
 const HANDOVERS_PER_RANGE: usize = 8;
@@ -41,6 +41,16 @@ pub struct PartitionLoad {
     pub candidates: NodeList,
 }
 
+/// A home that gets lent actives back.
+#[derive(Clone, Copy, Debug)]
+pub struct Returning {
+    pub home: NodeId,
+    /// It gets them all if it then has no more load than this.
+    pub limit: f64,
+    /// Otherwise it gets some, up to this load.
+    pub share: f64,
+}
+
 /// Where the load is.
 #[derive(Clone, Debug)]
 pub struct Loads {
@@ -51,15 +61,14 @@ pub struct Loads {
 }
 
 impl Loads {
-    /// The partitions that should change their active, each with the new one. `returns` has the
-    /// homes that get lent actives back, each with the load that it may reach.
+    /// The partitions that should change their active, each with the new one.
     pub fn balance(
         &self,
         sheddings: &[Shedding],
-        returns: &[(NodeId, f64)],
+        returns: &[Returning],
     ) -> Vec<(PartitionId, NodeId)> {
         let mut draft = Draft::new(self, sheddings);
-        returns.iter().for_each(|&(home, limit)| draft.give_back(home, limit));
+        returns.iter().for_each(|&it| draft.give_back(it));
         sheddings.iter().for_each(|it| draft.shed(it));
         let actives = (0..).zip(draft.actives);
         actives.filter(|&(id, to)| to != self.partitions[usize::from(id)].active).collect()
@@ -158,7 +167,7 @@ impl<'a> Draft<'a> {
         }
     }
 
-    fn give_back(&mut self, home: NodeId, limit: f64) {
+    fn give_back(&mut self, Returning { home, limit, share }: Returning) {
         let find_lent = |draft: &Self| {
             let is_own = |index: usize| draft.given.partitions[index].home == home;
             draft.partitions_where(|index| is_own(index) && draft.can_move(index, home))
@@ -167,10 +176,10 @@ impl<'a> Draft<'a> {
         let load: f64 = lent.iter().map(|&index| self.loads[index]).sum();
         if load <= self.room(home, limit) {
             self.hand_over(&lent, home);
-        } else if self.room(home, limit * SOME_RETURN_BELOW) > 0.0 {
+        } else if self.room(home, share * SOME_RETURN_BELOW) > 0.0 {
             for _ in 0..MAX_RUNS {
-                let (lent, room) = (find_lent(self), self.room(home, limit));
-                let is_short = self.room(home, limit / LEAST_GAIN) > 0.0;
+                let (lent, room) = (find_lent(self), self.room(home, share));
+                let is_short = self.room(home, share / LEAST_GAIN) > 0.0;
                 let run = self.best_run(&lent, home, room, room).filter(|_| is_short);
                 let Some(run) = run else { break };
                 self.hand_over(run.partitions, home);
@@ -194,11 +203,18 @@ impl<'a> Draft<'a> {
                 let is_offered = |&it: &usize| self.actives[it] == from && self.can_move(it, to);
                 (to, limit, Vec::from_iter(own.iter().copied().filter(is_offered)))
             }));
+            let excess = -self.room(from, keeps);
+            // A node that is only busy would take back what it had shed too much.
+            let heaviest = if is_weak {
+                f64::INFINITY
+            } else {
+                self.node_loads[&from] - keeps * SOME_RETURN_BELOW
+            };
             let runs = offers.iter().filter_map(|&(to, limit, ref offered)| {
-                let wanted = self.room(to, limit.min(level)).min(-self.room(from, keeps));
+                let wanted = self.room(to, limit.min(level)).min(excess);
                 // One heavy partition that nearly fits is better than many light ones that do.
                 let room = self.room(to, limit.min(level / SOME_RETURN_BELOW));
-                self.best_run(offered, to, wanted, room)
+                self.best_run(offered, to, wanted, room.min(heaviest))
             });
             let tier = |run: &Run| tiers[&run.to];
             match runs.max_by(|a, b| tier(b).cmp(&tier(a)).then(a.worth.total_cmp(&b.worth))) {

@@ -27,7 +27,7 @@ mod time_base;
 mod tolerance;
 mod voters;
 
-pub use balance::{Loads, PartitionLoad, Shedding};
+pub use balance::{Loads, PartitionLoad, Returning, Shedding};
 pub use command::{Command, CommandError, PartitionStep};
 pub use controller::{
     Controller, ForcePlan, Health, PossibleLoss, Risk, WaitReason, Waiting, name_nodes,

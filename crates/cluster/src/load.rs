@@ -38,13 +38,19 @@ pub struct LoadReport {
     pub cores: Option<Cores>,
 }
 
-/// A node's cores, each of which counts as [`FULL_LOAD`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cores {
-    pub all: Load,
-    /// What neither the node, another program nor the host has used. If one stage of the node's
-    /// work was busier than that, this is as small a part as the stage had left.
-    pub idle: Load,
+    /// How many the node may use, in thousandths.
+    pub milli: u32,
+    /// The thousandths of their time that neither the node, another program nor the host has used.
+    /// It is no more than any one stage of the node's work had left.
+    pub idle_permille: u16,
+}
+
+impl Cores {
+    pub fn new(count: f64, idle_part: f64) -> Self {
+        Self { milli: (count * 1e3) as u32, idle_permille: (idle_part * 1e3) as u16 }
+    }
 }
 
 fn is_zero(number: &u8) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use braidstream_cluster::{Cores, FULL_LOAD, Load};
+use braidstream_cluster::Cores;
 use braidstream_node::Nanos;
 use nix::time::ClockId;
 use rustix::process::getpid;
@@ -39,8 +39,7 @@ impl IdleMeter {
     /// Covers the time since the last call.
     pub fn measure(&mut self) -> Cores {
         let earlier = std::mem::replace(&mut self.last, Reading::take(&self.stages, &self.timing));
-        let all = self.cores as Load * FULL_LOAD;
-        Cores { all, idle: (all as f64 * self.last.idle_since(&earlier, self.cores)) as Load }
+        Cores::new(self.cores as f64, self.last.idle_since(&earlier, self.cores))
     }
 }
 

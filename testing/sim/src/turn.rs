@@ -105,8 +105,7 @@ impl<const DURABLE: bool> Host<WatchedTable<DURABLE>> for Turn<'_, DURABLE> {
     /// A simulated machine has one core, which only its own actives use.
     fn set_vitals(&mut self, mut vitals: Vitals) {
         if let Some(load) = &mut vitals.load {
-            let idle = FULL_LOAD.saturating_sub(load.total());
-            load.cores = Some(Cores { all: FULL_LOAD, idle });
+            load.cores = Some(Cores::new(1.0, 1.0 - load.total() as f64 / FULL_LOAD as f64));
         }
         self.wiring.reporter.set_vitals(vitals);
     }

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use braidstream_replication::{Epoch, Millis, NodeId, NodeList, PartitionId};
 
 use super::pace::Pace;
-use super::room::{Sample, Scale};
+use super::room::{Sample, Samples, Scale};
 use super::view::View;
-use super::weights::{Standing, Trend};
+use super::weights::{BACKLOG_MS, Standing, Trend};
 use crate::partition::nodes_where;
 use crate::{
     Command, FULL_LOAD, Load, LoadReport, Loads, Map, Partition, PartitionLoad, PartitionStep, Step,
@@ -20,7 +20,6 @@ const MAX_LOAD: Load = 1000 * FULL_LOAD;
 pub(super) struct Balancer {
     /// Each partition's smoothed load, and its epoch when its active last reported.
     loads: Vec<(Load, Epoch)>,
-    /// For the nodes that may have actives.
     trends: BTreeMap<NodeId, Trend>,
     /// The nodes whose load their peers had no room for in the last round.
     indispensable: BTreeSet<NodeId>,
@@ -30,9 +29,16 @@ pub(super) struct Balancer {
 impl Balancer {
     pub fn note_report(&mut self, map: &Map, node: NodeId, report: &LoadReport) {
         self.loads.resize(map.partition_count(), (0, 0));
-        for (id, partition) in map.partitions().filter(|(_, it)| it.active() == Some(node)) {
+        let own = || map.partitions().filter(|(_, it)| it.active() == Some(node));
+        let had: Load = own().map(|(id, _)| self.loads[usize::from(id)].0).sum();
+        // If the loads sank with what a node serves of its backlog, it would seem weak, and their
+        // takers would get more than they have room for.
+        let shortfall = had as f64 / report.total().max(1) as f64;
+        let factor = if report.wait_ms >= BACKLOG_MS { shortfall.max(1.0) } else { 1.0 };
+        for (id, partition) in own() {
             let found = report.partitions.binary_search_by_key(&id, |&(id, _)| id);
-            let reported = found.map_or(0, |index| report.partitions[index].1.min(MAX_LOAD));
+            let served = found.map_or(0, |index| report.partitions[index].1);
+            let reported = ((served as f64 * factor) as Load).min(MAX_LOAD);
             let (load, epoch) = &mut self.loads[usize::from(id)];
             // An active's first report covers only a part of the period.
             *load = match std::mem::replace(epoch, partition.assignment.epoch) == *epoch {
@@ -91,6 +97,12 @@ impl Balancer {
     /// Returns the changes of weight, and the actives that should move.
     fn review(&mut self, view: &View, loads: &Loads) -> (Vec<Command>, Vec<(PartitionId, NodeId)>) {
         self.trends.retain(|node, _| view.nodes.contains_key(node));
+        // Once a node has gone, the others' past says little of their room.
+        let has_gone =
+            |(node, it): (_, &Trend)| !it.samples.is_empty() && !loads.tiers.contains_key(node);
+        if self.trends.iter().any(has_gone) {
+            self.trends.values_mut().for_each(|it| it.samples = Samples::default());
+        }
         let mut nodes = Vec::new();
         for &node in loads.tiers.keys() {
             if let Some(sample) = Sample::of(view, node) {
@@ -120,26 +132,31 @@ impl Balancer {
         let (mut sheddings, mut returns, mut weights) = (Vec::new(), Vec::new(), BTreeMap::new());
         for standing in &standings {
             let may_shed = !view.settings.pin_actives && (!is_scanned || outweighs_scans(standing));
-            if let Some((shedding, low)) = standing.shedding().filter(|_| may_shed) {
+            if let Some(shedding) = standing.shedding().filter(|_| may_shed) {
                 sheddings.push(shedding);
-                weights.insert(standing.node, low);
-            } else if let Some((low, limit)) = standing.recovery() {
+            } else if let Some((low, returning)) = standing.recovery() {
                 // Nothing presses for the actives of a node of full weight, so they end no scan.
-                returns.extend((!is_scanned || low.is_some()).then_some((standing.node, limit)));
+                returns.extend((!is_scanned || low.is_some()).then_some(returning));
                 weights.insert(standing.node, low);
             }
         }
         let moves = loads.balance(&sheddings, &returns);
 
+        let mut shed = BTreeMap::<NodeId, f64>::new();
+        for partition in moves.iter().map(|&(id, _)| &loads.partitions[usize::from(id)]) {
+            *shed.entry(partition.active).or_default() += partition.load as f64;
+        }
+        shed.retain(|&node, _| sheddings.iter().any(|it| it.from == node));
+        let is_weak = |node| sheddings.iter().any(|it| it.from == node && it.is_weak);
+        for it in standings.iter().filter(|it| shed.contains_key(&it.node)) {
+            weights.insert(it.node, it.weight_with(it.load - shed[&it.node], is_weak(it.node)));
+        }
         let waits = Vec::from_iter(standings.iter().map(|it| (it.node, it.waited_ms())));
         for (node, waited_ms) in waits {
-            self.trends.entry(node).or_default().set_waited(waited_ms);
-        }
-        for node in sheddings.iter().map(|it| it.from) {
-            if moves.iter().any(|&(id, _)| loads.partitions[usize::from(id)].active == node) {
-                self.trends.entry(node).or_default().note_shedding(view);
-            } else {
-                weights.remove(&node);
+            let trend = self.trends.entry(node).or_default();
+            match shed.contains_key(&node) {
+                true => trend.note_shedding(view),
+                false => trend.waited_ms = waited_ms,
             }
         }
         let changed = weights.into_iter().filter(|&(node, low)| low != view.map.low_weight(node));
@@ -149,9 +166,11 @@ impl Balancer {
 
 /// Whether relief is worth the failure of a scan, which any move ends. A scanner's own pipelines
 /// wait too, but they make their node the busiest, and only in the few partitions that it has reached.
-fn outweighs_scans(&Standing { view, node, load, scale, .. }: &Standing) -> bool {
-    let in_use = view.load(node).map_or(0, |it| it.partitions.len());
-    load < scale.mean || 2 * in_use > view.map.actives_on(node)
+fn outweighs_scans(&Standing { view, node, scale, .. }: &Standing) -> bool {
+    view.load(node).is_some_and(|report| {
+        (report.total() as f64) < scale.mean
+            || 2 * report.partitions.len() > view.map.actives_on(node)
+    })
 }
 
 /// A node that is still catching up has no share, or the others would all seem to have too much.

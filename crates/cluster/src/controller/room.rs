@@ -9,11 +9,17 @@ use crate::{Cores, Load};
 
 /// A node's usual figures are the means of this many rounds, which span a checkpoint.
 const WINDOW: usize = 20;
-/// A node keeps one part in so many of its cores for bursts. With less idle, it is short of CPU.
-const RESERVE: Load = 4;
+/// A node with this part of its cores idle has room to spare.
+const AMPLE_IDLE: f64 = 0.25;
+/// A node lacks idle time if it has less than this part of what the others have.
+const LACKING: f64 = 2.0 / 3.0;
+/// Under this part, idle time is within the noise of the kernel's ticks.
+const LEAST_IDLE: f64 = 0.04;
 /// Busy cores may still have room, since a backlog makes batches larger and each request cheaper.
 /// Requests then wait about this long, divided by the part of the node that is free.
 const LEAST_WAIT_MS: f64 = 2.0;
+/// From this wait on, only idle time counts as room.
+pub(super) const CROWDED_WAIT_MS: f64 = 30.0;
 
 /// One round's figures.
 #[derive(Clone, Copy, Default)]
@@ -24,6 +30,8 @@ pub(super) struct Sample {
     cores: Cores,
     /// The part of its links on which changes queue, one way or the other.
     pub full_links: f64,
+    /// Its checkpoints are behind.
+    is_in_debt: bool,
 }
 
 impl Sample {
@@ -36,16 +44,16 @@ impl Sample {
             load: report.total(),
             cores: report.cores.unwrap_or_default(),
             full_links: full as f64 / links.len().max(1) as f64,
+            is_in_debt: report.debt_percent >= 100,
         })
     }
 
-    /// Its idle time beyond the reserve.
-    fn spare(self) -> Load {
-        self.cores.idle.saturating_sub(self.cores.all / RESERVE)
+    fn idle_part(&self) -> f64 {
+        f64::from(self.cores.idle_permille) / 1e3
     }
 
     pub fn is_short_of_cpu(self) -> bool {
-        self.spare() == 0
+        self.idle_part() < AMPLE_IDLE
     }
 
     /// One narrow node fills a link of each peer, which in a cluster of three is half of them.
@@ -69,6 +77,10 @@ impl Samples {
         self.0.truncate(WINDOW);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn ago(&self, rounds: usize) -> Sample {
         self.0.get(rounds).copied().unwrap_or_default()
     }
@@ -77,16 +89,20 @@ impl Samples {
         self.ago(0)
     }
 
-    fn mean(&self, figure: fn(&Sample) -> u64) -> f64 {
-        self.0.iter().map(|it| figure(it) as f64).sum::<f64>() / self.0.len().max(1) as f64
+    fn mean(&self, figure: impl Fn(&Sample) -> f64) -> f64 {
+        self.0.iter().map(figure).sum::<f64>() / self.0.len().max(1) as f64
     }
 
     pub fn usual_load(&self) -> f64 {
-        self.mean(|it| it.load)
+        self.mean(|it| it.load as f64)
     }
 
     pub fn usual_wait_ms(&self) -> f64 {
-        self.mean(|it| it.wait_ms)
+        self.mean(|it| it.wait_ms as f64)
+    }
+
+    fn usual_idle_part(&self) -> f64 {
+        self.mean(Sample::idle_part)
     }
 
     /// A node that is to take load is judged by the longer of its latest wait and its usual one.
@@ -106,27 +122,55 @@ pub(super) struct Scale {
     /// The load that goes with a unit of busy time. That time also has the replicas' work and what
     /// others took, so this errs towards too little room.
     load_per_busy: f64,
+    /// The idle part that each node should have: the mean, unless that is ample.
+    even_idle: f64,
 }
 
 impl Scale {
     pub fn new<'a>(mean: f64, nodes: impl Iterator<Item = &'a Samples> + Clone) -> Self {
         let load: f64 = nodes.clone().map(Samples::usual_load).sum();
-        let busy = |it: &Samples| it.mean(|it| it.cores.all.saturating_sub(it.cores.idle));
-        Self { mean, load_per_busy: load / nodes.map(busy).sum::<f64>().max(1.0) }
+        let busy = |it: &Samples| it.mean(|it| (1.0 - it.idle_part()) * f64::from(it.cores.milli));
+        let load_per_busy = load / nodes.clone().map(busy).sum::<f64>().max(1.0);
+        // A node with no actives is idle because they may not go there.
+        let serving = nodes.filter(|it| it.latest().load > 0).map(Samples::usual_idle_part);
+        let idle = serving.clone().sum::<f64>() / serving.count().max(1) as f64;
+        Self { mean, load_per_busy, even_idle: idle.min(AMPLE_IDLE) }
     }
 
-    /// The load that would use up the node's spare time.
-    pub fn limit_by_idle_time(&self, node: &Samples) -> f64 {
-        let usual = node.mean(|it| it.cores.idle) - node.mean(|it| it.cores.all / RESERVE);
-        let latest = node.latest();
-        let limit = |load: f64, spare: f64| load + spare * self.load_per_busy;
-        limit(node.usual_load(), usual).min(limit(latest.load as f64, latest.spare() as f64))
+    /// Whether the node usually has far less idle time than the others.
+    pub fn lacks_idle_time(&self, node: &Samples) -> bool {
+        self.even_idle >= LEAST_IDLE && node.usual_idle_part() < LACKING * self.even_idle
     }
 
-    /// The most that the node could carry, at the price of longer waits.
-    pub fn limit(&self, view: &View, node: &Samples) -> f64 {
+    /// Whether it usually has as much as they, as far as that can be told.
+    pub fn has_idle_time(&self, node: &Samples) -> bool {
+        self.even_idle < LEAST_IDLE || node.usual_idle_part() >= self.even_idle
+    }
+
+    /// The load with which the node would be as idle as the others.
+    pub fn even_load(&self, node: &Samples) -> f64 {
+        node.mean(|it| self.even_load_in(it)).max(0.0)
+    }
+
+    fn even_load_in(&self, sample: &Sample) -> f64 {
+        let spare = (sample.idle_part() - self.even_idle) * f64::from(sample.cores.milli);
+        sample.load as f64 + spare * self.load_per_busy
+    }
+
+    /// The same for a node that is to take load, and may have got busier.
+    pub fn idle_limit(&self, node: &Samples) -> f64 {
+        self.even_load(node).min(self.even_load_in(&node.latest()))
+    }
+
+    /// The most that the node could carry beside its `load`, at the price of longer waits.
+    pub fn room(&self, view: &View, node: &Samples, load: f64) -> f64 {
+        let idle = self.idle_limit(node) - load;
+        // Its answers stay quick until the brake comes on.
+        if node.0.iter().any(|it| it.is_in_debt) {
+            return idle;
+        }
         let free = LEAST_WAIT_MS / node.worse_wait_ms().max(LEAST_WAIT_MS);
-        let by_waits = node.latest().load as f64 + free * self.mean;
-        self.limit_by_idle_time(node).max(by_waits).max(view.settings.busy_load as f64)
+        let by_waits = (free - LEAST_WAIT_MS / CROWDED_WAIT_MS) * self.mean;
+        idle.max(by_waits).max(view.settings.busy_load as f64 - load)
     }
 }

@@ -10,12 +10,14 @@ use std::collections::BTreeMap;
 
 use braidstream_replication::{Millis, NodeId};
 
-use super::room::{Sample, Samples, Scale};
+use super::room::{CROWDED_WAIT_MS, Sample, Samples, Scale};
 use super::view::{View, is_recent};
-use crate::{FULL_WEIGHT, LowWeight, Shedding, WeightCause};
+use crate::{FULL_WEIGHT, LowWeight, Returning, Shedding, WeightCause};
 
 /// Requests that wait this long are worth a move. Below half of it, a node is as quick as any.
 const LONG_WAIT_MS: Millis = 8;
+/// A node whose requests wait this long serves less than it is asked for.
+pub(super) const BACKLOG_MS: Millis = 100;
 /// A node sheds once its waits in a row of rounds add up to this. So a mild wait must outlast a
 /// checkpoint.
 const PATIENCE_MS: Millis = 400;
@@ -24,14 +26,20 @@ const CPU_ROUNDS: Millis = 4;
 const NETWORK_ROUNDS: Millis = 2;
 /// A node whose wait shrinks to this part in a round is working off a backlog, and needs no help.
 const DRAINING: f64 = 0.85;
-/// A peer offers its idle time to a node that waits this many times as long...
-const RATIO_FOR_IDLE_TIME: f64 = 1.6;
-/// ...and all its room at this ratio, which the wandering queues of an overload do not reach.
-const RATIO_FOR_ALL_ROOM: f64 = 3.0;
+/// A node is far behind a peer if it waits this many times as long. The wandering queues of an
+/// overload do not reach that.
+const RATIO: f64 = 3.0;
+/// Evening the load out cannot overshoot, so it needs less proof.
+const RATIO_IF_UNEVEN: f64 = 1.6;
 /// Small writes pass the queues on a narrow network, so the typical wait shows little of those.
 const RATIO_IF_CHOKED: f64 = 1.2;
+/// Peers that wait too may be about to fill their own networks, which no idle time shows.
+const RATIO_IF_CROWDED: f64 = 5.0;
 /// A node with up to this many times the mean load has its share.
-const EVEN: f64 = 1.1;
+const EVEN: f64 = 1.05;
+/// One with this many times the mean may have a loader or a hot partition, which delay mostly
+/// themselves. So only a backlog counts.
+const HEAVY: f64 = 1.5;
 /// What a weight gains in a round.
 const RISE: u8 = 3;
 
@@ -40,7 +48,7 @@ const RISE: u8 = 3;
 pub(super) struct Trend {
     pub samples: Samples,
     /// Counts up to [`PATIENCE_MS`].
-    waited_ms: Millis,
+    pub waited_ms: Millis,
     shed_at: Option<Millis>,
     /// How many times in a row it had to shed again after a rest.
     relapses: u32,
@@ -70,7 +78,8 @@ impl Standing<'_> {
         let is_held_up = view.vitals(*node).is_some_and(|it| it.delays.longest_own().is_some());
         // Changes also queue for a node that has no time to send them.
         let is_computing = latest.is_short_of_cpu() && latest.load >= view.settings.busy_load;
-        if latest.wait_ms < LONG_WAIT_MS {
+        let is_heavy = self.load >= HEAVY * self.scale.mean && !self.has_too_much();
+        if latest.wait_ms < if is_heavy { BACKLOG_MS } else { LONG_WAIT_MS } {
             None
         } else if latest.full_links >= 0.5 && !is_computing {
             Some(WeightCause::Network)
@@ -80,17 +89,35 @@ impl Standing<'_> {
         }
     }
 
-    /// The peers that would relieve a node with this wait, each with the load that it may reach.
-    fn takers(&self, cause: WeightCause, wait_ms: f64) -> BTreeMap<NodeId, f64> {
+    /// The peers that a node with this wait is far behind, each with the most that it can carry.
+    fn far_ahead(&self, cause: WeightCause, wait_ms: f64) -> BTreeMap<NodeId, f64> {
         let is_choked = cause == WeightCause::Network && self.latest().is_choked();
-        let ratio = if is_choked { RATIO_IF_CHOKED } else { RATIO_FOR_ALL_ROOM };
+        let is_behind = |peer_ms: f64| match () {
+            _ if !is_choked && self.has_too_much() => wait_ms >= RATIO_IF_UNEVEN * peer_ms,
+            _ if !is_choked => wait_ms >= RATIO * peer_ms,
+            _ if peer_ms > CROWDED_WAIT_MS => wait_ms >= RATIO_IF_CROWDED * peer_ms,
+            _ => wait_ms >= RATIO_IF_CHOKED * peer_ms,
+        };
+        let peers_ms = self.peers_wait_ms();
+        self.takers(|peer| {
+            let is_ahead = is_behind(peers_ms.max(peer.worse_wait_ms()));
+            let load = peer.latest().load as f64;
+            is_ahead.then(|| load + self.scale.room(self.view, peer, load))
+        })
+    }
+
+    /// The peers to which it can shed its lack of idle time, if it has one.
+    fn more_idle(&self) -> BTreeMap<NodeId, f64> {
+        let lacks = self.scale.lacks_idle_time(&self.trend.samples);
+        self.takers(|peer| {
+            let is_ahead = lacks && peer.latest().wait_ms <= self.latest().wait_ms;
+            is_ahead.then(|| self.scale.idle_limit(peer))
+        })
+    }
+
+    fn takers(&self, limit: impl Fn(&Samples) -> Option<f64>) -> BTreeMap<NodeId, f64> {
         let offer = |&(peer, samples): &(NodeId, &Samples)| {
-            let limit = match wait_ms / samples.worse_wait_ms() {
-                _ if samples.has_been_choked() => return None,
-                it if it >= ratio => self.scale.limit(self.view, samples),
-                it if it >= RATIO_FOR_IDLE_TIME => self.scale.limit_by_idle_time(samples),
-                _ => return None,
-            };
+            let limit = limit(samples).filter(|_| !samples.has_been_choked())?;
             // A relieved node looks as if it had room, however narrow its network is.
             let share = self.view.map.low_weight(peer).map(|it| self.share(it.percent));
             Some((peer, share.map_or(limit, |it| it.min(limit))))
@@ -116,30 +143,30 @@ impl Standing<'_> {
 
     /// Whether its peers together have room for all its load.
     pub fn could_be_spared(&self) -> bool {
-        let room = |it: &Samples| self.scale.limit(self.view, it) - it.latest().load as f64;
+        // While it holds up the clients, its peers have less to do than usual.
+        let room = |it: &Samples| self.scale.room(self.view, it, it.usual_load()).max(0.0);
         self.peers.iter().map(|it| room(it.1)).sum::<f64>() >= self.trend.samples.usual_load()
     }
 
     /// The node's new [`Trend::waited_ms`].
     pub fn waited_ms(&self) -> Millis {
         let (wait_ms, before) = (self.latest().wait_ms, self.trend.waited_ms);
-        let cause = self.shortage().filter(|&it| !self.takers(it, wait_ms as f64).is_empty());
-        let sum = match cause {
+        let is_uneven = !self.more_idle().is_empty();
+        let is_behind = |&cause: &_| !self.far_ahead(cause, wait_ms as f64).is_empty();
+        let sum = match self.shortage().filter(|it| is_uneven || is_behind(it)) {
             Some(WeightCause::Network) => before + PATIENCE_MS / NETWORK_ROUNDS,
-            // Evening the load out cannot overshoot, so it needs less proof.
-            Some(WeightCause::Requests) if self.has_too_much() => before + PATIENCE_MS / CPU_ROUNDS,
+            Some(_) if is_uneven || self.has_too_much() => before + PATIENCE_MS / CPU_ROUNDS,
             Some(WeightCause::Requests) => before + wait_ms.min(PATIENCE_MS / CPU_ROUNDS),
             None => before / 2,
         };
         sum.min(PATIENCE_MS)
     }
 
-    /// What the node should shed now, and the weight that goes with it.
-    pub fn shedding(&self) -> Option<(Shedding, Option<LowWeight>)> {
+    /// What the node should shed now.
+    pub fn shedding(&self) -> Option<Shedding> {
         let cause = self.shortage().filter(|_| self.waited_ms() == PATIENCE_MS)?;
         let (samples, mean) = (&self.trend.samples, self.scale.mean);
-        let wait_ms = self.latest().wait_ms;
-        let wait = wait_ms as f64;
+        let wait = self.latest().wait_ms as f64;
         let (lasting_wait, part) = match cause {
             WeightCause::Network => (wait, (0.3 + wait / 500.0).min(1.0)),
             _ if wait < DRAINING * samples.ago(1).wait_ms as f64 => return None,
@@ -149,38 +176,50 @@ impl Standing<'_> {
                 (wait.min(samples.usual_wait_ms()), (0.1 + wait / 500.0).min(0.45))
             }
         };
-        // With twice the mean, it may be as strong as any.
-        let keeps = if self.load >= 2.0 * mean { mean } else { mean.min(self.load * (1.0 - part)) };
-        let percent = (f64::from(FULL_WEIGHT) * (keeps / mean)) as u8;
-        let peers_ms = self.peers_wait_ms() as Millis;
-        let low = (percent < FULL_WEIGHT).then_some(LowWeight { percent, cause, wait_ms, peers_ms });
-        let takers = self.takers(cause, lasting_wait);
-        Some((Shedding { from: self.node, keeps, is_weak: low.is_some(), takers }, low))
+        let (takers, keeps) = match self.far_ahead(cause, lasting_wait) {
+            none if none.is_empty() => (self.more_idle(), mean.min(self.scale.even_load(samples))),
+            // With twice the mean, it may be as strong as any.
+            takers if self.load >= 2.0 * mean => (takers, mean),
+            takers => (takers, mean.min(self.load * (1.0 - part))),
+        };
+        Some(Shedding { from: self.node, keeps, is_weak: keeps < mean, takers })
     }
 
-    /// The node's new weight, and the load up to which it gets its lent actives back.
-    pub fn recovery(&self) -> Option<(Option<LowWeight>, f64)> {
+    /// The node's weight once it has shed all but `load`.
+    pub fn weight_with(&self, load: f64, is_weak: bool) -> Option<LowWeight> {
+        let percent = (f64::from(FULL_WEIGHT) * (load / self.scale.mean)) as u8;
+        let (wait_ms, peers_ms) = (self.latest().wait_ms, self.peers_wait_ms() as Millis);
+        let cause = self.shortage().filter(|_| load * EVEN < self.scale.mean)?;
+        // A weight that is low for the network lets elections end handovers, so that needs proof.
+        let low = LowWeight { percent, cause, wait_ms, peers_ms };
+        (is_weak || cause == WeightCause::Requests).then_some(low)
+    }
+
+    /// The node's new weight, and how far it gets its lent actives back.
+    pub fn recovery(&self) -> Option<(Option<LowWeight>, Returning)> {
         let Self { view, node, trend, .. } = *self;
         let quick_ms = self.peers_wait_ms().max(LONG_WAIT_MS as f64 / 2.0);
         // Under a light load, waits are the machine's noise.
         let is_light = self.latest().load < view.settings.noticeable_load;
-        let is_quick = trend.samples.worse_wait_ms() <= quick_ms;
+        let is_quick =
+            trend.samples.worse_wait_ms() <= quick_ms && self.scale.has_idle_time(&trend.samples);
         if trend.is_resting(view) || !(is_quick || (is_light && self.shortage().is_none())) {
             return None;
         }
-        let raised = |low: LowWeight| LowWeight { percent: low.percent.saturating_add(RISE), ..low };
-        Some(match view.map.low_weight(node).map(raised).filter(|it| it.percent < FULL_WEIGHT) {
-            Some(low) => (Some(low), self.share(low.percent)),
-            None => (None, (EVEN * self.scale.mean).max(view.settings.busy_load as f64 / 2.0)),
-        })
+        let raised =
+            |low: LowWeight| LowWeight { percent: low.percent.saturating_add(RISE), ..low };
+        let low = view.map.low_weight(node).map(raised).filter(|it| it.percent < FULL_WEIGHT);
+        let share = self.share(low.map_or(FULL_WEIGHT, |it| it.percent));
+        let light = view.settings.busy_load as f64 / 2.0;
+        let limit = match low {
+            Some(_) => share,
+            None => self.scale.idle_limit(&trend.samples).max(EVEN * share).max(light),
+        };
+        Some((low, Returning { home: node, limit, share }))
     }
 }
 
 impl Trend {
-    pub fn set_waited(&mut self, waited_ms: Millis) {
-        self.waited_ms = waited_ms;
-    }
-
     /// A node that has shed gets nothing back for as long as one that was slow.
     fn is_resting(&self, view: &View) -> bool {
         let rest = view.settings.recovery_time + view.return_delay(self.relapses);

@@ -97,6 +97,26 @@ fn a_loader_that_fills_one_of_equal_networks_lowers_no_weight() {
 }
 
 #[test]
+fn a_loader_whose_changes_queue_is_spread_only_once_it_has_a_backlog() {
+    let mut world = evenly_loaded(3, 24, 800);
+    world.loads.extend(world.actives_of(0).into_iter().map(|id| (id, 10_000)));
+    world.queueing.insert(0);
+    world.capacities.insert(0, (84_000, WeightCause::Network));
+    assert_nothing_moves(&mut world, 10_000);
+    world.capacities.insert(0, (80_000, WeightCause::Network));
+    world.run_until(2_000, |world| world.load_on(0) < 40_000);
+    assert_eq!(world.map.weight(0), FULL_WEIGHT);
+}
+
+#[test]
+fn a_node_whose_requests_wait_keeps_its_actives_while_it_has_idle_time() {
+    let mut world = evenly_loaded(4, 128, BUSY);
+    world.capacities.insert(WEAK, (BUSY + BUSY / 20, WeightCause::Network));
+    assert!(world.wait_on(WEAK) > 30);
+    assert_nothing_moves(&mut world, 20_000);
+}
+
+#[test]
 fn a_scan_moves_nothing_though_it_makes_its_node_busy_or_its_own_requests_wait() {
     for (other_load, capacity) in [(0, 9 * BUSY), (BUSY, 9 * BUSY), (0, BUSY)] {
         let mut world = evenly_loaded(3, 60, other_load);
@@ -114,7 +134,6 @@ fn a_scan_moves_nothing_though_it_makes_its_node_busy_or_its_own_requests_wait()
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_scan_that_fills_its_nodes_network_moves_nothing() {
     let mut world = evenly_loaded(3, 60, 0);
     world.capacities = (0..3).map(|node| (node, (BUSY, WeightCause::Network))).collect();
@@ -122,22 +141,20 @@ fn a_scan_that_fills_its_nodes_network_moves_nothing() {
     for reached in world.actives_of(0).windows(3) {
         world.loads = reached.iter().map(|&id| (id, BUSY / 2)).collect();
         world.run(500);
-        assert!(is_all_home(&world), "known bug: its own load causes a move, which ends it");
+        assert!(is_all_home(&world), "its own load has caused a move, which ends it");
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn scans_that_never_end_do_not_keep_load_uneven() {
-    let is_spread = |scanned| {
+    for scanned in [None, Some(1)] {
         let mut world = evenly_loaded(3, 60, FULL_LOAD / 10);
         world.scanned = scanned;
+        world.capacities = (0..3).map(|node| (node, (FULL_LOAD, WeightCause::Requests))).collect();
         world.loads.extend(world.actives_of(0).into_iter().take(8).map(|id| (id, FULL_LOAD / 10)));
         world.run(30_000);
-        world.load_on(0) < BUSY
-    };
-    assert!(is_spread(None));
-    assert!(is_spread(Some(1)), "known bug: nothing is lent until requests wait");
+        assert!(world.load_on(0) < BUSY, "{scanned:?}");
+    }
 }
 
 #[test]
@@ -181,7 +198,6 @@ fn a_weak_node_comes_to_rest_with_the_load_that_it_can_carry() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_weak_node_is_relieved_once_and_for_all() {
     let mut world = evenly_loaded(4, 128, BUSY);
     world.capacities.insert(WEAK, (BUSY / 2, WeightCause::Requests));
@@ -191,11 +207,7 @@ fn a_weak_node_is_relieved_once_and_for_all() {
     let kept = world.actives_of(WEAK);
     world.run(30_000);
     assert!(world.all_serve());
-    assert_eq!(
-        world.actives_of(WEAK),
-        kept,
-        "known bug: its weight falls too far, and rises again"
-    );
+    assert_eq!(world.actives_of(WEAK), kept, "its weight has fallen too far, and risen again");
 }
 
 #[test]
@@ -219,19 +231,18 @@ fn a_node_that_is_working_off_a_backlog_keeps_its_actives() {
 }
 
 #[test]
-fn in_an_overload_only_a_node_that_carries_less_and_stays_far_behind_is_relieved() {
+fn in_an_overload_a_node_that_stays_far_behind_sheds_only_once_a_peer_has_room() {
     let mut world = evenly_loaded(5, 160, BUSY);
-    world.loads.extend(world.actives_of(WEAK).into_iter().map(|id| (id, BUSY / 64)));
-    for node in 0..5 {
-        let delays = world.delays.entry(node).or_default();
-        (delays.queue_ms, delays.requests) = (10, 10_000);
-    }
-    for (node, time) in [(WEAK, 6_000), (1, 30_000)] {
-        world.capacities = [(node, (world.load_on(node), WeightCause::Requests))].into();
-        assert_nothing_moves(&mut world, time);
-    }
-    world.capacities = [(WEAK, (world.load_on(WEAK), WeightCause::Requests))].into();
-    world.run_until(12_000, |world| world.wait_on(WEAK) < 10);
+    // Waits of 200 ms, and of 42 ms on the peers.
+    world.capacities =
+        (0..5).map(|node| (node, (BUSY + BUSY / 20, WeightCause::Requests))).collect();
+    world.capacities.insert(WEAK, (BUSY, WeightCause::Requests));
+    assert_nothing_moves(&mut world, 36_000);
+    let had = [1, 2, 3, 4].map(|node| world.load_on(node));
+    world.capacities.remove(&1);
+    world.run_until(12_000, |world| world.wait_on(WEAK) < 100);
+    assert!(world.load_on(1) > had[0]);
+    assert_eq!([2, 3, 4].map(|node| world.load_on(node)), had[1..]);
 }
 
 #[test]
@@ -257,20 +268,6 @@ fn in_an_overload_a_queue_that_favours_one_node_but_visits_all_moves_nothing() {
 }
 
 #[test]
-fn in_an_overload_a_node_whose_changes_queue_sheds_no_more_than_one_that_lacks_cpu() {
-    let mut world = evenly_loaded(5, 160, BUSY);
-    world.loads.extend(world.actives_of(WEAK).into_iter().map(|id| (id, BUSY / 40)));
-    for node in 0..5 {
-        let delays = world.delays.entry(node).or_default();
-        (delays.queue_ms, delays.requests) = (10, 10_000);
-    }
-    let load = world.load_on(WEAK);
-    world.capacities.insert(WEAK, (load, WeightCause::Network));
-    world.run_until(12_000, |world| world.wait_on(WEAK) < 10);
-    assert!(world.load_on(WEAK) > load / 2);
-}
-
-#[test]
 fn a_narrow_node_is_relieved_whether_it_has_less_load_than_its_peers_or_more() {
     for own_load in [300, 3_000] {
         let mut world = evenly_loaded(3, 24, 8_000);
@@ -290,6 +287,7 @@ fn hot_partitions_on_two_nodes_are_spread_and_come_home_when_they_cool() {
         let hot = world.actives_of(node).into_iter().step_by(3).take(count);
         world.loads.extend(hot.map(|id| (id, FULL_LOAD / 10)));
     }
+    world.capacities = (0..8).map(|node| (node, (FULL_LOAD, WeightCause::Requests))).collect();
     world.run(5_000);
     let loads = Vec::from_iter((0..8).map(|node| world.load_on(node)));
     assert!(loads.iter().all(|load| 80 * load < 13 * loads.iter().sum::<Load>()), "{loads:?}");

@@ -117,11 +117,59 @@ fn a_machine_that_is_slow_no_more_gets_its_weight_back_on_busy_hosts() {
 }
 
 #[test]
-fn equal_machines_on_busy_hosts_keep_their_actives_though_the_busiest_have_queues() {
-    for (seed, capacity) in (0..).zip([90, 110, 120, 130]) {
-        let (handovers, late) = cost_of(&mut on_busy_hosts(&[capacity; 8], seed), 120_000);
-        assert!(handovers == 0 && late > 10.0, "{capacity}: {handovers} handovers, {late} s late");
+fn equal_machines_on_busy_hosts_keep_their_actives_if_none_has_room() {
+    for seed in 0..2 {
+        let (handovers, late) = cost_of(&mut on_busy_hosts(&[80; 8], seed), 120_000);
+        assert!(handovers == 0 && late > 10.0, "{handovers} handovers, {late} s late");
     }
+}
+
+/// Returns the late seconds with the actives pinned, and then with the balancer.
+fn late_without_and_with(make: impl Fn() -> World, duration: Millis) -> [f64; 2] {
+    [true, false].map(|pin_actives| {
+        let mut world = make();
+        world.settings.pin_actives = pin_actives;
+        world.change_leader();
+        cost_of(&mut world, duration).1
+    })
+}
+
+#[test]
+fn the_busiest_of_equal_machines_on_busy_hosts_shed_to_those_with_idle_time() {
+    let [pinned, balanced] = late_without_and_with(|| on_busy_hosts(&[150; 8], 0), 60_000);
+    assert!(balanced < pinned / 2.0, "{balanced} s late, against {pinned}");
+}
+
+/// The small rack's nodes have more replicas' work, and no node's cores are ever far from full.
+#[test]
+fn the_survivors_of_a_rack_shed_to_those_that_have_room() {
+    let survivors = || {
+        let mut world = on_racks(&[260, 260, 180, 260, 260, 180, 260, 260], 0);
+        world.servers.values_mut().for_each(|server| server.share_of_idle = 0.25);
+        world.run(15_000);
+        [1, 4, 7].into_iter().for_each(|node| world.kill(node));
+        world.run(200);
+        world
+    };
+    let [pinned, balanced] = late_without_and_with(survivors, 30_000);
+    assert!(balanced < 2.0 && pinned > 4.0, "{balanced} s late, against {pinned}");
+}
+
+#[test]
+fn a_weak_node_sheds_to_peers_that_are_never_idle_but_answer_at_once() {
+    let mut world = on_servers(&[60, 400, 400, 400], 0);
+    world.servers.values_mut().for_each(|server| server.share_of_idle = 0.0);
+    world.run_until(10_000, |world| world.load_on(0) < FULL_LOAD * 55 / 100);
+}
+
+#[test]
+fn a_node_whose_changes_queue_for_lack_of_cpu_sheds_no_more_than_its_peers_can_carry() {
+    let mut world = on_servers(&[80, 170, 170, 170, 170], 0);
+    world.queueing.insert(0);
+    let load = world.load_on(0);
+    world.run_until(12_000, |world| world.map.low_weight(0).is_some());
+    world.run(1_000);
+    assert!(world.load_on(0) > load / 2);
 }
 
 #[test]
@@ -275,7 +323,6 @@ fn two_overloaded_survivors_shed_to_the_third() {
 
 /// Three equal nodes are filled flat out, and the checkpoints of one are late for a second.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry() {
     let mut world = on_servers(&[120; 3], 0);
     world.run(3_000);
@@ -284,10 +331,34 @@ fn a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry() {
     world.end_sickness();
     world.run(5_000);
     let (most, capacity) = (busiest(&world), world.servers[&0].capacity);
-    assert!(
-        most <= capacity,
-        "known bug: the node has lost all its actives, and a peer has {most}"
-    );
+    assert!(most <= capacity, "the node has lost all its actives, and a peer has {most}");
+}
+
+#[test]
+fn quick_answers_are_no_room_while_checkpoints_are_behind() {
+    for (debt_percent, is_called_slow) in [(0, true), (100, false)] {
+        let mut world = on_servers(&[900; 4], 0);
+        for server in world.servers.values_mut() {
+            (server.share_of_idle, server.debt_percent) = (0.0, debt_percent);
+        }
+        world.run(3_000);
+        world.delays.entry(0).or_default().checkpoints_ms = 1_000;
+        world.run(1_000);
+        assert_eq!(world.map.slowness(0).is_some(), is_called_slow);
+    }
+}
+
+#[test]
+fn a_node_that_is_stuck_loses_its_actives_in_time_though_its_peers_have_no_room() {
+    for has_room in [false, true] {
+        let mut world = on_servers(&[if has_room { 900 } else { 110 }; 3], 0);
+        world.run(3_000);
+        world.delays.entry(0).or_default().disk_ms = 400;
+        world.run(1_200);
+        assert_eq!(world.map.slowness(0).is_some(), has_room);
+        world.hang_disk(0);
+        world.run_until(200, |world| world.actives_on(0) == 0 && world.all_serve());
+    }
 }
 
 #[test]

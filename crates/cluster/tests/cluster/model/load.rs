@@ -1,6 +1,8 @@
 //! What nodes report of their load. Requests wait as in one queue with random arrivals.
 
-use braidstream_cluster::{Cores, FULL_LOAD, Load, LoadReport, VITALS_PER_LOAD_REPORT, WeightCause};
+use braidstream_cluster::{
+    Cores, FULL_LOAD, Load, LoadReport, VITALS_PER_LOAD_REPORT, WeightCause,
+};
 use braidstream_replication::{Millis, NodeId, PartitionId};
 
 use super::World;
@@ -49,7 +51,7 @@ impl World {
             Some(&(capacity, WeightCause::Requests)) => capacity,
             _ => 8 * FULL_LOAD,
         };
-        Cores { all, idle: all.saturating_sub(self.load_on(node)) }
+        Cores::new(all as f64 / FULL_LOAD as f64, 1.0 - self.load_on(node) as f64 / all as f64)
     }
 
     pub(super) fn load_report(&self, node: NodeId, peers: &[NodeId]) -> Option<LoadReport> {
@@ -59,6 +61,7 @@ impl World {
                 cause == WeightCause::Network && self.load_on(node) >= capacity
             });
             let server = self.servers.get(&node);
+            let is_network_full = is_network_full || self.queueing.contains(&node);
             let served = |(id, load)| (id, server.map_or(load, |it| it.served(load)));
             LoadReport {
                 partitions: self.loads_of(node).map(served).collect(),

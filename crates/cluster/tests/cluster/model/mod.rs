@@ -48,6 +48,8 @@ pub struct World {
     pub capacities: BTreeMap<NodeId, (Load, WeightCause)>,
     /// Nodes whose waits follow a fuller model than that of `capacities`.
     pub servers: BTreeMap<NodeId, Server>,
+    /// Nodes whose changes queue on all their links, whatever their capacity.
+    pub queueing: BTreeSet<NodeId>,
     /// The node that a client is scanning.
     pub scanned: Option<NodeId>,
     pub lag_ms: Millis,
@@ -128,6 +130,7 @@ impl World {
             loads: BTreeMap::new(),
             capacities: BTreeMap::new(),
             servers: BTreeMap::new(),
+            queueing: BTreeSet::new(),
             scanned: None,
             lag_ms: 0,
             full: BTreeSet::new(),

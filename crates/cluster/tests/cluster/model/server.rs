@@ -1,7 +1,7 @@
 //! A machine under buyers who never slow down. What it cannot serve queues up, its speed varies, and
 //! each checkpoint takes a part of its cores for a while.
 
-use braidstream_cluster::{Cores, Load};
+use braidstream_cluster::{Cores, FULL_LOAD, Load};
 use braidstream_replication::Millis;
 use rand::{Rng, RngExt};
 
@@ -21,8 +21,8 @@ pub struct Server {
     pub debt_percent: u8,
     /// What its host and its network add to every request, whatever the load.
     pub host_wait_ms: Millis,
-    /// Its cores are busy at any load, as they are with small batches.
-    pub is_never_idle: bool,
+    /// The part of its room that shows as idle time. Small batches take the rest.
+    pub share_of_idle: f64,
     /// The load that waited too long, times the seconds for which it did.
     pub late: f64,
     first_checkpoint: Millis,
@@ -34,7 +34,7 @@ pub struct Server {
 impl Server {
     pub fn new(capacity: Load, rng: &mut impl Rng) -> Self {
         let first_checkpoint = rng.random_range(0..CHECKPOINT_EVERY);
-        Self { capacity, first_checkpoint, speed: 1.0, ..Self::default() }
+        Self { capacity, first_checkpoint, speed: 1.0, share_of_idle: 1.0, ..Self::default() }
     }
 
     pub(super) fn tick(&mut self, load: Load, now: Millis, rng: &mut impl Rng) {
@@ -57,9 +57,8 @@ impl Server {
     }
 
     pub(super) fn cores(&self) -> Cores {
-        let is_busy = self.is_never_idle || self.backlog_ms > 0.0;
-        let idle = if is_busy { 0.0 } else { (1.0 - self.utilisation).max(0.0) };
-        Cores { all: self.capacity, idle: (idle * self.capacity as f64) as Load }
+        let left = if self.backlog_ms > 0.0 { 0.0 } else { (1.0 - self.utilisation).max(0.0) };
+        Cores::new(self.capacity as f64 / FULL_LOAD as f64, left * self.share_of_idle)
     }
 
     /// A node reports only the load that it has served.
