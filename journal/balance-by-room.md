@@ -57,10 +57,10 @@ So it is better where waits mislead, and otherwise about the same.
 
 ## Wrong guesses
 
-- **That a peer with far shorter waits has room.** Near the limit each checkpoint leaves a queue, and actives went round with them: 525 handovers on eight servers of 110. Quick answers now count only under 30 ms, and not while checkpoints are behind.
+- **That a peer with far shorter waits has room.** Near the limit each checkpoint leaves a queue, and actives went round with them: 525 handovers on eight servers of 110. Quick answers now count only under 20 ms, and not while checkpoints are behind.
 - That a verdict can look at the peers' latest load. Clients that await their answers all pile up at the late node, and its peers fall idle.
 - That a full network needs no excuse for a loader. Two tests of real nodes showed actives moving for nothing, and that rule came back.
-- That it would shrink to one rule. `weights.rs` and `room.rs` have 19 named constants, where there were 27. Networks need their own, since idle time says nothing of them.
+- That it would shrink to one rule. `weights.rs` and `room.rs` have 20 named constants, where there were 27. Networks need their own, since idle time says nothing of them.
 
 ## What stands in the way
 

@@ -204,17 +204,11 @@ impl<'a> Draft<'a> {
                 (to, limit, Vec::from_iter(own.iter().copied().filter(is_offered)))
             }));
             let excess = -self.room(from, keeps);
-            // A node that is only busy would take back what it had shed too much.
-            let heaviest = if is_weak {
-                f64::INFINITY
-            } else {
-                self.node_loads[&from] - keeps * SOME_RETURN_BELOW
-            };
             let runs = offers.iter().filter_map(|&(to, limit, ref offered)| {
                 let wanted = self.room(to, limit.min(level)).min(excess);
                 // One heavy partition that nearly fits is better than many light ones that do.
                 let room = self.room(to, limit.min(level / SOME_RETURN_BELOW));
-                self.best_run(offered, to, wanted, room.min(heaviest))
+                self.best_run(offered, to, wanted, room)
             });
             let tier = |run: &Run| tiers[&run.to];
             match runs.max_by(|a, b| tier(b).cmp(&tier(a)).then(a.worth.total_cmp(&b.worth))) {

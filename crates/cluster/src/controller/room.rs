@@ -19,7 +19,7 @@ const LEAST_IDLE: f64 = 0.04;
 /// Requests then wait about this long, divided by the part of the node that is free.
 const LEAST_WAIT_MS: f64 = 2.0;
 /// From this wait on, only idle time counts as room.
-pub(super) const CROWDED_WAIT_MS: f64 = 30.0;
+const CROWDED_WAIT_MS: f64 = 20.0;
 
 /// One round's figures.
 #[derive(Clone, Copy, Default)]
@@ -137,9 +137,10 @@ impl Scale {
         Self { mean, load_per_busy, even_idle: idle.min(AMPLE_IDLE) }
     }
 
-    /// Whether the node usually has far less idle time than the others.
+    /// Whether the node has far less idle time than the others, both now and usually.
     pub fn lacks_idle_time(&self, node: &Samples) -> bool {
-        self.even_idle >= LEAST_IDLE && node.usual_idle_part() < LACKING * self.even_idle
+        let idle = node.usual_idle_part().max(node.latest().idle_part());
+        self.even_idle >= LEAST_IDLE && idle < LACKING * self.even_idle
     }
 
     /// Whether it usually has as much as they, as far as that can be told.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use braidstream_replication::{Millis, NodeId};
 
-use super::room::{CROWDED_WAIT_MS, Sample, Samples, Scale};
+use super::room::{Sample, Samples, Scale};
 use super::view::{View, is_recent};
 use crate::{FULL_WEIGHT, LowWeight, Returning, Shedding, WeightCause};
 
@@ -33,7 +33,8 @@ const RATIO: f64 = 3.0;
 const RATIO_IF_UNEVEN: f64 = 1.6;
 /// Small writes pass the queues on a narrow network, so the typical wait shows little of those.
 const RATIO_IF_CHOKED: f64 = 1.2;
-/// Peers that wait too may be about to fill their own networks, which no idle time shows.
+/// Peers that wait this long may be about to fill their own networks, which no idle time shows.
+const CROWDED_MS: f64 = 30.0;
 const RATIO_IF_CROWDED: f64 = 5.0;
 /// A node with up to this many times the mean load has its share.
 const EVEN: f64 = 1.05;
@@ -95,7 +96,7 @@ impl Standing<'_> {
         let is_behind = |peer_ms: f64| match () {
             _ if !is_choked && self.has_too_much() => wait_ms >= RATIO_IF_UNEVEN * peer_ms,
             _ if !is_choked => wait_ms >= RATIO * peer_ms,
-            _ if peer_ms > CROWDED_WAIT_MS => wait_ms >= RATIO_IF_CROWDED * peer_ms,
+            _ if peer_ms >= CROWDED_MS => wait_ms >= RATIO_IF_CROWDED * peer_ms,
             _ => wait_ms >= RATIO_IF_CHOKED * peer_ms,
         };
         let peers_ms = self.peers_wait_ms();
@@ -169,14 +170,15 @@ impl Standing<'_> {
         let wait = self.latest().wait_ms as f64;
         let (lasting_wait, part) = match cause {
             WeightCause::Network => (wait, (0.3 + wait / 500.0).min(1.0)),
-            _ if wait < DRAINING * samples.ago(1).wait_ms as f64 => return None,
             _ if self.has_too_much() => (wait.min(samples.usual_wait_ms()), 0.0),
+            _ if wait < DRAINING * samples.ago(1).wait_ms as f64 => return None,
             // It carries what it can, however long its queue, so it must not shed most of that.
             WeightCause::Requests => {
                 (wait.min(samples.usual_wait_ms()), (0.1 + wait / 500.0).min(0.45))
             }
         };
         let (takers, keeps) = match self.far_ahead(cause, lasting_wait) {
+            none if none.is_empty() && self.has_too_much() => (self.more_idle(), mean),
             none if none.is_empty() => (self.more_idle(), mean.min(self.scale.even_load(samples))),
             // With twice the mean, it may be as strong as any.
             takers if self.load >= 2.0 * mean => (takers, mean),
