@@ -12,7 +12,7 @@ Each node reports the idle part of its cores twice a second. That is the least o
 3. **Its actives return in steps**, after a rest, while it is as quick and as idle as its peers.
 4. **A verdict waits for room**, unless the node is stuck.
 
-A weight is now only a record of what a node was left with, from which its return starts. `testing/mutations/cluster.toml` names a scenario that fails without each rule.
+A weight is now only a record of what a node was left with, from which its return starts. `testing/mutations/cluster.toml` names a scenario that fails without each rule. `LEAST_IDLE` and the scaling of loads in a backlog have none.
 
 ## What real nodes showed
 
@@ -68,3 +68,4 @@ So it is better where waits mislead, and otherwise about the same.
 - Flat out, the backlog wanders from node to node, and some actives follow it for no gain.
 - An heir is chosen by load, though a small rack's nodes have more replicas' work.
 - Late and hasty verdicts (K42) are unchanged.
+- The final rules have not been timed on real nodes, nor beside `--steal` or `--slow-syncs`, nor against `pin_actives`.

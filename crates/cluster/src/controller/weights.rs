@@ -4,7 +4,7 @@
 //! 2. It sheds to the peers whose requests wait far less, and only what they have room for.
 //! 3. Its actives return in steps, after a rest, while its requests wait no longer than its peers'.
 //!
-//! `journal/balance-by-room.md` has a scenario for each constant.
+//! `journal/balance-by-room.md` has the measurements.
 
 use std::collections::BTreeMap;
 
