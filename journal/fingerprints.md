@@ -60,7 +60,7 @@ And the node that suffers most is the one that has restarted, which has none eit
 With lookups a block still costs about 8 µs in memory, and 15 to 40 on a disk. A node that had returned read half a block a write for two minutes, and was the first to be overloaded by the next drain.
 Each decision reads 4 KiB for two entries. Reading the same runs through once gives all their holds' fingerprints.
 
-- **A table asks when its comparisons miss.** Each miss of the last second pays for 128 KiB of its newest runs, which is about what a minute of such misses costs. It asks again only for twice as much, until a minute passes with no comparison.
+- **A table asks when its comparisons miss.** Each miss of the last second pays for 128 KiB of its newest runs, which is about what a minute of such misses costs. Older runs whose deadlines have all passed are left out. It asks again only for twice as much, until a minute passes with no comparison.
 - **One thread reads for the node**, for a quarter of the time and behind requests. It merges the runs, so it sees only newest versions. It leaves out runs with gaps, since reading one would fail the copy.
 - **Meanwhile the table notes the hash of each item that it forgets**, and removes those from the result. So rule D7 holds though a key changes, is written and is evicted before the result comes.
 

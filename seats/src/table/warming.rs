@@ -162,8 +162,10 @@ impl Table {
             return false;
         }
         let (mut runs, mut bytes) = (items.residency.runs(), stored_bytes(items.residency.runs()));
+        let has_live_holds =
+            |run: &Run| run.due_blocks().iter().any(|it| it.latest >= fingerprints.now());
         while let Some((oldest, newer)) = runs.split_last()
-            && (bytes > worthwhile_bytes || !oldest.has_deadlines())
+            && (bytes > worthwhile_bytes || !has_live_holds(oldest))
         {
             (runs, bytes) = (newer, bytes - oldest.stored_bytes());
         }
