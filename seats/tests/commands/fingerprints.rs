@@ -26,7 +26,7 @@ fn with_holds(count: usize, has_compared: bool) -> Session {
 }
 
 #[test]
-fn buyers_decide_with_no_read_while_an_eighth_of_the_memory_is_kept() {
+fn buyers_decide_with_no_read_though_under_a_fifth_of_the_memory_is_kept() {
     let mut session = with_holds(10_000, true);
     assert!(session.table.memory_bytes() < session.table.data_bytes() / 5);
     for seat in (0..10_000).step_by(2) {
@@ -51,13 +51,15 @@ fn only_a_table_whose_requests_compare_keeps_fingerprints() {
 #[test]
 fn fingerprints_go_before_the_keys_in_use() {
     let (mut session, mut stack) = (Session::default(), Stack::default());
-    session.expect("SET price 40 => OK\nDELIFEQ price 0 => 0\nSET seat ada PX 9000 => OK");
+    session.expect("SET price 40 => OK\nDELIFEQ price 0 => 0");
+    // One may share its bit with the key in use, and stay.
+    (0..10).for_each(|seat| session.expect(&format!("SET {seat} ada PX 9000 => OK")));
     checkpoint(&mut session, &mut stack);
     evict(&mut session, Eviction::Hints);
     session.expect("GET price => 40");
     assert_eq!(session.disk_reads, 0);
-    session.expect("DELIFEQ seat ada => 1");
-    assert_eq!(session.disk_reads, 1);
+    (0..10).for_each(|seat| session.expect(&format!("DELIFEQ {seat} ada => 1")));
+    assert!(session.disk_reads > 0);
 }
 
 #[test]
@@ -77,9 +79,8 @@ fn a_new_active_takes_fingerprints_from_its_runs_but_none_that_are_out_of_date()
     session.expect("SET 20 sold => OK\nSET 21 bob PX 9000 => OK");
     checkpoint(&mut session, &mut stack);
     evict(&mut session, Eviction::Unused);
-    while !session.table.warm() {
-        std::thread::sleep(std::time::Duration::from_millis(5));
-    }
+    let mut pauses = (0..20_000).map(|_| std::thread::sleep(std::time::Duration::from_millis(5)));
+    assert!(pauses.any(|()| session.table.warm()));
     session.disk_reads = 0;
     session.expect("DELIFEQ 21 bob => 1");
     (22..3_000).for_each(|seat| session.expect(&format!("DELIFEQ {seat} {old} => 1")));
