@@ -53,6 +53,9 @@ That build's cycles grew more slowly, and would now be 0.6 ms there. With 384 op
 **Replicas count too.** A drained or returning node answers no client, so it had no pace at all, and took a turn and a sync for nearly every packet. Half of the changes that a node copies now count as its writes, if that is more.
 One of five nodes was drained at 200,000 writes/s. It took 6,700 to 9,100 turns a second and 64 to 76% of a core before, and 2,300 and 42 to 61% after. These are single runs, and other changes to the tables lay between them.
 
+**Only with latency to spare.** On a quiet machine, eight nodes on 16 cores at 700,000 writes/s then had a p99 of 26.5 to 35.3 ms, against 23.8 to 25.3 for 0.8.0, and used only 3% less CPU. Their median had been 9.6 ms already, so their batches were large.
+That build had other changes too, and a returning node was slower to catch up in it. So the longer cycles now shrink to nothing within 2 s while requests typically wait over 8 ms, or a copy catches up, and grow back within 4 s. Copied changes alone give 0.4 ms at most.
+
 **The costs.** An open load of over 20,000 writes/s a node has a median that is 2 to 3 ms higher. Clients that wait are slowed for 2% of the time, and for up to 6 s after such a load has ended in theirs.
 
 ## What stands in the way

@@ -139,8 +139,11 @@ impl<T: Table> Wiring<T> {
         self.timing.set_confirmation_time(node.confirmation_time(), self.distance, self.links);
         self.patience.review(wall_millis(), || {
             let Counters { writes, reads, .. } = node.counters();
-            let copied = node.replicator().counters().live_records_received;
-            Totals { at: self.timing.nanos(), writes, reads, copied }
+            let (links, (_, wait)) = (node.replicator().counters(), node.load());
+            let catch_up =
+                links.catch_up_bytes_received + links.catch_up_bytes_sent + links.replay_turns;
+            let copied = links.live_records_received;
+            Totals { at: self.timing.nanos(), writes, reads, copied, catch_up, wait }
         });
         let (replies, patient) = (node.replies_per_milli(), self.patience.patient_writes());
         self.timing.set_reply_rate(replies, node.confirmation_time(), patient);

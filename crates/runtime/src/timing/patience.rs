@@ -2,11 +2,14 @@
 //!
 //! Buyers arrive whether or not others have been answered, so longer cycles save CPU and lose no rate.
 //! A program that keeps some hundred requests open would slow down instead. At one pace the two look
-//! alike, so the node tries the other pace for a moment, and compares the rates.
+//! alike, so the node tries the other pace for a moment, and compares the rates. It also needs
+//! latency to spare.
 
 use braidstream_node::{Nanos, UnixMillis};
 
-use super::FEW_WRITES;
+use braidstream_replication::Millis;
+
+use super::{FEW_WRITES, MAX_PATIENT_PERIOD, PATIENT_PERIOD_PER_RATE};
 
 /// Trials go by the wall clock, so that all nodes make them together. One node alone would hardly slow
 /// a program that spreads its requests over the cluster.
@@ -21,6 +24,12 @@ const KEPT_RATE: f64 = 0.95;
 const MAX_SCORE: u8 = 3;
 const RATE_INTERVAL: UnixMillis = 100;
 const USUAL_REPLICAS: u64 = 2;
+/// A node without actives cannot see what its pace adds to the waits, so it counts no more than this.
+const MAX_COPIED_WRITES: u64 = 40;
+/// Past this typical wait, longer cycles put a p99 of 20 ms at risk. Batches are large by then anyway.
+const MAX_WAIT: Millis = 8;
+/// The writes that give the longest cycles.
+const MOST_WRITES: u64 = FEW_WRITES + MAX_PATIENT_PERIOD / PATIENT_PERIOD_PER_RATE;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Phase {
@@ -39,6 +48,10 @@ pub struct Totals {
     pub reads: u64,
     /// The changes that it has taken as a replica.
     pub copied: u64,
+    /// It grows while a copy catches up, here or from here. That takes many round trips.
+    pub catch_up: u64,
+    /// How long its requests typically wait at present.
+    pub wait: Millis,
 }
 
 impl Totals {
@@ -49,7 +62,9 @@ impl Totals {
         let per_milli = |count: u64| count as f64 * 1e6 / (later.at - before.at).max(1) as f64;
         let (writes, copied) = (later.writes - before.writes, later.copied - before.copied);
         let all = writes + copied + later.reads.saturating_sub(before.reads);
-        (per_milli(all), per_milli(writes.max(copied / USUAL_REPLICAS)) as u64)
+        let as_replica = (per_milli(copied / USUAL_REPLICAS) as u64).min(MAX_COPIED_WRITES);
+        let writes = as_replica.max(per_milli(writes) as u64);
+        (per_milli(all), writes)
     }
 }
 
@@ -63,6 +78,8 @@ pub struct Patience {
     /// It is measured once in each [`RATE_INTERVAL`], which this numbers.
     writes_per_milli: u64,
     last_measured: (u64, Totals),
+    /// So many of [`MOST_WRITES`] do not count. It moves in small steps, since the wait follows it.
+    discount: u64,
 }
 
 impl Patience {
@@ -70,7 +87,12 @@ impl Patience {
     pub fn review(&mut self, wall: UnixMillis, read: impl Fn() -> Totals) {
         let (interval, totals) = &mut self.last_measured;
         if std::mem::replace(interval, wall / RATE_INTERVAL) != *interval {
-            self.writes_per_milli = totals.advance(read()).1;
+            let later = read();
+            self.discount = match later.wait > MAX_WAIT || later.catch_up != totals.catch_up {
+                true => (self.discount + 2).min(MOST_WRITES - FEW_WRITES),
+                false => self.discount.saturating_sub(1),
+            };
+            self.writes_per_milli = totals.advance(later).1;
         }
         let phase = match wall % TRIAL_INTERVAL {
             ..USUAL_UNTIL => Phase::Usual,
@@ -93,7 +115,8 @@ impl Patience {
     /// The recent writes of a millisecond, if longer cycles are in order now. Else 0.
     pub fn patient_writes(&self) -> u64 {
         let is_trial = self.usual_rate.is_some();
-        if self.are_patient() != is_trial { self.writes_per_milli } else { 0 }
+        let writes = self.writes_per_milli.min(MOST_WRITES - self.discount);
+        if self.are_patient() != is_trial { writes } else { 0 }
     }
 
     fn are_patient(&self) -> bool {
@@ -104,8 +127,9 @@ impl Patience {
         let Some(usual) = self.usual_rate.take() else { return };
         let (slower, quicker) = if self.are_patient() { (usual, tried) } else { (tried, usual) };
         self.score = match slower >= KEPT_RATE * quicker {
-            // Both paces were the same.
+            // Both paces were the same, or nearly so.
             _ if self.writes_per_milli <= FEW_WRITES => 0,
+            _ if self.discount > (MOST_WRITES - FEW_WRITES) / 2 => self.score,
             true => MAX_SCORE.min(self.score + 1),
             false => self.score.saturating_sub(1),
         };
@@ -165,7 +189,24 @@ mod tests {
             }
             patience.patient_writes()
         };
-        assert_eq!([writes_after(0..8_000), writes_after(8_000..8_101)], [60, 0]);
+        assert_eq!([writes_after(0..8_000), writes_after(8_000..8_101)], [MAX_COPIED_WRITES, 0]);
+    }
+
+    #[test]
+    fn cycles_are_not_longer_while_requests_are_late_or_a_copy_catches_up() {
+        let (mut patience, mut catch_up) = (Patience::default(), 0);
+        let mut writes_after = |times: std::ops::Range<u64>, wait, is_catching_up| {
+            for now in times {
+                catch_up += u64::from(is_catching_up);
+                let (at, writes) = (now * 1_000_000, 80 * now);
+                patience.review(now, || Totals { at, writes, wait, catch_up, ..Totals::default() });
+            }
+            patience.patient_writes()
+        };
+        assert_eq!(writes_after(0..8_000, MAX_WAIT, false), MOST_WRITES);
+        assert_eq!(writes_after(8_000..11_000, MAX_WAIT + 1, false), FEW_WRITES);
+        assert_eq!(writes_after(11_000..17_000, MAX_WAIT, false), MOST_WRITES);
+        assert_eq!(writes_after(17_000..20_000, 1, true), FEW_WRITES);
     }
 
     #[test]
