@@ -11,7 +11,7 @@ use braidstream_log::run::{self, DataBlock, Entry, Run};
 use braidstream_replication::PartitionId;
 
 use crate::reads::Charge;
-use crate::{PinBudget, Reads};
+use crate::{PinBudget, Read, Reads};
 
 /// Takes the keys that a table [finds to be on disk](crate::Table::look_ahead).
 #[derive(Default)]
@@ -41,7 +41,13 @@ impl Wanted {
 pub struct Lookup {
     pub(crate) partition: PartitionId,
     pub(crate) keys: run::Lookup,
-    pub(crate) found: Arc<Found>,
+    pub(crate) purpose: Purpose,
+}
+
+pub(crate) enum Purpose {
+    Request(Arc<Found>),
+    /// It gets the blocks of a small job, which would otherwise take a thread.
+    Read(Read),
 }
 
 impl AsMut<run::Lookup> for Lookup {
@@ -51,16 +57,11 @@ impl AsMut<run::Lookup> for Lookup {
 }
 
 impl Lookup {
-    /// Returns whether its request still waits for its turn.
+    /// Returns whether anything still waits for it.
     pub(crate) fn begin(&self) -> bool {
-        self.found.has_begun.store(true, Relaxed);
-        Arc::strong_count(&self.found) > 1
-    }
-
-    pub(crate) fn finish(self, budget: &PinBudget) {
-        let entries = self.keys.into_entries();
-        let charge = budget.charge(size_of::<Found>() + entries.memory_bytes());
-        _ = self.found.entries.set((entries, charge));
+        let Purpose::Request(found) = &self.purpose else { return true };
+        found.has_begun.store(true, Relaxed);
+        Arc::strong_count(found) > 1
     }
 }
 
@@ -73,6 +74,11 @@ pub(crate) struct Found {
 }
 
 impl Found {
+    pub fn end(&self, entries: DataBlock, budget: &PinBudget) {
+        let charge = budget.charge(size_of::<Self>() + entries.memory_bytes());
+        _ = self.entries.set((entries, charge));
+    }
+
     /// Its request then waits. One whose lookup has not begun does not, since others' may be in the way.
     #[inline]
     pub fn is_under_way(&self) -> bool {

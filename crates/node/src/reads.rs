@@ -1,7 +1,7 @@
 //! Reading [sorted runs](braidstream_log::run) without keeping a table thread waiting (rule D4).
 //!
 //! A job asks its table's [`Reads`] for blocks. One that is not in memory is noted, and the job's
-//! result is dropped. The host runs a [`Read`] for it on another thread, and the job is then repeated.
+//! result is dropped. A [`Read`] gets it, by a lookup or on another thread, and the job is then repeated.
 //! Its [`Pins`] keep every block that it has used so far in memory, so each attempt gets further.
 
 use std::cell::{Cell, RefCell};
@@ -10,7 +10,7 @@ use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use braidstream_log::run::{DataBlock, Entry, Run};
+use braidstream_log::run::{self, DataBlock, Entry, Run};
 use braidstream_replication::PartitionId;
 use elsa::FrozenMap;
 use foldhash::HashMap;
@@ -303,6 +303,8 @@ pub struct Read {
     pub(crate) what: What,
     /// It is for the search for overdue keys, so no request waits for it.
     pub is_background: bool,
+    /// The shard tries it as a [lookup](crate::lookups) first.
+    pub(crate) is_small: bool,
 }
 
 pub(crate) enum What {
@@ -323,7 +325,7 @@ pub struct ReadDone {
 
 impl Read {
     pub(crate) fn new(partition: PartitionId, what: What) -> Self {
-        Self { partition, what, is_background: false }
+        Self { partition, what, is_background: false, is_small: false }
     }
 
     /// Whether anything still waits for it. If not, the host may drop it.
@@ -336,11 +338,27 @@ impl Read {
         if let What::Chunk(frozen) = &self.what { frozen.cores() } else { None }
     }
 
+    pub(crate) fn as_lookup(&self) -> Option<run::Lookup> {
+        let What::Blocks(blocks, _) = &self.what else { return None };
+        self.is_small.then(|| run::Lookup::of_blocks(blocks))?
+    }
+
+    /// Ends it with the blocks that its lookup has got.
+    pub(crate) fn end_with(self, blocks: Vec<Arc<DataBlock>>) -> ReadDone {
+        let mut blocks = blocks.into_iter();
+        self.run_by(|_, _| blocks.next())
+    }
+
     pub fn run(self) -> ReadDone {
+        // A failure marks the run, where the next attempt finds it.
+        self.run_by(|run, index| run.read(index).ok())
+    }
+
+    fn run_by(self, read: impl FnMut(&Run, usize) -> Option<Arc<DataBlock>>) -> ReadDone {
         let (mut has_chunk, mut next) = (false, None);
         match self.what {
             What::Blocks(blocks, pins) => {
-                read_blocks(&blocks, &pins);
+                read_blocks(&blocks, &pins, read);
                 next = pins.upgrade().and_then(|it| it.lock().next_read(pins));
             }
             // Without its last chunk the stream stalls, and starts another.
@@ -358,11 +376,14 @@ impl Read {
     }
 }
 
-fn read_blocks(blocks: &[(Arc<Run>, usize)], pins: &Weak<Mutex<Pinned>>) -> Option<()> {
+fn read_blocks(
+    blocks: &[(Arc<Run>, usize)],
+    pins: &Weak<Mutex<Pinned>>,
+    mut read: impl FnMut(&Run, usize) -> Option<Arc<DataBlock>>,
+) -> Option<()> {
     for (run, index) in blocks {
         pins.upgrade().filter(|it| it.lock().progress == Progress::Reading)?;
-        // A failure marks the run, where the next attempt finds it.
-        if let Ok(block) = run.read(*index) {
+        if let Some(block) = read(run, *index) {
             let pins = pins.upgrade()?;
             let mut pinned = pins.lock();
             pinned.add((run.id(), *index), block);

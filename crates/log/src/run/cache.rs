@@ -3,8 +3,10 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use quick_cache::sync::GuardResult;
 use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
 
 use super::{BadBlock, DataBlock};
@@ -69,8 +71,17 @@ impl Cache {
         self.blocks.get_or_insert_with(&place, read)
     }
 
-    pub fn insert(&self, place: BlockAddress, block: Arc<DataBlock>) {
-        self.blocks.insert(place, block);
+    /// Returns the block as it is cached, since another may hold an earlier copy. `None` if a thread
+    /// is reading it.
+    pub fn offer(&self, place: BlockAddress, block: DataBlock) -> Option<Arc<DataBlock>> {
+        match self.blocks.get_value_or_guard(&place, Some(Duration::ZERO)) {
+            GuardResult::Value(cached) => Some(cached),
+            GuardResult::Guard(room) => {
+                let block = Arc::new(block);
+                room.insert(Arc::clone(&block)).ok().map(|()| block)
+            }
+            GuardResult::Timeout => None,
+        }
     }
 
     /// Notes a read of a block, and returns whether there was another lately, which makes it worth caching.

@@ -1,4 +1,5 @@
 //! The keys that one request wants from a table's runs, and the entries that their blocks have for them.
+//! Or else a few whole blocks that some work has lacked.
 //!
 //! Most blocks are read for one request, and never again. So only the wanted entries are kept, which
 //! costs far less than decoding and caching the block.
@@ -37,6 +38,8 @@ pub(super) struct Place {
     pub run: Arc<Run>,
     /// Of the run's file.
     pub part: Range<u64>,
+    /// Only if the lookup has no keys.
+    block: Option<Arc<DataBlock>>,
 }
 
 impl Place {
@@ -48,19 +51,32 @@ impl Place {
 impl Lookup {
     /// Asks for the key's own entry, which only this block of the run can have.
     pub fn add(&mut self, run: &Arc<Run>, block: usize, key: &[u8]) {
-        let (part, start) = (run.part(block), self.key_bytes.len());
-        let is_small = (1..=MAX_BLOCK_BYTES as u64).contains(&(part.end - part.start));
-        if !is_small || self.keys.len() == MAX_LOOKUP_KEYS || start + key.len() > MAX_BLOCK_BYTES {
-            return;
+        let start = self.key_bytes.len();
+        if self.keys.len() < MAX_LOOKUP_KEYS
+            && start + key.len() <= MAX_BLOCK_BYTES
+            && let Some(place) = self.add_place(run, block)
+        {
+            self.key_bytes.extend_from_slice(key);
+            self.keys.push((place as u8, start as u16..self.key_bytes.len() as u16));
         }
-        let address = (run.layer.file, part.start);
-        let place =
-            self.places.iter().position(|it| it.address() == address).unwrap_or_else(|| {
-                self.places.push(Place { run: Arc::clone(run), part });
+    }
+
+    /// A lookup of whole blocks, unless one is too large.
+    pub fn of_blocks(blocks: &[(Arc<Run>, usize)]) -> Option<Self> {
+        let mut this = Self::default();
+        blocks.iter().try_for_each(|(run, block)| this.add_place(run, *block).map(drop))?;
+        Some(this)
+    }
+
+    fn add_place(&mut self, run: &Arc<Run>, block: usize) -> Option<usize> {
+        let part = run.part(block);
+        let (address, bytes) = ((run.layer.file, part.start), part.end - part.start);
+        self.places.iter().position(|it| it.address() == address).or_else(|| {
+            (1..=MAX_BLOCK_BYTES as u64).contains(&bytes).then(|| {
+                self.places.push(Place { run: Arc::clone(run), part, block: None });
                 self.places.len() - 1
-            });
-        self.key_bytes.extend_from_slice(key);
-        self.keys.push((place as u8, start as u16..self.key_bytes.len() as u16));
+            })
+        })
     }
 
     pub fn block_count(&self) -> usize {
@@ -77,11 +93,16 @@ impl Lookup {
         self.found
     }
 
+    /// Of a lookup [of blocks](Self::of_blocks): all of them in order, unless it lacks any.
+    pub fn into_blocks(self) -> Option<Vec<Arc<DataBlock>>> {
+        self.places.into_iter().map(|place| place.block).collect()
+    }
+
     /// Does what a [queue](super::LookupQueue) would, on any disk, and waits for that.
     pub fn run(&mut self) {
         let mut buffer = Vec::new();
         for number in 0..self.places.len() {
-            let Place { run, part } = self.places[number].clone();
+            let Place { run, part, .. } = self.places[number].clone();
             if !self.take_cached(number)
                 && let Ok(start) = run.files.read(run.layer.file, part, &mut buffer)
             {
@@ -92,40 +113,50 @@ impl Lookup {
 
     /// Returns whether the cache had the block.
     pub(super) fn take_cached(&mut self, number: usize) -> bool {
-        let place = &self.places[number];
+        let place = &mut self.places[number];
         let Some(block) = place.run.files.cache.get(place.address()) else { return false };
         for key in keys_at(&self.keys, &self.key_bytes, number) {
             let entry = block.search(key, None).map(|at| block.entry(at));
             entry.into_iter().filter(is_whole).for_each(|it| self.found.push_key(it));
         }
+        place.block = self.keys.is_empty().then_some(block);
         true
     }
 
     /// `record` begins with what the file has at that place.
     pub(super) fn take_read(&mut self, number: usize, record: &[u8]) {
-        let place @ Place { run, part } = &self.places[number];
-        let (files, mut buffer) = (&run.files, Vec::new());
+        let place @ Place { run, part, .. } = &self.places[number];
         let Ok(block) = check_block(record, run.layer.file, part.clone()) else { return };
-        let Ok(Block::Data(entries)) = Block::read(block, &mut buffer) else { return };
+        let (files, address) = (&run.files, place.address());
         files.block_reads.fetch_add(1, Relaxed);
         self.has_read = true;
-        let mut keys = SmallVec::<[_; 4]>::from_iter(keys_at(&self.keys, &self.key_bytes, number));
-        let mut is_wanted_whole = files.cache.is_read_again(place.address());
-        _ = entries.try_for_each(|entry| {
-            if entry.subkey.is_none() && keys.contains(&entry.key) {
-                keys.retain(|key| *key != entry.key);
-                match is_whole(&entry) {
-                    true => self.found.push_key(entry),
-                    false => is_wanted_whole = true,
-                }
-            }
-            // The rest of the block is not worth decoding.
-            if keys.is_empty() { Err(Malformed) } else { Ok(()) }
-        });
-        if is_wanted_whole && let Ok(block) = DataBlock::new(block) {
-            files.cache.insert(place.address(), Arc::new(block));
+        let keys = keys_at(&self.keys, &self.key_bytes, number).collect();
+        if self.keys.is_empty()
+            || pick_entries(block, keys, &mut self.found)
+            || files.cache.is_read_again(address)
+        {
+            let block = DataBlock::new(block).ok().and_then(|it| files.cache.offer(address, it));
+            self.places[number].block = block.filter(|_| self.keys.is_empty());
         }
     }
+}
+
+/// Copies the keys' entries. Returns whether it has left out any that is not [whole](is_whole).
+fn pick_entries(block: &[u8], mut keys: SmallVec<[&[u8]; 4]>, found: &mut DataBlock) -> bool {
+    let (mut buffer, mut has_left_out) = (Vec::new(), false);
+    let Ok(Block::Data(entries)) = Block::read(block, &mut buffer) else { return false };
+    _ = entries.try_for_each(|entry| {
+        if entry.subkey.is_none() && keys.contains(&entry.key) {
+            keys.retain(|key| *key != entry.key);
+            match is_whole(&entry) {
+                true => found.push_key(entry),
+                false => has_left_out = true,
+            }
+        }
+        // The rest of the block is not worth decoding.
+        if keys.is_empty() { Err(Malformed) } else { Ok(()) }
+    });
+    has_left_out
 }
 
 /// A collection's head is of no use without the rows that follow it.

@@ -130,6 +130,21 @@ fn a_bad_block_gives_nothing_and_is_left_for_a_read_to_report() {
 }
 
 #[test]
+fn whole_blocks_are_the_cached_ones_and_come_all_or_not_at_all() {
+    let folder = braidstream_folders::in_memory();
+    let run = run_in(folder.path());
+    let (list, held) = (run.due_blocks()[0].number, run.read(3).unwrap());
+    let lookup = || Lookup::of_blocks(&[3, 7, list].map(|it| (Arc::clone(&run), it))).unwrap();
+    let (mut ended, mut given_up) = (lookup(), lookup());
+    assert!(given_up.take_cached(0) && given_up.into_blocks().is_none());
+    ended.run();
+    let (blocks, cached) = (ended.into_blocks().unwrap(), |it| run.cached(it).unwrap());
+    assert!(
+        blocks.iter().map(Arc::as_ptr).eq([held, cached(7), cached(list)].iter().map(Arc::as_ptr))
+    );
+}
+
+#[test]
 fn a_file_is_closed_with_its_last_run() {
     let folder = braidstream_folders::in_memory();
     let run = run_in(folder.path());

@@ -7,9 +7,9 @@ use braidstream_log::run::MAX_QUEUED_BLOCKS;
 
 use super::Shard;
 use super::schedule::QUICK_REQUESTS;
-use crate::lookups::Found;
+use crate::lookups::{Found, Purpose};
 use crate::panics::contain;
-use crate::{Lookup, RequestBatch, Table, Wanted};
+use crate::{Lookup, Read, RequestBatch, Table, Wanted};
 
 /// A look at a request's keys is wasted if they are in memory, or nowhere. So a lookup that has read the
 /// disk earns so many more looks, which together cost less than it has saved...
@@ -75,7 +75,8 @@ impl<T: Table> Shard<T> {
             for (place, found, keys) in wanted.drain() {
                 all.push((place, Arc::clone(&found)));
                 let partition = batch.get(place).0.partition;
-                self.lookups.waiting.push_back(Lookup { partition, keys, found });
+                let purpose = Purpose::Request(found);
+                self.lookups.waiting.push_back(Lookup { partition, keys, purpose });
             }
         }
         self.lookups.wanted = wanted;
@@ -86,13 +87,30 @@ impl<T: Table> Shard<T> {
     #[inline]
     pub(super) fn next_lookups(&mut self) -> Option<Vec<Lookup>> {
         let Lookups { waiting, blocks_under_way, has_had_turn, .. } = &mut self.lookups;
-        if std::mem::take(has_had_turn) || waiting.is_empty() {
+        if std::mem::take(has_had_turn) || (waiting.is_empty() && self.reads.is_empty()) {
             return None;
         }
         if !self.budgets.pins.has_room_for_lookups() {
             waiting.clear();
         }
         let mut next = Vec::with_capacity(waiting.len().min(MAX_QUEUED_BLOCKS));
+        // A read that finds no room takes a thread, and waits behind no lookups.
+        for read in std::mem::take(&mut self.reads) {
+            match read
+                .as_lookup()
+                .filter(|it| *blocks_under_way + it.block_count() <= MAX_QUEUED_BLOCKS)
+            {
+                Some(keys) => {
+                    *blocks_under_way += keys.block_count();
+                    next.push(Lookup {
+                        partition: read.partition,
+                        keys,
+                        purpose: Purpose::Read(read),
+                    });
+                }
+                None => self.reads.push(read),
+            }
+        }
         while let Some(lookup) = waiting
             .pop_front_if(|it| *blocks_under_way + it.keys.block_count() <= MAX_QUEUED_BLOCKS)
         {
@@ -109,12 +127,19 @@ impl<T: Table> Shard<T> {
     }
 
     pub(super) fn finish_lookups(&mut self, lookups: Vec<Lookup>) {
-        for lookup in lookups {
-            let index = self.slot_of(lookup.partition);
-            self.lookups.blocks_under_way -= lookup.keys.block_count();
-            self.lookups.earn(if lookup.keys.has_read() { LOOKS_PER_LOOKUP } else { 0 });
-            lookup.finish(&self.budgets.pins);
-            self.unblock(index);
+        for Lookup { partition, keys, purpose } in lookups {
+            self.lookups.blocks_under_way -= keys.block_count();
+            match purpose {
+                Purpose::Request(found) => {
+                    self.lookups.earn(if keys.has_read() { LOOKS_PER_LOOKUP } else { 0 });
+                    found.end(keys.into_entries(), &self.budgets.pins);
+                    self.unblock(self.slot_of(partition));
+                }
+                Purpose::Read(read) => match keys.into_blocks() {
+                    Some(blocks) => self.finish_read(read.end_with(blocks)),
+                    None => self.reads.push(Read { is_small: false, ..read }),
+                },
+            }
         }
     }
 }

@@ -80,7 +80,17 @@ fn it_asks_for_the_block_if_its_lookup_is_given_up() {
     let mut scene = Scene::new();
     scene.send(0, 0, KEY);
     assert_eq!(scene.end_lookups(|_| {}), [(0, 0, false)]);
-    assert_eq!(scene.host.reads.len(), 1);
+    assert_eq!((scene.lookups.len(), scene.host.reads.len()), (1, 0));
+    assert_eq!(scene.end_lookups(|it| it.run()), [(0, 0, true)]);
+}
+
+#[test]
+fn a_thread_reads_a_block_whose_lookup_is_given_up() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.send(0, 0, b""), [(0, 0, false)]);
+    assert_eq!(scene.end_lookups(|_| {}), []);
+    let done = scene.host.reads.pop().unwrap().run();
+    assert_eq!(scene.take(ShardInput::ReadDone(done)), [(0, 0, true)]);
 }
 
 #[test]
