@@ -175,38 +175,20 @@ fn put_number(out: &mut Vec<u8>, previous: &mut u64, number: u64, same: u8) -> u
 #[derive(Clone, Copy)]
 pub struct Entries<'a>(pub(super) &'a [u8]);
 
-impl Entries<'_> {
+impl<'a> Entries<'a> {
     /// Visits them in order, until one is malformed or `visit` fails.
     #[inline]
     pub fn try_for_each(
         self,
         mut visit: impl FnMut(Entry) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        let (mut reader, mut value, mut loaded_bytes) = (Reader(self.0), &[][..], 0);
-        let mut previous = Previous { key: reader.bytes()?.to_vec(), ..Previous::default() };
-        while let Ok(flags) = reader.byte() {
-            let has = |flag: u8| flags & flag != 0;
-            let name = if has(IS_ROW) { &mut previous.subkey } else { &mut previous.key };
-            name.truncate(reader.narrow()?);
-            name.extend_from_slice(reader.bytes()?);
-            if !has(SAME_SEQNO) {
-                previous.seqno = reader.varint()?;
-            }
-            if has(HAS_DEADLINE) && !has(SAME_DEADLINE) {
-                previous.deadline = reader.varint()?;
-            }
-            if !has(SAME_VALUE) {
-                value = reader.bytes()?;
-            }
-            let entry = Entry {
-                key: &previous.key,
-                subkey: has(IS_ROW).then_some(&previous.subkey),
-                seqno: previous.seqno,
-                deadline: has(HAS_DEADLINE).then_some(previous.deadline),
-                kind: flags & KIND_MASK,
-                value,
-                existed: has(EXISTED),
-            };
+        let (first_key, mut decoder) = Decoder::new(self)?;
+        let (mut key, mut subkey, mut loaded_bytes) = (first_key.to_vec(), Vec::new(), 0);
+        while let Some((shared, rest)) = decoder.advance()? {
+            let name = if decoder.has(IS_ROW) { &mut subkey } else { &mut key };
+            name.truncate(shared);
+            name.extend_from_slice(rest);
+            let entry = decoder.entry(&key, &subkey);
             // Otherwise a small block that repeats a large value could fill all memory.
             loaded_bytes += entry.loaded_bytes();
             if loaded_bytes > MAX_CHANGE_BYTES {
@@ -215,5 +197,82 @@ impl Entries<'_> {
             visit(entry)?;
         }
         Ok(())
+    }
+
+    /// The key's own entry. It puts no other key together, but only follows how much of this one each has.
+    pub(super) fn find(self, key: &'a [u8]) -> Option<Entry<'a>> {
+        let (first_key, mut decoder) = Decoder::new(self).ok()?;
+        let (mut matched, mut length) = (shared_bytes(first_key, key), first_key.len());
+        loop {
+            let (shared, rest) = decoder.advance().ok()??;
+            if decoder.has(IS_ROW) {
+                continue;
+            }
+            let shared = shared.min(length);
+            length = shared + rest.len();
+            if shared <= matched {
+                matched = shared + shared_bytes(&key[shared..], rest);
+                if matched == key.len() && matched == length {
+                    return Some(decoder.entry(key, &[]));
+                }
+            }
+        }
+    }
+}
+
+/// Has all of the current entry but its name.
+struct Decoder<'a> {
+    reader: Reader<'a>,
+    flags: u8,
+    seqno: Seqno,
+    deadline: u64,
+    value: &'a [u8],
+}
+
+impl<'a> Decoder<'a> {
+    /// With the key that the block starts with.
+    #[inline(always)]
+    fn new(entries: Entries<'a>) -> Result<(&'a [u8], Self), Malformed> {
+        let mut reader = Reader(entries.0);
+        Ok((reader.bytes()?, Self { reader, flags: 0, seqno: 0, deadline: 0, value: &[] }))
+    }
+
+    /// Returns how much the next entry's name shares with the one before, and the rest of it.
+    #[inline(always)]
+    fn advance(&mut self) -> Result<Option<(usize, &'a [u8])>, Malformed> {
+        let Ok(flags) = self.reader.byte() else { return Ok(None) };
+        self.flags = flags;
+        let name = (self.reader.narrow()?, self.reader.bytes()?);
+        if !self.has(SAME_SEQNO) {
+            self.seqno = self.reader.varint()?;
+        }
+        if self.has(HAS_DEADLINE) && !self.has(SAME_DEADLINE) {
+            self.deadline = self.reader.varint()?;
+        }
+        if !self.has(SAME_VALUE) {
+            self.value = self.reader.bytes()?;
+        }
+        Ok(Some(name))
+    }
+
+    #[inline(always)]
+    fn has(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
+    #[inline(always)]
+    fn entry<'e>(&self, key: &'e [u8], subkey: &'e [u8]) -> Entry<'e>
+    where
+        'a: 'e,
+    {
+        Entry {
+            key,
+            subkey: self.has(IS_ROW).then_some(subkey),
+            seqno: self.seqno,
+            deadline: self.has(HAS_DEADLINE).then_some(self.deadline),
+            kind: self.flags & KIND_MASK,
+            value: self.value,
+            existed: self.has(EXISTED),
+        }
     }
 }

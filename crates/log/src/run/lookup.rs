@@ -11,7 +11,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use braidstream_replication::Malformed;
 use smallvec::SmallVec;
 
 use super::cache::BlockAddress;
@@ -130,7 +129,7 @@ impl Lookup {
         let (files, address) = (&run.files, place.address());
         files.block_reads.fetch_add(1, Relaxed);
         self.has_read = true;
-        let keys = keys_at(&self.keys, &self.key_bytes, number).collect();
+        let keys = keys_at(&self.keys, &self.key_bytes, number);
         if self.keys.is_empty()
             || pick_entries(block, keys, &mut self.found)
             || files.cache.is_read_again(address)
@@ -142,20 +141,19 @@ impl Lookup {
 }
 
 /// Copies the keys' entries. Returns whether it has left out any that is not [whole](is_whole).
-fn pick_entries(block: &[u8], mut keys: SmallVec<[&[u8]; 4]>, found: &mut DataBlock) -> bool {
+fn pick_entries<'k>(
+    block: &[u8],
+    keys: impl Iterator<Item = &'k [u8]>,
+    found: &mut DataBlock,
+) -> bool {
     let (mut buffer, mut has_left_out) = (Vec::new(), false);
     let Ok(Block::Data(entries)) = Block::read(block, &mut buffer) else { return false };
-    _ = entries.try_for_each(|entry| {
-        if entry.subkey.is_none() && keys.contains(&entry.key) {
-            keys.retain(|key| *key != entry.key);
-            match is_whole(&entry) {
-                true => found.push_key(entry),
-                false => has_left_out = true,
-            }
+    for entry in keys.filter_map(|key| entries.find(key)) {
+        match is_whole(&entry) {
+            true => found.push_key(entry),
+            false => has_left_out = true,
         }
-        // The rest of the block is not worth decoding.
-        if keys.is_empty() { Err(Malformed) } else { Ok(()) }
-    });
+    }
     has_left_out
 }
 

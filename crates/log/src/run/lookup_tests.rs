@@ -145,6 +145,37 @@ fn whole_blocks_are_the_cached_ones_and_come_all_or_not_at_all() {
 }
 
 #[test]
+fn a_key_is_told_from_those_that_begin_like_it_and_from_rows() {
+    // All words of up to five letters, of which a block has some. Each of those has some as its rows.
+    let word =
+        |bits: u32| Vec::from_iter((0..bits.ilog2()).map(|at| b'a' + (bits >> at & 1) as u8));
+    let mut words = Vec::from_iter((1..64).map(word));
+    words.sort();
+    for step in 1..6 {
+        let (present, mut encoder) =
+            (Vec::from_iter(words.iter().skip(step).step_by(step)), data::Encoder::default());
+        let entry = |key| {
+            let (subkey, deadline, existed) = Default::default();
+            Entry { key, subkey, seqno: 1, deadline, kind: 1, value: key, existed }
+        };
+        encoder.start(present[0]);
+        for key in &present {
+            encoder.push(&entry(key));
+            words
+                .iter()
+                .step_by(9)
+                .for_each(|it| encoder.push(&Entry { subkey: Some(it), ..entry(key) }));
+        }
+        for key in &words {
+            assert_eq!(
+                Entries(&encoder.bytes).find(key),
+                present.contains(&key).then(|| entry(key))
+            );
+        }
+    }
+}
+
+#[test]
 fn a_file_is_closed_with_its_last_run() {
     let folder = braidstream_folders::in_memory();
     let run = run_in(folder.path());
