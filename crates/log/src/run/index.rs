@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use braidstream_replication::codec::{Reader, put_bytes};
+use braidstream_replication::prefetch::prefetch;
 use braidstream_replication::{Malformed, Seqno};
 
 use super::filter::Filter;
@@ -173,7 +174,19 @@ impl Index {
     }
 
     pub fn seek(&self, name: Name) -> usize {
-        self.blocks.partition_point(|block| self.name(block).0 <= name).saturating_sub(1)
+        let (mut first, mut count) = (0, self.blocks.len());
+        while count > 1 {
+            let (half, quarter) = (count / 2, (count - count / 2) / 2);
+            // A step misses the cache twice. The next one's misses begin now, whichever way it goes.
+            for next in [first + quarter, first + half + quarter] {
+                prefetch(self.lines.as_ptr().wrapping_add(self.blocks[next].line_at as usize));
+            }
+            if self.name(&self.blocks[first + half]).0 <= name {
+                first += half;
+            }
+            count -= half;
+        }
+        first
     }
 
     /// The last block that starts at or before this offset.
