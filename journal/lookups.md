@@ -43,6 +43,7 @@ A request waits anyway for most members to tell the time (rule T2). That takes a
 - **The kernel may still wait**, for a swapped page or a file's extents. So lookups begin with the shard unlocked, and another thread takes over after 5 ms, as from a slow job.
 - **Looking costs each request a second pass over its keys.** So a shard looks only while that pays: a lookup that read the disk earns 32 looks, and a request that lacked a block earns 4.
 - **A request waits only for a lookup that has begun.** Otherwise one client's flood would stand before another's read.
+- **Other work's blocks take the same queue**, whole: a replica's edits, the lists of deadlines, rows. A thread reads them only if that fails, if 1,024 wait, or if one job lacks over 124.
 - Up to 256 files stay open.
 
 `chaos` holds back AIO's completions while reads hang, and fails those of a bad block. The simulator delays lookups, and gives up on a tenth.

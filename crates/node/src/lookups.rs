@@ -59,9 +59,19 @@ impl AsMut<run::Lookup> for Lookup {
 impl Lookup {
     /// Returns whether anything still waits for it.
     pub(crate) fn begin(&self) -> bool {
-        let Purpose::Request(found) = &self.purpose else { return true };
-        found.has_begun.store(true, Relaxed);
-        Arc::strong_count(found) > 1
+        match &self.purpose {
+            Purpose::Request(found) => {
+                found.has_begun.store(true, Relaxed);
+                Arc::strong_count(found) > 1
+            }
+            Purpose::Read(read) => read.is_wanted(),
+        }
+    }
+}
+
+impl Purpose {
+    pub fn into_read(self) -> Option<Read> {
+        if let Self::Read(read) = self { Some(read) } else { None }
     }
 }
 

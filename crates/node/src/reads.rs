@@ -303,8 +303,6 @@ pub struct Read {
     pub(crate) what: What,
     /// It is for the search for overdue keys, so no request waits for it.
     pub is_background: bool,
-    /// The shard tries it as a [lookup](crate::lookups) first.
-    pub(crate) is_small: bool,
 }
 
 pub(crate) enum What {
@@ -325,7 +323,7 @@ pub struct ReadDone {
 
 impl Read {
     pub(crate) fn new(partition: PartitionId, what: What) -> Self {
-        Self { partition, what, is_background: false, is_small: false }
+        Self { partition, what, is_background: false }
     }
 
     /// Whether anything still waits for it. If not, the host may drop it.
@@ -340,7 +338,7 @@ impl Read {
 
     pub(crate) fn as_lookup(&self) -> Option<run::Lookup> {
         let What::Blocks(blocks, _) = &self.what else { return None };
-        self.is_small.then(|| run::Lookup::of_blocks(blocks))?
+        run::Lookup::of_blocks(blocks)
     }
 
     /// Ends it with the blocks that its lookup has got.

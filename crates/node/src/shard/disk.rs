@@ -10,8 +10,6 @@ use crate::{Lack, Pins, Read, ReadDone, Table};
 
 /// A job's other reads start as these end, so a small job never waits for all of a large one's.
 const READS_PER_JOB: usize = 32;
-/// The blocks of a larger one would take too much of the shard's own time.
-const READS_OF_SMALL_JOB: usize = 4;
 
 impl<T: Table> Shard<T> {
     #[cold]
@@ -24,8 +22,11 @@ impl<T: Table> Shard<T> {
             (self.slot_of(partition), pins.unwrap_or_else(|| Pins::new(&self.budgets.pins)));
         let (reads, is_background) =
             (pins.extend_by(READS_PER_JOB, partition, lack), matches!(work, Work::Expire));
-        let is_small = reads.len() <= READS_OF_SMALL_JOB;
-        self.reads.extend(reads.into_iter().map(|read| Read { is_background, is_small, ..read }));
+        // The blocks of a larger job would take too much of the shard's own time.
+        let is_small = reads.len() < READS_PER_JOB;
+        for read in reads.into_iter().map(|read| Read { is_background, ..read }) {
+            self.reads.extend(if is_small { self.lookups.offer(read) } else { Some(read) });
+        }
         let slot = &mut self.slots[index];
         match work {
             Work::Request { queued, .. } => {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use braidstream_log::run::MAX_QUEUED_BLOCKS;
+use braidstream_log::run::{MAX_LOOKUP_KEYS, MAX_QUEUED_BLOCKS};
 
 use super::Shard;
 use super::schedule::QUICK_REQUESTS;
@@ -17,23 +17,63 @@ const LOOKS_PER_LOOKUP: i32 = 32;
 /// ...and a request that has lacked a block earns fewer, since this disk may allow no lookups.
 const LOOKS_PER_LACK: i32 = 4;
 const MAX_LOOKS: i32 = 4096;
-/// Further requests get no lookup.
-const MAX_WAITING: usize = 4096;
+/// While so many blocks wait, further requests get no lookup...
+const MAX_BLOCKS_OF_REQUESTS: usize = 4096;
+/// ...and further jobs take threads. The search for overdue keys does so sooner, since requests would
+/// wait behind it.
+const MAX_BLOCKS_OF_JOBS: usize = 1024;
+const MAX_BLOCKS_IN_BACKGROUND: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Lookups {
     looks_left: i32,
     wanted: Wanted,
-    waiting: VecDeque<Lookup>,
+    /// The two take turns.
+    of_requests: Line,
+    of_jobs: Line,
+    is_requests_turn: bool,
     /// Of those that have begun.
     blocks_under_way: usize,
     /// They take turns with the shard's other work.
     has_had_turn: bool,
+    /// By the host, when it last asked for work.
+    are_run: bool,
+}
+
+#[derive(Default)]
+struct Line {
+    lookups: VecDeque<Lookup>,
+    blocks: usize,
+}
+
+impl Line {
+    fn push(&mut self, lookup: Lookup) {
+        self.blocks += lookup.keys.block_count();
+        self.lookups.push_back(lookup);
+    }
+
+    fn pop(&mut self) -> Option<Lookup> {
+        let lookup = self.lookups.pop_front()?;
+        self.blocks -= lookup.keys.block_count();
+        if self.lookups.is_empty() {
+            self.lookups.shrink_to(MAX_QUEUED_BLOCKS);
+        }
+        Some(lookup)
+    }
 }
 
 impl Lookups {
     pub fn note_lack(&mut self) {
         self.earn(LOOKS_PER_LACK);
+    }
+
+    /// Gives the read back if it must take a thread.
+    pub fn offer(&mut self, read: Read) -> Option<Read> {
+        let most = if read.is_background { MAX_BLOCKS_IN_BACKGROUND } else { MAX_BLOCKS_OF_JOBS };
+        let has_room = self.are_run && self.of_jobs.blocks < most;
+        let Some(keys) = has_room.then(|| read.as_lookup()).flatten() else { return Some(read) };
+        self.of_jobs.push(Lookup { partition: read.partition, keys, purpose: Purpose::Read(read) });
+        None
     }
 
     fn earn(&mut self, looks: i32) {
@@ -53,7 +93,7 @@ impl<T: Table> Shard<T> {
         let (mut all, mut wanted) = (Vec::new(), std::mem::take(&mut self.lookups.wanted));
         for start in (0..batch.len()).step_by(QUICK_REQUESTS) {
             if self.lookups.looks_left <= 0
-                || self.lookups.waiting.len() >= MAX_WAITING
+                || self.lookups.of_requests.blocks >= MAX_BLOCKS_OF_REQUESTS
                 || !self.budgets.pins.has_room_for_lookups()
             {
                 break;
@@ -76,54 +116,49 @@ impl<T: Table> Shard<T> {
                 all.push((place, Arc::clone(&found)));
                 let partition = batch.get(place).0.partition;
                 let purpose = Purpose::Request(found);
-                self.lookups.waiting.push_back(Lookup { partition, keys, purpose });
+                self.lookups.of_requests.push(Lookup { partition, keys, purpose });
             }
         }
         self.lookups.wanted = wanted;
         all
     }
 
-    /// Those that should begin now, if any.
+    /// Those that should begin now, if any. Without `are_run`, the host would not take them.
     #[inline]
-    pub(super) fn next_lookups(&mut self) -> Option<Vec<Lookup>> {
-        let Lookups { waiting, blocks_under_way, has_had_turn, .. } = &mut self.lookups;
-        if std::mem::take(has_had_turn) || (waiting.is_empty() && self.reads.is_empty()) {
-            return None;
+    pub(super) fn next_lookups(&mut self, are_run: bool) -> Option<Vec<Lookup>> {
+        self.lookups.are_run = are_run;
+        let Lookups { of_requests, of_jobs, has_had_turn, .. } = &mut self.lookups;
+        let has_none = of_requests.lookups.is_empty() && of_jobs.lookups.is_empty();
+        if std::mem::take(has_had_turn) || has_none { None } else { self.begin_lookups() }
+    }
+
+    #[inline(never)]
+    fn begin_lookups(&mut self) -> Option<Vec<Lookup>> {
+        let Lookups { of_requests, of_jobs, is_requests_turn, blocks_under_way, are_run, .. } =
+            &mut self.lookups;
+        if !(*are_run && self.budgets.pins.has_room_for_lookups()) {
+            *of_requests = Line::default();
         }
-        if !self.budgets.pins.has_room_for_lookups() {
-            waiting.clear();
+        if !*are_run {
+            let lookups = std::mem::take(of_jobs).lookups.into_iter();
+            self.reads.extend(lookups.filter_map(|it| it.purpose.into_read()));
         }
-        let mut next = Vec::with_capacity(waiting.len().min(MAX_QUEUED_BLOCKS));
-        // A read that finds no room takes a thread, and waits behind no lookups.
-        for read in std::mem::take(&mut self.reads) {
-            match read
-                .as_lookup()
-                .filter(|it| *blocks_under_way + it.block_count() <= MAX_QUEUED_BLOCKS)
-            {
-                Some(keys) => {
-                    *blocks_under_way += keys.block_count();
-                    next.push(Lookup {
-                        partition: read.partition,
-                        keys,
-                        purpose: Purpose::Read(read),
-                    });
-                }
-                None => self.reads.push(read),
-            }
-        }
-        while let Some(lookup) = waiting
-            .pop_front_if(|it| *blocks_under_way + it.keys.block_count() <= MAX_QUEUED_BLOCKS)
-        {
+        let mut next = Vec::new();
+        // Any one must fit, or small ones could keep taking the room that a larger one waits for.
+        while *blocks_under_way + MAX_LOOKUP_KEYS <= MAX_QUEUED_BLOCKS {
+            *is_requests_turn ^= true;
+            let [first, second] = match *is_requests_turn {
+                true => [&mut *of_requests, &mut *of_jobs],
+                false => [&mut *of_jobs, &mut *of_requests],
+            };
+            let Some(lookup) = first.pop().or_else(|| second.pop()) else { break };
             if lookup.begin() {
                 *blocks_under_way += lookup.keys.block_count();
                 next.push(lookup);
             }
         }
-        if waiting.is_empty() {
-            waiting.shrink_to(MAX_QUEUED_BLOCKS);
-        }
-        *has_had_turn = !next.is_empty();
-        has_had_turn.then_some(next)
+        self.lookups.has_had_turn = !next.is_empty();
+        self.lookups.has_had_turn.then_some(next)
     }
 
     pub(super) fn finish_lookups(&mut self, lookups: Vec<Lookup>) {
@@ -137,7 +172,7 @@ impl<T: Table> Shard<T> {
                 }
                 Purpose::Read(read) => match keys.into_blocks() {
                     Some(blocks) => self.finish_read(read.end_with(blocks)),
-                    None => self.reads.push(Read { is_small: false, ..read }),
+                    None => self.reads.push(read),
                 },
             }
         }

@@ -111,8 +111,12 @@ impl<T: Table> Shard<T> {
     #[inline(never)]
     fn begin_round(&mut self, host: &mut impl ShardHost<T>, batches: bool) -> Option<Next<T>> {
         self.take_inputs(host);
-        let lookups = if batches { self.next_lookups() } else { None };
-        let next = lookups.map(Next::Lookups).or_else(|| self.choose(batches));
+        let mut next =
+            self.next_lookups(batches).map(Next::Lookups).or_else(|| self.choose(batches));
+        // They may have left this turn to other work.
+        if next.is_none() && self.turns.is_empty() {
+            next = self.next_lookups(batches).map(Next::Lookups);
+        }
         let is_quick = self.turns.front().is_none_or(|turn| turn.lane.is_quick());
         let has_more = !self.turns.is_empty()
             || self.flows.has_ready(Lane::Quick)

@@ -85,6 +85,15 @@ fn it_asks_for_the_block_if_its_lookup_is_given_up() {
 }
 
 #[test]
+fn the_blocks_of_many_jobs_wait_for_room_and_take_no_thread() {
+    let mut scene = Scene::new();
+    (0..300).for_each(|connection| _ = scene.send(connection, 0, b""));
+    let answered = [(); 3].map(|()| scene.end_lookups(|it| it.run()).len());
+    assert!(answered.iter().sum::<usize>() == 300 && answered[0] < 300, "{answered:?}");
+    assert!(scene.host.reads.is_empty());
+}
+
+#[test]
 fn a_thread_reads_a_block_whose_lookup_is_given_up() {
     let mut scene = Scene::new();
     assert_eq!(scene.send(0, 0, b""), [(0, 0, false)]);
