@@ -7,6 +7,7 @@ use braidstream_replication::{
     Appointment, Epoch, HeardMarks, Incarnation, Millis, NodeId, NodeList, PartitionId, Position,
     Progress, Report,
 };
+use foldhash::HashMap;
 
 use super::distances::Distances;
 use super::force_wait::ForceWait;
@@ -36,8 +37,9 @@ pub(super) struct NodeTracker {
     sequence: u64,
     /// `None` until a new controller gets the node's first heartbeat.
     pub vitals: Option<Vitals>,
-    reports: BTreeMap<PartitionId, Report>,
-    sizes: BTreeMap<PartitionId, u64>,
+    /// A failover looks these up thousands of times. Nothing goes by their order.
+    reports: HashMap<PartitionId, Report>,
+    sizes: HashMap<PartitionId, u64>,
     /// The furthest that any member has heard from each of the node's last processes. They outlast
     /// those members' vitals and restarts.
     marks: BTreeMap<Incarnation, u64>,
