@@ -54,8 +54,6 @@ pub(crate) struct Copy<S: State> {
     pub rebuild_back_off: RebuildBackOff,
     /// The last epoch whose active lacked records that this copy has committed.
     pub diverged_in: Option<Epoch>,
-    /// The last other node that was the active. If that returns, it may take the partition back.
-    pub predecessor: Option<NodeId>,
     /// From copies that have seen it win the present election before it has. One for each link.
     pub early_opens: Vec<EarlyOpen>,
 }

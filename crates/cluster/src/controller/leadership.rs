@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 
 use braidstream_replication::{Millis, NodeId};
 
-use super::pace::needs_relief;
 use super::reconciler::{Decision, Reconciler};
 use super::view::backed_off;
 use crate::partition::nodes_where;
@@ -126,11 +125,7 @@ impl Reconciler<'_> {
         let feeds_as_many = |node| in_step.iter().all(|&copy| self.view.are_linked(node, copy));
         let ready =
             nodes_where(candidates, |it| feeds_as_many(it) && self.is_ready_to_lead(it, in_step));
-        // An active without room may never finish sending the rest of a catch-up (rule H7).
-        let is_urgent = self.partition.active().is_some_and(|it| needs_relief(self.view, it));
-        let stable = nodes_where(&ready, |node| {
-            self.view.is_stable(node) || (is_urgent && self.view.has_stayed_well(node))
-        });
+        let stable = nodes_where(&ready, |node| self.view.is_stable(node));
         if stable.is_empty() && !ready.is_empty() {
             Decision::Requeue
         } else {

@@ -104,12 +104,6 @@ impl Pace {
     }
 }
 
-/// Whether a busy node's requests wait so long that a peer should relieve it at the first chance.
-pub(super) fn needs_relief(view: &View, node: NodeId) -> bool {
-    view.load(node).is_some_and(|it| it.total() >= view.settings.busy_load)
-        && wait_of(view, node).is_some_and(|wait| wait >= SHORT_OF_ROOM_MS)
-}
-
 /// A node that has just caught up has no requests to wait, so only its debt shows that it is full.
 /// The vitals come five times as often as the load reports, and show a queue sooner.
 fn has_room(view: &View, node: NodeId) -> bool {

@@ -376,16 +376,12 @@ impl View {
 
     /// Whether a node has been up and well for long enough to be given work back.
     pub fn is_stable(&self, node: NodeId) -> bool {
-        self.has_stayed_well(node) && self.now >= self.nodes[&node].busy_until
-    }
-
-    /// The same, though it may still be busy catching up.
-    pub fn has_stayed_well(&self, node: NodeId) -> bool {
         let Some(tracker) = self.nodes.get(&node) else { return false };
         let History { flaps, relapses, recovered_at, relinked_at, .. } = tracker.history;
         self.is_up(node)
             && self.is_loaded(node)
             && !self.is_slow(node)
+            && self.now >= tracker.busy_until
             && self.now - tracker.state_since >= self.return_delay(flaps.saturating_sub(1))
             && recovered_at
                 .max(relinked_at)

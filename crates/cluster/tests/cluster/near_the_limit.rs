@@ -261,27 +261,6 @@ fn a_busy_node_gets_each_step_of_its_actives_in_one_pause() {
 }
 
 #[test]
-fn a_node_that_is_still_catching_up_takes_actives_only_from_peers_without_room() {
-    for (capacity, takes_actives) in [(900, false), (115, true)] {
-        let mut world = on_servers(&[capacity; 4], 0);
-        world.run(3_000);
-        let own = world.actives_of(1);
-        let others = Vec::from_iter(world.map.partitions_using(1).filter(|it| !own.contains(it)));
-        world.kill(1);
-        world.run(3_000);
-        world.write_rate = 0.001;
-        world.lagging.extend(others.iter().map(|&id| (id, 1)));
-        world.start(1);
-        for id in others.into_iter().take(30) {
-            world.run(200);
-            world.lagging.remove(&(id, 1));
-        }
-        assert_eq!(world.load_on(1) > FULL_LOAD / 2, takes_actives);
-        assert_eq!(world.actives_on(1) > 0, takes_actives);
-    }
-}
-
-#[test]
 fn a_node_whose_checkpoints_are_behind_still_relieves_overloaded_peers() {
     let mut world = on_servers(&[115; 4], 0);
     world.run(3_000);

@@ -29,8 +29,7 @@ impl<S: State> Replicator<S> {
         }
     }
 
-    /// Says whether this node's requests queue. It then begins to send or receive only the catch-ups
-    /// that commits wait for, or that let it give actives back.
+    /// Says whether this node's requests queue. It then begins no catch-up unless commits wait for it.
     pub fn set_yielding(&mut self, is_yielding: bool) {
         self.is_yielding = is_yielding;
     }
@@ -50,9 +49,6 @@ impl<S: State> Replicator<S> {
             stream.catch_up = CatchUp::Queued;
             let is_on_disk = stream.overflow().is_some();
             return match (is_under_way, self.is_needed(id, queued)) {
-                (false, false) if self.brings_relief(id, queued) => {
-                    self.link(id).unoffered.push_front(queued)
-                }
                 (false, false) => self.link(id).unoffered.push_back(queued),
                 (false, true) if is_on_disk => self.link(id).unoffered.push_front(queued),
                 _ => self.offer(id, queued, out),
@@ -83,7 +79,7 @@ impl<S: State> Replicator<S> {
                 }
             } else {
                 self.forget_finished(id);
-                if (self.is_yielding && !self.brings_relief(id, next)) || !self.may_offer(id) {
+                if !self.may_offer(id) {
                     return;
                 }
                 self.offer(id, next, out);
@@ -148,7 +144,8 @@ impl<S: State> Replicator<S> {
         let moving = streams.filter(|stream| stream.window.available() > 0);
         let distance = self.links[&id].pacer.settled_distance();
         let stretch = MAX_OFFERED_STRETCH.min(1 + distance / ROUND_TRIP_PER_MAX_OFFERED);
-        offered.len() < MAX_OFFERED * stretch as usize
+        !self.is_yielding
+            && offered.len() < MAX_OFFERED * stretch as usize
             && moving.map(|it| it.offered_bytes.min(window / MIN_OFFERED)).sum::<u64>() < window
     }
 
@@ -226,11 +223,6 @@ impl<S: State> Replicator<S> {
             Some(CatchUp::Records { is_needed: was_needed }) => *was_needed = is_needed,
             _ => {}
         }
-    }
-
-    /// Whether its consumer may take the partition's requests back once it has caught up (rule H7).
-    fn brings_relief(&self, id: LinkId, (partition, _): QueuedStream) -> bool {
-        self.copy(partition).predecessor.is_some_and(|it| self.links[&id].peer_node() == Some(it))
     }
 
     fn is_needed(&self, id: LinkId, (partition, stream): QueuedStream) -> bool {

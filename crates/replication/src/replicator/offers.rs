@@ -24,7 +24,6 @@ impl<S: State> Replicator<S> {
     /// Says whether the states have much to apply. Catch-ups wait meanwhile, so that requests do not
     /// queue behind them, and a copy is about ready to serve once it is in step. Call it in every turn.
     pub fn set_busy(&mut self, is_busy: bool) {
-        let is_busy = is_busy || self.is_yielding;
         let has_waited = |since: &mut Millis| !is_busy || self.now - *since >= MAX_BUSY_WAIT;
         if self.busy_since.take_if(has_waited).is_some() {
             self.review_postponed();

@@ -20,9 +20,6 @@ impl<S: State> Replicator<S> {
             return;
         }
         let is_new_handover = copy.assignment.handover_to != assignment.handover_to;
-        let other_active =
-            assignment.active.map(|it| it.node).filter(|&it| it != self.identity.node);
-        copy.predecessor = other_active.or(copy.predecessor);
         copy.assignment.clone_from(assignment);
         copy.failures = 0;
         if self.is_loaded {

@@ -72,23 +72,6 @@ fn a_node_whose_requests_queue_begins_only_the_catch_ups_that_commits_wait_for()
 }
 
 #[test]
-fn a_node_whose_requests_queue_still_catches_up_what_it_took_over_from_that_peer() {
-    let mut cluster = with_disks(40);
-    let taken_over = [7, 23, 39];
-    for partition in taken_over {
-        cluster.elect(partition, &[2, 0, 1]);
-    }
-    cluster.settle();
-    kill(&mut cluster, 2, &[0, 1]);
-    cluster.partitions().for_each(|partition| cluster.overflow_memory(partition));
-    cluster.node(0).replicator.set_yielding(true);
-    cluster.restart(2);
-    cluster.run(1_000);
-    let caught_up = cluster.partitions().filter(|&it| cluster.text(2, it) == cluster.text(0, it));
-    assert_eq!(Vec::from_iter(caught_up), taken_over);
-}
-
-#[test]
 fn a_copy_goes_on_from_any_of_the_records_that_were_kept() {
     for unacknowledged in 0..6 {
         let mut cluster = with_disks(1);
