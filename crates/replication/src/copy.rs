@@ -9,7 +9,7 @@ use crate::overflow::Missed;
 use crate::prefetch::{prefetch, prefetch_all, prefetch_before};
 use crate::replicator::{Mending, RebuildBackOff};
 use crate::sending::Interrupted;
-use crate::wire::{Open, Part, Resume, StreamId};
+use crate::wire::{Part, Resume, StreamId};
 use crate::{
     Assignment, Epoch, LinkId, Millis, NodeId, PartitionId, Position, Progress, Seqno, State,
     StoredCopy, Urgency,
@@ -54,14 +54,6 @@ pub(crate) struct Copy<S: State> {
     pub rebuild_back_off: RebuildBackOff,
     /// The last epoch whose active lacked records that this copy has committed.
     pub diverged_in: Option<Epoch>,
-    /// From copies that have seen it win the present election before it has. One for each link.
-    pub early_opens: Vec<EarlyOpen>,
-}
-
-pub(crate) struct EarlyOpen {
-    pub link: LinkId,
-    pub stream: StreamId,
-    pub open: Open,
 }
 
 /// The offers of a snapshot that a copy had no room for.

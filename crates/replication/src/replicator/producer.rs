@@ -1,14 +1,12 @@
 //! A stream as its producer sees it: open, acknowledgements, end.
 
 use super::Replicator;
-use crate::copy::{EarlyOpen, Role};
+use crate::copy::Role;
 use crate::outbound::{CatchUp, Outbound};
 use crate::overflow::Missed;
 use crate::sending::Interrupted;
 use crate::wire::{EndReason, Open, Part, StreamId, ToConsumer, ToProducer};
-use crate::{
-    Assignment, Event, FIRST_OBSERVER_ID, LinkId, NodeId, PartitionId, Seqno, Side, State,
-};
+use crate::{Event, FIRST_OBSERVER_ID, LinkId, NodeId, PartitionId, Seqno, Side, State};
 
 /// Why an open is refused, and the seqno to roll back to, if that is why.
 type Refusal = (EndReason, Seqno);
@@ -28,10 +26,14 @@ impl<S: State> Replicator<S> {
         let message = ToProducer::read(part);
         if ToProducer::is_open(part) && id > self.link(link).last_opened {
             self.link(link).last_opened = id;
-            return match message {
-                Ok(ToProducer::Open(open)) => self.handle_open(link, partition, id, open),
-                _ => self.send_end(link, partition, id, EndReason::Undecodable, 0),
+            let opened = match message {
+                Ok(ToProducer::Open(open)) => self.accept(link, partition, id, &open),
+                _ => Err((EndReason::Undecodable, 0)),
             };
+            if let Err((reason, seqno)) = opened {
+                self.send_end(link, partition, id, reason, seqno);
+            }
+            return;
         }
         if usize::from(partition) >= self.copies.len() {
             return;
@@ -48,45 +50,6 @@ impl<S: State> Replicator<S> {
         // If the stream has ended already, this matches nothing, and the message is dropped.
         if let Err(reason) = result {
             self.end_outbound_where(partition, reason, |it| it.link == link && it.id == id);
-            self.end_early_opens_where(partition, reason, |it| it.link == link && it.stream == id);
-        }
-    }
-
-    /// Nodes get a map at different times. A refusal would cost the winner's first commit a
-    /// back-off and a round trip, so an open that is ahead of this node's map waits for the next.
-    fn handle_open(&mut self, link: LinkId, partition: PartitionId, stream: StreamId, open: Open) {
-        let peer = self.link(link).peer_node().expect("messages follow the hello");
-        let is_early = self.copies.get(usize::from(partition)).is_some_and(|copy| {
-            let Assignment { epoch, active, .. } = copy.assignment;
-            (epoch, active) == (open.epoch, None) && copy.assignment.is_held_by(peer)
-        });
-        if is_early && self.is_loaded {
-            self.end_early_opens_where(partition, EndReason::Superseded, |it| it.link == link);
-            self.copies[usize::from(partition)].early_opens.push(EarlyOpen { link, stream, open });
-        } else if let Err((reason, seqno)) = self.accept(link, partition, stream, &open) {
-            self.send_end(link, partition, stream, reason, seqno);
-        }
-    }
-
-    /// Takes those that waited for the partition's last assignment.
-    pub(super) fn retry_opens(&mut self, partition: PartitionId, opens: Vec<EarlyOpen>) {
-        for EarlyOpen { link, stream, open } in opens {
-            if self.links.contains_key(&link) {
-                self.handle_open(link, partition, stream, open);
-            }
-        }
-    }
-
-    fn end_early_opens_where(
-        &mut self,
-        partition: PartitionId,
-        reason: EndReason,
-        mut matches: impl FnMut(&EarlyOpen) -> bool,
-    ) {
-        let opens = &mut self.copies[usize::from(partition)].early_opens;
-        opens.retain(|it| self.links.contains_key(&it.link));
-        for ended in Vec::from_iter(opens.extract_if(.., |it| matches(it))) {
-            self.send_end(ended.link, partition, ended.stream, reason, 0);
         }
     }
 

@@ -23,9 +23,7 @@ impl<S: State> Replicator<S> {
         copy.assignment.clone_from(assignment);
         copy.failures = 0;
         if self.is_loaded {
-            let early_opens = std::mem::take(&mut copy.early_opens);
             self.follow_assignment(partition, is_new_handover);
-            self.retry_opens(partition, early_opens);
         }
     }
 

@@ -144,36 +144,3 @@ fn a_close_a_role_change_and_an_error_in_any_order_make_one_end() {
         }
     }
 }
-
-/// Node 0 has won, and only the others know.
-fn after_an_unseen_victory() -> Cluster {
-    let mut cluster = Cluster::new(1);
-    cluster.raise_epoch(0);
-    cluster.run_until(|it| (0..3).all(|node| it.answer(node, 0).is_some()));
-    cluster.node(0).is_uninformed = true;
-    cluster.appoint(0, 0);
-    cluster.run(70);
-    cluster
-}
-
-#[test]
-fn an_open_that_is_ahead_of_the_winners_map_is_accepted_when_that_comes() {
-    let mut cluster = after_an_unseen_victory();
-    assert_eq!(cluster.count(0, 2, Message::End(EndReason::NotActive, 0)), 0);
-    cluster.inform(0);
-    cluster.run(6);
-    assert!(cluster.is_open(0));
-}
-
-#[test]
-fn an_early_open_that_is_closed_gets_its_end_and_confirms_nothing() {
-    let mut cluster = after_an_unseen_victory();
-    let (stream, mut appointed) = (cluster.stream(2, 0), Default::default());
-    cluster.edit(0, |entry| appointed = entry.clone());
-    cluster.raise_epoch(0);
-    cluster.run(5);
-    assert_eq!(ends_on_the_wire(&cluster, 2, stream), 1);
-    cluster.node(0).replicator.assign(0, &appointed);
-    cluster.run(50);
-    assert!(!cluster.on(0).streams_to_majority(0));
-}
