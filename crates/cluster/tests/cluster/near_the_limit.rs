@@ -260,6 +260,27 @@ fn a_busy_node_gets_each_step_of_its_actives_in_one_pause() {
     assert!((8..=10).contains(&pauses), "{pauses} pauses");
 }
 
+/// The survivors cannot carry the load, and so send the returned node what it missed only slowly.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_backlog_stops_growing_soon_after_a_restart() {
+    let mut world = on_servers(&[125; 3], 0);
+    world.run(3_000);
+    let own = world.actives_of(1);
+    let others = Vec::from_iter(world.map.partitions_using(1).filter(|it| !own.contains(it)));
+    world.kill(1);
+    world.run(3_000);
+    world.write_rate = 0.001;
+    world.lagging.extend(others.iter().map(|&id| (id, 1)));
+    world.start(1);
+    for id in others.into_iter().take(40) {
+        world.run(250);
+        world.lagging.remove(&(id, 1));
+    }
+    let (most, capacity) = (busiest(&world), world.servers[&0].capacity);
+    assert!(most <= capacity, "known bug: 10 s after the start, a survivor still has {most}");
+}
+
 #[test]
 fn a_node_whose_checkpoints_are_behind_still_relieves_overloaded_peers() {
     let mut world = on_servers(&[115; 4], 0);

@@ -63,6 +63,8 @@ pub struct World {
     pub stale_spaces: BTreeMap<NodeId, Space>,
     /// Copies that take no records, for want of memory.
     pub declined: BTreeSet<(PartitionId, NodeId)>,
+    /// Copies that wait for their turn to catch up.
+    pub lagging: BTreeSet<(PartitionId, NodeId)>,
     /// Each node's wall clock minus its steady clock.
     pub wall_leads_ms: BTreeMap<NodeId, i64>,
     /// What every steady clock shows. It stands still unless a test moves it.
@@ -138,6 +140,7 @@ impl World {
             weights: BTreeMap::new(),
             stale_spaces: BTreeMap::new(),
             declined: BTreeSet::new(),
+            lagging: BTreeSet::new(),
             cluster_time: 0,
             wall_leads_ms: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),

@@ -171,6 +171,7 @@ impl World {
             && !self.stalled.contains(&to)
             && !self.hung.contains(&to)
             && !self.declined.contains(&(id, to))
+            && !self.lagging.contains(&(id, to))
             && (self.process(to).and_then(|process| process.map.assignment(id)))
                 .is_some_and(|known| known.epoch == sent.epoch && known.is_held_by(to))
     }
