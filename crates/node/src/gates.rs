@@ -241,7 +241,6 @@ impl Gates {
             && waiters.first(partition).is_some();
         let gate = Gate { admission, stale_reads, is_draining, is_beyond_cut };
         if std::mem::replace(&mut entry.gate, gate) != gate {
-            braidstream_replication::t!("gate {partition} {} {}", match admission { Admission::Open{..} => "open", Admission::Moved(_) => "moved", _ => "hold" }, assignment.epoch);
             let mut outbox = outbox.lock();
             if is_opening {
                 let mut history = replicator.history(partition).clone();

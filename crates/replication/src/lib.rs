@@ -63,4 +63,3 @@ pub use state::{
     MAX_CHANGE_BYTES, MAX_NOTE_BYTES, MAX_RECORD_BYTES, SNAPSHOT_CHUNK_BYTES, Snapshot, State,
     Urgency,
 };
-pub mod trace;

@@ -113,20 +113,6 @@ impl<'a, W: Workload> Ledger<'a, W> {
             self.late.answered(request.due_us, now_us);
         }
         self.figures.histogram.record(now_us.saturating_sub(request.due_us));
-        {
-            thread_local!(static ACC: std::cell::RefCell<(u64, [[u64; 4]; 8])> = const { std::cell::RefCell::new((0, [[0; 4]; 8])) });
-            ACC.with_borrow_mut(|(at, acc)| {
-                let (w, a) = (now_us.saturating_sub(request.due_us), &mut acc[usize::from(request.home) % 8]);
-                a[0] += 1; a[1] += u64::from(w > 20_000); a[2] = a[2].max(w); a[3] += w;
-                if now_us > *at + 20_000 {
-                    *at = now_us;
-                    for (n, a) in acc.iter().enumerate().filter(|it| it.1[0] > 0) {
-                        braidstream_replication::t!("b {} {} {} {} {}", self.map.nodes.name(n as NodeIndex), a[0], a[1], a[2] / 1000, a[3]);
-                    }
-                    *acc = [[0; 4]; 8];
-                }
-            });
-        }
         let times = Times { sent_ms: millis(request.sent_us), answered_ms: millis(now_us) };
         match self.workload.check(request.op, reply, times) {
             Ok(Effect::Wrote) => self.figures.writes += 1,

@@ -141,7 +141,6 @@ impl Leader {
                 (controller.poll(self.now()), controller.next_poll())
             };
             for command in commands.into_iter().filter(|command| !evicts_voter(node, command)) {
-                braidstream_replication::t!("cmd {}", match &command { Command::Steps(s) => { let mut m = std::collections::BTreeMap::<String, u32>::new(); s.iter().for_each(|it| *m.entry(format!("{:?}", it.step).chars().take_while(|c| c.is_alphabetic()).collect()).or_default() += 1); format!("{m:?}") }, c => format!("{c:?}").chars().take(150).collect() });
                 self.raft.client_write_ff(command.into(), None).await.map_err(Error::raft)?;
             }
             let next_poll = next_poll.min(self.now() + node.settings.heartbeat_interval);

@@ -328,7 +328,6 @@ impl<T: Table> Node<T> {
     }
 
     fn handle_map(&mut self, map: &Map) {
-        braidstream_replication::t!("map {} {}", map.version(), map.changed_since(&self.map).count());
         let older = std::mem::replace(&mut self.map, map.clone());
         self.cluster_version.set(map.cluster_version());
         self.cluster_version.set_site(map.site());
@@ -542,7 +541,6 @@ impl<T: Table> Node<T> {
         let memory_wait = self.memory.checkpoint_wait(now);
         self.meter.blame_checkpoints(&mut delays, stats.log_pause_millis, memory_wait);
         let debt = stats.debts.checkpoints.value() * 100.0;
-        braidstream_replication::t!("v node={} q={} tab={} disk={} proc={} conf={:.1} req={} backlog={} cu={} cus={} rt={} debt={debt:.0} pause={} y={} log={} ck={} blocks={} exp={} loaded={} mem={} mdebt={:.0}", self.identity.node, delays.queue_ms, delays.tables_ms, delays.disk_ms, delays.process_ms, self.meter.confirmation_time.as_secs_f64()*1e3, delays.requests, self.outbox.lock().backlog(), self.replicator.counters().catch_up_bytes_received, self.replicator.counters().catch_up_bytes_sent, self.replicator.counters().replay_turns, stats.log_pause_millis, is_yielding as u8, stats.log_bytes, stats.checkpoint_written_bytes, stats.block_reads, self.counters.expiries, self.replicator.is_loaded() as u8, self.usage().memory_bytes, stats.debts.merges.value() * 100.0);
         for (partition, waiter) in self.waiters.firsts() {
             self.load_meter.note_wait(partition, now.saturating_sub(waiter.arrived_at));
         }

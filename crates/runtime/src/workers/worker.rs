@@ -158,7 +158,6 @@ impl<T: Table> Workers<T> {
             return;
         }
         for (stage, worker) in placement.review(id, &loads) {
-            braidstream_replication::t!("stage {stage} {worker}");
             state.stage_count -= 1;
             tracing::debug!(stage, worker, ?loads, "a stage moves");
             self.stages.bells.hand_over(stage, worker);
@@ -284,8 +283,6 @@ impl<T: Table> Workers<T> {
     ) -> (Nanos, bool) {
         let began = self.timing.nanos();
         timer.read_cpu(began);
-        let cpu = || { let t = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime); t.tv_sec as f64 * 1e3 + t.tv_nsec as f64 / 1e6 };
-        let cpu0 = cpu();
         let (kind, has_backlog) = match self.stages.loops.get(stage) {
             // Rule I1 keeps the links' turns short.
             Some(links) if stage == LINKS => {
@@ -304,7 +301,6 @@ impl<T: Table> Workers<T> {
             }
         };
         let time = self.timing.nanos() - began;
-        if time > 4_000_000 { braidstream_replication::t!("turn {stage} {:.1} {:.1}", time as f64 / 1e6, cpu() - cpu0); }
         self.stages.times.add(stage, kind, time);
         (time, has_backlog)
     }
