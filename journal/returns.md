@@ -32,13 +32,31 @@ And while the returned node loaded, which involves no other node, the survivors'
 | **The port reads only the partitions that have changed.** | It had taken 0.35 ms for each map of 2,048 partitions, three times in each pause, and 16% of the control threads' time. |
 | **Waiting commands ask less often**, by the number of partitions. A node looks at each copy once for a status, not five times, and a thread of low priority encodes the map. | By arithmetic, a fifth of the polls at 4,096 partitions. Such a command ends up to 0.4 s later there. |
 | The leader sends a new map out before its controller reads it, and the controller looks reports up by hash. | In one kill the leader's own node had got the map 10 ms after the others. Not timed alone. |
-| **An open that is ahead of the winner's map waits for it.** It was refused, and tried again after 1, 2, 4 and 8 ms. | In the scenario, with a map that is 70 ms late, the partition serves within 6 ms of it. Not timed alone on real nodes. |
-| **Moves between nodes without room are paced by bytes.** | [K29](bugs/k29-080-moves-without-room-are-slow.md) |
+| **Moves between nodes without room are paced by bytes.** | 60 moves took 14 s, not 54, in different runs. [K29](bugs/k29-080-moves-without-room-are-slow.md) stays open. |
+
+## With real holds
+
+Four nodes of two cores took 190,000 writes/s with holds of 150 to 300 s, and one was away for 10 s. The kill lost 0.1 s, and the return 3.5. The survivors' cores were full before it, and their debts were near 100%.
+The returned node's stream and its missed records tipped one over. That one then yielded, so its partitions caught up last, and the first actives went back only 6 s after the start.
+
+On one core a node's rate halved whenever its debt reached 90 to 100%. The checkpoints that had yielded then take 22% of the core, not 9, and eviction stops resting. So yielding only postpones an overload that lasts.
 
 ## What did not pay
 
+- **Handing actives back before the catch-up has ended.** A node first sent the partitions that it had taken over, even while it yielded, and gave them back at once if its requests waited 20 ms. The commit is "Try handing actives back before a catch-up has ended".
+  The survivors were relieved 2 to 4 s after the start. But the returned node was cold, and had two thirds of its catch-up and a debt of 110 to 157% before it, so its own requests waited 1 to 2 s.
+  Two clusters of four one-core nodes ran at the same time, at 95,000 writes/s:
+
+  | From the return on | Lost seconds | Until healthy, s | Beside it, without: lost seconds | Until healthy, s |
+  |---|---|---|---|---|
+  | Early handovers | 6.6 | 19.4 | 7.5 | 12.6 |
+  | The same, and a receiver yields to its own requests | 9.9 | Over 28 | 0.5 | 7.4 |
+
+- **Letting an open wait for the winner's map**, where it is refused and tried again after 1, 2, 4 and 8 ms. That could shorten a pause by a few ms, which we did not measure.
+  The simulator demands that an accept names the log's end at the open's arrival, so it was taken out. The commit is "Let an open wait for the winner's map".
 - **Time slices of 0.1 ms for the control threads.** They were switched every second of one sale with constant drains. The mean of 85 pauses each was 17.2 ms against 18.4, which is within the noise.
 - We expected the brake at the returned node to make handovers wait for its log. Its pauses stayed under 1 ms, and no handover waited for it.
+- The demo's catch-up once took 119 s on a crowded machine. Withheld credit should play no part, since it needs a node near its memory limit or changes that expand. By reading, a receiver whose tables stay 4 MiB behind takes only 16 streams a link each half second, which comes to 12 s. We did not reproduce it.
 - We expected the records to crowd the links. No link turn was long, and commits took 1 to 2 ms more, like everything else.
 
 ## What stands in the way

@@ -1,11 +1,21 @@
 # K26, in Y90: one restart leaves a backlog
 
-Rank 2. Open. No fix was tried.
+Rank 2. Open. It is traced, and one fix has failed.
 
-**Found by** a tester (a model), once. Three nodes of one core held four times their `memory_limit`, and carried 62,000 writes/s. One was down for 10 s. From 20 to 35 s after its return, the cluster took 0.68 of that rate. At 55,000 and at 70,000 the restart made no difference.
+**Found by** a tester (a model), once. Three nodes of one core held four times their `memory_limit`, and carried 62,000 writes/s. One was down for 10 s. From 20 to 35 s after its return, the cluster took 0.68 of that rate.
+On a crowded machine it took 1.13 and 0.74 of a control's rate, but that control was overloaded too. At 45,000 writes/s the node was healthy 4.8 s after its start, and the cluster collapsed 22 s after that.
 
-**Cause.** It is not traced. The nodes were computing, and refusals had taken their ports from 0.28 to 0.63 cores. That fits [X85](x85-backlog-outlasts-restarts.md): a late request costs more than a timely one, so a load near the limit has two stable states.
+**Cause.** Two things follow each other.
 
-**To try.** Profile it. Make a refusal cheaper, and count the port's work in a node's load.
+1. **The survivors are overloaded until the returned node has caught up.** Two nodes cannot carry 80% of what three do. They keep all the actives until the last copy is in step, and send the missed records slowly while their own requests wait.
+2. **A node that is behind with its applying stays so.** That needs no restart. At 60,000 writes/s, two nodes went on evaluating while their unapplied changes grew from 1 to 30 MB in 8 s. That is nearly the write budget, which only applying frees.
+   They then took 0 to 5,000 writes/s each, of 17,000, and refused 13,000 a second as too late to commit. In a profile each gave 13% of its core to applying, 6% to compaction and eviction, 27% to taking requests in and refusing them, and 0.3% to evaluating.
+   Tasks get half of upkeep's turns, and upkeep half of the shard, however full the budget is.
 
-**Test.** None. It shows only in a narrow band below a machine's own limit, and rests on what requests cost in CPU time. The simulators do not model that, and a model that we gave two states would only show what we had put in.
+These runs came before the balancer's rewrite, and before nodes that evict kept their free memory.
+
+**What failed.** [Handing actives back before the catch-up has ended](../returns.md#what-did-not-pay) moved the overload to the returned node.
+
+**To try.** Give applying most of the shard while writes wait for the budget.
+
+**Test.** Expected to fail: `a_backlog_stops_growing_soon_after_a_restart`, in the controller's model. It shows only the first cause, and is told how slow the catch-up is. The second rests on CPU time, which the simulators do not model.

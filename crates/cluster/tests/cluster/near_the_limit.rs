@@ -393,3 +393,17 @@ fn small_moves_between_nodes_without_room_take_at_most_five_times_as_long() {
     let allowed = 5 * with_room.max(1_000);
     assert!(without <= allowed, "they took {without} ms, against {with_room} ms");
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn moves_of_a_few_megabytes_without_room_take_at_most_five_times_as_long() {
+    let [with_room, without] = [900, 90].map(|capacity| {
+        let mut world = on_servers(&[capacity; 4], 0);
+        world.weights = world.loads.keys().map(|&id| (id, 3_000)).collect();
+        world.run(3_000);
+        world.rebalance(Rebalance::Shuffle(60));
+        world.run_until(120_000, |world| world.map.move_counts().remaining() == 0)
+    });
+    let allowed = 5 * with_room.max(1_000);
+    assert!(without <= allowed, "known bug: they took {without} ms, against {with_room} ms");
+}
