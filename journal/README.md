@@ -91,6 +91,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [fingerprints](fingerprints.md) | Evicted holds are confirmed and released with no read |
 | | [upkeep-cpu](upkeep-cpu.md) | Eviction reads each item once, and what did not make rounds cheaper |
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
+| | [returns](returns.md) | What requests wait for after a kill, a return and a drain, and why actives do not go back sooner |
 | | [room-for-faults](room-for-faults.md) | What a kill, a return, a drain and moves cost beyond their CPU, and how weights came to settle |
 | | [balance-by-room](balance-by-room.md) | A smaller balancer, which goes by idle time, and verdicts that wait for room |
 | | [uneven-servers](uneven-servers.md) | Why a server with stolen cores kept its actives, and why the brake passed for a slow disk |

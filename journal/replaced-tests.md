@@ -414,3 +414,7 @@ The expected failure beside it demanded the opposite of the same set-up. Now the
 | `equal_machines_on_busy_hosts_keep_their_actives_though_the_busiest_have_queues` | It demanded over 10 late seconds and no move, where peers had idle time. | `equal_machines_on_busy_hosts_keep_their_actives_if_none_has_room`, and `the_busiest_of_equal_machines_on_busy_hosts_shed_to_those_with_idle_time`. **Looser** for capacities of 90 to 130%, where actives now move. At 110% that gains nothing. |
 | `hot_partitions_on_two_nodes_are_spread_and_come_home_when_they_cool` | It demanded moves with room to spare. | The nodes have a capacity. The demands are the same. |
 | `scans_that_never_end_do_not_keep_load_uneven`, which was expected to fail | The same | The same. The old balancer would pass it too: the difference went with the rule that a scan held back. |
+
+## The pace of moves without room
+
+`moves_go_slowly_between_nodes_whose_requests_wait_and_still_end` demanded that 40 copies of 1,000 bytes take over 8 s, which was [K29](bugs/k29-080-moves-without-room-are-slow.md) itself. It is now `large_moves_go_slowly…`, with copies of 4 MiB and the same bounds.
