@@ -41,6 +41,18 @@ A quarter of the sale ran once with each build, without LTO, on a crowded machin
 
 No answer was wrong. Each node had one core, which was full from the start, and that is what lost the last 30 s.
 
+**At full size** a quiet machine ran real holds for 130 s with no fault, three times in turns with the commit before. They lost 0.012, 0.000 and 0.23 s, for 92, 68 and 65. The p99 was 13, 11 and 16 ms, and a write read 0.01 blocks.
+
+**Until the holds end**, we ran only a model with a third of the time and a sixteenth of the memory, once with each build:
+`--partitions 128 --memory-limit '128 MiB' --sold-seats 600000 --rate 60000 --hold-seconds 100..200 --shift-every 7 --duration 220`. Its indexes grow to 40% of the limit.
+
+| | Blocks a write at 110, 155 and 215 s | Lost seconds |
+|---|---|---|
+| Fingerprints go from half of the limit | 0.07, 0.51, 0.56 | 78 |
+| From 5/8 | 0.09, 0.12, 0.19 | 0 |
+
+The second build also has lookups and all other work of that day, so only the blocks are this change's. We did not trace what the remaining ones are read for.
+
 ## Replicas' fingerprints: dropped
 
 "Give replicas fingerprints too" had every copy take them while over 100 requests a second compared evicted keys on its node, so that a sale whose holds fit would pay nothing.
@@ -78,6 +90,7 @@ We had expected it to pay back only after 10 to 20 s, and nearly did not build i
 
 ## Limits
 
+- The runs' indexes take about 4.4 bytes an entry on all three copies. In a sale of over ten minutes they still push the fingerprints out.
 - One `DELIFEQ` a minute in a partition, as for a lock, makes it keep fingerprints of a cache's evicted keys too. They then take the place of some whole ones.
 - A new active still reads a block for each decision during its first 5 to 15 s. Taking the thread's result holds up its shard for as long as it takes to add the table's own, which was not timed.
 - A script that confirms by `GET`, an extension by `PEXPIRE`, and a rival's `NX` still read an evicted hold. So do values of over 1 KiB.
