@@ -75,6 +75,8 @@ One node of two cores and 64 MiB had 1.5 million values of 150 bytes. `valkey-be
 | One connection | 380, 370 | 215, 445 | 448 | 355 |
 | 200 keys, which are cached | 7.3, 10.7 | 6.1, 8.9 | 5.8 | 6.5 |
 
+One more pair on the disk had AIO refused, and then allowed. The first row took 66 and 22 µs, and the second 99 and 46.
+
 ### The search of a block, and of the index
 
 A lookup no longer puts together the keys before its own, and the index's search loads both of its next lines. The two were timed only together, by the first row above: 15.7, 15.8 and 14.6 µs before, and 14.1, 12.8 and 14.2 after.
@@ -89,6 +91,15 @@ An extended hold is read on all three copies. Three nodes of one core and 90 MiB
 | Before fingerprints and lookups | 32 | 19.6 | 0.66 | 42 | 105 |
 | With both | 18 | 22.2 | 0.57 | 17 | 85 |
 | And jobs of up to 16 blocks, if the queue has room | 3.1 | 28.2 | 0.49 | 4.5 | 64 |
+
+Later the machine was quicker, and no build lost over 0.1 s. So part of the fall in lost seconds above may be the machine's. The cores were full in each of these runs, so the work has at least partly moved to the workers.
+
+| In the order of the runs | Read threads, µs a write | Workers | Median p99, ms |
+|---|---|---|---|
+| Jobs' blocks wait for room | 0.0 | 62 | 30 |
+| Only requests' lookups | 12.4 | 54 | 35 |
+| Jobs' blocks wait for room | 0.0 | 63 | 14 |
+| Jobs of up to 16 blocks, if there is room | 4.4 | 60 | 19 |
 
 ### Until the holds end
 
