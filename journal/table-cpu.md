@@ -49,12 +49,35 @@ Two clusters of three nodes ran flat out at once on the same three cores, so tha
 | Hints into the second level, by patching the program | 20.3, 18.8 | 18.8, 17.9 |
 | The same at a fixed rate, where batches are small | 32.4 | 32.3 |
 | No release, by patching the program | 18.1, with 45% in huge pages | 15.3, with 99% |
+| The rule as built, with the last two changes of the next table, and other work of that hour | 24.6, with 44% | 20.7, with 99% |
+
+The peaks of memory were 0.97 and 0.96 GiB in the first of those pairs, and 0.94 and 1.00 in the second. Later, four clusters shared the cores for 10 s, four times:
+
+| µs a write | Hints into the first level | The second | The second only for runs of lines |
+|---|---|---|---|
+| `on-sale` | 26.3, 18.4, 18.1, 21.8 | 24.3, 17.0, 15.4, 18.5 | 24.3, 16.4, 17.7, 18.5 |
+| `mostly-reads` | 67, 56, 69, 70 | 71, 51, 79, 67 | 69, 50, 75, 66 |
+
+Two more pairs of `mostly-reads` were 6 and 8% dearer with the second level. So **reads may have lost about 3%**, which this machine cannot settle.
+
+`cargo bench -p braidstream-seats --bench on_sale -- 24 4 evict` ran three builds at once on one core. These are ns a write, in one run. The changes within a row were not timed alone.
+
+| | Requests | Applying: active, replica | All | Instructions |
+|---|---|---|---|---|
+| Before | 2,863 | 645, 737 | 5,548 | 20,700 |
+| Numbers a word at a time, filters asked once, and fewer steps for words and keys | 2,284 | 585, 692 | 4,821 | 18,600 |
+| And one decoding on each copy, and fewer steps to a page | 2,328 | 511, 601 | 4,599 | 17,000 |
+
+**In a cluster those 17% shrink to 3% of all CPU, or less.** With huge pages on both sides, the sale took 17.1 µs for 17.6 flat out, and 35.7 for 36.0 at a fixed rate. That includes the fewer misses in a shard's turn, and the cost of fingerprints and lookups.
+On an empty store nothing is cold, and one pair each gave 12.9 for 13.0 (`varied-sale`), 6.0 for 6.0 (`plain`), 13.8 for 13.7 (`large-values`), 2.2 for 2.5 (`counter`) and 44.6 for 45.4 (`mostly-reads`).
+
+**The aim is missed.** By these ratios the stage should take about 9 to 10 µs in the whole sale. [The manual](../docs/performance.md#the-whole-sale) has the runs at full size.
 
 ## What failed
 
 | Tried | Result |
 |---|---|
-| The second level only for runs of lines, and the first for single ones | 21.1 µs against 20.7 before any change. |
+| The second level only for runs of lines, and the first for single ones | No different beyond the noise, as above. One more pair gave 21.1 µs, against 20.7 with the first level alone. |
 | The program's code in huge pages | 15.1 µs against 15.1. |
 | No huge pages at all, to learn their worth | 23.5 µs against 18.3. |
 
@@ -69,6 +92,7 @@ Two clusters of three nodes ran flat out at once on the same three cores, so tha
 ## Wrong guesses
 
 - **That the hints' gain would be in the tables.** Their benchmark showed none, and most of it is in the link stage.
+- **That instructions were half of the stage.** A fifth fewer of them hardly showed in a cluster.
 - **That counting a hash had become twice as slow.** The program of 0.8.0 had LTO, and its rival had not. After 60,000 fields have expired, `HLEN` takes 1.0 to 1.1 s on 0.8.0, 1.5 to 2.8 s without LTO, and 1.2 to 1.4 s with LTO and frame pointers. The rest of the gap is not traced.
 
 ## What stands in the way
