@@ -81,7 +81,9 @@ impl Pace {
         // On busy hosts every request waits, so that no node ever has room.
         let long_ms = if is_in_debt(view, to) { OVERLOAD_WAIT_MS } else { SHORT_OF_ROOM_MS };
         let is_relief = giver_ms >= long_ms && taker_ms < giver_ms.min(OVERLOAD_WAIT_MS);
-        let part = if is_relief || has_room(view, to) { PART_WITH_ROOM } else { PART_WITHOUT_ROOM };
+        // At a high rate every node has a short queue. It is no reason to leave the load uneven.
+        let fits = if view.is_overloaded(from) { keeps_up(view, to) } else { has_room(view, to) };
+        let part = if is_relief || fits { PART_WITH_ROOM } else { PART_WITHOUT_ROOM };
         self.mean_load.is_none_or(|mean| self.taken.get(&to).is_none_or(|&it| it < mean / part))
     }
 
@@ -104,12 +106,14 @@ impl Pace {
     }
 }
 
-/// A node that has just caught up has no requests to wait, so only its debt shows that it is full.
 /// The vitals come five times as often as the load reports, and show a queue sooner.
 fn has_room(view: &View, node: NodeId) -> bool {
-    !is_in_debt(view, node)
-        && wait_of(view, node).is_none_or(|wait| wait < SHORT_OF_ROOM_MS)
-        && !view.is_overloaded(node)
+    keeps_up(view, node) && !view.is_overloaded(node)
+}
+
+/// A node that has just caught up has no requests to wait, so only its debt shows that it is full.
+fn keeps_up(view: &View, node: NodeId) -> bool {
+    !is_in_debt(view, node) && wait_of(view, node).is_none_or(|wait| wait < SHORT_OF_ROOM_MS)
 }
 
 fn is_in_debt(view: &View, node: NodeId) -> bool {

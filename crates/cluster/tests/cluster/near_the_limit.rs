@@ -242,6 +242,18 @@ fn a_node_gets_its_actives_back_in_steps_and_hardly_any_while_its_checkpoints_ar
 }
 
 #[test]
+fn a_short_queue_that_its_peers_have_too_does_not_slow_a_nodes_return() {
+    let mut world = with_ample_room(0);
+    for node in 0..4 {
+        world.delays.insert(node, Delays { queue_ms: 6, requests: 10_000, ..Delays::default() });
+    }
+    world.kill(1);
+    world.run(1_000);
+    world.start(1);
+    world.run_until(8_000, |world| world.actives_on(1) == PARTITIONS_PER_NODE);
+}
+
+#[test]
 fn a_busy_node_gets_each_step_of_its_actives_in_one_pause() {
     let mut world = World::running(3, 3_072);
     world.loads = (0..3_072).map(|id| (id, FULL_LOAD / 1_024)).collect();
