@@ -32,7 +32,14 @@ And while the returned node loaded, which involves no other node, the survivors'
 | **The port reads only the partitions that have changed.** | It had taken 0.35 ms for each map of 2,048 partitions, three times in each pause, and 16% of the control threads' time. |
 | **Waiting commands ask less often**, by the number of partitions. A node looks at each copy once for a status, not five times, and a thread of low priority encodes the map. | By arithmetic, a fifth of the polls at 4,096 partitions. Such a command ends up to 0.4 s later there. |
 | The leader sends a new map out before its controller reads it, and the controller looks reports up by hash. | In one kill the leader's own node had got the map 10 ms after the others. Not timed alone. |
+| **A short queue slows no return, if the giver has one too.** From 50,000 requests a second, a queue of 5 ms had counted as having no room. | In the model the return now ends within 8 s, and did not. Not timed alone on real nodes. |
 | **Moves between nodes without room are paced by bytes.** | 60 moves took 14 s, not 54, in different runs. [K29](bugs/k29-080-moves-without-room-are-slow.md) stays open. |
+
+With all of these, and the same day's cuts in CPU, four nodes took 300,000 writes/s through a kill and a return at a p99 of 13 ms, in one run on a quieter machine.
+Only the kill's second passed 20 ms. The node was healthy 2.7 s after its start, and had its actives 4 s later.
+
+On the full eight nodes, `b2f8874f` was healthy only after 14 s or more, against 4.5 to 6.4 s for 0.8.0. It had [longer cycles](patient-clients.md), whose waits can pass for a queue.
+On four nodes that build took 11.3 s, and its senders yielded most of the time. Cycles now stay short during a catch-up. The full size has not been run since.
 
 ## With real holds
 
@@ -64,4 +71,5 @@ On one core a node's rate halved whenever its debt reached 90 to 100%. The check
 - **A replica's death still holds an election**, so three times as many partitions pause as lost their active. Excluding it within the epoch would spare most pipelines of a large cluster.
   That needs the active's word that the remaining copies have every commit, with a count against stale words, before rule F7's witnesses shrink. It changes a safety rule, and was not built.
 - **A handover takes three Raft commits**, two of them within the pause. An active that promised the next epoch by itself would save one, but could no longer resume when the leader is lost.
+- **A sender whose queue hovers around 8 ms can yield without end**, since each dip begins its 4 s anew. Its catch-ups then get only the dips.
 - The survivors are near their limit from the kill until their extra actives have left. There 5% more CPU doubles the wait.

@@ -13,6 +13,7 @@ On a crowded machine it took 1.13 and 0.74 of a control's rate, but that control
    Tasks get half of upkeep's turns, and upkeep half of the shard, however full the budget is.
 
 These runs came before the balancer's rewrite, and before nodes that evict kept their free memory.
+With those, on a quieter machine, the control carried its 62,000 writes/s. After the restart the cluster took 0.82 of that, but with a p99 of 10 s and 47,000 refusals a second, so the backlog had not cleared.
 
 **What failed.** [Handing actives back before the catch-up has ended](../returns.md#what-did-not-pay) moved the overload to the returned node.
 
