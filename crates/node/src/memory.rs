@@ -94,9 +94,6 @@ pub(crate) struct Memory {
     is_busy: bool,
     /// The least that the process has held beyond its data, since it last did what it could.
     unavoidable: u64,
-    keeps_free_memory: bool,
-    /// What the process held after its last compaction, if that released nothing.
-    compacted_resident: u64,
     /// Counts the compactions that the shards have been asked for.
     pub compaction: u32,
     /// When the process reached the ceiling, while it is there.
@@ -178,8 +175,6 @@ impl Memory {
             logged: (0, 0),
             is_busy: false,
             unavoidable: 0,
-            keeps_free_memory: false,
-            compacted_resident: 0,
             compaction: 0,
             at_ceiling_since: None,
             next_try: 0,
@@ -355,7 +350,7 @@ impl Memory {
     /// A busy process may hold more. Giving memory back splits its huge pages, and its heap would
     /// only grow into them again (`journal/slowest-requests.md`).
     fn usual_resident(&self) -> u64 {
-        let churn = if self.is_busy || self.keeps_free_memory { self.limit / 6 } else { 0 };
+        let churn = if self.is_busy { self.limit / 6 } else { 0 };
         self.limit.saturating_add(churn + BUFFER_BYTES / 2)
     }
 
@@ -382,16 +377,7 @@ impl Memory {
         }
         let waste = resident.saturating_sub(usage.memory_bytes);
         self.unavoidable = self.unavoidable.min(waste);
-        self.compacted_resident = self.compacted_resident.min(resident);
-        // With so much data, the next writes fill the memory again. A release would only break up its
-        // huge pages, and so slow every request (`journal/table-cpu.md`).
-        self.keeps_free_memory = self.can_evict
-            && usage.data_bytes >= self.limit / 16 * EVICT_AT
-            && !self.is_at_ceiling();
-        let tolerated = match self.keeps_free_memory {
-            true => self.usual_resident().max(self.compacted_resident + resident / 32),
-            false => self.usual_resident().min(2 * usage.memory_bytes + SLACK_BYTES),
-        };
+        let tolerated = self.usual_resident().min(2 * usage.memory_bytes + SLACK_BYTES);
         let is_wasteful = (self.is_at_ceiling() && now >= self.next_try)
             || (resident > tolerated && waste > self.unavoidable + resident / 16);
         self.stage = match self.stage {
@@ -402,10 +388,6 @@ impl Memory {
             }
             Stage::Compacting if usage.compacted < self.compaction => Stage::Compacting,
             Stage::Compacting => Stage::ReleasingCompacted,
-            Stage::ReleasingCompacted if self.keeps_free_memory => {
-                self.compacted_resident = resident;
-                Stage::Idle
-            }
             Stage::ReleasingCompacted => {
                 (self.unavoidable, self.late_release) = (waste, Some(now + LATE_RELEASE_AFTER));
                 // What keeps it there may pass, so it tries again, each time after twice as long.
@@ -414,9 +396,9 @@ impl Memory {
             }
             Stage::Idle | Stage::ReleasingFreed => Stage::Idle,
         };
-        let is_due = self.late_release.take_if(|due| now >= *due).is_some()
-            || matches!(self.stage, Stage::ReleasingFreed | Stage::ReleasingCompacted);
-        (is_due && !self.keeps_free_memory) || self.is_at_ceiling()
+        self.late_release.take_if(|due| now >= *due).is_some()
+            || matches!(self.stage, Stage::ReleasingFreed | Stage::ReleasingCompacted)
+            || self.is_at_ceiling()
     }
 }
 
@@ -489,26 +471,11 @@ mod tests {
 
     #[test]
     fn a_busy_process_keeps_what_a_quiet_one_gives_back() {
-        let mut memory = Memory::new(10 * GIB, u64::MAX, false);
+        let mut memory = Memory::new(10 * GIB, u64::MAX, true);
         memory.note_logged(BUSY_BYTES, BUSY_SPAN);
         assert!(!memory.note_resident(11 * GIB, data(7 * GIB), BUSY_SPAN));
         memory.note_logged(BUSY_BYTES + MIB, 2 * BUSY_SPAN);
         assert!(memory.note_resident(11 * GIB, data(7 * GIB), 2 * BUSY_SPAN));
-    }
-
-    #[test]
-    fn a_process_that_evicts_gives_memory_back_only_at_its_ceiling_or_once_its_data_has_gone() {
-        let mut memory = Memory::new(10 * GIB, u64::MAX, true);
-        let mut note = |resident, data_bytes| {
-            let usage = Usage { data_bytes, ..data(4 * GIB) };
-            let releases = (0..100).filter(|_| memory.note_resident(resident, usage, 0)).count();
-            (releases > 0, memory.compaction)
-        };
-        assert_eq!(note(11 * GIB, 20 * GIB), (false, 0));
-        assert_eq!(note(12 * GIB, 20 * GIB), (false, 1), "it compacts, so as not to grow");
-        assert_eq!(note(12 * GIB + 512 * MIB, 20 * GIB), (false, 2));
-        assert_eq!(note(12 * GIB + 512 * MIB, 4 * GIB), (true, 3));
-        assert!(note(13 * GIB, 20 * GIB).0);
     }
 
     #[test]
