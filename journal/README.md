@@ -88,6 +88,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [slowest-requests](slowest-requests.md) | Upkeep yields to requests, workers keep to their cores, and why cycles are spaced no further |
 | | [sizes](sizes.md) | A change says how much the data grows, so no copy reads a key for its size |
 | | [eviction](eviction.md) | Sold seats and replicas' items leave memory before holds and keys in use |
+| | [real-holds](real-holds.md) | Where the time goes with the customer's holds, what each step gained, and what stands in the way |
 | | [fingerprints](fingerprints.md) | Evicted holds are confirmed and released with no read |
 | | [upkeep-cpu](upkeep-cpu.md) | Eviction reads each item once, and what did not make rounds cheaper |
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
@@ -110,7 +111,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [admission](admission.md) | One list of reasons to wait, and four ways in which overload fed itself |
 | | [threads](threads.md), [pacing](pacing.md) | What that replaced: lent tables, and pauses between turns |
 | | [slow-requests](slow-requests.md) | Interrupts, page faults and handbacks: where the tail came from |
-| | [table-cpu](table-cpu.md) | Hints into the second level of the cache, keeping huge pages, and decoding a change once |
+| | [table-cpu](table-cpu.md) | Hints into the second level of the cache, the worth of huge pages, and decoding a change once |
 | | [table-misses](table-misses.md) | Slabs for small items, prefetched filters, and paced eviction |
 | | [cold-connections](cold-connections.md) | The port prefetches connections; one hot key; every workload beside 0.7.0 |
 | | [tables](tables.md) | Shared items in copy-on-write pages, and the allocator |

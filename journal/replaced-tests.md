@@ -418,3 +418,22 @@ The expected failure beside it demanded the opposite of the same set-up. Now the
 ## The pace of moves without room
 
 `moves_go_slowly_between_nodes_whose_requests_wait_and_still_end` demanded that 40 copies of 1,000 bytes take over 8 s, which was [K29](bugs/k29-080-moves-without-room-are-slow.md) itself. It is now `large_moves_go_slowly…`, with copies of 4 MiB and the same bounds.
+
+## A second reading of those
+
+Another model compared `b84861e8` with `ca2fc497`, and ran nothing.
+
+| Test | As strict? | What it no longer catches |
+|---|---|---|
+| `in_an_overload_a_node_that_stays_far_behind_sheds_only_once_a_peer_has_room` | **Looser** | The end is now a wait under 100 ms, where it was under 10 ms, and the journal does not say so: a relief that leaves 10 to 99 ms passes. The old case of a node that carries *less* than its peers is gone. Stricter on who takes the load, and 36 s of stillness on one node. |
+| `a_node_whose_changes_queue_for_lack_of_cpu_sheds_no_more_than_its_peers_can_carry` | **Looser** | The bound (over half is kept) is the same, but the old test demanded that the wait fall under 10 ms within 12 s, and checked the bound then. The new one demands only a low weight, and checks 1 s later. A relief that never ends the queue, or that goes on to shed everything after that second, passes. It never looks at the peers, in spite of its name. |
+| `equal_machines_on_busy_hosts_keep_their_actives_if_none_has_room`, `the_busiest_of_equal_machines…` | **Looser**, as the journal admits | Four capacities (90 to 130) became one (80), with two seeds. The second test is at 150 and bounds no handovers. Neither bounds churn from 90 to 130%, where the journal itself shows 173 handovers for 34, and more late seconds in the second minute. |
+| `hot_partitions_on_two_nodes_are_spread_and_come_home_when_they_cool` | Same assertions, narrower case | Only overloaded nodes must spread now. That drops a behaviour (H20) on purpose. |
+| `scans_that_never_end_do_not_keep_load_uneven` | **Looser; no evidence of a fix** | The capacity makes requests wait, and the old failure was "nothing is lent until requests wait". So the test flipped because its trigger was removed. The journal admits that. |
+| `after_an_overdue_request_the_port_refuses_a_late_backlog_by_itself` | Same assertions (all 20,000 refused, none applied), stronger trigger | A backlog after a *partly* refused window. The twin demands the opposite for 1 refusal then 4,095 served, and is stricter than its old self (all in order, not any). No test of the two has the last answer refused after served ones. The change is justified: the two old tests contradicted each other. |
+| `a_long_reply_that_is_still_on_its_way_after_a_move_is_awaited`, `a_long_reply_that_is_not_kept…` | As strict | One added `forget_replies()` each restores the old premise. The assertions are the same. |
+| `a_watch_that_a_shortage_has_left_in_doubt_is_refused_and_not_failed` | **A weaker demand** | The old one wanted the watch to *stand*; this accepts `EXECABORT`. It does pin "no false nil, nothing applied", and a true nil. It lost the check that the watch stands before the purge, so a port that refused every such watch would pass it. |
+| `a_gateway_that_reaches_only_an_empty_site_sells_nothing_there` | As strict for a wholly empty site | It demands the refusal by its text, and no longer tries a sale. Its second half shows that one key on the replacement site lifts the guard, and the sold seat is not asked for then: the double sale is still possible there. |
+| `tail_warns…`, `a_backup_warns_of_keys_that_mend_gave_up` | Stricter | Nothing. They also demand no second warning. |
+| `a_partition_that_is_mended_while_it_unpacks…` | Stricter | Nothing. Any answer but an error fails, also after a restart. |
+| `a_recovered_site_that_was_promoted_last_is_not_outranked` | Stricter on the outcome | It has an operator's second `promote`, and does not try a sale at `first` between the refused `lost` and that. Both sites may sell in that time, unnoticed. |

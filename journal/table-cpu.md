@@ -38,7 +38,8 @@ Two findings lay outside the tables, and help every stage.
 **The first level of the cache drops hints.** Lines that had been prefetched still missed. An [earlier entry](tables.md#the-cost-of-an-on-sale-write) guessed as much, and used reads. Hints into the second level are better still.
 
 **A release of free memory cost 15% of all CPU, and saved nothing at the peak.** It splits each huge page that has a free 64 KiB. One release of 150 MiB split 690, and they stayed split through the sale. It came a few seconds after any heavy load.
-Now a node whose data is over half of its limit keeps its free memory, since its next writes need that again. It compacts as before, and still releases from 128 MiB below the ceiling. The cost is that such a node may stay there when it is idle. Before, it fell to the limit plus 192 MiB. The documented bound is the same.
+In `31b6473e`, a node whose data is over half of its limit kept its free memory, since its next writes need that again. It released only from 128 MiB below the ceiling, and so could stay there when idle, where it had fallen to the limit plus 192 MiB.
+**That is reverted** (`0fdd7836`). [At full size](real-holds.md#each-step) nodes came near the ceiling anyway, kept 41 to 98% in huge pages, and gained 3% at most. And a server [refused writes at its ceiling](bugs/new-writes-are-refused-at-the-ceiling.md), which less slack can only make likelier.
 
 ## Each change by itself
 

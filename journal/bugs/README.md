@@ -13,6 +13,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. That gives up its later edits of hashes and collections too, and rarely the whole copy. [More](k01-080-damage-costs-later-writes.md)
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
+- A gateway that reaches only a site that was deployed anew, and has been written to, sells the other site's seats again. [More](new-gateway-reaches-only-an-empty-site.md)
 - A sharded subscriber can miss a gateway's first messages in silence, if that dies together with a node that was cut off just before their link. [More](new-first-sharded-message-dies-unnoticed.md)
 - A planned stop cuts a pipeline whose sender pauses for 250 ms. redis-py then repeats its first part, unless it is a transaction. [More](new-stop-cuts-a-pipeline.md)
 - A late change of users can undo a later one if its client's close is lost. Subscribers and removed nodes can go by old rules for a while. [More](../one-order-of-rules.md#what-is-left)
@@ -97,7 +98,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - Old deadlines on disk can delay the `expired` events of other keys by some seconds.
 - A boot record on a disk that hangs blocks the node's links. Keep it in memory.
 - A failover under heavy load [can pass 1 s](../earlier-performance.md#through-a-rebalance-and-a-crash) on nodes with no cores to spare. [More](../warm-replicas.md)
-- Offered three times its rate while short of memory, a cluster kept 60% of it, and a light client's slot had no write for 4 s. [More](../overload.md#what-is-left)
+- Offered three times its rate, or a million resent requests, nodes of two cores kept 52 to 60% of it, and a slot had no write for up to 6 s. It has no test. [More](../real-holds.md#other-loads)
+- A node whose process is at its memory ceiling can refuse writes for most of a minute. It has no test. [More](new-writes-are-refused-at-the-ceiling.md)
 - Flat out, with no fault, two on-sales of three had `TRYAGAIN`, and one lost connections. Checkpoints fall behind, and a slow verdict follows. It has no test. [More](new-flat-out-sale-has-errors.md)
 - With 4,096 partitions and a `memory_limit` of 128 MiB, small runs' indexes can take two thirds of it under load, and the rate falls to a third. [More](y04-dead-indexes-fill-the-memory.md)
 - If its machine becomes overloaded after `demo` has chosen its rate, the rebalance can last as long as the overload, and client errors then fail the demo. [More](new-demo-blames-loans-on-moves.md)
@@ -523,7 +525,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A planned stop cuts a pipeline, and redis-py repeats its first part](new-stop-cuts-a-pipeline.md) |
 | 1 | Fixed | [Two switchovers to different standbys leave two sites selling](new-two-switchovers-leave-two-sellers.md) |
 | 1 | Fixed | [`flush` deleted a hash that was written after it began](new-flush-deletes-a-written-hash.md) |
-| 1 | Fixed | [A gateway that reaches only an empty site sells there](new-gateway-reaches-only-an-empty-site.md) |
+| 1 | Partly fixed | [A gateway that reaches only an empty site sells there](new-gateway-reaches-only-an-empty-site.md) |
 | 1 | Fixed | [A partition that is mended while it unpacks sells half a snapshot](new-mend-while-a-promoted-site-unpacks.md) |
 | 1 | Fixed | [A recovered site that was promoted last is outranked](new-recovered-site-is-outranked.md) |
 | 2 | Fixed | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
@@ -689,6 +691,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [After a failover, `import` and `restore` cannot count the keys](new-import-cannot-count-after-a-move.md) |
 | 2 | Fixed | [`tail` and backups take a lossy `mend` with no warning](new-tail-and-backups-take-a-mend.md) |
 | 2 | Fixed | [A watch of an absent key fails with no change while memory or disk is short](new-watch-fails-when-memory-is-short.md) |
+| 2 | Fixed | [After one full moment, the write budget refuses most writes for good](k28-080-the-budgets-line-never-ends.md) |
+| 2 | Open | [A flat-out sale has errors with no fault](new-flat-out-sale-has-errors.md) |
 | 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Fixed | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
@@ -793,3 +797,4 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [`status` advises a `vouch` that is refused, or does nothing](y87-status-advises-a-useless-vouch.md) |
 | 3 | Open | [The backup at a standby grows without bound](new-standbys-backup-grows.md) |
 | 3 | Fixed | [An edit of any user refuses Celery's watch](new-edit-refuses-celerys-watch.md) |
+| 3 | Partly fixed | [Actives move back and forth, and scans upset the balancer](k60-080-actives-move-back-and-forth.md) |

@@ -1,6 +1,6 @@
 # A gateway that reaches only an empty site sells there
 
-Rank 1. Fixed.
+Rank 1. Partly fixed.
 
 A lost site is deployed anew at its old addresses. A gateway that lists both sites starts before `standby follow`, while the site that sells does not answer. It sells every seat again, until it sees the other site.
 
@@ -13,3 +13,5 @@ A lost site is deployed anew at its old addresses. A gateway that lists both sit
 **Test.** `a_gateway_that_reaches_only_an_empty_site_sells_nothing_there`, which was expected to fail before.
 
 **Cost.** The first gateway of a new store waits while a seed is down that the map knows by another name. It says which. An empty site still sells to clients that are given only its addresses.
+
+**What is left.** One key at the new site lifts the guard, and the gateway then sells there. The test shows that it starts, but none expects the double sale.
