@@ -437,3 +437,21 @@ Another model compared `b84861e8` with `ca2fc497`, and ran nothing.
 | `tail_warns…`, `a_backup_warns_of_keys_that_mend_gave_up` | Stricter | Nothing. They also demand no second warning. |
 | `a_partition_that_is_mended_while_it_unpacks…` | Stricter | Nothing. Any answer but an error fails, also after a restart. |
 | `a_recovered_site_that_was_promoted_last_is_not_outranked` | Stricter on the outcome | It has an operator's second `promote`, and does not try a sale at `first` between the refused `lost` and that. Both sites may sell in that time, unnoticed. |
+
+## A second reading of the others
+
+A third model compared `b84861e8` with `0fdd7836`, and ran nothing. It also read the collectors' code, and found no way for a request to go by a reading or map from before it came.
+
+| Test | As strict? | What it no longer catches |
+|---|---|---|
+| The simulator's check of T2 | As strict in two thirds of the seeds. **Looser, by design**, in the third that shares rounds | A member now counts if *any* frame of its reached the collector between the request and the passing on. So a collector that passes on an old answer is not caught while that member sends it anything. The old check had the same blind spot on direct links. Only `a_round_from_before_the_question_is_not_passed_on` aims at it. A node that hears of no majority, even through collectors, is still caught. |
+| `large_moves_go_slowly…` | Same bounds, **narrower case** | Small copies that are not paced at all. Their test has only an upper bound, so the least charge of 256 KiB could go unnoticed by both. |
+| `evicting.rs`, both tests | As strict | Nothing. They pin the exact order and count, with the new stage `Hints`. |
+| `memory.rs`: `keys_in_use_stay_while…` | **Slightly looser** | Its "must not evict all" cases now also accept the new answer `Unused`. So actives could lose their unused holds too early (at 9/16 of the limit, or while cheap evictions remain), and it would pass. They should demand `WithoutDeadlines`. The higher mark for `All` is pinned on both sides. |
+| `memory.rs`: `eviction_hurries…` | As strict, for a later mark | At 11/16 it tries 0 and 3 sixteenths unwritten, so `LEAST_ROUND` could be 1 or 2. |
+| `half_of_a_nodes_load_leaves…`, `a_busy_node_sheds_its_heavy…`, `only_a_node_that_cannot_keep_up…` | Same assertions, **less product under them** | The test's own helper now works out how much the node keeps and whether it is weak, and gives every peer ample room. A wrong amount from the product is not caught here. |
+| `a_node_that_no_gateway_has_reached…` | Stricter (it was an expected failure), narrower case | It first waits for cluster version 4. The loss before then, as in a rolling upgrade, is untested, and the bug's note does not name it. |
+| `testing/mutations/cluster.toml` | Not comparable | Eleven named mutations of the old balancer are gone, and 23 names are new. I did not match them up. The journal admits that two new rules have none. |
+| The standby simulation's "promoted last", `queue_faults.py`'s balancer, `a_wake_for_a_job_that_another_has_popped…` | Stricter | Nothing. |
+
+`keys_in_use_stay_while…` now demands the exact level in each case.

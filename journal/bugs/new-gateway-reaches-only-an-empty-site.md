@@ -14,4 +14,4 @@ A lost site is deployed anew at its old addresses. A gateway that lists both sit
 
 **Cost.** The first gateway of a new store waits while a seed is down that the map knows by another name. It says which. An empty site still sells to clients that are given only its addresses.
 
-**What is left.** One key at the new site lifts the guard, and the gateway then sells there. The test shows that it starts, but none expects the double sale.
+**What is left.** One key at the new site lifts the guard, and the gateway then sells there. `a_gateway_that_reaches_only_a_new_site_with_a_key_sells_no_seat_again` is expected to fail.

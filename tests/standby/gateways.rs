@@ -96,8 +96,8 @@ fn a_gateway_does_not_choose_between_unrelated_clusters() {
     assert_eq!(gateway.wire().call("SET seat bob NX GET"), "ada");
 }
 
-#[test]
-fn a_gateway_that_reaches_only_an_empty_site_sells_nothing_there() {
+/// A lost site that was deployed anew, and its promoted standby, which has a sale and is down.
+fn new_site_and_silent_seller() -> (Rig, Rig) {
     let (mut lost, mut seller) = start_both(setup(1), setup(1));
     lost.say("SET seat ada");
     let follower = follow(&lost, &seller);
@@ -111,10 +111,26 @@ fn a_gateway_that_reaches_only_an_empty_site_sells_nothing_there() {
     lost.cluster.issue_token().unwrap();
     lost.start_all();
     seller.cluster.kill(0).unwrap();
+    (lost, seller)
+}
+
+#[test]
+fn a_gateway_that_reaches_only_an_empty_site_sells_nothing_there() {
+    let (lost, seller) = new_site_and_silent_seller();
     assert_waits(&lost, &seller, "the cluster that answers is empty");
 
     // A store that is in use may have a dead node's old address among its seeds.
     lost.disconnect();
     lost.say("SET shop open");
     assert_eq!(gateway_of(&lost, &seller).wire().call("GET shop"), "open");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_gateway_that_reaches_only_a_new_site_with_a_key_sells_no_seat_again() {
+    let (lost, seller) = new_site_and_silent_seller();
+    lost.disconnect();
+    lost.say("SET shop open");
+    let answer = gateway_of(&lost, &seller).wire().call("SET seat bob NX");
+    assert_ne!(answer, "OK", "known bug: the seat was sold twice");
 }

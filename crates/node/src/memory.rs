@@ -419,15 +419,15 @@ mod tests {
     #[test]
     fn keys_in_use_stay_while_unwritten_or_unused_ones_fill_the_memory() {
         let memory = Memory::new(16 * GIB, u64::MAX, true);
-        let evicts_all = |held, unwritten, has_cheap_evictions| {
+        let eviction = |(held, unwritten, has_cheap_evictions)| {
             let usage =
                 Usage { unwritten_bytes: unwritten * GIB, has_cheap_evictions, ..data(held * GIB) };
-            memory.eviction(usage) == Some(Eviction::All)
+            memory.eviction(usage).unwrap()
         };
-        assert!(evicts_all(12, 2, false) && !evicts_all(12, 3, false));
-        let usage = Usage { unwritten_bytes: 2 * GIB, ..data(10 * GIB) };
-        assert_eq!(memory.eviction(usage), Some(Eviction::Unused));
-        assert!(!evicts_all(9, 0, false) && !evicts_all(16, 9, false) && !evicts_all(14, 0, true));
+        assert_eq!(eviction((12, 2, false)), Eviction::All);
+        assert_eq!([(12, 3, false), (10, 2, false)].map(eviction), [Eviction::Unused; 2]);
+        let roomy = [(9, 0, false), (16, 9, false), (14, 0, true)];
+        assert_eq!(roomy.map(eviction), [Eviction::WithoutDeadlines; 3]);
     }
 
     #[test]
