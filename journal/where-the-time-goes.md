@@ -275,3 +275,8 @@ The hosts stole 11% of the time, against 17%, so not all of that gain is the cod
 | Lost seconds | 2.45 | 1.99 | 2.64 | 11.48 | 10.71 |
 
 Three quarters of the loss came after the kill. The busiest survivors then led 120,000 writes/s, while the returned server and one with 30% stolen led about 40,000.
+
+## Real holds in 2 GiB, and a dark zone
+
+The question, written before borrowing: with fingerprints of holds and cheaper reads, do eight 8-core servers with 2 GiB each now hold 700,000 writes/s with holds of 5 to 10 minutes, and what does a dark zone of three cost them? How far are they from the bare path, and from 0.8.0, on the same machines?
+One 32-core machine holds half of that sale on three cores a node, with no network and its files in memory. The smallest cluster that answers it is the customer's: eight 8-core servers, with eight 4-core load machines.
