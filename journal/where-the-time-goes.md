@@ -280,3 +280,5 @@ Three quarters of the loss came after the kill. The busiest survivors then led 1
 
 The question, written before borrowing: with fingerprints of holds and cheaper reads, do eight 8-core servers with 2 GiB each now hold 700,000 writes/s with holds of 5 to 10 minutes, and what does a dark zone of three cost them? How far are they from the bare path, and from 0.8.0, on the same machines?
 One 32-core machine holds half of that sale on three cores a node, with no network and its files in memory. The smallest cluster that answers it is the customer's: eight 8-core servers, with eight 4-core load machines.
+
+A second question, written before its run: after the zone's return the small rack refused writes for want of memory, in both runs. Does that loss go away with 4 GiB a node?
