@@ -282,3 +282,133 @@ The question, written before borrowing: with fingerprints of holds and cheaper r
 One 32-core machine holds half of that sale on three cores a node, with no network and its files in memory. The smallest cluster that answers it is the customer's: eight 8-core servers, with eight 4-core load machines.
 
 A second question, written before its run: after the zone's return the small rack refused writes for want of memory, in both runs. Does that loss go away with 4 GiB a node?
+
+**With no fault, they now hold the rate.** Moves, a kill and a drain cost 2.3 seconds in all. **A dark zone still costs 68 to 85 seconds with 2 GiB, and 2.3 with 4 GiB.** No second of any sale had a p99 within 20 ms, and the bare path's p99 was 35 to 44 ms.
+
+### How it was run
+
+The program is `ca2fc497`, built without link-time optimisation. 0.8.0 is the release, which has it, so the comparison of CPU favours 0.8.0.
+As before, there are 4,096 partitions in racks of 3, 3 and 2, with TLS for clients and between the nodes, and real disks. An idle round trip takes 2 ms, through tunnels on the servers' own cores. Such machines' speeds differ by up to a factor of 2.
+
+Each run has a fresh cluster and 2 million sold seats. Each load machine runs this, with the new program:
+
+```sh
+braidstream bench --node HOST:7000 --rate 87500 --pace-us 1000 --threads 2 --connections 2 --pipeline 4096 --no-lag-probes \
+  --hold-seconds 300..600 --shift-every 20 --sold-seats 250000 --read-back 2 --duration 220 --start-at UNIX_TIME --json part.json
+```
+
+From 109 s to 139 s, the rack of servers 1, 4 and 7 is cut off from everything, the clients included. Every answer was checked, and 2% of the keys were read back. **No answer was wrong, and no node died.** The machines took 38 core-hours.
+
+### All the runs, in order
+
+| | Thousand writes/s | Lost seconds: before the cut / dark / back | p50 / p99 from 60 to 109 s, ms | CPU for a write then, µs | Longest that a slot had no write, s | Stolen, % |
+|---|---|---|---|---|---|---|
+| New, 2 GiB | 679 | 5.8 / 25.1 / 60.4 | 31 / 118 | 40 | 36 | 8 |
+| The bare path, for 20 s | 699 | 0.00 | 13 / 35 | 7.9 | 0.1 | 6 |
+| 0.8.0, 2 GiB | 595 | 55.0 / 29.6 / 73.7 | 918 / 9,634 | 57 | 48 | 4 |
+| New, 2 GiB | 687 | 0.2 / 15.9 / 51.7 | 25 / 56 | 38 | 36 | 4 |
+| New, 2 GiB, with moves, a kill and a drain in place of the cut | 699 | 2.3 in all | See below | | 1.1 | 4 |
+| New, 4 GiB | 699 | 1.5 / 1.4 / 0.9 | 29 / 127 | 38 | 1.7 | 6 |
+| The bare path, for 20 s | 699 | 0.01 | 13 / 44 | 7.6 | 0.1 | 8 |
+
+The bare path's figures are of its whole run. It takes plain SETs without TLS, and only parses, replicates, syncs and answers. The tunnels took a fifth of the cores under it too.
+
+It is the measured [limit](#the-limit) of these machines. **A calm request takes about twice its median, and a write five times its CPU.** The sale itself could lose no seconds. A server's disk writes 100 MB/s against a least of 64, and its links send 34 against 32.
+
+From 60 to 100 s, 0.8.0 read 0.27 blocks a write, and the new program 0.01. So 0.8.0 fell behind within a minute, as it had before. Of the new program's 38 µs, the workers have 29, the checkpoints 5 and the log 3.
+In the first 30 s, before blocks matter, it was no quicker than 0.8.0: the median of each 10 s was 24 to 27 ms in the second run, against 20 to 28.
+
+### The dark zone, with 2 GiB
+
+This is the second run, the better of the two. The means of the dark phase include the three servers that were cut off, and were idle.
+
+| | first, 60 s | calm, 49 s | dark, 31 s | back, 80 s |
+|---|---|---|---|---|
+| Settled after, s: half / 90% / last | 0 / 33 / 33 | 0 / 30 / 30 | 30 / 30 / 30 | 79 / 79 / 79 |
+| The last server | 3 | 3 | 3 | 2 |
+| Cores, %: computing / kernel / network and others / stolen / idle | 29 / 9 / 18 / 5 / 40 | 35 / 8 / 19 / 4 / 35 | 32 / 8 / 12 / 2 / 46 | 45 / 12 / 14 / 5 / 24 |
+| Threads waiting for a core, cores | 1.5 | 2.1 | 2.5 | 3.3 |
+| The node's CPU for a write, µs | 35 | 38 | 37 | 53 |
+| Disk busy, % | 31 | 32 | 45 | 47 |
+| Disk written, MB/s | 98 | 105 | 103 | 105 |
+| Links sent, MB/s | 35 | 34 | 16 | 37 |
+| Mean sync, ms | 0.8 | 0.7 | 1.2 | 1.2 |
+| A link's worst round trip in 15 s, median, ms | 14 | 15 | 43 | 44 |
+| Mean wait in the node, ms | 20 | 20 | 110 | 198 |
+| Thousand writes/s | 700 | 700 | 684 | 670 |
+| Answers: p50 / p99, ms | 25 / 73 | 25 / 56 | 100 / 803 | 528 / 11272 |
+| Lost seconds | 0.18 | 0.01 | 15.86 | 51.74 |
+
+| | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|---|
+| Thousand writes/s | 92 | 64 | 100 | 94 | 68 | 85 | 95 | 86 |
+| Busiest thread, % of a core | worker 44 | checkpoint 32 | checkpoint 45 | worker 48 | checkpoint 36 | checkpoint 43 | worker 42 | checkpoint 40 |
+| Cores, %: computing / kernel / network and others / stolen / idle | 41 / 11 / 16 / 7 / 26 | 27 / 8 / 13 / 9 / 43 | 43 / 11 / 16 / 2 / 29 | 42 / 10 / 20 / 2 / 26 | 33 / 9 / 17 / 2 / 39 | 40 / 10 / 15 / 1 / 34 | 36 / 10 / 16 / 10 / 28 | 35 / 8 / 17 / 1 / 39 |
+| Threads waiting for a core, cores | 2.9 | 1.9 | 2.6 | 3.4 | 2.5 | 2.0 | 2.8 | 2.3 |
+| The node's CPU for a write, µs | 44 | 43 | 42 | 44 | 49 | 46 | 38 | 40 |
+| Disk busy, % | 43 | 32 | 47 | 37 | 32 | 47 | 41 | 34 |
+| Disk written, MB/s | 85 | 98 | 134 | 85 | 98 | 138 | 88 | 101 |
+| Links sent, MB/s | 34 | 25 | 38 | 35 | 26 | 33 | 37 | 33 |
+| Mean sync, ms | 1.2 | 0.7 | 0.9 | 1.0 | 0.9 | 0.8 | 1.0 | 0.7 |
+| A link's worst round trip in 15 s, median, ms | 29 | 19 | 24 | 21 | 22 | 23 | 25 | 20 |
+| Mean wait in the node, ms | 148 | 55 | 133 | 100 | 48 | 121 | 88 | 55 |
+
+### The dark zone, with 4 GiB
+
+| | first, 60 s | calm, 49 s | dark, 31 s | back, 80 s |
+|---|---|---|---|---|
+| Settled after, s: half / 90% / last | 0 / 53 / 53 | 43 / 48 / 48 | 30 / 30 / 30 | 74 / 78 / 78 |
+| The last server | 1 | 3 | 6 | 5 |
+| Cores, %: computing / kernel / network and others / stolen / idle | 28 / 9 / 19 / 6 / 38 | 34 / 8 / 18 / 7 / 32 | 28 / 7 / 12 / 2 / 51 | 37 / 9 / 19 / 5 / 29 |
+| Threads waiting for a core, cores | 1.5 | 2.5 | 2.0 | 3.1 |
+| The node's CPU for a write, µs | 34 | 38 | 32 | 42 |
+| Disk busy, % | 33 | 35 | 35 | 38 |
+| Disk written, MB/s | 89 | 97 | 73 | 108 |
+| Links sent, MB/s | 35 | 33 | 17 | 39 |
+| Mean sync, ms | 0.8 | 0.9 | 0.8 | 0.9 |
+| A link's worst round trip in 15 s, median, ms | 13 | 21 | 24 | 23 |
+| Mean wait in the node, ms | 21 | 27 | 35 | 28 |
+| Thousand writes/s | 700 | 700 | 694 | 701 |
+| Answers: p50 / p99, ms | 24 / 95 | 29 / 127 | 34 / 342 | 30 / 106 |
+| Lost seconds | 0.49 | 1.03 | 1.38 | 0.91 |
+
+### Moves, a kill and a drain, with 2 GiB
+
+The faults have the times of [the first runs](#method), in a sale of 180 s. The 300 moves took 58 s, so they overlapped the kill, and the drain took 15 s.
+
+| | first, 70 s | moves, 30 s | kill, 50 s | drain, 30 s |
+|---|---|---|---|---|
+| Settled after, s: half / 90% / last | 10 / 41 / 41 | 25 / 29 / 29 | 33 / 45 / 45 | 11 / 14 / 15 |
+| The last server | 3 | 5 | 0 | 1 |
+| Cores, %: computing / kernel / network and others / stolen / idle | 29 / 8 / 19 / 5 / 39 | 36 / 8 / 19 / 4 / 33 | 37 / 9 / 18 / 3 / 32 | 40 / 10 / 19 / 4 / 27 |
+| Threads waiting for a core, cores | 1.5 | 2.7 | 2.9 | 3.4 |
+| The node's CPU for a write, µs | 35 | 40 | 42 | 45 |
+| Disk busy, % | 31 | 33 | 40 | 49 |
+| Disk written, MB/s | 98 | 107 | 103 | 109 |
+| Links sent, MB/s | 35 | 35 | 33 | 33 |
+| Mean sync, ms | 0.8 | 0.7 | 0.8 | 0.9 |
+| A link's worst round trip in 15 s, median, ms | 13 | 21 | 16 | 22 |
+| Mean wait in the node, ms | 20 | 24 | 27 | 36 |
+| Thousand writes/s | 700 | 700 | 700 | 697 |
+| Answers: p50 / p99, ms | 25 / 58 | 27 / 84 | 29 / 101 | 33 / 258 |
+| Lost seconds | 0.04 | 0.17 | 0.52 | 1.57 |
+
+### Why the last were last
+
+1. **In the dark, five servers do the work of eight, and their new actives are cold.** With 2 GiB the cluster read 0.18 and 0.25 blocks a write, and with 4 GiB 0.09. The busiest led 160,000 to 200,000 writes/s. With 2 GiB, p50 rose to 100 and 406 ms.
+2. **The return cost more than the dark, because the small rack waited for memory.** Servers 2 and 5 hold 2,048 copies each, against 1,365. They were the slowest to answer: their slots had waits of 28 and 29 s.
+   From about 150 s, server 2 stayed at 2.9 GiB resident, near its bound of 3.1, though it counted only 1.2 to 1.6 GiB of data. Its indexes took 0.5 to 0.7 GiB of that. It refused up to 3,500 writes a second that had waited for room, and read about 0.6 blocks for each that it took.
+   So it fell from 160,000 writes/s to as few as 37,000, while a quarter of its cores was idle. These two servers had 74% of all such refusals in each run. 0.8.0 had none, but it had long fallen behind by then.
+   Neither run was healthy at its end, 80 s after the return. We did not find out what the rest of the resident memory holds.
+3. **With 4 GiB, that was gone.** No write waited for memory until it was refused, and the cluster read 0.03 blocks a write after the return. Nearly all actives were in step within 20 s.
+   More memory removes both the waits and the reads, so this run does not tell them apart. It is one run, and its hosts stole about as much as in the other two.
+4. **Slower machines explain the first run's calm loss.** Its hosts withheld 25 to 53% of servers 0 and 5 for the first 90 s, and the others took most of their actives.
+5. **In calm seconds, requests mostly wait.** A third of the cores is idle, and on average no thread is much over half busy. The bare path shows that 13 ms of the median's 25 are the machines'.
+
+### What was not measured
+
+- **No hold reached its end.** The disks allow about 220 s, and holds last 300 s at the least. So this is the sale's first 220 s, in which buyers hold, confirm and release. Expiry at this size is unmeasured, and the indexes were still growing.
+- The data is not at full size: 9 to 16 GiB a server, against the customer's 200 GB. The fill was too short for a table.
+- 0.8.0 ran once, and so did the new program with 4 GiB and with the smaller faults. We have no run with 3 GiB, or with even racks.
+- The zones had no delay between them beyond the 2 ms, and `verify` was not run.
+- The changes after `ca2fc497` are not in these figures, and some of them concern lookups, returns and free memory.
