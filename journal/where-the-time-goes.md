@@ -374,7 +374,7 @@ This is the second run, the better of the two. The means of the dark phase inclu
 
 ### Moves, a kill and a drain, with 2 GiB
 
-The faults have the times of [the first runs](#method), in a sale of 180 s. The 300 moves took 58 s, so they overlapped the kill, and the drain took 15 s.
+The faults have the times of [the first runs](#method), in a sale of 180 s. The 300 moves took 58 s, so they overlapped the kill, and the drain took 15 s. After the kill, `status` never called the cluster healthy. At the end it named one overloaded server.
 
 | | first, 70 s | moves, 30 s | kill, 50 s | drain, 30 s |
 |---|---|---|---|---|
@@ -398,7 +398,7 @@ The faults have the times of [the first runs](#method), in a sale of 180 s. The 
 1. **In the dark, five servers do the work of eight, and their new actives are cold.** With 2 GiB the cluster read 0.18 and 0.25 blocks a write, and with 4 GiB 0.09. The busiest led 160,000 to 200,000 writes/s. With 2 GiB, p50 rose to 100 and 406 ms.
 2. **The return cost more than the dark, because the small rack waited for memory.** Servers 2 and 5 hold 2,048 copies each, against 1,365. They were the slowest to answer: their slots had waits of 28 and 29 s.
    From about 150 s, server 2 stayed at 2.9 GiB resident, near its bound of 3.1, though it counted only 1.2 to 1.6 GiB of data. Its indexes took 0.5 to 0.7 GiB of that. It refused up to 3,500 writes a second that had waited for room, and read about 0.6 blocks for each that it took.
-   So it fell from 160,000 writes/s to as few as 37,000, while a quarter of its cores was idle. These two servers had 74% of all such refusals in each run. 0.8.0 had none, but it had long fallen behind by then.
+   So it fell from 160,000 writes/s to as few as 37,000, while a quarter of its cores was idle. These two servers had 79% and 74% of all such refusals in the two runs. 0.8.0 had none, but it had long fallen behind by then.
    Neither run was healthy at its end, 80 s after the return. We did not find out what the rest of the resident memory holds.
 3. **With 4 GiB, that was gone.** No write waited for memory until it was refused, and the cluster read 0.03 blocks a write after the return. Nearly all actives were in step within 20 s.
    More memory removes both the waits and the reads, so this run does not tell them apart. It is one run, and its hosts stole about as much as in the other two.
@@ -408,7 +408,7 @@ The faults have the times of [the first runs](#method), in a sale of 180 s. The 
 ### What was not measured
 
 - **No hold reached its end.** The disks allow about 220 s, and holds last 300 s at the least. So this is the sale's first 220 s, in which buyers hold, confirm and release. Expiry at this size is unmeasured, and the indexes were still growing.
-- The data is not at full size: 9 to 16 GiB a server, against the customer's 200 GB. The fill was too short for a table.
+- The data is not at full size: 8 to 16 GiB a server, against the customer's 200 GB. The fill was too short for a table.
 - 0.8.0 ran once, and so did the new program with 4 GiB and with the smaller faults. We have no run with 3 GiB, or with even racks.
 - The zones had no delay between them beyond the 2 ms, and `verify` was not run.
 - The changes after `ca2fc497` are not in these figures, and some of them concern lookups, returns and free memory.
