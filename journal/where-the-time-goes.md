@@ -400,7 +400,7 @@ The faults have the times of [the first runs](#method), in a sale of 180 s. The 
    From about 150 s, server 2 stayed at 2.9 GiB resident, near its bound of 3.1, though it counted only 1.2 to 1.6 GiB of data. Its indexes took 0.5 to 0.7 GiB of that. It refused up to 3,500 writes a second that had waited for room, and read about 0.6 blocks for each that it took.
    So it fell from 160,000 writes/s to as few as 37,000, while a quarter of its cores was idle. These two servers had 79% and 74% of all such refusals in the two runs. 0.8.0 had none, but it had long fallen behind by then.
    Neither run was healthy at its end, 80 s after the return. We did not find out what the rest of the resident memory holds.
-3. **With 4 GiB, that was gone.** No write waited for memory until it was refused, and the cluster read 0.03 blocks a write after the return. Nearly all actives were in step within 20 s.
+3. **With 4 GiB, that was gone.** No write waited for memory until it was refused, and the cluster read 0.03 blocks a write after the return. Nearly all actives were in step within 20 s. But `status` never called this cluster healthy again either, and at the end it named server 2 as overloaded.
    More memory removes both the waits and the reads, so this run does not tell them apart. It is one run, and its hosts stole about as much as in the other two.
 4. **Slower machines explain the first run's calm loss.** Its hosts withheld 25 to 53% of servers 0 and 5 for the first 90 s, and the others took most of their actives.
 5. **In calm seconds, requests mostly wait.** A third of the cores is idle, and on average no thread is much over half busy. The bare path shows that 13 ms of the median's 25 are the machines'.
