@@ -21,8 +21,6 @@ pub(super) struct Balancer {
     /// Each partition's smoothed load, and its epoch when its active last reported.
     loads: Vec<(Load, Epoch)>,
     trends: BTreeMap<NodeId, Trend>,
-    /// The nodes whose load their peers had no room for in the last round.
-    indispensable: BTreeSet<NodeId>,
     next_round: Millis,
 }
 
@@ -66,10 +64,6 @@ impl Balancer {
         }));
         commands.extend((!steps.is_empty()).then_some(Command::Steps(steps)));
         commands
-    }
-
-    pub fn indispensable(&self) -> &BTreeSet<NodeId> {
-        &self.indispensable
     }
 
     fn gather(&self, view: &View) -> Loads {
@@ -121,8 +115,6 @@ impl Balancer {
             load: loads.on(node),
             movable: loads.movable_on(node),
         }));
-        self.indispensable =
-            standings.iter().filter(|it| !it.could_be_spared()).map(|it| it.node).collect();
         // A new leader would take the partitions of a node that it has yet to hear for idle.
         if loads.tiers.keys().any(|node| view.nodes[node].load.is_none()) {
             return Default::default();

@@ -222,7 +222,7 @@ impl Controller {
         }
         let mut commands = Vec::from_iter(self.wall_clocks.poll(&self.view));
         commands.extend(self.decide_members());
-        commands.extend(self.outliers.poll(&self.view, self.balancer.indispensable()));
+        commands.extend(self.outliers.poll(&self.view));
         if self.view.now >= self.next_sizes {
             self.next_sizes = self.view.now + self.view.settings.proposal_timeout;
             commands.extend(sizes::record_sizes(&self.view));

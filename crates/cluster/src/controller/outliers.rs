@@ -1,6 +1,6 @@
 //! Finds the nodes that are much slower than their peers, and says when they have recovered (H1, H4).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use braidstream_replication::{Incarnation, Millis, NodeId};
 
@@ -15,20 +15,17 @@ struct Limit {
     ratio: u64,
     /// How long that must last. Clients suffer at once only from a stalling process.
     duration_ms: Millis,
-    /// With this delay it is stuck, and loses its actives even if its peers have no room for them.
-    stuck_ms: Millis,
 }
 
 fn limit(cause: SlowCause) -> Limit {
-    let (floor_ms, ratio, duration_ms, stuck_ms) = match cause {
-        SlowCause::Process => (80, 5, 500, 250),
-        SlowCause::Disk => (100, 10, 900, 900),
-        SlowCause::Tables => (250, 10, 900, 900),
-        SlowCause::Network => (35, 3, 1000, 900),
+    match cause {
+        SlowCause::Process => Limit { floor_ms: 80, ratio: 5, duration_ms: 500 },
+        SlowCause::Disk => Limit { floor_ms: 100, ratio: 10, duration_ms: 900 },
+        SlowCause::Tables => Limit { floor_ms: 250, ratio: 10, duration_ms: 900 },
+        SlowCause::Network => Limit { floor_ms: 35, ratio: 3, duration_ms: 1000 },
         // Shorter waits go round the nodes in any overload.
-        SlowCause::Checkpoints => (750, 10, 500, 3000),
-    };
-    Limit { floor_ms, ratio, duration_ms, stuck_ms }
+        SlowCause::Checkpoints => Limit { floor_ms: 750, ratio: 10, duration_ms: 500 },
+    }
 }
 
 /// A majority commits without a slow sync, but every request that needs a block waits for a slow read.
@@ -68,9 +65,8 @@ impl OutlierDetector {
         Self { scores: BTreeMap::new(), sampled_at: now }
     }
 
-    /// Samples the nodes' latest delays, and returns the changes that the map needs. The
-    /// balancer relieves an `indispensable` node instead, as far as its peers have room.
-    pub fn poll(&mut self, view: &View, indispensable: &BTreeSet<NodeId>) -> Vec<Command> {
+    /// Samples the nodes' latest delays, and returns the changes that the map needs.
+    pub fn poll(&mut self, view: &View) -> Vec<Command> {
         let elapsed = view.now - self.sampled_at;
         // If this process is the one that stalls, the next regular sample may be a stall away.
         let reports_stall = |&node: &NodeId| {
@@ -96,9 +92,6 @@ impl OutlierDetector {
             let marked = view.map.slowness(node);
             let slow = match marked {
                 None if is_overloaded => None,
-                None if indispensable.contains(&node) => {
-                    score.verdict(None).filter(|it| it.delay_ms >= limit(it.cause).stuck_ms)
-                }
                 Some(_) if view.now - score.well_since >= view.settings.recovery_time => None,
                 _ => score.verdict(marked),
             };

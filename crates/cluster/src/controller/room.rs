@@ -93,7 +93,7 @@ impl Samples {
         self.0.iter().map(figure).sum::<f64>() / self.0.len().max(1) as f64
     }
 
-    pub fn usual_load(&self) -> f64 {
+    fn usual_load(&self) -> f64 {
         self.mean(|it| it.load as f64)
     }
 

@@ -142,13 +142,6 @@ impl Standing<'_> {
         waits.get(waits.len() / 2).copied().unwrap_or(0.0)
     }
 
-    /// Whether its peers together have room for all its load.
-    pub fn could_be_spared(&self) -> bool {
-        // While it holds up the clients, its peers have less to do than usual.
-        let room = |it: &Samples| self.scale.room(self.view, it, it.usual_load()).max(0.0);
-        self.peers.iter().map(|it| room(it.1)).sum::<f64>() >= self.trend.samples.usual_load()
-    }
-
     /// The node's new [`Trend::waited_ms`].
     pub fn waited_ms(&self) -> Millis {
         let (wait_ms, before) = (self.latest().wait_ms, self.trend.waited_ms);
