@@ -240,7 +240,7 @@ fn in_an_overload_a_node_that_stays_far_behind_sheds_only_once_a_peer_has_room()
     assert_nothing_moves(&mut world, 36_000);
     let had = [1, 2, 3, 4].map(|node| world.load_on(node));
     world.capacities.remove(&1);
-    world.run_until(12_000, |world| world.wait_on(WEAK) < 100);
+    world.run_until(12_000, |world| world.wait_on(WEAK) < 10);
     assert!(world.load_on(1) > had[0]);
     assert_eq!([2, 3, 4].map(|node| world.load_on(node)), had[1..]);
 }

@@ -167,9 +167,12 @@ fn a_node_whose_changes_queue_for_lack_of_cpu_sheds_no_more_than_its_peers_can_c
     let mut world = on_servers(&[80, 170, 170, 170, 170], 0);
     world.queueing.insert(0);
     let load = world.load_on(0);
-    world.run_until(12_000, |world| world.map.low_weight(0).is_some());
-    world.run(1_000);
-    assert!(world.load_on(0) > load / 2);
+    world.run_until(12_000, |it| it.map.low_weight(0).is_some() && it.wait_on(0) < 10);
+    for _ in 0..5 {
+        assert!(world.load_on(0) > load / 2);
+        assert!(busiest(&world) <= world.servers[&1].capacity);
+        world.run(1_000);
+    }
 }
 
 #[test]
