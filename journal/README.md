@@ -94,7 +94,7 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 | | [folding](folding.md) | Replicas that fold their changes, and longer rounds |
 | | [returns](returns.md) | What requests wait for after a kill, a return and a drain, and why actives do not go back sooner |
 | | [room-for-faults](room-for-faults.md) | What a kill, a return, a drain and moves cost beyond their CPU, and how weights came to settle |
-| | [balance-by-room](balance-by-room.md) | A smaller balancer, which goes by idle time, and verdicts that wait for room |
+| | [balance-by-room](balance-by-room.md) | A smaller balancer, which goes by idle time, and why verdicts do not wait for room |
 | | [uneven-servers](uneven-servers.md) | Why a server with stolen cores kept its actives, and why the brake passed for a slow disk |
 | | [warm-replicas](warm-replicas.md) | Why folding was deleted, a first try at pacing handovers, and gentler lending |
 | | [link-cpu](link-cpu.md) | What a record costs on the links, and why frames are not acknowledged whole |

@@ -10,7 +10,6 @@ Each node reports the idle part of its cores twice a second. That is the least o
 1. **A node sheds once its requests have waited for a while, and it is short of CPU or network.**
 2. **It sheds only what its peers have room for.** If it has under two thirds of their idle time, it sheds until they are equally idle. If it waits several times as long as they do, it sheds a part that grows with its wait, and their quick answers count as room too.
 3. **Its actives return in steps**, after a rest, while it is as quick and as idle as its peers.
-4. **A verdict waits for room**, unless the node is stuck.
 
 A weight is now only a record of what a node was left with, from which its return starts. `testing/mutations/cluster.toml` names a scenario that fails without each rule. `LEAST_IDLE` and the scaling of loads in a backlog have none.
 
@@ -58,6 +57,7 @@ So it is better where waits mislead, and otherwise about the same.
 ## Wrong guesses
 
 - **That a peer with far shorter waits has room.** Near the limit each checkpoint leaves a queue, and actives went round with them: 525 handovers on eight servers of 110. Quick answers now count only under 20 ms, and not while checkpoints are behind.
+- **That a slow verdict can wait for room.** On ordinary disks no peer seemed to have any, and [a starved node kept its actives](bugs/new-starved-node-keeps-its-actives.md). That fourth rule is gone, though the figures above were taken with it.
 - That a verdict can look at the peers' latest load. Clients that await their answers all pile up at the late node, and its peers fall idle.
 - That a full network needs no excuse for a loader. Two tests of real nodes showed actives moving for nothing, and that rule came back.
 - That it would shrink to one rule. `weights.rs` and `room.rs` have 20 named constants, where there were 27. Networks need their own, since idle time says nothing of them.
@@ -67,5 +67,5 @@ So it is better where waits mislead, and otherwise about the same.
 - Most of a rack's cost is its return: the survivors feed three nodes while they carry all the load, and none has room.
 - Flat out, the backlog wanders from node to node, and some actives follow it for no gain.
 - An heir is chosen by load, though a small rack's nodes have more replicas' work.
-- Late and hasty verdicts (K42) are unchanged.
+- Late and hasty verdicts (K42) are unchanged, and each still takes all of a node's actives (K25).
 - The final rules have not been timed on real nodes, nor beside `--steal` or `--slow-syncs`, nor against `pin_actives`.
