@@ -417,9 +417,11 @@ impl Connection {
         }
     }
 
-    /// Whether more has come than it has started.
-    pub fn has_backlog(&self) -> bool {
-        !self.needs_input || self.is_readable()
+    /// Whether more requests have come than it has started, after a turn that began at this
+    /// [`Self::position`]. The rest of a lone request is no backlog, however many reads it takes.
+    pub fn has_backlog(&self, turn_position: u64) -> bool {
+        let is_in_lone_request = || self.is_idle() && self.position() == turn_position;
+        !self.needs_input || (self.is_readable() && !is_in_lone_request())
     }
 
     /// Whether its next request has waited for so long that a busy node refuses it.
@@ -428,7 +430,7 @@ impl Connection {
     }
 
     /// How much of all its input has been acted on.
-    fn position(&self) -> u64 {
+    pub fn position(&self) -> u64 {
         self.arrivals.read_bytes() - (self.input.len() - self.consumed) as u64
     }
 

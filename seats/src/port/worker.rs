@@ -439,6 +439,7 @@ impl Worker {
         entry.connection.set_ration(self.dispatch.shared.ration());
         let output = entry.connection.output();
         let (first, awaited_before) = (output.next_sequence(), output.awaited_bytes());
+        let position = entry.connection.position();
         _ = entry.connection.guarded(&mut self.dispatch, |connection, dispatch| {
             connection.take_turn(index, started, &mut self.scratch, dispatch);
         });
@@ -450,7 +451,7 @@ impl Worker {
             time = time.min(std::mem::replace(&mut self.cpu, CpuTimer::start()).elapsed());
         }
         entry.has_overspent = time > TURN_TIME;
-        entry.has_backlog = entry.connection.has_backlog();
+        entry.has_backlog = entry.connection.has_backlog(position);
         if entry.has_overspent {
             entry.debt += time;
             self.next_long_turn = started + 2 * time;

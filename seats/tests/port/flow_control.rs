@@ -274,6 +274,20 @@ fn begin_slow_uploads(node: &Node) -> (Vec<Client>, Vec<u8>) {
     (uploaders, rest.to_vec())
 }
 
+/// As a backlog it would get one read for each pass through all of an overloaded node's pipelines.
+#[test]
+fn a_lone_long_request_does_not_queue_with_the_backlogs() {
+    let node = Node::start();
+    // With memory short, nothing is read ahead.
+    let (mut writer, _uploads) = (node.connect(), begin_slow_uploads(&node));
+    assert_eq!(writer.call("ping"), "PONG");
+    *node.engine.backlog_rounds.lock().unwrap() = 0;
+    writer.0.send(&["set", "k", &"v".repeat(3_000_000)]).unwrap();
+    assert_eq!(writer.receive(), "OK");
+    let rounds = *node.engine.backlog_rounds.lock().unwrap();
+    assert!(rounds < 5, "it was read in {rounds} rounds for backlogs");
+}
+
 #[test]
 fn long_requests_that_are_answered_delay_nobody_though_their_pipeline_is_still_open() {
     let node = Node::start();

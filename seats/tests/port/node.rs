@@ -31,6 +31,8 @@ pub struct Engine {
     pub ignored: Mutex<Option<u16>>,
     pub is_scanned: Mutex<bool>,
     pub has_enough_requests: Mutex<bool>,
+    /// How often the port has asked that, which it does before each round of turns for backlogs.
+    pub backlog_rounds: Mutex<usize>,
     /// The next batch is run only after the one that follows it.
     pub swaps_next: Mutex<bool>,
     /// While it is set, answers collect here, as if their commits were slow.
@@ -62,6 +64,7 @@ impl Gateway for Queues {
     }
 
     fn has_enough_requests(&self) -> bool {
+        *self.engine.backlog_rounds.lock().unwrap() += 1;
         *self.engine.has_enough_requests.lock().unwrap()
     }
 
