@@ -7,7 +7,7 @@ Rank 1, after several faults. Partly fixed. A known issue of 0.8.0, found by a d
 **Fix.** Rule D8. The copy still ends at the gap, so peers repair it as before, and a fault that passes costs nothing. But loading reads on, leaves out what was aborted or rolled back, and keeps each key's last whole value in memory. Each later start does so again from the files that were set aside.
 If a forced election goes on from exactly that log's end, the table writes those keys as new changes, and answers `LOADING` meanwhile. After any other election it drops them.
 
-Strings, new small hashes, deletions, and the expiries of those keys are kept. So are holds and their confirmations.
+Strings, new small hashes, deletions, and the expiries of those keys are kept. So are holds that were taken after the gap, and their confirmations. But any of these can still be lost, as listed below.
 
 | Option | Verdict |
 |---|---|
@@ -26,5 +26,7 @@ Strings, new small hashes, deletions, and the expiries of those keys are kept. S
 
 - The gap's own writes, which is [a limit](../bad-blocks.md#why-they-cannot-be-kept).
 - Later changes that edit a hash or collection, with the rest of their transaction. Those on a key that was made after the gap could be kept too.
-- The keys that are not yet written if the active fails meanwhile, or if another copy wins the election.
+- [A new expiry of an older key](new-salvage-drops-a-confirmed-hold.md), with the rest of its transaction.
+- The keys that are not yet written if the active fails or [moves](new-hand-over-cuts-the-salvage.md) meanwhile. On three nodes that was half of them, with no further fault.
+- All of them, if another copy wins the election.
 - A copy whose first layer is bad and has no run. `two_bad_sectors_of_a_layer_without_a_run_do_not_cost_its_copy` is expected to fail.
