@@ -525,6 +525,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A planned stop cuts a pipeline, and redis-py repeats its first part](new-stop-cuts-a-pipeline.md) |
 | 1 | Fixed | [Two switchovers to different standbys leave two sites selling](new-two-switchovers-leave-two-sellers.md) |
 | 1 | Fixed | [`flush` deleted a hash that was written after it began](new-flush-deletes-a-written-hash.md) |
+| 1 | Open | [A move of the active cuts the salvage short](new-hand-over-cuts-the-salvage.md) |
+| 1 | Open | [The salvage drops the confirmation of an older hold](new-salvage-drops-a-confirmed-hold.md) |
 | 1 | Partly fixed | [A gateway that reaches only an empty site sells there](new-gateway-reaches-only-an-empty-site.md) |
 | 1 | Fixed | [A partition that is mended while it unpacks sells half a snapshot](new-mend-while-a-promoted-site-unpacks.md) |
 | 1 | Fixed | [A recovered site that was promoted last is outranked](new-recovered-site-is-outranked.md) |

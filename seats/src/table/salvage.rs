@@ -158,3 +158,79 @@ fn only_a_forced_election_that_goes_on_from_the_gap_writes_the_keys() {
     assert!(!writes(&[branch(3, 12)], 12), "it has caught up");
     assert!(!writes(&[branch(3, 8), branch(4, 10)], 10), "another copy has served");
 }
+
+#[cfg(test)]
+mod tests {
+    use braidstream_replication::{HistoryId, State};
+
+    use super::*;
+
+    const FORCED: Branch = Branch { id: HistoryId { epoch: 3, tag: 0 }, first: 8 };
+
+    fn change(table: &Table, write: impl FnOnce(&mut crate::table::Txn)) -> Vec<u8> {
+        let mut scratch = Scratch::default();
+        let mut txn = table.begin(1, &mut scratch);
+        write(&mut txn);
+        txn.finish().unwrap().to_vec()
+    }
+
+    /// The table's log ends at a gap, which `later` follows.
+    fn force_election(table: &mut Table, later: &[u8]) {
+        table.salvage(FORCED.first - 1, later);
+        table.begin_salvage(&History([FORCED].into()), FORCED.first);
+    }
+
+    /// Commits one step, and returns its change.
+    fn step(table: &mut Table, seqno: Seqno) -> Vec<u8> {
+        let change = table.salvage_step(1, &mut Scratch::default()).to_vec();
+        State::apply(table, seqno, &change);
+        change
+    }
+
+    fn finish_salvage(table: &mut Table, mut seqno: Seqno) {
+        while table.is_salvaging() {
+            seqno += 1;
+            step(table, seqno);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn a_move_of_the_active_costs_none_of_the_salvaged_keys() {
+        let (mut active, mut peer) = (Table::with_notes(), Table::with_notes());
+        let seats = 2 * STEP_KEYS;
+        let later = change(&active, |txn| {
+            (0..seats).for_each(|seat| txn.set(&seat.to_be_bytes(), b"ada", None).unwrap());
+        });
+        force_election(&mut active, &later);
+        State::apply(&mut peer, 9, &step(&mut active, 9));
+        assert!(!peer.is_empty());
+
+        active.pause_salvage();
+        let moved = Branch { id: HistoryId { epoch: 4, tag: 0 }, first: 10 };
+        peer.begin_salvage(&History([FORCED, moved].into()), moved.first);
+        finish_salvage(&mut peer, moved.first);
+        assert_eq!(peer.len(), seats, "known bug: the new active opens without the rest");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug:")]
+    fn an_order_is_salvaged_though_its_transaction_confirms_an_older_hold() {
+        let keeps_order = |confirms: bool| {
+            let mut table = Table::with_notes();
+            let hold = change(&table, |txn| txn.set(b"hold", b"ada", Some(60_000)).unwrap());
+            State::apply(&mut table, 1, &hold);
+            let later = change(&table, |txn| {
+                if confirms {
+                    assert!(txn.set_expiry(b"hold", None));
+                }
+                txn.set(b"order", b"ada", None).unwrap();
+            });
+            force_election(&mut table, &later);
+            finish_salvage(&mut table, FORCED.first);
+            table.begin(1, &mut Scratch::default()).get(b"order").is_some()
+        };
+        assert!(keeps_order(false));
+        assert!(keeps_order(true), "known bug: the whole transaction is left out");
+    }
+}
