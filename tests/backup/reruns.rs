@@ -1,7 +1,5 @@
 //! What it costs to write keys again that an interrupted `restore` has left on disk.
 
-use std::fs;
-
 use braidstream_config::ByteSize;
 use braidstream_rig::{Rig, Setup};
 use braidstream_seats::bulk::Run;
@@ -20,15 +18,8 @@ fn write_keys(rig: &Rig) {
     writer.flush().unwrap();
 }
 
-/// The system calls with which the node has fetched blocks for requests.
 fn reads(rig: &Rig) -> u64 {
-    let threads = fs::read_dir(format!("/proc/{}/task", rig.cluster.pid(0).unwrap())).unwrap();
-    let counts = threads.flatten().filter_map(|thread| {
-        let file = |name| fs::read_to_string(thread.path().join(name)).ok();
-        let io = file("comm").filter(|name| name == "read\n").and(file("io"))?;
-        io.lines().find_map(|line| line.strip_prefix("syscr: ")?.parse::<u64>().ok())
-    });
-    counts.sum()
+    rig.node_status(0).counters.block_reads
 }
 
 #[test]

@@ -268,7 +268,9 @@ impl Memory {
         if is_behind || (is_full_of_waste && self.filled_at.is_none()) {
             self.waste_leaves_by = now + TIME_AROUND_MERGES;
         }
-        is_behind || (is_full_of_waste && now < self.waste_leaves_by)
+        // The files' size falls before the room is measured again.
+        let awaits_room = store.disk_room == 0 && self.merging_since.is_some();
+        is_behind || ((is_full_of_waste || awaits_room) && now < self.waste_leaves_by)
     }
 
     /// For how long writes have been waiting for a checkpoint or for merges.
@@ -625,6 +627,17 @@ mod tests {
         }
         memory.review(data(64), &Stats { merge_backlog_bytes: 0, ..store }, 65_000);
         assert_eq!(memory.fullness, Fullness::Full, "the merges have made no room");
+    }
+
+    #[test]
+    fn a_node_is_not_full_between_a_merges_end_and_the_next_look_at_its_disk() {
+        let mut memory = Memory::new(GIB, u64::MAX, true);
+        let store = Stats { checkpoint_bytes: 400, merge_backlog_bytes: 250, ..Stats::default() };
+        memory.capacity = 64;
+        memory.review(data(64), &store, 0);
+        memory.review(data(64), &store, 60_000);
+        memory.review(data(64), &Stats { checkpoint_bytes: 70, ..Stats::default() }, 60_010);
+        assert_eq!(memory.fullness, Fullness::Checkpointing);
     }
 
     #[test]
