@@ -99,6 +99,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - A boot record on a disk that hangs blocks the node's links. Keep it in memory.
 - A failover under heavy load [can pass 1 s](../earlier-performance.md#through-a-rebalance-and-a-crash) on nodes with no cores to spare. [More](../warm-replicas.md)
 - Offered three times its rate, or a million resent requests, nodes of two cores kept 52 to 60% of it, and a slot had no write for up to 6 s. It has no test. [More](../real-holds.md#other-loads)
+- In an overload, a healthy node can be called slow for its checkpoints, and lose all its actives. [More](k25-080-slow-verdict-takes-all-actives.md)
 - A node whose process is at its memory ceiling can refuse writes for most of a minute. It has no test. [More](new-writes-are-refused-at-the-ceiling.md)
 - Flat out, with no fault, two on-sales of three had `TRYAGAIN`, and one lost connections. Checkpoints fall behind, and a slow verdict follows. It has no test. [More](new-flat-out-sale-has-errors.md)
 - With 4,096 partitions and a `memory_limit` of 128 MiB, small runs' indexes can take two thirds of it under load, and the rate falls to a third. [More](y04-dead-indexes-fill-the-memory.md)
@@ -633,7 +634,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [Messages on channels named like events, and sharded ones that pass](k14-080-messages-missed-in-silence.md) |
 | 2 | Fixed | [Some cached replies are never invalidated](k15-080-cached-replies-never-invalidated.md) |
 | 2 | Fixed | [A second manifest that could not be renamed stopped its node](k19-080-second-manifest-that-keeps-its-name.md) |
-| 2 | Fixed | [A healthy node loses all its actives](k25-080-slow-verdict-takes-all-actives.md) |
+| 2 | Open | [A healthy node loses all its actives](k25-080-slow-verdict-takes-all-actives.md) |
 | 2 | Open | [One restart leaves a backlog](k26-080-restart-leaves-a-backlog.md) |
 | 2 | Open | [Moves between busy nodes take twenty times as long](k29-080-moves-without-room-are-slow.md) |
 | 2 | Open | [After 64 missed elections, rollback is not exact](k48-080-sixty-four-elections.md) |
@@ -695,6 +696,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A watch of an absent key fails with no change while memory or disk is short](new-watch-fails-when-memory-is-short.md) |
 | 2 | Fixed | [After one full moment, the write budget refuses most writes for good](k28-080-the-budgets-line-never-ends.md) |
 | 2 | Open | [A flat-out sale has errors with no fault](new-flat-out-sale-has-errors.md) |
+| 2 | Fixed | [In an overload, a light client's one large write waits for seconds](new-large-value-waits-in-an-overload.md) |
+| 2 | Fixed | [A starved node keeps its actives](new-starved-node-keeps-its-actives.md) |
+| 2 | Open | [A node at its memory ceiling refuses writes with half of it in use](new-writes-are-refused-at-the-ceiling.md) |
 | 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Fixed | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |

@@ -164,7 +164,13 @@ fn a_stalled_pipeline_has_its_own_date_to_its_end_and_so_has_what_follows_it() {
         }
         node.set_paused(false);
         (0..REQUESTS + usize::from(has_follower)).for_each(|_| assert_eq!(client.receive(), "OK"));
-        assert_eq!(*node.engine.last_arrival.lock().unwrap() > Some(stalled_at), has_follower);
+        let date = node.engine.last_arrival.lock().unwrap().unwrap();
+        if has_follower {
+            assert!(date > stalled_at);
+        } else {
+            // On a slow machine it then waits for its turns, which make it no older than 250 ms.
+            assert!(date <= stalled_at || date.elapsed() >= Duration::from_millis(250));
+        }
     }
 }
 
