@@ -644,6 +644,9 @@ impl Connection {
             self.close();
             return 0;
         };
+        if count > 0 {
+            self.session.order.note_reply_sent(self.arrivals.read_bytes());
+        }
         dispatch.counters.bytes_written += count as u64;
         self.session.usage.buffers.bytes_written += count as u64;
         self.arrivals.note_moved(count, dispatch.now);
@@ -805,7 +808,8 @@ impl Connection {
                 return self.phase = Phase::Closing;
             }
         };
-        self.session.order.note_request(position, self.output.open_requests() > 0);
+        let has_unsent = self.output.unsent_bytes() > 0;
+        self.session.order.note_request(position, self.output.open_requests() > 0, has_unsent);
         let is_long = request.consumed >= LONG_REQUEST_BYTES;
         self.consumed += request.consumed;
         self.needs_input = self.consumed == self.input.len();

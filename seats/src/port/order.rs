@@ -11,6 +11,8 @@ pub(crate) struct Order {
     has_pipelined: bool,
     /// Its latest request was such a one.
     is_behind_others: bool,
+    /// How much of its input had been read when it was last sent a reply.
+    read_before_reply: u64,
     /// A write may have applied since it last had all its replies.
     has_written: bool,
     is_sent_away: bool,
@@ -36,6 +38,7 @@ impl Order {
             position,
             has_pipelined,
             is_behind_others,
+            read_before_reply: 0,
             has_written,
             is_sent_away,
             is_late,
@@ -43,9 +46,17 @@ impl Order {
     }
 
     #[inline]
-    pub fn note_request(&mut self, position: u64, follows_unanswered: bool) {
-        (self.position, self.is_behind_others) = (position, follows_unanswered);
+    pub fn note_request(&mut self, position: u64, follows_unanswered: bool, has_unsent: bool) {
+        self.position = position;
+        // Behind a command that makes the session wait, a request starts only once all is answered.
+        self.is_behind_others =
+            follows_unanswered || has_unsent || position < self.read_before_reply;
         self.has_pipelined |= follows_unanswered;
+    }
+
+    #[inline]
+    pub fn note_reply_sent(&mut self, read_bytes: u64) {
+        self.read_before_reply = read_bytes;
     }
 
     #[inline]

@@ -217,6 +217,26 @@ fn a_stop_leaves_redis_py_no_reason_to_repeat_a_pipeline_that_is_slow_or_blocks(
 }
 
 #[test]
+fn a_stop_leaves_redis_py_no_reason_to_repeat_a_pop_that_another_waits_behind() {
+    let node = Node::start();
+    let [mut piped, mut lone] = [(); 2].map(|()| node.connect());
+    for client in [&mut piped, &mut lone] {
+        assert_eq!(client.call("client setinfo lib-name redis-py"), "OK");
+    }
+    assert_eq!(lone.call("rpush jobs first second"), "2");
+    piped.send("blpop jobs 0\nblpop none 0");
+    assert!(piped.receive().contains("first"));
+    lone.send("blpop none 0");
+    node.wait_for(|counters| counters.blocked == 2);
+    let stopping = begin_stop(&node);
+    assert!(piped.receive().starts_with("-UNAVAILABLE"));
+    // A worker that only waits is better off with the close.
+    assert!(piped.is_at_end() && lone.is_at_end());
+    drop((piped, lone));
+    stopping.join().unwrap();
+}
+
+#[test]
 fn a_stop_answers_the_whole_of_a_pipeline_and_nothing_of_the_next() {
     let node = Node::start();
     let mut client = node.connect();
