@@ -96,6 +96,25 @@ fn a_gateway_does_not_choose_between_unrelated_clusters() {
     assert_eq!(gateway.wire().call("SET seat bob NX GET"), "ada");
 }
 
+#[test]
+fn a_gateway_with_a_stale_seed_starts_while_some_partitions_wait() {
+    let mut rig = setup(5).partitions(16).start();
+    for tag in rig.tags.clone() {
+        assert_eq!(rig.say(&format!("SET {{{tag}}}seat ada")), "OK");
+    }
+    [3, 4].into_iter().for_each(|node| rig.cluster.pause(node).unwrap());
+    [3, 4].into_iter().for_each(|node| rig.cluster.kill(node).unwrap());
+    rig.wait_until(|it| it.nodes.iter().filter(|node| it.map.is_alive(node.id)).count() == 3);
+    let stale = rig.address(4).replace("127.0.0.1", "localhost");
+    let start =
+        format!("gateway --listen 127.0.0.1:0 --threads 1 --node {},{stale}", rig.address(0));
+    let gateway = Gateway::start_by(command(&start));
+    let is_served = |tag: &u32| gateway.wire().call(&format!("GET {{{tag}}}seat")) == "ada";
+    let status = rig.status();
+    assert!(status.nodes.iter().map(|it| it.actives as usize).sum::<usize>() < status.partitions);
+    assert!(rig.tags.iter().any(is_served));
+}
+
 /// A lost site that was deployed anew, and its promoted standby, which has a sale and is down.
 fn new_site_and_silent_seller() -> (Rig, Rig) {
     let (mut lost, mut seller) = start_both(setup(1), setup(1));

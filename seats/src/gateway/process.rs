@@ -19,7 +19,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::Database;
-use crate::bulk::count_keys;
+use crate::bulk::has_keys;
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::SILENCE;
@@ -269,7 +269,7 @@ fn ensure_is_in_use(admin: &Admin, chart: &Chart, silent: &[&String]) -> Result<
         return Ok(());
     };
     ensure!(
-        count_keys(admin)? > 0,
+        has_keys(admin)?,
         "the cluster that answers is empty, and {stranger} may be a site that sells; start that, \
          or leave it out of --node"
     );
