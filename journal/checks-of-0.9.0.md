@@ -52,6 +52,7 @@ Seed 5001396 of an earlier search ended with a bad block that was not replaced.
 - In an overload, a pipelined `WATCH` takes 0.6 s, against 0.13 on 0.8.0. `chaos sick late-packets` once named its node late, while verdicts waited for room.
 - On eight servers, `status` never called the cluster healthy after a fault under the sale, and named an overloaded server.
 - `endless_scripts_on_all_partitions` has twice given a bystander `TRYAGAIN` on a very crowded machine.
+- While other builds took its cores, one run of CI had `UNAVAILABLE slow requests` beside BullMQ's long scripts, and node-redis took 5.2 s to recover from a freeze, where the limit is 5. Neither is traced.
 
 ## Not checked
 

@@ -463,3 +463,6 @@ A third model compared `b84861e8` with `0fdd7836`, and ran nothing. It also read
 | `a_second_run_does_not_read_back_what_the_first_wrote`, an expected failure | It counted the calls of the read threads, which no longer make these reads. So it passed, with the bug still there. | It counts the node's blocks, with the same bound. |
 | `a_stalled_pipeline_has_its_own_date_to_its_end…` | It failed on a crowded machine. A wait for a turn now [counts for 250 ms at most](overload.md), so a slow end rightly moves the date. | It allows a later date only if that is 250 ms old. If the pipeline ends sooner, the demand is the same. |
 | `a_node_that_is_stuck…` and `quick_answers_are_no_room…`, of the controller's model | They tested verdicts that wait for room, which [are gone](bugs/new-starved-node-keeps-its-actives.md). | The first demands a quick verdict whatever the room, and the second tests shedding. The two tests that were looser above demand a wait under 10 ms again. |
+| `a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry` | Its fix was undone. | It is expected to fail again. |
+
+A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow machine it would pass a wrong date that is 250 ms old. The model's tests no longer hang a disk while the peers lack room, and `quick_answers…` accepts any shedding where there is no debt. The others are as strict, or stricter.
