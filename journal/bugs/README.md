@@ -642,6 +642,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [A library that a node cannot recognise misses keys](l14-nameless-library-misses-keys.md) |
 | 2 | Fixed | [`restore --until` missed a time that came again while the machines were off](l15-time-came-again-while-off.md) |
 | 1 | Partly fixed | [A gateway's planned stop ends busy workers, and loses Celery's jobs](new-gateway-stop-ends-arq-workers.md) |
+| 1 | Fixed | [A gateway's stop makes redis-py repeat a pipeline with two waits](new-stop-repeats-a-pipeline-behind-a-wait.md) |
 | 2 | Fixed | [The end of a hash's last deadline read another field's value](new-last-deadline-reads-a-field.md) |
 | 2 | Fixed | [A costly crowd that has just logged in holds up other clients](new-logins-put-a-crowd-in-the-quick-lane.md) |
 | 2 | Fixed | [A named user's redis-py gets `UNAVAILABLE` for single commands](new-named-login-counts-as-a-pipeline.md) |
@@ -699,6 +700,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [In an overload, a light client's one large write waits for seconds](new-large-value-waits-in-an-overload.md) |
 | 2 | Fixed | [A starved node keeps its actives](new-starved-node-keeps-its-actives.md) |
 | 2 | Open | [A node at its memory ceiling refuses writes with half of it in use](new-writes-are-refused-at-the-ceiling.md) |
+| 2 | Fixed | [A gateway does not start while any partition waits](new-gateway-needs-every-partition-to-start.md) |
 | 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Fixed | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
@@ -804,3 +806,4 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Open | [The backup at a standby grows without bound](new-standbys-backup-grows.md) |
 | 3 | Fixed | [An edit of any user refuses Celery's watch](new-edit-refuses-celerys-watch.md) |
 | 3 | Partly fixed | [Actives move back and forth, and scans upset the balancer](k60-080-actives-move-back-and-forth.md) |
+| 3 | Fixed | [A write gets OOM just as the merges that it waited for end](new-oom-as-merges-end.md) |
