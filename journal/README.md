@@ -206,8 +206,8 @@ on-sale writes/s on 32 cores with a p99 of 55 ms, moved 300 partitions in 0.2 s,
 
 | Area | Missed | More |
 |---|---|---|
-| Speed | 700,000 writes/s at a p99 of 20 ms on 8 cores, or on eight separate servers. One hot key and an idle write are slower than 0.7.0's. A gateway's core passes 45,000 to 60,000 unpipelined requests, against 80,000. | [cold-connections](cold-connections.md), [where-the-time-goes](where-the-time-goes.md) |
-| Overload | A lost zone at the peak, late buyers whose holds are on disk, a backlog after restarts, and 48 nodes on one machine | [where-the-time-goes](where-the-time-goes.md#a-zone-goes-dark-with-real-holds), [backlogs](backlogs.md), [long-tests-of-0.8.0](long-tests-of-0.8.0.md) |
+| Speed | [Those of 0.9.0](real-holds.md#what-stands-in-the-way). 700,000 writes/s at a p99 of 20 ms on 8 cores, or on eight separate servers. One hot key and an idle write are slower than 0.7.0's. A gateway's core passes 45,000 to 60,000 unpipelined requests, against 80,000. | [cold-connections](cold-connections.md), [where-the-time-goes](where-the-time-goes.md) |
+| Overload | A lost zone at the peak, real holds through a crash at 350,000 writes/s, a backlog after restarts, and 48 nodes on one machine | [where-the-time-goes](where-the-time-goes.md#a-zone-goes-dark-with-real-holds), [backlogs](backlogs.md), [long-tests-of-0.8.0](long-tests-of-0.8.0.md) |
 | Standby | The source's p99 rises by 25 to 47%, against a tenth. | [standby](standby.md#speed) |
 | Storage | Disk bytes a write, the speed of a refill, and the outage on full cores. Five minutes beside 5 GB were not run. | [figures-0.6.0](figures-0.6.0.md#the-targets-for-storage) |
 | Failures | While a zone catches up, p99 is 1.64 times what it was, against 1.5. Between sites, small servers wait over 30 ms. | [three-regions](three-regions.md), [separate-servers](separate-servers.md) |

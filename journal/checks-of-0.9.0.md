@@ -16,7 +16,7 @@ Every tester was a model that had written none of the code, and ran real process
 | Fixes of `recover`, far stops and logins | 1, new | 142,000 jobs under kills, pauses and drains, and nine moves |
 | Fingerprints, lookups and collectors | None | 22.6 million checked replies through 149 faults, on real disks and 16 nodes too |
 | Overload and the balancer | 2, both new, and fixed | A rolling upgrade at 100,000 writes/s |
-| The last fixes of sites, pops, stops and gaps in the log | 4, one of them new | 12,343 pops of up to 4 MB through 29 faults |
+| The last fixes of sites, pops, stops and gaps in the log | 4, one of them new. Two are fixed. | 12,343 pops of up to 4 MB through 29 faults |
 
 Each find has a report in [bugs/](bugs/README.md). **About one fix in ten brought a new bug**, and CI found three more. Most were where a fix replaced an old check by a new rule that holds only in the common case: one standby, one cluster version, one tenure. So the newest code deserves the next testers.
 

@@ -74,3 +74,41 @@ Fingerprints and lookups are clear gains. **The last three steps differ by less 
 
 Both were under 20 ms again 1 to 2 s after an overload. **The aims of 80% and 2 s are missed**, though [nodes of one core](overload.md) met the first.
 The best rate is the mean of a run before and one after, when memory is fuller and the rate a third lower. Against the later one, the share is 66 to 76%.
+
+## After
+
+`0fdd7836` took turns with 0.8.0 in the sale of 180 s, with the faults at their usual times. [The manual](../docs/performance.md#the-whole-sale) has the totals. Later commits make slow verdicts quick again and fix small bugs, and were not timed.
+
+| The second run | 0 to 30 s | To 70 s | Moves | Kill | Return | Drain |
+|---|---|---|---|---|---|---|
+| **At 270,000:** the median second's p50 / p99, ms | 7 / 10 | 7 / 10 | 7 / 13 | 8 / 18 | 7 / 13 | 7 / 14 |
+| Lost seconds | 0 | 0 | 0 | 0.16 | 0 | 0 |
+| Cores in use, and the busiest node's, of 3 | 6.5, 1.7 | 7.2, 1.9 | 8.7, 2.2 | 7.4, 2.6 | 8.9, 2.3 | 8.9, 2.5 |
+| CPU a write, µs | 24 | 27 | 32 | 28 | 33 | 33 |
+| Blocks a write | 0.00 | 0.00 | 0.01 | 0.09 | 0.06 | 0.06 |
+| **At 350,000:** p50 / p99 | 7 / 11 | 7 / 14 | 8 / 18 | 347 / 905 | 498 / 5,226 | 1,356 / 4,522 |
+| Lost seconds | 0 | 0 | 0 | 6.6 | 27 | 25 |
+| Cores in use, and the busiest node's | 7.3, 1.9 | 9.1, 2.3 | 10.6, 2.7 | 8.7, 2.9 | 10.7, 2.8 | 10.3, 2.9 |
+| CPU a write, µs | 21 | 26 | 30 | 26 | 34 | 31 |
+| Of that: workers, checkpoints, merges | 16, 3.3, 0 | 20, 4.6, 0.5 | 22, 4.4, 0.9 | 20, 2.9, 0.3 | 24, 4.9, 1.2 | 23, 4.6, 1.2 |
+| Blocks a write | 0.00 | 0.00 | 0.01 | 0.10 | 0.09 | 0.12 |
+
+**At 350,000 it lost 38, 59 and 16 s, where the shorter sales above lost 3 to 6.** The kill comes 20 s later, with more holds and runs, and the drain lasts twice as long. It is also another machine, and [huge pages are no longer kept](table-cpu.md). We did not tell those apart, so that revert may have cost more than we thought.
+
+Flat out on 8 cores for 14 s, the versions ran in the order old, new, new, old, three times:
+
+| Thousand writes/s | 0.8.0 | `0fdd7836` |
+|---|---|---|
+| Mostly reads | 179, 178; 243, 230; 205, 196 | 166, 165; 188, 209; 185, 187 |
+| Plain writes | 1,175, 1,255; 1,298, 1,527; 1,336, 1,259 | 1,172, 1,118; 1,447, 1,393; 1,364, 1,259 |
+
+**Mostly reads are 7 to 16% slower.** About half of that may have come with [the earlier fixes](cost-of-the-fixes-after-0.8.0.md). It is not traced. With cores to spare, [longer cycles](patient-clients.md) also raise the median wait, from 2 to 4 ms to 7.
+
+## What stands in the way
+
+1. **CPU, at four times its floor.** Nine cores must carry the sale while a node is away or drained, which allows 26 µs a write at 350,000. It takes 24 to 26 in the kill, and the busiest survivor has 2.7 to 2.9 of its 3 cores in use. The workers have three quarters of it, and their profile is flat: see [the tables](table-cpu.md) and [the links](patient-clients.md).
+2. **A return adds catch-up to full survivors**, who [keep their actives until it ends](returns.md). So a backlog from the kill lasts into the drain.
+3. **Checkpoints take 4 to 5 µs**, and [nothing that we tried](upkeep-cpu.md) made them much cheaper.
+4. **On servers, memory:** the small rack [reaches its ceiling](bugs/new-writes-are-refused-at-the-ceiling.md) after a zone's return.
+
+Not measured at full size: a sale until its holds have ended, the rate beside Valkey, 48 machines, the loss of a rack on one machine, a restart with four times the memory, and no balancer at all. The highest rate that holds lies between 270,000 and 350,000, or just below, since one run of three missed at 270,000.

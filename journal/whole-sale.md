@@ -2,7 +2,7 @@
 
 Our figures came from holds of 5 to 10 s on an empty store, mostly for 15 s. Such a run hardly meets a checkpoint, a merge or an expiry from disk.
 With holds of minutes, a cluster collapsed with no fault. So `scripts/sale` runs half of a large customer's cluster on one machine, and later work on speed is judged by it.
-[performance.md](../docs/performance.md#the-whole-sale) has the method and the latest figures.
+[performance.md](#the-figures-of-080) has the method and the latest figures.
 
 ## What a write must cost
 
@@ -84,7 +84,7 @@ Once holds expired, the `read` threads took 23% of all time, and the table threa
 ## After the first speed work
 
 `4947a4a1` has [lists](expiry-from-lists.md), [batches](batches.md), [workers](workers.md), [paced upkeep](upkeep.md), [catch-up by records](short-absences.md) and [warm replicas](warm-replicas.md), but no [eviction by stages](eviction.md).
-It doubles the rate and halves the loss, and [still misses by far](../docs/performance.md#the-whole-sale): the aim is half a lost second.
+It doubles the rate and halves the loss, and [still misses by far](#the-figures-of-080): the aim is half a lost second.
 
 | Three runs | |
 |---|---|
@@ -154,7 +154,7 @@ No code was changed. What stands in the way, largest first:
 
 ## The sale is held
 
-Each row is three runs with faults on a quiet machine, in turns with 0.7.0, which lost 127 to 163 seconds each time. [performance.md](../docs/performance.md#the-whole-sale) has the rest of the last row.
+Each row is three runs with faults on a quiet machine, in turns with 0.7.0, which lost 127 to 163 seconds each time. [performance.md](#the-figures-of-080) has the rest of the last row.
 
 | Commit | Lost seconds | p99, ms | CPU a write, µs | What came before it |
 |---|---|---|---|---|
@@ -198,7 +198,7 @@ While a version loses nearly every second, compare writes a second, or lower `--
 
 ## Before the last tuning
 
-[The manual](../docs/performance.md#the-whole-sale) has the release's runs. These are of the code before [the last changes to the workers](backlogs.md) and [the weights](uneven-servers.md), on another host of the same kind.
+[The manual](#the-figures-of-080) has the release's runs. These are of the code before [the last changes to the workers](backlogs.md) and [the weights](uneven-servers.md), on another host of the same kind.
 
 | With faults | 0.7.0 | `5581bab5` |
 |---|---|---|
@@ -214,3 +214,32 @@ While a version loses nearly every second, compare writes a second, or lower `--
 
 On a quiet host the two do not differ by more than their runs do. The release's third run lost 7.0 s while its host withheld 5.6%, and 5.6 s of that came before any fault. So three cores a node leave little room for a busy host. We have no such run of `5581bab5` to compare it with.
 One more run of the release's code, on a working machine, lost 13 s. All but 0.3 s of that fell in the calm part, beginning as we started a build and eight test clusters there.
+
+## The figures of 0.8.0
+
+The manual gave these until the sale was measured with [real holds](real-holds.md). Holds last 30 to 60 s here, and 350,000 writes/s were offered.
+
+| With faults | 0.7.0 | 0.8.0, at `6b436a4f` |
+|---|---|---|
+| Thousand writes/s | 155, 171, 140 | 350, 350, 350 |
+| p50 (ms) | Timeouts, at 10 s | 5.0, 4.2, 7.3 |
+| p99 (ms) | The same | 13.2, 9.6, **363** |
+| Seconds with a p99 within 20 ms, of 180 | 4, 23, 14 | 174, 178, 107 |
+| Lost seconds | 148, 127, 146 | 0.047, 0.011, **7.0** |
+| CPU a write (µs) | 58, 52, 57 | 26, 24, 27 |
+| A node's peak memory (GiB) | 2.38, 2.41, 2.43 | 2.53, 2.60, 2.59 |
+| The 150 moves (s) | 21, 32, 25 | 12, 9, 28 |
+| From the killed node's start until healthy (s) | Never | 4.4, 3.3, 11.0 |
+| Time that the host withheld (%) | 0.8, 0.0, 8.9 | 0.3, 0.0, 5.6 |
+
+| Target | Result |
+|---|---|
+| 350,000 writes/s on 12 cores, through the whole sale and its faults | Met in two runs of three. In the third, the host withheld time. |
+| 700,000 on 16 cores, through faults | Met [on one machine](backlogs.md#the-loss-was-mostly-the-machines), after a first run that lost 4 s. **Missed on another:** about 1 lost second, and a p99 of 130 ms |
+| 700,000 on 8 cores | **Missed:** [300,000 to 350,000 for 60 s](cold-connections.md#eight-cores-for-60-seconds), where 0.7.0 held 200,000. Other clusters shared the machine. |
+| The whole sale at 700,000, on eight separate servers | **Missed:** it took 698,000, with a p99 of 1.3 s, and [lost 29 seconds](where-the-time-goes.md#the-whole-sale-again-9c6b4262) |
+| The same servers lose a zone, at a cost of 2 seconds | **Missed:** [about 43](where-the-time-goes.md#with-12-gib-a-node-in-turns-with-070) |
+| 48 nodes on one machine, through faults | **Missed:** [15 lost seconds](long-tests-of-0.8.0.md#48-nodes-on-one-machine) |
+| No workload over 5% slower than on 0.7.0 | **Missed:** [one hot key, short bursts, and a write on an idle cluster](cold-connections.md) |
+
+The servers ran each case once, with TLS and disks. They were virtual, and their hosts withheld a tenth to a fifth of their time. On such servers, a program that only replicates had a p99 of 172 ms.
