@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use braidstream_admin::SiteView;
 use braidstream_cluster::{Site, SiteRole};
 
@@ -34,7 +34,12 @@ impl Roles<'_> {
             "the cluster of --source {closure}; {next}"
         );
         if view.site.is_selling() {
-            require!(!self.standby.has_keys()?, "{NOT_EMPTY}");
+            if self.standby.has_keys()? {
+                // Another follower may have made it a standby since we looked, and copied those keys.
+                let is_same = self.standby.view()?.site.revision == view.site.revision;
+                ensure!(is_same, Overtaken(self.standby.name()));
+                return Err(Refused(NOT_EMPTY.into()).into());
+            }
             view = self.standby.advance(&view, |change, _| {
                 let site = &mut change.site;
                 site.set_role(SiteRole::Joining);
