@@ -466,3 +466,7 @@ A third model compared `b84861e8` with `0fdd7836`, and ran nothing. It also read
 | `a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry` | Its fix was undone. | It is expected to fail again. |
 
 A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow machine it would pass a wrong date that is 250 ms old. The model's tests no longer hang a disk while the peers lack room, and `quick_answers…` accepts any shedding where there is no debt. The others are as strict, or stricter.
+
+## A sharded subscriber's close
+
+`a_node_that_no_gateway_has_reached…` pinged the sharded subscriber as soon as the plain one was closed. In one run of CI the node closed both, 4 ms apart, and answered that ping in between. It now waits for the message or the close, and silence still fails it.

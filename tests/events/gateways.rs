@@ -189,6 +189,8 @@ fn a_node_that_no_gateway_has_reached_closes_those_who_missed_its_first_message(
     rig.cluster.kill(0).unwrap();
     // This shows that node 2 has noticed the crash.
     assert!(was_closed(&plain.0.receive()));
-    let reply = sharded.0.call(&["ping"]).map(|it| show(&it));
-    assert!(!reply.is_ok_and(|it| it == "pong "), "it has no message, and stays open");
+    // Another thread may have this one, and close it a moment later.
+    let heard = sharded.0.receive();
+    let has_message = heard.as_ref().is_ok_and(|it| show(it).contains("sold"));
+    assert!(has_message || was_closed(&heard), "it has no message, and stays open");
 }
