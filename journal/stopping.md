@@ -34,3 +34,17 @@ Between a node and a gateway we own both ends. The one that stops says goodbye, 
 ## When a node may exit
 
 A fixed 500 ms missed clients that write once a second. Waiting for all clients to leave, as a removed node does, would make every restart take 10 s, since a node that returns stays in their maps. So the node waits only for the libraries that it has lately served and not yet redirected.
+
+## A sender that pauses
+
+A pipeline with a pause, and two pipelines, are the same bytes at the same times. A close is right for the second, and makes redis-py count the first twice. A refusal is right for both, but is an error.
+
+| Option | Verdict |
+|---|---|
+| Keep the last replies back for seconds | The library times out, and resends. |
+| Take input that comes just after the replies for a new pipeline | A better guess, but a guess. |
+| Refuse whatever comes later | Every pipelining client gets errors until the stop ends. |
+| Send bytes that are not RESP | No version resends at that, but it loses the replies that it has read. |
+| **Chosen:** refuse one request ahead | The pool looks for unread bytes before it reuses a connection, and a pipeline does not. So the library tells the two cases apart for us. |
+
+We had thought that the pool ignores unread bytes with RESP3. That holds for 8.1, and not for 8.2.

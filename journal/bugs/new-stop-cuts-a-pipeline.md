@@ -1,6 +1,6 @@
 # A planned stop cuts a pipeline, and redis-py repeats its first part
 
-Rank 1, fixed but for pipelines that pause. A tester, a model, found it in the fix of [Y30](y30-stop-drops-replies.md).
+Rank 1. Fixed. A tester, a model, found it in the fix of [Y30](y30-stop-drops-replies.md).
 
 **How it showed.** Stock redis-py clients sent pipelines of 1,000 `INCR`s through a gateway's stop. 45 of 160 had up to 984 applied twice, and saw no error. In 0.8.0, 2 of 96 did.
 
@@ -14,4 +14,14 @@ Rank 1, fixed but for pipelines that pause. A tester, a model, found it in the f
 
 **Pipelines that are slow or block.** These were still cut. redis-py now gets `UNAVAILABLE` for each request that the stop will not start, and for a blocking command behind others. It then has every reply, so it raises the error and repeats nothing. `a_stop_leaves_redis_py_no_reason_to_repeat_a_pipeline_that_is_slow_or_blocks` shows both. Libraries that resend only what is unanswered are better off with the close.
 
-**What is left.** A pipeline whose sender pauses for 250 ms looks just like one that has ended, and whose sender awaits its last replies. To wait longer only moves the case, and delays every pipelining client. To refuse whatever comes later would fail the clients that keep one connection, which now reconnect unharmed. `a_stop_answers_the_whole_of_a_pipeline_that_comes_with_a_long_pause` is expected to fail.
+**Pipelines that pause.** One whose sender paused for 250 ms looked ended, and so did one whose blocking command came after the first replies. Now a connection of redis-py that has pipelined in the last 5 s is not closed. It gets one `UNAVAILABLE` unasked, and one more for each request. If its pipeline had ended, its pool finds the unread error and reconnects. If not, it has a reply to every command, and raises the error. A connection of any library that awaits no reply is served for the whole 3 s. [The options](../stopping.md#a-sender-that-pauses)
+
+**Their tests.** `a_stop_answers_the_whole_of_a_pipeline_that_comes_with_a_long_pause`, `a_stop_answers_redis_pys_pipeline_that_goes_on_after_the_stop_took_it_for_ended` and `a_stop_answers_redis_pys_blocking_command_that_came_after_a_pause`. Of 30 clients of redis-py 8.2 that paused for 0.4 to 3.5 s in each pipeline, 9 miscounted before, and none of 90 after, with two versions and parsers.
+
+**Their cost.** These get `UNAVAILABLE`, where they used to reconnect in silence:
+
+- A request that crosses the unasked error: 1 of 80 clients that never paused.
+- A blocking command within 5 s after a pipeline that was no transaction.
+- redis-py 8.1 with RESP3, whose pool ignores unread replies, for up to 5 s.
+
+**The limit.** A pause of over 5 s ends with a close. So does one of 250 ms for another library, or a nameless one, which by then has the reply to all that applied.

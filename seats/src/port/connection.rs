@@ -66,7 +66,7 @@ pub(crate) struct Connection {
     phase: Phase,
     /// When it learned that its port is stopping.
     stopping_since: Option<Instant>,
-    /// It needs no [`STOPPING`], or has had that.
+    /// It needs no error ahead of its next request, or has had one.
     has_notice: bool,
     /// The rest of its pipeline gets [`CUT_SHORT`].
     is_cut_short: bool,
@@ -184,16 +184,23 @@ impl Connection {
         let is_good_moment =
             !self.session.has_transaction() && (is_waiting || !dispatch.shared.is_gateway());
         let now = dispatch.now;
-        let is_in_pipeline = self.may_be_in_pipeline(has_input, now);
+        let is_in_pipeline = self.may_be_in_pipeline(has_input, has_reply_due, now);
         if !is_good_moment && now - since < PARTING_TIME
             || is_in_pipeline && now - since < PIPELINE_TIME
         {
             return;
         }
         // If any reply were missing, redis-py would repeat the requests that have applied.
-        let is_cut =
-            is_in_pipeline || self.session.has_wait() && self.session.order.is_behind_others();
-        if is_cut && self.session.is_redis_py() && !self.session.has_transaction() {
+        let Session { order, usage, .. } = &self.session;
+        let may_be_cut = match self.session.has_wait() {
+            true => order.is_behind_others() || order.may_continue_pipeline(usage.last_request),
+            false => order.may_continue_pipeline(now),
+        };
+        if (is_in_pipeline || may_be_cut)
+            && self.session.is_redis_py()
+            && !self.session.has_transaction()
+            && !self.session.is_subscriber()
+        {
             self.is_cut_short = true;
             self.session.cancel_wait();
         } else {
@@ -202,8 +209,10 @@ impl Connection {
     }
 
     /// A stop lets a pipeline end, since redis-py sends all of it again if any reply is missing.
-    fn may_be_in_pipeline(&self, has_input: bool, now: Instant) -> bool {
-        let is_recent = now - self.session.usage.last_request < PIPELINE_GAP;
+    fn may_be_in_pipeline(&self, has_input: bool, has_reply_due: bool, now: Instant) -> bool {
+        // A client that awaits no reply loses nothing by a longer wait.
+        let is_recent = now - self.session.usage.last_request < PIPELINE_GAP
+            || !has_reply_due && self.session.order.may_continue_pipeline(now);
         !self.session.is_blocked()
             && match self.session.order.has_pipelined() {
                 true => has_input || is_recent,
@@ -217,6 +226,7 @@ impl Connection {
     fn keeps_last_replies(&self) -> bool {
         self.stopping_since.is_some()
             && self.phase == Phase::Serving
+            && !self.is_cut_short
             && self.is_idle()
             && self.consumed == self.input.len()
             && !self.session.has_transaction()
@@ -282,7 +292,10 @@ impl Connection {
         // A confirmation of the rules is the port's own request, and many logins have input behind them.
         let is_confirmation = self.postponed_bytes > 0 && outcome.is_ok();
         let has_input = !is_confirmation && self.consumed + self.postponed_bytes < self.input.len();
-        self.session.order.note_answer(request, outcome.as_ref().err().copied(), has_input);
+        if has_input {
+            self.session.order.note_pipelined(self.session.usage.last_request);
+        }
+        self.session.order.note_answer(request, outcome.as_ref().err().copied());
         outcome.unwrap_or_else(|refusal| {
             // A library fetches the map after `CLUSTERDOWN` at best, and never after `UNAVAILABLE`.
             let hides_fence = refusal == Refusal::Fenced && self.session.order.has_pipelined();
@@ -574,17 +587,8 @@ impl Connection {
         }
         self.stopwatch.stop(&self.output, &mut dispatch.counters.request_times, dispatch.now);
         self.review_order();
-        if is_stopping && self.phase == Phase::Closing && self.is_idle() {
-            // A library looks for a close before each request, and must find it behind this reply.
-            self.socket.iter().for_each(Socket::cork);
-            // A balancer may pass the close on late. redis-py also reconnects if it finds unread bytes.
-            if !std::mem::replace(&mut self.has_notice, true)
-                && dispatch.shared.is_gateway()
-                && self.session.is_redis_py()
-                && !self.session.is_subscriber()
-            {
-                self.output.push(STOPPING);
-            }
+        if is_stopping && self.is_idle() {
+            self.give_notice(&dispatch.shared);
         }
         if !self.keeps_last_replies() {
             self.send(dispatch);
@@ -601,6 +605,31 @@ impl Connection {
         }
         if socket.ended && matches!(self.phase, Phase::Lingering(_)) {
             self.close();
+        }
+    }
+
+    /// Tells a library to reconnect before its next request. redis-py does if it finds unread bytes.
+    fn give_notice(&mut self, shared: &Shared) {
+        if self.phase == Phase::Closing {
+            // A library looks for a close before each request, and must find it behind this reply.
+            self.socket.iter().for_each(Socket::cork);
+        }
+        let notice = match self.phase {
+            // If its pipeline has only paused, this is the reply to its next request. So all the later
+            // ones are one ahead too, and it reconnects once it has read as many as it expects.
+            Phase::Serving if self.is_cut_short => CUT_SHORT,
+            // A balancer may pass the close on late.
+            Phase::Closing
+                if shared.is_gateway()
+                    && self.session.is_redis_py()
+                    && !self.session.is_subscriber() =>
+            {
+                STOPPING
+            }
+            _ => return,
+        };
+        if !std::mem::replace(&mut self.has_notice, true) {
+            self.output.push(notice);
         }
     }
 
@@ -809,7 +838,11 @@ impl Connection {
             }
         };
         let has_unsent = self.output.unsent_bytes() > 0;
-        self.session.order.note_request(position, self.output.open_requests() > 0, has_unsent);
+        let follows_unanswered = self.output.open_requests() > 0;
+        self.session.order.note_request(position, follows_unanswered, has_unsent);
+        if follows_unanswered {
+            self.session.order.note_pipelined(dispatch.now);
+        }
         let is_long = request.consumed >= LONG_REQUEST_BYTES;
         self.consumed += request.consumed;
         self.needs_input = self.consumed == self.input.len();

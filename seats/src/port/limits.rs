@@ -110,8 +110,10 @@ pub const STOP_INTERVAL: Duration = Duration::from_millis(50);
 pub const PARTING_TIME: Duration = Duration::from_secs(1);
 /// How long a stop goes on with a pipeline. What it has started by then is still answered in time.
 pub const PIPELINE_TIME: Duration = Duration::from_secs(3);
-/// A pipeline comes in pieces, and nothing marks its end. A stop takes this much silence for that.
+/// A pipeline comes in pieces, and nothing marks its end. After this much silence a stop starts no more.
 pub const PIPELINE_GAP: Duration = Duration::from_millis(250);
+/// Its sender may only have paused, so for this long redis-py still gets a reply to whatever it sends.
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// A stop ends after this long: more than a node takes to answer, and then [`READ_TIME`].
 pub const ANSWER_TIME: Duration = Duration::from_secs(3).saturating_add(READ_TIME);
 /// The same for a gateway, which tries a request for 10 s, and may then wait 4 s for its last answer.

@@ -1,14 +1,18 @@
 //! Keeps a library from reordering a connection's requests by sending one of them again (rule W9).
 
+use std::time::Instant;
+
 use braidstream_node::{Chain, Chains, Code, Refusal, Request};
 use braidstream_replication::PartitionId;
+
+use crate::port::limits::LONGEST_PAUSE;
 
 pub(crate) struct Order {
     chains: Chains,
     /// Where the request that is being started begins in the connection's input.
     position: u64,
-    /// It has sent a request before it had the reply to the one before.
-    has_pipelined: bool,
+    /// When it last sent a request before it had the reply to the one before.
+    pipelined_at: Option<Instant>,
     /// Its latest request was such a one.
     is_behind_others: bool,
     /// How much of its input had been read when it was last sent a reply.
@@ -30,13 +34,13 @@ pub(crate) enum Parting {
 
 impl Order {
     pub fn new(connection: u64) -> Self {
-        let (position, has_pipelined, has_written, is_sent_away, is_late) = Default::default();
+        let (position, pipelined_at, has_written, is_sent_away, is_late) = Default::default();
         let chains = Chains::new(connection);
         let is_behind_others = false;
         Self {
             chains,
             position,
-            has_pipelined,
+            pipelined_at,
             is_behind_others,
             read_before_reply: 0,
             has_written,
@@ -51,7 +55,11 @@ impl Order {
         // Behind a command that makes the session wait, a request starts only once all is answered.
         self.is_behind_others =
             follows_unanswered || has_unsent || position < self.read_before_reply;
-        self.has_pipelined |= follows_unanswered;
+    }
+
+    #[inline]
+    pub fn note_pipelined(&mut self, at: Instant) {
+        self.pipelined_at = Some(at);
     }
 
     #[inline]
@@ -71,8 +79,7 @@ impl Order {
     }
 
     #[inline]
-    pub fn note_answer(&mut self, request: Request, refusal: Option<Refusal>, has_input: bool) {
-        self.has_pipelined |= has_input;
+    pub fn note_answer(&mut self, request: Request, refusal: Option<Refusal>) {
         self.has_written |= request.may_write && refusal.is_none_or(|it| it == Refusal::Ambiguous);
         if let Some(refusal) = refusal {
             self.chains.note_refusal(request, refusal);
@@ -86,7 +93,12 @@ impl Order {
     }
 
     pub fn has_pipelined(&self) -> bool {
-        self.has_pipelined
+        self.pipelined_at.is_some()
+    }
+
+    /// Whether a request that comes at this time may be the rest of a pipeline whose sender has paused.
+    pub fn may_continue_pipeline(&self, at: Instant) -> bool {
+        self.pipelined_at.is_some_and(|it| at - it < LONGEST_PAUSE)
     }
 
     pub fn is_behind_others(&self) -> bool {
@@ -111,7 +123,7 @@ impl Order {
     /// random node. After `MOVED` they resend in order, to the one node that it names.
     #[inline]
     pub fn safer_reply(&self, reply: &[u8]) -> Option<Vec<u8>> {
-        let (code, reason) = Code::split(reply).filter(|_| self.has_pipelined)?;
+        let (code, reason) = Code::split(reply).filter(|_| self.has_pipelined())?;
         (code.is_resent() && code != Code::Moved)
             .then(|| [b"-", Code::Unavailable.word().as_bytes(), b" ", reason].concat())
     }

@@ -210,7 +210,8 @@ fn a_stop_leaves_redis_py_no_reason_to_repeat_a_pipeline_that_is_slow_or_blocks(
     node.set_paused(false);
     for (mut client, applied, sent) in [(blocked, 1, 3), (slow, started, 5_000)] {
         (1..=applied).for_each(|n| assert_eq!(client.receive(), n.to_string()));
-        (applied..sent).for_each(|_| assert!(client.receive().starts_with("-UNAVAILABLE")));
+        // The one more makes its pool drop the connection.
+        (applied..=sent).for_each(|_| assert!(client.receive().starts_with("-UNAVAILABLE")));
         assert!(applied < sent && client.is_at_end());
     }
     stopping.join().unwrap();
@@ -229,7 +230,7 @@ fn a_stop_leaves_redis_py_no_reason_to_repeat_a_pop_that_another_waits_behind() 
     lone.send("blpop none 0");
     node.wait_for(|counters| counters.blocked == 2);
     let stopping = begin_stop(&node);
-    assert!(piped.receive().starts_with("-UNAVAILABLE"));
+    (0..2).for_each(|_| assert!(piped.receive().starts_with("-UNAVAILABLE")));
     // A worker that only waits is better off with the close.
     assert!(piped.is_at_end() && lone.is_at_end());
     drop((piped, lone));
@@ -254,7 +255,6 @@ fn a_stop_answers_the_whole_of_a_pipeline_and_nothing_of_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_stop_answers_the_whole_of_a_pipeline_that_comes_with_a_long_pause() {
     let node = Node::start();
     let mut client = node.connect();
@@ -266,7 +266,47 @@ fn a_stop_answers_the_whole_of_a_pipeline_that_comes_with_a_long_pause() {
     let replies = std::iter::from_fn(|| client.0.receive().ok()).count();
     drop(client);
     stopping.join().unwrap();
-    assert!(replies == 3, "known bug: only {replies} of a pipeline's 3 writes have applied");
+    assert_eq!(replies, 3);
+}
+
+fn redis_py_that_has_begun_a_pipeline(node: &Node) -> Client {
+    let mut client = node.connect();
+    assert_eq!(client.call("client setinfo lib-name redis-py"), "OK");
+    client.send("incr n\nincr n");
+    client
+}
+
+#[test]
+fn a_stop_answers_redis_pys_pipeline_that_goes_on_after_the_stop_took_it_for_ended() {
+    let node = Node::start();
+    node.set_paused(true);
+    let mut client = redis_py_that_has_begun_a_pipeline(&node);
+    node.wait_for(|counters| counters.requests_in_flight > 0);
+    let stopping = begin_stop(&node);
+    node.set_paused(false);
+    assert_eq!([client.receive(), client.receive()], ["1", "2"]);
+    // A client that is done finds this unread, and reconnects.
+    assert!(client.receive().starts_with("-UNAVAILABLE"));
+    for _ in 0..2 {
+        thread::sleep(Duration::from_millis(400));
+        client.send("incr n");
+        assert!(client.receive().starts_with("-UNAVAILABLE"));
+    }
+    drop(client);
+    stopping.join().unwrap();
+}
+
+#[test]
+fn a_stop_answers_redis_pys_blocking_command_that_came_after_a_pause() {
+    let node = Node::start();
+    let mut client = redis_py_that_has_begun_a_pipeline(&node);
+    assert_eq!([client.receive(), client.receive()], ["1", "2"]);
+    client.send("blpop jobs 0");
+    node.wait_for(|counters| counters.blocked == 1);
+    let stopping = begin_stop(&node);
+    assert!(client.receive().starts_with("-UNAVAILABLE"));
+    drop(client);
+    stopping.join().unwrap();
 }
 
 #[test]
