@@ -470,3 +470,10 @@ A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow 
 ## A sharded subscriber's close
 
 `a_node_that_no_gateway_has_reached…` pinged the sharded subscriber as soon as the plain one was closed. In one run of CI the node closed both, 4 ms apart, and answered that ping in between. It now waits for the message or the close, and silence still fails it.
+
+## Stops and new sites
+
+| Test | Why it changed | Now |
+|---|---|---|
+| The two of `a_stop_leaves_redis_py_no_reason_to_repeat…` | A stop now refuses [one request ahead](stopping.md#a-sender-that-pauses). | They demand exactly one more `UNAVAILABLE` before the close. |
+| `a_gateway_does_not_choose_between_unrelated_clusters`, and `a_gateway_that_reaches_only_an_empty_site…` | Their second halves demanded a start beside a silent stranger, which was [the bug](bugs/new-gateway-reaches-only-an-empty-site.md). | The first demands a wait. What they guarded is in `a_gateway_stays_at_the_site_that_sells_when_a_new_one_starts` and `a_gateway_starts_though_it_lists_a_removed_node`. |

@@ -13,9 +13,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. Any later write can be lost too, even half a transaction, and rarely the whole copy. [More](k01-080-damage-costs-later-writes.md)
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
-- A gateway that reaches only a site that was deployed anew, and has been written to, sells the other site's seats again. [More](new-gateway-reaches-only-an-empty-site.md)
 - A sharded subscriber can miss a gateway's first messages in silence, if that dies together with a node that was cut off just before their link. [More](new-first-sharded-message-dies-unnoticed.md)
-- A planned stop cuts a pipeline whose sender pauses for 250 ms. redis-py then repeats its first part, unless it is a transaction. [More](new-stop-cuts-a-pipeline.md)
 - A late change of users can undo a later one if its client's close is lost. Subscribers and removed nodes can go by old rules for a while. [More](../one-order-of-rules.md#what-is-left)
 - A switchover to a standby can move a key's `PEXPIRETIME` by the link's delay: 1 to 4 ms in the tests. [More](../promise-check.md#the-repeat)
 

@@ -1,6 +1,6 @@
 # A gateway that reaches only an empty site sells there
 
-Rank 1. Partly fixed.
+Rank 1. Fixed.
 
 A lost site is deployed anew at its old addresses. A gateway that lists both sites starts before `standby follow`, while the site that sells does not answer. It sells every seat again, until it sees the other site.
 
@@ -8,10 +8,10 @@ A lost site is deployed anew at its old addresses. A gateway that lists both sit
 
 **Cause.** A gateway keeps nothing between starts, and an empty cluster looks like a new store.
 
-**Fix.** A gateway waits to start if the cluster that answers has never had a peer, holds no key, and lacks a member at some seed that is silent. Waiting for every seed would have stopped the gateways of a single site that still list a removed node. Only an empty cluster can become a standby, so one with keys is a store in use.
+**Fix.** A gateway waits to start if the cluster that answers has never had a peer, and a silent seed is none of its present or former members, by name or by address. Waiting for every seed would have stopped the gateways of a single site that still list a removed node.
 
-**Test.** `a_gateway_that_reaches_only_an_empty_site_sells_nothing_there`, which was expected to fail before.
+**A first fix that was too weak.** It waited only beside an empty cluster, since only such a one can become a standby. But one stray key at the new site lifted the guard. What a cluster holds says nothing of whether another sells.
 
-**Cost.** The first gateway of a new store waits while a seed is down that the map knows by another name. It says which. An empty site still sells to clients that are given only its addresses.
+**Tests.** `a_gateway_that_reaches_only_an_empty_site_sells_nothing_there` and `a_gateway_that_reaches_only_a_new_site_with_a_key_sells_no_seat_again`, which were expected to fail before. `a_gateway_starts_though_it_lists_a_removed_node` shows the other side.
 
-**What is left.** One key at the new site lifts the guard, and the gateway then sells there. `a_gateway_that_reaches_only_a_new_site_with_a_key_sells_no_seat_again` is expected to fail.
+**Cost.** A gateway of a single site does not start while `--node` has a silent address that was never the cluster's, such as a misspelt one. It says which. The map has only the control addresses of the last 64 members that left, so a former member counts only if its ports were the usual 400 apart. A new site still sells to clients that are given only its addresses.

@@ -91,8 +91,16 @@ fn a_gateway_does_not_choose_between_unrelated_clusters() {
     assert_waits(&empty, &source, "names two clusters");
 
     empty.cluster.kill(0).unwrap();
-    let gateway = gateway_of(&empty, &source);
-    empty.start_all();
+    assert_waits(&empty, &source, "may be a site that sells");
+}
+
+#[test]
+fn a_gateway_stays_at_the_site_that_sells_when_a_new_one_starts() {
+    let (mut lost, mut seller) = new_site_and_silent_seller();
+    lost.cluster.kill(0).unwrap();
+    seller.start_all();
+    let gateway = gateway_of(&lost, &seller);
+    lost.start_all();
     assert_eq!(gateway.wire().call("SET seat bob NX GET"), "ada");
 }
 
@@ -136,20 +144,28 @@ fn new_site_and_silent_seller() -> (Rig, Rig) {
 #[test]
 fn a_gateway_that_reaches_only_an_empty_site_sells_nothing_there() {
     let (lost, seller) = new_site_and_silent_seller();
-    assert_waits(&lost, &seller, "the cluster that answers is empty");
-
-    // A store that is in use may have a dead node's old address among its seeds.
-    lost.disconnect();
-    lost.say("SET shop open");
-    assert_eq!(gateway_of(&lost, &seller).wire().call("GET shop"), "open");
+    assert_waits(&lost, &seller, "may be a site that sells");
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_gateway_that_reaches_only_a_new_site_with_a_key_sells_no_seat_again() {
-    let (lost, seller) = new_site_and_silent_seller();
+    let (lost, mut seller) = new_site_and_silent_seller();
     lost.disconnect();
     lost.say("SET shop open");
-    let answer = gateway_of(&lost, &seller).wire().call("SET seat bob NX");
-    assert_ne!(answer, "OK", "known bug: the seat was sold twice");
+    assert_waits(&lost, &seller, "may be a site that sells");
+    seller.start_all();
+    assert_waits(&lost, &seller, "names two clusters");
+}
+
+#[test]
+fn a_gateway_starts_though_it_lists_a_removed_node() {
+    let mut rig = setup(4).start();
+    rig.say("SET seat ada");
+    let seeds = [rig.address(3), rig.address(0)].join(",");
+    rig.cluster.kill(3).unwrap();
+    rig.wait_until(|it| !it.map.is_alive(3));
+    rig.attempt("rebalance --remove 3").unwrap();
+    rig.wait_until(|it| it.map.member(3).is_none());
+    let start = format!("gateway --listen 127.0.0.1:0 --threads 1 --node {seeds}");
+    assert_eq!(Gateway::start_by(command(&start)).wire().call("GET seat"), "ada");
 }

@@ -61,18 +61,6 @@ pub fn count_keys(admin: &Admin) -> Result<i64> {
         .context("cannot count the cluster's keys")
 }
 
-/// Whether a cluster has any key. One node can show that it has, though other partitions wait.
-pub(crate) fn has_keys(admin: &Admin) -> Result<bool> {
-    // `BULKCOUNT` fails at a node if any of its partitions waits.
-    let count = |node: &str| -> Option<u64> {
-        let info = connect(admin, node, TIMEOUT).ok()?.call(&["INFO", "keyspace"]).ok()?;
-        let (_, rest) = std::str::from_utf8(info.as_bytes()?).ok()?.split_once(":keys=")?;
-        rest.split(',').next()?.parse().ok()
-    };
-    let status = admin.status_of_the_living(false)?;
-    Ok(live_nodes(&status).any(|node| count(&node) > Some(0)) || count_keys(admin)? > 0)
-}
-
 /// Tries again while moves go on, since some partition may be between actives until they end.
 fn outlast_moves<T>(
     mut moves_left: impl FnMut() -> Result<usize>,

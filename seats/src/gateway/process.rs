@@ -2,12 +2,12 @@
 
 use std::cell::OnceCell;
 use std::io;
-use std::net::TcpListener;
+use std::net::{TcpListener, ToSocketAddrs};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use braidstream_config::{Address, Listings};
+use braidstream_config::{Address, CONTROL_PORT_OFFSET, Listings};
 use braidstream_net::mailbox::Outbox;
 use braidstream_net::{Asker, ClientAccess, ClientCredentials};
 use braidstream_node::{ReplyMemory, RequestBatch, Settings, UnixMillis};
@@ -19,7 +19,6 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::Database;
-use crate::bulk::has_keys;
 use crate::gateway::chart::Chart;
 use crate::gateway::dial::dial;
 use crate::gateway::link::SILENCE;
@@ -250,7 +249,7 @@ fn greet_seeds(admin: &Admin) -> Result<Welcome> {
     let mut welcomes = Vec::from_iter(answers.into_iter().flatten());
     match Lookout::choose(&Vec::from_iter(welcomes.iter().map(|it| it.chart.standing()))) {
         Some(chosen) => {
-            ensure_is_in_use(admin, &welcomes[chosen].chart, &silent)?;
+            ensure_hides_no_site(admin, &welcomes[chosen].chart, silent)?;
             Ok(welcomes.swap_remove(chosen))
         }
         None if welcomes.is_empty() => Err(anyhow!(failures.join("; "))),
@@ -261,18 +260,30 @@ fn greet_seeds(admin: &Admin) -> Result<Welcome> {
     }
 }
 
-/// An empty cluster may have been deployed to become a standby. Any silent seed that is not its own
-/// may then be the site that sells.
-fn ensure_is_in_use(admin: &Admin, chart: &Chart, silent: &[&String]) -> Result<()> {
-    let stranger = silent.iter().find(|&&seed| chart.members.iter().all(|it| it.1 != *seed));
-    let Some(stranger) = stranger.filter(|_| chart.standing().has_had_no_peer()) else {
+/// A cluster with no peer may have been deployed to become a standby, whatever it holds. Any silent
+/// seed that is not its own may then be the site that sells.
+fn ensure_hides_no_site(admin: &Admin, chart: &Chart, mut silent: Vec<&String>) -> Result<()> {
+    silent.retain(|&seed| chart.members.iter().all(|it| it.1 != *seed));
+    if silent.is_empty() || !chart.standing().has_had_no_peer() {
         return Ok(());
-    };
-    ensure!(
-        has_keys(admin)?,
-        "the cluster that answers is empty, and {stranger} may be a site that sells; start that, \
-         or leave it out of --node"
-    );
+    }
+    // Of the members that have left, the map has only the control addresses.
+    let left = admin.status_of_the_living(false)?.map.abandoned_addresses().into_iter();
+    let left = left.filter_map(|(_, control)| {
+        let Address { host, port } = control.parse().ok()?;
+        Some(Address::new(host, port.checked_sub(CONTROL_PORT_OFFSET)?).to_string())
+    });
+    let own = Vec::from_iter(chart.members.iter().map(|it| it.1.clone()).chain(left));
+    let resolve = |address: &String| address.to_socket_addrs().into_iter().flatten();
+    silent.retain(|seed| !own.contains(seed));
+    for seed in silent {
+        let sockets = Vec::from_iter(resolve(seed));
+        ensure!(
+            own.iter().flat_map(resolve).any(|it| sockets.contains(&it)),
+            "{seed} does not answer, and is no node of the cluster that does, so it may be a site \
+             that sells; start it, or leave it out of --node"
+        );
+    }
     Ok(())
 }
 
