@@ -18,10 +18,12 @@ Rank 1. Fixed. A tester, a model, found it in the fix of [Y30](y30-stop-drops-re
 
 **Their tests.** `a_stop_answers_the_whole_of_a_pipeline_that_comes_with_a_long_pause`, `a_stop_answers_redis_pys_pipeline_that_goes_on_after_the_stop_took_it_for_ended` and `a_stop_answers_redis_pys_blocking_command_that_came_after_a_pause`. Of 30 clients of redis-py 8.2 that paused for 0.4 to 3.5 s in each pipeline, 9 miscounted before, and none of 90 after, with two versions and parsers.
 
+**A pipeline's first command.** Another tester, a model, found two more cuts. With `BLPOP jobs 2; LLEN jobs`, 5 stops of 10 lost jobs: the stop had begun to close while the pop took its element. It now withdraws the pop, and lets the answer decide. And a connection's first pipeline passed for a lone request if its first command filled one of redis-py's pieces. Every request of redis-py's now waits out the 250 ms, and one of over 6,000 bytes counts as a piece. The tests are `a_stop_answers_what_is_behind_a_pop_that_it_was_too_late_to_withdraw` and `a_stop_does_not_take_the_start_of_redis_pys_first_pipeline_for_a_lone_request`.
+
 **Their cost.** These get `UNAVAILABLE`, where they used to reconnect in silence:
 
 - A request that crosses the unasked error: 1 of 80 clients that never paused.
-- A blocking command within 5 s after a pipeline that was no transaction.
+- A blocking command, or a connection that is kept outside the pool, within 5 s after such a piece.
 - redis-py 8.1 with RESP3, whose pool ignores unread replies, for up to 5 s.
 
-**The limit.** A pause of over 5 s ends with a close. So does one of 250 ms for another library, or a nameless one, which by then has the reply to all that applied.
+**The limit.** A pause of over 5 s ends with a close. So does one of 250 ms for another library, or a nameless one, which by then has the reply to all that applied. And so it does after a first piece that is one short command, as hiredis writes before a long one. To take every lone request for a piece would give those errors to clients that never pipeline.

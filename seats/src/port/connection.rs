@@ -202,10 +202,11 @@ impl Connection {
             && !self.session.is_subscriber()
         {
             self.is_cut_short = true;
-            self.session.cancel_wait();
-        } else {
+        } else if !self.session.has_wait() {
             self.stop_serving();
         }
+        // It may have taken an element just now, so only its answer says whether a close is harmless.
+        self.session.cancel_wait();
     }
 
     /// A stop lets a pipeline end, since redis-py sends all of it again if any reply is missing.
@@ -214,7 +215,7 @@ impl Connection {
         let is_recent = now - self.session.usage.last_request < PIPELINE_GAP
             || !has_reply_due && self.session.order.may_continue_pipeline(now);
         !self.session.is_blocked()
-            && match self.session.order.has_pipelined() {
+            && match self.session.order.has_pipelined() || self.session.is_redis_py() {
                 true => has_input || is_recent,
                 false => has_input && !self.is_idle(),
             }
@@ -842,6 +843,8 @@ impl Connection {
         self.session.order.note_request(position, follows_unanswered, has_unsent);
         if follows_unanswered {
             self.session.order.note_pipelined(dispatch.now);
+        } else if request.consumed > PIECE_BYTES {
+            self.session.order.note_piece(dispatch.now);
         }
         let is_long = request.consumed >= LONG_REQUEST_BYTES;
         self.consumed += request.consumed;

@@ -114,6 +114,8 @@ pub const PIPELINE_TIME: Duration = Duration::from_secs(3);
 pub const PIPELINE_GAP: Duration = Duration::from_millis(250);
 /// Its sender may only have paused, so for this long redis-py still gets a reply to whatever it sends.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// redis-py writes a pipeline in pieces of over this size, so a longer request may be one by itself.
+pub const PIECE_BYTES: usize = 6_000;
 /// A stop ends after this long: more than a node takes to answer, and then [`READ_TIME`].
 pub const ANSWER_TIME: Duration = Duration::from_secs(3).saturating_add(READ_TIME);
 /// The same for a gateway, which tries a request for 10 s, and may then wait 4 s for its last answer.

@@ -11,8 +11,10 @@ pub(crate) struct Order {
     chains: Chains,
     /// Where the request that is being started begins in the connection's input.
     position: u64,
-    /// When it last sent a request before it had the reply to the one before.
-    pipelined_at: Option<Instant>,
+    /// It has sent a request before it had the reply to the one before.
+    has_pipelined: bool,
+    /// When it last sent what may be a piece of a pipeline.
+    piece_at: Option<Instant>,
     /// Its latest request was such a one.
     is_behind_others: bool,
     /// How much of its input had been read when it was last sent a reply.
@@ -34,13 +36,14 @@ pub(crate) enum Parting {
 
 impl Order {
     pub fn new(connection: u64) -> Self {
-        let (position, pipelined_at, has_written, is_sent_away, is_late) = Default::default();
+        let (position, has_pipelined, has_written, is_sent_away, is_late) = Default::default();
         let chains = Chains::new(connection);
         let is_behind_others = false;
         Self {
             chains,
             position,
-            pipelined_at,
+            has_pipelined,
+            piece_at: None,
             is_behind_others,
             read_before_reply: 0,
             has_written,
@@ -59,7 +62,13 @@ impl Order {
 
     #[inline]
     pub fn note_pipelined(&mut self, at: Instant) {
-        self.pipelined_at = Some(at);
+        self.has_pipelined = true;
+        self.note_piece(at);
+    }
+
+    #[inline]
+    pub fn note_piece(&mut self, at: Instant) {
+        self.piece_at = Some(at);
     }
 
     #[inline]
@@ -93,12 +102,12 @@ impl Order {
     }
 
     pub fn has_pipelined(&self) -> bool {
-        self.pipelined_at.is_some()
+        self.has_pipelined
     }
 
     /// Whether a request that comes at this time may be the rest of a pipeline whose sender has paused.
     pub fn may_continue_pipeline(&self, at: Instant) -> bool {
-        self.pipelined_at.is_some_and(|it| at - it < LONGEST_PAUSE)
+        self.piece_at.is_some_and(|it| at - it < LONGEST_PAUSE)
     }
 
     pub fn is_behind_others(&self) -> bool {
@@ -123,7 +132,7 @@ impl Order {
     /// random node. After `MOVED` they resend in order, to the one node that it names.
     #[inline]
     pub fn safer_reply(&self, reply: &[u8]) -> Option<Vec<u8>> {
-        let (code, reason) = Code::split(reply).filter(|_| self.has_pipelined())?;
+        let (code, reason) = Code::split(reply).filter(|_| self.has_pipelined)?;
         (code.is_resent() && code != Code::Moved)
             .then(|| [b"-", Code::Unavailable.word().as_bytes(), b" ", reason].concat())
     }

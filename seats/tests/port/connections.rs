@@ -297,6 +297,39 @@ fn a_stop_answers_redis_pys_pipeline_that_goes_on_after_the_stop_took_it_for_end
 }
 
 #[test]
+fn a_stop_does_not_take_the_start_of_redis_pys_first_pipeline_for_a_lone_request() {
+    let node = Node::start();
+    let mut client = node.connect();
+    assert_eq!(client.call("client setinfo lib-name redis-py"), "OK");
+    assert_eq!(client.call(&format!("rpush jobs{}", " job".repeat(2_000))), "2000");
+    let stopping = begin_stop(&node);
+    thread::sleep(Duration::from_millis(500));
+    client.send("llen jobs");
+    assert_eq!(client.receive(), "2000");
+    drop(client);
+    stopping.join().unwrap();
+}
+
+#[test]
+fn a_stop_answers_what_is_behind_a_pop_that_it_was_too_late_to_withdraw() {
+    let node = Node::start();
+    let mut worker = node.connect();
+    assert_eq!(worker.call("rpush jobs first"), "1");
+    let withheld = || node.engine.withheld.lock().unwrap();
+    *withheld() = Some(Vec::new());
+    worker.send("blpop jobs 0");
+    node.wait_for(|_| withheld().iter().flatten().count() == 1);
+    let stopping = begin_stop(&node);
+    worker.send("llen jobs");
+    node.settled();
+    let answers = withheld().take().unwrap();
+    node.port.deliver(0, answers);
+    assert_eq!([worker.receive(), worker.receive()], ["[jobs first]", "0"]);
+    drop(worker);
+    stopping.join().unwrap();
+}
+
+#[test]
 fn a_stop_answers_redis_pys_blocking_command_that_came_after_a_pause() {
     let node = Node::start();
     let mut client = redis_py_that_has_begun_a_pipeline(&node);
